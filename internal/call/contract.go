@@ -1,0 +1,182 @@
+// Package call is a call as plain data and a step function. It has no sockets, disk, clock or goroutines:
+// events come in and effects go out. The same value is stored, restored by a survivor and driven by tests.
+package call
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/records"
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
+)
+
+// Env is the world as a step sees it.
+type Env struct {
+	Now       time.Time
+	Node      ident.NodeName
+	Self      ident.Incarnation
+	View      *cluster.View
+	Directory directory.Directory
+	Rand      *rand.Rand // Unpredictable in production.
+	// Home is a reachable service address of this server, with the SIP port: the way to a SIP URI,
+	// and to an end whose own address is no longer reachable.
+	Home   netip.AddrPort
+	Trunks Trunks
+}
+
+// Trunks is what a call needs to know about carriers.
+type Trunks interface {
+	// Flows lead from the trunk's pinned address to its hosts, healthy ones first; none if it is down.
+	Flows(trunk string) []sip.Flow
+	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
+	Pace(trunk string, now time.Time) time.Time
+}
+
+// LegID numbers the legs of one call.
+type LegID uint16
+
+// Event is something that happened to a call. While a save is in flight its events wait, in order.
+type Event interface{ isEvent() }
+
+type (
+	// Invited is a new call's first event.
+	Invited struct {
+		Request *sipgo.Request
+		Flow    sip.Flow
+		Caller  auth.Caller
+	}
+	// Received is any later message of the call, retransmissions of the first INVITE included.
+	Received struct {
+		Message sipgo.Message
+		Flow    sip.Flow
+		At      time.Time
+	}
+	// Tick says that the call's Deadline has come.
+	Tick struct{}
+	// Located answers Effects.Locate.
+	Located struct {
+		Phone    Phone
+		Contacts []registrar.Contact
+		Err      error
+	}
+	// Resolved answers Effects.Resolve.
+	Resolved struct {
+		Host    string
+		Remotes []netip.AddrPort
+	}
+	// Anchored answers Effects.Allocate.
+	Anchored struct {
+		Leg    LegID
+		Anchor netip.AddrPort
+		Err    error
+	}
+	// Counted follows each save that added to the call's Uses, with the number of uses of those scopes in the
+	// whole cluster, its own included.
+	Counted struct{ Uses map[Scope]int }
+	// Reported is an anchor's report.
+	Reported struct{ media.Report }
+	// FlowFailed says that a message found no connection on its flow. The phone is being prompted to reconnect.
+	FlowFailed struct{ Flow sip.Flow }
+	// Adopted is the first event after the call was decoded by a new owner.
+	Adopted struct {
+		Epoch ident.Epoch
+		// Local lists the addresses that the new owner held before the fault.
+		Local []netip.Addr
+		// Planned is a handover: the old owner saved everything, and ringing calls go on.
+		Planned bool
+		// LastAlive is when the old owner was last known to work, within a second.
+		LastAlive time.Time
+	}
+	// Moved says that an address used by an end has a new holder or is no longer reachable, while the call
+	// keeps its owner. Unless the move was planned and the address is reachable, the end gets a re-INVITE.
+	Moved struct {
+		IP      netip.Addr
+		Planned bool
+	}
+	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
+	AnchorLost struct{ Anchor netip.AddrPort }
+	// Resumed says that the server could send nothing from Since until now.
+	Resumed struct{ Since time.Time }
+	// HangUp is an operator's order.
+	HangUp struct{}
+	// JoinFailed answers an Effects.Join whose other call could not be had.
+	JoinFailed struct{}
+)
+
+func (Invited) isEvent()    {}
+func (Received) isEvent()   {}
+func (Tick) isEvent()       {}
+func (Located) isEvent()    {}
+func (Resolved) isEvent()   {}
+func (Anchored) isEvent()   {}
+func (Counted) isEvent()    {}
+func (Reported) isEvent()   {}
+func (FlowFailed) isEvent() {}
+func (Adopted) isEvent()    {}
+func (Moved) isEvent()      {}
+func (AnchorLost) isEvent() {}
+func (Resumed) isEvent()    {}
+func (HangUp) isEvent()     {}
+func (JoinFailed) isEvent() {}
+
+// Phone names an extension.
+type Phone struct{ Tenant, Extension string }
+
+// Scope is something whose concurrent calls are limited, such as "tenant/acme". It ends without a slash.
+type Scope string
+
+// Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.
+type Allocation struct {
+	Leg  LegID
+	Near netip.Addr
+}
+
+// Effects are carried out in this order: save, bring the anchors in line with Anchors, then the rest.
+// If the save is refused the call is dropped in silence, and nothing else happens.
+type Effects struct {
+	// Save stores the call before anything else happens. The first save admits it.
+	Save bool
+	// SaveSoon stores it within a second, and nothing waits for that.
+	SaveSoon bool
+	// Record is written in the same transaction, and implies Save. A call gives one, once.
+	Record *records.Record
+	// Done removes the call. A call that was never saved may be done without a record.
+	Done bool
+
+	Send     []sip.Packet
+	Locate   []Phone
+	Resolve  []string // Hosts of SIP URIs, with a port if they have one.
+	Allocate []Allocation
+	// Join asks that another call be brought to this server and passed to Machine.Join.
+	Join ident.CallID
+}
+
+// Machine is a call as its owner drives it. New makes one and Decode restores one.
+type Machine interface {
+	Step(env *Env, event Event) Effects
+	// Join moves the far leg of other into this call, for an attended transfer. Both calls are saved in one
+	// transaction, and from then on messages for other's id go to whichever of the two Claims them.
+	Join(env *Env, other Machine) (own, others Effects)
+	// Absorbed lists the calls from which Join took a leg.
+	Absorbed() []ident.CallID
+	// Claims reports whether the message belongs to one of the call's legs.
+	Claims(message sipgo.Message) bool
+	// Deadline is when the call next needs a Tick; zero for never.
+	Deadline() time.Time
+	// Anchors are the anchors that the call needs now. One that has left the list is removed.
+	Anchors() []media.Spec
+	// Uses lists the limited scopes that the call counts against, once for each use.
+	Uses() []Scope
+	Summary() cluster.CallSummary
+	// Encode returns what a stranger needs in order to go on with the call.
+	Encode() []byte
+}

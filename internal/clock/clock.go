@@ -1,0 +1,30 @@
+// Package clock gives the two clocks that a node uses. Neither jumps when the wall clock is set.
+package clock
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Boot is a reading of CLOCK_BOOTTIME, the clock of leases. It means nothing on another machine.
+type Boot time.Duration
+
+// BootNow reads CLOCK_BOOTTIME, which keeps counting while the machine is suspended.
+func BootNow() Boot {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts) // Fails only for an unknown clock.
+	return Boot(ts.Nano())
+}
+
+// Add returns the reading d later.
+func (b Boot) Add(d time.Duration) Boot { return b + Boot(d) }
+
+// Sub returns the time from earlier to b.
+func (b Boot) Sub(earlier Boot) time.Duration { return time.Duration(b - earlier) }
+
+var start = time.Now()
+
+// Now is the wall time at which the process started plus the time since. Timers and call records use it,
+// so that a step of the wall clock changes no call's length. NTP's slewing still applies.
+func Now() time.Time { return start.Add(time.Since(start)).Round(0) }

@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// The keys of live calls. They are read when needed, never mirrored.
+const (
+	HeadPrefix  = "head/"
+	OwnedPrefix = "owned/"
+)
+
+// Head says who owns a call. It changes only with the owner, and stays for 64 s after the call is gone,
+// against a repeated INVITE.
+type Head struct {
+	Owner ident.Incarnation `cbor:"1,keyasint"`
+	Epoch ident.Epoch       `cbor:"2,keyasint"`
+	Gone  bool              `cbor:"3,keyasint,omitempty"`
+	// Into names the call that took over one of this call's legs in an attended transfer.
+	Into ident.CallID `cbor:"4,keyasint,omitempty"`
+}
+
+// HeadKey returns the key of a call's Head.
+func HeadKey(id ident.CallID) string { return HeadPrefix + string(id) }
+
+// StateKey returns the key of a call's stored value.
+func StateKey(id ident.CallID) string { return "call/" + string(id) }
+
+// Owned is a call's ownership record: small, so that every survivor can list a dead server's calls and
+// plan alike. Every write of the call rewrites it and is conditional on its revision.
+type Owned struct {
+	ID      ident.CallID      `cbor:"1,keyasint"`
+	Owner   ident.Incarnation `cbor:"2,keyasint"`
+	Epoch   ident.Epoch       `cbor:"3,keyasint"`
+	Summary CallSummary       `cbor:"4,keyasint"`
+	Rev     store.Revision    `cbor:"-"`
+}
+
+// Key returns the record's key.
+func (o Owned) Key() string { return OwnedBy(o.Owner) + string(o.ID) }
+
+// OwnedBy returns the prefix of one incarnation's calls.
+func OwnedBy(owner ident.Incarnation) string {
+	return fmt.Sprintf("%s%016x/", OwnedPrefix, uint64(owner))
+}
+
+// CallSummary is what planning a takeover and listing calls need.
+type CallSummary struct {
+	Tenant    string    `cbor:"1,keyasint"`
+	From      string    `cbor:"2,keyasint"`
+	To        string    `cbor:"3,keyasint"`
+	SIPCallID string    `cbor:"4,keyasint"` // The caller's.
+	StartedAt time.Time `cbor:"5,keyasint"`
+	Answered  bool      `cbor:"6,keyasint,omitempty"`
+	Ended     bool      `cbor:"7,keyasint,omitempty"` // Its record is written; its ends are being cleared.
+	Ends      []End     `cbor:"8,keyasint"`
+}
+
+// End says where one end of a call meets the cluster.
+type End struct {
+	Signal netip.Addr     `cbor:"1,keyasint"`
+	Anchor netip.AddrPort `cbor:"2,keyasint"`
+}

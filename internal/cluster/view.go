@@ -1,0 +1,152 @@
+// Package cluster holds the small part of the store that every node mirrors: the servers, the service
+// addresses and the members. A View may be stale; only conditional writes and leases decide.
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// The keys of a View.
+const (
+	Prefix        = "cluster/"
+	MembersKey    = Prefix + "members"
+	lastKey       = Prefix + "last"
+	serverPrefix  = Prefix + "server/"
+	addressPrefix = Prefix + "address/"
+)
+
+// Server is one incarnation. Its entry is removed once it is fenced, quiet and owns nothing.
+type Server struct {
+	Incarnation ident.Incarnation `cbor:"1,keyasint"`
+	Name        ident.NodeName    `cbor:"2,keyasint"`
+	Endpoint    ident.Endpoint    `cbor:"3,keyasint"`
+	Fenced      bool              `cbor:"4,keyasint,omitempty"`
+	Draining    bool              `cbor:"5,keyasint,omitempty"`
+	// Steady is set once the server has kept its lease for a while. Until then it is given work
+	// only when no steady server is left.
+	Steady     bool           `cbor:"6,keyasint,omitempty"`
+	KernelGate bool           `cbor:"7,keyasint,omitempty"`
+	Rev        store.Revision `cbor:"-"`
+}
+
+// Key returns the server's key.
+func (s Server) Key() string { return fmt.Sprintf("%s%016x", serverPrefix, uint64(s.Incarnation)) }
+
+// Address is a service address and its holder.
+type Address struct {
+	IP     netip.Addr        `cbor:"1,keyasint"`
+	Home   ident.NodeName    `cbor:"2,keyasint"` // The node that brought it, and to which it returns.
+	Holder ident.Incarnation `cbor:"3,keyasint"`
+	Epoch  ident.Epoch       `cbor:"4,keyasint"`
+	// A Fixed address is owned like any other, but its IP works only while Home holds it.
+	Fixed bool `cbor:"5,keyasint,omitempty"`
+	// Public is the address that phones see through a 1:1 NAT, if there is one.
+	Public netip.Addr `cbor:"6,keyasint"`
+	// Planned says that the last holder gave the address up while alive.
+	Planned bool           `cbor:"7,keyasint,omitempty"`
+	Rev     store.Revision `cbor:"-"`
+}
+
+// Key returns the address's key.
+func (a Address) Key() string { return addressPrefix + a.IP.String() }
+
+// Member votes in the store and grants leases.
+type Member struct {
+	Name     ident.NodeName `cbor:"1,keyasint"`
+	Endpoint ident.Endpoint `cbor:"2,keyasint"`
+}
+
+// Members is the list of grantors. Each version adds or removes one.
+type Members struct {
+	Version uint64   `cbor:"1,keyasint"`
+	List    []Member `cbor:"2,keyasint"`
+}
+
+// InstalledKey holds the newest Members.Version (a codec uint64) that a grantor has installed.
+func InstalledKey(name ident.NodeName) string { return "installed/" + string(name) }
+
+// View is the cluster at one revision. It is never changed once made; the zero View is empty.
+type View struct {
+	Rev       store.Revision
+	Servers   map[ident.Incarnation]Server
+	Addresses map[netip.Addr]Address
+	Members   Members
+	Last      ident.Incarnation // The newest incarnation ever made.
+	lastRev   store.Revision
+}
+
+// Fenced reports whether the incarnation is known to be fenced. One that is newer than the view is not.
+func (v *View) Fenced(inc ident.Incarnation) bool { return inc <= v.Last && !v.Live(inc) }
+
+// Live reports whether the incarnation is known and not fenced.
+func (v *View) Live(inc ident.Incarnation) bool {
+	server, known := v.Servers[inc]
+	return known && !server.Fenced
+}
+
+// Reachable reports whether packets can use the service address, or will once its heir has it.
+func (v *View) Reachable(ip netip.Addr) bool {
+	address, known := v.Addresses[ip]
+	return known && (!address.Fixed || v.Live(address.Holder) && v.Servers[address.Holder].Name == address.Home)
+}
+
+// Advertised returns the address to write in SIP and SDP for a service address.
+func (v *View) Advertised(ip netip.Addr) netip.Addr { return cmp.Or(v.Addresses[ip].Public, ip) }
+
+// SortedServers lists the servers, oldest first.
+func (v *View) SortedServers() []Server {
+	return slices.SortedFunc(maps.Values(v.Servers), func(a, b Server) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+}
+
+// SortedAddresses lists the service addresses in order of IP.
+func (v *View) SortedAddresses() []Address {
+	return slices.SortedFunc(maps.Values(v.Addresses), func(a, b Address) int { return a.IP.Compare(b.IP) })
+}
+
+// With returns the view after the changes that a Mirror of Prefix reported.
+func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
+	next := *v
+	next.Rev = rev
+	next.Servers, next.Addresses = map[ident.Incarnation]Server{}, map[netip.Addr]Address{}
+	maps.Copy(next.Servers, v.Servers)
+	maps.Copy(next.Addresses, v.Addresses)
+	for _, entry := range changes {
+		if err := next.apply(entry); err != nil {
+			return nil, fmt.Errorf("%s: %w", entry.Key, err)
+		}
+	}
+	return &next, nil
+}
+
+func (v *View) apply(entry store.Entry) (err error) {
+	switch {
+	case entry.Deleted:
+		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
+		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })
+	case entry.Key == MembersKey:
+		v.Members, err = codec.Decode[Members](entry.Value)
+	case entry.Key == lastKey:
+		v.Last, err = codec.Decode[ident.Incarnation](entry.Value)
+		v.lastRev = entry.Rev
+	case strings.HasPrefix(entry.Key, serverPrefix):
+		var server Server
+		server, err = codec.Decode[Server](entry.Value)
+		server.Rev = entry.Rev
+		v.Servers[server.Incarnation] = server
+	case strings.HasPrefix(entry.Key, addressPrefix):
+		var address Address
+		address, err = codec.Decode[Address](entry.Value)
+		address.Rev = entry.Rev
+		v.Addresses[address.IP] = address
+	}
+	return err
+}

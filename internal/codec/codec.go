@@ -1,0 +1,45 @@
+// Package codec encodes stored values and messages between nodes: one byte of format version, then CBOR.
+// Fields are tagged `cbor:"N,keyasint"`; a reader skips numbers that it does not know, so adding a field
+// needs no new version.
+package codec
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Version is the format that this build writes and reads.
+const Version = 1
+
+var (
+	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.EncMode())
+	// SIP headers are bytes from the network, and need not be valid UTF-8.
+	decoder = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode())
+)
+
+// Encode panics on a type that CBOR cannot hold, which is a programming error.
+func Encode(value any) []byte {
+	return append([]byte{Version}, must(encoder.Marshal(value))...)
+}
+
+// Decode reads what Encode wrote.
+func Decode[T any](data []byte) (T, error) {
+	var value T
+	if len(data) == 0 {
+		return value, errors.New("empty value")
+	}
+	if data[0] != Version {
+		return value, fmt.Errorf("format version %d, but this build reads %d", data[0], Version)
+	}
+	err := decoder.Unmarshal(data[1:], &value)
+	return value, err
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,132 @@
+// Package directory holds what an operator provisions: tenants, phones, numbers, trunks and routes.
+package directory
+
+import "net/netip"
+
+// File is the form that `stayline apply` takes and `stayline export` gives.
+type File struct {
+	Tenants   []Tenant    `yaml:"tenants,omitempty" json:"tenants,omitempty"`
+	Trunks    []Trunk     `yaml:"trunks,omitempty" json:"trunks,omitempty"`
+	Routes    []Route     `yaml:"routes,omitempty" json:"routes,omitempty"`
+	Emergency []Emergency `yaml:"emergency,omitempty" json:"emergency,omitempty"`
+}
+
+// Destination is an extension or ring group of the tenant ("100"), a number to dial as the tenant would
+// ("+15550100"), a number on a named trunk ("trunk:NAME/NUMBER"), or a SIP URI ("sip:vm@host").
+type Destination string
+
+// Tenant is one customer. Extensions are private to it.
+type Tenant struct {
+	Name     string `yaml:"name" json:"name"`
+	Domain   string `yaml:"domain,omitempty" json:"domain,omitempty"`
+	CallerID string `yaml:"caller_id,omitempty" json:"caller_id,omitempty"`
+	// CountryCode, NationalPrefix and InternationalPrefix turn dialled digits into E.164: "1", "1" and "011" if empty.
+	CountryCode         string `yaml:"country_code,omitempty" json:"country_code,omitempty"`
+	NationalPrefix      string `yaml:"national_prefix,omitempty" json:"national_prefix,omitempty"`
+	InternationalPrefix string `yaml:"international_prefix,omitempty" json:"international_prefix,omitempty"`
+	// Allow lifts the bar on international and premium numbers for these E.164 prefixes; "+" allows all.
+	Allow []string `yaml:"allow,omitempty" json:"allow,omitempty"`
+	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 takes the default.
+	MaxCalls       int      `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
+	MaxCallSeconds int      `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty"`
+	Music          string   `yaml:"music,omitempty" json:"music,omitempty"` // A WAV file; once stored, the name of its audio.
+	Phones         []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
+	Groups         []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
+	Numbers        []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
+}
+
+// Phone is an extension, on which several devices may register.
+type Phone struct {
+	Extension string `yaml:"extension" json:"extension"`
+	Name      string `yaml:"name,omitempty" json:"name,omitempty"`
+	AuthUser  string `yaml:"auth_user,omitempty" json:"auth_user,omitempty"` // The extension, if empty.
+	Realm     string `yaml:"realm,omitempty" json:"realm,omitempty"`         // The tenant's domain, if empty.
+	// Password is input only: the digest hashes (in hexadecimal) are what is stored.
+	Password          string `yaml:"password,omitempty" json:"password,omitempty"`
+	HA1               string `yaml:"ha1,omitempty" json:"ha1,omitempty"`
+	HA1SHA256         string `yaml:"ha1_sha256,omitempty" json:"ha1_sha256,omitempty"`
+	CallerID          string `yaml:"caller_id,omitempty" json:"caller_id,omitempty"`
+	EmergencyCallerID string `yaml:"emergency_caller_id,omitempty" json:"emergency_caller_id,omitempty"`
+	Withhold          bool   `yaml:"withhold,omitempty" json:"withhold,omitempty"`
+	DoNotDisturb      bool   `yaml:"do_not_disturb,omitempty" json:"do_not_disturb,omitempty"`
+	// SRTP says that calls to the phone offer encrypted audio. Calls from it may always use it.
+	SRTP        bool     `yaml:"srtp,omitempty" json:"srtp,omitempty"`
+	RingSeconds int      `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
+	Forward     *Forward `yaml:"forward,omitempty" json:"forward,omitempty"`
+}
+
+// Forward says where an extension's calls go in each case.
+type Forward struct {
+	Always      Destination `yaml:"always,omitempty" json:"always,omitempty"`
+	Busy        Destination `yaml:"busy,omitempty" json:"busy,omitempty"`
+	NoAnswer    Destination `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
+	Unreachable Destination `yaml:"unreachable,omitempty" json:"unreachable,omitempty"`
+}
+
+// Group is an extension that rings several others.
+type Group struct {
+	Extension   string        `yaml:"extension" json:"extension"`
+	Members     []Destination `yaml:"members" json:"members"`
+	InOrder     bool          `yaml:"in_order,omitempty" json:"in_order,omitempty"`
+	RingSeconds int           `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
+	NoAnswer    Destination   `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
+}
+
+// Number is a public number, in E.164 with its plus.
+type Number struct {
+	Number      string      `yaml:"number" json:"number"`
+	Destination Destination `yaml:"destination" json:"destination"`
+}
+
+// Trunk is a carrier.
+type Trunk struct {
+	Name string `yaml:"name" json:"name"`
+	// Host is an IP address or a DNS name, with a port unless SRV records or the default apply.
+	Host      string `yaml:"host" json:"host"`
+	Transport string `yaml:"transport,omitempty" json:"transport,omitempty"` // udp (if empty), tcp or tls.
+	// Sources are the networks from which its calls are accepted, beside Host's own addresses.
+	Sources         []netip.Prefix `yaml:"sources,omitempty" json:"sources,omitempty"`
+	Register        bool           `yaml:"register,omitempty" json:"register,omitempty"`
+	RegisterSeconds int            `yaml:"register_s,omitempty" json:"register_s,omitempty"`
+	Domain          string         `yaml:"domain,omitempty" json:"domain,omitempty"` // Host, if empty.
+	Username        string         `yaml:"username,omitempty" json:"username,omitempty"`
+	Password        string         `yaml:"password,omitempty" json:"password,omitempty"`
+	// Address pins the trunk to a service address; the cluster chooses one if it is empty.
+	Address string `yaml:"address,omitempty" json:"address,omitempty"`
+	// NumberFormat is how the carrier writes numbers: "+e164" (if empty), "e164" or "national".
+	NumberFormat       string `yaml:"number_format,omitempty" json:"number_format,omitempty"`
+	CountryCode        string `yaml:"country_code,omitempty" json:"country_code,omitempty"`
+	SRTP               bool   `yaml:"srtp,omitempty" json:"srtp,omitempty"`
+	MaxCalls           int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"` // 0 takes the default.
+	ReinvitesPerSecond int    `yaml:"reinvites_per_s,omitempty" json:"reinvites_per_s,omitempty"`
+}
+
+// Route sends the E.164 numbers that start with Prefix to the first of Trunks that takes the call.
+// The longest prefix wins, and a tenant's own route wins over a general one.
+type Route struct {
+	Prefix string   `yaml:"prefix" json:"prefix"`
+	Tenant string   `yaml:"tenant,omitempty" json:"tenant,omitempty"`
+	Trunks []string `yaml:"trunks" json:"trunks"`
+}
+
+// Emergency is a number that matches, as dialled, before any other rule.
+type Emergency struct {
+	Number string   `yaml:"number" json:"number"`
+	Trunks []string `yaml:"trunks" json:"trunks"`
+}
+
+// Directory answers from one consistent version of the provisioning, without blocking.
+// Callers do not change what it returns. A returned Tenant has no Phones, Groups or Numbers.
+type Directory interface {
+	Tenant(name string) (Tenant, bool)
+	TenantByDomain(domain string) (Tenant, bool)
+	Phone(tenant, extension string) (Phone, bool)
+	Group(tenant, extension string) (Group, bool)
+	Number(e164 string) (tenant string, to Destination, ok bool)
+	Trunk(name string) (Trunk, bool)
+	Trunks() []Trunk // In order of name.
+	Route(tenant, e164 string) (Route, bool)
+	Emergency(dialled string) (Emergency, bool)
+	// Music returns a tenant's music on hold, by Tenant.Music, as 8 kHz mono samples; nil if there is none.
+	Music(name string) []int16
+}

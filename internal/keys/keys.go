@@ -1,0 +1,124 @@
+// Package keys derives every key of a cluster from its one secret: the certificate authority for mutual
+// TLS between nodes, and the keys of packets, nonces and call ids.
+package keys
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/hex"
+	"fmt"
+	"math/big"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+)
+
+// Secret is shared by all nodes of one cluster. It prints as a placeholder.
+type Secret struct{ key [32]byte }
+
+// NewSecret makes the secret of a new cluster.
+func NewSecret() Secret {
+	var s Secret
+	_, _ = rand.Read(s.key[:]) // Documented never to fail.
+	return s
+}
+
+// Parse reads what Reveal returned.
+func Parse(text string) (Secret, error) {
+	var s Secret
+	raw, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(raw) != len(s.key) {
+		return s, fmt.Errorf("a cluster secret is %d hexadecimal digits", 2*len(s.key))
+	}
+	copy(s.key[:], raw)
+	return s, nil
+}
+
+// Load reads a file that Save wrote.
+func Load(path string) (Secret, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Secret{}, err
+	}
+	s, err := Parse(string(text))
+	if err != nil {
+		return s, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Save writes the secret to a file that only its owner can read.
+func (s Secret) Save(path string) error { return os.WriteFile(path, []byte(s.Reveal()+"\n"), 0o600) }
+
+// Reveal returns the secret as text.
+func (s Secret) Reveal() string { return hex.EncodeToString(s.key[:]) }
+
+func (Secret) String() string { return "(cluster secret)" }
+
+// Derive returns the 32-byte key for one purpose.
+func (s Secret) Derive(purpose string) []byte {
+	mac := hmac.New(sha256.New, s.key[:])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+// Certificates are valid at any date: the secret is what is trusted, and a wrong clock must not split a cluster.
+func template(name string) *x509.Certificate {
+	return &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: name},
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+	}
+}
+
+func (s Secret) authorityKey() ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(s.Derive("authority"))
+}
+
+// Authority returns the cluster's root certificate, the same on every node.
+func (s Secret) Authority() (*x509.Certificate, error) {
+	root := template("Stayline cluster")
+	root.IsCA, root.BasicConstraintsValid, root.KeyUsage = true, true, x509.KeyUsageCertSign
+	key := s.authorityKey()
+	der, err := x509.CreateCertificate(rand.Reader, root, root, key.Public(), key)
+	if err != nil {
+		return nil, err
+	}
+	return x509.ParseCertificate(der)
+}
+
+// TLS returns a configuration for both sides of mutual TLS, with a fresh certificate for the node at ip.
+func (s Secret) TLS(name string, ip netip.Addr) (*tls.Config, error) {
+	root, err := s.Authority()
+	if err != nil {
+		return nil, err
+	}
+	public, private, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	leaf := template(name)
+	leaf.IPAddresses, leaf.KeyUsage = []net.IP{ip.AsSlice()}, x509.KeyUsageDigitalSignature
+	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	der, err := x509.CreateCertificate(rand.Reader, leaf, root, public, s.authorityKey())
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	pool.AddCert(root)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		RootCAs:      pool,
+		ClientCAs:    pool,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:   tls.VersionTLS13,
+	}, nil
+}

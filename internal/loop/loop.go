@@ -1,0 +1,93 @@
+// Package loop runs event-driven code on one goroutine, so that it needs no locks and a simulation
+// can drive it with a virtual clock.
+package loop
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"stayline/internal/clock"
+)
+
+// Loop runs functions one at a time, in the order posted.
+type Loop interface {
+	Now() time.Time
+	// Post may be called from any goroutine, and never blocks or refuses. It is for completions,
+	// whose number is bounded by the work in flight.
+	Post(f func())
+	// After runs f on the loop. Both After and cancel are called on the loop; f never runs after cancel.
+	After(d time.Duration, f func()) (cancel func())
+}
+
+// Real is a Loop on the machine's clock.
+type Real struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	queue   []func()
+	stopped bool
+}
+
+// New returns a loop that runs nothing until Run is called.
+func New() *Real { return &Real{wake: make(chan struct{}, 1)} }
+
+// Now implements Loop.
+func (*Real) Now() time.Time { return clock.Now() }
+
+// Post implements Loop.
+func (l *Real) Post(f func()) { l.Offer(f, int(^uint(0)>>1)) }
+
+// Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
+func (l *Real) Offer(f func(), limit int) bool {
+	l.mu.Lock()
+	accepted := !l.stopped && len(l.queue) < limit
+	if accepted {
+		l.queue = append(l.queue, f)
+	}
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return accepted
+}
+
+// After implements Loop.
+func (l *Real) After(d time.Duration, f func()) func() {
+	cancelled := false
+	timer := time.AfterFunc(d, func() {
+		l.Post(func() {
+			if !cancelled {
+				f()
+			}
+		})
+	})
+	return func() {
+		cancelled = true
+		timer.Stop()
+	}
+}
+
+// Run serves the loop until ctx ends. What still waits then is dropped, and so is everything posted later.
+func (l *Real) Run(ctx context.Context) {
+	var batch []func()
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.wake:
+		}
+		l.mu.Lock()
+		batch, l.queue = l.queue, batch[:0]
+		l.mu.Unlock()
+		for _, f := range batch {
+			if ctx.Err() == nil {
+				f()
+			}
+		}
+		clear(batch)
+	}
+	l.mu.Lock()
+	l.stopped, l.queue = true, nil
+	l.mu.Unlock()
+}

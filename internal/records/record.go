@@ -1,0 +1,65 @@
+// Package records keeps one record for each call: first in the store, then on the members' disks.
+package records
+
+import (
+	"time"
+
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// PendingPrefix holds the records that are not yet durable on a majority of members' disks.
+const PendingPrefix = "record/"
+
+// Record is one call, answered or not.
+type Record struct {
+	ID         ident.CallID `json:"id" cbor:"1,keyasint"`
+	SIPCallID  string       `json:"sip_call_id" cbor:"2,keyasint"`
+	Tenant     string       `json:"tenant" cbor:"3,keyasint"`
+	From       string       `json:"from" cbor:"4,keyasint"`
+	FromName   string       `json:"from_name" cbor:"5,keyasint,omitempty"`
+	To         string       `json:"to" cbor:"6,keyasint"`
+	StartedAt  time.Time    `json:"started_at" cbor:"7,keyasint"`
+	AnsweredAt *time.Time   `json:"answered_at" cbor:"8,keyasint,omitempty"`
+	EndedAt    time.Time    `json:"ended_at" cbor:"9,keyasint"`
+	BillableMS int64        `json:"billable_ms" cbor:"10,keyasint"`
+	Direction  string       `json:"direction" cbor:"11,keyasint"` // inbound, outbound or internal.
+	Cause      string       `json:"cause" cbor:"12,keyasint"`
+	Takeovers  int          `json:"takeovers" cbor:"13,keyasint,omitempty"`
+	Legs       []Leg        `json:"legs" cbor:"14,keyasint"`
+	Owners     []Owner      `json:"owners" cbor:"15,keyasint"`
+	Transfers  []Transfer   `json:"transfers,omitempty" cbor:"16,keyasint,omitempty"`
+}
+
+// Leg is one dialog of a call. Trunk is empty for a phone.
+type Leg struct {
+	Trunk       string  `json:"trunk" cbor:"1,keyasint,omitempty"`
+	SIPCallID   string  `json:"sip_call_id" cbor:"2,keyasint"`
+	BillableMS  int64   `json:"billable_ms" cbor:"3,keyasint"`
+	Party       string  `json:"party" cbor:"4,keyasint"`
+	Packets     uint64  `json:"packets" cbor:"5,keyasint,omitempty"`
+	LostPackets uint64  `json:"lost_packets" cbor:"6,keyasint,omitempty"`
+	JitterMS    float64 `json:"jitter_ms" cbor:"7,keyasint,omitempty"`
+}
+
+// Owner is one of the servers that ran a call, in turn.
+type Owner struct {
+	Node  ident.NodeName `json:"node" cbor:"1,keyasint"`
+	Epoch ident.Epoch    `json:"epoch" cbor:"2,keyasint"`
+	Since time.Time      `json:"since" cbor:"3,keyasint"`
+}
+
+// Transfer is one completed transfer.
+type Transfer struct {
+	At time.Time `json:"at" cbor:"1,keyasint"`
+	By string    `json:"by" cbor:"2,keyasint"`
+	To string    `json:"to" cbor:"3,keyasint"`
+	// Consultation is the other call of an attended transfer.
+	Consultation ident.CallID `json:"consultation,omitempty" cbor:"4,keyasint,omitempty"`
+}
+
+// Put returns the write that goes into the transaction which ends the call.
+func (r *Record) Put() store.Op {
+	return store.Op{Key: PendingPrefix + string(r.ID), Value: codec.Encode(r)}
+}

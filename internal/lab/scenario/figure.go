@@ -1,0 +1,45 @@
+package scenario
+
+// Figure names something that the judge measures.
+type Figure string
+
+// The figures under `pass`.
+const (
+	MinCallsHit              Figure = "min_calls_hit"
+	SilenceMax               Figure = "silence_ms_max"
+	DrainGapUnder            Figure = "drain_gap_ms_under"
+	LostSavedCalls           Figure = "lost_saved_calls"
+	DoubleOwners             Figure = "double_owners"
+	StaleActionsAccepted     Figure = "stale_actions_accepted"
+	ActionsAfterLease        Figure = "actions_after_lease"
+	DoubleRegistrations      Figure = "double_registrations"
+	DialogErrors             Figure = "dialog_errors"
+	StuckCalls               Figure = "stuck_calls"
+	UnreachableRegistrations Figure = "unreachable_registrations"
+	BystanderReregisters     Figure = "bystander_reregisters"
+	MissingRecords           Figure = "missing_records"
+	DuplicateRecords         Figure = "duplicate_records"
+	MissingReinvites         Figure = "missing_reinvites"
+	NeedlessReinvites        Figure = "needless_reinvites"
+	WrongRefusals            Figure = "wrong_refusals"
+)
+
+// The figures under `goal`.
+const (
+	SilenceP99   Figure = "silence_p99_ms"
+	SilenceWorst Figure = "silence_worst_ms"
+	BystanderGap Figure = "bystander_gap_ms"
+	SetupP99     Figure = "setup_p99_ms"
+	RefusedShare Figure = "refused_share"
+	RecordError  Figure = "record_error_ms"
+)
+
+// PassFigures decide the verdict.
+var PassFigures = []Figure{
+	MinCallsHit, SilenceMax, DrainGapUnder, LostSavedCalls, DoubleOwners, StaleActionsAccepted, ActionsAfterLease,
+	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
+	DuplicateRecords, MissingReinvites, NeedlessReinvites, WrongRefusals,
+}
+
+// GoalFigures are only reported.
+var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP99, RefusedShare, RecordError}

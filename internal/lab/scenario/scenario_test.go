@@ -1,0 +1,113 @@
+package scenario_test
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"stayline/internal/lab/scenario"
+)
+
+const harborline = "../../../scenarios/harborline.yaml"
+
+func load(t *testing.T, path string) *scenario.Scenario {
+	t.Helper()
+	s, err := scenario.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestShippedScenariosReadBack(t *testing.T) {
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("no scenarios")
+	}
+	for _, path := range paths {
+		s := load(t, path)
+		text, err := s.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		again, err := scenario.Parse(path, text)
+		if err != nil || !reflect.DeepEqual(s, again) {
+			t.Errorf("%s differs once written and read: %v", path, err)
+		}
+	}
+}
+
+func TestMistakesNameLineAndCause(t *testing.T) {
+	good, err := os.ReadFile(harborline)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tc := range []struct{ old, bad, cause string }{
+		{"phones: 60000", "fones: 60000", `unknown field "fones"`},
+		{"phones: 60000", "phones: many", "cannot unmarshal"},
+		{"nat_share: 0.9", "nat_share: 90", "nat_share is 90"},
+		{"nat_share: 0.9", "nat_share: .nan", "nat_share is NaN"},
+		{"udp: 0.7", "udp: 0.2", "transports adds up to 0.5"},
+		{"ring_s: [2, 15]", "ring_s: [15, 2]", "ring_s must be [a, b]"},
+		{"kind: pause", "kind: nap", `faults[1].kind is "nap"`},
+		{"id: f2", "id: f1", `repeats "f1"`},
+		{"busiest_trunk_holder", "'same_as:f9'", `refers to "f9"`},
+		{"for_s: 2,", "loss: 0.1,", "is for [packet_loss]"},
+		{"kind: pause", "kind: one_way_partition", "faults[1].drop"},
+		{"stuck_calls: 0", "stuk_calls: 0", "pass.stuk_calls is an unknown field"},
+		{"store_members: 5", "servers: 5", "already defined"},
+	} {
+		before, _, _ := strings.Cut(string(good), tc.old)
+		_, err := scenario.Parse("x.yaml", []byte(strings.Replace(string(good), tc.old, tc.bad, 1)))
+		mistake, ok := errors.AsType[*scenario.Error](err)
+		if line := strings.Count(before, "\n") + 1; !ok || mistake.File != "x.yaml" || mistake.Line != line || !strings.Contains(mistake.Cause, tc.cause) {
+			t.Errorf("%q: got %v, want %q at line %d", tc.bad, err, tc.cause, line)
+		}
+	}
+}
+
+func TestFileAsWindowsSavesIt(t *testing.T) {
+	good, _ := os.ReadFile(harborline)
+	s, err := scenario.Parse("x.yaml", []byte("\ufeff"+strings.ReplaceAll(string(good), "\n", "\r\n")))
+	if err != nil || !reflect.DeepEqual(s, load(t, harborline)) {
+		t.Errorf("a byte-order mark and CRLF change the scenario: %v", err)
+	}
+}
+
+func TestPopulationFollowsSkews(t *testing.T) {
+	s := load(t, harborline)
+	p := scenario.Populate(s)
+	if !reflect.DeepEqual(p, scenario.Populate(s)) {
+		t.Error("one seed gave two populations")
+	}
+	if len(p.Phones) != s.Phones || len(p.Tenants) != s.Tenants || len(p.Numbers) != s.Numbers || len(p.Trunks) != s.Trunks {
+		t.Fatal("wrong counts")
+	}
+	got := map[string]float64{}
+	for _, phone := range p.Phones {
+		for name, is := range map[string]bool{
+			"top server": phone.Server == 0, "top tenant": phone.Tenant == 0, "nat": phone.NAT, "tls": phone.Transport == scenario.TLS,
+		} {
+			if is {
+				got[name] += 1 / float64(s.Phones)
+			}
+		}
+	}
+	for _, number := range p.Numbers {
+		if number.Tenant == 0 {
+			got["top tenant's calls"] += number.Weight
+		}
+		if number.Trunk == 0 {
+			got["top trunk"] += number.Weight
+		}
+	}
+	for name, want := range map[string]float64{"top server": 0.1, "top tenant": 0.12, "nat": 0.9, "tls": 0.2, "top tenant's calls": 0.15, "top trunk": 0.25} {
+		if math.Abs(got[name]-want) > 0.006 {
+			t.Errorf("%s has a share of %.3f, want %.3f", name, got[name], want)
+		}
+	}
+}

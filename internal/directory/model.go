@@ -9,6 +9,8 @@ type File struct {
 	Trunks    []Trunk     `yaml:"trunks,omitempty" json:"trunks,omitempty"`
 	Routes    []Route     `yaml:"routes,omitempty" json:"routes,omitempty"`
 	Emergency []Emergency `yaml:"emergency,omitempty" json:"emergency,omitempty"`
+	// Audio holds music by name, as 8 kHz mono 16-bit little-endian samples in base64.
+	Audio map[string]string `yaml:"audio,omitempty" json:"audio,omitempty"`
 }
 
 // Destination is an extension or ring group of the tenant ("100"), a number to dial as the tenant would

@@ -1,0 +1,86 @@
+// Stayline is a clustered phone server that keeps calls alive when a server dies.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+const (
+	exitFailed   = 1
+	exitBadInput = 2
+)
+
+// root gets each command from the init function of the command's file.
+var root = &cobra.Command{
+	Use:           "stayline",
+	Short:         "A clustered phone server that keeps calls alive when a server dies",
+	SilenceErrors: true,
+	SilenceUsage:  true,
+}
+
+// inputError is an error that the user mends by changing a flag or a file.
+type inputError struct{ error }
+
+func (inputError) BadInput() bool  { return true }
+func (e inputError) Unwrap() error { return e.error }
+
+// badInput makes a command exit with 2. So does any error whose BadInput method returns true.
+func badInput(err error) error {
+	if err == nil {
+		return nil
+	}
+	return inputError{err}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(execute(ctx))
+}
+
+func execute(ctx context.Context) int {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		root.Version = build.Main.Version
+	}
+	started := false
+	noteStart(root, &started)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "stayline:", err)
+	if !started {
+		fmt.Fprintf(os.Stderr, "See '%s --help'.\n", cmd.CommandPath())
+		return exitBadInput
+	}
+	var input interface{ BadInput() bool }
+	if errors.As(err, &input) && input.BadInput() {
+		return exitBadInput
+	}
+	return exitFailed
+}
+
+// noteStart tells a command's own errors from cobra's complaints about flags and arguments.
+func noteStart(cmd *cobra.Command, started *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*started = true
+			return run(cmd, args)
+		}
+	} else if cmd.HasParent() {
+		// Cobra would answer an unknown subcommand with help and success.
+		cmd.Args = cobra.NoArgs
+		cmd.RunE = func(*cobra.Command, []string) error { return errors.New("a subcommand is needed") }
+	}
+	for _, child := range cmd.Commands() {
+		noteStart(child, started)
+	}
+}

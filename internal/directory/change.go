@@ -1,0 +1,182 @@
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Change is applied whole or not at all.
+type Change struct {
+	// File adds things, and replaces those that it names. Omitted credentials stay, and so do the settings of
+	// a tenant for which it gives none.
+	File File `json:"file,omitzero"`
+	// Prune deletes everything that the change does not name.
+	Prune bool `json:"prune,omitempty"`
+	// Phones and Numbers are rows of an import: they change only what they give.
+	Phones  []PhoneRow  `json:"phones,omitempty"`
+	Numbers []NumberRow `json:"numbers,omitempty"`
+	// Delete removes things. A tenant takes its phones, groups, numbers and routes with it.
+	Delete []Ref `json:"delete,omitempty"`
+}
+
+// PhoneRow adds a phone or changes its credentials, and creates its tenant if need be.
+type PhoneRow struct {
+	Tenant    string `json:"tenant"`
+	Domain    string `json:"domain"`
+	Extension string `json:"extension"`
+	Password  string `json:"password,omitempty"`
+	AuthUser  string `json:"auth_user,omitempty"`
+	Realm     string `json:"realm,omitempty"`
+	HA1       string `json:"ha1,omitempty"`
+	Name      string `json:"name,omitempty"`
+}
+
+// NumberRow is a public number with its tenant.
+type NumberRow struct {
+	Tenant      string      `json:"tenant" cbor:"1,keyasint"`
+	Number      string      `json:"number" cbor:"2,keyasint"`
+	Destination Destination `json:"destination" cbor:"3,keyasint"`
+}
+
+// Problem is one reason for refusing a Change.
+type Problem struct {
+	// Path is the place in the Change's JSON form, such as "file.tenants.0.domain" or "phones.17.password".
+	Path    string `json:"path"`
+	Message string `json:"message"`
+}
+
+// Problems are the first maxProblems reasons for refusing a Change.
+type Problems []Problem
+
+const maxProblems = 20
+
+func (p Problems) Error() string {
+	var lines []string
+	for _, problem := range p {
+		lines = append(lines, problem.Path+": "+problem.Message)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Diff says what a Change does.
+type Diff struct {
+	Added   int `json:"added"`
+	Updated int `json:"updated"`
+	Deleted int `json:"deleted"`
+	// Items are the first maxDiffItems differences, in order of kind and name.
+	Items []Difference `json:"items"`
+}
+
+const maxDiffItems = 1000
+
+// Difference is what happens to one thing.
+type Difference struct {
+	Action string `json:"action"` // add, update or delete.
+	Ref
+	Fields []string `json:"fields,omitempty"` // Of an update.
+}
+
+// With returns the snapshot after the change. Its error is Problems.
+func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
+	e := &edit{base: s, writes: map[string][]byte{}, named: map[string]struct{}{}, tenants: map[string]Tenant{}}
+	e.file(change.File, change.Prune)
+	for i, row := range change.Phones {
+		e.phoneRow(place{list: "phones", index: i}, row)
+	}
+	for i, row := range change.Numbers {
+		at := place{list: "numbers", index: i}
+		e.needs(at, "tenant", Ref{Kind: KindTenant, Name: row.Tenant})
+		e.number(at, row)
+	}
+	for i, ref := range change.Delete {
+		e.delete(place{list: "delete", index: i}, ref)
+	}
+	if change.Prune {
+		e.prune()
+	}
+	e.indexDomains()
+	e.dropUnusedAudio()
+	for key, value := range e.writes {
+		if bytes.Equal(value, s.table.Get(key)) {
+			delete(e.writes, key)
+		}
+	}
+	next := Open(s.table.With(e.writes))
+	if len(e.problems) == 0 {
+		e.checkReferences(next)
+	}
+	if len(e.problems) > 0 {
+		return nil, Diff{}, e.problems
+	}
+	return next, e.diff(next), nil
+}
+
+// place is an item of a list in a Change.
+type place struct {
+	list  string
+	index int
+}
+
+func (p place) path(field string) string {
+	return strings.TrimSuffix(fmt.Sprintf("%s.%d.%s", p.list, p.index, field), ".")
+}
+
+// edit is a Change being applied.
+type edit struct {
+	base     *Snapshot
+	writes   map[string][]byte   // Nil deletes.
+	named    map[string]struct{} // The keys of what the change names.
+	tenants  map[string]Tenant   // Those that the change names, as they will be.
+	domains  []domainClaim
+	later    []reference
+	problems Problems
+}
+
+func (e *edit) fail(at place, field, message string, args ...any) {
+	if len(e.problems) < maxProblems {
+		e.problems = append(e.problems, Problem{at.path(field), fmt.Sprintf(message, args...)})
+	}
+}
+
+// put refuses a thing that the change gives twice in different ways, since either might be the one meant.
+func (e *edit) put(at place, ref Ref, value []byte) {
+	key := ref.key()
+	if _, twice := e.named[key]; twice && !bytes.Equal(e.writes[key], value) {
+		e.fail(at, "", "%s was given earlier with other values; remove one of the two", ref)
+	}
+	e.named[key], e.writes[key] = struct{}{}, value
+}
+
+func (e *edit) diff(next *Snapshot) Diff {
+	var keys []string
+	for key := range e.writes {
+		if kindNames[Kind(key[0])] != "" {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	diff := Diff{Items: []Difference{}}
+	for _, key := range keys {
+		item := Difference{Ref: refOf(key)}
+		switch {
+		case e.writes[key] == nil:
+			item.Action = "delete"
+			diff.Deleted++
+		case e.base.table.Get(key) == nil:
+			item.Action = "add"
+			diff.Added++
+		default:
+			item.Action = "update"
+			diff.Updated++
+		}
+		if len(diff.Items) < maxDiffItems {
+			if item.Action == "update" {
+				item.Fields = changedFields(e.base.thing(item.Ref), next.thing(item.Ref))
+			}
+			diff.Items = append(diff.Items, item)
+		}
+	}
+	return diff
+}

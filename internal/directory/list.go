@@ -1,0 +1,152 @@
+package directory
+
+import (
+	"encoding/base64"
+	"iter"
+	"reflect"
+	"strings"
+)
+
+// TenantPhone is a phone in a listing.
+type TenantPhone struct {
+	Tenant string `json:"tenant"`
+	Phone
+}
+
+// TenantGroup is a ring group in a listing.
+type TenantGroup struct {
+	Tenant string `json:"tenant"`
+	Group
+}
+
+// Get returns a thing as listings show it, without secrets: a Tenant, TenantPhone, TenantGroup, NumberRow,
+// Trunk, Route or Emergency.
+func (s *Snapshot) Get(ref Ref) (any, bool) {
+	if s.table.Get(ref.key()) == nil {
+		return nil, false
+	}
+	switch thing := s.thing(ref).(type) {
+	case Phone:
+		return TenantPhone{ref.Tenant, thing.withoutSecrets()}, true
+	case Group:
+		return TenantGroup{ref.Tenant, thing}, true
+	case Trunk:
+		thing.Password = ""
+		return thing, true
+	default:
+		return thing, true
+	}
+}
+
+func (p Phone) withoutSecrets() Phone {
+	p.HA1, p.HA1SHA256 = "", ""
+	return p
+}
+
+// Cursor is the point from which Refs goes on after r.
+func (r Ref) Cursor() string { return r.key()[1:] }
+
+// Refs yields the things of one kind in order, from a cursor on: all of them, or one tenant's.
+func (s *Snapshot) Refs(kind Kind, tenant, cursor string) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		scanned := kind
+		switch {
+		case tenant != "" && kind == KindTenant:
+			if cursor == "" && s.get(KindTenant, "", tenant) != nil {
+				yield(Ref{Kind: KindTenant, Name: tenant})
+			}
+			return
+		case tenant != "" && kind == KindNumber:
+			scanned, cursor = kindTenantNumber, tenant+cursor
+		}
+		for key := range s.table.Scan(prefix(scanned, tenant), prefix(scanned, "")+cursor) {
+			ref := refOf(key)
+			if scanned != kind {
+				ref = Ref{Kind: kind, Name: ref.Name}
+			}
+			if !yield(ref) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Snapshot) things(kind Kind, tenant, cursor string) iter.Seq2[Ref, any] {
+	return func(yield func(Ref, any) bool) {
+		for ref := range s.Refs(kind, tenant, cursor) {
+			if !yield(ref, s.thing(ref)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Snapshot) thing(ref Ref) (thing any) {
+	switch value := s.table.Get(ref.key()); ref.Kind {
+	case KindTenant:
+		thing, _ = decode[Tenant](value)
+	case KindPhone:
+		thing, _ = decodePhone(ref.Name, value)
+	case KindGroup:
+		thing, _ = decode[Group](value)
+	case KindNumber:
+		thing, _ = decode[NumberRow](value)
+	case KindTrunk:
+		thing, _ = decode[Trunk](value)
+	case KindRoute:
+		thing, _ = decode[Route](value)
+	case KindEmergency:
+		thing, _ = decode[Emergency](value)
+	}
+	return thing
+}
+
+func collect[T any](s *Snapshot, kind Kind, tenant string) (all []T) {
+	for _, thing := range s.things(kind, tenant, "") {
+		all = append(all, thing.(T))
+	}
+	return all
+}
+
+// Export returns a file that changes nothing when applied. Only a complete one, which has the phones' hashes,
+// the trunks' passwords and the music, can fill an empty cluster.
+func (s *Snapshot) Export(complete bool) File {
+	file := File{
+		Tenants:   collect[Tenant](s, KindTenant, ""),
+		Trunks:    collect[Trunk](s, KindTrunk, ""),
+		Routes:    collect[Route](s, KindRoute, ""),
+		Emergency: collect[Emergency](s, KindEmergency, ""),
+		Audio:     map[string]string{},
+	}
+	for i := range file.Tenants {
+		tenant := &file.Tenants[i]
+		tenant.Phones, tenant.Groups = collect[Phone](s, KindPhone, tenant.Name), collect[Group](s, KindGroup, tenant.Name)
+		for _, number := range collect[NumberRow](s, KindNumber, tenant.Name) {
+			tenant.Numbers = append(tenant.Numbers, Number{number.Number, number.Destination})
+		}
+		if !complete {
+			for j, phone := range tenant.Phones {
+				tenant.Phones[j] = phone.withoutSecrets()
+			}
+		} else if tenant.Music != "" && file.Audio[tenant.Music] == "" {
+			file.Audio[tenant.Music] = base64.StdEncoding.EncodeToString(s.audio(tenant.Music))
+		}
+	}
+	if !complete {
+		for i := range file.Trunks {
+			file.Trunks[i].Password = ""
+		}
+	}
+	return file
+}
+
+// changedFields names the fields in which two things of one type differ.
+func changedFields(before, after any) (names []string) {
+	for field, value := range reflect.ValueOf(before).Fields() {
+		if !reflect.DeepEqual(value.Interface(), reflect.ValueOf(after).FieldByIndex(field.Index).Interface()) {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			names = append(names, name)
+		}
+	}
+	return names
+}

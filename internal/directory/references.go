@@ -1,0 +1,163 @@
+package directory
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+)
+
+// reference is checked once the whole change is known, so that the order of a file does not matter.
+type reference struct {
+	at      place
+	field   string
+	target  Ref
+	mustNot bool
+}
+
+func (e *edit) needs(at place, field string, target Ref) {
+	e.later = append(e.later, reference{at: at, field: field, target: target})
+}
+
+// unshared keeps a phone and a ring group from having one extension.
+func (e *edit) unshared(at place, other Ref) {
+	if key := other.key(); e.writes[key] != nil || e.base.table.Get(key) != nil {
+		e.later = append(e.later, reference{at, "extension", other, true})
+	}
+}
+
+func (e *edit) needsTrunks(at place, trunks []string) {
+	e.listed(at, "trunks", len(trunks), 1, maxGroupMembers)
+	for i, trunk := range trunks {
+		e.needs(at, fmt.Sprint("trunks.", i), Ref{Kind: KindTrunk, Name: trunk})
+	}
+}
+
+func (e *edit) needsDestination(at place, field, tenant string, to Destination) {
+	switch scheme, _, _ := strings.Cut(string(to), ":"); scheme {
+	case "trunk":
+		e.match(at, field, string(to), trunkTarget)
+	case "sip", "sips":
+		e.match(at, field, string(to), sipTarget)
+	default:
+		e.match(at, field, string(to), extension)
+	}
+	if target, provisioned := to.target(tenant); provisioned {
+		e.needs(at, field, target)
+	}
+}
+
+// shortestOutsideNumber tells a number that the tenant would dial from a mistyped extension.
+const shortestOutsideNumber = 7
+
+// target returns the trunk or extension without which the destination leads nowhere.
+func (d Destination) target(tenant string) (Ref, bool) {
+	to := string(d)
+	if rest, ok := strings.CutPrefix(to, "trunk:"); ok {
+		name, _, _ := strings.Cut(rest, "/")
+		return Ref{Kind: KindTrunk, Name: name}, true
+	}
+	outside := strings.Contains(to, ":") || e164.fits(to) || len(to) >= shortestOutsideNumber && dialled.fits(to)
+	return Ref{KindPhone, tenant, to}, !outside
+}
+
+// leads reports whether a reference finds something. A ring group or an emergency number stands for a phone.
+func (s *Snapshot) leads(target Ref) bool {
+	return s.table.Get(target.key()) != nil ||
+		target.Kind == KindPhone && (s.get(KindGroup, target.Tenant, target.Name) != nil || s.get(KindEmergency, "", target.Name) != nil)
+}
+
+func (e *edit) checkReferences(next *Snapshot) {
+	for _, r := range e.later {
+		switch {
+		case r.mustNot && next.table.Get(r.target.key()) != nil:
+			e.fail(r.at, r.field, "extension %s is taken by %s", r.target.Name, r.target)
+		case !r.mustNot && !next.leads(r.target):
+			e.fail(r.at, r.field, "there is no %s; provision it first, or correct the name", r.target)
+		}
+	}
+	// Only deletions can break what the change does not name. "" stands for all tenants.
+	affected := map[string]bool{}
+	for key, value := range e.writes {
+		if kind := Kind(key[0]); value == nil && (kind == KindPhone || kind == KindGroup || kind == KindTrunk || kind == KindEmergency) {
+			affected[refOf(key).Tenant] = true
+		}
+	}
+	if affected[""] {
+		affected = map[string]bool{"": true}
+	}
+	for tenant := range affected {
+		for user, target := range next.references(tenant) {
+			if !next.leads(target) && len(e.problems) < maxProblems {
+				e.problems = append(e.problems, Problem{"delete", fmt.Sprintf("%s still needs %s; change it first", user, target)})
+			}
+		}
+	}
+}
+
+// references yields each thing of a tenant, or of all, with what it needs.
+func (s *Snapshot) references(tenant string) iter.Seq2[Ref, Ref] {
+	return func(yield func(Ref, Ref) bool) {
+		for _, kind := range []Kind{KindPhone, KindGroup, KindNumber, KindRoute, KindEmergency} {
+			for ref, thing := range s.things(kind, tenant, "") {
+				for _, target := range needsOf(ref.Tenant, thing) {
+					if !yield(ref, target) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func needsOf(tenant string, thing any) (targets []Ref) {
+	var destinations map[string]Destination
+	var trunks []string
+	switch thing := thing.(type) {
+	case Phone:
+		destinations = thing.destinations()
+	case Group:
+		destinations = thing.destinations()
+	case NumberRow:
+		tenant, destinations = thing.Tenant, map[string]Destination{"destination": thing.Destination}
+	case Route:
+		trunks = thing.Trunks
+	case Emergency:
+		trunks = thing.Trunks
+	}
+	for _, to := range destinations {
+		if target, provisioned := to.target(tenant); provisioned {
+			targets = append(targets, target)
+		}
+	}
+	for _, name := range trunks {
+		targets = append(targets, Ref{Kind: KindTrunk, Name: name})
+	}
+	return targets
+}
+
+// destinations returns the phone's forwards by the name of their field.
+func (p Phone) destinations() map[string]Destination {
+	if p.Forward == nil {
+		return nil
+	}
+	all := map[string]Destination{}
+	for name, to := range map[string]Destination{
+		"always": p.Forward.Always, "busy": p.Forward.Busy, "no_answer": p.Forward.NoAnswer, "unreachable": p.Forward.Unreachable,
+	} {
+		if to != "" {
+			all["forward."+name] = to
+		}
+	}
+	return all
+}
+
+func (g Group) destinations() map[string]Destination {
+	all := map[string]Destination{}
+	for i, member := range g.Members {
+		all[fmt.Sprint("members.", i)] = member
+	}
+	if g.NoAnswer != "" {
+		all["no_answer"] = g.NoAnswer
+	}
+	return all
+}

@@ -1,0 +1,160 @@
+// Package table is an immutable sorted map, kept in flat chunks. A change rewrites only the chunks that it
+// touches, and a chunk is the same bytes in memory and in the store, with no pointers for the collector to scan.
+package table
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// A chunk is split once it passes maxChunk, into pieces of about half that, which leaves room to grow.
+const maxChunk = 96 << 10
+
+// Chunk is a run of entries in key order, each a key and a value behind their lengths (uvarints).
+type Chunk struct {
+	data   []byte
+	starts []uint32
+}
+
+// ParseChunk takes ownership of what Bytes returned.
+func ParseChunk(data []byte) (*Chunk, error) {
+	chunk := &Chunk{data: data}
+	for rest := data; len(rest) > 0; {
+		chunk.starts = append(chunk.starts, uint32(len(data)-len(rest)))
+		for range 2 {
+			length, size := binary.Uvarint(rest)
+			if size <= 0 || length > uint64(len(rest)-size) {
+				return nil, errors.New("the chunk is cut short")
+			}
+			_, rest = field(rest)
+		}
+	}
+	if len(chunk.starts) == 0 {
+		return nil, errors.New("the chunk is empty")
+	}
+	chunk.starts = slices.Clone(chunk.starts)
+	return chunk, nil
+}
+
+// Bytes returns the chunk's stored form, which the caller must not change.
+func (c *Chunk) Bytes() []byte { return c.data }
+
+func field(data []byte) (value, rest []byte) {
+	length, size := binary.Uvarint(data)
+	return data[size:][:length], data[size:][length:]
+}
+
+func (c *Chunk) key(i int) []byte {
+	key, _ := field(c.data[c.starts[i]:])
+	return key
+}
+
+func (c *Chunk) entry(i int) (key, value []byte) {
+	key, rest := field(c.data[c.starts[i]:])
+	value, _ = field(rest)
+	return key, value
+}
+
+func (c *Chunk) add(key, value []byte) {
+	c.starts = append(c.starts, uint32(len(c.data)))
+	c.data = append(binary.AppendUvarint(c.data, uint64(len(key))), key...)
+	c.data = append(binary.AppendUvarint(c.data, uint64(len(value))), value...)
+}
+
+// Table is chunks in key order. The zero Table is empty.
+type Table []*Chunk
+
+// seek returns the place of the first entry at or above key, which may be the end of a chunk.
+func (t Table) seek(key string) (chunk, entry int) {
+	chunk = max(0, sort.Search(len(t), func(i int) bool { return string(t[i].key(0)) > key })-1)
+	if len(t) > 0 {
+		entry = sort.Search(len(t[chunk].starts), func(i int) bool { return string(t[chunk].key(i)) >= key })
+	}
+	return chunk, entry
+}
+
+// Get returns a key's value, or nil.
+func (t Table) Get(key string) []byte {
+	if chunk, entry := t.seek(key); chunk < len(t) && entry < len(t[chunk].starts) {
+		if found, value := t[chunk].entry(entry); string(found) == key {
+			return value
+		}
+	}
+	return nil
+}
+
+// Scan yields, in order, the entries whose keys start with prefix and are above after.
+func (t Table) Scan(prefix, after string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for chunk, entry := t.seek(max(prefix, after+"\x00")); chunk < len(t); chunk, entry = chunk+1, 0 {
+			for ; entry < len(t[chunk].starts); entry++ {
+				raw, value := t[chunk].entry(entry)
+				if key := string(raw); !strings.HasPrefix(key, prefix) || !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// With returns the table after the changes, in which a nil value deletes. Untouched chunks are shared.
+func (t Table) With(changes map[string][]byte) Table {
+	keys := slices.Sorted(maps.Keys(changes))
+	if len(t) == 0 {
+		return merge(&Chunk{}, keys, changes).split()
+	}
+	var next Table
+	for i, chunk := range t {
+		count := len(keys)
+		if i+1 < len(t) {
+			count, _ = slices.BinarySearch(keys, string(t[i+1].key(0)))
+		}
+		if count == 0 {
+			next = append(next, chunk)
+			continue
+		}
+		next = append(next, merge(chunk, keys[:count], changes).split()...)
+		keys = keys[count:]
+	}
+	return next
+}
+
+func merge(old *Chunk, keys []string, changes map[string][]byte) *Chunk {
+	merged, i := &Chunk{}, 0
+	for _, key := range keys {
+		for ; i < len(old.starts) && string(old.key(i)) <= key; i++ {
+			if string(old.key(i)) != key {
+				merged.add(old.entry(i))
+			}
+		}
+		if value := changes[key]; value != nil {
+			merged.add([]byte(key), value)
+		}
+	}
+	for ; i < len(old.starts); i++ {
+		merged.add(old.entry(i))
+	}
+	return merged
+}
+
+func (c *Chunk) split() Table {
+	target := len(c.data)
+	if target > maxChunk {
+		target /= len(c.data) / (maxChunk / 2)
+	}
+	var pieces Table
+	var piece Chunk
+	for i := range c.starts {
+		piece.add(c.entry(i))
+		if len(piece.data) >= target || i == len(c.starts)-1 {
+			pieces = append(pieces, &Chunk{slices.Clone(piece.data), slices.Clone(piece.starts)})
+			piece.data, piece.starts = piece.data[:0], piece.starts[:0]
+		}
+	}
+	return pieces
+}

@@ -1,0 +1,123 @@
+// Package yamlfile reads YAML strictly, with errors that name the file, the line and the fix.
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Error is a mistake in a user's file. Line is 0 if it has no single place.
+type Error struct {
+	File    string
+	Line    int
+	Message string
+}
+
+func (e *Error) Error() string {
+	if e.Line == 0 {
+		return fmt.Sprintf("%s: %s", e.File, e.Message)
+	}
+	return fmt.Sprintf("%s:%d: %s", e.File, e.Line, e.Message)
+}
+
+// BadInput marks the error as the user's to mend.
+func (*Error) BadInput() bool { return true }
+
+// Source is a file that has been read, kept to find the lines of later mistakes.
+type Source struct {
+	path string
+	text []byte
+	tree *yaml.Node // Parsed only once there is a mistake.
+}
+
+var lineInError = regexp.MustCompile(`(?s)line (\d+): ([^\n]*)`)
+
+// Load decodes the file's one document into target, a pointer. An unknown field is an error.
+func Load(path string, target any) (*Source, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, &Error{File: path, Message: errors.Unwrap(err).Error()}
+	}
+	source := &Source{path: path, text: text}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+		return nil, &Error{File: path, Message: "the file is empty"}
+	} else if err != nil {
+		return nil, source.explain(err, target)
+	}
+	var next yaml.Node
+	if err := decoder.Decode(&next); err != nil && !errors.Is(err, io.EOF) {
+		return nil, source.explain(err, target)
+	}
+	if len(next.Content) > 0 && next.Content[0].Tag != "!!null" {
+		return nil, &Error{path, next.Line, "a second document starts here; merge it into the first"}
+	}
+	return source, nil
+}
+
+// Marshal writes a value in the form that Load reads.
+func Marshal(value any) ([]byte, error) {
+	var text bytes.Buffer
+	encoder := yaml.NewEncoder(&text)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(value), encoder.Close())
+	return text.Bytes(), err
+}
+
+func (s *Source) explain(err error, target any) error {
+	if mistake := diagnose(s.root(), target); mistake != nil {
+		mistake.File = s.path
+		return mistake
+	}
+	if match := lineInError.FindStringSubmatch(err.Error()); match != nil {
+		line, _ := strconv.Atoi(match[1])
+		return &Error{s.path, line, match[2] + "; check the indentation (spaces, not tabs), colons and quotes near this line"}
+	}
+	return &Error{File: s.path, Message: err.Error()}
+}
+
+func (s *Source) root() *yaml.Node {
+	if s.tree == nil {
+		var document yaml.Node
+		s.tree = &document
+		if yaml.Unmarshal(s.text, &document) == nil && len(document.Content) > 0 {
+			s.tree = document.Content[0]
+		}
+	}
+	return s.tree
+}
+
+// At places a message at a path such as "tenants.2.domain", or as near to it as the file goes.
+func (s *Source) At(path, message string) error {
+	node := s.root()
+	line := node.Line
+	for step := range strings.SplitSeq(path, ".") {
+		name, value := child(node, step)
+		if value == nil {
+			break
+		}
+		node, line = value, name.Line
+	}
+	return &Error{s.path, line, message}
+}
+
+func child(node *yaml.Node, step string) (name, value *yaml.Node) {
+	if index, err := strconv.Atoi(step); err == nil && node.Kind == yaml.SequenceNode && index < len(node.Content) {
+		return node.Content[index], node.Content[index]
+	}
+	for i := 0; node.Kind == yaml.MappingNode && i < len(node.Content); i += 2 {
+		if node.Content[i].Value == step {
+			return node.Content[i], node.Content[i+1]
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,112 @@
+package lease
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/priority"
+)
+
+// HolderConfig configures an incarnation's holder. Its functions run on the holder's thread and must not block.
+type HolderConfig struct {
+	Incarnation ident.Incarnation
+	Endpoint    ident.Endpoint // Renewals leave from its IP address.
+	Secret      keys.Secret
+	Lease       time.Duration // Default, if zero.
+	// Extend moves the gate's deadline. It is called before the verdict that follows from it.
+	Extend    func(clock.Boot)
+	OnVerdict func(Verdict)
+	// CloseGate, if set, closes the gate for good when the holder stops. If it succeeds the holder surrenders
+	// the lease, and a takeover need not wait for it to run out.
+	CloseGate func() error
+	Log       *slog.Logger
+}
+
+// Holder keeps one incarnation's lease. Its methods may be called from any goroutine.
+type Holder struct {
+	config     HolderConfig
+	socket     *socket[Status, Renewal]
+	view       atomic.Pointer[cluster.View] // The newest that the core has not seen.
+	asked      atomic.Bool
+	extendedAt clock.Boot
+	done       chan struct{}
+}
+
+// StartHolder renews the lease from the first SetView until ctx ends.
+func StartHolder(ctx context.Context, config HolderConfig) (*Holder, error) {
+	config.Lease = cmp.Or(config.Lease, Default)
+	if config.Lease < Min || config.Lease > Max {
+		return nil, fmt.Errorf("a lease of %v is outside %v to %v", config.Lease, Min, Max)
+	}
+	socket, err := listen[Status, Renewal](netip.AddrPortFrom(config.Endpoint.Addr(), 0), config.Secret)
+	if err != nil {
+		return nil, err
+	}
+	h := &Holder{config: config, socket: socket, done: make(chan struct{})}
+	go h.serve(ctx)
+	return h, nil
+}
+
+// SetView gives the member list and the fences. Views must come in order.
+func (h *Holder) SetView(view *cluster.View) {
+	h.view.Store(view)
+	h.socket.wake()
+}
+
+// AskReplacement asks that a healthy server fence this one. The request stands for AskFor, so call it again
+// for as long as the trouble lasts. When every server asks, none is reported.
+func (h *Holder) AskReplacement() { h.asked.Store(true) }
+
+// Wait returns once the holder has stopped.
+func (h *Holder) Wait() { <-h.done }
+
+func (h *Holder) serve(ctx context.Context) {
+	defer close(h.done)
+	defer h.socket.close()
+	defer context.AfterFunc(ctx, h.socket.wake)()
+	if !priority.Raise() {
+		h.config.Log.Info("lease renewals run at normal priority; CAP_SYS_NICE would raise it")
+	}
+	core := NewHolderCore(h.config.Incarnation, newRun(), h.config.Lease)
+	for ctx.Err() == nil {
+		if h.asked.Swap(false) {
+			core.AskReplacement(clock.BootNow())
+		}
+		if view := h.view.Swap(nil); view != nil {
+			h.carryOut(core.SetView(clock.BootNow(), view))
+		}
+		h.socket.receive(func(_ netip.AddrPort, s Status) { h.carryOut(core.Receive(clock.BootNow(), s)) })
+		now := clock.BootNow()
+		h.carryOut(core.Tick(now))
+		leaseLength.Set(core.Lease(now).Seconds())
+		h.socket.wait(core.Deadline())
+	}
+	if h.config.CloseGate != nil && h.config.CloseGate() == nil {
+		h.socket.send(core.Surrender(clock.BootNow()).Send)
+	}
+}
+
+func (h *Holder) carryOut(effects HolderEffects) {
+	if effects.Extend != 0 {
+		h.config.Extend(effects.Extend)
+		now := clock.BootNow()
+		if h.extendedAt != 0 {
+			renewalGap.Observe(now.Sub(h.extendedAt).Seconds())
+		}
+		h.extendedAt = now
+	}
+	h.socket.send(effects.Send)
+	for _, verdict := range effects.Verdicts {
+		verdicts.WithLabelValues(verdict.Kind.String()).Inc()
+		h.config.OnVerdict(verdict)
+	}
+}

@@ -1,0 +1,290 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+)
+
+const (
+	// deafAfter is the number of unanswered renewals after which a holder only probes a grantor.
+	deafAfter = renewalsPerLease / 2
+	// stretchFor is how long a slow renewal keeps the lease longer.
+	stretchFor = 5 * time.Second
+	// AskFor is how long one AskReplacement stands.
+	AskFor = time.Second
+	// sympathyFor is how long after its own trouble a holder ignores others' requests to be replaced:
+	// the cause was probably common to all, and they recover at slightly different times.
+	sympathyFor = 3 * AskFor
+)
+
+// HolderEffects is what a step of a holder asks for, in this order.
+type HolderEffects struct {
+	// Extend, unless zero, is the gate's new deadline. It only ever rises.
+	Extend   clock.Boot
+	Send     []Addressed[Renewal]
+	Verdicts []Verdict
+}
+
+// HolderCore is a holder's rules.
+type HolderCore struct {
+	self ident.Incarnation
+	run  Run
+	base time.Duration
+
+	view     *cluster.View
+	grantors []grantorState // One for each member of the view.
+
+	state       Kind       // The last verdict about itself; zero before the first.
+	until       clock.Boot // The incarnation may act before this.
+	renewedAt   clock.Boot // When until last rose.
+	renewAt     clock.Boot
+	surrendered bool
+
+	stretched      time.Duration // The lease to ask for before stretchedUntil.
+	stretchedUntil clock.Boot
+	askedAt        clock.Boot // Zero if never.
+
+	reportedAt map[ident.Incarnation]clock.Boot
+	quiet      map[ident.Incarnation]bool
+}
+
+// grantorState is what a holder knows of one grantor under one version of the member list.
+type grantorState struct {
+	member     cluster.Member
+	last       Status
+	unanswered int
+	until      clock.Boot // On the holder's clock, and earlier than the grantor's own end of the grant.
+}
+
+// NewHolderCore returns a holder that does nothing until it has a view. The lease is between Min and Max.
+func NewHolderCore(self ident.Incarnation, run Run, lease time.Duration) *HolderCore {
+	return &HolderCore{
+		self: self, run: run, base: lease, view: &cluster.View{},
+		reportedAt: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
+	}
+}
+
+// Deadline is when the holder next needs a Tick; zero for never.
+func (c *HolderCore) Deadline() clock.Boot {
+	if c.holding() {
+		return min(c.renewAt, c.until)
+	}
+	return c.renewAt
+}
+
+// Lease is the length that the holder asks for now.
+func (c *HolderCore) Lease(now clock.Boot) time.Duration {
+	if now < c.stretchedUntil {
+		return c.stretched
+	}
+	return c.base
+}
+
+// SetView gives the member list and the fences.
+func (c *HolderCore) SetView(now clock.Boot, view *cluster.View) HolderEffects {
+	if view.Members.Version != c.view.Members.Version || len(c.grantors) == 0 {
+		// Grants under different lists must not add up to a majority, so the count starts again.
+		grantors := make([]grantorState, len(view.Members.List))
+		for i, member := range view.Members.List {
+			grantors[i].member = member
+			if known := c.grantor(member.Name); known != nil {
+				grantors[i].last = known.last
+			}
+		}
+		c.grantors, c.renewAt = grantors, now
+	}
+	c.view = view
+	maps.DeleteFunc(c.reportedAt, func(inc ident.Incarnation, _ clock.Boot) bool { return !view.Live(inc) })
+	maps.DeleteFunc(c.quiet, func(inc ident.Incarnation, _ bool) bool { return !view.Servers[inc].Fenced })
+	var effects HolderEffects
+	if view.Fenced(c.self) {
+		c.become(Fenced, &effects)
+	}
+	c.advance(now, &effects)
+	return effects
+}
+
+// Receive takes a grantor's status.
+func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
+	var effects HolderEffects
+	g := c.grantor(s.Grantor)
+	if g == nil || s.HolderRun != c.run || !s.follows(g.last) {
+		return effects
+	}
+	probed := g.unanswered > deafAfter || s.GrantorRun != g.last.GrantorRun
+	g.last, g.unanswered = s, 0
+	c.notice(now, &effects)
+	switch {
+	case s.Fenced:
+		c.become(Fenced, &effects)
+	case s.Granted > 0 && s.Version == c.view.Members.Version:
+		g.until = max(g.until, s.Echo.Add(usable(s.Granted)))
+		c.extend(now, &effects)
+	case probed:
+		c.renew(now, g, &effects)
+	}
+	c.advance(now, &effects)
+	return effects
+}
+
+// Tick renews the lease, and notices when it has run out.
+func (c *HolderCore) Tick(now clock.Boot) HolderEffects {
+	var effects HolderEffects
+	c.advance(now, &effects)
+	return effects
+}
+
+// AskReplacement asks, for the next AskFor, that a server without trouble of its own fence this one.
+func (c *HolderCore) AskReplacement(now clock.Boot) { c.askedAt = now }
+
+// Surrender tells the grantors not to wait for the lease to run out. The gate must be closed for good already.
+func (c *HolderCore) Surrender(now clock.Boot) HolderEffects {
+	c.surrendered, c.state, c.renewAt = true, Fenced, now
+	return c.Tick(now)
+}
+
+func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
+	c.notice(now, effects)
+	if now >= c.renewAt {
+		c.renewAt = now.Add(c.base / renewalsPerLease)
+		for i := range c.grantors {
+			c.renew(now, &c.grantors[i], effects)
+		}
+	}
+	if c.state != Fenced {
+		c.judge(now, effects)
+	}
+}
+
+func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
+	if c.holding() && now >= c.until {
+		c.become(Suspended, effects)
+	}
+}
+
+func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffects) {
+	if c.state == Fenced && !c.surrendered {
+		return
+	}
+	r := Renewal{
+		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
+		Base: c.base, Lease: c.Lease(now),
+		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), Surrendered: c.surrendered,
+	}
+	if g.unanswered < deafAfter || c.surrendered {
+		r.GrantorRun = g.last.GrantorRun
+	}
+	g.unanswered++
+	effects.Send = append(effects.Send, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
+}
+
+// extend moves the deadline to the latest time that a majority's grants cover.
+func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
+	ends := make([]clock.Boot, 0, 8)
+	for i := range c.grantors {
+		ends = append(ends, c.grantors[i].until)
+	}
+	slices.Sort(ends)
+	until := ends[len(ends)-c.majority()]
+	if c.state == Fenced || until <= max(c.until, now) {
+		return
+	}
+	if c.state != 0 {
+		c.stretch(now, now.Sub(c.renewedAt))
+	}
+	c.until, c.renewedAt, effects.Extend = until, now, until
+	switch c.state {
+	case 0:
+		c.become(Granted, effects)
+	case Suspended:
+		c.become(Resumed, effects)
+	default:
+	}
+}
+
+// stretch keeps the lease well above the longest recent wait for a renewal, so that a server which is
+// getting slow, perhaps under the load of a takeover, is not the next to be taken over.
+func (c *HolderCore) stretch(now clock.Boot, waited time.Duration) {
+	if wanted := min(waited*5/2, longest(c.base)); wanted > c.base && wanted >= c.Lease(now) {
+		c.stretched, c.stretchedUntil = wanted, now.Add(stretchFor)
+	}
+}
+
+// judge turns a majority's findings into verdicts.
+func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
+	var quiet, reported []ident.Incarnation // One entry for each grantor that says so.
+	for i := range c.grantors {
+		s := &c.grantors[i].last
+		if s.Version != c.view.Members.Version {
+			continue
+		}
+		quiet = append(quiet, s.Findings.Quiet...)
+		if c.holding() && now.Sub(s.Echo) < c.base {
+			reported = append(reported, s.Findings.Lapsed...)
+			if !c.askedWithin(now, sympathyFor) {
+				reported = append(reported, s.Findings.Asking...)
+			}
+		}
+	}
+	for _, inc := range c.agreed(reported) {
+		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {
+			c.reportedAt[inc] = now
+			effects.Verdicts = append(effects.Verdicts, Verdict{Reported, inc})
+		}
+	}
+	for _, inc := range c.agreed(quiet) {
+		if c.view.Servers[inc].Fenced && !c.quiet[inc] {
+			c.quiet[inc] = true
+			effects.Verdicts = append(effects.Verdicts, Verdict{Quiet, inc})
+		}
+	}
+}
+
+// agreed returns the other incarnations that have a majority of the votes.
+func (c *HolderCore) agreed(votes []ident.Incarnation) []ident.Incarnation {
+	slices.Sort(votes)
+	var agreed []ident.Incarnation
+	for i, inc := range votes {
+		if last := i + c.majority() - 1; inc != c.self && last < len(votes) && votes[last] == inc {
+			agreed = append(agreed, inc)
+		}
+	}
+	return slices.Compact(agreed)
+}
+
+func (c *HolderCore) become(state Kind, effects *HolderEffects) {
+	if c.state != Fenced {
+		c.state = state
+		effects.Verdicts = append(effects.Verdicts, Verdict{state, c.self})
+	}
+}
+
+func (c *HolderCore) holding() bool { return c.state == Granted || c.state == Resumed }
+
+func (c *HolderCore) majority() int { return len(c.grantors)/2 + 1 }
+
+func (c *HolderCore) askedWithin(now clock.Boot, span time.Duration) bool {
+	return c.askedAt != 0 && now.Sub(c.askedAt) < span
+}
+
+func (c *HolderCore) grantor(name ident.NodeName) *grantorState {
+	for i := range c.grantors {
+		if c.grantors[i].member.Name == name {
+			return &c.grantors[i]
+		}
+	}
+	return nil
+}
+
+// follows reports whether s is newer than the other status, and so neither reordered nor replayed.
+func (s Status) follows(other Status) bool {
+	if s.Echo != other.Echo {
+		return s.Echo > other.Echo
+	}
+	return s.GrantorRun == other.GrantorRun && s.Serial > other.Serial
+}

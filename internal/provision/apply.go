@@ -1,0 +1,148 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"stayline/internal/codec"
+	"stayline/internal/directory"
+	"stayline/internal/directory/table"
+	"stayline/internal/store"
+)
+
+// Outcome is what a change did, and the first version that has it.
+type Outcome struct {
+	Version Version
+	Diff    directory.Diff
+}
+
+// Options adjust Apply.
+type Options struct {
+	DryRun bool
+	// Allow, if set, may refuse the change, given the version to which it would apply.
+	Allow func(*directory.Snapshot) error
+	// Progress, if set, is told how many of the change's chunks are stored.
+	Progress func(done, total int)
+}
+
+// Apply makes a change. If the change itself is wrong, the error is directory.Problems.
+func (p *Provisioning) Apply(ctx context.Context, change directory.Change, options Options) (Outcome, error) {
+	select {
+	case p.writing <- struct{}{}:
+		defer func() { <-p.writing }()
+	case <-ctx.Done():
+		return Outcome{}, ctx.Err()
+	}
+	for {
+		base, err := p.refresh(ctx)
+		if err != nil {
+			return Outcome{}, err
+		}
+		if options.Allow != nil {
+			if err := options.Allow(base.snapshot); err != nil {
+				return Outcome{}, err
+			}
+		}
+		next, diff, err := base.snapshot.With(change)
+		if err != nil || options.DryRun || slices.Equal(next.Table(), base.snapshot.Table()) {
+			return Outcome{base.Version, diff}, err
+		}
+		switched, err := p.write(ctx, base, next, options.Progress)
+		if err != nil {
+			return Outcome{}, err
+		}
+		if switched {
+			if err := p.sweep(ctx); err != nil {
+				p.config.Log.Warn("old provisioning stays in the store until the next change", "error", err)
+			}
+			return Outcome{base.Version + 1, diff}, nil
+		}
+	}
+}
+
+// write reports false if another change came first. Each of its writes is conditional on the base's manifest,
+// so a copy that arrives late cannot bring back a chunk that has been swept.
+func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.Snapshot, progress func(done, total int)) (bool, error) {
+	change := rand.Uint64()
+	m := manifest{Version: base.Version + 1, Recent: append([]uint64{change}, base.Recent[:min(len(base.Recent), recentChanges-1)]...)}
+	replaced, fresh := map[*table.Chunk]chunkID{}, map[chunkID]*table.Chunk{}
+	for i, chunk := range base.snapshot.Table() {
+		replaced[chunk] = base.Chunks[i]
+	}
+	for _, chunk := range next.Table() {
+		id, kept := replaced[chunk]
+		if !kept {
+			id = chunkID(rand.Uint64())
+			fresh[id] = chunk
+		}
+		delete(replaced, chunk)
+		m.Chunks = append(m.Chunks, id)
+	}
+	noteLitter := func(chunks []chunkID) store.Op {
+		return store.Op{Key: fmt.Sprintf("%s%016x", litterPrefix, change), Value: codec.Encode(litter{m.Version, chunks})}
+	}
+	txn := store.Txn{If: []store.Cond{{Key: manifestKey, Rev: base.rev}}}
+	ids, done := slices.Sorted(maps.Keys(fresh)), 0
+	for batch := range slices.Chunk(ids, chunksPerRequest) {
+		txn.Then = nil
+		if done == 0 {
+			txn.Then = []store.Op{noteLitter(ids)}
+		}
+		for _, id := range batch {
+			txn.Then = append(txn.Then, store.Op{Key: id.key(), Value: p.sealer.seal(id, fresh[id])})
+		}
+		if result, err := p.config.Store.Do(ctx, txn); err != nil || !result.OK {
+			return false, err
+		}
+		if done += len(batch); progress != nil {
+			progress(done, len(ids))
+		}
+	}
+	txn.Then = []store.Op{{Key: manifestKey, Value: codec.Encode(m)}, noteLitter(slices.Collect(maps.Values(replaced)))}
+	txn.Reads = []store.Query{{Key: manifestKey}}
+	result, err := p.config.Store.Do(ctx, txn)
+	if err != nil {
+		return false, err
+	}
+	stored, err := decodeManifest(result.Pages[0].Entries)
+	if err == nil && len(stored.Recent) > 0 && stored.Recent[0] == change {
+		p.install(stored, next)
+	}
+	return slices.Contains(stored.Recent, change), err
+}
+
+const deletesPerRequest = 1000
+
+// sweep deletes the chunks that no version, present or to come, can name.
+func (p *Provisioning) sweep(ctx context.Context) error {
+	result, err := p.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: manifestKey}, {Key: litterPrefix, Prefix: true}}})
+	if err != nil {
+		return err
+	}
+	m, err := decodeManifest(result.Pages[0].Entries)
+	if err != nil {
+		return err
+	}
+	var deletes []store.Op
+	for _, entry := range result.Pages[1].Entries {
+		old, err := codec.Decode[litter](entry.Value)
+		if err != nil {
+			return err
+		}
+		if old.After <= m.Version {
+			for _, id := range old.Chunks {
+				deletes = append(deletes, store.Op{Key: id.key(), Delete: true})
+			}
+			deletes = append(deletes, store.Op{Key: entry.Key, Delete: true})
+		}
+	}
+	for batch := range slices.Chunk(deletes, deletesPerRequest) {
+		if _, err := p.config.Store.Do(ctx, store.Txn{Then: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/directory"
+	"stayline/internal/directory/table"
+	"stayline/internal/keys"
+	"stayline/internal/store"
+)
+
+var versionGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "stayline_provisioning_version", Help: "The version of the provisioning that this node uses.",
+})
+
+// chunksPerRequest keeps a request small enough not to delay the store's other work.
+const chunksPerRequest = 8
+
+// Config is what Follow needs.
+type Config struct {
+	Store  store.Client
+	Secret keys.Secret
+	// Changed, if set, is called with each version that the node loads, the first included. It must not block.
+	Changed func(directory.Directory)
+	Log     *slog.Logger
+}
+
+// Provisioning is a node's copy of the directory, and the way to change it.
+type Provisioning struct {
+	config  Config
+	sealer  sealer
+	writing chan struct{} // Held by the node's one change in progress.
+
+	mu      sync.Mutex // Orders the writers of current.
+	current atomic.Pointer[loaded]
+}
+
+type loaded struct {
+	manifest
+	snapshot *directory.Snapshot
+	replaced chan struct{}
+}
+
+// Follow returns once it has loaded the provisioning, and keeps it current until ctx ends.
+func Follow(ctx context.Context, config Config) (*Provisioning, error) {
+	sealer, err := newSealer(config.Secret)
+	if err != nil {
+		return nil, err
+	}
+	p := &Provisioning{config: config, sealer: sealer, writing: make(chan struct{}, 1)}
+	if _, err := p.refresh(ctx); err != nil {
+		return nil, err
+	}
+	changed := make(chan struct{}, 1)
+	notify := func() {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+	go config.Store.Mirror(ctx, manifestKey, func(store.Revision, []store.Entry) { notify() })
+	go func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+			if _, err := p.refresh(ctx); err != nil && ctx.Err() == nil {
+				config.Log.Error("cannot load the provisioning; keeping the last version", "error", err)
+				time.AfterFunc(time.Second, notify)
+			}
+		}
+	}()
+	return p, nil
+}
+
+// Current returns the newest version that the node has loaded.
+func (p *Provisioning) Current() *directory.Snapshot { return p.current.Load().snapshot }
+
+// Version returns the version of Current.
+func (p *Provisioning) Version() Version { return p.current.Load().Version }
+
+// Await returns once the node has loaded a version, or a later one.
+func (p *Provisioning) Await(ctx context.Context, version Version) error {
+	for {
+		current := p.current.Load()
+		if current.Version >= version {
+			return nil
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Latest returns a version that has every change confirmed before the call.
+func (p *Provisioning) Latest(ctx context.Context) (*directory.Snapshot, error) {
+	current, err := p.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.snapshot, nil
+}
+
+var errChunkGone = errors.New("the store lacks a chunk of the provisioning")
+
+func (p *Provisioning) refresh(ctx context.Context) (*loaded, error) {
+	fetched := map[chunkID]*table.Chunk{}
+	var incomplete Version
+	for {
+		result, err := p.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: manifestKey}}})
+		if err != nil {
+			return nil, err
+		}
+		m, err := decodeManifest(result.Pages[0].Entries)
+		if err != nil {
+			return nil, err
+		}
+		if current := p.current.Load(); current != nil {
+			if current.Version >= m.Version {
+				return current, nil
+			}
+			for i, id := range current.Chunks {
+				fetched[id] = current.snapshot.Table()[i]
+			}
+		}
+		chunks, err := p.fetch(ctx, m.Chunks, fetched)
+		if errors.Is(err, errChunkGone) && m.Version != incomplete {
+			incomplete = m.Version // A newer version has replaced it meanwhile.
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		return p.install(m, directory.Open(chunks)), nil
+	}
+}
+
+func (p *Provisioning) fetch(ctx context.Context, ids []chunkID, fetched map[chunkID]*table.Chunk) (table.Table, error) {
+	missing := slices.DeleteFunc(slices.Clone(ids), func(id chunkID) bool { return fetched[id] != nil })
+	for batch := range slices.Chunk(missing, chunksPerRequest) {
+		var txn store.Txn
+		for _, id := range batch {
+			txn.Reads = append(txn.Reads, store.Query{Key: id.key()})
+		}
+		result, err := p.config.Store.Do(ctx, txn)
+		if err != nil {
+			return nil, err
+		}
+		for i, page := range result.Pages {
+			if len(page.Entries) == 0 {
+				return nil, errChunkGone
+			}
+			if fetched[batch[i]], err = p.sealer.open(page.Entries[0]); err != nil {
+				return nil, err
+			}
+		}
+	}
+	chunks := make(table.Table, len(ids))
+	for i, id := range ids {
+		chunks[i] = fetched[id]
+	}
+	return chunks, nil
+}
+
+func (p *Provisioning) install(m manifest, snapshot *directory.Snapshot) *loaded {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	previous := p.current.Load()
+	if previous != nil && previous.Version >= m.Version {
+		return previous
+	}
+	next := &loaded{m, snapshot, make(chan struct{})}
+	if p.config.Changed != nil {
+		p.config.Changed(snapshot)
+	}
+	p.current.Store(next)
+	versionGauge.Set(float64(m.Version))
+	if previous != nil {
+		close(previous.replaced)
+	}
+	return next
+}

@@ -1,0 +1,86 @@
+// Package provision keeps the directory in the store and in every node's memory.
+//
+// The directory's chunks are immutable, and one manifest lists those of the current version. A change writes
+// its new chunks and then switches the manifest, on condition that nobody else has. So a change is never half
+// visible, and none is lost to another. Chunks are sealed, since they hold digest hashes and trunks' passwords.
+package provision
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+
+	"stayline/internal/codec"
+	"stayline/internal/directory/table"
+	"stayline/internal/keys"
+	"stayline/internal/store"
+)
+
+const (
+	manifestKey = "provision/manifest"
+	chunkPrefix = "provision/chunk/"
+	// An entry under litterPrefix lists chunks to delete once a version has been reached.
+	litterPrefix = "provision/litter/"
+)
+
+// Version counts the changes of the provisioning.
+type Version uint64
+
+// chunkID is random, and never reused.
+type chunkID uint64
+
+func (id chunkID) key() string { return fmt.Sprintf("%s%016x", chunkPrefix, uint64(id)) }
+
+type manifest struct {
+	Version Version   `cbor:"1,keyasint"`
+	Chunks  []chunkID `cbor:"2,keyasint"`
+	// Recent names the latest changes, so that a writer whose switch timed out can tell whether it applied.
+	Recent []uint64 `cbor:"3,keyasint"`
+	rev    store.Revision
+}
+
+const recentChanges = 64
+
+func decodeManifest(entries []store.Entry) (manifest, error) {
+	if len(entries) == 0 {
+		return manifest{}, nil
+	}
+	entry := entries[len(entries)-1]
+	m, err := codec.Decode[manifest](entry.Value)
+	m.rev = entry.Rev
+	return m, err
+}
+
+// litter is written before a change's first chunk, and lists them all: if the change never switches, they go
+// when another reaches its version. The switch rewrites it to list the chunks that it replaced.
+type litter struct {
+	After  Version   `cbor:"1,keyasint"`
+	Chunks []chunkID `cbor:"2,keyasint"`
+}
+
+type sealer struct{ aead cipher.AEAD }
+
+func newSealer(secret keys.Secret) (sealer, error) {
+	block, err := aes.NewCipher(secret.Derive("provisioning"))
+	if err != nil {
+		return sealer{}, err
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return sealer{aead}, err
+}
+
+func (s sealer) seal(id chunkID, chunk *table.Chunk) []byte {
+	return codec.Encode(s.aead.Seal(nil, nil, chunk.Bytes(), []byte(id.key())))
+}
+
+func (s sealer) open(entry store.Entry) (*table.Chunk, error) {
+	sealed, err := codec.Decode[[]byte](entry.Value)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", entry.Key, err)
+	}
+	data, err := s.aead.Open(sealed[:0], nil, sealed, []byte(entry.Key))
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or sealed with another cluster's secret: %w", entry.Key, err)
+	}
+	return table.ParseChunk(data)
+}

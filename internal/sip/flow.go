@@ -1,7 +1,10 @@
 // Package sip holds what every user of SIP shares: flows, and parsing into sipgo's message types.
 package sip
 
-import "net/netip"
+import (
+	"net/netip"
+	"strings"
+)
 
 // Transport is the protocol under SIP.
 type Transport uint8
@@ -30,4 +33,39 @@ type Packet struct {
 	// Dial is the host name to connect to and verify when the flow has no connection. It is empty for
 	// phones, which are reached only over connections that they opened.
 	Dial string `cbor:"3,keyasint,omitempty"`
+}
+
+// ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.
+func ParseTransport(name string) Transport {
+	switch strings.ToUpper(name) {
+	case "TCP":
+		return TCP
+	case "TLS":
+		return TLS
+	}
+	return UDP
+}
+
+// Sequence is where a TCP connection stands, seen from the service address. With it a server that never
+// had the connection can make the phone notice that it is gone. The zero value means unknown.
+type Sequence struct {
+	Send    uint32 `cbor:"1,keyasint,omitempty"`
+	Receive uint32 `cbor:"2,keyasint,omitempty"`
+}
+
+// DefaultPort returns the port that applies when a URI names none (RFC 3261 §19.1.2).
+func (t Transport) DefaultPort() uint16 {
+	if t == TLS {
+		return 5061
+	}
+	return 5060
+}
+
+// Literal reads a host that is an IP address, with or without a port, and so needs no lookup.
+func (t Transport) Literal(host string) (netip.AddrPort, bool) {
+	if remote, err := netip.ParseAddrPort(host); err == nil {
+		return remote, true
+	}
+	ip, err := netip.ParseAddr(host)
+	return netip.AddrPortFrom(ip, t.DefaultPort()), err == nil
 }

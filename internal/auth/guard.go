@@ -1,0 +1,202 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/md5" //nolint:gosec // RFC 3261 §22.4 requires it, and most phones know nothing else.
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+	"github.com/icholy/digest"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/sip"
+)
+
+var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "stayline_auth_refusals_total",
+	Help: "Requests whose credentials were refused, by reason: wrong, throttled or replayed.",
+}, []string{"reason"})
+
+// Guard checks new requests for one incarnation. It is safe for concurrent use.
+type Guard struct {
+	mu       sync.Mutex
+	nonces   *nonces
+	throttle *throttle
+	hosts    map[string][]netip.AddrPort
+	// usual is how each tenant's last proven phone was challenged. Extensions that do not exist are
+	// challenged alike, so that an imported realm does not give the real ones away.
+	usual map[string]scheme
+}
+
+// scheme is what a challenge reveals about an account.
+type scheme struct{ realm, algorithm string }
+
+// The digest algorithms (RFC 8760).
+const (
+	algorithmMD5    = "MD5"
+	algorithmSHA256 = "SHA-256"
+)
+
+// NewGuard returns a guard that accepts the nonces of every guard with the same secret.
+func NewGuard(secret keys.Secret, self ident.Incarnation) *Guard {
+	return &Guard{nonces: newNonces(secret.Derive("digest nonce"), self), throttle: newThrottle(), usual: map[string]scheme{}}
+}
+
+// account is whom a request claims to come from. Its phone is empty if there is no such extension.
+type account struct {
+	Caller
+	domain string
+	phone  directory.Phone
+}
+
+// Claimed returns whom a request says that it comes from, unproven. The Tenant is empty for an unknown domain.
+func Claimed(dir directory.Directory, request *sipgo.Request) Caller {
+	return claimedAccount(dir, request).Caller
+}
+
+func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
+	uri := request.From().Address
+	if request.Method == sipgo.REGISTER {
+		uri = request.To().Address
+	}
+	claimed := account{Caller: Caller{Extension: sip.User(uri)}, domain: strings.ToLower(uri.Host)}
+	if tenant, found := dir.TenantByDomain(claimed.domain); found {
+		claimed.Tenant, claimed.domain = tenant.Name, tenant.Domain
+		claimed.phone, _ = dir.Phone(tenant.Name, claimed.Extension)
+	}
+	return claimed
+}
+
+func (a *account) exists() bool { return a.phone.Extension != "" }
+
+// Check returns who sent a request that is outside any dialog, or else the challenge or refusal to send.
+// An unknown domain, an unknown extension and a wrong password all get the same answers.
+func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (Caller, *sip.Packet) {
+	claimed := claimedAccount(dir, request)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	names := asRegistrar
+	if request.Method != sipgo.REGISTER {
+		names = asProxy
+		// A phone may share its IP address with a trunk, but not the port too.
+		if trunk, exact := g.trunkAt(dir, request, flow); exact || trunk != "" && !claimed.exists() {
+			return Caller{Trunk: trunk}, nil
+		}
+	}
+	offer := g.schemeFor(&claimed)
+	refuse := func(code int, reason string, headers ...sipgo.Header) (Caller, *sip.Packet) {
+		packet := sip.Reply(request, flow, code, reason, headers...)
+		return Caller{}, &packet
+	}
+	challenge := func(stale bool) (Caller, *sip.Packet) {
+		value := digest.Challenge{
+			Realm: offer.realm, Nonce: g.nonces.issue(now, request, flow), Algorithm: offer.algorithm, QOP: []string{"auth"}, Stale: stale,
+		}
+		return refuse(names.code, names.reason, sipgo.NewHeader(names.challenge, value.String()))
+	}
+
+	credentials := credentialsFor(request, offer.realm)
+	if credentials == nil {
+		return challenge(false)
+	}
+	// The nonce comes first. It proves the source, so a forged one can neither guess nor get another throttled.
+	nonce, fresh := g.nonces.open(now, credentials.Nonce, request, flow)
+	if !fresh {
+		return challenge(true)
+	}
+	attempt := attempt{caller: claimed.Caller, source: flow.Remote}
+	if !g.throttle.allows(now, attempt) {
+		refusals.WithLabelValues("throttled").Inc()
+		return refuse(sipgo.StatusForbidden, "Too Many Wrong Passwords", sipgo.NewHeader("Retry-After", "60"))
+	}
+	if !claimed.proves(credentials, request) {
+		refusals.WithLabelValues("wrong").Inc()
+		g.throttle.failed(now, attempt)
+		return refuse(sipgo.StatusForbidden, "Forbidden")
+	}
+	if !g.nonces.spend(now, nonce, credentials, request, flow) {
+		refusals.WithLabelValues("replayed").Inc()
+		return challenge(true)
+	}
+	g.throttle.trust(attempt)
+	g.usual[claimed.Tenant] = offer
+	return claimed.Caller, nil
+}
+
+// Trust says that the phone proved itself from source to an earlier server, so that others' guessing
+// does not hold it up here.
+func (g *Guard) Trust(phone Caller, source netip.AddrPort) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.throttle.trust(attempt{caller: phone, source: source})
+}
+
+// schemeFor offers one algorithm only, because common phones give up on a challenge that lists one they lack.
+func (g *Guard) schemeFor(claimed *account) scheme {
+	offer := scheme{realm: cmp.Or(claimed.phone.Realm, claimed.domain), algorithm: algorithmMD5}
+	switch {
+	case !claimed.exists():
+		return cmp.Or(g.usual[claimed.Tenant], offer)
+	case claimed.phone.HA1 == "":
+		offer.algorithm = algorithmSHA256
+	}
+	return offer
+}
+
+// credentialsFor takes either header, as phones that reuse a registration's nonce for a call mix them up.
+func credentialsFor(request *sipgo.Request, realm string) *digest.Credentials {
+	for _, name := range []string{asProxy.response, asRegistrar.response} {
+		for _, value := range sip.Values(request, name) {
+			if credentials, err := digest.ParseCredentials(value); err == nil && credentials.Realm == realm && credentials.Nonce != "" {
+				return credentials
+			}
+		}
+	}
+	return nil
+}
+
+// proves checks the response of RFC 7616 §3.4.1. It does the same work for an account that does not exist.
+func (a *account) proves(c *digest.Credentials, request *sipgo.Request) bool {
+	hash, secret := md5Hex, a.phone.HA1
+	if strings.EqualFold(c.Algorithm, algorithmSHA256) {
+		hash, secret = sha256Hex, a.phone.HA1SHA256
+	}
+	middle := c.Nonce
+	if c.QOP != "" {
+		middle = fmt.Sprintf("%s:%08x:%s:%s", c.Nonce, c.Nc, c.Cnonce, c.QOP)
+	}
+	want := hash(secret + ":" + middle + ":" + hash(string(request.Method)+":"+c.URI))
+	return subtle.ConstantTimeCompare([]byte(want), []byte(strings.ToLower(c.Response))) == 1 &&
+		secret != "" && c.Username == cmp.Or(a.phone.AuthUser, a.phone.Extension) && coversTarget(c.URI, request)
+}
+
+// coversTarget keeps credentials for one number from being used for another. Hosts may differ: proxies
+// rewrite them, and some clients sign only the server's address.
+func coversTarget(signed string, request *sipgo.Request) bool {
+	var uri sipgo.Uri
+	if sipgo.ParseUri(signed, &uri) != nil {
+		return false
+	}
+	return sip.User(uri) == "" || sip.User(uri) == sip.User(request.Recipient)
+}
+
+func md5Hex(text string) string {
+	sum := md5.Sum([]byte(text)) //nolint:gosec // See the import.
+	return hex.EncodeToString(sum[:])
+}
+
+func sha256Hex(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:])
+}

@@ -1,0 +1,208 @@
+package sip
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+)
+
+// The limits on one message. Past them a request gets 513.
+const (
+	MaxMessage = 32 << 10
+	MaxHeaders = 256 // Each value of a Via, Contact or route list counts.
+)
+
+// Malformed says why a message was refused.
+type Malformed struct {
+	Code   int
+	Reason string // Our own words, fit for a status line.
+	// Request is set if enough of a request was read to answer it with Reply.
+	Request *sipgo.Request
+}
+
+func (m *Malformed) Error() string { return fmt.Sprintf("%d %s", m.Code, m.Reason) }
+
+func badRequest(reason string) *Malformed {
+	return &Malformed{Code: sipgo.StatusBadRequest, Reason: reason}
+}
+
+func tooLarge() *Malformed {
+	return &Malformed{Code: sipgo.StatusMessageTooLarge, Reason: "Message Too Large"}
+}
+
+var (
+	headerParser = sipgo.HeadersParser(sipgo.DefaultHeadersParser())
+	crlf         = []byte("\r\n")
+	blankLine    = []byte("\r\n\r\n")
+)
+
+// Parse reads one message, and keeps no reference to data. The message has a Via and exactly one From, To,
+// Call-ID and CSeq. Compact header names are spelt out, and the names of those headers' and Contact's
+// parameters are in lower case. The error is a *Malformed.
+func Parse(data []byte) (sipgo.Message, error) {
+	head, body, complete := bytes.Cut(bytes.TrimLeft(data, "\r\n"), blankLine)
+	startLine, fields, _ := bytes.Cut(head, crlf)
+	message, fault := parseStartLine(startLine)
+	if message == nil {
+		return nil, fault
+	}
+	// The headers are read even after a fault, because a refusal has to repeat them.
+	headerFault := parseHeaders(message, fields)
+	switch {
+	case len(data) > MaxMessage:
+		fault = tooLarge()
+	case fault != nil:
+	case headerFault != nil:
+		fault = headerFault
+	case !complete:
+		fault = badRequest("Missing Empty Line")
+	default:
+		fault = finish(message, body)
+	}
+	if fault == nil {
+		return message, nil
+	}
+	if request, ok := message.(*sipgo.Request); ok && !request.IsAck() && request.Via() != nil {
+		fault.Request = request
+	}
+	return nil, fault
+}
+
+// parseStartLine returns no message if the line is not SIP at all.
+func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
+	first, rest, _ := strings.Cut(string(line), " ")
+	if bytes.ContainsAny(line, "\r\n") {
+		return nil, badRequest("Bad Line Ending")
+	}
+	if strings.EqualFold(first, "SIP/2.0") {
+		digits, reason, _ := strings.Cut(rest, " ")
+		code, err := strconv.Atoi(digits)
+		if err != nil || code < 100 || code > 699 {
+			return nil, badRequest("Bad Status Code")
+		}
+		return sipgo.NewResponse(code, reason), nil
+	}
+	target, version, _ := strings.Cut(rest, " ")
+	if !isToken(first) || !strings.Contains(strings.ToUpper(version), "SIP/") {
+		return nil, badRequest("Not SIP")
+	}
+	request := sipgo.NewRequest(sipgo.RequestMethod(first), sipgo.Uri{})
+	switch err := sipgo.ParseUri(target, &request.Recipient); {
+	case err != nil || !validURI(&request.Recipient) || strings.Contains(version, " "):
+		return request, badRequest("Bad Request Line")
+	case !strings.EqualFold(version, "SIP/2.0"):
+		return request, &Malformed{Code: sipgo.StatusVersionNotSupported, Reason: "Version Not Supported"}
+	}
+	return request, nil
+}
+
+// parseHeaders adds every header that it can read, and returns the first fault.
+func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
+	var (
+		count  int
+		parsed []sipgo.Header
+		line   = make([]byte, 0, 256)
+		once   = map[string]bool{}
+	)
+	for field := range unfold(fields) {
+		name, value, found := bytes.Cut(field, []byte(":"))
+		kind := kindOf(bytes.TrimRight(name, " \t"))
+		if !found || !isToken(kind.name) || bytes.ContainsAny(value, "\r\n") {
+			fault = firstOf(fault, badRequest("Bad Header Line"))
+			continue
+		}
+		if kind.single {
+			if once[kind.name] {
+				fault = firstOf(fault, badRequest("Repeated "+kind.name))
+				continue
+			}
+			once[kind.name] = true
+		}
+		for item := range kind.items(bytes.TrimSpace(value)) {
+			if count++; count > MaxHeaders {
+				return tooLarge()
+			}
+			line = kind.appendTidy(append(append(line[:0], kind.name...), ':'), item)
+			var err error
+			if parsed, err = headerParser.ParseHeader(parsed[:0], line); err != nil || len(parsed) != 1 || !valid(parsed[0]) {
+				fault = firstOf(fault, badRequest("Bad "+kind.name))
+				continue
+			}
+			message.AppendHeader(parsed[0])
+		}
+	}
+	return fault
+}
+
+func firstOf(earlier, later *Malformed) *Malformed {
+	if earlier != nil {
+		return earlier
+	}
+	return later
+}
+
+// valid catches what sipgo's parser lets through.
+func valid(header sipgo.Header) bool {
+	switch h := header.(type) {
+	case *sipgo.ViaHeader:
+		return h.Host != "" && h.Transport != "" && validPort(h.Port)
+	case *sipgo.FromHeader:
+		return validURI(&h.Address)
+	case *sipgo.ToHeader:
+		return validURI(&h.Address)
+	case *sipgo.ContactHeader:
+		return h.Address.Wildcard || validURI(&h.Address)
+	case *sipgo.RecordRouteHeader:
+		return validURI(&h.Address)
+	}
+	return true
+}
+
+func validURI(uri *sipgo.Uri) bool {
+	const delimiters = " \t<>\""
+	return uri.Scheme != "" && (uri.Host != "" || uri.Raw() != "") && !uri.Wildcard && validPort(uri.Port) &&
+		!strings.ContainsAny(uri.User, delimiters) && !strings.ContainsAny(uri.Host, delimiters) &&
+		!strings.ContainsAny(uri.Raw(), delimiters)
+}
+
+func validPort(port int) bool { return 0 <= port && port <= 65535 }
+
+// finish checks the mandatory headers (RFC 3261 §8.1.1) and attaches the body (§18.3).
+func finish(message sipgo.Message, body []byte) *Malformed {
+	if message.Via() == nil || message.From() == nil || message.To() == nil || message.CallID() == nil || message.CSeq() == nil {
+		return badRequest("Missing Via, From, To, Call-ID or CSeq")
+	}
+	if request, ok := message.(*sipgo.Request); ok && request.CSeq().MethodName != request.Method {
+		return badRequest("CSeq Names Another Method")
+	}
+	if length := message.ContentLength(); length != nil {
+		if int(*length) > len(body) {
+			return badRequest("Body Shorter Than Content-Length")
+		}
+		body = body[:*length]
+	}
+	if len(body) > 0 {
+		message.SetBody(bytes.Clone(body))
+	}
+	return nil
+}
+
+// BodyLength returns the Content-Length of a message's head, which frames it on a stream. Without that
+// header there is no body.
+func BodyLength(head []byte) (int, error) {
+	for field := range unfold(head) {
+		name, value, _ := bytes.Cut(field, []byte(":"))
+		if name = bytes.TrimRight(name, " \t"); bytes.EqualFold(name, []byte("content-length")) || bytes.EqualFold(name, []byte("l")) {
+			length, err := strconv.ParseUint(string(bytes.TrimSpace(value)), 10, 31)
+			if err != nil {
+				return 0, errors.New("bad Content-Length")
+			}
+			return int(length), nil
+		}
+	}
+	return 0, nil
+}

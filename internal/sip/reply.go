@@ -1,0 +1,84 @@
+package sip
+
+import (
+	"bytes"
+	"hash/fnv"
+	"strconv"
+
+	sipgo "github.com/emiago/sipgo/sip"
+)
+
+// Reply answers a request without keeping state: a retransmission gets the same bytes (RFC 3261 §8.2.7).
+// The answer goes back along the flow whatever Via says, because only that passes a NAT.
+func Reply(request *sipgo.Request, flow Flow, code int, reason string, headers ...sipgo.Header) Packet {
+	return NewReplier(request, flow).Reply(code, reason, headers...)
+}
+
+// Replier holds the little that is needed to answer a request later.
+type Replier struct {
+	flow Flow
+	echo []byte // The headers that every response repeats.
+}
+
+// NewReplier copies from the request, which need not be kept.
+func NewReplier(request *sipgo.Request, flow Flow) Replier {
+	echo := bytes.NewBuffer(make([]byte, 0, 384))
+	for _, via := range Vias(request, flow) {
+		echo.WriteString("Via: ")
+		echo.WriteString(via)
+		echo.Write(crlf)
+	}
+	for _, header := range request.Headers() {
+		switch header.(type) {
+		case *sipgo.FromHeader, *sipgo.CallIDHeader, *sipgo.CSeqHeader:
+			header.StringWrite(echo)
+			echo.Write(crlf)
+		}
+	}
+	if to := request.To(); to != nil {
+		tag := fnv.New64a()
+		_, _ = tag.Write(echo.Bytes())
+		to.StringWrite(echo)
+		if !to.Params.Has("tag") {
+			echo.WriteString(";tag=" + strconv.FormatUint(tag.Sum64(), 36))
+		}
+		echo.Write(crlf)
+	}
+	return Replier{flow: flow, echo: echo.Bytes()}
+}
+
+// Reply returns a response without a body.
+func (r Replier) Reply(code int, reason string, headers ...sipgo.Header) Packet {
+	out := bytes.NewBuffer(make([]byte, 0, len(r.echo)+256))
+	out.WriteString("SIP/2.0 " + strconv.Itoa(code) + " " + reason + "\r\n")
+	out.Write(r.echo)
+	for _, header := range headers {
+		header.StringWrite(out)
+		out.Write(crlf)
+	}
+	out.WriteString("Content-Length: 0\r\n\r\n")
+	return Packet{Flow: r.flow, Data: out.Bytes()}
+}
+
+// Vias returns the Via values for a response. The first says where the request came from (RFC 3581 §4).
+func Vias(request *sipgo.Request, flow Flow) []string {
+	var values []string
+	for _, header := range request.Headers() {
+		via, ok := header.(*sipgo.ViaHeader)
+		if !ok {
+			continue
+		}
+		if values == nil {
+			via = via.Clone()
+			source := flow.Remote.Addr().String()
+			if via.Params.Has("rport") {
+				via.Params.Add("rport", strconv.Itoa(int(flow.Remote.Port())))
+			}
+			if via.Params.Has("rport") || via.Host != source {
+				via.Params.Add("received", source)
+			}
+		}
+		values = append(values, via.Value())
+	}
+	return values
+}

@@ -79,6 +79,7 @@ type View struct {
 	Rev       store.Revision
 	Servers   map[ident.Incarnation]Server
 	Addresses map[netip.Addr]Address
+	Trunks    map[string]Trunk
 	Members   Members
 	Last      ident.Incarnation // The newest incarnation ever made.
 	lastRev   store.Revision
@@ -119,6 +120,8 @@ func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
 	next.Servers, next.Addresses = map[ident.Incarnation]Server{}, map[netip.Addr]Address{}
 	maps.Copy(next.Servers, v.Servers)
 	maps.Copy(next.Addresses, v.Addresses)
+	next.Trunks = map[string]Trunk{}
+	maps.Copy(next.Trunks, v.Trunks)
 	for _, entry := range changes {
 		if err := next.apply(entry); err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Key, err)
@@ -132,6 +135,7 @@ func (v *View) apply(entry store.Entry) (err error) {
 	case entry.Deleted:
 		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
 		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })
+		maps.DeleteFunc(v.Trunks, func(_ string, t Trunk) bool { return t.Key() == entry.Key })
 	case entry.Key == MembersKey:
 		v.Members, err = codec.Decode[Members](entry.Value)
 	case entry.Key == lastKey:
@@ -147,6 +151,11 @@ func (v *View) apply(entry store.Entry) (err error) {
 		address, err = codec.Decode[Address](entry.Value)
 		address.Rev = entry.Rev
 		v.Addresses[address.IP] = address
+	case strings.HasPrefix(entry.Key, trunkPrefix):
+		var trunk Trunk
+		trunk, err = codec.Decode[Trunk](entry.Value)
+		trunk.Rev = entry.Rev
+		v.Trunks[trunk.Name] = trunk
 	}
 	return err
 }

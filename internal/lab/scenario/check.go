@@ -11,7 +11,7 @@ import (
 const (
 	MaxServers = 200
 	MaxPhones  = 2_000_000
-	MaxTrunks  = 800
+	MaxTrunks  = 600
 	maxSeconds = 7 * 24 * 3600
 )
 

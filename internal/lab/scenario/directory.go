@@ -49,7 +49,7 @@ func (p *Population) destination(phone int) directory.Destination {
 
 func (p *Population) provision(tenant Tenant) directory.Tenant {
 	s := p.scenario
-	ring := int(s.Ring[1]) + 15 // Callers give up before the server does.
+	ring := int(s.Ring[1]) + 30 // Callers give up before the server does.
 	entry := directory.Tenant{
 		Name: tenant.Name, Domain: tenant.Domain, CallerID: p.Phones[tenant.Phones[0]].Direct,
 		Allow: []string{"+"}, MaxCalls: unlimited, MaxCallSeconds: int(s.Length().Seconds()) + 3600,

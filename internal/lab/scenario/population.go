@@ -80,7 +80,7 @@ type Trunk struct {
 	Weight             float64 // Its share of carrier calls.
 	Registers          bool    // It has a single registration, and takes calls only from there.
 	Username, Password string
-	Prefix             string // Numbers that start with it, and have four digits more, are routed to this trunk.
+	Prefix             string // Numbers that start with it, and have seven digits more, are routed to this trunk.
 	Server, Slot       int    // The address to which it is pinned, as for a Phone.
 	RTT                time.Duration
 	Quirks             Quirks
@@ -171,7 +171,7 @@ func (p *Population) addGroups(random *rand.Rand) {
 		if s.CallMix.Forwarded > 0 && s.Trunks > 0 {
 			tenant.ForwardTrunk = trunks.Pick(random)
 			tenant.ForwardNumber = publicNumber(forwardArea, t)
-			tenant.ForwardTo = fmt.Sprintf("%s%04d", p.Trunks[tenant.ForwardTrunk].Prefix, t%10_000)
+			tenant.ForwardTo = fmt.Sprintf("%s%07d", p.Trunks[tenant.ForwardTrunk].Prefix, lastSubscriber-t)
 		}
 	}
 }
@@ -205,16 +205,16 @@ func (q QuirkShares) draw(random *rand.Rand) Quirks {
 
 func password(random *rand.Rand) string { return "p" + strconv.FormatUint(random.Uint64(), 36) }
 
-// Public numbers are North American, with area codes that the plan keeps unassigned (N9X).
+// Tenants' numbers are North American, with area codes that the plan keeps unassigned (N9X).
 const (
 	directArea      = 290
 	numberArea      = 291
 	groupArea       = 292
 	forwardArea     = 293
 	firstSubscriber = 2_000_000
+	lastSubscriber  = 9_999_999
 )
 
 func publicNumber(area, n int) string { return fmt.Sprintf("+1%d%07d", area, firstSubscriber+n) }
 
-// outboundPrefix is an area code and an exchange, which leaves four digits.
-func outboundPrefix(trunk int) string { return fmt.Sprintf("+1390%03d", 200+trunk) }
+func outboundPrefix(trunk int) string { return fmt.Sprintf("+1%03d", 300+trunk) }

@@ -1,0 +1,146 @@
+package network
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// Cut drops frames between a group of hosts and everyone else, silently.
+type Cut struct {
+	Hosts              []Host // They still reach each other.
+	Cluster, Endpoints bool   // Whom they are cut from.
+	Incoming, Outgoing bool
+	Loss               float64 // The share of frames dropped.
+}
+
+// Cut applies to all its hosts at one instant, and lasts until heal is called.
+func (n *Network) Cut(cut Cut) (heal func() error, err error) {
+	f := n.filter
+	heal = func() error {
+		return f.change(func() { f.cuts = slices.DeleteFunc(f.cuts, func(c *Cut) bool { return c == &cut }) })
+	}
+	return heal, f.change(func() { f.cuts = append(f.cuts, &cut) })
+}
+
+// filter is the bridge's rule set. Frames between hosts pass its forward hook, and those from and to
+// endpoints its output and input hooks.
+type filter struct {
+	table                  *nftables.Table
+	forward, input, output *nftables.Chain
+
+	mu   sync.Mutex
+	conn *nftables.Conn
+	cuts []*Cut
+}
+
+func newFilter() (*filter, error) {
+	conn, err := nftables.New(nftables.AsLasting())
+	if err != nil {
+		return nil, err
+	}
+	f := &filter{conn: conn, table: conn.AddTable(&nftables.Table{Name: "lab", Family: nftables.TableFamilyBridge})}
+	f.forward = f.chain(f.table, "forward", nftables.ChainHookForward, nftables.ChainPriorityFilter)
+	f.input = f.chain(f.table, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter)
+	f.output = f.chain(f.table, "output", nftables.ChainHookOutput, nftables.ChainPriorityFilter)
+	if err := conn.Flush(); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *filter) close() { _ = f.conn.CloseLasting() }
+
+func (f *filter) chain(table *nftables.Table, name string, hook *nftables.ChainHook, priority *nftables.ChainPriority) *nftables.Chain {
+	return f.conn.AddChain(&nftables.Chain{Table: table, Name: name, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: priority})
+}
+
+func (f *filter) rule(chain *nftables.Chain, parts ...[]expr.Any) {
+	f.conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(parts...)})
+}
+
+// change edits the list of cuts and replaces the rules in one transaction.
+func (f *filter) change(edit func()) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	edit()
+	f.conn.FlushTable(f.table)
+	for _, cut := range f.cuts {
+		f.addRules(cut)
+	}
+	return f.conn.Flush()
+}
+
+// addRules knows a frame's sender by its MAC address and its receiver by the port, which both hold for a frame
+// that comes out of a delay line. It lets frames into a delay line, so that none is judged twice.
+func (f *filter) addRules(cut *Cut) {
+	drop := dropShare(cut.Loss)
+	var fromOutside []expr.Any
+	toOutside := meta(expr.MetaKeyOIFNAME, expr.CmpOpNeq, []byte(tapPrefix))
+	for _, host := range cut.Hosts {
+		fromOutside = append(fromOutside, sender(expr.CmpOpNeq, host)...)
+		toOutside = append(toOutside, receiver(expr.CmpOpNeq, host)...)
+	}
+	for _, host := range cut.Hosts {
+		from, to := sender(expr.CmpOpEq, host), receiver(expr.CmpOpEq, host)
+		if cut.Cluster && cut.Outgoing {
+			f.rule(f.forward, from, toOutside, drop)
+		}
+		if cut.Cluster && cut.Incoming {
+			f.rule(f.forward, to, fromOutside, drop)
+		}
+		if cut.Endpoints && cut.Outgoing {
+			f.rule(f.input, from, drop)
+		}
+		if cut.Endpoints && cut.Incoming {
+			f.rule(f.output, to, drop)
+		}
+	}
+}
+
+// DropOutOfWindow makes the gateway track TCP as a NAT does, and drop segments outside the window.
+func (n *Network) DropOutOfWindow() error {
+	f := n.filter
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	table := f.conn.AddTable(&nftables.Table{Name: "nat", Family: nftables.TableFamilyIPv4})
+	untracked := append(meta(expr.MetaKeyL4PROTO, expr.CmpOpNeq, []byte{unix.IPPROTO_TCP}), &expr.Notrack{})
+	f.rule(f.chain(table, "arriving", nftables.ChainHookPrerouting, nftables.ChainPriorityRaw), untracked)
+	f.rule(f.chain(table, "leaving", nftables.ChainHookOutput, nftables.ChainPriorityRaw), untracked)
+	f.rule(f.chain(table, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter), []expr.Any{
+		&expr.Ct{Key: expr.CtKeySTATE, Register: 1},
+		&expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, expr.CtStateBitINVALID)},
+	}, dropShare(1))
+	return f.conn.Flush()
+}
+
+func sender(op expr.CmpOp, host Host) []expr.Any {
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseLLHeader, Offset: 6, Len: 6},
+		&expr.Cmp{Op: op, Register: 1, Data: host.mac()},
+	}
+}
+
+func receiver(op expr.CmpOp, host Host) []expr.Any {
+	return meta(expr.MetaKeyOIFNAME, op, []byte(host.port()+"\x00"))
+}
+
+// meta compares as many bytes as data has.
+func meta(key expr.MetaKey, op expr.CmpOp, data []byte) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Cmp{Op: op, Register: 1, Data: data}}
+}
+
+func dropShare(share float64) []expr.Any {
+	drop := &expr.Verdict{Kind: expr.VerdictDrop}
+	if share >= 1 {
+		return []expr.Any{drop}
+	}
+	// The comparison reads the random bytes as one big-endian number, which is as random in any order.
+	threshold := binary.BigEndian.AppendUint32(nil, uint32(share*(1<<32)))
+	return append(meta(expr.MetaKeyPRANDOM, expr.CmpOpLt, threshold), drop)
+}

@@ -1,0 +1,180 @@
+package network_test
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/mdlayher/arp"
+
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/network/networktest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// floating is on every host's link.
+var floating = network.Host(0).ServiceAddress(0)
+
+// lan is three hosts, of which the last is at another site, with a socket on each and one for an endpoint.
+type lan struct {
+	*network.Network
+	t        *testing.T
+	hosts    [3]*net.UDPConn
+	endpoint *net.UDPConn
+}
+
+func newLAN(t *testing.T, config network.Config) *lan {
+	config.Sites = []int{0, 0, 1}
+	n, err := network.New(t.Context(), config)
+	if err != nil {
+		t.Skipf("no lab network on this machine: %v", err)
+	}
+	t.Cleanup(n.Close)
+	l := &lan{Network: n, t: t}
+	for host := range network.Host(3) {
+		must(t, n.Boot(host, []netip.Addr{floating}))
+		l.hosts[host] = l.listen(host, host.IP())
+	}
+	l.endpoint, err = net.ListenUDP("udp4", &net.UDPAddr{IP: network.EndpointNet(1).Addr().Next().AsSlice()})
+	must(t, err)
+	for _, host := range l.hosts {
+		for deadline := time.Now().Add(10 * time.Second); l.arrive(l.endpoint, host, 1) == 0; {
+			if time.Now().After(deadline) {
+				t.Fatal("a host's link did not come up")
+			}
+		}
+	}
+	return l
+}
+
+func (l *lan) listen(host network.Host, ip netip.Addr) (conn *net.UDPConn) {
+	must(l.t, l.Within(host, func() (err error) {
+		conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: ip.AsSlice(), Port: 5060})
+		return err
+	}))
+	return conn
+}
+
+// arrive sends packets and returns how many came.
+func (l *lan) arrive(from, to *net.UDPConn, count int) (came int) {
+	for range count {
+		_, err := from.WriteTo([]byte("x"), to.LocalAddr())
+		must(l.t, err)
+	}
+	for came < count {
+		_ = to.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
+		if _, err := to.Read(make([]byte, 8)); err != nil {
+			break
+		}
+		came++
+	}
+	return came
+}
+
+func TestCuts(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	l := newLAN(t, network.Config{SiteRTT: 2 * time.Millisecond})
+	first := []network.Host{0}
+	for _, tc := range []struct {
+		cut  network.Cut
+		want [6]int // Host 0 to and from host 1, host 2 and the endpoint.
+	}{
+		{network.Cut{Hosts: first, Cluster: true, Incoming: true, Outgoing: true}, [6]int{0, 0, 0, 0, 1, 1}},
+		{network.Cut{Hosts: first, Endpoints: true, Incoming: true}, [6]int{1, 1, 1, 1, 1, 0}},
+		{network.Cut{Hosts: first, Cluster: true, Endpoints: true, Outgoing: true}, [6]int{0, 1, 0, 1, 0, 1}},
+		{network.Cut{Hosts: []network.Host{0, 2}, Cluster: true, Incoming: true, Outgoing: true}, [6]int{0, 0, 1, 1, 1, 1}},
+	} {
+		tc.cut.Loss = 1
+		heal, err := l.Cut(tc.cut)
+		must(t, err)
+		var got [6]int
+		for i, other := range []*net.UDPConn{l.hosts[1], l.hosts[2], l.endpoint} {
+			got[2*i], got[2*i+1] = l.arrive(l.hosts[0], other, 1), l.arrive(other, l.hosts[0], 1)
+		}
+		if got != tc.want {
+			t.Errorf("%+v passed %v, want %v", tc.cut, got, tc.want)
+		}
+		must(t, heal())
+	}
+
+	_, err := l.Cut(network.Cut{Hosts: first, Cluster: true, Outgoing: true, Loss: 0.25})
+	must(t, err)
+	if came := l.arrive(l.hosts[0], l.hosts[1], 200); came < 115 || came > 185 {
+		t.Errorf("%d of 200 packets came through a loss of a quarter", came)
+	}
+}
+
+func TestSitesAreApart(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	l := newLAN(t, network.Config{SiteRTT: 100 * time.Millisecond})
+	start := time.Now()
+	if came := l.arrive(l.hosts[0], l.hosts[2], 1) + l.arrive(l.hosts[2], l.hosts[0], 1); came != 2 || time.Since(start) < 100*time.Millisecond {
+		t.Errorf("%d of 2 packets made the round trip in %v", came, time.Since(start))
+	}
+}
+
+func TestAddressMovesLate(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	const move = 700 * time.Millisecond
+	l := newLAN(t, network.Config{AddressMove: move})
+	announce := func(host network.Host) {
+		must(t, l.Within(host, func() error {
+			link, err := net.InterfaceByName(network.Interface)
+			must(t, err)
+			client, err := arp.Dial(link)
+			must(t, err)
+			defer client.Close()
+			everyone := net.HardwareAddr{255, 255, 255, 255, 255, 255}
+			packet, err := arp.NewPacket(arp.OperationRequest, link.HardwareAddr, floating, everyone, floating)
+			must(t, err)
+			return client.WriteTo(packet, everyone)
+		}))
+	}
+	heir := l.listen(1, floating)
+	announce(0)
+	time.Sleep(200 * time.Millisecond)
+	start := time.Now()
+	announce(1)
+	for l.arrive(l.endpoint, heir, 1) == 0 && time.Since(start) < 10*time.Second {
+	}
+	if took := time.Since(start); took < move || took >= 10*time.Second {
+		t.Errorf("the address moved after %v", took)
+	}
+}
+
+func TestCaptureSeesWhatACutDrops(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	l := newLAN(t, network.Config{})
+	must(t, l.DropOutOfWindow())
+	var seen atomic.Int32
+	stop, err := l.Capture(0, func(frame network.Frame) {
+		if frame.Protocol == "udp" && frame.From == netip.AddrPortFrom(network.Host(0).IP(), 5060) && time.Since(frame.At).Abs() < time.Minute {
+			seen.Add(1)
+		}
+	})
+	must(t, err)
+	_, err = l.Cut(network.Cut{Hosts: []network.Host{0}, Endpoints: true, Outgoing: true, Loss: 1})
+	must(t, err)
+	came := l.arrive(l.hosts[0], l.endpoint, 5)
+	answered := l.arrive(l.endpoint, l.hosts[0], 3)
+	stop()
+	if came != 0 || answered != 3 || seen.Load() != 5 {
+		t.Errorf("%d of 5 came and %d were seen; %d of 3 came back", came, seen.Load(), answered)
+	}
+}

@@ -1,0 +1,33 @@
+package slowdisk_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/network/networktest"
+	"stayline/internal/lab/slowdisk"
+)
+
+func TestSyncIsSlowAndDataArrives(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	backing, dir := t.TempDir(), t.TempDir()
+	disk, err := slowdisk.Mount(backing, dir)
+	if err != nil {
+		t.Skipf("no FUSE on this machine: %v", err)
+	}
+	defer disk.Unmount()
+	const delay = 300 * time.Millisecond
+	disk.SetDelay(delay)
+	start := time.Now()
+	if output, err := exec.Command("dd", "if=/dev/zero", "of="+filepath.Join(dir, "log"), "count=1", "conv=fdatasync").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if data, _ := os.ReadFile(filepath.Join(backing, "log")); len(data) != 512 || time.Since(start) < delay {
+		t.Errorf("%d bytes were synced in %v", len(data), time.Since(start))
+	}
+}

@@ -1,0 +1,209 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/clock"
+	"stayline/internal/priority"
+)
+
+// rehookEvery is how soon an interface that gets an address is covered.
+const rehookEvery = time.Second
+
+var (
+	refreshTime = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "stayline_gate_refresh_seconds", Help: "Time taken to move the kernel's deadline.",
+		Buckets: prometheus.ExponentialBuckets(0.0001, 4, 7),
+	})
+	refreshFailures = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_gate_refresh_failures_total", Help: "Times that the kernel's deadline could not be moved.",
+	})
+)
+
+// Config configures one incarnation's gate.
+type Config struct {
+	// Interface, if set, is covered even while it has no address. Every interface with an IPv4 address is.
+	Interface string
+	// OnFailure, if set, is called from any goroutine whenever the kernel's deadline could not be moved.
+	// The gate then shuts although the lease holds, so the server should ask to be replaced.
+	OnFailure func()
+	Log       *slog.Logger
+}
+
+// Keeper is one incarnation's Gate, with the means to move its deadline. It starts shut.
+// Its methods may be called from any goroutine.
+type Keeper struct {
+	config      Config
+	mark        uint32
+	unavailable error
+
+	wanted atomic.Int64 // The lease's deadline, as a clock.Boot.
+	until  atomic.Int64 // The deadline that the kernel has too; Open goes by it.
+	closed atomic.Bool
+	wake   chan struct{}
+	stop   chan struct{}
+	done   sync.WaitGroup
+	close  func() error
+
+	mu      sync.Mutex
+	kernel  *kernel // Nil if unavailable.
+	failing bool
+}
+
+// New returns a gate, which the kernel enforces too unless Unavailable says otherwise. Close frees it.
+func New(config Config) *Keeper {
+	k := &Keeper{config: config, mark: markTag | rand.Uint32()&^markMask, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	k.close = sync.OnceValue(k.shut)
+	if k.kernel, k.unavailable = openKernel(k.mark, config.Interface); k.unavailable != nil {
+		k.unavailable = explain(k.unavailable)
+		return k
+	}
+	k.done.Go(k.keep)
+	k.done.Go(k.rehook)
+	return k
+}
+
+func explain(err error) error {
+	if errors.Is(err, unix.EPERM) {
+		return fmt.Errorf("the kernel's gate needs CAP_NET_ADMIN: %w", err)
+	}
+	return fmt.Errorf("the kernel's gate needs nftables with the netdev egress hook (Linux 5.16): %w", err)
+}
+
+// Unavailable says why the kernel does not enforce the deadline, or is nil if it does.
+func (k *Keeper) Unavailable() error { return k.unavailable }
+
+// Open implements Gate.
+func (k *Keeper) Open() bool { return int64(clock.BootNow()) < k.until.Load() && !k.closed.Load() }
+
+// Mark implements Gate.
+func (k *Keeper) Mark(fd uintptr) error {
+	if k.kernel == nil {
+		return nil
+	}
+	return unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(k.mark))
+}
+
+// Extend moves the deadline, which must rise from call to call. A shut gate is open when Extend returns;
+// an open one is extended in the background, so that a slow kernel cannot hold up renewals.
+func (k *Keeper) Extend(until clock.Boot) {
+	k.wanted.Store(int64(until))
+	switch {
+	case k.kernel == nil:
+		k.until.Store(int64(until))
+	case !k.Open() && k.mu.TryLock():
+		k.refresh()
+		k.mu.Unlock()
+	default:
+		select {
+		case k.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Guard puts what the kernel itself sends from a service address (ARP, resets, ICMP) behind this gate.
+// The address stays behind it, after Close and after the process ends, until Unguard or another Guard.
+func (k *Keeper) Guard(ip netip.Addr) error {
+	return k.withKernel(func() error { return k.kernel.guard(ip) })
+}
+
+// Unguard forgets an address that is no longer on this machine. It works after Close too.
+func (k *Keeper) Unguard(ip netip.Addr) error {
+	return k.withKernel(func() error { return k.kernel.unguard(ip) })
+}
+
+// Close shuts the gate for good. If it returns nil, nothing of the incarnation leaves the machine any more,
+// not even from a sender that has just seen the gate open; otherwise that is so only after the deadline.
+func (k *Keeper) Close() error { return k.close() }
+
+func (k *Keeper) shut() error {
+	k.closed.Store(true)
+	if k.kernel == nil {
+		return k.unavailable
+	}
+	close(k.stop)
+	k.done.Wait()
+	return k.withKernel(k.kernel.revoke)
+}
+
+func (k *Keeper) withKernel(f func() error) error {
+	if k.kernel == nil {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	err := f()
+	if k.closed.Load() {
+		k.kernel.hangUp()
+	}
+	return err
+}
+
+func (k *Keeper) keep() {
+	priority.Raise()
+	for {
+		select {
+		case <-k.stop:
+			return
+		case <-k.wake:
+			k.mu.Lock()
+			k.refresh()
+			k.mu.Unlock()
+		}
+	}
+}
+
+// refresh runs under mu.
+func (k *Keeper) refresh() {
+	if k.closed.Load() {
+		return
+	}
+	until, start := clock.Boot(k.wanted.Load()), time.Now()
+	err := k.kernel.extend(until)
+	refreshTime.Observe(time.Since(start).Seconds())
+	if err == nil {
+		k.until.Store(int64(until.Add(-slot)))
+		k.failing = false
+		return
+	}
+	refreshFailures.Inc()
+	if !k.failing {
+		k.config.Log.Error("cannot move the kernel's deadline", "error", err)
+	}
+	k.failing = true
+	if k.config.OnFailure != nil {
+		k.config.OnFailure()
+	}
+}
+
+func (k *Keeper) rehook() {
+	ticker := time.NewTicker(rehookEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-k.stop:
+			return
+		case <-ticker.C:
+		}
+		// Listing can wait long for the kernel's routing lock, so it is done outside mu.
+		links, err := egressLinks(k.config.Interface)
+		if err == nil {
+			err = k.withKernel(func() error { return k.kernel.cover(links) })
+		}
+		if err != nil {
+			k.config.Log.Warn("cannot check that the kernel's gate covers every interface", "error", err)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package gate
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// All nodes in a network namespace share one table, whose rules never change:
+//
+//	chain egress-DEVICE:  jump gate
+//	chain gate:           unless the mark is ours, take the one that @addresses gives for the IP or ARP source
+//	                      unless the mark is ours, accept
+//	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased, accept
+//	                      drop
+//
+// Two conditions are needed because each can fail alone. A slot is absolute, so a process that freezes just
+// before adding it gains nothing, but the wall clock can be set back. The timeout in @leased is deaf to the
+// wall clock, but relative. Elements expire by themselves, so a dead process leaves a shut gate and no litter.
+
+// A mark is ours if it has markTag under markMask. The two low bits of the mask are kube-proxy's, and stay clear.
+const (
+	markMask uint32 = 0xff00c000
+	markTag  uint32 = 0x53000000
+)
+
+// slot is the step of the wall-clock deadline, about 2 ms. A power of two, so that a mask rounds to it.
+const slot time.Duration = 1 << 21
+
+// The kernel calls the 16-byte register 1 "8" when it is used as four 4-byte ones.
+const (
+	register     = unix.NFT_REG_1
+	nextRegister = unix.NFT_REG32_01
+	metaTime     = expr.MetaKey(30) // NFT_META_TIME_NS
+)
+
+// ruleset names the table's parts. The library writes to them, so each connection has its own.
+type ruleset struct {
+	table                    *nftables.Table
+	slots, leased, addresses *nftables.Set
+}
+
+func newRuleset() ruleset {
+	table := &nftables.Table{Name: "stayline", Family: nftables.TableFamilyNetdev}
+	return ruleset{
+		table: table,
+		slots: &nftables.Set{
+			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
+			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
+		},
+		leased:    &nftables.Set{Table: table, Name: "leased", HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian},
+		addresses: &nftables.Set{Table: table, Name: "addresses", IsMap: true, KeyType: nftables.TypeIPAddr, DataType: nftables.TypeMark},
+	}
+}
+
+// install queues everything that makes the table. It leaves the elements of other nodes as they are.
+func (r ruleset) install(conn *nftables.Conn, links []link) error {
+	conn.AddTable(r.table)
+	for _, set := range []*nftables.Set{r.slots, r.leased, r.addresses} {
+		if err := conn.AddSet(set, nil); err != nil {
+			return err
+		}
+	}
+	gate := r.fill(conn, &nftables.Chain{Name: "gate"},
+		r.markBySource(unix.ETH_P_IP, 12),
+		r.markBySource(unix.ETH_P_ARP, 14),
+		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
+		[]expr.Any{
+			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
+			&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},
+			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
+			&expr.Meta{Key: metaTime, Register: nextRegister},
+			&expr.Bitwise{
+				SourceRegister: nextRegister, DestRegister: nextRegister, Len: 8,
+				Mask: binary.NativeEndian.AppendUint64(nil, ^uint64(slot-1)), Xor: make([]byte, 8),
+			},
+			&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID},
+			&expr.Verdict{Kind: expr.VerdictAccept},
+		},
+		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
+	)
+	for _, l := range links {
+		r.fill(conn, &nftables.Chain{
+			Name: "egress-" + l.name, Device: l.name, Type: nftables.ChainTypeFilter,
+			Hooknum: nftables.ChainHookEgress, Priority: nftables.ChainPriorityRaw,
+		}, []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: gate.Name}})
+	}
+	return nil
+}
+
+func (r ruleset) fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nftables.Chain {
+	chain.Table = r.table
+	conn.FlushChain(conn.AddChain(chain))
+	for _, rule := range rules {
+		conn.AddRule(&nftables.Rule{Table: r.table, Chain: chain, Exprs: rule})
+	}
+	return chain
+}
+
+// markBySource gives a packet that the kernel made the mark of the incarnation that holds its source address.
+func (r ruleset) markBySource(protocol uint16, offset uint32) []expr.Any {
+	return slices.Concat(notOurs(), []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: register},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: binary.BigEndian.AppendUint16(nil, protocol)},
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: 4},
+		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: r.addresses.Name, SetID: r.addresses.ID},
+		&expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: register},
+	})
+}
+
+func notOurs() []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
+		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: markBytes(markMask), Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: register, Data: markBytes(markTag)},
+	}
+}
+
+func markBytes(mark uint32) []byte { return binary.NativeEndian.AppendUint32(nil, mark) }

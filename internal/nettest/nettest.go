@@ -1,0 +1,72 @@
+// Package nettest lets tests change the network without touching the machine's.
+package nettest
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"regexp"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const insideVariable = "STAYLINE_TEST_NAMESPACE"
+
+// Isolate runs the calling top-level test again, in a process with user and network namespaces of its own
+// and loopback up. It returns true in that process, where the test should go on, and false in the first.
+func Isolate(t *testing.T) bool {
+	t.Helper()
+	if os.Getenv(insideVariable) == t.Name() {
+		Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
+		return true
+	}
+	t.Parallel()
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
+	command.Env = append(os.Environ(), insideVariable+"="+t.Name())
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+	}
+	output, err := command.CombinedOutput()
+	if _, ran := errors.AsType[*exec.ExitError](err); err != nil && !ran {
+		t.Skipf("this user may not make namespaces: %v", err)
+	}
+	t.Logf("%s", output)
+	Must(t, err)
+	return false
+}
+
+// Must ends the test on an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Wire makes a veth pair and brings both ends up. Neither has an address.
+func Wire(t *testing.T, near, far string) (netlink.Link, netlink.Link) {
+	t.Helper()
+	Must(t, netlink.LinkAdd(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: near}, PeerName: far}))
+	var ends []netlink.Link
+	for _, name := range []string{near, far} {
+		link, err := netlink.LinkByName(name)
+		Must(t, err)
+		Must(t, netlink.LinkSetUp(link))
+		ends = append(ends, link)
+	}
+	return ends[0], ends[1]
+}
+
+// DropCapabilities takes every capability from the calling goroutine, for good.
+func DropCapabilities(t *testing.T) {
+	t.Helper()
+	runtime.LockOSThread()
+	var none [2]unix.CapUserData
+	Must(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]))
+}

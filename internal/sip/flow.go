@@ -4,6 +4,8 @@ package sip
 import (
 	"net/netip"
 	"strings"
+
+	"stayline/internal/ident"
 )
 
 // Transport is the protocol under SIP.
@@ -33,6 +35,8 @@ type Packet struct {
 	// Dial is the host name to connect to and verify when the flow has no connection. It is empty for
 	// phones, which are reached only over connections that they opened.
 	Dial string `cbor:"3,keyasint,omitempty"`
+	// Call is for the sender's own use: it comes back with a packet that found no connection.
+	Call ident.CallID `cbor:"4,keyasint,omitempty"`
 }
 
 // ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.

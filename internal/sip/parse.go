@@ -192,17 +192,26 @@ func finish(message sipgo.Message, body []byte) *Malformed {
 }
 
 // BodyLength returns the Content-Length of a message's head, which frames it on a stream. Without that
-// header there is no body.
+// header there is no body. The error is a *Malformed.
 func BodyLength(head []byte) (int, error) {
 	for field := range unfold(head) {
 		name, value, _ := bytes.Cut(field, []byte(":"))
-		if name = bytes.TrimRight(name, " \t"); bytes.EqualFold(name, []byte("content-length")) || bytes.EqualFold(name, []byte("l")) {
-			length, err := strconv.ParseUint(string(bytes.TrimSpace(value)), 10, 31)
-			if err != nil {
-				return 0, errors.New("bad Content-Length")
-			}
+		if kindOf(bytes.TrimRight(name, " \t")).name != "Content-Length" {
+			continue
+		}
+		length, err := strconv.ParseUint(string(bytes.TrimSpace(value)), 10, 32)
+		if err == nil && len(head)+int(length) <= MaxMessage {
 			return int(length), nil
 		}
+		fault := tooLarge()
+		if err != nil {
+			fault = badRequest("Bad Content-Length")
+		}
+		_, err = Parse(head)
+		if parsed, bad := errors.AsType[*Malformed](err); bad {
+			fault.Request = parsed.Request
+		}
+		return 0, fault
 	}
 	return 0, nil
 }

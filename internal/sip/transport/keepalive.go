@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/clock"
+	"stayline/internal/sip"
+)
+
+var (
+	ping = []byte("\r\n\r\n")
+	pong = []byte("\r\n")
+)
+
+// A STUN message starts with (RFC 5389 §6):
+//
+//	0      2        4              8                20
+//	| type | length | magic cookie | transaction id |
+const (
+	stunHeader         = 20
+	stunCookie         = 0x2112A442
+	stunBindingRequest = 0x0001
+	stunBindingSuccess = 0x0101
+	stunXORMapped      = 0x0020
+)
+
+// answerKeepAlive reports whether a datagram is a keep-alive, and returns its answer if it needs one.
+func answerKeepAlive(data []byte, from netip.AddrPort) (answer []byte, is bool) {
+	be := binary.BigEndian
+	if len(data) < stunHeader || be.Uint32(data[4:]) != stunCookie {
+		if bytes.Equal(data, ping) {
+			return pong, true
+		}
+		return nil, len(bytes.Trim(data, "\r\n \x00")) == 0
+	}
+	if be.Uint16(data) != stunBindingRequest {
+		return nil, true
+	}
+	const attribute, ipv4 = 8, 1
+	answer = be.AppendUint16(be.AppendUint16(nil, stunBindingSuccess), 4+attribute)
+	answer = append(answer, data[4:stunHeader]...)
+	answer = be.AppendUint16(be.AppendUint16(answer, stunXORMapped), attribute)
+	answer = be.AppendUint16(be.AppendUint16(answer, ipv4), from.Port()^(stunCookie>>16))
+	return be.AppendUint32(answer, be.Uint32(from.Addr().AsSlice())^stunCookie), true
+}
+
+const (
+	// A flow is probed after this much quiet, and again quickly until the shortest common NAT timeout has passed.
+	probeAfter = 20 * time.Second
+	probeAgain = 3 * time.Second
+	natTimeout = 30 * time.Second
+
+	probeBranch = "z9hG4bK.keepalive."
+)
+
+// KeepAlive keeps a NAT's mapping open for a phone on UDP, and returns when to call it again. It sends OPTIONS,
+// and only if the phone has been quiet: many NATs count only what leaves, so the phone must be made to answer.
+func (t *Transport) KeepAlive(flow sip.Flow, contact string) time.Duration {
+	s := t.siteOf(flow)
+	if s == nil {
+		return probeAfter
+	}
+	s.mu.Lock()
+	last, heard := s.heard.Get(flow.Remote)
+	s.mu.Unlock()
+	if !heard {
+		last = s.since.Add(-probeAfter) // An heir cannot know how long the phone had been quiet.
+	}
+	quiet := clock.Now().Sub(last)
+	if quiet < probeAfter {
+		return probeAfter - quiet
+	}
+	id := rand.Text()[:12]
+	s.sendDatagram(flow.Remote, fmt.Appendf(nil, "OPTIONS %[1]s SIP/2.0\r\n"+
+		"Via: SIP/2.0/UDP %[2]s;branch=%[3]s%[4]s;rport\r\nMax-Forwards: 70\r\n"+
+		"From: <sip:keepalive@%[2]s>;tag=%[4]s\r\nTo: <%[1]s>\r\nCall-ID: %[4]s\r\nCSeq: 1 OPTIONS\r\nContent-Length: 0\r\n\r\n",
+		contact, flow.Local, probeBranch, id))
+	if quiet < natTimeout {
+		return probeAgain
+	}
+	return probeAfter
+}
+
+func answersKeepAlive(message sipgo.Message) bool {
+	_, isResponse := message.(*sipgo.Response)
+	return isResponse && strings.HasPrefix(message.Via().Params.GetOr("branch", ""), probeBranch)
+}

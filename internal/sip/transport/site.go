@@ -1,0 +1,220 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/clock"
+	"stayline/internal/sip"
+	"stayline/internal/sip/recent"
+)
+
+const (
+	// socketBuffer holds a stampede of registrations while the reader catches up.
+	socketBuffer = 8 << 20
+	listenRetry  = 100 * time.Millisecond
+	heardLimit   = 1 << 17
+)
+
+// tcpKeepAlive keeps a NAT's mapping open, and finds a vanished phone within a minute.
+var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Interval: 5 * time.Second, Count: 6}
+
+// site is one held address: its UDP socket, its listeners and its connections.
+type site struct {
+	t      *Transport
+	local  netip.AddrPort // For UDP and TCP.
+	since  time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
+	udp    *net.UDPConn
+	raw    syscall.RawConn
+
+	mu      sync.Mutex
+	streams map[sip.Flow]*stream
+	heard   *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
+}
+
+func openSite(t *Transport, ip netip.Addr) (*site, error) {
+	s := &site{
+		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), since: clock.Now(),
+		streams: map[sip.Flow]*stream{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
+	}
+	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
+	if err != nil {
+		return nil, fmt.Errorf("SIP: %w", err)
+	}
+	s.udp = conn.(*net.UDPConn)
+	if s.raw, err = s.udp.SyscallConn(); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	s.ctx, s.cancel = context.WithCancel(t.ctx)
+	t.group.Go(s.readDatagrams)
+	s.listen(sip.TCP, s.local)
+	if t.tls.server != nil {
+		s.listen(sip.TLS, netip.AddrPortFrom(ip, t.cfg.SIP.TLSPort))
+	}
+	return s, nil
+}
+
+// control prepares every socket before it is bound. Accepted connections inherit their listener's mark.
+func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
+	return withFD(raw, func(fd int) error {
+		if network == "udp4" {
+			// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
+			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+				_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
+			}
+		}
+		return errors.Join(
+			t.cfg.Gate.Mark(uintptr(fd)),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_FREEBIND, 1),
+		)
+	})
+}
+
+func withFD(raw syscall.RawConn, use func(fd int) error) error {
+	var inner error
+	outer := raw.Control(func(fd uintptr) { inner = use(int(fd)) })
+	return errors.Join(outer, inner)
+}
+
+// close stops all sending at once. Thousands of connections take a while to close, so that goes on behind it.
+func (s *site) close() {
+	s.cancel()
+	_ = s.udp.Close()
+	s.t.group.Go(func() {
+		s.mu.Lock()
+		streams := slices.Collect(maps.Values(s.streams))
+		s.mu.Unlock()
+		for _, c := range streams {
+			c.close()
+		}
+	})
+}
+
+// open reports whether the site may send now.
+func (s *site) open() bool { return s.ctx.Err() == nil && s.t.cfg.Gate.Open() }
+
+func (s *site) readDatagrams() {
+	buffer := make([]byte, 1<<16)
+	for s.ctx.Err() == nil {
+		n, from, err := s.udp.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			continue
+		}
+		s.mu.Lock()
+		s.heard.Put(from, clock.Now())
+		s.mu.Unlock()
+		if answer, is := answerKeepAlive(buffer[:n], from); !is {
+			s.t.receive(buffer[:n], sip.Flow{Local: s.local, Remote: from})
+		} else if answer != nil {
+			s.sendDatagram(from, answer)
+		}
+	}
+}
+
+func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
+	if !to.Addr().Is4() {
+		unsent.WithLabelValues("address").Inc()
+		return
+	}
+	err := withFD(s.raw, func(fd int) error {
+		if !s.open() {
+			unsent.WithLabelValues("gate").Inc()
+			return nil
+		}
+		return unix.Sendto(fd, data, unix.MSG_DONTWAIT, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
+	})
+	if err != nil {
+		unsent.WithLabelValues("socket").Inc()
+	}
+}
+
+// listen binds at once if it can, and otherwise keeps trying: on loopback a frozen holder keeps its TCP port.
+func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
+	config := net.ListenConfig{Control: s.t.control, KeepAliveConfig: tcpKeepAlive}
+	config.SetMultipathTCP(false) // An MPTCP socket does not show its sequence numbers.
+	listener, err := config.Listen(s.ctx, "tcp4", local.String())
+	if err != nil {
+		s.t.cfg.Log.Warn("cannot listen for SIP connections yet; trying on", "address", local, "error", err)
+	}
+	s.t.group.Go(func() {
+		for err != nil {
+			if !sleep(s.ctx, listenRetry) {
+				return
+			}
+			listener, err = config.Listen(s.ctx, "tcp4", local.String())
+		}
+		s.t.group.Go(func() {
+			<-s.ctx.Done()
+			_ = listener.Close()
+		})
+		s.accept(listener.(*net.TCPListener), transport, local)
+	})
+}
+
+func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local netip.AddrPort) {
+	for s.ctx.Err() == nil {
+		conn, err := listener.AcceptTCP()
+		if err != nil {
+			sleep(s.ctx, listenRetry) // Out of files, as a rule.
+			continue
+		}
+		remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
+		c := &stream{site: s, flow: sip.Flow{Transport: transport, Local: local, Remote: remote}}
+		s.mu.Lock()
+		replaced := s.streams[c.flow]
+		s.streams[c.flow] = c
+		s.mu.Unlock()
+		if replaced != nil {
+			replaced.close()
+		}
+		if c.attach(conn) && s.t.quota.admit(c) {
+			s.t.group.Go(c.serveAccepted)
+		} else {
+			c.close()
+		}
+	}
+}
+
+// streamFor returns the packet's connection, or begins one if the packet says whom to dial. Else it returns nil.
+func (s *site) streamFor(packet sip.Packet) *stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.streams[packet.Flow]
+	if c == nil && packet.Dial != "" && s.ctx.Err() == nil {
+		c = &stream{site: s, flow: packet.Flow}
+		s.streams[c.flow] = c
+		s.t.group.Go(func() { c.serveDialled(packet.Dial) })
+	}
+	return c
+}
+
+func (s *site) forget(c *stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.streams[c.flow] == c {
+		delete(s.streams, c.flow)
+	}
+}
+
+// sleep reports whether ctx outlived the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,202 @@
+// Package transport carries one incarnation's SIP over UDP, TCP and TLS on the service addresses that it holds.
+// Every byte that it sends passes the gate. It parses on its own goroutines, in order for each flow.
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+
+	sipgo "github.com/emiago/sipgo/sip"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/config"
+	"stayline/internal/gate"
+	"stayline/internal/sip"
+)
+
+var (
+	received = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_received_total", Help: "Well-formed SIP messages received.",
+	})
+	malformed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_malformed_total", Help: "SIP messages refused or dropped as malformed or too large.",
+	})
+	unsent = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_sip_unsent_total", Help: "SIP messages not sent, by reason: gate, address, socket or connection.",
+	}, []string{"reason"})
+	connections = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stayline_sip_connections", Help: "Open TCP and TLS connections.",
+	})
+	shed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_connections_shed_total", Help: "Connections refused or closed at the connection limit.",
+	})
+	provoked = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_resets_provoked_total", Help: "Stray ACKs sent on the connections of an earlier holder.",
+	})
+)
+
+// Config is what a Transport needs. The callbacks come from any goroutine, also from inside Send, and must not block.
+type Config struct {
+	SIP config.SIP
+	// Floating says that an heir takes over the addresses, and will prompt their phones to reconnect at its own
+	// pace. Phones' connections are then given up in silence rather than all reset at once.
+	Floating bool
+	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
+	MaxConnections int
+	Gate           gate.Gate
+	OnMessage      func(sipgo.Message, sip.Flow)
+	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was written.
+	OnFlowFailed func(sip.Packet)
+	Log          *slog.Logger
+}
+
+// Transport is safe for concurrent use.
+type Transport struct {
+	cfg    Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+	tls    *certificates
+	quota  *quota
+	resets *resets
+
+	mu    sync.RWMutex
+	sites map[netip.Addr]*site
+}
+
+// Start returns a transport that holds no address yet. It closes when ctx ends.
+func Start(ctx context.Context, cfg Config) (*Transport, error) {
+	certificates, err := loadCertificates(cfg.SIP, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{cfg: cfg, tls: certificates, sites: map[netip.Addr]*site{}}
+	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
+		return nil, err
+	}
+	if t.resets, err = newResets(t); err != nil {
+		return nil, err
+	}
+	t.ctx, t.cancel = context.WithCancel(ctx)
+	t.group.Go(func() { t.resets.run(t.ctx) })
+	t.group.Go(func() {
+		<-t.ctx.Done()
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for _, s := range t.sites {
+			s.close()
+		}
+		clear(t.sites)
+	})
+	return t, nil
+}
+
+// Close stops all sending for good, and returns when every socket is closed.
+func (t *Transport) Close() {
+	t.cancel()
+	t.group.Wait()
+}
+
+// Hold starts to serve an address, which need not be on an interface yet. Holding it twice changes nothing.
+func (t *Transport) Hold(ip netip.Addr) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.ctx.Err(); err != nil || t.sites[ip] != nil {
+		return err
+	}
+	s, err := openSite(t, ip)
+	if err == nil {
+		t.sites[ip] = s
+	}
+	return err
+}
+
+// Release stops sending from an address and frees its ports.
+func (t *Transport) Release(ip netip.Addr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if s := t.sites[ip]; s != nil {
+		delete(t.sites, ip)
+		s.close()
+	}
+}
+
+func (t *Transport) siteOf(flow sip.Flow) *site {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.sites[flow.Local.Addr()]
+}
+
+// Send never blocks. A datagram leaves at once or not at all. A message for a connection waits behind only
+// that connection's earlier messages. The caller does not change the packet's data afterwards.
+func (t *Transport) Send(packet sip.Packet) {
+	s := t.siteOf(packet.Flow)
+	switch {
+	case s == nil:
+		unsent.WithLabelValues("address").Inc()
+	case packet.Flow.Transport == sip.UDP:
+		s.sendDatagram(packet.Flow.Remote, packet.Data)
+	default:
+		if c := s.streamFor(packet); c == nil || !c.enqueue(packet) {
+			t.resets.hurry(packet.Flow)
+			t.failed(packet)
+		}
+	}
+}
+
+func (t *Transport) failed(packet sip.Packet) {
+	unsent.WithLabelValues("connection").Inc()
+	if t.cfg.OnFlowFailed != nil {
+		t.cfg.OnFlowFailed(packet)
+	}
+}
+
+// receive parses and delivers one message, or refuses it.
+func (t *Transport) receive(data []byte, flow sip.Flow) {
+	message, err := sip.Parse(data)
+	if fault, bad := errors.AsType[*sip.Malformed](err); bad {
+		t.refuse(fault, flow)
+		return
+	}
+	received.Inc()
+	if !answersKeepAlive(message) {
+		t.cfg.OnMessage(message, flow)
+	}
+}
+
+func (t *Transport) refuse(fault *sip.Malformed, flow sip.Flow) {
+	malformed.Inc()
+	t.cfg.Log.Debug("malformed SIP message", "from", flow.Remote, "fault", fault.Reason)
+	if fault.Request != nil {
+		t.Send(sip.Reply(fault.Request, flow, fault.Code, fault.Reason))
+	}
+}
+
+// Sequence returns where a phone's connection stands, to be stored with its binding; zero if the connection is
+// gone or the process may not read that. From then on the connection is not shed at the limit.
+func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
+	c := t.streamOf(flow)
+	if c == nil {
+		return sip.Sequence{}
+	}
+	t.quota.keep(c)
+	c.stored.Store(true)
+	return c.sequence()
+}
+
+// Inherit queues a reset of a connection that an earlier holder of the address had.
+func (t *Transport) Inherit(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, at) }
+
+// Forget withdraws Inherit, once the phone is back or its binding has ended.
+func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
+
+func (t *Transport) streamOf(flow sip.Flow) *stream {
+	if s := t.siteOf(flow); s != nil {
+		return s.streamFor(sip.Packet{Flow: flow})
+	}
+	return nil
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/ident"
@@ -21,8 +22,6 @@ type Head struct {
 	Owner ident.Incarnation `cbor:"1,keyasint"`
 	Epoch ident.Epoch       `cbor:"2,keyasint"`
 	Gone  bool              `cbor:"3,keyasint,omitempty"`
-	// Into names the call that took over one of this call's legs in an attended transfer.
-	Into ident.CallID `cbor:"4,keyasint,omitempty"`
 }
 
 // HeadKey returns the key of a call's Head.
@@ -65,4 +64,17 @@ type CallSummary struct {
 type End struct {
 	Signal netip.Addr     `cbor:"1,keyasint"`
 	Anchor netip.AddrPort `cbor:"2,keyasint"`
+}
+
+// Addresses lists the service addresses that the call's ends use, each once.
+func (s CallSummary) Addresses() []netip.Addr {
+	var ips []netip.Addr
+	for _, end := range s.Ends {
+		for _, ip := range [...]netip.Addr{end.Signal, end.Anchor.Addr()} {
+			if ip.IsValid() && !slices.Contains(ips, ip) {
+				ips = append(ips, ip)
+			}
+		}
+	}
+	return ips
 }

@@ -1,0 +1,83 @@
+// Package peer defines what servers say to each other about calls. A message may be lost when a server or
+// a connection dies, so each is either repeated by its sender or covered by SIP's own timers.
+package peer
+
+import (
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+// Message has exactly one of its three parts.
+type Message struct {
+	ToHolder *ToHolder `cbor:"1,keyasint,omitempty"`
+	ToOwner  *ToOwner  `cbor:"2,keyasint,omitempty"`
+	Offer    *Offer    `cbor:"3,keyasint,omitempty"`
+}
+
+// ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove
+// and Allocate.
+type ToHolder struct {
+	Call  ident.CallID      `cbor:"1,keyasint,omitempty"` // Empty for a stateless reply.
+	Owner ident.Incarnation `cbor:"2,keyasint"`
+	Epoch ident.Epoch       `cbor:"3,keyasint,omitempty"` // 0 until the call is admitted.
+	IP    netip.Addr        `cbor:"4,keyasint"`
+	// AddressEpoch is the newest that any server on the way knew. A holder whose view is older waits.
+	AddressEpoch ident.Epoch `cbor:"5,keyasint,omitempty"`
+
+	Send     *sip.Packet     `cbor:"6,keyasint,omitempty"`
+	Install  *media.Spec     `cbor:"7,keyasint,omitempty"`
+	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
+	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
+	// Ticket comes back in the answer to Install or Allocate.
+	Ticket uint64 `cbor:"10,keyasint,omitempty"`
+}
+
+// ToOwner is for whoever owns the call now; a server that does not passes it on. It has one of the fields
+// after Hops.
+type ToOwner struct {
+	Call ident.CallID `cbor:"1,keyasint"`
+	Hops uint8        `cbor:"2,keyasint,omitempty"`
+
+	SIP        *SIP          `cbor:"3,keyasint,omitempty"`
+	Answer     *Answer       `cbor:"4,keyasint,omitempty"`
+	Report     *media.Report `cbor:"5,keyasint,omitempty"`
+	FlowFailed *sip.Flow     `cbor:"6,keyasint,omitempty"`
+	// YieldTo asks that the call be handed to that server, for an attended transfer.
+	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
+	HangUp  bool              `cbor:"8,keyasint,omitempty"`
+}
+
+// SIP is a message from an end. Between servers it travels as Data.
+type SIP struct {
+	Message sipgo.Message `cbor:"-"`
+	Data    []byte        `cbor:"1,keyasint"`
+	Flow    sip.Flow      `cbor:"2,keyasint"`
+	// Caller is set on an authenticated first INVITE, which the receiver is to admit.
+	Caller *auth.Caller `cbor:"3,keyasint,omitempty"`
+	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
+	Rerouted bool      `cbor:"4,keyasint,omitempty"`
+	At       time.Time `cbor:"-"` // When it reached this server.
+}
+
+// Answer is a holder's answer to Install or Allocate.
+type Answer struct {
+	Ticket  uint64         `cbor:"1,keyasint"`
+	Anchor  netip.AddrPort `cbor:"2,keyasint"`
+	Refusal string         `cbor:"3,keyasint,omitempty"`
+}
+
+// Offer says that its sender has saved a call and stopped running it, and that the receiver may claim it.
+type Offer struct {
+	Call cluster.Owned  `cbor:"1,keyasint"`
+	Rev  store.Revision `cbor:"2,keyasint"`
+}

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+const (
+	// moveEvery paces addresses that go home: each makes its TCP phones reconnect.
+	moveEvery = 2 * time.Second
+	// settleTime keeps new calls off an inherited address until its old anchors have been reopened.
+	settleTime = 2 * time.Second
+)
+
+// holding is the server's side of the service addresses.
+type holding struct {
+	held map[netip.Addr]heldAddress
+	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
+	given   map[netip.Addr]ident.Epoch
+	writing map[string]bool
+}
+
+type heldAddress struct {
+	epoch   ident.Epoch
+	settled time.Time
+}
+
+// claimAddresses writes this server in as the holder of what is new, orphaned or no longer as configured.
+func (s *Server) claimAddresses() {
+	for _, own := range s.cfg.Own {
+		stored, known := s.view.Addresses[own.IP]
+		switch {
+		case !known:
+			own.Home = s.cfg.Self.Name
+			s.passAddress(own, s.self, false)
+		case s.holds(own.IP) && (stored.Home != s.cfg.Self.Name || stored.Fixed != own.Fixed || stored.Public != own.Public):
+			stored.Home, stored.Fixed, stored.Public = s.cfg.Self.Name, own.Fixed, own.Public
+			s.giveAddress(stored, s.self)
+		}
+	}
+	for _, address := range s.view.SortedAddresses() {
+		switch {
+		case s.quiet(address.Holder) && s.plan.Holder(address.IP) == s.self:
+			s.passAddress(address, s.self, false)
+		case address.Holder != s.self:
+		case s.retired(address):
+			s.release(address.IP)
+			s.write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}}})
+		case address.Epoch <= s.given[address.IP]:
+			// Either the write that gave it away is on its way, or its heir died first.
+			s.passAddress(address, s.plan.Holder(address.IP), true)
+		}
+	}
+}
+
+// retired reports whether this node brought the address and no longer lists it.
+func (s *Server) retired(address cluster.Address) bool {
+	return address.Home == s.cfg.Self.Name && !slices.ContainsFunc(s.cfg.Own, func(own cluster.Address) bool { return own.IP == address.IP })
+}
+
+// passAddress raises the address's epoch, unless it or the heir has changed in the store.
+func (s *Server) passAddress(address cluster.Address, to ident.Incarnation, planned bool) {
+	heir := s.view.Servers[to]
+	conditions := []store.Cond{{Key: address.Key(), Rev: address.Rev}, {Key: heir.Key(), Rev: heir.Rev}}
+	address.Holder, address.Planned = to, planned
+	address.Epoch = max(address.Epoch, s.given[address.IP]) + 1
+	s.write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
+}
+
+// giveAddress stops using the address before the write is sent, since the write may commit at any later time.
+func (s *Server) giveAddress(address cluster.Address, to ident.Incarnation) {
+	s.release(address.IP)
+	s.passAddress(address, to, true)
+}
+
+func (s *Server) release(ip netip.Addr) {
+	if held, holds := s.held[ip]; holds {
+		s.given[ip] = held.epoch
+		delete(s.held, ip)
+		s.cfg.Addresses.Release(ip)
+		s.cfg.Log.Info("address released", "address", ip, "epoch", held.epoch)
+	}
+}
+
+func (s *Server) holdAddresses() {
+	for _, address := range s.view.SortedAddresses() {
+		if address.Holder != s.self || s.holds(address.IP) || address.Epoch <= s.given[address.IP] || s.retired(address) {
+			continue
+		}
+		held := heldAddress{epoch: address.Epoch}
+		if address.Epoch > 1 {
+			held.settled = s.now().Add(settleTime)
+		}
+		s.held[address.IP] = held
+		s.cfg.Addresses.Hold(address)
+		s.noteInherited(address.IP)
+		s.cfg.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
+	}
+}
+
+// moveAddress sends one inherited address home.
+func (s *Server) moveAddress() {
+	if s.leaseSince.IsZero() || len(s.lost) > 0 {
+		return
+	}
+	for _, ip := range s.heldAddresses() {
+		address := s.view.Addresses[ip]
+		if home, fit := s.plan.Home(address); fit && home != s.self {
+			s.giveAddress(address, home)
+			return
+		}
+	}
+}
+
+func (s *Server) holds(ip netip.Addr) bool {
+	_, holds := s.held[ip]
+	return holds
+}
+
+func (s *Server) heldAddresses() []netip.Addr {
+	return slices.SortedFunc(maps.Keys(s.held), netip.Addr.Compare)
+}
+
+// usableAddresses lists the addresses on which this server can open anchors, the best first:
+// settled before freshly inherited, and near before the others.
+func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
+	rank := func(ip netip.Addr) (rank int) {
+		if s.now().Before(s.held[ip].settled) {
+			rank += 2
+		}
+		if ip != near {
+			rank++
+		}
+		return rank
+	}
+	ips := slices.DeleteFunc(s.heldAddresses(), func(ip netip.Addr) bool { return !s.view.Reachable(ip) })
+	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return cmp.Compare(rank(a), rank(b)) })
+	return ips
+}
+
+// homeAddress returns an address of this server for ends that have none. One that has just rejoined may hold
+// none yet, and borrows another's.
+func (s *Server) homeAddress() netip.Addr {
+	var home netip.Addr
+	for ip := range s.held {
+		if s.view.Reachable(ip) && (!home.IsValid() || s.held[ip].settled.Before(s.held[home].settled) ||
+			s.held[ip].settled.Equal(s.held[home].settled) && ip.Less(home)) {
+			home = ip
+		}
+	}
+	if home.IsValid() {
+		return home
+	}
+	for _, address := range s.view.SortedAddresses() {
+		if s.view.Reachable(address.IP) {
+			return address.IP
+		}
+	}
+	return home
+}

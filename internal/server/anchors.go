@@ -1,0 +1,228 @@
+package server
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/peer"
+)
+
+const (
+	// answerTime is how long an owner waits for a holder before it asks again.
+	answerTime      = 300 * time.Millisecond
+	allocationTries = 10
+)
+
+var errNoAnswer = errors.New("no holder answered")
+
+// anchoring is an owner's account of what it has asked of holders for one call.
+type anchoring struct {
+	anchors     []*anchor
+	allocations []allocation
+	// addresses are those of the call's ends, each with the newest epoch that the call has been told of.
+	addresses []watchedAddress
+	reinstall timer
+}
+
+type anchor struct {
+	spec         media.Spec
+	addressEpoch ident.Epoch // Of the holder that was last sent the spec; 0 if none was.
+	ticket       uint64      // Of the Install that has no answer yet, else 0.
+}
+
+type allocation struct {
+	ticket uint64
+	leg    call.LegID
+	cancel func()
+}
+
+type watchedAddress struct {
+	ip    netip.Addr
+	epoch ident.Epoch
+}
+
+func (s *Server) syncAnchors(c *hosted, specs []media.Spec) {
+	c.anchors = slices.DeleteFunc(c.anchors, func(a *anchor) bool {
+		needed := slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor })
+		if !needed {
+			s.removeAnchor(c.id, c.epoch, a.spec.Anchor)
+		}
+		return !needed
+	})
+	for _, spec := range specs {
+		spec.Call, spec.Epoch, spec.Owner, spec.Planned = c.id, c.epoch, s.self, c.planned
+		a := c.anchorAt(spec.Anchor)
+		if a == nil {
+			a = &anchor{}
+			c.anchors = append(c.anchors, a)
+		}
+		if a.spec != spec {
+			a.spec = spec
+			s.install(c, a)
+		}
+	}
+}
+
+func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
+	if i := slices.IndexFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor == at }); i >= 0 {
+		return c.anchors[i]
+	}
+	return nil
+}
+
+func (c *hosted) forgetAnchor(at netip.AddrPort) {
+	c.anchors = slices.DeleteFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor == at })
+}
+
+// install leaves an anchor whose address is between holders to repairCalls.
+func (s *Server) install(c *hosted, a *anchor) {
+	address := s.view.Addresses[a.spec.Anchor.Addr()]
+	if a.addressEpoch, a.ticket = 0, 0; !s.view.Live(address.Holder) || !s.view.Reachable(address.IP) {
+		return
+	}
+	s.tickets++
+	a.addressEpoch, a.ticket = address.Epoch, s.tickets
+	spec := a.spec
+	s.toHolder(s.order(c, address.IP, peer.ToHolder{Install: &spec, Ticket: a.ticket}))
+	if a.ticket != 0 && !c.reinstall.running() {
+		s.start(&c.reinstall, answerTime, func() {
+			s.reinstall(c, func(a *anchor) bool { return a.ticket != 0 })
+		})
+	}
+}
+
+// reinstall works on a copy of the list, which a local holder's refusal can change at once.
+func (s *Server) reinstall(c *hosted, needed func(*anchor) bool) {
+	for _, a := range slices.Clone(c.anchors) {
+		if s.runs(c) && slices.Contains(c.anchors, a) && needed(a) {
+			s.install(c, a)
+		}
+	}
+}
+
+func (s *Server) removeAnchor(id ident.CallID, epoch ident.Epoch, at netip.AddrPort) {
+	if s.view.Reachable(at.Addr()) {
+		s.toHolder(peer.ToHolder{Call: id, Owner: s.self, Epoch: epoch, IP: at.Addr(), Remove: &at})
+	}
+}
+
+// requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
+func (s *Server) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
+	ip := wanted.Near
+	if !s.view.Reachable(ip) {
+		ip = s.homeAddress()
+	}
+	s.tickets++
+	ticket := s.tickets
+	cancel := s.cfg.Loop.After(answerTime, func() {
+		c.takeAllocation(ticket)
+		if tries > 1 && s.runs(c) {
+			s.requestAnchor(c, wanted, tries-1)
+		} else {
+			s.feed(c, call.Anchored{Leg: wanted.Leg, Err: errNoAnswer})
+		}
+	})
+	c.allocations = append(c.allocations, allocation{ticket, wanted.Leg, cancel})
+	s.toHolder(s.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Ticket: ticket}))
+}
+
+func (c *hosted) takeAllocation(ticket uint64) (allocation, bool) {
+	i := slices.IndexFunc(c.allocations, func(a allocation) bool { return a.ticket == ticket })
+	if i < 0 {
+		return allocation{}, false
+	}
+	taken := c.allocations[i]
+	c.allocations = slices.Delete(c.allocations, i, i+1)
+	return taken, true
+}
+
+func (s *Server) answered(c *hosted, answer peer.Answer) {
+	var refusal error
+	if answer.Refusal != "" {
+		refusal = errors.New(answer.Refusal)
+	}
+	if asked, ok := c.takeAllocation(answer.Ticket); ok {
+		asked.cancel()
+		s.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
+	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
+		a.ticket = 0
+		if refusal != nil {
+			s.cfg.Log.Warn("an anchor could not be opened", "call", c.id, "epoch", c.epoch, "anchor", answer.Anchor, "error", refusal)
+			s.feed(c, call.AnchorLost{Anchor: answer.Anchor})
+		}
+	}
+}
+
+// reportFor also removes an anchor whose Remove was lost.
+func (s *Server) reportFor(c *hosted, report media.Report) {
+	if c.anchorAt(report.Anchor) == nil {
+		s.removeAnchor(c.id, c.epoch, report.Anchor)
+		return
+	}
+	s.feed(c, call.Reported{Report: report})
+}
+
+// watchAddresses notes the epochs of addresses that the call has begun to use. An adopted call re-INVITEs
+// its ends anyway, so it is not told when an address of the same fault gets its heir.
+func (s *Server) watchAddresses(c *hosted, summary cluster.CallSummary, adopted bool) {
+	var watched []watchedAddress
+	for _, ip := range summary.Addresses() {
+		address := s.view.Addresses[ip]
+		entry := watchedAddress{ip, address.Epoch}
+		if i := slices.IndexFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip }); i >= 0 {
+			entry = c.addresses[i]
+		} else if adopted && !s.view.Live(address.Holder) {
+			entry.epoch++
+		}
+		watched = append(watched, entry)
+	}
+	c.addresses = watched
+}
+
+// repairCalls reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.
+func (s *Server) repairCalls(before *cluster.View) {
+	if !addressesMoved(before, s.view) {
+		return
+	}
+	calls := s.sortedCalls()
+	for _, c := range calls {
+		s.reinstall(c, func(a *anchor) bool { return a.addressEpoch != s.view.Addresses[a.spec.Anchor.Addr()].Epoch })
+	}
+	for _, c := range calls {
+		s.noteMoves(c)
+	}
+}
+
+func (s *Server) noteMoves(c *hosted) {
+	for i, watched := range c.addresses {
+		if address, known := s.view.Addresses[watched.ip]; address.Epoch > watched.epoch || !known && watched.epoch > 0 {
+			c.addresses[i].epoch = address.Epoch
+			// A move that the view skipped over counts as a fault.
+			planned := address.Planned && address.Epoch == watched.epoch+1
+			s.cfg.Loop.Post(func() { s.moved(c, call.Moved{IP: watched.ip, Planned: planned}) })
+		}
+	}
+}
+
+// moved saves the call too, which is what makes the end local to the address's new holder.
+func (s *Server) moved(c *hosted, event call.Moved) {
+	if s.runs(c) {
+		s.saveSoon(c)
+		s.feed(c, event)
+	}
+}
+
+func addressesMoved(before, after *cluster.View) bool {
+	for ip, address := range before.Addresses {
+		if after.Addresses[ip].Epoch != address.Epoch {
+			return true
+		}
+	}
+	return false
+}

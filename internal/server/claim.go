@@ -1,0 +1,292 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+const (
+	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
+	sweepEvery = 100 * time.Millisecond
+	// keptAccounts bounds the accounts of past takeovers in the store.
+	keptAccounts = 1000
+)
+
+// adopting is the takeover of fenced servers.
+type adopting struct {
+	lost     map[ident.Incarnation]*loss
+	claiming map[ident.CallID]bool
+}
+
+// loss is one fenced incarnation that is still in the view.
+type loss struct {
+	account   cluster.Takeover
+	addresses []netip.Addr // What it held.
+	quiet     bool
+	sweeping  bool
+	resweep   timer
+	accounted int // The calls and addresses in the account as last written; -1 before that.
+}
+
+// Quiet says that a majority of grantors have applied the incarnation's fence and that their grants have run
+// out. Only then may a survivor act on what it had.
+func (s *Server) Quiet(inc ident.Incarnation) {
+	if inc == s.self || s.view.Fenced(inc) && s.lost[inc] == nil {
+		return
+	}
+	if l := s.lossOf(inc); !l.quiet {
+		l.quiet, l.account.QuietAt = true, s.now()
+		s.reconcile()
+	}
+}
+
+// quiet also waits for the fence in the server's own view, so that whatever it lists is at or after the fence.
+func (s *Server) quiet(inc ident.Incarnation) bool {
+	return s.lost[inc] != nil && s.lost[inc].quiet && s.view.Fenced(inc)
+}
+
+func (s *Server) lossOf(inc ident.Incarnation) *loss {
+	if s.lost[inc] == nil {
+		s.lost[inc] = &loss{accounted: -1, account: cluster.Takeover{
+			Lost: inc, Survivor: s.self, SurvivorName: s.cfg.Self.Name, Lease: s.cfg.Lease,
+		}}
+	}
+	return s.lost[inc]
+}
+
+func (s *Server) noteFences() {
+	for _, server := range s.view.SortedServers() {
+		if !server.Fenced || server.Incarnation == s.self {
+			continue
+		}
+		if l := s.lossOf(server.Incarnation); l.account.FencedAt.IsZero() {
+			l.account.LostName, l.account.FencedAt = server.Name, s.now()
+			l.account.ReportedAt = cmp.Or(s.reported[server.Incarnation], s.now())
+			for _, address := range s.view.SortedAddresses() {
+				if address.Holder == server.Incarnation {
+					l.addresses = append(l.addresses, address.IP)
+				}
+			}
+			// Whatever was planned for this server is now someone else's.
+			for _, other := range s.lost {
+				other.resweep.stop()
+			}
+			s.cfg.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
+		}
+	}
+	maps.DeleteFunc(s.reported, func(inc ident.Incarnation, _ time.Time) bool { return s.view.Fenced(inc) })
+	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
+		if _, listed := s.view.Servers[inc]; !listed && inc <= s.view.Last {
+			s.writeAccount(s.lost[inc])
+			delete(s.lost, inc)
+		}
+	}
+}
+
+func (s *Server) noteInherited(ip netip.Addr) {
+	for _, l := range s.lost {
+		if slices.Contains(l.addresses, ip) {
+			l.account.Addresses++
+			l.account.AddressesAt = s.now()
+		}
+	}
+}
+
+func (s *Server) sweepLosses() {
+	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
+		if l := s.lost[inc]; s.quiet(inc) && !l.sweeping && !l.resweep.running() {
+			s.sweep(inc, l)
+		}
+	}
+}
+
+// sweep lists a lost server's calls and claims this server's share.
+func (s *Server) sweep(inc ident.Incarnation, l *loss) {
+	l.sweeping = true
+	list := store.Txn{Reads: []store.Query{{Key: cluster.OwnedBy(inc), Prefix: true}, {Key: aliveKey(inc)}}, Urgent: true}
+	s.submit(list, func(result store.Result) {
+		pending := 1
+		settle := func() {
+			if pending--; pending == 0 {
+				l.sweeping = false
+				s.start(&l.resweep, sweepEvery, s.reconcile)
+			}
+		}
+		defer settle()
+		if result.Err != nil {
+			return
+		}
+		l.account.ListedAt = cmp.Or(l.account.ListedAt, s.now())
+		if len(result.Pages[0].Entries) == 0 {
+			s.bury(inc, l)
+		}
+		lastAlive := lastAliveIn(result.Pages[1])
+		for _, owned := range s.decodeOwned(result.Pages[0]) {
+			s.reserve(owned)
+			if s.plan.Adopter(owned) != s.self {
+				continue
+			}
+			pending++
+			s.claim(owned, call.Adopted{LastAlive: cmp.Or(lastAlive, owned.Summary.StartedAt)}, func(won bool) {
+				if won {
+					l.account.Calls++
+					l.account.ClaimedAt = s.now()
+				}
+				settle()
+			})
+		}
+	})
+}
+
+func lastAliveIn(page store.Page) (at time.Time) {
+	for _, entry := range page.Entries {
+		at, _ = codec.Decode[time.Time](entry.Value) // Zero if unreadable, as if it were missing.
+	}
+	return at
+}
+
+func (s *Server) decodeOwned(page store.Page) []cluster.Owned {
+	calls := make([]cluster.Owned, 0, len(page.Entries))
+	for _, entry := range page.Entries {
+		owned, err := codec.Decode[cluster.Owned](entry.Value)
+		if err != nil {
+			s.cfg.Log.Error("an ownership record is unreadable", "key", entry.Key, "error", err)
+			continue
+		}
+		owned.Rev = entry.Rev
+		calls = append(calls, owned)
+	}
+	return calls
+}
+
+// reserve keeps new calls from the anchors that this server is about to be asked to reopen.
+func (s *Server) reserve(owned cluster.Owned) {
+	for _, end := range owned.Summary.Ends {
+		if ip := end.Anchor.Addr(); s.plan.Holder(ip) == s.self && s.view.Reachable(ip) {
+			s.cfg.Relay.Reserve([]netip.AddrPort{end.Anchor})
+		}
+	}
+}
+
+// claim takes a call under the next epoch if its ownership record is still at the revision given, and reads
+// the call in the same transaction. It serves takeovers and handovers alike.
+func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bool)) {
+	if s.claiming[was.ID] {
+		done(false)
+		return
+	}
+	s.claiming[was.ID] = true
+	owned := was
+	owned.Owner, owned.Epoch = s.self, was.Epoch+1
+	adopted.Epoch, adopted.Local = owned.Epoch, s.plan.Local(was, s.self)
+	c := &hosted{id: owned.ID, epoch: owned.Epoch, planned: adopted.Planned}
+	s.watchAddresses(c, owned.Summary, true)
+	txn := store.Txn{
+		If: []store.Cond{{Key: was.Key(), Rev: was.Rev}},
+		Then: []store.Op{
+			{Key: owned.Key(), Value: codec.Encode(owned)},
+			{Key: cluster.HeadKey(owned.ID), Value: codec.Encode(cluster.Head{Owner: s.self, Epoch: owned.Epoch})},
+		},
+		Reads:  []store.Query{{Key: cluster.StateKey(owned.ID)}},
+		Urgent: true,
+	}
+	if was.Owner != s.self {
+		txn.Then = append(txn.Then, store.Op{Key: was.Key(), Delete: true})
+	}
+	s.submit(txn, func(result store.Result) {
+		delete(s.claiming, owned.ID)
+		won := result.Err == nil && result.OK
+		if won {
+			c.rev = result.Rev
+			s.adopt(c, result.Pages[0], adopted)
+		}
+		done(won)
+	})
+}
+
+// adopt starts the audio at once, and leaves the signalling until every claimed call has its audio.
+func (s *Server) adopt(c *hosted, state store.Page, adopted call.Adopted) {
+	var stored []byte
+	for _, entry := range state.Entries {
+		stored = entry.Value
+	}
+	var err error
+	if c.machine, err = call.Decode(stored); err != nil {
+		s.cfg.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
+		return
+	}
+	if duplicate := s.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.
+		s.drop(duplicate)
+	}
+	for _, u := range usesOf(c) {
+		c.uses = append(c.uses, u.key)
+	}
+	c.busy, c.queue = true, []call.Event{adopted}
+	if c.epoch >= ident.MaxEpoch {
+		c.queue = append(c.queue, call.HangUp{})
+	}
+	s.host(c)
+	s.learnOwner(c.id, s.self, c.epoch)
+	s.syncAnchors(c, c.machine.Anchors())
+	s.noteMoves(c)
+	s.endLookup(c.id, s.toOwner)
+	s.cfg.Loop.Post(func() {
+		s.cfg.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
+		c.busy = false
+		s.run(c)
+	})
+	if adopted.Planned {
+		callsClaimed.WithLabelValues("handover").Inc()
+	} else {
+		callsClaimed.WithLabelValues("takeover").Inc()
+	}
+}
+
+// bury removes a lost server from the view once it has nothing left.
+func (s *Server) bury(inc ident.Incarnation, l *loss) {
+	s.writeAccount(l)
+	server, listed := s.view.Servers[inc]
+	if !listed || slices.ContainsFunc(s.view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc }) {
+		return
+	}
+	s.submit(store.Txn{
+		If:    []store.Cond{{Key: server.Key(), Rev: server.Rev}},
+		Then:  []store.Op{{Key: server.Key(), Delete: true}, {Key: aliveKey(inc), Delete: true}},
+		Reads: []store.Query{{Key: cluster.TakeoverPrefix, Prefix: true, CountOnly: true}},
+	}, func(result store.Result) {
+		if result.OK && result.Pages[0].Count > keptAccounts {
+			s.pruneAccounts(result.Pages[0].Count - keptAccounts)
+		}
+	})
+}
+
+func (s *Server) writeAccount(l *loss) {
+	account := l.account
+	if taken := account.Calls + account.Addresses; taken > 0 && taken != l.accounted {
+		l.accounted = taken
+		s.cfg.Log.Info("took over", "server", account.LostName, "calls", account.Calls, "addresses", account.Addresses,
+			"since_report", account.ClaimedAt.Sub(account.ReportedAt))
+		s.submit(store.Txn{Then: []store.Op{{Key: account.Key(), Value: codec.Encode(account)}}}, func(store.Result) {})
+	}
+}
+
+func (s *Server) pruneAccounts(excess int) {
+	s.submit(store.Txn{Reads: []store.Query{{Key: cluster.TakeoverPrefix, Prefix: true, Limit: excess}}}, func(result store.Result) {
+		var txn store.Txn
+		for _, page := range result.Pages {
+			for _, entry := range page.Entries {
+				txn.Then = append(txn.Then, store.Op{Key: entry.Key, Delete: true})
+			}
+		}
+		s.submit(txn, func(store.Result) {})
+	})
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/ident"
+	"stayline/internal/peer"
+)
+
+const (
+	// A drain hands over drainBatch calls, or one address, every drainEvery.
+	drainEvery = 50 * time.Millisecond
+	drainBatch = 50
+	// offerTime is how long an offered call may stay unclaimed before its last owner claims it back.
+	offerTime = 500 * time.Millisecond
+	joinTime  = 3 * time.Second
+)
+
+// handing is the planned passing of calls to other servers.
+type handing struct {
+	offers int // Calls that are offered and not known to be claimed.
+}
+
+func (s *Server) draining() bool { return s.view.Servers[s.self].Draining }
+
+// Drained reports whether the server has been told to drain and has nothing left, or nobody to give it to.
+func (s *Server) Drained() bool {
+	for _, address := range s.view.Addresses {
+		if address.Holder == s.self && s.plan.Holder(address.IP) != s.self && !s.alone() {
+			return false
+		}
+	}
+	return s.draining() && (len(s.calls)+s.offers == 0 || s.alone())
+}
+
+// alone reports whether every live server is draining.
+func (s *Server) alone() bool {
+	for _, server := range s.view.Servers {
+		if !server.Fenced && !server.Draining {
+			return false
+		}
+	}
+	return true
+}
+
+// drain moves the calls before the addresses, so that their re-INVITEs still find the phones' connections.
+func (s *Server) drain() {
+	if !s.draining() || s.leaseSince.IsZero() || s.alone() {
+		return
+	}
+	calls := s.sortedCalls()
+	for _, c := range calls[:min(len(calls), drainBatch)] {
+		if c.rev != 0 {
+			s.yield(c, s.plan.Adopter(c.owned(s.self)))
+		}
+	}
+	if ips := s.heldAddresses(); len(calls)+s.offers == 0 && len(ips) > 0 {
+		s.giveAddress(s.view.Addresses[ips[0]], s.plan.Holder(ips[0]))
+	}
+}
+
+func (s *Server) yield(c *hosted, heir ident.Incarnation) {
+	// Of two calls that each ask for the other, one has to stay.
+	if heir != s.self && (c.joining == "" || s.draining() || heir < s.self) {
+		c.heir = heir
+		s.run(c)
+	}
+}
+
+// handOver saves the call and stops running it. From there it is a takeover with the anchors still open:
+// the heir claims the call, and whoever claims first wins.
+func (s *Server) handOver(c *hosted) {
+	s.commit([]step{{c, call.Effects{Save: true}}}, func(part saved) {
+		s.drop(c)
+		s.offers++
+		offer := peer.Offer{Call: part.owned, Rev: part.owned.Rev}
+		s.cfg.SendPeer(c.heir, peer.Message{Offer: &offer})
+		s.cfg.Loop.After(offerTime, func() {
+			s.claim(part.owned, call.Adopted{Planned: true, LastAlive: s.now()}, func(bool) { s.offers-- })
+		})
+	})
+}
+
+func (s *Server) offered(offer peer.Offer) {
+	offer.Call.Rev = offer.Rev
+	s.claim(offer.Call, call.Adopted{Planned: true, LastAlive: s.now()}, func(bool) {})
+}
+
+// startJoining brings the other call of an attended transfer to this server.
+func (s *Server) startJoining(c *hosted, other ident.CallID) {
+	s.stopJoining(c)
+	if other == c.id || s.joins[other] != nil {
+		c.queue = append(c.queue, call.JoinFailed{})
+		return
+	}
+	c.joining, s.joins[other] = other, c
+	until := s.now().Add(joinTime)
+	var ask func()
+	ask = func() {
+		if s.now().After(until) {
+			s.stopJoining(c)
+			s.feed(c, call.JoinFailed{})
+			return
+		}
+		s.start(&c.joinWait, answerTime, ask)
+		s.toOwner(peer.ToOwner{Call: other, YieldTo: s.self})
+	}
+	ask()
+}
+
+func (s *Server) stopJoining(c *hosted) {
+	delete(s.joins, c.joining)
+	c.joining = ""
+	c.joinWait.stop()
+}
+
+// tryJoin is called for an idle call, which may be either of the two.
+func (s *Server) tryJoin(idle *hosted) {
+	c := idle
+	if waiting := s.joins[idle.id]; waiting != nil {
+		c = waiting
+	}
+	other := s.calls[c.joining]
+	if other == nil || c.busy || other.busy || c.rev == 0 || other.rev == 0 {
+		return
+	}
+	s.stopJoining(c)
+	own, others := c.machine.Join(s.env(), other.machine)
+	// The other call lets go of the leg's anchor without closing it, so that its audio does not stop.
+	for _, spec := range c.machine.Anchors() {
+		other.forgetAnchor(spec.Anchor)
+	}
+	s.save(step{other, others}, step{c, own})
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+)
+
+const (
+	probeEvery = 100 * time.Millisecond
+	// probeRest keeps a server with few phones from pestering them.
+	probeRest = 2 * time.Second
+	// A server is cut off when this many probes in a row, to at least cutOffHosts hosts, got no answer.
+	cutOffProbes = 15
+	cutOffHosts  = 3
+	maxWitnesses = 64
+)
+
+// reach notices that the server has lost its way to the phones while its lease still holds. It sends OPTIONS
+// to ends that it has authenticated; only the silence of those that answered before counts.
+type reach struct {
+	witnesses  []*witness // Probed in turn, the next one first.
+	unanswered []netip.Addr
+	answeredAt time.Time
+}
+
+type witness struct {
+	flow    sip.Flow
+	callID  string
+	cseq    uint32
+	askedAt time.Time
+	missed  int
+	answers bool
+}
+
+// NoteEnd offers an authenticated end as a witness.
+func (s *Server) NoteEnd(flow sip.Flow) {
+	if flow.Transport == sip.UDP && len(s.witnesses) < maxWitnesses &&
+		!slices.ContainsFunc(s.witnesses, func(w *witness) bool { return w.flow.Remote == flow.Remote }) {
+		s.witnesses = append(s.witnesses, &witness{flow: flow, callID: fmt.Sprintf("reach-%016x", s.cfg.Rand.Uint64())})
+	}
+}
+
+func (s *Server) probe() {
+	// While others answer, an end that stays silent has gone away.
+	s.witnesses = slices.DeleteFunc(s.witnesses, func(w *witness) bool {
+		return !s.holds(w.flow.Local.Addr()) || w.missed > 1 && (!w.answers || w.askedAt.Before(s.answeredAt))
+	})
+	if s.leaseSince.IsZero() {
+		s.unanswered = nil
+		return
+	}
+	if self := s.view.Servers[s.self]; s.view.Live(s.self) && self.CutOff != s.cutOff() {
+		self.CutOff = !self.CutOff
+		s.write(cluster.Update(self))
+	}
+	if len(s.witnesses) == 0 || s.now().Sub(s.witnesses[0].askedAt) < probeRest {
+		return
+	}
+	w := s.witnesses[0]
+	s.witnesses = append(s.witnesses[1:], w)
+	w.askedAt, w.cseq, w.missed = s.now(), w.cseq+1, w.missed+1
+	if w.answers {
+		s.unanswered = append(s.unanswered[max(0, len(s.unanswered)-maxWitnesses):], w.flow.Remote.Addr())
+	}
+	s.cfg.SendSIP(sip.Packet{Flow: w.flow, Data: w.options(s.view)})
+}
+
+func (w *witness) options(view *cluster.View) []byte {
+	local := netip.AddrPortFrom(view.Advertised(w.flow.Local.Addr()), w.flow.Local.Port())
+	return fmt.Appendf(nil, "OPTIONS sip:%[1]s SIP/2.0\r\nVia: SIP/2.0/UDP %[2]s;rport;branch=z9hG4bK%[3]s-%[4]d\r\nMax-Forwards: 70\r\n"+
+		"From: <sip:%[2]s>;tag=reach\r\nTo: <sip:%[1]s>\r\nCall-ID: %[3]s\r\nCSeq: %[4]d OPTIONS\r\nContent-Length: 0\r\n\r\n",
+		w.flow.Remote, local, w.callID, w.cseq)
+}
+
+func (s *Server) probeAnswered(response *sipgo.Response) bool {
+	if response.CSeq().MethodName != sipgo.OPTIONS {
+		return false
+	}
+	i := slices.IndexFunc(s.witnesses, func(w *witness) bool { return w.callID == response.CallID().Value() })
+	if i >= 0 {
+		s.witnesses[i].missed, s.witnesses[i].answers = 0, true
+		s.unanswered, s.answeredAt = nil, s.now()
+	}
+	return i >= 0
+}
+
+func (s *Server) cutOff() bool {
+	hosts := slices.Compact(slices.SortedFunc(slices.Values(s.unanswered), netip.Addr.Compare))
+	return len(s.unanswered) >= cutOffProbes && len(hosts) >= cutOffHosts
+}
+
+// reachesEnds reports whether this server may replace one that is cut off. When all are, none does.
+func (s *Server) reachesEnds() bool {
+	return len(s.unanswered) < cutOffHosts && s.now().Sub(s.answeredAt) < probeRest && s.Healthy()
+}

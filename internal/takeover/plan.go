@@ -1,0 +1,134 @@
+// Package takeover plans who inherits a lost or draining server's addresses and calls. Every survivor
+// computes the plan from its own view; conditional writes settle any disagreement.
+package takeover
+
+import (
+	"cmp"
+	"hash/fnv"
+	"net/netip"
+	"slices"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+)
+
+// Plan is the same for all servers that have the same view.
+type Plan struct {
+	view *cluster.View
+	// candidates may be given work, oldest first. It is empty only when no server is live.
+	candidates []cluster.Server
+	// heirs has an entry for each address whose holder is fenced or draining.
+	heirs map[netip.Addr]ident.Incarnation
+}
+
+// NewPlan plans for every fenced and draining server in the view.
+func NewPlan(view *cluster.View) *Plan {
+	plan := &Plan{view: view, candidates: candidates(view), heirs: map[netip.Addr]ident.Incarnation{}}
+	if len(plan.candidates) == 0 {
+		return plan
+	}
+	held := map[ident.Incarnation]int{}
+	for _, address := range view.Addresses {
+		held[address.Holder]++
+	}
+	// Once an address is claimed its heir's count includes it, so the rest of the plan stays as it was.
+	for _, address := range view.SortedAddresses() {
+		if plan.staying(address.Holder) {
+			continue
+		}
+		heir, goesHome := plan.Home(address)
+		if !goesHome {
+			heir = slices.MinFunc(plan.candidates, func(a, b cluster.Server) int {
+				return cmp.Compare(held[a.Incarnation], held[b.Incarnation])
+			}).Incarnation
+		}
+		plan.heirs[address.IP] = heir
+		held[heir]++
+	}
+	return plan
+}
+
+// candidates prefers steady servers, then any that stay; a draining server is better than none.
+func candidates(view *cluster.View) []cluster.Server {
+	var tiers [3][]cluster.Server
+	for _, server := range view.SortedServers() {
+		switch {
+		case server.Fenced:
+		case server.Draining:
+			tiers[2] = append(tiers[2], server)
+		case server.Steady:
+			tiers[0] = append(tiers[0], server)
+		default:
+			tiers[1] = append(tiers[1], server)
+		}
+	}
+	for _, tier := range tiers {
+		if len(tier) > 0 {
+			return tier
+		}
+	}
+	return nil
+}
+
+func (p *Plan) staying(inc ident.Incarnation) bool {
+	return p.view.Live(inc) && !p.view.Servers[inc].Draining
+}
+
+// Home returns the server that brought the address, if it is fit to have it back. A fixed address goes
+// home without waiting for a steady server, since no other can use it.
+func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
+	servers := p.candidates
+	if address.Fixed {
+		servers = p.view.SortedServers()
+	}
+	for _, server := range servers {
+		if server.Name == address.Home && p.staying(server.Incarnation) {
+			return server.Incarnation, true
+		}
+	}
+	return 0, false
+}
+
+// Holder returns who holds the address once the plan is carried out.
+func (p *Plan) Holder(ip netip.Addr) ident.Incarnation {
+	return cmp.Or(p.heirs[ip], p.view.Addresses[ip].Holder)
+}
+
+// Adopter returns who takes the call: a server to which one end is local, else the heir of an anchor,
+// else any.
+func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
+	for _, end := range call.Summary.Ends {
+		holder := p.view.Addresses[end.Signal].Holder
+		if p.staying(holder) && p.heldBefore(call, end.Signal, holder) && p.heldBefore(call, end.Anchor.Addr(), holder) {
+			return holder
+		}
+	}
+	for _, end := range call.Summary.Ends {
+		if address, known := p.view.Addresses[end.Anchor.Addr()]; known && !address.Fixed && p.Holder(address.IP) != call.Owner {
+			return p.Holder(address.IP)
+		}
+	}
+	return p.Any(call.ID)
+}
+
+// Local lists the call's addresses that the server held before the fault.
+func (p *Plan) Local(call cluster.Owned, server ident.Incarnation) []netip.Addr {
+	return slices.DeleteFunc(call.Summary.Addresses(), func(ip netip.Addr) bool { return !p.heldBefore(call, ip, server) })
+}
+
+// heldBefore compares revisions, not times. An owner saves a call after one of its addresses has moved,
+// so an address that changed hands since the last save was inherited in this fault or never repaired.
+func (p *Plan) heldBefore(call cluster.Owned, ip netip.Addr, server ident.Incarnation) bool {
+	address, known := p.view.Addresses[ip]
+	return known && address.Holder == server && address.Rev < call.Rev && p.view.Reachable(ip)
+}
+
+// Any spreads calls evenly over the servers that may be given work. It returns 0 if none is live.
+func (p *Plan) Any(id ident.CallID) ident.Incarnation {
+	if len(p.candidates) == 0 {
+		return 0
+	}
+	hash := fnv.New32a()
+	hash.Write([]byte(id))
+	return p.candidates[hash.Sum32()%uint32(len(p.candidates))].Incarnation
+}

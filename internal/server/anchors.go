@@ -76,10 +76,6 @@ func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
 	return nil
 }
 
-func (c *hosted) forgetAnchor(at netip.AddrPort) {
-	c.anchors = slices.DeleteFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor == at })
-}
-
 // install leaves an anchor whose address is between holders to repairCalls.
 func (s *Server) install(c *hosted, a *anchor) {
 	address := s.view.Addresses[a.spec.Anchor.Addr()]

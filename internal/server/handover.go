@@ -127,9 +127,6 @@ func (s *Server) tryJoin(idle *hosted) {
 	}
 	s.stopJoining(c)
 	own, others := c.machine.Join(s.env(), other.machine)
-	// The other call lets go of the leg's anchor without closing it, so that its audio does not stop.
-	for _, spec := range c.machine.Anchors() {
-		other.forgetAnchor(spec.Anchor)
-	}
+	// The other call goes first: it must let go of the leg's anchor before this one can install it.
 	s.save(step{other, others}, step{c, own})
 }

@@ -252,6 +252,11 @@ func (s *Server) schedule(c *hosted) {
 		c.tick.stop()
 	case !c.tick.running() || !deadline.Equal(c.tickAt):
 		c.tickAt = deadline
-		s.start(&c.tick, deadline.Sub(s.now()), func() { s.feed(c, call.Tick{}) })
+		s.start(&c.tick, deadline.Sub(s.now()), func() {
+			// A timer that ran out while nothing could be sent proves nothing. Resumed sets it again.
+			if s.suspendedAt.IsZero() {
+				s.feed(c, call.Tick{})
+			}
+		})
 	}
 }

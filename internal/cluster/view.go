@@ -33,9 +33,11 @@ type Server struct {
 	Draining    bool              `cbor:"5,keyasint,omitempty"`
 	// Steady is set once the server has kept its lease for a while. Until then it is given work
 	// only when no steady server is left.
-	Steady     bool           `cbor:"6,keyasint,omitempty"`
-	KernelGate bool           `cbor:"7,keyasint,omitempty"`
-	Rev        store.Revision `cbor:"-"`
+	Steady     bool `cbor:"6,keyasint,omitempty"`
+	KernelGate bool `cbor:"7,keyasint,omitempty"`
+	// CutOff asks to be replaced, by a server that can still reach phones.
+	CutOff bool           `cbor:"8,keyasint,omitempty"`
+	Rev    store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

@@ -14,8 +14,7 @@ import (
 
 const (
 	heartbeatEvery = time.Second
-	// A server whose writes have waited this long is stalled, and one whose writes have been quicker for this
-	// long is healthy.
+	// A server that holds its lease while a write waits this long asks to be replaced.
 	stallAfter = 3 * time.Second
 )
 
@@ -26,8 +25,7 @@ type standing struct {
 	suspendedAt time.Time
 	reported    map[ident.Incarnation]time.Time
 
-	beatSent     time.Time // Zero unless a heartbeat is in flight.
-	healthySince time.Time
+	beatSent time.Time // Zero unless a heartbeat is in flight.
 }
 
 // Granted says that the lease holds, for the first time or again.
@@ -47,43 +45,31 @@ func (s *Server) Suspended() {
 	s.leaseSince, s.suspendedAt = time.Time{}, s.now()
 }
 
-// Reported says that a majority of grantors report the incarnation, so that it is to be fenced.
+// Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
 func (s *Server) Reported(inc ident.Incarnation) {
-	if _, known := s.reported[inc]; !known && inc != s.self && !s.view.Fenced(inc) {
+	if inc == s.self || !s.view.Live(inc) {
+		return
+	}
+	if s.now().Sub(s.reported[inc]) > stallAfter {
 		s.reported[inc] = s.now()
-		s.reconcile()
 	}
-}
-
-// Stalled reports whether the server's writes hang, so that it should ask to be replaced.
-func (s *Server) Stalled() bool { return !s.beatSent.IsZero() && s.now().Sub(s.beatSent) > stallAfter }
-
-// Healthy reports whether the server may replace one that asks for it. After a stall of the whole store
-// none is, for long enough that the others stop asking.
-func (s *Server) Healthy() bool {
-	return !s.healthySince.IsZero() && s.now().Sub(s.healthySince) > stallAfter &&
-		(s.beatSent.IsZero() || s.now().Sub(s.beatSent) < heartbeatEvery)
-}
-
-func (s *Server) fenceReported() {
-	for _, server := range s.view.SortedServers() {
-		_, reported := s.reported[server.Incarnation]
-		if !server.Fenced && (reported || server.CutOff && s.reachesEnds()) {
-			s.write(cluster.Fence(server))
-		}
-	}
+	s.write(cluster.Fence(s.view.Servers[inc]))
 }
 
 // heartbeat leaves the time in the store, where it bounds the end of calls that nobody saw end.
+// It also shows whether the server can write at all.
 func (s *Server) heartbeat() {
-	if !s.beatSent.IsZero() || s.leaseSince.IsZero() {
+	if s.leaseSince.IsZero() {
+		return
+	}
+	if !s.beatSent.IsZero() {
+		if s.now().Sub(s.beatSent) > stallAfter && s.now().Sub(s.leaseSince) > stallAfter {
+			s.cfg.AskReplacement()
+		}
 		return
 	}
 	s.beatSent = s.now()
 	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.beatSent)}}, Urgent: true}, func(store.Result) {
-		if s.healthySince.IsZero() || s.now().Sub(s.beatSent) > heartbeatEvery {
-			s.healthySince = s.now()
-		}
 		s.beatSent = time.Time{}
 	})
 	if self := s.view.Servers[s.self]; s.view.Live(s.self) && !self.Steady && s.now().Sub(s.leaseSince) >= s.cfg.SteadyAfter {

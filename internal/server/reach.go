@@ -96,7 +96,14 @@ func (s *Server) cutOff() bool {
 	return len(s.unanswered) >= cutOffProbes && len(hosts) >= cutOffHosts
 }
 
-// reachesEnds reports whether this server may replace one that is cut off. When all are, none does.
-func (s *Server) reachesEnds() bool {
-	return len(s.unanswered) < cutOffHosts && s.now().Sub(s.answeredAt) < probeRest && s.Healthy()
+// replaceCutOff fences the servers that ask for it, if this one reaches its ends. When all are cut off, none is fenced.
+func (s *Server) replaceCutOff() {
+	if len(s.unanswered) >= cutOffHosts || s.now().Sub(s.answeredAt) > probeRest {
+		return
+	}
+	for _, server := range s.view.SortedServers() {
+		if server.CutOff && !server.Fenced && server.Incarnation != s.self {
+			s.write(cluster.Fence(server))
+		}
+	}
 }

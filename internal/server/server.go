@@ -53,6 +53,8 @@ type Config struct {
 	SendPeer  func(to ident.Incarnation, message peer.Message)
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host string, done func([]netip.AddrPort))
+	// AskReplacement asks the grantors to report this server, for the next few seconds.
+	AskReplacement func()
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }
@@ -131,7 +133,7 @@ func (s *Server) reconcile() {
 	if !s.granted || !s.view.Live(s.self) {
 		return
 	}
-	s.fenceReported()
+	s.replaceCutOff()
 	s.claimAddresses()
 	s.sweepLosses()
 	s.holdAddresses()

@@ -57,15 +57,8 @@ func (s *Server) Reported(inc ident.Incarnation) {
 }
 
 // heartbeat leaves the time in the store, where it bounds the end of calls that nobody saw end.
-// It also shows whether the server can write at all.
 func (s *Server) heartbeat() {
-	if s.leaseSince.IsZero() {
-		return
-	}
-	if !s.beatSent.IsZero() {
-		if s.now().Sub(s.beatSent) > stallAfter && s.now().Sub(s.leaseSince) > stallAfter {
-			s.cfg.AskReplacement()
-		}
+	if s.leaseSince.IsZero() || !s.beatSent.IsZero() {
 		return
 	}
 	s.beatSent = s.now()
@@ -77,6 +70,13 @@ func (s *Server) heartbeat() {
 		s.write(cluster.Update(self))
 	}
 	s.reconcile()
+}
+
+// askIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
+func (s *Server) askIfStalled() {
+	if !s.beatSent.IsZero() && !s.leaseSince.IsZero() && min(s.now().Sub(s.beatSent), s.now().Sub(s.leaseSince)) > stallAfter {
+		s.cfg.AskReplacement()
+	}
 }
 
 func aliveKey(inc ident.Incarnation) string { return fmt.Sprintf("alive/%016x", uint64(inc)) }

@@ -53,7 +53,7 @@ type Config struct {
 	SendPeer  func(to ident.Incarnation, message peer.Message)
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host string, done func([]netip.AddrPort))
-	// AskReplacement asks the grantors to report this server, for the next few seconds.
+	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
@@ -116,6 +116,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	s.every(moveEvery, s.moveAddress)
 	s.every(drainEvery, s.drain)
 	s.every(probeEvery, s.probe)
+	s.every(probeEvery, s.askIfStalled)
 	return s
 }
 

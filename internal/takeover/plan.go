@@ -17,6 +17,7 @@ type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
 	candidates []cluster.Server
+	byName     map[ident.NodeName]cluster.Server // The servers that are neither fenced nor draining.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
 }
@@ -27,23 +28,24 @@ func NewPlan(view *cluster.View) *Plan {
 	if len(plan.candidates) == 0 {
 		return plan
 	}
-	held := map[ident.Incarnation]int{}
-	for _, address := range view.Addresses {
-		held[address.Holder]++
-	}
-	// Once an address is claimed its heir's count includes it, so the rest of the plan stays as it was.
-	for _, address := range view.SortedAddresses() {
-		if plan.staying(address.Holder) {
-			continue
+	plan.byName = map[ident.NodeName]cluster.Server{}
+	for inc, server := range view.Servers {
+		if plan.staying(inc) {
+			plan.byName[server.Name] = server
 		}
+	}
+	// Addresses that cannot be at home are dealt out in turn, whoever holds them now. Counting what each
+	// server holds would balance better, but would change the plan with every claim that lands.
+	dealt := 0
+	for _, address := range view.SortedAddresses() {
 		heir, goesHome := plan.Home(address)
 		if !goesHome {
-			heir = slices.MinFunc(plan.candidates, func(a, b cluster.Server) int {
-				return cmp.Compare(held[a.Incarnation], held[b.Incarnation])
-			}).Incarnation
+			heir = plan.candidates[dealt%len(plan.candidates)].Incarnation
+			dealt++
 		}
-		plan.heirs[address.IP] = heir
-		held[heir]++
+		if !plan.staying(address.Holder) {
+			plan.heirs[address.IP] = heir
+		}
 	}
 	return plan
 }
@@ -77,16 +79,11 @@ func (p *Plan) staying(inc ident.Incarnation) bool {
 // Home returns the server that brought the address, if it is fit to have it back. A fixed address goes
 // home without waiting for a steady server, since no other can use it.
 func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
-	servers := p.candidates
-	if address.Fixed {
-		servers = p.view.SortedServers()
+	home, staying := p.byName[address.Home]
+	if !staying || !address.Fixed && home.Steady != p.candidates[0].Steady {
+		return 0, false
 	}
-	for _, server := range servers {
-		if server.Name == address.Home && p.staying(server.Incarnation) {
-			return server.Incarnation, true
-		}
-	}
-	return 0, false
+	return home.Incarnation, true
 }
 
 // Holder returns who holds the address once the plan is carried out.

@@ -32,6 +32,16 @@ type Spec struct {
 	SRTP  SRTP  `cbor:"12,keyasint"`
 	// Planned says that the epoch came by handover, so the one before it may still be in flight.
 	Planned bool `cbor:"13,keyasint,omitempty"`
+	// ClockRate is that of the end's RTP timestamps, for jitter; 0 means 8000.
+	ClockRate uint32 `cbor:"14,keyasint,omitempty"`
+	// Renumber rewrites payload types on the way to the end, where the two ends number one format differently.
+	Renumber [4]Renumbering `cbor:"15,keyasint"`
+}
+
+// Renumbering turns the peer's payload type into the end's. The zero value changes nothing.
+type Renumbering struct {
+	From uint8 `cbor:"1,keyasint,omitempty"`
+	To   uint8 `cbor:"2,keyasint,omitempty"`
 }
 
 // Music is played to the end in place of its peer's audio.
@@ -50,7 +60,32 @@ type SRTP struct {
 
 // Learnt is what an anchor finds out from packets. The call stores it without looking inside.
 type Learnt struct {
+	// Source and SSRC are those of the end's RTP, found while its SDP asked for Remote.
 	Source netip.AddrPort `cbor:"1,keyasint"`
+	SSRC   uint32         `cbor:"2,keyasint,omitempty"`
+	Remote netip.AddrPort `cbor:"3,keyasint"`
+	// Received and Sent hold the SRTP rollover counters.
+	Received Position `cbor:"4,keyasint,omitzero"`
+	Sent     Run      `cbor:"5,keyasint,omitzero"`
+}
+
+// Position is a recent packet of an SRTP stream. Its Index is the rollover counter and the sequence
+// number (RFC 3711 §3.3.1), near enough to the present one to tell which rollover a new packet is in.
+type Position struct {
+	SSRC  uint32 `cbor:"1,keyasint,omitempty"`
+	Index uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// Run is one stream of a peer, as it is encrypted for the end under an SSRC of ours.
+type Run struct {
+	Position Position `cbor:"1,keyasint"`
+	// Scope is a digest of the key, the anchor and the peer. A run goes on only within its scope.
+	Scope uint64 `cbor:"2,keyasint"`
+	From  uint32 `cbor:"3,keyasint"`           // The peer's SSRC.
+	Shift uint16 `cbor:"4,keyasint,omitempty"` // Added to the peer's sequence numbers.
+	// The holder of the address's Epoch counts its SRTCP packets from FirstRTCP.
+	Epoch     ident.Epoch `cbor:"5,keyasint"`
+	FirstRTCP uint32      `cbor:"6,keyasint,omitempty"`
 }
 
 // Report tells a call's owner about an anchor: when Learnt changes, when the first packet arrives after
@@ -77,6 +112,8 @@ var (
 	ErrStale = errors.New("the anchor has a newer epoch")
 	ErrTaken = errors.New("the anchor belongs to another call")
 	ErrFull  = errors.New("no anchor is free")
+	// ErrNotHeld refuses an anchor on an address before Hold or after Release.
+	ErrNotHeld = errors.New("the address is not held here")
 )
 
 // Relay is one incarnation's audio path. No method waits for the network.

@@ -1,0 +1,171 @@
+// Package latch decides which packets at an anchor are its end's, and so where the end's audio goes
+// (RFC 4961, RFC 7362).
+//
+// Only the IP addresses of the end's signalling and SDP are considered. Since a whole office may share
+// one, a latched source gives way only to one with a better claim: it goes on with the same RTP stream, it
+// fits the SDP better, or it holds the SRTP key. Silence alone never frees the latch.
+package latch
+
+import (
+	"net/netip"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+const (
+	// settleTime is how long a source must go on after signalling that may have changed it, to be final.
+	settleTime = time.Second
+	// yieldTime is the silence after which a source that is not yet final gives way to another.
+	yieldTime = 100 * time.Millisecond
+	// renameAfter is the number of packets in a row after which the end is known by a new SSRC.
+	// Some ends send DTMF under a second one.
+	renameAfter = 25
+)
+
+// Latch is one end's source. Times are monotonic. The zero Latch admits nothing.
+type Latch struct {
+	signal             netip.Addr
+	remote, remoteRTCP netip.AddrPort
+
+	source, sourceRTCP netip.AddrPort
+	heard              time.Duration
+	stream             stream // The source's.
+	former             stream // That of the last final source, which may always come back.
+	otherSSRC          int    // Packets in a row from the source that were not of its stream.
+
+	final   bool
+	changed time.Duration // When the source last stopped being final.
+}
+
+type stream struct {
+	known, counted bool // An inherited stream has an SSRC, but no sequence number yet.
+	ssrc           uint32
+	sequence       uint16
+}
+
+func streamOf(p packet.RTP) stream { return stream{true, true, p.SSRC(), p.Sequence()} }
+
+func (s stream) continuedBy(p packet.RTP) bool {
+	return s.known && s.ssrc == p.SSRC() && (!s.counted || int16(p.Sequence()-s.sequence) > 0)
+}
+
+// Expect takes what signalling says about the end, and forgets a source that no longer fits it.
+func (l *Latch) Expect(spec *media.Spec) {
+	moved := l.remote.IsValid() && spec.Remote != l.remote
+	l.signal, l.remote, l.remoteRTCP = spec.SignalIP, spec.Remote, spec.RemoteRTCP
+	if moved || !l.Considers(l.source) {
+		*l = Latch{signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
+	}
+}
+
+// Inherit takes the source that an earlier holder found, unless one is known or the SDP has changed since.
+func (l *Latch) Inherit(learnt media.Learnt) {
+	if !l.source.IsValid() && l.Considers(learnt.Source) && (learnt.Remote == l.remote || !learnt.Remote.IsValid()) {
+		l.source, l.stream, l.final = learnt.Source, stream{known: true, ssrc: learnt.SSRC}, true
+	}
+}
+
+// Loosen says that the end may now start a new stream from a new port, as after a hold that outlasted
+// its NAT's mapping.
+func (l *Latch) Loosen(now time.Duration) {
+	if l.final {
+		l.former = l.stream
+	}
+	l.final, l.changed = false, now
+}
+
+// Considers reports whether the address could be the end's.
+func (l *Latch) Considers(from netip.AddrPort) bool {
+	ip := from.Addr()
+	return from.Port() != 0 && (ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr())
+}
+
+// fit ranks a source by its likeness to the SDP. Many NATs keep the port.
+func (l *Latch) fit(from netip.AddrPort) int {
+	switch {
+	case from == l.remote:
+		return 2
+	case from.Port() == l.remote.Port():
+		return 1
+	}
+	return 0
+}
+
+// AdmitRTP reports whether a packet is the end's, and follows its source if so. Proven says that SRTP
+// authenticated it as the newest of its stream.
+func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
+	if from != l.source {
+		sameEnd := proven || l.stream.continuedBy(p) || l.former.continuedBy(p)
+		vacant := !l.source.IsValid() || !l.final && now-l.heard >= yieldTime
+		if !l.Considers(from) || !sameEnd && !vacant && l.fit(from) <= l.fit(l.source) {
+			return false
+		}
+		if !sameEnd {
+			l.final, l.changed = false, now
+		}
+		if l.former.ssrc == p.SSRC() {
+			l.former = stream{}
+		}
+		l.source, l.stream = from, streamOf(p)
+	}
+	l.heard = now
+	l.final = l.final || now-l.changed >= settleTime
+	if p.SSRC() != l.stream.ssrc {
+		if l.otherSSRC++; l.otherSSRC < renameAfter {
+			return true
+		}
+	}
+	l.stream, l.otherSSRC = streamOf(p), 0
+	return true
+}
+
+// AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
+func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP, proven bool) bool {
+	sameEnd := proven || from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
+	vacant := !l.source.IsValid() && !l.sourceRTCP.IsValid()
+	if !l.Considers(from) || !sameEnd && !vacant {
+		return false
+	}
+	l.sourceRTCP = from
+	return true
+}
+
+// Source returns where the end's RTP comes from, and its SSRC; the address is unset until one is latched.
+func (l *Latch) Source() (netip.AddrPort, uint32) { return l.source, l.stream.ssrc }
+
+// Target returns where to send RTP or RTCP; unset if nowhere.
+func (l *Latch) Target(kind packet.Kind) netip.AddrPort {
+	source, asked := l.source, l.remote
+	if kind == packet.IsRTCP {
+		source, asked = l.sourceRTCP, l.remoteRTCP
+	}
+	switch {
+	case source.IsValid():
+		return source
+	case asked.Port() != 0 && plausible(asked.Addr(), l.signal):
+		return asked
+	}
+	return netip.AddrPort{}
+}
+
+// plausible reports whether audio may go to an address on the word of the SDP alone. An address that is
+// more private than the signalling's is behind the end's NAT, and here would be some machine of ours.
+func plausible(asked, signal netip.Addr) bool {
+	switch {
+	case !asked.Is4():
+		return false
+	case asked == signal:
+		return true
+	case asked.IsLoopback() || signal.IsLoopback():
+		return asked.IsLoopback() && signal.IsLoopback()
+	case private(asked):
+		return private(signal)
+	}
+	return asked.IsGlobalUnicast() && asked.As4()[0] != 0
+}
+
+var carrierNAT = netip.MustParsePrefix("100.64.0.0/10") // RFC 6598
+
+func private(ip netip.Addr) bool { return ip.IsPrivate() || carrierNAT.Contains(ip) }

@@ -1,0 +1,107 @@
+// Package link carries audio between servers. The packets that one tick has for a server travel in
+// bundles, each encrypted and authenticated with AES-GCM under a key of the sending incarnation:
+//
+//	byte 0         1        9          17      21        29           -16
+//	     version | sender | receiver | random | counter | entries... | tag
+//	                                 |<---- nonce ---->|
+//
+// An entry is:
+//
+//	byte 0      1    7      13     17           21           25         29       31
+//	     kind | to | from | call | call epoch | from epoch | to epoch | length | packet
+package link
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/media/engine"
+)
+
+const (
+	version         = 1
+	nonceAt         = 17
+	counterAt       = 21
+	headerSize      = 29
+	tagSize         = 16
+	entryHeaderSize = 31
+
+	// MaxPacket is the largest packet that fits a bundle.
+	MaxPacket = engine.MaxPayload - headerSize - entryHeaderSize - tagSize
+)
+
+// Kind says how far an entry's packet has come.
+type Kind uint8
+
+// The kinds.
+const (
+	// Audio is plain RTP or RTCP that the anchor From accepted, for the end of the anchor To.
+	Audio Kind = iota
+	// Arrival is a datagram as it came from the address From to the port To, not yet looked at.
+	Arrival
+)
+
+// Entry is one packet on its way through the cluster.
+type Entry struct {
+	Kind     Kind
+	To, From netip.AddrPort
+	// For Audio: a digest of the call's id, and the epochs of the call and of From's address.
+	Call             uint32
+	Epoch, FromEpoch ident.Epoch
+	// ToEpoch is that of To's address, as the last server to pass the entry on knew it; 0 if none has.
+	ToEpoch ident.Epoch
+	Data    []byte
+}
+
+func (e *Entry) appendTo(b []byte) []byte {
+	b = append(b, byte(e.Kind))
+	b = appendAddrPort(appendAddrPort(b, e.To), e.From)
+	b = binary.BigEndian.AppendUint32(b, e.Call)
+	b = binary.BigEndian.AppendUint32(b, uint32(e.Epoch))
+	b = binary.BigEndian.AppendUint32(b, uint32(e.FromEpoch))
+	b = binary.BigEndian.AppendUint32(b, uint32(e.ToEpoch))
+	b = binary.BigEndian.AppendUint16(b, uint16(len(e.Data)))
+	return append(b, e.Data...)
+}
+
+// appendEntries decodes a bundle's entries, which share its memory.
+func appendEntries(entries []Entry, b []byte) []Entry {
+	for len(b) >= entryHeaderSize {
+		end := entryHeaderSize + int(binary.BigEndian.Uint16(b[29:]))
+		if end > len(b) {
+			break
+		}
+		entries = append(entries, Entry{
+			Kind: Kind(b[0]), To: readAddrPort(b[1:]), From: readAddrPort(b[7:]),
+			Call:      binary.BigEndian.Uint32(b[13:]),
+			Epoch:     ident.Epoch(binary.BigEndian.Uint32(b[17:])),
+			FromEpoch: ident.Epoch(binary.BigEndian.Uint32(b[21:])),
+			ToEpoch:   ident.Epoch(binary.BigEndian.Uint32(b[25:])),
+			Data:      b[entryHeaderSize:end:end],
+		})
+		b = b[end:]
+	}
+	return entries
+}
+
+func appendAddrPort(b []byte, at netip.AddrPort) []byte {
+	ip := at.Addr().As4()
+	return binary.BigEndian.AppendUint16(append(b, ip[:]...), at.Port())
+}
+
+func readAddrPort(b []byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), binary.BigEndian.Uint16(b[4:]))
+}
+
+func cipherOf(secret keys.Secret, sender ident.Incarnation) (cipher.AEAD, error) {
+	block, err := aes.NewCipher(secret.Derive(fmt.Sprintf("media link from %d", sender)))
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}

@@ -1,0 +1,93 @@
+// Package packet reads and patches the few fields of RTP and RTCP that a relay needs, in place.
+package packet
+
+import "encoding/binary"
+
+// RTP is a packet that Classify has passed (RFC 3550 §5.1):
+//
+//	byte 0         1            2          4           8      12
+//	     V P X CC | M, type    | sequence | timestamp | SSRC | ...
+type RTP []byte
+
+// RTCP is a compound packet that Classify has passed (RFC 3550 §6.4). Each part begins:
+//
+//	byte 0           1      2                  4               8
+//	     V P count | type | 32-bit words - 1 | sender's SSRC | ...
+type RTCP []byte
+
+// HeaderSize is the size of RTP's fixed header.
+const HeaderSize = 12
+
+// Kind is what a datagram holds.
+type Kind uint8
+
+// The kinds.
+const (
+	Other Kind = iota
+	IsRTP
+	IsRTCP
+)
+
+// Classify tells RTP from RTCP by the second byte (RFC 5761 §4). It works on SRTP and SRTCP too.
+func Classify(data []byte) Kind {
+	switch {
+	case len(data) < 8 || data[0]>>6 != 2:
+		return Other
+	case data[1] >= 192 && data[1] <= 223:
+		return IsRTCP
+	case len(data) < HeaderSize:
+		return Other
+	}
+	return IsRTP
+}
+
+// PayloadType returns the field without the marker bit.
+func (p RTP) PayloadType() uint8 { return p[1] & 0x7f }
+
+// Sequence returns the field.
+func (p RTP) Sequence() uint16 { return binary.BigEndian.Uint16(p[2:]) }
+
+// Timestamp returns the field.
+func (p RTP) Timestamp() uint32 { return binary.BigEndian.Uint32(p[4:]) }
+
+// SSRC returns the field.
+func (p RTP) SSRC() uint32 { return binary.BigEndian.Uint32(p[8:]) }
+
+// SetPayloadType keeps the marker bit.
+func (p RTP) SetPayloadType(t uint8) { p[1] = p[1]&0x80 | t&0x7f }
+
+// SetSequence sets the field.
+func (p RTP) SetSequence(n uint16) { binary.BigEndian.PutUint16(p[2:], n) }
+
+// SetSSRC sets the field.
+func (p RTP) SetSSRC(ssrc uint32) { binary.BigEndian.PutUint32(p[8:], ssrc) }
+
+// SSRC returns the sender of the first part.
+func (p RTCP) SSRC() uint32 { return binary.BigEndian.Uint32(p[4:]) }
+
+// Rename replaces one SSRC by another wherever a part names it as its sender or in a report block.
+func (p RTCP) Rename(old, next uint32) {
+	const (
+		senderReport, receiverReport = 200, 201
+		senderInfoSize, blockSize    = 20, 24
+	)
+	for len(p) >= 4 {
+		part := p[:min(len(p), 4+4*int(binary.BigEndian.Uint16(p[2:])))]
+		p = p[len(part):]
+		rename := func(at int) {
+			if at+4 <= len(part) && binary.BigEndian.Uint32(part[at:]) == old {
+				binary.BigEndian.PutUint32(part[at:], next)
+			}
+		}
+		rename(4)
+		blocks := 8
+		if part[1] == senderReport {
+			blocks += senderInfoSize
+		} else if part[1] != receiverReport {
+			continue
+		}
+		for i := range int(part[0] & 0x1f) {
+			rename(blocks + i*blockSize)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/config"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+)
+
+const (
+	// reserveTime is how long an anchor waits for an Install, and outlives its owner's fence.
+	reserveTime = time.Minute
+	// restTime keeps a freed port from new calls while its last end may still send to it.
+	restTime = 10 * time.Second
+	// lingerTime is how long what arrives for a released address is passed on.
+	lingerTime = 5 * time.Second
+	// pickyProbes is how many ports Allocate tries before it will take one that rests.
+	pickyProbes = 64
+)
+
+func firstAnchor(m config.Media) int { return (int(m.FirstPort) + 1) &^ 1 }
+
+func anchorsIn(m config.Media) int { return (int(m.LastPort) + 1 - firstAnchor(m)) / 2 }
+
+func (r *Relay) isAnchor(at netip.AddrPort) bool {
+	m := r.config.Media
+	return at.Addr().Is4() && at.Port()%2 == 0 && at.Port() >= m.FirstPort && at.Port() < m.LastPort
+}
+
+// Reserve implements media.Relay.
+func (r *Relay) Reserve(anchors []netip.AddrPort) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, at := range anchors {
+		if !r.isAnchor(at) || r.closed {
+			continue
+		}
+		if a := r.anchors.Get(at); a == nil || a.state != installed {
+			r.openSoon(r.reserve(at))
+		}
+	}
+}
+
+func (r *Relay) reserve(at netip.AddrPort) *anchor {
+	if old := r.anchors.Get(at); old != nil && old.state == released {
+		r.discard(old)
+	}
+	a := &anchor{at: at, state: reserved, expires: r.now() + reserveTime}
+	r.anchors.Set(at, a)
+	return a
+}
+
+// openSoon has a reserved anchor's port opened while its call is still being claimed.
+func (r *Relay) openSoon(a *anchor) {
+	if r.tenures[a.at.Addr()].held {
+		r.unopened = append(r.unopened, a)
+		select {
+		case r.reserved <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (r *Relay) openReserved(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.reserved:
+			for r.openNextReserved() {
+			}
+		}
+	}
+}
+
+func (r *Relay) openNextReserved() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.unopened) == 0 {
+		r.unopened = nil
+		return false
+	}
+	a := r.unopened[0]
+	r.unopened = r.unopened[1:]
+	if a.state == reserved && r.anchors.Get(a.at) == a {
+		_ = r.engine.Open(a.at) // Install tries again, and returns the error.
+	}
+	return true
+}
+
+// Allocate implements media.Relay. Ports are drawn at random, so that nobody can aim at the next one.
+func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.tenures[ip].held {
+		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
+	}
+	count := anchorsIn(r.config.Media)
+	start, picky := rand.IntN(count), min(pickyProbes, count)
+	for probe := range picky + count {
+		at := netip.AddrPortFrom(ip, uint16(firstAnchor(r.config.Media)+(start+probe)%count*2))
+		if a := r.anchors.Get(at); a != nil && (a.state != resting || probe < picky) {
+			continue
+		}
+		err := r.engine.Open(at)
+		if errors.Is(err, unix.EADDRINUSE) {
+			continue
+		}
+		if err != nil {
+			return netip.AddrPort{}, err
+		}
+		r.reserve(at).allocated = true
+		return at, nil
+	}
+	return netip.AddrPort{}, media.ErrFull
+}
+
+// Install implements media.Relay.
+func (r *Relay) Install(spec media.Spec) error {
+	if !r.isAnchor(spec.Anchor) {
+		return fmt.Errorf("anchor %s: not an even port from %d to %d", spec.Anchor, r.config.Media.FirstPort, r.config.Media.LastPort)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.tenures[spec.Anchor.Addr()].held {
+		return fmt.Errorf("%s: %w", spec.Anchor, media.ErrNotHeld)
+	}
+	a := r.anchors.Get(spec.Anchor)
+	switch {
+	case a == nil:
+		a = r.reserve(spec.Anchor)
+	case a.spec.Call == spec.Call && a.spec.Epoch > spec.Epoch:
+		staleInstalls.Inc()
+		return media.ErrStale
+	case a.spec.Call != spec.Call && a.state == installed:
+		return media.ErrTaken
+	}
+	if err := r.engine.Open(spec.Anchor); err != nil {
+		return err
+	}
+	opens := a.state != installed
+	if err := a.install(&spec, r.now()); err != nil {
+		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
+	}
+	if opens {
+		openAnchors.Inc()
+	}
+	r.changes.Add(1)
+	return nil
+}
+
+// Remove implements media.Relay.
+func (r *Relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a := r.anchors.Get(at); a != nil && a.state == installed && a.spec.Call == call && a.spec.Epoch <= epoch {
+		r.remove(a)
+	}
+}
+
+func (r *Relay) remove(a *anchor) {
+	r.retire(a, resting, restTime)
+	r.engine.Shut(a.at)
+}
+
+// retire ends an anchor's work. It keeps its place for a time.
+func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
+	if a.state == installed {
+		openAnchors.Dec()
+	}
+	delete(r.playing, a)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.state, a.expires = next, r.now()+keep
+}
+
+func (r *Relay) discard(a *anchor) {
+	r.remove(a)
+	r.anchors.Set(a.at, nil)
+}
+
+func (r *Relay) discardReleased(ip netip.Addr) {
+	for a := range r.anchors.On(ip) {
+		if a.state == released {
+			r.discard(a)
+		}
+	}
+}

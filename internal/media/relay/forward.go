@@ -1,0 +1,104 @@
+package relay
+
+import (
+	"net/netip"
+
+	"stayline/internal/media/link"
+)
+
+// step is the one place that chooses where a packet goes. It returns false when the packet has nowhere
+// to go yet, with e as far as it has come.
+func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
+	for {
+		place := w.routes.place(e.To.Addr())
+		switch {
+		case place == nil:
+			return true
+		case lot.waitsFor(e):
+			return false
+		case !place.held:
+			return w.passOn(e, place)
+		}
+		a := w.relay.anchors.Get(netip.AddrPortFrom(e.To.Addr(), e.To.Port()&^1))
+		if a == nil {
+			// Anyone can send to a port. Only one on an address that has just come is likely to be reopened.
+			if e.Kind == link.Arrival && w.now-place.since > lingerTime {
+				noAnchor.Inc()
+				return true
+			}
+			return false
+		}
+		switch w.visit(a, e) {
+		case accepted:
+			e.FromEpoch, e.ToEpoch = place.epoch, 0
+		case delivered:
+			w.ends.Send(w.out)
+			w.sent++
+			return true
+		case early:
+			return false
+		case dropped:
+			return true
+		}
+	}
+}
+
+// passOn sends a packet to the server that holds its address. It does so only on newer knowledge than the
+// last server had, so that a packet waits here, and does not circle, while views disagree.
+func (w *worker) passOn(e *link.Entry, place *place) (settled bool) {
+	if place.holder.Incarnation == 0 || place.epoch <= e.ToEpoch {
+		return false
+	}
+	e.ToEpoch = place.epoch
+	w.servers.Send(place.holder, e)
+	return true
+}
+
+type outcome uint8
+
+const (
+	dropped   outcome = iota
+	early             // The anchor may yet be told what to do with it.
+	accepted          // It is now Audio for the anchor's peer.
+	delivered         // It is ready for the anchor's end, in worker.out.
+)
+
+// visit shows a packet to the anchor that it is for.
+func (w *worker) visit(a *anchor, e *link.Entry) outcome {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	hadNews := a.hasNews
+	result := dropped
+	switch {
+	case a.state == reserved || a.state == released:
+		result = early
+	case a.state == resting:
+		noAnchor.Inc()
+	case e.Kind == link.Arrival:
+		if a.accept(e, w) {
+			result = accepted
+		}
+	case e.From != a.spec.Peer:
+		notPeer.Inc()
+	case a.outdates(e) || w.leftBehind(e):
+		olderEpoch.Inc()
+	case a.deliver(e, w):
+		result = delivered
+	}
+	if a.hasNews && !hadNews {
+		select {
+		case w.relay.news <- a:
+		default:
+		}
+	}
+	return result
+}
+
+// leftBehind reports whether Audio comes from a holder that has since lost the address.
+func (w *worker) leftBehind(e *link.Entry) bool {
+	if e.ToEpoch == 0 {
+		return false
+	}
+	from := w.routes.place(e.From.Addr())
+	return from != nil && older(e.FromEpoch, from.epoch, from.planned)
+}

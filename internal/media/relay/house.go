@@ -1,0 +1,81 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"stayline/internal/media"
+)
+
+const sweepEvery = 500 * time.Millisecond
+
+// keepHouse makes the reports, and frees what has expired.
+func (r *Relay) keepHouse(ctx context.Context) {
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case a := <-r.news:
+			r.report(a)
+		case <-ticker.C:
+			r.sweep()
+		}
+	}
+}
+
+func (r *Relay) report(a *anchor) {
+	if report, due := a.takeReport(r.now()); due && r.config.OnReport != nil {
+		r.config.OnReport(report)
+	}
+}
+
+// sweep takes the relay's lock for one anchor at a time, so that no Install waits for all of it.
+func (r *Relay) sweep() {
+	for a := range r.anchors.All() {
+		r.expire(a)
+		r.report(a)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ip, t := range r.tenures {
+		if !t.held && r.now()-t.since > lingerTime {
+			r.engine.Forget(ip)
+			delete(r.tenures, ip)
+			r.publishRoutes()
+		}
+	}
+}
+
+func (r *Relay) expire(a *anchor) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch now := r.now(); {
+	case r.anchors.Get(a.at) != a:
+	case a.state != installed:
+		if now > a.expires {
+			r.discard(a)
+		}
+	case !r.view.Fenced(a.spec.Owner):
+		a.expires = now + reserveTime
+	case now > a.expires:
+		r.remove(a)
+	}
+}
+
+// takeReport returns the anchor's report, if it has news or its regular one is due.
+func (a *anchor) takeReport(now time.Duration) (report media.Report, due bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.state != installed || !a.hasNews && now < a.reportAt {
+		return report, false
+	}
+	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
+	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, Heard: a.heard > 0}
+	if report.Heard {
+		report.Quiet = max(0, now-a.heard)
+	}
+	report.Packets, report.Lost, report.Jitter = a.quality.Take()
+	return report, true
+}

@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/media/link"
+)
+
+const (
+	// parkTime covers the moment of a handover in which an address has no holder, or its anchors are not
+	// yet reopened. It is within what a jitter buffer can still use.
+	parkTime = 80 * time.Millisecond
+	// lotSize bounds one lane's parked packets. When it is full, new ones are dropped.
+	lotSize = 8192
+)
+
+// lot holds one lane's packets that have nowhere to go yet, oldest first.
+type lot struct {
+	parked, spare []parked
+	waiting       map[destination]int
+	changes       uint64 // Relay.changes when all were last tried.
+}
+
+type parked struct {
+	entry link.Entry
+	since time.Duration
+}
+
+type destination struct {
+	to   netip.AddrPort
+	kind link.Kind
+}
+
+// waitsFor reports whether an earlier packet for the same place is parked, which e must not overtake.
+func (l *lot) waitsFor(e *link.Entry) bool {
+	return len(l.parked) > 0 && l.waiting[destination{e.To, e.Kind}] > 0
+}
+
+func (l *lot) add(p parked) {
+	if l.waiting == nil {
+		l.waiting = map[destination]int{}
+	}
+	l.parked = append(l.parked, p)
+	l.waiting[destination{p.entry.To, p.entry.Kind}]++
+}
+
+// route takes a new packet as far as it can go.
+func (w *worker) route(e *link.Entry, l *lot) {
+	switch {
+	case w.step(e, l):
+	case len(l.parked) >= lotSize:
+		unclaimed.Inc()
+	default:
+		e.Data = slices.Clone(e.Data)
+		l.add(parked{*e, w.now})
+	}
+}
+
+// retry drops the packets that have waited too long and, if anything has changed, tries the rest again.
+func (w *worker) retry(l *lot, changes uint64) {
+	for len(l.parked) > 0 && w.now-l.parked[0].since > parkTime {
+		l.waiting[destination{l.parked[0].entry.To, l.parked[0].entry.Kind}]--
+		l.parked = l.parked[1:]
+		unclaimed.Inc()
+	}
+	if len(l.parked) == 0 {
+		*l = lot{changes: changes}
+	}
+	if l.changes == changes {
+		return
+	}
+	queue := l.parked
+	l.parked, l.spare, l.changes = l.spare[:0], queue, changes
+	clear(l.waiting)
+	for i := range queue {
+		if !w.step(&queue[i].entry, l) {
+			l.add(queue[i])
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package relay implements media.Relay: anchors, the choice of where each packet goes, and the threads
+// that move packets through an engine and the link between servers.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/config"
+	"stayline/internal/gate"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/media"
+	"stayline/internal/media/engine"
+	"stayline/internal/media/link"
+)
+
+// Config is what one incarnation's relay needs.
+type Config struct {
+	Incarnation ident.Incarnation
+	Endpoint    ident.Endpoint
+	Secret      keys.Secret
+	Gate        gate.Gate
+	Media       config.Media
+	SIP         config.SIP // For its ports, to which no audio may go.
+	// Interface carries the service addresses. Without one, the engine is Sockets.
+	Interface string
+	// Music returns 8 kHz samples without blocking, or nil for the built-in music. It may be nil.
+	Music func(name string) []int16
+	// OnReport is called from one goroutine, and must not block.
+	OnReport func(media.Report)
+	Log      *slog.Logger
+}
+
+// maxThreads bounds the threads that relay audio, and is the most lanes of an engine.
+const maxThreads = 8
+
+// Relay implements media.Relay.
+type Relay struct {
+	config     Config
+	started    time.Time
+	engine     engine.Engine
+	engineName string
+	link       *link.Link
+	crew       *crew
+	stop       context.CancelFunc
+	stopped    chan struct{}
+
+	routes atomic.Pointer[routes]
+	// changes counts the events after which a parked packet may find its way.
+	changes atomic.Uint64
+	// news holds anchors with something to report at once. When it is full, the next sweep finds them.
+	news chan *anchor
+	// reserved wakes the goroutine that opens the ports of reserved anchors.
+	reserved chan struct{}
+
+	mu       sync.Mutex
+	closed   bool
+	view     *cluster.View
+	tenures  map[netip.Addr]tenure
+	anchors  engine.Table[anchor]
+	unopened []*anchor // Reserved on a held address, with the port still to be opened.
+	playing  map[*anchor]struct{}
+}
+
+var _ media.Relay = (*Relay)(nil)
+
+// Start runs a relay until ctx ends or Close is called.
+func Start(ctx context.Context, c Config) (*Relay, error) {
+	c.Log = cmp.Or(c.Log, slog.Default())
+	c.Media.FirstPort, c.Media.LastPort = cmp.Or(c.Media.FirstPort, 10000), cmp.Or(c.Media.LastPort, 32767)
+	c.SIP.Port, c.SIP.TLSPort = cmp.Or(c.SIP.Port, 5060), cmp.Or(c.SIP.TLSPort, 5061)
+	if anchorsIn(c.Media) < 1 {
+		return nil, fmt.Errorf("audio ports %d to %d hold no even port with the next above it", c.Media.FirstPort, c.Media.LastPort)
+	}
+	r := &Relay{
+		config: c, started: time.Now(), stopped: make(chan struct{}),
+		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
+		view: &cluster.View{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
+	}
+	r.publishRoutes()
+	var err error
+	if r.link, err = link.Open(link.Peer{Incarnation: c.Incarnation, Port: c.Endpoint.For(ident.MediaLink)}, c.Secret, c.Gate.Mark); err != nil {
+		return nil, err
+	}
+	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, runtime.GOMAXPROCS(0))); err != nil {
+		r.link.Close()
+		return nil, err
+	}
+	r.crew = newCrew(r)
+	ctx, r.stop = context.WithCancel(ctx)
+	go r.run(ctx)
+	return r, nil
+}
+
+func (r *Relay) run(ctx context.Context) {
+	defer close(r.stopped)
+	var group sync.WaitGroup
+	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved} {
+		group.Go(func() { task(ctx) })
+	}
+	group.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
+	clear(r.tenures)
+	for a := range r.anchors.All() {
+		r.discard(a)
+	}
+	r.link.Close()
+	r.engine.Close()
+}
+
+// Close returns once nothing more can be sent and every port is free.
+func (r *Relay) Close() {
+	r.stop()
+	<-r.stopped
+}
+
+// Engine returns the name of the engine in use.
+func (r *Relay) Engine() string { return r.engineName }
+
+// now is the relay's monotonic clock.
+func (r *Relay) now() time.Duration { return time.Since(r.started) }
+
+// SetView implements media.Relay.
+func (r *Relay) SetView(view *cluster.View) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.view = view
+	r.publishRoutes()
+}
+
+// Hold implements media.Relay.
+func (r *Relay) Hold(ip netip.Addr) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.closed:
+		return fmt.Errorf("hold %s: the relay is closed", ip)
+	case !ip.Is4():
+		return fmt.Errorf("hold %s: a service address must be IPv4", ip)
+	case r.tenures[ip].held:
+		return nil
+	}
+	if _, lingers := r.tenures[ip]; lingers {
+		r.discardReleased(ip) // On loopback, only a socket newer than the last holder's gets the packets.
+	}
+	if err := r.engine.Hold(ip); err != nil {
+		return fmt.Errorf("hold %s: %w", ip, err)
+	}
+	r.tenures[ip] = tenure{held: true, since: r.now()}
+	r.publishRoutes()
+	for a := range r.anchors.On(ip) {
+		r.openSoon(a)
+	}
+	return nil
+}
+
+// Release implements media.Relay.
+func (r *Relay) Release(ip netip.Addr) {
+	r.mu.Lock()
+	if r.tenures[ip].held {
+		r.tenures[ip] = tenure{since: r.now()}
+		r.publishRoutes()
+		for a := range r.anchors.On(ip) {
+			r.retire(a, released, lingerTime)
+		}
+	}
+	r.mu.Unlock()
+	r.crew.awaitPasses()
+}

@@ -1,0 +1,303 @@
+package relay
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	model "github.com/prometheus/client_model/go"
+
+	"stayline/internal/config"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
+)
+
+func count(c prometheus.Counter) float64 {
+	var m model.Metric
+	_ = c.Write(&m) // A counter's never fails.
+	return m.GetCounter().GetValue()
+}
+
+// counts waits until repeating an action has raised the counter.
+func counts(t *testing.T, c prometheus.Counter, action func()) {
+	t.Helper()
+	before := count(c)
+	eventually(t, "the counter rose", func() bool {
+		action()
+		return count(c) > before
+	})
+}
+
+func receiverReport(sender, about uint32) []byte {
+	report := binary.BigEndian.AppendUint32([]byte{0x81, 201, 0, 7}, sender)
+	return append(binary.BigEndian.AppendUint32(report, about), make([]byte, 20)...)
+}
+
+func TestRelaysBothWays(t *testing.T) {
+	for name, across := range map[string]bool{"one server": false, "two servers": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			x := s.server()
+			y := x
+			if across {
+				y = s.server()
+			}
+			a, b := s.call(x, y)
+			a.reaches(b)
+			b.reaches(a)
+			b.control.carry(above(b.spec.Anchor), func() []byte {
+				report := receiverReport(a.ssrc, b.ssrc)
+				a.control.send(report, above(a.spec.Anchor))
+				return report
+			})
+			if marked := x.gate.marked.Load(); marked < 3 {
+				t.Errorf("%d sockets were marked; want the link's, RTP's and RTCP's", marked)
+			}
+		})
+	}
+}
+
+func TestClosedGateSendsNothingThenOrLater(t *testing.T) {
+	s := newSite(t)
+	a, b := s.call(s.server(), s.server())
+	a.reaches(b)
+	for _, shut := range []*server{a.holder, b.holder} {
+		shut.gate.closed.Store(true)
+		a.misses(b)
+		shut.gate.closed.Store(false)
+		b.hearsNothing()
+		a.reaches(b)
+	}
+}
+
+func TestFreezeFlushesNothing(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	a.reaches(b)
+	for _, l := range x.crew.lanes {
+		l.mu.Lock()
+	}
+	for range 5 {
+		a.speak()
+	}
+	time.Sleep(staleAfter + tick)
+	for _, l := range x.crew.lanes {
+		l.mu.Unlock()
+	}
+	b.hearsNothing()
+	a.reaches(b)
+}
+
+func TestFencedAndOlderSendersAreRefused(t *testing.T) {
+	tests := map[string]struct {
+		reason string
+		outdo  func(s *site, a, b *end)
+	}{
+		"fenced": {"fenced", func(s *site, a, b *end) { s.change(fence(a.holder), b.holder) }},
+		"older call epoch": {"older_epoch", func(_ *site, _, b *end) {
+			b.spec.Epoch++
+			b.install()
+		}},
+		"older address epoch": {"older_epoch", func(s *site, a, b *end) { s.change(move(a.holder.ip, b.holder, false), b.holder) }},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			a, b := s.call(s.server(), s.server())
+			a.reaches(b)
+			test.outdo(s, a, b)
+			counts(t, link.Refused.WithLabelValues(test.reason), func() { a.misses(b) })
+		})
+	}
+}
+
+func TestHandoverLetsOnlyTheLastEpochThrough(t *testing.T) {
+	s := newSite(t)
+	a, b := s.call(s.server(), s.server())
+	b.spec.Epoch, b.spec.Planned = 2, true
+	b.install()
+	a.reaches(b)
+	b.spec.Epoch = 3
+	b.install()
+	a.misses(b)
+}
+
+func TestOnlyThePeerIsHeard(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	c := s.end(x, 103)
+	c.spec.Peer = b.spec.Anchor
+	c.install()
+	c.misses(b)
+	b.spec.Peer = c.spec.Anchor
+	b.install()
+	c.reaches(b)
+	a.misses(b)
+	b.spec.Mute = true
+	b.install()
+	c.misses(b)
+	b.reaches(c)
+}
+
+func TestHeirReachesASilentPhoneBehindNAT(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	a, b := s.call(x, y, behindNAT)
+	a.reaches(b)
+	a.spec.Learnt = x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Learnt.Source == a.at() }).Learnt
+
+	x.gate.closed.Store(true) // Like a frozen process, it keeps its ports.
+	s.change(fence(x), y)
+	s.change(move(x.ip, y, false), y)
+	a.spec.Epoch, b.spec.Epoch = 2, 2
+	a.reopenAt(y)
+	b.install()
+	b.reaches(a)
+	a.reaches(b)
+	y.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Heard })
+}
+
+func TestDrainLosesNoPacket(t *testing.T) {
+	s := newSite(t)
+	x, y, z := s.server(), s.server(), s.server()
+	a, b := s.call(x, y)
+	a.reaches(b)
+	b.reaches(a)
+	first, late := map[*end]uint16{a: b.sequence + 1, b: a.sequence + 1}, count(stale)+count(unclaimed)
+	began := time.Now()
+	for _, step := range []func(){
+		func() { x.Release(x.ip) },
+		func() { s.change(move(x.ip, z, true), x) },
+		func() { z.SetView(s.view) },
+		func() { check(t, z.Hold(x.ip)) },
+		func() { y.SetView(s.view) },
+		func() { a.reopenAt(z) },
+	} {
+		step()
+		a.speak()
+		b.speak()
+		time.Sleep(3 * tick)
+	}
+	took := time.Since(began)
+	for listener, from := range first {
+		heard := map[uint16]bool{}
+		for data, _ := listener.receive(hush); data != nil; data, _ = listener.receive(hush) {
+			heard[packet.RTP(data).Sequence()-from] = true
+		}
+		if len(heard) != 6 && took > parkTime/2 && count(stale)+count(unclaimed) > late {
+			t.Skipf("the machine is too busy: the handover took %s", took)
+		}
+		if len(heard) != 6 {
+			t.Errorf("of packets 0 to 5, %s heard %v", listener.at(), heard)
+		}
+	}
+}
+
+func TestNoAudioGoesToTheClustersOwnPorts(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	a, b := s.call(x, x)
+	for _, own := range []netip.AddrPort{
+		netip.AddrPortFrom(y.ip, 5060), netip.AddrPortFrom(y.ip, 20000), y.config.Endpoint.For(ident.Grantor),
+	} {
+		victim := port{t, must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(own)))}
+		b.spec.Remote = own
+		b.install()
+		counts(t, ownPorts, func() { a.speak() })
+		victim.hearsNothing()
+		victim.Close()
+	}
+	b.port = listen(t, y.config.Endpoint.Addr())
+	b.spec.Remote = b.at()
+	b.install()
+	a.reaches(b)
+}
+
+func TestRenumbersPayloadTypes(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x, func(_, b *media.Spec) { b.Renumber[0] = media.Renumbering{From: 101, To: 96} })
+	b.carry(b.spec.Anchor, func() []byte {
+		data := a.next()
+		data[1] = 0x80 | 101
+		a.send(data, a.spec.Anchor)
+		data[1] = 0x80 | 96
+		return data
+	})
+	a.reaches(b)
+}
+
+func TestAnchorsLife(t *testing.T) {
+	s := newSite(t)
+	x := s.server(func(c *Config) { c.Media = config.Media{FirstPort: 20001, LastPort: 20008} })
+	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(x.ip, port) }
+	want := func(what string, got, wanted error) {
+		t.Helper()
+		if !errors.Is(got, wanted) {
+			t.Fatalf("%s: %v, want %v", what, got, wanted)
+		}
+	}
+	x.Reserve([]netip.AddrPort{at(20002)})
+	spec := media.Spec{Anchor: at(20004), Call: "one", Epoch: 2, Owner: 1}
+	want("reopening", x.Install(spec), nil)
+	if got := must(x.Allocate(x.ip)); got != at(20006) {
+		t.Fatalf("allocated %s, want the only free anchor", got)
+	}
+	_, err := x.Allocate(x.ip)
+	want("a fourth anchor", err, media.ErrFull)
+	want("an older epoch", x.Install(media.Spec{Anchor: spec.Anchor, Call: "one", Epoch: 1}), media.ErrStale)
+	x.Remove(spec.Anchor, "one", 1)
+	x.Remove(spec.Anchor, "two", 2)
+	want("another call", x.Install(media.Spec{Anchor: spec.Anchor, Call: "two", Epoch: 3}), media.ErrTaken)
+	x.Remove(spec.Anchor, "one", 2)
+	want("an older epoch after removal", x.Install(media.Spec{Anchor: spec.Anchor, Call: "one", Epoch: 1}), media.ErrStale)
+	if got := must(x.Allocate(x.ip)); got != spec.Anchor {
+		t.Fatalf("allocated %s, want the freed anchor", got)
+	}
+	x.Release(x.ip)
+	want("a released address", x.Install(spec), media.ErrNotHeld)
+}
+
+func TestAnchorOutlivesItsOwnersFenceForATime(t *testing.T) {
+	s := newSite(t)
+	x, owner := s.server(), s.server()
+	a, b := s.call(x, x, func(a, _ *media.Spec) { a.Owner = owner.config.Incarnation })
+	s.change(fence(owner))
+	x.sweep()
+	a.reaches(b)
+	x.Relay.mu.Lock()
+	for anchor := range x.anchors.All() {
+		anchor.expires -= 2 * reserveTime
+	}
+	x.Relay.mu.Unlock()
+	x.sweep()
+	a.misses(b)
+	if err := x.Install(media.Spec{Anchor: b.spec.Anchor, Call: "other"}); !errors.Is(err, media.ErrTaken) {
+		t.Errorf("the live owner's anchor was removed too: %v", err)
+	}
+}
+
+func BenchmarkReopen1400(b *testing.B) {
+	s := &site{net: [2]byte{251, 1}}
+	c := Config{Incarnation: 1, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(1), 7000)}, Gate: &testGate{}}
+	for b.Loop() {
+		b.StopTimer()
+		r := must(Start(b.Context(), c))
+		b.StartTimer()
+		check(b, r.Hold(s.ip(11)))
+		for i := range uint16(1400) {
+			check(b, r.Install(media.Spec{Anchor: netip.AddrPortFrom(s.ip(11), 10000+14*i), Call: "call", Epoch: 1}))
+		}
+		b.StopTimer()
+		r.Close()
+		b.StartTimer()
+	}
+}

@@ -1,0 +1,108 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"stayline/internal/media/engine"
+	"stayline/internal/media/link"
+)
+
+const (
+	// staleAfter is the age at which a packet is dropped, so that a freeze is not followed by old audio.
+	staleAfter = 100 * time.Millisecond
+	// maxBatches bounds one lane's turn, so that a flood on it delays the others little.
+	maxBatches = 16
+)
+
+// lane is a queue of packets, from ends or from other servers, with those of them that are parked.
+type lane struct {
+	fd      int
+	receive func() (entries []link.Entry, drained bool)
+
+	mu sync.Mutex // Held by the worker that serves it.
+	// drained is when the queue was last known to be empty. Nothing in it is older.
+	drained time.Duration
+	lot     lot
+}
+
+// arrivals presents what an engine receives as entries.
+func arrivals(from engine.Lane) *lane {
+	entries := make([]link.Entry, engine.BatchSize)
+	return &lane{fd: from.FD(), receive: func() ([]link.Entry, bool) {
+		packets, drained := from.Receive()
+		for i, p := range packets {
+			entries[i] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
+		}
+		return entries[:len(packets)], drained
+	}}
+}
+
+// worker is what one goroutine needs in order to move packets.
+type worker struct {
+	relay   *Relay
+	ends    engine.Sender
+	servers *link.Sender
+
+	// passing is held from begin to finish, while packets may leave under the routes of that time.
+	passing sync.Mutex
+	began   time.Duration
+	now     time.Duration
+	routes  *routes
+	out     engine.Packet
+	sent    int
+}
+
+func newWorker(r *Relay) *worker {
+	w := &worker{relay: r}
+	w.ends, w.servers = r.engine.NewSender(w.maySend), r.link.NewSender(w.maySend)
+	return w
+}
+
+// maySend also refuses after a freeze in mid-pass, even if the lease has been renewed since.
+func (w *worker) maySend() bool {
+	return w.relay.now()-w.began < staleAfter && w.relay.config.Gate.Open()
+}
+
+func (w *worker) begin() {
+	w.passing.Lock()
+	w.began = w.relay.now()
+	w.now, w.routes = w.began, w.relay.routes.Load()
+}
+
+func (w *worker) finish() {
+	w.servers.Flush()
+	w.ends.Flush()
+	w.passing.Unlock()
+	relayed.Add(float64(w.sent))
+	w.sent = 0
+}
+
+// serve gives a lane its turn. It returns the number of packets read, whether the lane has more, and
+// whether any are parked.
+func (w *worker) serve(l *lane) (count int, behind, parked bool) {
+	if !l.mu.TryLock() {
+		return 0, false, false // It is passing from one thread to another.
+	}
+	defer l.mu.Unlock()
+	for range maxBatches {
+		asked := w.relay.now()
+		entries, drained := l.receive()
+		changes := w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
+		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
+		w.retry(&l.lot, changes)
+		if w.now-l.drained > staleAfter {
+			stale.Add(float64(len(entries)))
+		} else {
+			for i := range entries {
+				w.route(&entries[i], &l.lot)
+			}
+		}
+		count += len(entries)
+		if behind = !drained; drained {
+			l.drained = asked
+			break
+		}
+	}
+	return count, behind, len(l.lot.parked) > 0
+}

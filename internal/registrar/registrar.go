@@ -1,0 +1,217 @@
+package registrar
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/auth"
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/loop"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+var (
+	outcomes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_registers_total",
+		Help: "Authenticated REGISTER requests, by how they were served: memory, store, refused or dropped.",
+	}, []string{"outcome"})
+	fromMemory = outcomes.WithLabelValues("memory")
+	fromStore  = outcomes.WithLabelValues("store")
+	refused    = outcomes.WithLabelValues("refused")
+	dropped    = outcomes.WithLabelValues("dropped")
+)
+
+// Flows keeps the ways to the phones usable. The transport implements it.
+type Flows interface {
+	Sequence(flow sip.Flow) sip.Sequence
+	Inherit(flow sip.Flow, at sip.Sequence)
+	Forget(flow sip.Flow)
+	KeepAlive(flow sip.Flow, contact string) (again time.Duration)
+}
+
+// Config is what a Registrar needs.
+type Config struct {
+	Loop      loop.Loop
+	Store     store.Session
+	Directory func() directory.Directory
+	Guard     *auth.Guard
+	Send      func(sip.Packet)
+	Flows     Flows // Nil where there are no sockets.
+	Rand      *rand.Rand
+	Log       *slog.Logger
+}
+
+// Registrar serves REGISTER on the addresses that one incarnation holds. Its methods are called on its loop.
+type Registrar struct {
+	cfg       Config
+	addresses []*holding
+	phones    map[string]*phone // By path. A phone is here while it has an entry or a job.
+
+	entries []*entry // In the order of the sweep, which has come as far as cursor.
+	cursor  int
+	ticking bool
+	polling bool
+
+	ready   []*phone // Phones whose first job waits for its turn at the store.
+	running int
+	jobs    int
+}
+
+// holding is one spell of holding an address.
+type holding struct {
+	cluster.Address
+	released bool
+}
+
+// phone is one extension. Its jobs run one at a time, so that its entries follow the store in order.
+type phone struct {
+	path    string
+	entries []*entry
+	jobs    []*job
+}
+
+// entry is what the holder knows of a binding beyond what is stored.
+type entry struct {
+	Binding
+	phone   *phone
+	index   int // In Registrar.entries.
+	expires time.Time
+	upkeep  time.Time // When its flow next needs attention.
+	// callID and granted are of the last REGISTER that this server granted; seen also counts its challenges.
+	callID        string
+	granted, seen uint32
+	// sure says that the store had the binding when this server last granted it, and nothing since casts doubt.
+	sure bool
+	// unchecked is the time of the last refresh that was answered from memory.
+	unchecked time.Time
+}
+
+// New returns a registrar that holds no address yet.
+func New(cfg Config) *Registrar { return &Registrar{cfg: cfg, phones: map[string]*phone{}} }
+
+// Hold starts to serve an address at once, and reads its bindings in the background. For an address that is
+// held already it only notes the revision, on which every write is conditional.
+func (r *Registrar) Hold(address cluster.Address) {
+	if held := r.holding(address.IP); held != nil && held.Epoch == address.Epoch {
+		held.Address = address
+		return
+	}
+	r.Release(address.IP)
+	held := &holding{Address: address}
+	r.addresses = append(r.addresses, held)
+	r.cfg.Loop.After(inheritDelay, func() { r.inherit(held, "") })
+	if !r.ticking {
+		r.ticking = true
+		r.cfg.Loop.After(sweepTick, r.sweep)
+	}
+}
+
+// Release forgets an address. Its bindings stay in the store for the next holder.
+func (r *Registrar) Release(ip netip.Addr) {
+	held := r.holding(ip)
+	if held == nil {
+		return
+	}
+	held.released = true
+	r.addresses = slices.DeleteFunc(r.addresses, func(h *holding) bool { return h == held })
+	for _, e := range slices.Backward(r.entries) {
+		if e.address() == ip {
+			r.drop(e)
+		}
+	}
+}
+
+func (r *Registrar) holding(ip netip.Addr) *holding {
+	for _, held := range r.addresses {
+		if held.IP == ip {
+			return held
+		}
+	}
+	return nil
+}
+
+func (r *Registrar) phone(path string) *phone {
+	p := r.phones[path]
+	if p == nil {
+		p = &phone{path: path}
+		r.phones[path] = p
+	}
+	return p
+}
+
+// find returns the entry of a binding, if there is one at the same address. p may be nil.
+func (p *phone) find(binding *Binding) *entry {
+	if p != nil {
+		for _, e := range p.entries {
+			if e.samePlace(binding) {
+				return e
+			}
+		}
+	}
+	return nil
+}
+
+// add honours a binding for a full interval, since any earlier holder may just have granted one.
+func (r *Registrar) add(p *phone, binding Binding) *entry {
+	now := r.cfg.Loop.Now()
+	e := &entry{
+		Binding: binding, phone: p, index: len(r.entries), callID: binding.CallID, granted: binding.CSeq,
+		expires: now.Add(binding.Interval + grace), upkeep: now.Add(time.Duration(r.cfg.Rand.Int64N(int64(upkeepSpread)))),
+	}
+	p.entries, r.entries = append(p.entries, e), append(r.entries, e)
+	return e
+}
+
+func (r *Registrar) drop(e *entry) {
+	last := len(r.entries) - 1
+	r.entries[e.index], r.entries[last].index = r.entries[last], e.index
+	r.entries = slices.Delete(r.entries, last, last+1)
+	e.phone.entries = slices.DeleteFunc(e.phone.entries, func(other *entry) bool { return other == e })
+	r.forgetFlow(e.Flow)
+	r.tidy(e.phone)
+}
+
+func (r *Registrar) forgetFlow(flow sip.Flow) {
+	if flow.Transport != sip.UDP && r.cfg.Flows != nil {
+		r.cfg.Flows.Forget(flow)
+	}
+}
+
+func (r *Registrar) tidy(p *phone) {
+	if len(p.entries) == 0 && len(p.jobs) == 0 {
+		delete(r.phones, p.path)
+	}
+}
+
+// follow brings a phone's entries in line with what the store holds.
+func (r *Registrar) follow(p *phone, stored []Binding) {
+	for _, e := range slices.Clone(p.entries) {
+		if !slices.ContainsFunc(stored, func(b Binding) bool { return e.samePlace(&b) }) {
+			r.drop(e)
+		}
+	}
+	for _, binding := range stored {
+		switch e := p.find(&binding); {
+		case e != nil:
+			if e.Flow != binding.Flow {
+				r.forgetFlow(e.Flow)
+			}
+			e.Binding = binding
+		case r.holding(binding.address()) != nil:
+			r.add(p, binding)
+		}
+	}
+}
+
+// submit calls done on the loop.
+func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
+	r.cfg.Store.Submit(txn, func(result store.Result) { r.cfg.Loop.Post(func() { done(result) }) })
+}

@@ -1,0 +1,159 @@
+package registrar
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"stayline/internal/auth"
+	"stayline/internal/codec"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+const (
+	// inheritDelay lets a takeover's claims have the store first. Calls find bindings without their holder.
+	inheritDelay = 100 * time.Millisecond
+	pageSize     = 500
+
+	// The sweep visits every entry once in sweepParts ticks.
+	sweepTick  = 250 * time.Millisecond
+	sweepParts = 4
+	// upkeepSpread scatters the first keep-alives of the bindings that an heir takes on together.
+	upkeepSpread = 3 * time.Second
+	driftCheck   = 2 * time.Second
+)
+
+// inherit reads an address's bindings, a page at a time. One that has gone in the meantime does no harm: an
+// inherited entry is checked against the store before it serves a refresh.
+func (r *Registrar) inherit(held *holding, after string) {
+	query := store.Query{Key: addressPrefix(boundPrefix, held.IP), Prefix: true, After: after, Limit: pageSize}
+	r.submit(store.Txn{Reads: []store.Query{query}}, func(result store.Result) {
+		if errors.Is(result.Err, store.ErrBusy) {
+			r.cfg.Loop.After(busyRetry, func() { r.inherit(held, after) })
+		}
+		if held.released || result.Err != nil {
+			return
+		}
+		page := result.Pages[0]
+		for _, stored := range page.Entries {
+			if binding, err := codec.Decode[Binding](stored.Value); err != nil {
+				r.cfg.Log.Error("cannot read a binding", "key", stored.Key, "error", err)
+			} else {
+				r.adopt(binding)
+			}
+		}
+		if page.More {
+			r.inherit(held, page.Entries[len(page.Entries)-1].Key)
+		}
+	})
+}
+
+func (r *Registrar) adopt(binding Binding) {
+	p := r.phone(binding.path())
+	e := p.find(&binding)
+	if e == nil {
+		e = r.add(p, binding)
+	}
+	r.cfg.Guard.Trust(auth.Caller{Tenant: e.Tenant, Extension: e.Extension}, e.Flow.Remote)
+	if !e.sure && e.Flow.Transport != sip.UDP && r.cfg.Flows != nil {
+		r.cfg.Flows.Inherit(e.Flow, e.Sequence)
+	}
+}
+
+func (r *Registrar) sweep() {
+	r.cfg.Loop.After(sweepTick, r.sweep)
+	r.pollNotices()
+	now := r.cfg.Loop.Now()
+	for range (len(r.entries) + sweepParts - 1) / sweepParts {
+		r.cursor = (r.cursor + 1) % len(r.entries)
+		switch e := r.entries[r.cursor]; {
+		case len(e.phone.jobs) > 0:
+		case now.After(e.expires):
+			r.amend(e, func(stored []Binding, i int) []Binding { return slices.Delete(stored, i, i+1) })
+		case now.After(e.upkeep) && r.cfg.Flows != nil:
+			e.upkeep = now.Add(r.tend(e))
+		}
+	}
+}
+
+// tend looks after an entry's flow, and returns when to do so again.
+func (r *Registrar) tend(e *entry) time.Duration {
+	if e.Flow.Transport == sip.UDP {
+		if e.NAT {
+			return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
+		}
+	} else if at := r.cfg.Flows.Sequence(e.Flow); drifted(e.Sequence, at) {
+		r.amend(e, func(stored []Binding, i int) []Binding {
+			stored[i].Sequence = at
+			return stored
+		})
+	}
+	return driftCheck
+}
+
+// amend lets edit change a copy of the stored bindings, if the entry's is still among them at index i.
+func (r *Registrar) amend(e *entry, edit func(stored []Binding, i int) []Binding) {
+	r.enqueue(e.phone, &job{held: r.holding(e.address()), change: func(stored []Binding) []Binding {
+		if i := slices.IndexFunc(stored, func(b Binding) bool { return e.samePlace(&b) }); i >= 0 {
+			return edit(slices.Clone(stored), i)
+		}
+		return stored
+	}})
+}
+
+// notice says that a REGISTER at another address removed or replaced a binding.
+type notice struct {
+	Binding Binding   `cbor:"1,keyasint"`
+	At      time.Time `cbor:"2,keyasint"`
+}
+
+// pollNotices costs the store one read a second for each server, where a watch would cost it one for each write.
+func (r *Registrar) pollNotices() {
+	if r.polling || len(r.entries) == 0 {
+		return
+	}
+	r.polling = true
+	addresses := slices.Clone(r.addresses)
+	var txn store.Txn
+	for _, held := range addresses {
+		txn.Reads = append(txn.Reads, store.Query{Key: addressPrefix(displacedPrefix, held.IP), Prefix: true, Limit: 4 * pageSize})
+	}
+	r.submit(txn, func(result store.Result) {
+		r.cfg.Loop.After(time.Second-sweepTick, func() { r.polling = false })
+		for i, page := range result.Pages {
+			for _, stored := range page.Entries {
+				r.heed(addresses[i], stored)
+			}
+		}
+	})
+}
+
+// heed forgets a displaced binding, or stores it again if the phone has come back and been answered from
+// memory since. Two servers' clocks are compared here, but only to choose between two flows that the phone
+// used within a moment of each other.
+func (r *Registrar) heed(held *holding, stored store.Entry) {
+	displaced, err := codec.Decode[notice](stored.Value)
+	if err != nil || held.released {
+		return
+	}
+	remove := func([]Binding) {
+		r.submit(store.Txn{
+			If:   []store.Cond{{Key: stored.Key, Rev: stored.Rev}},
+			Then: []store.Op{{Key: stored.Key, Delete: true}},
+		}, func(store.Result) {}) // If it fails, the next poll finds the notice again.
+	}
+	e := r.phones[displaced.Binding.path()].find(&displaced.Binding)
+	if e == nil {
+		remove(nil)
+		return
+	}
+	r.enqueue(e.phone, &job{held: held, done: remove, change: func(bindings []Binding) []Binding {
+		present := slices.ContainsFunc(bindings, func(b Binding) bool { return e.samePlace(&b) })
+		if present || e.phone.find(&e.Binding) != e || !e.unchecked.After(displaced.At) {
+			return bindings
+		}
+		others := slices.DeleteFunc(slices.Clone(bindings), func(b Binding) bool { return b.ID == e.ID })
+		return slices.Insert(others, 0, e.Binding)
+	}})
+}

@@ -1,0 +1,170 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"net/url"
+	"strconv"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// ProgressHeader is in the 102 responses to a change that asked for them.
+const ProgressHeader = "Stayline-Progress"
+
+// MaxPage is the largest page of a list.
+const MaxPage = 5000
+
+// Fetch makes a request and returns its answer.
+func Fetch[T any](ctx context.Context, c *Client, request Request) (T, error) {
+	var answer T
+	err := c.Do(ctx, request, &answer)
+	return answer, err
+}
+
+// List yields every item of a paged list, and stops after an error.
+func List[T any](ctx context.Context, c *Client, path string, filter url.Values) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		query := url.Values{"limit": {strconv.Itoa(MaxPage)}}
+		maps.Copy(query, filter)
+		for {
+			page, err := Fetch[Page[T]](ctx, c, Request{Path: path, Query: query})
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if page.Next == "" {
+				return
+			}
+			query.Set("cursor", page.Next)
+		}
+	}
+}
+
+func collect[T any](items iter.Seq2[T, error]) ([]T, error) {
+	var all []T
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, item)
+	}
+	return all, nil
+}
+
+// Status returns the nodes.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return Fetch[Status](ctx, c, Request{Path: "/v1/status"})
+}
+
+// Ready reports whether the client's node could take calls or, if it is only a member, reaches the store.
+func (c *Client) Ready(ctx context.Context) error {
+	return c.Do(ctx, Request{Path: "/readyz"}, nil)
+}
+
+// Change applies a change, and returns once every live server has it.
+func (c *Client) Change(ctx context.Context, change directory.Change) (Changed, error) {
+	return c.ChangeWith(ctx, change, false, func(string) {})
+}
+
+// ChangeWith is Change with a dry run and a report of each stage.
+func (c *Client) ChangeWith(ctx context.Context, change directory.Change, dryRun bool, progress func(string)) (Changed, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		progress(header.Get(ProgressHeader))
+		return nil
+	}})
+	query := url.Values{"dry_run": {strconv.FormatBool(dryRun)}, "progress": {"true"}}
+	return Fetch[Changed](ctx, c, Request{Method: http.MethodPost, Path: "/v1/changes", Query: query, Body: change})
+}
+
+// Calls returns the live calls.
+func (c *Client) Calls(ctx context.Context) ([]Call, error) {
+	return collect(List[Call](ctx, c, "/v1/calls", nil))
+}
+
+// HangUp ends a live call.
+func (c *Client) HangUp(ctx context.Context, id ident.CallID) error {
+	return c.Do(ctx, Request{Method: http.MethodDelete, Path: "/v1/calls/" + url.PathEscape(string(id))}, nil)
+}
+
+// Takeovers returns the survivors' accounts of recent takeovers.
+func (c *Client) Takeovers(ctx context.Context) ([]cluster.Takeover, error) {
+	return collect(List[cluster.Takeover](ctx, c, "/v1/takeovers", nil))
+}
+
+const drainPoll = 100 * time.Millisecond
+
+// Drain returns once the node holds nothing. Progress may be nil.
+func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(Draining)) error {
+	request := Request{Method: http.MethodPost, Path: "/v1/nodes/" + url.PathEscape(string(name)) + "/drain"}
+	for {
+		left, err := Fetch[Draining](ctx, c, request)
+		if err != nil || left == (Draining{}) {
+			return err
+		}
+		if progress != nil {
+			progress(left)
+		}
+		if err := sleep(ctx, drainPoll); err != nil {
+			return err
+		}
+	}
+}
+
+// History calls each once for every change of ownership from a revision on, in order, until ctx ends or each
+// fails. Status gives a revision to start from. It goes on through the loss of any node, or of all for a time.
+func (c *Client) History(ctx context.Context, from store.Revision, each func(Event) error) error {
+	seen := map[string]bool{} // The keys of revision from that each has had.
+	for {
+		var stopped error
+		request := Request{Path: "/v1/history", Query: url.Values{}}
+		request.Query.Set("from", strconv.FormatInt(int64(from), 10))
+		err := c.Stream(ctx, request, func(body io.Reader) error {
+			for lines := json.NewDecoder(body); stopped == nil; {
+				var line struct {
+					Event
+					Error *Error `json:"error"`
+				}
+				switch err := lines.Decode(&line); {
+				case err != nil:
+					return nil //nolint:nilerr // The node is gone; the loop resumes from the last revision.
+				case line.Error != nil:
+					return line.Error
+				case line.Revision > from:
+					from = line.Revision
+					clear(seen)
+				}
+				if !seen[line.Key] {
+					seen[line.Key] = true
+					stopped = each(line.Event)
+				}
+			}
+			return nil
+		})
+		if stopped != nil {
+			return stopped
+		}
+		if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status < http.StatusInternalServerError {
+			return err
+		}
+		if err := sleep(ctx, probeStagger); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,129 @@
+// Package api holds the admin API's messages and its client.
+package api
+
+import (
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// Status is the cluster as one node sees it.
+type Status struct {
+	Nodes []Node `json:"nodes"`
+	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
+	Majority bool           `json:"majority"`
+	Revision store.Revision `json:"revision"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	Name          ident.NodeName `json:"name"`
+	Alive         bool           `json:"alive"`
+	StoreLeader   bool           `json:"store_leader"`
+	Calls         int            `json:"calls"`
+	Registrations int            `json:"registrations"`
+	Addresses     []netip.Addr   `json:"addresses"`
+
+	Server      bool              `json:"server"`
+	Member      bool              `json:"member"`
+	Admin       string            `json:"admin,omitempty" doc:"Where the node serves this API."`
+	Incarnation ident.Incarnation `json:"incarnation,omitempty" doc:"Missing unless the server is live."`
+	Draining    bool              `json:"draining"`
+	Steady      bool              `json:"steady"`
+	KernelGate  bool              `json:"kernel_gate"`
+	Self        *Self             `json:"self,omitempty" doc:"Missing if the node did not answer in time."`
+}
+
+// Self is what a node says of itself.
+type Self struct {
+	Name         ident.NodeName `json:"name"`
+	Build        string         `json:"build"`
+	StartedAt    time.Time      `json:"started_at"`
+	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
+	LeaseMS      int64          `json:"lease_ms"`
+	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
+}
+
+// Page is part of a list.
+type Page[T any] struct {
+	Items []T    `json:"items"`
+	Next  string `json:"next,omitempty" doc:"The cursor of the next page; missing on the last. A page may be short, or empty, before the last."`
+}
+
+// Call is a live call.
+type Call struct {
+	ID        ident.CallID   `json:"id"`
+	Tenant    string         `json:"tenant"`
+	Owner     ident.NodeName `json:"owner"`
+	Epoch     ident.Epoch    `json:"epoch"`
+	From      string         `json:"from"`
+	To        string         `json:"to"`
+	SIPCallID string         `json:"sip_call_id"`
+	StartedAt time.Time      `json:"started_at"`
+	Answered  bool           `json:"answered"`
+}
+
+// Changed is the outcome of a change of the provisioning.
+type Changed struct {
+	Version uint64 `json:"version"`
+	directory.Diff
+}
+
+// Draining is what a node that is being drained still holds.
+type Draining struct {
+	Addresses int `json:"addresses"`
+	Calls     int `json:"calls"`
+}
+
+// Event is one change of ownership. One of Head, Server and Address is set, except that a deleted key has none.
+type Event struct {
+	Revision store.Revision `json:"revision"`
+	// At is when the answering node learnt of it.
+	At      time.Time        `json:"at"`
+	Key     string           `json:"key"`
+	Deleted bool             `json:"deleted,omitempty"`
+	Call    ident.CallID     `json:"call,omitempty"`
+	Head    *cluster.Head    `json:"head,omitempty"`
+	Server  *cluster.Server  `json:"server,omitempty"`
+	Address *cluster.Address `json:"address,omitempty"`
+}
+
+// Error is the body of every refusal (RFC 9457).
+type Error struct {
+	Status int     `json:"status"`
+	Title  string  `json:"title"`
+	Detail string  `json:"detail"`
+	Errors []Cause `json:"errors,omitempty"`
+}
+
+// Cause is one mistake in a request.
+type Cause struct {
+	Location string `json:"location"`
+	Message  string `json:"message"`
+}
+
+func (e *Error) Error() string {
+	lines := []string{e.Detail}
+	for _, cause := range e.Errors {
+		lines = append(lines, cause.Location+": "+cause.Message)
+	}
+	return strings.Join(lines, "\n")
+}
+
+// GetStatus returns the HTTP status.
+func (e *Error) GetStatus() int { return e.Status }
+
+// BadInput reports whether the request itself was wrong.
+func (e *Error) BadInput() bool {
+	switch e.Status {
+	case http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return true
+	}
+	return false
+}

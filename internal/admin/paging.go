@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/codec"
+	"stayline/internal/store"
+)
+
+type paging struct {
+	Cursor string `query:"cursor" doc:"The previous page's next."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000"`
+}
+
+// Paging is embedded in an operation's input, where the router sees only exported fields.
+type Paging = paging
+
+func (p paging) after() (string, error) {
+	after, err := base64.RawURLEncoding.DecodeString(p.Cursor)
+	if err != nil {
+		return "", refuse(http.StatusBadRequest, "the cursor is not one that a page gave")
+	}
+	return string(after), nil
+}
+
+func cursorAfter(key string) string { return base64.RawURLEncoding.EncodeToString([]byte(key)) }
+
+// search is a piece of text to look for, in any case.
+type search string
+
+func (q search) in(fields ...string) bool {
+	wanted := strings.ToLower(string(q))
+	return q == "" || slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(strings.ToLower(field), wanted) })
+}
+
+// A filtered page ends after this many entries, however few matched, so that no request ties up the store.
+const maxScanned = 20_000
+
+// scanStore returns a page of the values under a prefix that pick accepts.
+func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+	page := api.Page[Item]{Items: []Item{}}
+	after, err := p.after()
+	if err != nil {
+		return page, err
+	}
+	for scanned, batch := 0, p.Limit; ; batch = api.MaxPage {
+		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: max(after, prefix), Limit: batch})
+		if err != nil {
+			return page, err
+		}
+		for i, entry := range pages[0].Entries {
+			stored, err := codec.Decode[Stored](entry.Value)
+			if err != nil {
+				return page, fmt.Errorf("%s: %w", entry.Key, err)
+			}
+			if item, wanted := pick(stored); wanted {
+				page.Items = append(page.Items, item)
+			}
+			after, scanned = entry.Key, scanned+1
+			if more := pages[0].More || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
+				page.Next = cursorAfter(after)
+				return page, nil
+			}
+		}
+		if !pages[0].More {
+			return page, nil
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"stayline/internal/admin/api"
+)
+
+// routes lists the whole API, and returns it with its description.
+func (s *service) routes() (http.Handler, *huma.OpenAPI) {
+	r := newRouter(s)
+	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.health)
+	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store and, if a server, takes calls", access: anyone}, s.ready)
+	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(promhttp.Handler()))
+	handle(r, route{pattern: "GET /v1/openapi.json", summary: "Get this description", access: tenants}, func(context.Context, *none) (any, error) {
+		return r.api.OpenAPI(), nil
+	})
+
+	handle(r, route{pattern: "GET /v1/status", summary: "List the nodes and what they hold"}, s.status)
+	handle(r, route{pattern: "POST /v1/nodes/{name}/drain", summary: "Drain a node and get what it still holds; repeat until that is nothing"}, s.drain)
+	handle(r, route{pattern: "GET /v1/takeovers", summary: "List recent takeovers"}, s.takeovers)
+	register(r, route{pattern: "GET /v1/history", summary: "Follow every change of ownership, one JSON object a line", timeout: -1}, s.history)
+
+	handle(r, route{pattern: "GET /v1/calls", summary: "List live calls", access: tenants}, s.listCalls)
+	handle(r, route{pattern: "GET /v1/calls/{id}", summary: "Get a live call", access: tenants}, s.getCall)
+	handle(r, route{pattern: "DELETE /v1/calls/{id}", summary: "Hang up a call", access: tenants}, s.hangUp)
+
+	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.change)
+	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.export(false))
+	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.export(true))
+	provisioningRoutes(r)
+
+	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {
+		return grantOf(ctx), nil
+	})
+	handle(r, route{pattern: "GET /v1/tokens", summary: "List issued tokens"}, s.listTokens)
+	handle(r, route{pattern: "POST /v1/tokens", summary: "Issue a token", access: secret}, s.issueToken)
+	handle(r, route{pattern: "DELETE /v1/tokens/{name}", summary: "Revoke a token", access: secret}, s.revokeToken)
+
+	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self)
+	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.hangUpHere)
+	return r.mux, r.api.OpenAPI()
+}
+
+// plain makes an operation of an ordinary handler.
+func plain(handler http.Handler) func(context.Context, *none) (*huma.StreamResponse, error) {
+	return func(context.Context, *none) (*huma.StreamResponse, error) {
+		return &huma.StreamResponse{Body: func(call huma.Context) {
+			request, writer := humago.Unwrap(call)
+			handler.ServeHTTP(writer, request)
+		}}, nil
+	}
+}

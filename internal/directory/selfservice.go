@@ -1,0 +1,59 @@
+package directory
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Owner returns the tenant to which a thing belongs, or "" for the operator's own.
+func (s *Snapshot) Owner(ref Ref) string {
+	switch ref.Kind {
+	case KindTenant:
+		return ref.Name
+	case KindNumber:
+		tenant, _, _ := s.Number(ref.Name)
+		return tenant
+	}
+	return ref.Tenant
+}
+
+// SelfService refuses phones, groups and numbers that a tenant must not give itself: a number or caller ID that
+// is not its own, and a new destination that names a trunk or a host, and so avoids the operator's routes.
+func (s *Snapshot) SelfService(t Tenant) error {
+	for _, phone := range t.Phones {
+		old, _ := s.Phone(t.Name, phone.Extension)
+		for _, id := range [][2]string{{phone.CallerID, old.CallerID}, {phone.EmergencyCallerID, old.EmergencyCallerID}} {
+			if owner, _, _ := s.Number(id[0]); id[0] != "" && id[0] != id[1] && owner != t.Name {
+				return fmt.Errorf("the caller ID %s is not one of the tenant's numbers", id[0])
+			}
+		}
+		if err := onlyDialled(phone.destinations(), old.destinations()); err != nil {
+			return err
+		}
+	}
+	for _, group := range t.Groups {
+		old, _ := s.Group(t.Name, group.Extension)
+		if err := onlyDialled(group.destinations(), old.destinations()); err != nil {
+			return err
+		}
+	}
+	for _, number := range t.Numbers {
+		owner, old, _ := s.Number(number.Number)
+		if owner != t.Name {
+			return fmt.Errorf("%s is not one of the tenant's numbers", number.Number)
+		}
+		if err := onlyDialled(map[string]Destination{"": number.Destination}, map[string]Destination{"": old}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func onlyDialled(wanted, old map[string]Destination) error {
+	for field, to := range wanted {
+		if to != old[field] && strings.Contains(string(to), ":") {
+			return fmt.Errorf("only the operator can point to %s", to)
+		}
+	}
+	return nil
+}

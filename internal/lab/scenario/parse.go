@@ -1,25 +1,10 @@
 package scenario
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
-	"os"
 	"strings"
 
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
+	"stayline/internal/yamlfile"
 )
-
-// Error is a mistake in a scenario file.
-type Error struct {
-	File  string
-	Line  int
-	Cause string
-}
-
-func (e *Error) Error() string { return fmt.Sprintf("%s:%d: %s", e.File, e.Line, e.Cause) }
 
 // defaults returns the values of the fields that a file may leave out.
 func defaults() *Scenario {
@@ -41,60 +26,18 @@ func defaults() *Scenario {
 	}
 }
 
-// Load reads and checks a scenario file.
+// Load reads and checks a scenario file. An error names the file, the line and the cause.
 func Load(path string) (*Scenario, error) {
-	text, err := os.ReadFile(path)
+	s := defaults()
+	source, err := yamlfile.Load(path, s)
 	if err != nil {
 		return nil, err
-	}
-	return Parse(path, text)
-}
-
-// Parse reads and checks a scenario. A mistake in it is an *Error that names the file.
-func Parse(file string, text []byte) (*Scenario, error) {
-	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\r\n"), []byte("\n"))
-	tree, err := parser.ParseBytes(text, 0)
-	if err != nil {
-		return nil, located(file, err)
-	}
-	if len(tree.Docs) != 1 || tree.Docs[0].Body == nil {
-		return nil, &Error{file, 1, "a scenario file holds exactly one YAML document"}
-	}
-	s := defaults()
-	if err := yaml.NodeToValue(tree.Docs[0].Body, s, yaml.Strict()); err != nil {
-		return nil, located(file, err)
 	}
 	if s.Transports == (Transports{}) {
 		s.Transports.UDP = 1
 	}
 	if field, cause := s.check(); cause != "" {
-		return nil, &Error{file, lineOf(tree, field), field + " " + cause}
+		return nil, source.At(strings.NewReplacer("[", ".", "]", "").Replace(field), field+" "+cause)
 	}
 	return s, nil
-}
-
-// Marshal returns text that Parse reads back as the same scenario.
-func (s *Scenario) Marshal() ([]byte, error) { return yaml.Marshal(s) }
-
-func located(file string, err error) error {
-	if mistake, ok := errors.AsType[yaml.Error](err); ok && mistake.GetToken() != nil {
-		return &Error{file, mistake.GetToken().Position.Line, mistake.GetMessage()}
-	}
-	return &Error{file, 1, err.Error()}
-}
-
-// lineOf returns the line of a field such as "faults[2].kind" or, if it was left out, of what should hold it.
-func lineOf(tree *ast.File, field string) int {
-	for {
-		if path, err := yaml.PathString("$." + field); err == nil {
-			if node, err := path.FilterFile(tree); err == nil && node != nil {
-				return node.GetToken().Position.Line
-			}
-		}
-		cut := strings.LastIndexByte(field, '.')
-		if cut < 0 {
-			return 1
-		}
-		field = field[:cut]
-	}
 }

@@ -1,0 +1,99 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/ident"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+// epochOf reads the epoch from one of the cluster's CSeq numbers.
+func epochOf(cseq uint32) ident.Epoch { return ident.Epoch(cseq >> 16) }
+
+func accepted(status int) bool { return status >= 200 && status < 300 }
+
+// judgeStaleActions counts what an endpoint took from an owner that had been replaced.
+func (j *judge) judgeStaleActions() {
+	for _, c := range j.calls {
+		for _, e := range c.ends {
+			for _, r := range e.requests {
+				if accepted(r.event.Status) && (r.event.Stale || j.replaced(c, r)) {
+					j.count(scenario.StaleActionsAccepted, "%v, %v: obeyed %s with CSeq %#x at %v", c, e, r.event.Method, r.event.CSeq, r.at)
+				}
+			}
+		}
+	}
+	newest := map[string]uint32{}
+	for _, event := range j.events {
+		if odd := event.OddAudio; odd != nil && odd.Kind != trace.WrongCallAudio {
+			j.count(scenario.StaleActionsAccepted, "call %d, end %d: %s audio from %v at %v, %v old", odd.Call, odd.End, odd.Kind, odd.From, event.At, odd.Age)
+		}
+		if binding := event.TrunkBinding; binding != nil && accepted(binding.Status) {
+			if epochOf(binding.CSeq) < epochOf(newest[binding.SIPCallID]) {
+				j.count(scenario.StaleActionsAccepted, "trunk %d took a REGISTER with CSeq %#x at %v", binding.Trunk, binding.CSeq, event.At)
+			}
+			newest[binding.SIPCallID] = max(newest[binding.SIPCallID], binding.CSeq)
+		}
+	}
+}
+
+// replaced reports whether the request's epoch had been taken over when it came. That shows a stale request
+// also to an end that was left alone, and so has seen no higher CSeq.
+func (j *judge) replaced(c *call, r timed[trace.Request]) bool {
+	return !c.Joined && slices.ContainsFunc(c.owners, func(t tenure) bool {
+		return t.takenFrom != 0 && t.epoch > epochOf(r.event.CSeq) && t.from.Add(j.signalLate) < r.at
+	})
+}
+
+// judgeEmissions counts what a server put on its link when it cannot have had a lease.
+func (j *judge) judgeEmissions() {
+	for _, emission := range j.observed.Emissions {
+		since, why := j.leaseless(emission)
+		if why == "" {
+			continue
+		}
+		packets := 1
+		if since <= emission.From {
+			packets = emission.Packets
+		}
+		j.measured[scenario.ActionsAfterLease] += float64(packets - 1)
+		j.count(scenario.ActionsAfterLease, "%s sent %d %s packets from %v at %v, %v after %s",
+			emission.Node, packets, emission.Protocol, emission.Source, emission.To, emission.To.Sub(since).Round(time.Microsecond), why)
+	}
+}
+
+// leaseless returns since when and why the sender of an emission's last packet had no right to send it, if so.
+func (j *judge) leaseless(emission Emission) (since trace.Time, why string) {
+	for _, isolation := range j.observed.Isolations {
+		deadline := isolation.From.Add(j.lease(isolation))
+		if isolation.Node == emission.Node && emission.To > deadline && emission.To < isolation.To {
+			return deadline, "its lease ran out"
+		}
+	}
+	holders := j.history.addresses[emission.Source]
+	if holders.during(emission.To, emission.To.Add(historyLag)).anyOn([]ident.NodeName{emission.Node}) {
+		return 0, ""
+	}
+	for i, held := range slices.Backward(holders) {
+		if held.node == emission.Node && held.from <= emission.To {
+			if holders[i+1].takenFrom != 0 {
+				return held.to, "the address was taken over"
+			}
+			break
+		}
+	}
+	return 0, ""
+}
+
+// lease is the scenario's, or the longer one that the server had been granted when it was cut off.
+func (j *judge) lease(isolation Isolation) time.Duration {
+	lease := j.scenario.Lease.Duration()
+	for _, takeover := range j.observed.Takeovers {
+		if fenced := j.history.fenced[takeover.Lost]; takeover.LostName == isolation.Node && fenced >= isolation.From && fenced <= isolation.To.Add(recovery) {
+			lease = max(lease, takeover.Lease)
+		}
+	}
+	return lease
+}

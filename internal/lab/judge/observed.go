@@ -1,0 +1,97 @@
+// Package judge decides whether a run of the lab kept the promises. It works from what endpoints sent and got,
+// from the store's history, and from what faulted nodes put on their links; never from a node's own counters.
+package judge
+
+import (
+	"net/netip"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/lab/trace"
+	"stayline/internal/records"
+)
+
+// Observed is everything that the lab saw of a run, but for the endpoints' logs.
+type Observed struct {
+	Start  trace.Time `json:"start"` // Of the warm-up.
+	Shares int        `json:"shares"`
+
+	Faults     []Fault     `json:"faults"`
+	Isolations []Isolation `json:"isolations"`
+	Emissions  []Emission  `json:"emissions"`
+	History    []Change    `json:"history"`
+
+	// The cluster's answers after settling.
+	Records        []records.Record   `json:"records"`
+	LiveCalls      []ident.CallID     `json:"live_calls"`
+	Takeovers      []cluster.Takeover `json:"takeovers"`
+	DoubleBindings []string           `json:"double_bindings"` // Contacts with more than one live binding.
+
+	NotRun   []string `json:"not_run"`
+	Problems []string `json:"problems"` // Each fails the run, such as a node that exited by itself.
+	Notes    []string `json:"notes"`
+}
+
+// Fault is what became of one of the scenario's faults.
+type Fault struct {
+	ID    string           `json:"id"`
+	Nodes []ident.NodeName `json:"nodes"`
+	At    trace.Time       `json:"at"`
+	// End is when the fault was ended, or At for a crash that has no length.
+	End trace.Time `json:"end"`
+	// Repaired is when all its nodes were back; zero if they never were.
+	Repaired trace.Time `json:"repaired"`
+	// Stopped lists further servers, which it left without a majority.
+	Stopped []ident.NodeName `json:"stopped,omitempty"`
+	// Probed is the number of registrations that its nodes held, if their phones were to be called.
+	Probed int `json:"probed,omitempty"`
+}
+
+// Isolation is a stretch in which a server certainly could not renew its lease.
+type Isolation struct {
+	Node ident.NodeName `json:"node"`
+	From trace.Time     `json:"from"`
+	To   trace.Time     `json:"to"`
+}
+
+// Emission is a close run of packets that only a server with a lease may send: anything from a service
+// address, and audio to other servers.
+type Emission struct {
+	Node     ident.NodeName `json:"node"`
+	Source   netip.Addr     `json:"source"`
+	Protocol string         `json:"protocol"`
+	From     trace.Time     `json:"from"`
+	To       trace.Time     `json:"to"`
+	Packets  int            `json:"packets"`
+}
+
+// Change is one entry of the store's history, in order of revision. Exactly one of its pointers is set.
+type Change struct {
+	At      trace.Time `json:"at"` // When the lab heard of it, so never before it happened.
+	Call    *Ownership `json:"call,omitempty"`
+	Server  *Server    `json:"server,omitempty"`
+	Address *Holding   `json:"address,omitempty"`
+}
+
+// Ownership says who owns a call.
+type Ownership struct {
+	ID    ident.CallID      `json:"id"`
+	Owner ident.Incarnation `json:"owner"`
+	Epoch ident.Epoch       `json:"epoch"`
+	Gone  bool              `json:"gone,omitempty"`
+}
+
+// Server says that an incarnation has joined or been fenced.
+type Server struct {
+	Incarnation ident.Incarnation `json:"incarnation"`
+	Name        ident.NodeName    `json:"name"`
+	Fenced      bool              `json:"fenced,omitempty"`
+}
+
+// Holding says who holds a service address.
+type Holding struct {
+	IP      netip.Addr        `json:"ip"`
+	Holder  ident.Incarnation `json:"holder"`
+	Epoch   ident.Epoch       `json:"epoch"`
+	Planned bool              `json:"planned,omitempty"`
+}

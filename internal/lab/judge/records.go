@@ -1,0 +1,46 @@
+package judge
+
+import (
+	"time"
+
+	"stayline/internal/lab/scenario"
+)
+
+// judgeRecords matches the records to the endpoints' own list of calls.
+func (j *judge) judgeRecords() {
+	made := map[string]bool{}
+	for _, c := range j.calls {
+		made[c.SIPCallID] = true
+		// A call that was refused before anyone rang may never have been admitted.
+		admitted := c.Rang != 0 || c.Answered != 0 || c.Status != 0 && !c.Refused
+		switch {
+		case len(c.records) > 1:
+			j.count(scenario.DuplicateRecords, "%v has %d records", c, len(c.records))
+		case len(c.records) == 0 && admitted:
+			j.count(scenario.MissingRecords, "%v (%s), started at %v with status %d", c, c.SIPCallID, c.Started, c.Status)
+		case len(c.records) == 0:
+		case c.Answered != 0 && c.records[0].AnsweredAt == nil:
+			j.count(scenario.MissingRecords, "%v was answered at %v, and its record says that it never was", c, c.Answered)
+		default:
+			j.judgeBill(c)
+		}
+	}
+	for _, record := range j.observed.Records {
+		if !made[record.SIPCallID] {
+			j.count(scenario.DuplicateRecords, "record %s (%s) is of no call that was made", record.ID, record.SIPCallID)
+		}
+	}
+	j.traffic.Records = len(j.observed.Records)
+}
+
+func (j *judge) judgeBill(c *call) {
+	var talked time.Duration
+	if c.Answered != 0 {
+		if c.Ended == 0 || c.Joined {
+			return // Stuck, or billed on in the call that it joined.
+		}
+		talked = c.Ended.Sub(c.Answered)
+	}
+	billed := time.Duration(c.records[0].BillableMS) * time.Millisecond
+	j.worst(scenario.RecordError, (billed - talked).Abs(), "%v ended at %v after %v, and was billed for %v", c, c.Ended, talked.Round(time.Millisecond), billed)
+}

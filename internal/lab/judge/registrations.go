@@ -1,0 +1,88 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+const statusForbidden = 403
+
+// judgeProbes checks that the victims' idle phones rang.
+func (j *judge) judgeProbes() {
+	for _, f := range j.faults {
+		for _, c := range j.calls {
+			if c.Kind != trace.Probe || c.Tag != f.ID {
+				continue
+			}
+			f.report.PhonesCalled++
+			if c.Rang != 0 {
+				f.report.PhonesRang++
+			} else if !j.unlimited(c.Started, c.StatusAt) {
+				phone := j.population.Phones[c.Phone]
+				j.count(scenario.UnreachableRegistrations, "%v to phone %d (%s, NAT %t) at %v after %s: status %d",
+					c, c.Phone, phone.Transport, phone.NAT, c.Started, f.ID, c.Status)
+			}
+		}
+		// A victim with only a few phones may well have had none idle.
+		if _, limited := j.scenario.Pass[scenario.UnreachableRegistrations]; limited && f.Probed >= 20 && f.report.PhonesCalled == 0 {
+			j.void("none of the %d phones of %s's victims was called", f.Probed, f.ID)
+		}
+	}
+}
+
+// judgeRegistrations checks the carriers' bindings, and that no phone was made to register for another server's fault.
+func (j *judge) judgeRegistrations() {
+	for _, contact := range j.observed.DoubleBindings {
+		j.count(scenario.DoubleRegistrations, "%s has several bindings", contact)
+	}
+	refreshes := make([]int, int(j.scenario.Run))
+	var boots []time.Duration
+	for _, event := range j.events {
+		if b := event.TrunkBinding; b != nil && (b.Displaced != "" || len(b.Held) > 1 || b.Status == statusForbidden) {
+			j.count(scenario.DoubleRegistrations, "trunk %d at %v: status %d, holds %v, displaced %q", b.Trunk, event.At, b.Status, b.Held, b.Displaced)
+		}
+		r := event.Registration
+		if r == nil {
+			continue
+		}
+		if r.Status == statusUnavailable {
+			j.traffic.RegistersRefused++
+		}
+		if r.Started < j.runStart {
+			continue
+		}
+		switch second := int(j.second(r.Started)); r.Reason {
+		case trace.Boot:
+			boots = append(boots, event.At.Sub(r.Started))
+		case trace.Refresh:
+			if second < len(refreshes) {
+				refreshes[second]++
+			}
+		case trace.Retry, trace.Reconnect:
+			j.judgeEarly(r)
+		}
+	}
+	j.traffic.Boot = summarize(boots)
+	var sum int
+	for _, count := range refreshes {
+		sum += count
+	}
+	j.traffic.RefreshesMean, j.traffic.RefreshesPeak = float64(sum)/float64(len(refreshes)), slices.Max(refreshes)
+}
+
+func (j *judge) judgeEarly(r *trace.Registration) {
+	// A phone learns late that its connection is gone, so a fault explains it at any later time.
+	explained := slices.ContainsFunc(j.faults, func(f *fault) bool {
+		held := j.history.addresses[r.Server.Addr()].during(f.At, f.End)
+		return f.At <= r.Started && (held.anyOn(f.affected) || f.unlimitedUntil() != 0)
+	})
+	if j.population.Phones[r.Phone].Transport == scenario.UDP {
+		j.traffic.EarlyUDPRegisters++
+	}
+	if !explained {
+		j.count(scenario.BystanderReregisters, "phone %d on %v at %v: %s", r.Phone, r.Server, r.Started, r.Reason)
+	}
+}

@@ -1,0 +1,67 @@
+package judge
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+// judgeReinvites checks every end of every call that was taken from a fenced owner. A handover is not checked.
+func (j *judge) judgeReinvites() {
+	for _, c := range j.calls {
+		if c.Answered == 0 || c.Joined {
+			continue
+		}
+		for _, heir := range c.owners {
+			if heir.takenFrom == 0 {
+				continue
+			}
+			// Without a fault to date it, the owner was last known to work a lease before it was fenced.
+			fenced := j.history.fenced[heir.takenFrom]
+			before, report := fenced.Add(-j.scenario.Lease.Duration()), &FaultReport{}
+			if f := j.blame(j.history.names[heir.takenFrom], fenced); f != nil {
+				before, report = max(f.At, fenced.Add(-2*time.Second)), f.report
+			}
+			report.CallsTakenOver++
+			for _, e := range c.ends {
+				if e.talking(heir.from) && len(e.paths) > 0 {
+					j.judgeEnd(c, e, heir, before, report)
+				}
+			}
+		}
+	}
+}
+
+func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report *FaultReport) {
+	path, settled := e.pathAt(before), heir.from.Add(recovery)
+	local := func(from, to trace.Time) bool {
+		holds := func(ip netip.Addr) bool { return j.history.addresses[ip].during(from, to).allOf(heir.owner) }
+		return holds(path.Signal.Addr()) && holds(path.Anchor.Addr())
+	}
+	invites := slices.DeleteFunc(slices.Clone(e.requests), func(r timed[trace.Request]) bool {
+		return r.event.Method != "INVITE" || epochOf(r.event.CSeq) < heir.epoch
+	})
+	unprompted := slices.DeleteFunc(slices.Clone(invites), func(r timed[trace.Request]) bool {
+		return r.event.Prompted || epochOf(r.event.CSeq) != heir.epoch || r.at > settled
+	})
+	if len(invites) > 0 && epochOf(invites[0].event.CSeq) == heir.epoch && (invites[0].at <= settled || !local(before, before)) {
+		report.Reinvites++
+	} else if local(before, before) {
+		report.EndsLeftAlone++
+	}
+	switch {
+	case !local(before, before):
+		// An end that was over, or had yet another owner, within the time for recovery may have missed its turn.
+		if len(invites) == 0 && e.talking(settled) && c.up(settled) && heir.to > settled {
+			j.count(scenario.MissingReinvites, "%v, %v on %v and %v: none from %s after %v", c, e, path.Signal, path.Anchor, heir.node, heir.from)
+		}
+	case e.Party.Phone >= 0 && len(unprompted) > 0:
+		// An address that the heir had only just inherited, or has since lost, makes a re-INVITE right.
+		if at := unprompted[0].at; local(before.Add(-recovery), at.Add(historyLag)) {
+			j.count(scenario.NeedlessReinvites, "%v, %v on %v and %v: one from %s at %v", c, e, path.Signal, path.Anchor, heir.node, at)
+		}
+	}
+}

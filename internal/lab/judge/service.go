@@ -1,0 +1,80 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+const statusUnavailable = 503
+
+// judgeDialogs counts what the endpoints found wrong, and what was left after settling.
+func (j *judge) judgeDialogs() {
+	for _, event := range j.events {
+		switch {
+		case event.DialogError != nil:
+			e := event.DialogError
+			j.count(scenario.DialogErrors, "call %d, end %d at %v: %s: %s", e.Call, e.End, event.At, e.Kind, e.Detail)
+		case event.OddAudio != nil && event.OddAudio.Kind == trace.WrongCallAudio:
+			odd := event.OddAudio
+			j.count(scenario.DialogErrors, "call %d, end %d at %v: another call's audio from %v", odd.Call, odd.End, event.At, odd.From)
+		case event.End != nil && event.End.Cause == trace.Stuck:
+			j.count(scenario.StuckCalls, "call %d, %v, invited at %v", event.End.Call, &end{End: event.End}, event.End.Invited)
+		}
+	}
+	for _, id := range j.observed.LiveCalls {
+		j.count(scenario.StuckCalls, "the cluster still has call %s", id)
+	}
+}
+
+// judgeNewCalls checks how calls were set up or refused.
+func (j *judge) judgeNewCalls() {
+	var setups []time.Duration
+	var offered, refused float64
+	for _, c := range j.calls {
+		if c.Kind == trace.Probe {
+			continue
+		}
+		j.traffic.Calls++
+		if c.Answered != 0 {
+			j.traffic.Answered++
+		}
+		decided := cmp.Or(c.StatusAt, forever)
+		if c.Status == 0 {
+			decided = c.Started.Add(32 * time.Second) // Timer B (RFC 3261 §17.1.1.2).
+		}
+		if j.unlimited(c.Started, decided) {
+			continue
+		}
+		during := slices.ContainsFunc(j.faults, func(f *fault) bool { return f.felt(c.Started, decided) })
+		dropped := c.Refused && c.Rang != 0 && during
+		if c.Refused && !dropped && (c.Status != statusUnavailable || !during) && !j.deadAddress(c) {
+			j.count(scenario.WrongRefusals, "%v to %s through %v, started at %v: status %d at %v", c, c.Dialled, c.Server, c.Started, c.Status, decided)
+		}
+		if dropped {
+			j.traffic.RingingDropped++
+		}
+		if c.Started < j.runStart {
+			continue
+		}
+		offered++
+		if c.Refused && !dropped {
+			refused++
+		}
+		if c.Rang != 0 {
+			setups = append(setups, c.Setup)
+		}
+	}
+	j.traffic.Setup = summarize(setups)
+	j.measured[scenario.SetupP99], j.measured[scenario.RefusedShare] = j.traffic.Setup.P99, refused/max(offered, 1)
+}
+
+// deadAddress reports whether the call got no answer because it went to the fixed address of a server that was away.
+func (j *judge) deadAddress(c *call) bool {
+	return j.scenario.Addresses == scenario.Fixed && c.Status == 0 && slices.ContainsFunc(j.faults, func(f *fault) bool {
+		return f.hadAddress(j, c.Server.Addr(), f.At) && c.Started <= cmp.Or(f.Repaired, forever).Add(recovery)
+	})
+}

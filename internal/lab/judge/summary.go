@@ -1,0 +1,63 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"stayline/internal/lab/scenario"
+)
+
+// maxFaultLines keeps the summary of a long series of faults to the worst of them.
+const maxFaultLines = 12
+
+// Summary returns the report's main points as text.
+func (r *Report) Summary() string {
+	var text strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
+	faults := slices.Clone(r.Faults)
+	if len(faults) > maxFaultLines {
+		slices.SortStableFunc(faults, func(a, b *FaultReport) int { return cmp.Compare(b.Silence["all"].Worst, a.Silence["all"].Worst) })
+		faults = faults[:maxFaultLines]
+		line("the %d worst of %d faults:", len(faults), len(r.Faults))
+	}
+	for _, f := range faults {
+		silence := f.Silence["all"]
+		line("%s %s %v at %.1f s: %d calls hit (%d owned), %d re-INVITEs, %d ends left alone, %d of %d phones rang; silence p50 %.0f, p99 %.0f, worst %.0f ms",
+			f.ID, f.Kind, f.Nodes, f.At, f.CallsHit, f.CallsOwned, f.Reinvites, f.EndsLeftAlone, f.PhonesRang, f.PhonesCalled, silence.P50, silence.P99, silence.Worst)
+		if len(f.Phases) > 0 {
+			line("    reported %.0f, fenced %.0f, quiet %.0f, addresses %.0f, listed %.0f, claimed %.0f ms",
+				f.Phases["reported"], f.Phases["fenced"], f.Phases["quiet"], f.Phases["addresses"], f.Phases["listed"], f.Phases["claimed"])
+		}
+	}
+	figures := func(results map[scenario.Figure]Result, missed string) {
+		for _, figure := range slices.Sorted(maps.Keys(results)) {
+			result, mark := results[figure], "ok"
+			if !result.OK {
+				mark = missed
+			}
+			line("%-6s %-26s %10.5g  (limit %g)", mark, figure, result.Measured, result.Limit)
+			for _, example := range result.Examples[:min(len(result.Examples), 3)] {
+				line("         %s", example)
+			}
+		}
+	}
+	figures(r.Pass, "FAILED")
+	figures(r.Goal, "missed")
+	if r.Lab.Shares > 0 {
+		line("%d calls, %d records; the lab ran %.0f ms late at most and dropped %d of %d packets",
+			r.Traffic.Calls, r.Traffic.Records, max(r.Lab.AudioLate, r.Lab.SignalLate), r.Lab.Drops, r.Lab.Sent)
+	}
+	for _, list := range []struct {
+		label   string
+		reasons []string
+	}{{"fenced without a fault", r.Traffic.FalseTakeovers}, {"problem", r.Problems}, {"not run", r.NotRun}, {"void", r.Void}} {
+		for _, reason := range list.reasons {
+			line("%s: %s", list.label, reason)
+		}
+	}
+	line("%s: %s", r.Name, r.Verdict)
+	return text.String()
+}

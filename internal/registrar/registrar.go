@@ -59,6 +59,7 @@ type Registrar struct {
 	cursor  int
 	ticking bool
 	polling bool
+	polled  time.Time // When the last successful poll for notices was sent.
 
 	ready   []*phone // Phones whose first job waits for its turn at the store.
 	running int

@@ -114,7 +114,7 @@ func (r *Registrar) pollNotices() {
 		return
 	}
 	r.polling = true
-	addresses := slices.Clone(r.addresses)
+	addresses, asked := slices.Clone(r.addresses), r.cfg.Loop.Now()
 	var txn store.Txn
 	for _, held := range addresses {
 		txn.Reads = append(txn.Reads, store.Query{Key: addressPrefix(displacedPrefix, held.IP), Prefix: true, Limit: 4 * pageSize})
@@ -123,16 +123,19 @@ func (r *Registrar) pollNotices() {
 		r.cfg.Loop.After(time.Second-sweepTick, func() { r.polling = false })
 		for i, page := range result.Pages {
 			for _, stored := range page.Entries {
-				r.heed(addresses[i], stored)
+				r.heed(addresses[i], stored, r.polled)
 			}
+		}
+		if result.Err == nil {
+			r.polled = asked
 		}
 	})
 }
 
 // heed forgets a displaced binding, or stores it again if the phone has come back and been answered from
 // memory since. Two servers' clocks are compared here, but only to choose between two flows that the phone
-// used within a moment of each other.
-func (r *Registrar) heed(held *holding, stored store.Entry) {
+// has both used since the last poll.
+func (r *Registrar) heed(held *holding, stored store.Entry, lastPoll time.Time) {
 	displaced, err := codec.Decode[notice](stored.Value)
 	if err != nil || held.released {
 		return
@@ -150,7 +153,7 @@ func (r *Registrar) heed(held *holding, stored store.Entry) {
 	}
 	r.enqueue(e.phone, &job{held: held, done: remove, change: func(bindings []Binding) []Binding {
 		present := slices.ContainsFunc(bindings, func(b Binding) bool { return e.samePlace(&b) })
-		if present || e.phone.find(&e.Binding) != e || !e.unchecked.After(displaced.At) {
+		if present || e.phone.find(&e.Binding) != e || !e.unchecked.After(displaced.At) || e.unchecked.Before(lastPoll) {
 			return bindings
 		}
 		others := slices.DeleteFunc(slices.Clone(bindings), func(b Binding) bool { return b.ID == e.ID })

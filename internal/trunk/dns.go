@@ -1,0 +1,107 @@
+package trunk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"stayline/internal/sip"
+)
+
+const (
+	dnsTimeout = 5 * time.Second
+	maxLookups = 256 // At once. Past it a lookup fails.
+	maxHosts   = 16
+)
+
+// Records is the part of net.Resolver that DNS uses.
+type Records interface {
+	LookupSRV(ctx context.Context, service, proto, name string) (string, []*net.SRV, error)
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}
+
+// DNS is a Resolver by SRV and A records (RFC 3263 §4.2).
+type DNS struct {
+	ctx     context.Context
+	records Records
+	lookups errgroup.Group
+}
+
+// NewDNS returns a resolver whose lookups end with ctx.
+func NewDNS(ctx context.Context, records Records) *DNS {
+	d := &DNS{ctx: ctx, records: records}
+	d.lookups.SetLimit(maxLookups)
+	return d
+}
+
+// Resolve implements Resolver. It never blocks. Without an error there is at least one address.
+func (d *DNS) Resolve(host string, transport sip.Transport, done func([]netip.AddrPort, error)) {
+	if remote, literal := transport.Literal(host); literal {
+		done([]netip.AddrPort{remote}, nil)
+		return
+	}
+	started := d.lookups.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(d.ctx, dnsTimeout)
+		defer cancel()
+		done(d.resolve(ctx, host, transport))
+		return nil
+	})
+	if !started {
+		done(nil, errors.New("too many DNS lookups wait"))
+	}
+}
+
+func (d *DNS) resolve(ctx context.Context, host string, transport sip.Transport) ([]netip.AddrPort, error) {
+	targets, err := d.targets(ctx, host, transport)
+	var remotes []netip.AddrPort
+	for _, target := range targets {
+		ips, lookupErr := d.records.LookupNetIP(ctx, "ip4", target.Target)
+		err = errors.Join(err, lookupErr)
+		slices.SortFunc(ips, netip.Addr.Compare)
+		for _, ip := range ips {
+			if remote := netip.AddrPortFrom(ip.Unmap(), target.Port); len(remotes) < maxHosts && !slices.Contains(remotes, remote) {
+				remotes = append(remotes, remote)
+			}
+		}
+	}
+	if len(remotes) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s has no IPv4 address", host))
+	}
+	return remotes, nil
+}
+
+// targets come in a steady order, by priority and then weight. Drawing by weight would rewrite the trunk's
+// record, on every server, at each lookup.
+func (d *DNS) targets(ctx context.Context, host string, transport sip.Transport) ([]*net.SRV, error) {
+	if name, digits, hasPort := strings.Cut(host, ":"); hasPort {
+		port, err := strconv.ParseUint(digits, 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%s has a bad port", host)
+		}
+		return []*net.SRV{{Target: name, Port: uint16(port)}}, nil
+	}
+	service, proto := "sip", strings.ToLower(transport.String())
+	if transport == sip.TLS {
+		service, proto = "sips", "tcp"
+	}
+	_, targets, err := d.records.LookupSRV(ctx, service, proto, host)
+	if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsTimeout {
+		return nil, err // The records may exist, and the name's own address be another machine.
+	}
+	if len(targets) == 0 {
+		return []*net.SRV{{Target: host, Port: transport.DefaultPort()}}, nil
+	}
+	slices.SortFunc(targets, func(a, b *net.SRV) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(b.Weight, a.Weight), cmp.Compare(a.Target, b.Target), cmp.Compare(a.Port, b.Port))
+	})
+	return targets, nil
+}

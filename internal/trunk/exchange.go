@@ -1,0 +1,111 @@
+package trunk
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const branchPrefix = "z9hG4bK.trunk."
+
+// request is what differs between a line's requests.
+type request struct {
+	method  sipgo.RequestMethod
+	remote  netip.AddrPort
+	callID  string
+	seq     uint32
+	headers []sipgo.Header
+	timeout time.Duration // Shorter than RFC 3261's 32 s, so that another host gets its turn.
+}
+
+// exchange is a request that waits for its final response.
+type exchange struct {
+	line   *line
+	branch string
+	packet sip.Packet
+	client txn.Client
+	cancel func()
+	done   func(*sipgo.Response)
+}
+
+func (m *Manager) token() string { return fmt.Sprintf("%016x", m.cfg.Rand.Uint64()) }
+
+func (l *line) target() string { return "sip:" + cmp.Or(l.spec.Domain, l.spec.Host) }
+
+func (l *line) advertised(flow sip.Flow) netip.AddrPort {
+	return netip.AddrPortFrom(l.m.view.Advertised(l.ip), flow.Local.Port())
+}
+
+// exchange sends a request, and calls done with its final response or, after its timeout, with nil.
+func (l *line) exchange(r request, done func(*sipgo.Response)) {
+	m := l.m
+	flow := m.flow(&l.spec, l.ip, r.remote)
+	e := &exchange{line: l, branch: branchPrefix + m.token(), packet: sip.Packet{Flow: flow}, done: done}
+	if flow.Transport != sip.UDP {
+		e.packet.Dial = l.spec.Host
+	}
+	account := "sip:" + l.user() + "@" + cmp.Or(l.spec.Domain, l.spec.Host)
+	to := l.target()
+	if r.method == sipgo.REGISTER {
+		to = account
+	}
+	var text bytes.Buffer
+	fmt.Fprintf(&text, "%s %s SIP/2.0\r\nVia: SIP/2.0/%s %s;branch=%s;rport\r\nMax-Forwards: 70\r\n",
+		r.method, l.target(), flow.Transport, l.advertised(flow), e.branch)
+	fmt.Fprintf(&text, "From: <%s>;tag=%.12s\r\nTo: <%s>\r\nCall-ID: %s\r\nCSeq: %d %s\r\n", account, r.callID, to, r.callID, r.seq, r.method)
+	for _, header := range r.headers {
+		text.WriteString(header.String() + "\r\n")
+	}
+	text.WriteString("Content-Length: 0\r\n\r\n")
+	e.packet.Data = text.Bytes()
+
+	now := m.cfg.Loop.Now()
+	e.client = txn.Start(now, r.method, r.seq, flow.Transport)
+	e.client.Expires = now.Add(r.timeout)
+	m.waiting[e.branch] = e
+	m.arm(e)
+	m.cfg.Send(e.packet)
+}
+
+func (m *Manager) arm(e *exchange) {
+	e.cancel = m.cfg.Loop.After(e.client.Deadline().Sub(m.cfg.Loop.Now()), func() {
+		action := e.client.Tick(m.cfg.Loop.Now())
+		if action == txn.TimedOut || e.line.stopped {
+			m.end(e, nil)
+			return
+		}
+		m.arm(e)
+		if action == txn.Resend {
+			m.cfg.Send(e.packet)
+		}
+	})
+}
+
+func (m *Manager) end(e *exchange, response *sipgo.Response) {
+	e.cancel()
+	delete(m.waiting, e.branch)
+	if !e.line.stopped {
+		e.done(response)
+	}
+}
+
+// Handle reports whether a response belongs to a trunk's REGISTER or probe, an earlier owner's included.
+func (m *Manager) Handle(response *sipgo.Response) bool {
+	branch := response.Via().Params.GetOr("branch", "")
+	switch e := m.waiting[branch]; {
+	case e == nil || !e.client.Matches(response):
+	case response.IsProvisional():
+		e.client.Provisional()
+	default:
+		m.end(e, response)
+	}
+	return strings.HasPrefix(branch, branchPrefix)
+}

@@ -1,0 +1,160 @@
+/*
+ * The lease and fencing protocol of internal/lease: one holder, its successor, and four grantors of which
+ * three are members at first. The claim: the successor never acts while the holder still may.
+ *
+ * Anything may happen at any time, or never: that covers loss, delay, reordering and freezes. The fence is
+ * written for no reason at all, since a wrong report must be harmless. Grantors restart, and the member list
+ * changes three times, in the same run.
+ *
+ * Three simplifications each give the adversary more, not less:
+ *   - A renewal and its acknowledgement take no time. A slower one ends no later at the holder, which counts
+ *     from the sending, and no earlier at the grantor, which counts from the receipt.
+ *   - Whatever a grantor could report, the successor has heard, and keeps.
+ *   - A grantor records an installed list as soon as it may.
+ * Clocks tick together here. The simulation in internal/sim gives them different rates.
+ *
+ * Defining one of the WITHOUT_ names takes one rule out; model_test.go shows that each is needed.
+ */
+
+#define GRANTORS 4
+#define LEASE    2 /* ticks */
+#define CHANGES  3
+#define RESTARTS 2
+#define NEVER    255
+
+#define MEMBER(g, v)      ((members[v] >> (g)) & 1)
+#define COUNT(set)        (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define MAJORITY(set, v)  (2 * COUNT((set) & members[v]) > COUNT(members[v]))
+
+/* The store's log holds the member changes, and the fence after the first fencedAfter of them. */
+#define LOG_LENGTH  (version + (fencedAfter != NEVER))
+#define FENCED(g)   (applied[g] > fencedAfter)
+#define VERSION(g)  (applied[g] - FENCED(g))
+
+byte members[CHANGES + 1]; /* a set of grantors for each version */
+byte version;
+byte fencedAfter = NEVER;
+byte installed[GRANTORS];  /* the newest version that each has recorded */
+
+byte applied[GRANTORS];    /* how much of the log the grantor has seen */
+byte grant[GRANTORS];      /* ticks left of its last grant */
+byte older[GRANTORS];      /* ticks left of its grants under earlier versions */
+byte checked;              /* WITHOUT_ONE_LOCK: grantors between their check and their grant */
+byte restarts;
+
+byte holderVersion;
+byte promised[GRANTORS];   /* ticks left of each acknowledged renewal, under holderVersion */
+byte lease;                /* ticks for which the holder may act */
+
+byte quiet[CHANGES + 1];   /* for each version, the grantors that the successor counts */
+byte ranOut;               /* WITHOUT_ONE_REPORT: grantors that once said that their grant had run out */
+bool takenOver;
+
+hidden byte i, j, set;
+
+/* What follows from every step. */
+inline settle() {
+	for (j : 1 .. LEASE) {
+		set = 0;
+		for (i : 0 .. GRANTORS - 1) { set = set | (promised[i] >= j) << i }
+		lease = (j > lease && MAJORITY(set, holderVersion) -> j : lease)
+	}
+	for (i : 0 .. GRANTORS - 1) {
+#ifdef WITHOUT_ONE_REPORT
+		ranOut = ranOut | (grant[i] == 0) << i;
+		set = (FENCED(i) && (ranOut >> i & 1)) << i;
+#else
+		set = (FENCED(i) && grant[i] == 0) << i;
+#endif
+		quiet[VERSION(i)] = quiet[VERSION(i)] | set & members[VERSION(i)];
+		installed[i] = (older[i] == 0 && VERSION(i) > installed[i] -> VERSION(i) : installed[i])
+	}
+	for (j : 0 .. version) { takenOver = takenOver || MAJORITY(quiet[j], j) }
+	assert(!(takenOver && lease > 0))
+}
+
+inline acknowledge(g) {
+#ifdef WITHOUT_EXTENDING
+	grant[g] = (grant[g] == 0 -> LEASE : grant[g]);
+#else
+	grant[g] = LEASE;
+#endif
+	promised[g] = LEASE
+}
+
+inline catchUpTo(g, position) {
+	j = VERSION(g);
+	applied[g] = position;
+#ifndef WITHOUT_OUTWAITING
+	older[g] = (VERSION(g) != j -> grant[g] : older[g])
+#endif
+}
+
+#ifdef WITHOUT_VERSION
+#define WILLING(g) (MEMBER(g, holderVersion) && !FENCED(g))
+#else
+#define WILLING(g) (MEMBER(g, holderVersion) && !FENCED(g) && VERSION(g) == holderVersion)
+#endif
+
+active [GRANTORS] proctype grantor() {
+end:	do
+#ifdef WITHOUT_ONE_LOCK
+	:: d_step { WILLING(_pid) -> checked = checked | 1 << _pid }
+	:: d_step { checked >> _pid & 1 -> checked = checked & ~(1 << _pid); acknowledge(_pid); settle() }
+#else
+	:: d_step { WILLING(_pid) -> acknowledge(_pid); settle() }
+#endif
+	:: d_step { applied[_pid] < LOG_LENGTH -> catchUpTo(_pid, applied[_pid] + 1); settle() }
+	:: d_step { members[0] && restarts < RESTARTS ->
+		restarts++;
+		checked = checked & ~(1 << _pid);
+#ifdef WITHOUT_ASSUMED_LEASE
+		grant[_pid] = 0;
+#else
+		grant[_pid] = LEASE;
+#endif
+		older[_pid] = grant[_pid];
+#ifdef WITHOUT_CATCHING_UP
+		applied[_pid] = 0;
+#else
+		applied[_pid] = LOG_LENGTH;
+#endif
+		settle()
+	}
+	od
+}
+
+#define INSTALLED ((installed[0] >= version) | (installed[1] >= version) << 1 | (installed[2] >= version) << 2 | (installed[3] >= version) << 3)
+#ifdef WITHOUT_WAITING
+#define MAY_CHANGE (version < CHANGES)
+#else
+#define MAY_CHANGE (version < CHANGES && MAJORITY(INSTALLED, version))
+#endif
+
+active proctype world() {
+	/* Grantor 3 replaces grantor 0, by adding first or by removing first; then one more change follows. */
+	if
+	:: d_step { members[0] = 7; members[1] = 15; members[2] = 14; members[3] = 12 }
+	:: d_step { members[0] = 7; members[1] = 6; members[2] = 14; members[3] = 15 }
+	fi;
+	do
+	:: d_step { MAY_CHANGE -> version++ }
+	:: d_step { fencedAfter == NEVER -> fencedAfter = version }
+	:: d_step { holderVersion < version ->
+		holderVersion++;
+		checked = 0;
+		for (i : 0 .. GRANTORS - 1) { promised[i] = 0 }
+		skip
+	}
+	:: d_step {
+		lease = lease - (lease > 0);
+		for (i : 0 .. GRANTORS - 1) {
+			grant[i] = grant[i] - (grant[i] > 0);
+			older[i] = older[i] - (older[i] > 0);
+			promised[i] = promised[i] - (promised[i] > 0)
+		}
+		checked = 0;
+		settle()
+	}
+	od
+}

@@ -47,6 +47,8 @@ func newLAN(t *testing.T) lan {
 	own, err := netlink.ParseAddr("192.0.2.1/24")
 	nettest.Must(t, err)
 	nettest.Must(t, netlink.AddrAdd(near, own))
+	// The neighbour's address is on another network, and its kernel stays out of the exchange.
+	nettest.Must(t, netlink.AddrAdd(far, &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(198, 51, 100, 1))}))
 	nettest.Must(t, netlink.LinkSetARPOff(far))
 	link, err := net.InterfaceByName("far")
 	nettest.Must(t, err)

@@ -41,7 +41,7 @@ type HolderCore struct {
 
 	state       Kind       // The last verdict about itself; zero before the first.
 	until       clock.Boot // The incarnation may act before this.
-	renewedAt   clock.Boot // When until last rose.
+	renewed     clock.Boot // When the newest renewal that a majority granted was sent.
 	renewAt     clock.Boot
 	surrendered bool
 
@@ -58,6 +58,7 @@ type grantorState struct {
 	member     cluster.Member
 	last       Status
 	unanswered int
+	granted    clock.Boot // When the newest renewal that it granted was sent.
 	until      clock.Boot // On the holder's clock, and earlier than the grantor's own end of the grant.
 }
 
@@ -123,7 +124,7 @@ func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
 	case s.Fenced:
 		c.become(Fenced, &effects)
 	case s.Granted > 0 && s.Version == c.view.Members.Version:
-		g.until = max(g.until, s.Echo.Add(usable(s.Granted)))
+		g.granted, g.until = s.Echo, max(g.until, s.Echo.Add(usable(s.Granted)))
 		c.extend(now, &effects)
 	case probed:
 		c.renew(now, g, &effects)
@@ -185,19 +186,18 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 
 // extend moves the deadline to the latest time that a majority's grants cover.
 func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
-	ends := make([]clock.Boot, 0, 8)
-	for i := range c.grantors {
-		ends = append(ends, c.grantors[i].until)
+	// The deadline stands still for a while after a stretch ends, so slowness is judged by what was granted.
+	if sent := c.byMajority(func(g *grantorState) clock.Boot { return g.granted }); sent > c.renewed {
+		if c.renewed != 0 {
+			c.stretch(now, now.Sub(c.renewed))
+		}
+		c.renewed = sent
 	}
-	slices.Sort(ends)
-	until := ends[len(ends)-c.majority()]
+	until := c.byMajority(func(g *grantorState) clock.Boot { return g.until })
 	if c.state == Fenced || until <= max(c.until, now) {
 		return
 	}
-	if c.state != 0 {
-		c.stretch(now, now.Sub(c.renewedAt))
-	}
-	c.until, c.renewedAt, effects.Extend = until, now, until
+	c.until, effects.Extend = until, until
 	switch c.state {
 	case 0:
 		c.become(Granted, effects)
@@ -205,6 +205,16 @@ func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
 		c.become(Resumed, effects)
 	default:
 	}
+}
+
+// byMajority returns the latest time that a majority of grantors have reached.
+func (c *HolderCore) byMajority(of func(*grantorState) clock.Boot) clock.Boot {
+	times := make([]clock.Boot, 0, 8)
+	for i := range c.grantors {
+		times = append(times, of(&c.grantors[i]))
+	}
+	slices.Sort(times)
+	return times[len(times)-c.majority()]
 }
 
 // stretch keeps the lease well above the longest recent wait for a renewal, so that a server which is

@@ -1,0 +1,128 @@
+package audio
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/srtp/v3"
+
+	"stayline/internal/lab/endpoint/nat"
+	"stayline/internal/lab/trace"
+)
+
+// Habits are the ways in which an endpoint and its network treat audio.
+type Habits struct {
+	RTT                time.Duration
+	NATTimeout         time.Duration // 0 for no NAT.
+	StrictSource       bool
+	FollowsAnySource   bool
+	SilenceSuppression bool
+	WrapAt             trace.Time // When the RTP sequence should wrap; 0 for any time.
+}
+
+// Owner is the end that a stream belongs to.
+type Owner struct {
+	Habits
+	End  trace.EndID
+	Call trace.CallID
+	Seed uint64
+	// Quiet sends only a packet every few seconds, for runs too large to carry all their audio.
+	Quiet bool
+}
+
+// KeyBytes is the length of an AES_CM_128_HMAC_SHA1_80 master key and salt.
+const KeyBytes = 30
+
+// Session is the result of an offer and answer.
+type Session struct {
+	Remote              netip.AddrPort
+	Send, Receive       bool
+	EventPayloadType    uint8  // The far side's; 0 for none.
+	SendKey, ReceiveKey []byte // Nil for plain RTP.
+}
+
+// Stream is one end's audio, both ways. Its methods may be called while the engine runs.
+type Stream struct {
+	engine    *Engine
+	port      *port
+	address   netip.Addr
+	otherPort uint16
+	phase     int
+	owner     Owner
+	counter   atomic.Uint32 // Of the last packet sent. Listeners on other ports read it.
+
+	// The rest is guarded by port.mu.
+	session Session
+	filter  nat.Filter
+	counts  trace.Counts
+	voice   voice
+	ear     ear
+}
+
+func newStream(e *Engine, p *port, address netip.Addr, owner Owner) *Stream {
+	random := rand.New(rand.NewPCG(owner.Seed, uint64(owner.End)))
+	return &Stream{
+		engine: e, port: p, address: address, owner: owner, filter: nat.Filter{Timeout: owner.NATTimeout},
+		voice: voice{random: random, ssrc: random.Uint32(), sequence: uint16(random.Uint32()), timestamp: random.Uint32()},
+	}
+}
+
+// Local is the address that packets really come from.
+func (s *Stream) Local() netip.AddrPort { return netip.AddrPortFrom(s.address, s.port.socket.Port()) }
+
+// HiddenPort is the port that a phone behind NAT believes it has. It is one of the engine's own, so that a server
+// which trusts it reaches nobody else's socket.
+func (s *Stream) HiddenPort() uint16 { return s.otherPort }
+
+// Negotiate applies a session: at once to what is heard, and a round trip later to what is sent.
+func (s *Stream) Negotiate(session Session) error {
+	s.port.mu.Lock()
+	defer s.port.mu.Unlock()
+	var err error
+	if !bytes.Equal(session.SendKey, s.session.SendKey) {
+		if s.voice.cipher, err = newCipher(session.SendKey); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(session.ReceiveKey, s.session.ReceiveKey) {
+		if s.ear.cipher, err = newCipher(session.ReceiveKey); err != nil {
+			return err
+		}
+	}
+	s.session = session
+	s.aim(session.Remote, trace.At(time.Now()))
+	return nil
+}
+
+func newCipher(key []byte) (*srtp.Context, error) {
+	const masterBytes, replayWindow = 16, 128
+	if key == nil {
+		return nil, nil
+	}
+	if len(key) != KeyBytes {
+		return nil, fmt.Errorf("the SRTP key has %d bytes, not %d", len(key), KeyBytes)
+	}
+	return srtp.CreateContext(key[:masterBytes], key[masterBytes:], srtp.ProtectionProfileAes128CmHmacSha1_80,
+		srtp.SRTPReplayProtection(replayWindow))
+}
+
+// Counts returns the packets so far.
+func (s *Stream) Counts() trace.Counts {
+	s.port.mu.Lock()
+	defer s.port.mu.Unlock()
+	return s.counts
+}
+
+// Close frees the port. It is called once.
+func (s *Stream) Close() {
+	s.StopListening()
+	s.port.mu.Lock()
+	defer s.port.mu.Unlock()
+	delete(s.port.streams, s.address.As4())
+	s.port.phases[s.phase] = slices.DeleteFunc(s.port.phases[s.phase], func(other *Stream) bool { return other == s })
+}

@@ -1,0 +1,153 @@
+package audio
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/pion/srtp/v3"
+
+	"stayline/internal/lab/trace"
+)
+
+const (
+	shortestSpurt, longestSpurt = 2 * time.Second, 12 * time.Second
+	shortestPause, longestPause = 200 * time.Millisecond, 8 * time.Second
+	quietPause                  = 5 * time.Second
+
+	digitPackets, digitEndPackets = 8, 3 // RFC 4733 §2.5.1.4 repeats the end.
+)
+
+// voice is the sending half of a stream.
+type voice struct {
+	random    *rand.Rand
+	cipher    *srtp.Context
+	ssrc      uint32
+	sequence  uint16
+	timestamp uint32
+
+	decided course   // What the endpoint does now.
+	onWire  course   // What the cluster sees.
+	delayed []course // In between.
+
+	paused  bool
+	until   trace.Time // The end of this talk spurt or pause.
+	spoke   bool       // In the packet time before this one.
+	digit   int        // Packets of a key press still to send.
+	digitAt uint32     // Its timestamp.
+}
+
+// course is where audio goes from a time on. An invalid address means nowhere.
+type course struct {
+	to   netip.AddrPort
+	from trace.Time
+}
+
+func (s *Stream) aim(to netip.AddrPort, now trace.Time) {
+	if !s.session.Send {
+		to = netip.AddrPort{}
+	}
+	if v := &s.voice; to != v.decided.to {
+		v.decided = course{to, now.Add(s.owner.RTT)}
+		v.delayed = append(v.delayed, v.decided)
+	}
+}
+
+// PressKey sends one RFC 4733 event.
+func (s *Stream) PressKey() {
+	s.port.mu.Lock()
+	defer s.port.mu.Unlock()
+	if s.session.EventPayloadType != 0 {
+		s.voice.digit, s.voice.digitAt = digitPackets, s.voice.timestamp
+	}
+}
+
+func (s *Stream) speak(l *lane, now trace.Time) {
+	v := &s.voice
+	v.timestamp += samples
+	for len(v.delayed) > 0 && v.delayed[0].from <= now {
+		v.onWire, v.delayed = v.delayed[0], v.delayed[1:]
+	}
+	if s.ear.source != nil {
+		s.checkPatience()
+	}
+	if !v.onWire.to.IsValid() {
+		v.spoke = false
+		return
+	}
+	if v.digit > 0 {
+		s.sendDigit(l, now)
+	}
+	if s.pauses(now) {
+		v.spoke = false
+		return
+	}
+	if s.counter.Load() == 0 && s.owner.WrapAt > now {
+		v.sequence = -uint16(s.owner.WrapAt.Sub(now) / PacketTime)
+	}
+	stamp{s.owner.Call, s.owner.End, s.counter.Add(1), now}.write(l.packet[headerBytes:])
+	s.counts.Sent++
+	s.send(l, l.packet, 0, !v.spoke, v.timestamp, now)
+	v.spoke = true
+}
+
+// pauses alternates talk and silence, starting with talk.
+func (s *Stream) pauses(now trace.Time) bool {
+	v := &s.voice
+	if now < v.until || !s.owner.SilenceSuppression && !s.owner.Quiet {
+		return v.paused
+	}
+	v.paused = !v.paused && v.until != 0
+	var length time.Duration
+	switch {
+	case s.owner.Quiet && v.paused:
+		length = quietPause
+	case s.owner.Quiet:
+		length = PacketTime / 2
+	case v.paused:
+		length = shortestPause + time.Duration(v.random.Int64N(int64(longestPause-shortestPause)))
+	default:
+		length = shortestSpurt + time.Duration(v.random.Int64N(int64(longestSpurt-shortestSpurt)))
+	}
+	v.until = now.Add(length)
+	return v.paused
+}
+
+func (s *Stream) sendDigit(l *lane, now trace.Time) {
+	const key, volume, endBit = 5, 10, 0x80
+	v := &s.voice
+	event := l.packet[:headerBytes+4]
+	event[headerBytes], event[headerBytes+1] = key, volume
+	if v.digit <= digitEndPackets {
+		event[headerBytes+1] |= endBit
+	}
+	binary.BigEndian.PutUint16(event[headerBytes+2:], uint16(digitPackets+1-max(v.digit, digitEndPackets))*samples)
+	s.send(l, event, s.session.EventPayloadType, v.digit == digitPackets, v.digitAt, now)
+	v.digit--
+}
+
+func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, timestamp uint32, now trace.Time) {
+	const version2 = 0x80
+	v := &s.voice
+	v.sequence++
+	packet[0], packet[1] = version2, payloadType
+	if marker {
+		packet[1] |= markerBit
+	}
+	binary.BigEndian.PutUint16(packet[2:], v.sequence)
+	binary.BigEndian.PutUint32(packet[4:], timestamp)
+	binary.BigEndian.PutUint32(packet[8:], v.ssrc)
+	if v.cipher != nil {
+		var err error
+		if packet, err = v.cipher.EncryptRTP(l.scratch, packet, &l.header); err != nil {
+			return // Only a key used for 2^48 packets fails.
+		}
+	}
+	// The NAT is beside the phone, so it opens to a new address before the cluster sees a packet there.
+	s.filter.Sent(v.decided.to, now)
+	l.sent++
+	if !l.loses() {
+		l.out.Add(s.port.socket, packet, s.address, v.onWire.to)
+	}
+}

@@ -1,0 +1,127 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/lab/trace"
+)
+
+// header is the kernel's struct mmsghdr.
+type header struct {
+	unix.Msghdr
+	length uint32
+}
+
+// slot is the memory that one header points to.
+type slot struct {
+	peer    unix.RawSockaddrInet4
+	vector  unix.Iovec
+	control [8]uint64 // Aligned room for a timestamp and a packet info.
+	data    []byte
+}
+
+func (s *slot) portBytes() []byte { return (*[2]byte)(unsafe.Pointer(&s.peer.Port))[:] }
+
+// Packet is a received datagram. Data is valid until the batch is used again.
+type Packet struct {
+	Data []byte
+	From netip.AddrPort
+	To   netip.Addr
+	At   trace.Time // The kernel's stamp, so a late reader adds no silence.
+}
+
+// Batch is room for several packets, used either to read or to write.
+type Batch struct {
+	headers []header
+	slots   []slot
+	packets []Packet
+	queued  int
+}
+
+// NewBatch makes room for count packets of up to size bytes.
+func NewBatch(count, size int) *Batch {
+	b := &Batch{headers: make([]header, count), slots: make([]slot, count), packets: make([]Packet, count)}
+	for i := range count {
+		s, h := &b.slots[i], &b.headers[i]
+		s.data = make([]byte, size)
+		s.vector.Base = &s.data[0]
+		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&s.peer)), unix.SizeofSockaddrInet4
+		h.Iov, h.Iovlen = &s.vector, 1
+		h.Control = (*byte)(unsafe.Pointer(&s.control))
+		b.rearm(i)
+	}
+	return b
+}
+
+func (b *Batch) rearm(i int) {
+	b.slots[i].vector.SetLen(len(b.slots[i].data))
+	b.headers[i].SetControllen(int(unsafe.Sizeof(b.slots[i].control)))
+}
+
+// Size is the most packets that the batch holds.
+func (b *Batch) Size() int { return len(b.slots) }
+
+// Read returns the packets that wait at the socket, without blocking.
+func (b *Batch) Read(socket *Socket) []Packet {
+	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(socket.fd),
+		uintptr(unsafe.Pointer(&b.headers[0])), uintptr(len(b.headers)), 0, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	for i := range int(n) {
+		s, h := &b.slots[i], &b.headers[i]
+		packet := &b.packets[i]
+		packet.Data = s.data[:h.length]
+		packet.From = netip.AddrPortFrom(netip.AddrFrom4(s.peer.Addr), binary.BigEndian.Uint16(s.portBytes()))
+		for offset := 0; offset < int(h.Controllen); {
+			message := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&s.control), offset))
+			body := unsafe.Add(unsafe.Pointer(message), unix.CmsgLen(0))
+			if message.Level == unix.IPPROTO_IP {
+				packet.To = netip.AddrFrom4((*unix.Inet4Pktinfo)(body).Addr)
+			} else {
+				packet.At = trace.Time((*unix.Timespec)(body).Nano())
+			}
+			offset += unix.CmsgSpace(int(message.Len) - unix.CmsgLen(0))
+		}
+		b.rearm(i)
+	}
+	return b.packets[:n]
+}
+
+// Add queues a copy of a packet between two IPv4 addresses, and flushes a full batch.
+func (b *Batch) Add(socket *Socket, data []byte, from netip.Addr, to netip.AddrPort) {
+	s := &b.slots[b.queued]
+	s.vector.SetLen(copy(s.data, data))
+	s.peer.Family, s.peer.Addr = unix.AF_INET, to.Addr().As4()
+	binary.BigEndian.PutUint16(s.portBytes(), to.Port())
+	message := (*unix.Cmsghdr)(unsafe.Pointer(&s.control))
+	message.Level, message.Type = unix.IPPROTO_IP, unix.IP_PKTINFO
+	message.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+	*(*unix.Inet4Pktinfo)(unsafe.Add(unsafe.Pointer(message), unix.CmsgLen(0))) = unix.Inet4Pktinfo{Spec_dst: from.As4()}
+	b.headers[b.queued].SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo))
+	if b.queued++; b.queued == len(b.slots) {
+		b.Flush(socket)
+	}
+}
+
+// Flush sends the queued packets. One that the network refuses is lost, as it would be further along its way.
+func (b *Batch) Flush(socket *Socket) {
+	for sent := 0; sent < b.queued; {
+		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(socket.fd),
+			uintptr(unsafe.Pointer(&b.headers[sent])), uintptr(b.queued-sent), 0, 0, 0)
+		switch errno {
+		case 0:
+			sent += int(n)
+		case unix.EAGAIN:
+			socket.unsent.Add(1)
+			sent++
+		default:
+			sent++
+		}
+	}
+	b.queued = 0
+}

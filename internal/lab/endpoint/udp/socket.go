@@ -1,0 +1,66 @@
+// Package udp shares one socket among many simulated hosts. IP_PKTINFO names the local address of each packet,
+// and packets move in batches without allocation.
+package udp
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// bufferBytes is asked of the kernel each way. The sending side needs it too: packets for a dead neighbour wait
+// in its ARP queue at the socket's expense.
+const bufferBytes = 8 << 20
+
+// Socket is a non-blocking IPv4 socket. It stays out of Go's poller, which would wake a thread for each packet.
+type Socket struct {
+	fd     int
+	port   uint16
+	unsent atomic.Uint64
+}
+
+// AnyAddress opens a socket for every local address, on a free port.
+var AnyAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
+// Open binds a socket.
+func Open(address netip.AddrPort) (*Socket, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open a UDP socket: %w", err)
+	}
+	err = errors.Join(
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
+		unix.Bind(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}),
+	)
+	bound, nameErr := unix.Getsockname(fd)
+	if err = errors.Join(err, nameErr); err != nil {
+		_ = unix.Close(fd)
+		return nil, fmt.Errorf("listen on udp %s: %w", address, err)
+	}
+	return &Socket{fd: fd, port: uint16(bound.(*unix.SockaddrInet4).Port)}, nil
+}
+
+// Port returns the bound port.
+func (s *Socket) Port() uint16 { return s.port }
+
+// PollFD returns the entry with which unix.Poll waits for input.
+func (s *Socket) PollFD() unix.PollFd { return unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN} }
+
+// Drops counts the packets lost because one of the socket's buffers was full.
+func (s *Socket) Drops() uint64 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return uint64(info[unix.SK_MEMINFO_DROPS]) + s.unsent.Load()
+}
+
+// Close must not run during any other use of the socket.
+func (s *Socket) Close() { _ = unix.Close(s.fd) }

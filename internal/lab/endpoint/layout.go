@@ -1,0 +1,217 @@
+package endpoint
+
+import (
+	"cmp"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/lab/endpoint/audio"
+	"stayline/internal/lab/endpoint/carrier"
+	"stayline/internal/lab/endpoint/link"
+	"stayline/internal/lab/endpoint/phone"
+	"stayline/internal/lab/endpoint/traffic"
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+// A share's network is cut into sixteenths:
+//
+//	| tunnel, trunk hosts | carriers' audio | hidden by NAT | phones and offices ... |
+const (
+	parts                                         = 16
+	hostsPart, audioPart, hiddenPart, officesPart = 0, 1, 2, 3
+	tunnelOffset, firstHostOffset                 = 1, 2
+	longestPrefix                                 = 24
+
+	// The carriers' ports are not 5060, which some program on the machine may hold on all addresses.
+	trunkPort, tunnelPort = 5080, 5081
+
+	// A near_wrap stream wraps its sequence in this window around the first fault, where that does most harm.
+	wrapBefore, wrapAfter = 500 * time.Millisecond, time.Second
+)
+
+func partSize(net netip.Prefix) int { return 1 << (32 - net.Bits()) / parts }
+
+func address(net netip.Prefix, part, offset int) netip.Addr {
+	ip := net.Masked().Addr().As4()
+	binary.BigEndian.PutUint32(ip[:], binary.BigEndian.Uint32(ip[:])+uint32(part*partSize(net)+offset))
+	return netip.AddrFrom4(ip)
+}
+
+// TrunkHosts returns each carrier's SIP address, given the shares' networks.
+func TrunkHosts(population *scenario.Population, nets []netip.Prefix) []netip.AddrPort {
+	hosts := make([]netip.AddrPort, len(population.Trunks))
+	for i := range hosts {
+		hosts[i] = netip.AddrPortFrom(address(nets[i%len(nets)], hostsPart, firstHostOffset+i/len(nets)), trunkPort)
+	}
+	return hosts
+}
+
+func (c *Config) check() error {
+	switch {
+	case c.Shares < 1 || c.Shares > ua.MaxShares || c.Share < 0 || c.Share >= c.Shares:
+		return fmt.Errorf("there is no share %d of %d; a run has 1 to %d, counted from 0", c.Share, c.Shares, ua.MaxShares)
+	case len(c.Nets) != c.Shares:
+		return fmt.Errorf("%d shares need as many networks, and there are %d", c.Shares, len(c.Nets))
+	case len(c.Servers) != c.Scenario.Servers:
+		return fmt.Errorf("the scenario has %d servers, and there are addresses for %d", c.Scenario.Servers, len(c.Servers))
+	}
+	for _, addresses := range c.Servers {
+		if len(addresses) == 0 || slices.ContainsFunc(addresses, func(a netip.Addr) bool { return !a.Is4() }) {
+			return errors.New("each server needs one or more service addresses, all IPv4")
+		}
+	}
+	for _, net := range c.Nets {
+		if !net.Addr().Is4() || net.Bits() > longestPrefix {
+			return fmt.Errorf("the network %s must be IPv4, and /%d or larger", net, longestPrefix)
+		}
+		if firstHostOffset+len(c.Population.Trunks)/c.Shares >= partSize(net) {
+			return fmt.Errorf("the network %s is too small for its part of %d trunks", net, len(c.Population.Trunks))
+		}
+	}
+	return nil
+}
+
+// layout decides which endpoints a share has, and where they are.
+type layout struct {
+	*Config
+	net        netip.Prefix
+	shareOf    []int // By tenant.
+	tenants    []int
+	callWeight float64
+}
+
+// newLayout gives each tenant, busiest first, to the share with the least load so far.
+func newLayout(config *Config) *layout {
+	l := &layout{Config: config, net: config.Nets[config.Share]}
+	loads := make([]float64, config.Shares)
+	for i, tenant := range config.Population.Tenants {
+		share := slices.Index(loads, slices.Min(loads))
+		loads[share] += tenant.CallWeight + float64(len(tenant.Phones))/float64(len(config.Population.Phones))
+		l.shareOf = append(l.shareOf, share)
+		if share == config.Share {
+			l.tenants = append(l.tenants, i)
+			l.callWeight += tenant.CallWeight
+		}
+	}
+	return l
+}
+
+func (l *layout) provisioned() map[netip.Addr]bool {
+	provisioned := map[netip.Addr]bool{}
+	for _, address := range slices.Concat(l.Servers...) {
+		provisioned[address] = true
+	}
+	return provisioned
+}
+
+func (l *layout) service(server, slot int, transport scenario.Transport) netip.AddrPort {
+	port := cmp.Or(l.Port, 5060)
+	if transport == scenario.TLS {
+		port = cmp.Or(l.TLSPort, 5061)
+	}
+	return netip.AddrPortFrom(scenario.Phone{Server: server, Slot: slot}.Address(l.Servers), port)
+}
+
+func (l *layout) habits(world *ua.World, quirks scenario.Quirks, rtt time.Duration, behindNAT bool) audio.Habits {
+	s := l.Scenario
+	habits := audio.Habits{
+		RTT: rtt, StrictSource: quirks.StrictSource, FollowsAnySource: quirks.FollowsAnySource,
+		SilenceSuppression: quirks.SilenceSuppression,
+	}
+	if behindNAT {
+		habits.NATTimeout = s.NATTimeout.Duration()
+	}
+	if quirks.NearWrap {
+		at := s.Run / 2
+		if len(s.Faults) > 0 {
+			at = slices.MinFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) }).At
+		}
+		habits.WrapAt = trace.At(l.Start.Add((s.Warmup + at).Duration() + world.Between(-wrapBefore, wrapAfter)))
+	}
+	return habits
+}
+
+// phones gives each public phone an address of its own, and seats a tenant's other phones in small offices.
+func (l *layout) phones(world *ua.World, network *link.Network) (map[int]*phone.Phone, error) {
+	phones := map[int]*phone.Phone{}
+	used, room := 0, (parts-officesPart)*partSize(l.net)-1
+	newHost := func() *audio.Host {
+		used++
+		return audio.NewHost(address(l.net, officesPart, used-1))
+	}
+	for _, t := range l.tenants {
+		tenant := &l.Population.Tenants[t]
+		var office *audio.Host
+		seated := 0
+		for _, i := range tenant.Phones {
+			who := l.Population.Phones[i]
+			site := phone.Site{Network: network, Servers: []netip.AddrPort{l.service(who.Server, who.Slot, who.Transport)}, TLS: l.tlsFor}
+			if who.SecondServer >= 0 {
+				site.Servers = append(site.Servers, l.service(who.SecondServer, who.Slot, who.Transport))
+			}
+			if who.NAT {
+				if site.Seat = seated % link.PortsPerAddress; site.Seat == 0 {
+					office = newHost()
+				}
+				site.Host, site.Hidden = office, address(l.net, hiddenPart, 1+seated%(partSize(l.net)-1))
+				seated++
+			} else {
+				site.Host = newHost()
+			}
+			phones[i] = phone.New(world, l.Scenario, who, tenant.Domain, l.habits(world, who.Quirks, who.RTT, who.NAT), site)
+		}
+	}
+	if used > room {
+		return nil, fmt.Errorf("share %d needs %d addresses for its phones, and %s has room for %d", l.Share, used, l.net, room)
+	}
+	return phones, nil
+}
+
+func (l *layout) tlsFor(server netip.Addr) *tls.Config {
+	return &tls.Config{
+		RootCAs: l.Roots, ServerName: cmp.Or(l.ServerName, server.String()),
+		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}, // As desk phones offer.
+	}
+}
+
+func (l *layout) carriers(world *ua.World, network *link.Network) ([]*carrier.Carrier, error) {
+	config := carrier.Config{
+		World: world, Network: network, Scenario: l.Scenario, Trunks: l.Population.Trunks, Hosts: TrunkHosts(l.Population, l.Nets),
+		Habits: func(trunk scenario.Trunk) audio.Habits { return l.habits(world, trunk.Quirks, trunk.RTT, false) },
+	}
+	if len(config.Trunks) == 0 {
+		return nil, nil
+	}
+	for _, trunk := range config.Trunks {
+		config.Pinned = append(config.Pinned, l.service(trunk.Server, trunk.Slot, scenario.UDP))
+	}
+	for _, net := range l.Nets {
+		config.Tunnels = append(config.Tunnels, netip.AddrPortFrom(address(net, hostsPart, tunnelOffset), tunnelPort))
+	}
+	forwards := map[string]int{}
+	for i, tenant := range l.Population.Tenants {
+		forwards[tenant.ForwardTo] = l.shareOf[i]
+	}
+	config.ShareOf = func(number string) (int, bool) {
+		if share, ok := forwards[number]; ok {
+			return share, true
+		}
+		return traffic.ShareOfNumber(number)
+	}
+	gateways, next := make([]*audio.Host, partSize(l.net)), 0
+	for i := range gateways {
+		gateways[i] = audio.NewHost(address(l.net, audioPart, i))
+	}
+	config.AudioHost = func() *audio.Host {
+		next++
+		return gateways[next%len(gateways)]
+	}
+	return carrier.Start(config)
+}

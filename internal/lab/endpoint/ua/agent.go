@@ -1,0 +1,201 @@
+// Package ua is the user agent that simulated phones and carriers share: RFC 3261's transactions, dialogs and
+// registration, with its timers and a scenario's quirks. All of it runs on one loop.
+package ua
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/emiago/sipgo/sip"
+
+	"stayline/internal/lab/endpoint/audio"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+	"stayline/internal/loop"
+)
+
+// MaxShares bounds the number of shares, whose index is the top byte of every id.
+const MaxShares = 256
+
+// World is what the agents of one share have in common.
+type World struct {
+	Loop   loop.Loop
+	Random *rand.Rand
+	Audio  *audio.Engine
+	Log    func(trace.Event)
+	Share  int
+	Seed   uint64
+	// Provisioned are the addresses from which strict_source endpoints take SIP.
+	Provisioned map[netip.Addr]bool
+
+	ids      uint32
+	farewell int
+}
+
+// NextID returns an id that no other share uses, and never 0.
+func (w *World) NextID() uint32 {
+	w.ids++
+	return uint32(w.Share)<<24 | w.ids
+}
+
+// Now is the time for events.
+func (w *World) Now() trace.Time { return trace.At(time.Now()) }
+
+// Between draws a duration.
+func (w *World) Between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.Random.Float64()*float64(high-low))
+}
+
+// Leaving says whether any BYE still waits for its answer.
+func (w *World) Leaving() bool { return w.farewell > 0 }
+
+// token returns a tag, branch or Call-ID. It is not seeded, so that a second run against one cluster repeats none.
+func (w *World) token() string {
+	return fmt.Sprintf("%02x%s", w.Share, strconv.FormatUint(rand.Uint64(), 36))
+}
+
+// ShareOf returns the share whose transaction or dialog a message belongs to, if it names one.
+func ShareOf(m *Message) (int, bool) {
+	token := m.ToTag
+	if m.Status != 0 {
+		token = strings.TrimPrefix(m.Branch, sip.RFC3261BranchMagicCookie)
+	}
+	share, err := strconv.ParseUint(token[:min(2, len(token))], 16, 8)
+	return int(share), err == nil
+}
+
+// Flow is one way from an agent to the cluster.
+type Flow interface {
+	// Send sends a message. A connection ignores to.
+	Send(data []byte, to netip.AddrPort)
+	Transport() scenario.Transport
+	// SentBy is the address that the agent believes it has.
+	SentBy() netip.AddrPort
+	// Server is the agent's outbound proxy.
+	Server() netip.AddrPort
+	// Up is false while a connection is being made.
+	Up() bool
+}
+
+// Agent is a phone, or one share's part of a carrier. Its exported fields are set before it is used.
+type Agent struct {
+	World                  *World
+	Party                  trace.Party
+	Quirks                 scenario.Quirks
+	Habits                 audio.Habits
+	User, Domain, Password string
+	Flows                  []Flow
+	// AudioHost gives the address for a new stream. Behind NAT, SDP names Hidden in its place.
+	AudioHost func() *audio.Host
+	Hidden    netip.Addr
+	// Incoming gets each new INVITE's leg, and must Accept or Reject it at once.
+	Incoming func(*Leg)
+
+	clients map[string]*client
+	servers map[string]*server
+	legs    map[string]*Leg // By local tag.
+}
+
+// Receive takes a datagram or a framed message. What is not SIP, such as a keep-alive, is ignored.
+func (a *Agent) Receive(data []byte, peer netip.AddrPort, flow Flow) {
+	if m, err := Parse(data, peer, flow); err == nil {
+		a.Handle(m)
+	}
+}
+
+// Handle takes a parsed message.
+func (a *Agent) Handle(m *Message) {
+	if a.Quirks.StrictSource && !a.World.Provisioned[m.Peer.Addr()] {
+		return
+	}
+	if m.Status != 0 {
+		if c := a.clients[m.Branch+m.Method]; c != nil {
+			c.receive(m)
+		}
+		return
+	}
+	leg := a.legs[m.ToTag]
+	if leg != nil && (leg.SIPCallID != m.SIPCallID || leg.remoteTag != m.FromTag) {
+		leg = nil
+	}
+	invite := a.servers[m.Branch+"INVITE"]
+	if m.Method == "ACK" {
+		if invite != nil && invite.status >= 300 {
+			invite.stopRepeating()
+		} else if leg != nil {
+			leg.receiveAck(m)
+		}
+		return
+	}
+	s, repeated := a.serve(m)
+	switch {
+	case repeated:
+	case m.Method == "CANCEL" && invite != nil:
+		s.tag = invite.tag
+		s.respond(sip.StatusOK, "")
+		if leg := a.legs[invite.tag]; leg != nil && leg.state == ringing {
+			leg.Reject(sip.StatusRequestTerminated)
+		}
+	case leg != nil:
+		leg.receive(s)
+	case m.ToTag != "" || m.Method == "CANCEL" || m.Method == "BYE":
+		s.respond(sip.StatusCallTransactionDoesNotExists, "")
+	case m.Method == "INVITE" && m.Refusal != 0:
+		s.respond(m.Refusal, "")
+	case m.Method == "INVITE":
+		a.Incoming(a.invited(s))
+	default:
+		s.respond(otherStatus(m.Method), "", allow)
+	}
+}
+
+const allow = "Allow: INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, NOTIFY"
+
+// otherStatus answers the methods that change no dialog. UPDATE gets 501, as from baresip and twinkle.
+func otherStatus(method string) int {
+	if method == "OPTIONS" || method == "INFO" || method == "NOTIFY" {
+		return sip.StatusOK
+	}
+	return sip.StatusNotImplemented
+}
+
+// FlowFailed ends the requests that wait on a broken connection, as if with 503 (RFC 3261 §8.1.3.1).
+func (a *Agent) FlowFailed(flow Flow) {
+	for _, c := range a.clients {
+		if c.request.flow == flow {
+			c.fail(sip.StatusServiceUnavailable)
+		}
+	}
+}
+
+// usable returns preferred, unless it is down and another flow is up.
+func (a *Agent) usable(preferred Flow) Flow {
+	for _, flow := range a.Flows {
+		if !preferred.Up() && flow.Up() {
+			return flow
+		}
+	}
+	return preferred
+}
+
+func (a *Agent) contactURI(flow Flow) string {
+	uri := "sip:" + a.User + "@" + flow.SentBy().String()
+	if flow.Transport() != scenario.UDP {
+		uri += ";transport=" + string(flow.Transport())
+	}
+	return uri
+}
+
+// put adds to a map that is made on first use, since most agents are idle.
+func put[V any](m *map[string]V, key string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[key] = value
+}
+
+func nothing() {}

@@ -1,0 +1,161 @@
+// Package endpoint runs one share of a scenario's simulated phones and carriers against a cluster.
+//
+// Tenants are dealt out to the shares whole, so both ends of every call are in one process and silence is measured
+// on one clock.
+package endpoint
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"stayline/internal/lab/endpoint/audio"
+	"stayline/internal/lab/endpoint/link"
+	"stayline/internal/lab/endpoint/traffic"
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+	"stayline/internal/loop"
+)
+
+// Config describes one share. All shares of a run have the same one, but for Share, Log and Orders.
+type Config struct {
+	Scenario      *scenario.Scenario
+	Population    *scenario.Population
+	Share, Shares int
+	// Servers are the service addresses that each server has at the start.
+	Servers       [][]netip.Addr
+	Port, TLSPort uint16 // 5060 and 5061 if zero.
+	// Nets has an IPv4 network for each share. All of a share's own network must be local to its machine, and all
+	// shares must reach each other's. Addresses hidden behind NAT come from there too.
+	Nets []netip.Prefix
+	// Start is when the warm-up begins.
+	Start time.Time
+	// Roots and ServerName verify the servers' certificates. Without a name, the service address is checked.
+	Roots      *x509.CertPool
+	ServerName string
+	// AudioOn, if not empty, limits audio to the calls with a party that first connects to one of these servers,
+	// and to the share AudioSample of the rest.
+	AudioOn     []int
+	AudioSample float64
+
+	Log    io.Writer
+	Orders <-chan Order
+}
+
+// Order asks a share to call up to Max of its idle phones that use one of the service addresses in Probe.
+type Order struct {
+	Probe []netip.Addr `json:"probe"`
+	Max   int          `json:"max"`
+	Tag   string       `json:"tag"`
+}
+
+// Unsupported lists the parts of a scenario that the endpoints cannot play. They play every field of today's format;
+// a NAT's dropping of TCP segments is left to the connection tracking of their network namespace.
+func Unsupported(*scenario.Scenario) []string { return nil }
+
+// Run plays the share from Start until its calls are cleared after the run, or the time for settling is up.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.check(); err != nil {
+		return err
+	}
+	s := config.Scenario
+	log := trace.NewWriter(config.Log, config.Share)
+	defer func() { err = errors.Join(err, log.Close()) }()
+
+	home := newLayout(&config)
+	engine, err := audio.Start(audio.Config{
+		Streams: int(2 * float64(s.ConcurrentCalls) * home.callWeight), Loss: s.Network.EndpointLoss, Log: log.Log,
+	})
+	if err != nil {
+		return err
+	}
+	defer engine.Close()
+	events := loop.New()
+	network, err := link.NewNetwork(events, s.Network.EndpointLoss)
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+
+	world := &ua.World{
+		Loop: events, Random: rand.New(rand.NewPCG(s.Seed, 2<<32+uint64(config.Share))), Audio: engine, Log: log.Log,
+		Share: config.Share, Seed: s.Seed, Provisioned: home.provisioned(),
+	}
+	phones, err := home.phones(world, network)
+	if err != nil {
+		return err
+	}
+	carriers, err := home.carriers(world, network)
+	if err != nil {
+		return err
+	}
+	network.Start()
+
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	w := &worker{config: &config, world: world, network: network, stop: stop, traffic: traffic.Start(traffic.Config{
+		World: world, Scenario: s, Population: config.Population, Start: config.Start, Tenants: home.tenants,
+		Phones: phones, Carriers: carriers, AudioOn: config.AudioOn, AudioSample: config.AudioSample,
+	})}
+	w.watch(time.Now())
+	events.Run(running)
+	return ctx.Err()
+}
+
+const (
+	watchEvery  = 20 * time.Millisecond
+	reportEvery = time.Second
+)
+
+// worker watches over a running share.
+type worker struct {
+	config   *Config
+	world    *ua.World
+	network  *link.Network
+	traffic  *traffic.Traffic
+	stop     func()
+	late     time.Duration
+	reported time.Time
+}
+
+// watch takes orders, reports progress and ends the run. How late it runs is how late the loop is.
+func (w *worker) watch(due time.Time) {
+	now := time.Now()
+	w.late = max(w.late, now.Sub(due))
+	select {
+	case order := <-w.config.Orders:
+		w.traffic.Probe(order.Probe, order.Max, order.Tag)
+	default:
+	}
+	if w.over(now) {
+		w.traffic.Abandon()
+		w.report(true)
+		w.stop()
+		return
+	}
+	if now.Sub(w.reported) >= reportEvery {
+		w.reported = now
+		w.report(false)
+	}
+	next := time.Now().Add(watchEvery)
+	w.world.Loop.After(watchEvery, func() { w.watch(next) })
+}
+
+// over ends a lone share as soon as it has settled. One of several stays, since its edges carry the others' calls.
+func (w *worker) over(now time.Time) bool {
+	alone := w.config.Shares == 1 || w.config.Share >= len(w.config.Population.Trunks)
+	return alone && w.traffic.Settled() || now.After(w.config.Start.Add(w.config.Scenario.Length()))
+}
+
+func (w *worker) report(final bool) {
+	progress := w.traffic.Progress()
+	progress.Drops, progress.SignalLate, progress.Final = w.network.Drops(), w.late, final
+	w.world.Audio.Report(&progress)
+	w.late = 0
+	w.world.Log(trace.Event{Progress: &progress})
+}

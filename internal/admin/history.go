@@ -22,17 +22,25 @@ func (s *service) takeovers(ctx context.Context, in *paging) (api.Page[cluster.T
 }
 
 type historyInput struct {
-	From store.Revision `query:"from" minimum:"0" doc:"The first revision wanted; 0 means from now."`
+	From store.Revision `query:"from" minimum:"0" doc:"The first revision wanted; 0 starts with the present state."`
 }
 
 // history watches the whole store, since two watches would not keep the order between calls and servers.
 func (s *service) history(ctx context.Context, in *historyInput) (*huma.StreamResponse, error) {
+	var present []store.Entry
+	if in.From == 0 {
+		result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.Prefix, Prefix: true}, {Key: cluster.HeadPrefix, Prefix: true}}})
+		if err != nil {
+			return nil, err
+		}
+		present, in.From = append(result.Pages[0].Entries, result.Pages[1].Entries...), result.Rev+1
+	}
 	return &huma.StreamResponse{Body: func(call huma.Context) {
 		_, writer := humago.Unwrap(call)
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		lines, control := json.NewEncoder(writer), http.NewResponseController(writer)
 		_ = control.Flush()
-		err := s.Store.History(ctx, "", in.From, func(entry store.Entry) error {
+		send := func(entry store.Entry) error {
 			event, wanted, err := eventOf(entry)
 			if err != nil || !wanted {
 				return err
@@ -41,8 +49,13 @@ func (s *service) history(ctx context.Context, in *historyInput) (*huma.StreamRe
 				return err
 			}
 			return control.Flush()
-		})
-		if err != nil && ctx.Err() == nil {
+		}
+		for _, entry := range present {
+			if entry.Rev = in.From - 1; send(entry) != nil {
+				return
+			}
+		}
+		if err := s.Store.History(ctx, "", in.From, send); err != nil && ctx.Err() == nil {
 			_ = lines.Encode(map[string]*api.Error{"error": refuse(http.StatusGone, "%v", err)})
 		}
 	}}, nil

@@ -134,11 +134,28 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 		node.Alive = node.Self != nil || status.Majority && node.Incarnation != 0 && !refused[i]
 		node.StoreLeader = node.Name == leader && status.Majority
 		node.Calls = held.calls[node.Name]
+		node.State = stateOf(*node)
 		for _, ip := range node.Addresses {
 			node.Registrations += held.registrations[ip]
 		}
 	}
 	return status, nil
+}
+
+func stateOf(node api.Node) string {
+	switch {
+	case !node.Alive:
+		return "down"
+	case !node.Server:
+		return "up"
+	case node.Draining && node.Calls == 0 && len(node.Addresses) == 0:
+		return "drained"
+	case node.Draining:
+		return "draining"
+	case node.Incarnation == 0 || node.Self != nil && !node.Self.Serving:
+		return "waiting"
+	}
+	return "serving"
 }
 
 func (s *service) ask(ctx context.Context, node *api.Node) error {

@@ -14,6 +14,8 @@ import (
 	"stayline/internal/admin/api"
 	"stayline/internal/clock"
 	"stayline/internal/codec"
+	"stayline/internal/config"
+	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/store"
 )
@@ -126,4 +128,19 @@ func (s *service) revokeToken(ctx context.Context, in *named) (none, error) {
 	}
 	_, err = s.Store.Do(ctx, store.Txn{If: []store.Cond{{Key: key, Rev: pages[0].Entries[0].Rev}}, Then: []store.Op{{Key: key, Delete: true}}})
 	return none{}, err
+}
+
+// NodeClient returns a client that may do everything, through a node or the members that it knows.
+func NodeClient(node config.Node, secret keys.Secret) (*api.Client, error) {
+	token, err := RootToken(secret)
+	if err != nil {
+		return nil, err
+	}
+	addresses := []string{node.Endpoint.For(ident.Admin).String()}
+	for _, member := range node.Members {
+		if member.Name != node.Name {
+			addresses = append(addresses, member.Endpoint.For(ident.Admin).String())
+		}
+	}
+	return api.NewClient(addresses, token)
 }

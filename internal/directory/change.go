@@ -86,10 +86,9 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		e.phoneRow(place{list: "phones", index: i}, row)
 	}
 	for i, row := range change.Numbers {
-		at := place{list: "numbers", index: i}
-		e.needs(at, "tenant", Ref{Kind: KindTenant, Name: row.Tenant})
-		e.number(at, row)
+		e.numberRow(place{list: "numbers", index: i}, row)
 	}
+	e.checkLostZeros(change.Phones)
 	for i, ref := range change.Delete {
 		e.delete(place{list: "delete", index: i}, ref)
 	}

@@ -83,31 +83,6 @@ func (e *edit) tenantParts(at place, tenant Tenant) {
 	}
 }
 
-func (e *edit) phoneRow(at place, row PhoneRow) {
-	domain := strings.ToLower(row.Domain)
-	tenant, named := e.tenants[row.Tenant]
-	if !named {
-		var exists bool
-		if tenant, exists = e.base.Tenant(row.Tenant); !exists {
-			tenant.Name = row.Tenant
-		}
-		tenant.Domain = cmp.Or(tenant.Domain, domain)
-		e.tenant(at, tenant)
-	}
-	if domain != tenant.Domain && domain != "" {
-		e.fail(at, "domain", "tenant %s has the domain %s, not %s; a tenant has one domain, which `stayline apply` can change", row.Tenant, tenant.Domain, domain)
-	}
-	phone, _ := e.base.Phone(row.Tenant, row.Extension)
-	phone.Extension, phone.Name = row.Extension, cmp.Or(row.Name, phone.Name)
-	phone.AuthUser = cmp.Or(row.AuthUser, phone.AuthUser)
-	phone.Realm = cmp.Or(row.Realm, phone.Realm)
-	if row.HA1 != "" && row.Password == "" && domain != row.Domain {
-		phone.Realm = cmp.Or(row.Realm, row.Domain) // Unlike a domain, the realm in a hash keeps its case.
-	}
-	phone.Password, phone.HA1, phone.HA1SHA256 = row.Password, row.HA1, ""
-	e.phone(at, tenant, phone)
-}
-
 func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	e.checkPhone(at, tenant, phone)
 	switch {

@@ -78,3 +78,16 @@ func Plan(o Options) ([]config.Node, error) {
 	}
 	return nodes, nil
 }
+
+// Options returns the options from which Plan made the cluster.
+func (c *Cluster) Options() Options {
+	o := Options{Separate: true}
+	for _, node := range c.Nodes {
+		o.Members, o.Lease, o.Net = len(node.Members), node.Lease, netip.PrefixFrom(node.Endpoint.Addr(), 16).Masked()
+		if node.Server {
+			o.Servers++
+			o.Mode, o.AddressesPerServer, o.Separate = node.Addresses.Mode, len(node.Addresses.Own), o.Separate && !node.Member
+		}
+	}
+	return o
+}

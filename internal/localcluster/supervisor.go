@@ -152,9 +152,18 @@ func lastLine(path string) []byte {
 func (s *supervisor) writeState() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	pids := map[ident.NodeName]int{}
+	for name, p := range s.processes {
+		pids[name] = p.cmd.Process.Pid
+	}
+	return s.WriteState(pids)
+}
+
+// WriteState replaces DIR/cluster.json in one step.
+func (c *Cluster) WriteState(pids map[ident.NodeName]int) error {
 	var state State
-	for _, node := range s.Nodes {
-		entry := NodeState{node.Name, s.processes[node.Name].cmd.Process.Pid, node.Server, node.Member, []netip.AddrPort{}}
+	for _, node := range c.Nodes {
+		entry := NodeState{node.Name, pids[node.Name], node.Server, node.Member, []netip.AddrPort{}}
 		for _, ip := range node.Addresses.Own {
 			entry.SIP = append(entry.SIP, netip.AddrPortFrom(ip, node.SIP.Port))
 		}
@@ -164,7 +173,7 @@ func (s *supervisor) writeState() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(s.Dir, stateFile)
+	path := filepath.Join(c.Dir, stateFile)
 	if err := os.WriteFile(path+".new", append(text, '\n'), 0o644); err != nil {
 		return err
 	}

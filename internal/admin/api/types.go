@@ -21,6 +21,23 @@ type Status struct {
 	Revision store.Revision `json:"revision"`
 }
 
+// Warnings lists what an operator should know beyond the nodes' states.
+func (s Status) Warnings() (warnings []string) {
+	if !s.Majority {
+		warnings = append(warnings, "the store has no majority: no call flows, and the figures are missing or stale")
+	}
+	var ungated []string
+	for _, node := range s.Nodes {
+		if node.Incarnation != 0 && !node.KernelGate {
+			ungated = append(ungated, string(node.Name))
+		}
+	}
+	if len(ungated) > 0 {
+		warnings = append(warnings, "no kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease")
+	}
+	return warnings
+}
+
 // Node is one process of the cluster.
 type Node struct {
 	Name          ident.NodeName `json:"name"`
@@ -30,6 +47,7 @@ type Node struct {
 	Registrations int            `json:"registrations"`
 	Addresses     []netip.Addr   `json:"addresses"`
 
+	State       string            `json:"state" enum:"serving,waiting,draining,drained,up,down" doc:"A waiting server has no lease; up is for a node that is only a member."`
 	Server      bool              `json:"server"`
 	Member      bool              `json:"member"`
 	Admin       string            `json:"admin,omitempty" doc:"Where the node serves this API."`

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+)
+
+// filters are the flags of lists, by the name of their query parameter.
+var filters = map[string]struct{ flag, usage string }{
+	"tenant":    {"tenant", "only this tenant's"},
+	"q":         {"search", "only those that contain this text"},
+	"node":      {"node", "only those that this node owns"},
+	"extension": {"extension", "only this extension's; needs --tenant"},
+	"address":   {"address", "only those at this service address"},
+}
+
+func init() {
+	listCommand(root, "calls", "List live calls", "/v1/calls", []string{"tenant", "node", "q"},
+		"ID TENANT FROM TO STATE AGE OWNER EPOCH", func(c api.Call) []any {
+			state := "ringing"
+			if c.Answered {
+				state = "answered"
+			}
+			return []any{c.ID, c.Tenant, c.From, c.To, state, time.Since(c.StartedAt).Round(time.Second), c.Owner, c.Epoch}
+		})
+	clusterCommand(root, &cobra.Command{Use: "hangup CALL", Short: "End a live call", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			return client.HangUp(cmd.Context(), ident.CallID(args[0]))
+		})
+
+	list := &cobra.Command{Use: "list", Short: "List tenants, phones, numbers, trunks or routes"}
+	root.AddCommand(list)
+	scoped := []string{"tenant", "q"}
+	listCommand(list, "tenants", "List tenants", "/v1/tenants", []string{"q"},
+		"NAME DOMAIN CALLER_ID", func(t directory.Tenant) []any { return []any{t.Name, t.Domain, t.CallerID} })
+	listCommand(list, "phones", "List phones", "/v1/phones", scoped,
+		"TENANT EXTENSION NAME AUTH_USER", func(p directory.TenantPhone) []any { return []any{p.Tenant, p.Extension, p.Name, p.AuthUser} })
+	listCommand(list, "groups", "List ring groups", "/v1/groups", scoped,
+		"TENANT EXTENSION MEMBERS", func(g directory.TenantGroup) []any { return []any{g.Tenant, g.Extension, g.Members} })
+	listCommand(list, "numbers", "List public numbers", "/v1/numbers", scoped,
+		"NUMBER TENANT DESTINATION", func(n directory.NumberRow) []any { return []any{n.Number, n.Tenant, n.Destination} })
+	listCommand(list, "trunks", "List trunks", "/v1/trunks", []string{"q"},
+		"NAME HOST REGISTERS", func(t directory.Trunk) []any { return []any{t.Name, t.Host, t.Register} })
+	listCommand(list, "routes", "List outbound routes", "/v1/routes", scoped,
+		"PREFIX TENANT TRUNKS", func(r directory.Route) []any { return []any{r.Prefix, r.Tenant, r.Trunks} })
+}
+
+func listCommand[T any](parent *cobra.Command, use, short, path string, parameters []string, heading string, row func(T) []any) {
+	cmd := &cobra.Command{Use: use, Short: short}
+	asJSON := cmd.Flags().Bool("json", false, "print one JSON object a line")
+	values := map[string]*string{}
+	for _, name := range parameters {
+		values[name] = cmd.Flags().String(filters[name].flag, "", filters[name].usage)
+	}
+	clusterCommand(parent, cmd, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		query := url.Values{}
+		for name, value := range values {
+			query.Set(name, *value)
+		}
+		items := api.List[T](cmd.Context(), client, path, query)
+		if *asJSON {
+			return printLines(cmd.OutOrStdout(), items)
+		}
+		return printTable(cmd.OutOrStdout(), heading, items, row)
+	})
+}

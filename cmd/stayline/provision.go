@@ -1,0 +1,90 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/provision/source"
+	"stayline/internal/yamlfile"
+)
+
+func init() {
+	imports := &cobra.Command{Use: "import", Short: "Add or update phones or numbers from CSV"}
+	root.AddCommand(imports)
+	changeCommand(imports, "phones FILE", "Columns: tenant,domain,extension,password; optional: auth_user, realm, ha1, name", source.Phones)
+	changeCommand(imports, "numbers FILE", "Columns: tenant,number,destination", source.Numbers)
+
+	var prune bool
+	changeCommand(root, "apply FILE", "Add or update tenants, phones, numbers, trunks and routes from YAML", func(path string) (*source.Source, error) {
+		file, err := source.YAML(path)
+		if err == nil {
+			file.Change.Prune = prune
+		}
+		return file, err
+	}).Flags().BoolVar(&prune, "prune", false, "also delete everything that the file does not name")
+
+	var complete bool
+	clusterCommand(root, &cobra.Command{Use: "export", Short: "Print the provisioning in the form that apply takes"},
+		func(cmd *cobra.Command, client *api.Client, _ []string) error {
+			request := api.Request{Path: "/v1/export"}
+			if complete {
+				request.Path += "/complete"
+			}
+			file, err := api.Fetch[directory.File](cmd.Context(), client, request)
+			if err != nil {
+				return err
+			}
+			text, err := yamlfile.Marshal(file)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(text)
+			}
+			return err
+		}).Flags().BoolVar(&complete, "with-secrets", false, "include phones' hashes, trunks' passwords and music, for an empty cluster")
+}
+
+func changeCommand(parent *cobra.Command, use, short string, read func(path string) (*source.Source, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
+	asJSON := cmd.Flags().Bool("json", false, "print the outcome as JSON")
+	return clusterCommand(parent, cmd, func(cmd *cobra.Command, client *api.Client, args []string) error {
+		file, err := read(args[0])
+		if err != nil {
+			return err
+		}
+		if len(file.Ignored) > 0 {
+			cmd.PrintErrf("ignoring the columns %q\n", file.Ignored)
+		}
+		if rows := len(file.Change.Phones) + len(file.Change.Numbers); rows > 0 {
+			cmd.PrintErrf("checking %d rows\n", rows)
+		}
+		changed, err := client.ChangeWith(cmd.Context(), file.Change, *dryRun, func(stage string) { cmd.PrintErrln(stage) })
+		if err != nil {
+			return file.Explain(err)
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(changed)
+		}
+		printDiff(cmd.OutOrStdout(), changed.Diff, *dryRun)
+		return nil
+	})
+}
+
+func printDiff(out io.Writer, diff directory.Diff, dryRun bool) {
+	if !dryRun {
+		fmt.Fprintf(out, "%d added, %d updated, %d deleted\n", diff.Added, diff.Updated, diff.Deleted)
+		return
+	}
+	for _, item := range diff.Items {
+		fmt.Fprintln(out, strings.TrimSuffix(fmt.Sprintf("%s %s: %s", item.Action, item.Ref, strings.Join(item.Fields, ", ")), ": "))
+	}
+	if more := diff.Added + diff.Updated + diff.Deleted - len(diff.Items); more > 0 {
+		fmt.Fprintf(out, "and %d more\n", more)
+	}
+	fmt.Fprintf(out, "%d to add, %d to update, %d to delete; nothing was changed\n", diff.Added, diff.Updated, diff.Deleted)
+}

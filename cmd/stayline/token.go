@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"stayline/internal/admin/api"
+)
+
+func init() {
+	token := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens for the API"}
+	root.AddCommand(token)
+
+	var grant api.Grant
+	create := clusterCommand(token, &cobra.Command{Use: "create NAME", Short: "Print a new token, which is shown only once", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			grant.Name = args[0]
+			issued, err := api.Fetch[api.Issued](cmd.Context(), client, api.Request{Method: http.MethodPost, Path: "/v1/tokens", Body: grant})
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
+			}
+			return err
+		})
+	create.Flags().BoolVar(&grant.ReadOnly, "read-only", false, "it can change nothing")
+	create.Flags().StringVar(&grant.Tenant, "tenant", "", "it can see only this tenant")
+
+	listCommand(token, "list", "List the issued tokens", "/v1/tokens", nil, "NAME READ_ONLY TENANT CREATED", func(g api.Grant) []any {
+		return []any{g.Name, g.ReadOnly, g.Tenant, g.CreatedAt.Format(time.RFC3339)}
+	})
+	clusterCommand(token, &cobra.Command{Use: "revoke NAME", Short: "Make a token useless on every node", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			return client.Do(cmd.Context(), api.Request{Method: http.MethodDelete, Path: "/v1/tokens/" + url.PathEscape(args[0])}, nil)
+		})
+}

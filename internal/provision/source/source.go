@@ -1,0 +1,155 @@
+// Package source turns an operator's files into changes, and the cluster's objections back into lines of them.
+package source
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/sheet"
+	"stayline/internal/wav"
+	"stayline/internal/yamlfile"
+)
+
+// Source is a file that has been read.
+type Source struct {
+	Change directory.Change
+	// Ignored lists the columns of a CSV file that mean nothing to the import.
+	Ignored []string
+	at      func(path, message string) error
+}
+
+// Explain gives a refusal's causes their file and line.
+func (s *Source) Explain(err error) error {
+	refusal, refused := errors.AsType[*api.Error](err)
+	if !refused || len(refusal.Errors) == 0 {
+		return err
+	}
+	var located []error
+	for _, cause := range refusal.Errors {
+		located = append(located, s.at(cause.Location, cause.Message))
+	}
+	return fmt.Errorf("%s\n%w", refusal.Detail, errors.Join(located...))
+}
+
+// YAML reads what `stayline apply` takes, with the WAV files that it names.
+func YAML(path string) (*Source, error) {
+	var file directory.File
+	text, err := yamlfile.Load(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]string{} // By WAV file.
+	for i := range file.Tenants {
+		music := &file.Tenants[i].Music
+		if _, given := file.Audio[*music]; given || *music == "" || strings.HasPrefix(*music, storedMusic) {
+			continue
+		}
+		if names[*music] == "" {
+			if names[*music], err = addMusic(&file, filepath.Dir(path), *music); err != nil {
+				return nil, text.At(fmt.Sprintf("tenants.%d.music", i), fmt.Sprintf("cannot use %s: %v", *music, err))
+			}
+		}
+		*music = names[*music]
+	}
+	return &Source{Change: directory.Change{File: file}, at: func(place, message string) error {
+		if inFile, ok := strings.CutPrefix(place, "file."); ok {
+			return text.At(inFile, message)
+		}
+		return &yamlfile.Error{File: path, Message: message}
+	}}, nil
+}
+
+// storedMusic starts the name of music that the cluster has. The name follows from the audio, so that
+// applying the same file again changes nothing.
+const storedMusic = "stored:"
+
+func addMusic(file *directory.File, folder, path string) (name string, err error) {
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(folder, path)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	audio, err := wav.Decode(content, directory.MaxMusicSamples/8000*time.Second)
+	if err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256(audio)
+	name = fmt.Sprintf("%s%x", storedMusic, sum[:12])
+	if file.Audio == nil {
+		file.Audio = map[string]string{}
+	}
+	file.Audio[name] = base64.StdEncoding.EncodeToString(audio)
+	return name, nil
+}
+
+// Phones reads what `stayline import phones` takes.
+func Phones(path string) (*Source, error) {
+	table, err := sheet.Read(path, []sheet.Column{
+		{Name: "tenant", Required: true}, {Name: "domain", Required: true}, {Name: "extension", Required: true},
+		{Name: "password", Exact: true}, {Name: "auth_user"}, {Name: "realm"}, {Name: "ha1"}, {Name: "name"},
+	})
+	if err != nil {
+		return nil, err
+	}
+	source := fromTable(table)
+	for i, row := range table.Rows {
+		if row[0] == "" {
+			return nil, table.At(i, "tenant is missing")
+		}
+		source.Change.Phones = append(source.Change.Phones, directory.PhoneRow{
+			Tenant: row[0], Domain: row[1], Extension: row[2], Password: row[3], AuthUser: row[4], Realm: row[5], HA1: row[6], Name: row[7],
+		})
+	}
+	return source, nil
+}
+
+// Numbers reads what `stayline import numbers` takes.
+func Numbers(path string) (*Source, error) {
+	table, err := sheet.Read(path, []sheet.Column{
+		{Name: "tenant", Required: true}, {Name: "number", Required: true}, {Name: "destination", Required: true},
+	})
+	if err != nil {
+		return nil, err
+	}
+	source := fromTable(table)
+	for _, row := range table.Rows {
+		source.Change.Numbers = append(source.Change.Numbers, directory.NumberRow{
+			Tenant: row[0], Number: unpunctuated(row[1]), Destination: directory.Destination(unpunctuated(row[2])),
+		})
+	}
+	return source, nil
+}
+
+var (
+	punctuatedNumber = regexp.MustCompile(`^[+(]?(?:[\pZ().\p{Pd}]*\d){8,}$`)
+	punctuation      = regexp.MustCompile(`\(0\)|[\pZ().\p{Pd}]`) // The 0 of +44 (0)20 is for national calls only.
+)
+
+func unpunctuated(number string) string {
+	if !punctuatedNumber.MatchString(number) {
+		return number
+	}
+	return punctuation.ReplaceAllString(number, "")
+}
+
+func fromTable(table *sheet.Table) *Source {
+	return &Source{Ignored: table.Ignored, at: func(place, message string) error {
+		steps := append(strings.Split(place, "."), "")
+		if row, err := strconv.Atoi(steps[1]); err == nil && row < len(table.Rows) {
+			return table.At(row, message)
+		}
+		return &yamlfile.Error{File: table.Path, Message: message}
+	}}
+}

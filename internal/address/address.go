@@ -17,6 +17,7 @@ import (
 type Mover interface {
 	// Hold fails only for an address that this mode can never serve.
 	Hold(ip netip.Addr) error
+	// Release stops speaking for the address at once. Packets for it are still received for a moment.
 	Release(ip netip.Addr)
 	// Close releases every address, and returns when they are off the machine.
 	Close()
@@ -26,6 +27,7 @@ type Mover interface {
 type Gate interface {
 	Open() bool
 	Guard(ip netip.Addr) error
+	Mute(ip netip.Addr) error
 	Unguard(ip netip.Addr) error
 }
 

@@ -123,6 +123,28 @@ func TestARPSpeaksOnlyUnderTheLease(t *testing.T) {
 	}
 }
 
+func TestReleasedAddressLingersInSilence(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	keeper, mover := l.incarnation()
+	keeper.Extend(clock.BootNow().Add(3 * time.Second))
+	nettest.Must(t, mover.Hold(service))
+	eventually(t, "address added", func() bool { return l.has(service.String()) })
+	l.ask(neighbour)
+	released := time.Now()
+	mover.Release(service)
+	time.Sleep(linger / 2)
+	if !l.has(service.String()) && time.Since(released) < linger {
+		t.Fatal("removed at once")
+	}
+	if answers, _ := l.ask(service); answers != 0 {
+		t.Fatal("answered after Release")
+	}
+	eventually(t, "address removed", func() bool { return !l.has(service.String()) })
+}
+
 func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
@@ -141,6 +163,7 @@ type switchGate struct{ open atomic.Bool }
 
 func (g *switchGate) Open() bool             { return g.open.Load() }
 func (*switchGate) Guard(netip.Addr) error   { return nil }
+func (*switchGate) Mute(netip.Addr) error    { return nil }
 func (*switchGate) Unguard(netip.Addr) error { return nil }
 
 // startHook runs script after it has logged its arguments; $n is the number of that line.

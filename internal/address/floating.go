@@ -14,7 +14,9 @@ import (
 
 const (
 	// gatePoll is how soon an address is claimed again after the gate reopens.
-	gatePoll   = 10 * time.Millisecond
+	gatePoll = 10 * time.Millisecond
+	// linger keeps a released address on its interface, so that audio still on its way can be passed on.
+	linger     = 300 * time.Millisecond
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 5 * time.Second
 )
@@ -28,7 +30,7 @@ type floating struct {
 	gate   Gate
 	log    *slog.Logger
 	device *device // Nil if the addresses are not put on an interface.
-	// attract draws the address's traffic to this machine. It is called once, and may run until ctx ends.
+	// attract draws the address's traffic to this machine. It runs until ctx ends.
 	attract func(ctx context.Context, ip netip.Addr)
 	// released and closed may be nil.
 	released func(ip netip.Addr)
@@ -42,9 +44,10 @@ type floating struct {
 
 // tenure is one stretch of holding an address.
 type tenure struct {
-	ctx  context.Context
-	end  context.CancelFunc
-	done chan struct{}
+	// ctx ends with the holding, and stay when the address may linger no longer; that ends ctx too.
+	ctx, stay  context.Context
+	end, leave context.CancelFunc
+	done       chan struct{}
 }
 
 func newFloating(c Config) (*floating, error) {
@@ -71,14 +74,16 @@ func (f *floating) Hold(ip netip.Addr) error {
 		return nil
 	}
 	t := &tenure{done: make(chan struct{})}
-	t.ctx, t.end = context.WithCancel(context.Background())
+	t.stay, t.leave = context.WithCancel(context.Background())
+	t.ctx, t.end = context.WithCancel(t.stay)
 	f.tenures[ip] = t
 	f.running.Go(func() {
 		defer close(t.done)
 		if before != nil {
+			before.leave()
 			<-before.done
 		}
-		f.serve(t.ctx, ip)
+		f.serve(t, ip)
 	})
 	return nil
 }
@@ -96,7 +101,7 @@ func (f *floating) Close() {
 	first := !f.stopped
 	f.stopped = true
 	for _, t := range f.tenures {
-		t.end()
+		t.leave()
 	}
 	f.mu.Unlock()
 	f.running.Wait()
@@ -105,13 +110,15 @@ func (f *floating) Close() {
 	}
 }
 
-func (f *floating) serve(ctx context.Context, ip netip.Addr) {
+func (f *floating) serve(t *tenure, ip netip.Addr) {
 	if f.device != nil {
-		f.retry(ctx, "add", ip, func() error { return f.device.add(ip) })
+		f.retry(t.ctx, "add", ip, func() error { return f.device.add(ip) })
 	}
-	f.attract(ctx, ip)
-	<-ctx.Done()
+	f.attract(t.ctx, ip)
 	if f.device != nil {
+		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
+			sleep(t.stay, linger)
+		}
 		// The address stays guarded if this fails, and the next incarnation clears it.
 		limit, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

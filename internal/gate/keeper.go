@@ -63,7 +63,7 @@ type Keeper struct {
 
 // New returns a gate, which the kernel enforces too unless Unavailable says otherwise. Close frees it.
 func New(config Config) *Keeper {
-	k := &Keeper{config: config, mark: markTag | rand.Uint32()&^markMask, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	k := &Keeper{config: config, mark: markTag | max(1, rand.Uint32()&^markMask), wake: make(chan struct{}, 1), stop: make(chan struct{})}
 	k.close = sync.OnceValue(k.shut)
 	if k.kernel, k.unavailable = openKernel(k.mark, config.Interface); k.unavailable != nil {
 		k.unavailable = explain(k.unavailable)
@@ -116,7 +116,12 @@ func (k *Keeper) Extend(until clock.Boot) {
 // Guard puts what the kernel itself sends from a service address (ARP, resets, ICMP) behind this gate.
 // The address stays behind it, after Close and after the process ends, until Unguard or another Guard.
 func (k *Keeper) Guard(ip netip.Addr) error {
-	return k.withKernel(func() error { return k.kernel.guard(ip) })
+	return k.withKernel(func() error { return k.kernel.guard(ip, k.kernel.mark) })
+}
+
+// Mute stops what the kernel itself sends from a service address, whatever the lease.
+func (k *Keeper) Mute(ip netip.Addr) error {
+	return k.withKernel(func() error { return k.kernel.guard(ip, markBytes(markTag)) })
 }
 
 // Unguard forgets an address that is no longer on this machine. It works after Close too.

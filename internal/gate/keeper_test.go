@@ -28,8 +28,8 @@ const (
 	quietFor = 100 * time.Millisecond
 )
 
-func newKeeper(t *testing.T, link string) *Keeper {
-	k := New(Config{Interface: link, Log: slog.Default()})
+func newKeeper(t *testing.T) *Keeper {
+	k := New(Config{Log: slog.Default()})
 	t.Cleanup(func() { _ = k.Close() })
 	nettest.Must(t, k.Unavailable())
 	return k
@@ -84,7 +84,7 @@ func TestKernelStopsASenderThatDoesNotAsk(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	ours, other := marked(t, k), newSender(t, net.Dialer{})
 	ours.expect(false, "before the first lease")
 	until := openFor(k, time.Second)
@@ -102,7 +102,7 @@ func TestKernelStopsASenderThatDoesNotAsk(t *testing.T) {
 	openFor(k, long)
 	ours.expect(false, "extended after Close")
 
-	next := newKeeper(t, "")
+	next := newKeeper(t)
 	openFor(next, long)
 	marked(t, next).expect(true, "the next incarnation")
 	ours.expect(false, "the old incarnation beside the next")
@@ -112,7 +112,7 @@ func TestRefreshesLoseNoPacket(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	s := marked(t, k)
 	for range 300 {
 		openFor(k, long)
@@ -135,19 +135,19 @@ func TestEachConditionHoldsAlone(t *testing.T) {
 			})
 		}))
 	}
-	frozen := newKeeper(t, "")
+	frozen := newKeeper(t)
 	allow(frozen, 0, time.Second, time.Second)
 	marked(t, frozen).expect(false, "frozen just before setting the timeout")
 
 	// Slots for a later time are what the kernel has after its clock is set back.
-	setBack := newKeeper(t, "")
+	setBack := newKeeper(t)
 	allow(setBack, short, 0, long)
 	allow(setBack, 0, 0, short)
 	time.Sleep(short + 5*shortestTimeout)
 	marked(t, setBack).expect(false, "wall clock set back")
 
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
-		stepped := newKeeper(t, "")
+		stepped := newKeeper(t)
 		allow(stepped, step, 0, long)
 		openFor(stepped, long)
 		marked(t, stepped).expect(true, "first renewal after a clock step")
@@ -158,7 +158,7 @@ func TestTCPSendsNothingAfterTheDeadline(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	listener, err := net.Listen("tcp4", "127.0.0.1:0")
 	nettest.Must(t, err)
 	openFor(k, long)
@@ -182,7 +182,7 @@ func TestPacketSocketsAndLaterInterfacesAreCovered(t *testing.T) {
 		return
 	}
 	const experimental = 0x88b5
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	near, _ := nettest.Wire(t, "near", "far")
 	nettest.Must(t, netlink.AddrAdd(near, &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(192, 0, 2, 1))}))
 	for covered := false; !covered; time.Sleep(quietFor) {
@@ -223,7 +223,7 @@ func TestGuardedAddressFollowsItsIncarnation(t *testing.T) {
 	}
 	ip := netip.MustParseAddr("127.0.0.9")
 	unmarked := newSender(t, net.Dialer{LocalAddr: &net.UDPAddr{IP: ip.AsSlice()}})
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	nettest.Must(t, k.Guard(ip))
 	unmarked.expect(false, "before the lease")
 	openFor(k, long)
@@ -231,7 +231,7 @@ func TestGuardedAddressFollowsItsIncarnation(t *testing.T) {
 	nettest.Must(t, k.Close())
 	unmarked.expect(false, "closed")
 
-	next := newKeeper(t, "")
+	next := newKeeper(t)
 	nettest.Must(t, next.Guard(ip))
 	openFor(next, long)
 	unmarked.expect(true, "guarded by the next incarnation")
@@ -245,7 +245,7 @@ func TestGateSurvivesAFirewallReload(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	k := newKeeper(t, "")
+	k := newKeeper(t)
 	nettest.Must(t, k.Guard(netip.MustParseAddr("127.0.0.9")))
 	firewall := &nftables.Conn{}
 	firewall.FlushRuleset()

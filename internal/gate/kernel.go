@@ -35,7 +35,7 @@ type kernel struct {
 	ruleset
 	mark    []byte
 	links   []link
-	guarded []netip.Addr
+	guarded map[netip.Addr][]byte // The mark that each address has been given.
 
 	conn   *nftables.Conn // Nil until needed, and after a failure.
 	socket *netlink.Conn
@@ -49,7 +49,7 @@ func openKernel(mark uint32, extra string) (*kernel, error) {
 	if err != nil {
 		return nil, err
 	}
-	k := &kernel{ruleset: newRuleset(), mark: markBytes(mark), links: links}
+	k := &kernel{ruleset: newRuleset(), mark: markBytes(mark), links: links, guarded: map[netip.Addr][]byte{}}
 	if err := k.reinstall(); err != nil {
 		return nil, err
 	}
@@ -97,8 +97,8 @@ func (k *kernel) reinstall() error {
 	k.offset = 0 // The slots may be gone.
 	return k.commit(func() error {
 		err := k.install(k.conn, k.links)
-		for _, ip := range k.guarded {
-			err = errors.Join(err, k.replace(k.addresses, nftables.SetElement{Key: ip.AsSlice(), Val: k.mark}))
+		for ip, mark := range k.guarded {
+			err = errors.Join(err, k.replace(k.addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
 		}
 		return err
 	})
@@ -143,17 +143,16 @@ func (k *kernel) revoke() error {
 	return k.change(func() error { return k.remove(k.leased, nftables.SetElement{Key: k.mark}) })
 }
 
-func (k *kernel) guard(ip netip.Addr) error {
-	if !slices.Contains(k.guarded, ip) {
-		k.guarded = append(k.guarded, ip)
-	}
+func (k *kernel) guard(ip netip.Addr, mark []byte) error {
+	delete(k.guarded, ip) // Until it is set, making the table again must not put back an older mark.
+	defer func() { k.guarded[ip] = mark }()
 	return k.change(func() error {
-		return errors.Join(k.forget(ip), k.conn.SetAddElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice(), Val: k.mark}}))
+		return errors.Join(k.forget(ip), k.conn.SetAddElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice(), Val: mark}}))
 	})
 }
 
 func (k *kernel) unguard(ip netip.Addr) error {
-	k.guarded = slices.DeleteFunc(k.guarded, func(guarded netip.Addr) bool { return guarded == ip })
+	delete(k.guarded, ip)
 	return k.change(func() error { return k.forget(ip) })
 }
 

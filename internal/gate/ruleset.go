@@ -24,6 +24,7 @@ import (
 // wall clock, but relative. Elements expire by themselves, so a dead process leaves a shut gate and no litter.
 
 // A mark is ours if it has markTag under markMask. The two low bits of the mask are kube-proxy's, and stay clear.
+// The bare tag is no incarnation's, so it is never leased.
 const (
 	markMask uint32 = 0xff00c000
 	markTag  uint32 = 0x53000000

@@ -20,7 +20,7 @@ import (
 // The lengths of a lease.
 const (
 	Default = 160 * time.Millisecond
-	Min     = 20 * time.Millisecond
+	Min     = 20 * time.Millisecond //nolint:revive // The least, not minutes.
 	// Max is the longest lease that is ever granted, and so what a restarted grantor assumes to be outstanding.
 	Max = 3 * time.Second
 )

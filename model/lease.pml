@@ -3,8 +3,8 @@
  * three are members at first. The claim: the successor never acts while the holder still may.
  *
  * Anything may happen at any time, or never: that covers loss, delay, reordering and freezes. The fence is
- * written for no reason at all, since a wrong report must be harmless. Grantors restart, and the member list
- * changes three times, in the same run.
+ * written for no reason at all, since a wrong report must be harmless. Grantors restart any number of times, and the member list
+ * changes, in the same run.
  *
  * Three simplifications each give the adversary more, not less:
  *   - A renewal and its acknowledgement take no time. A slower one ends no later at the holder, which counts
@@ -18,8 +18,9 @@
 
 #define GRANTORS 4
 #define LEASE    2 /* ticks */
-#define CHANGES  3
-#define RESTARTS 2
+#ifndef CHANGES
+#define CHANGES  2 /* at most 3 */
+#endif
 #define NEVER    255
 
 #define MEMBER(g, v)      ((members[v] >> (g)) & 1)
@@ -31,16 +32,15 @@
 #define FENCED(g)   (applied[g] > fencedAfter)
 #define VERSION(g)  (applied[g] - FENCED(g))
 
-byte members[CHANGES + 1]; /* a set of grantors for each version */
+byte members[4];           /* a set of grantors for each version */
 byte version;
 byte fencedAfter = NEVER;
-byte installed[GRANTORS];  /* the newest version that each has recorded */
+byte installed;            /* the grantors that have recorded this version */
 
 byte applied[GRANTORS];    /* how much of the log the grantor has seen */
 byte grant[GRANTORS];      /* ticks left of its last grant */
 byte older[GRANTORS];      /* ticks left of its grants under earlier versions */
 byte checked;              /* WITHOUT_ONE_LOCK: grantors between their check and their grant */
-byte restarts;
 
 byte holderVersion;
 byte promised[GRANTORS];   /* ticks left of each acknowledged renewal, under holderVersion */
@@ -51,6 +51,17 @@ byte ranOut;               /* WITHOUT_ONE_REPORT: grantors that once said that t
 bool takenOver;
 
 hidden byte i, j, set;
+
+/* Clears what can have no more effect, which only makes the search smaller. */
+inline forget() {
+	installed = (version == CHANGES || MAJORITY(installed, version) -> 15 : installed);
+	for (i : 0 .. GRANTORS - 1) {
+		promised[i] = (promised[i] > lease -> promised[i] : 0);
+		older[i] = (VERSION(i) == version && !(installed >> i & 1) -> older[i] : 0)
+	}
+	for (j : 0 .. version) { quiet[j] = (takenOver -> 0 : quiet[j]) }
+	skip
+}
 
 /* What follows from every step. */
 inline settle() {
@@ -67,10 +78,11 @@ inline settle() {
 		set = (FENCED(i) && grant[i] == 0) << i;
 #endif
 		quiet[VERSION(i)] = quiet[VERSION(i)] | set & members[VERSION(i)];
-		installed[i] = (older[i] == 0 && VERSION(i) > installed[i] -> VERSION(i) : installed[i])
+		installed = installed | (older[i] == 0 && VERSION(i) == version) << i & members[version]
 	}
 	for (j : 0 .. version) { takenOver = takenOver || MAJORITY(quiet[j], j) }
-	assert(!(takenOver && lease > 0))
+	assert(!(takenOver && lease > 0));
+	forget()
 }
 
 inline acknowledge(g) {
@@ -105,8 +117,7 @@ end:	do
 	:: d_step { WILLING(_pid) -> acknowledge(_pid); settle() }
 #endif
 	:: d_step { applied[_pid] < LOG_LENGTH -> catchUpTo(_pid, applied[_pid] + 1); settle() }
-	:: d_step { members[0] && restarts < RESTARTS ->
-		restarts++;
+	:: d_step { members[0] -> /* a restart */
 		checked = checked & ~(1 << _pid);
 #ifdef WITHOUT_ASSUMED_LEASE
 		grant[_pid] = 0;
@@ -124,11 +135,10 @@ end:	do
 	od
 }
 
-#define INSTALLED ((installed[0] >= version) | (installed[1] >= version) << 1 | (installed[2] >= version) << 2 | (installed[3] >= version) << 3)
 #ifdef WITHOUT_WAITING
 #define MAY_CHANGE (version < CHANGES)
 #else
-#define MAY_CHANGE (version < CHANGES && MAJORITY(INSTALLED, version))
+#define MAY_CHANGE (version < CHANGES && MAJORITY(installed, version))
 #endif
 
 active proctype world() {
@@ -138,7 +148,7 @@ active proctype world() {
 	:: d_step { members[0] = 7; members[1] = 6; members[2] = 14; members[3] = 15 }
 	fi;
 	do
-	:: d_step { MAY_CHANGE -> version++ }
+	:: d_step { MAY_CHANGE -> version++; installed = 0 }
 	:: d_step { fencedAfter == NEVER -> fencedAfter = version }
 	:: d_step { holderVersion < version ->
 		holderVersion++;

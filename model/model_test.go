@@ -1,0 +1,59 @@
+// Package model checks the lease protocol's Promela model with spin.
+package model
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// search explores every state of the model, or stops at the first in which a claim fails.
+func search(t *testing.T, defines ...string) string {
+	t.Parallel()
+	source, err := filepath.Abs("lease.pml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	dir := t.TempDir()
+	var output []byte
+	for _, words := range [][]string{
+		append(append([]string{"spin"}, defines...), "-a", source),
+		{"gcc", "-O2", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"},
+		{"./pan", "-w23"},
+	} {
+		command := exec.CommandContext(t.Context(), words[0], words[1:]...)
+		command.Dir = dir
+		if output, err = command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", words, err, output)
+		}
+	}
+	return string(output)
+}
+
+func TestProtocolIsSafe(t *testing.T) {
+	output := search(t)
+	if !strings.Contains(output, "errors: 0") || strings.Contains(output, "not completed") || strings.Contains(output, "depth too small") {
+		t.Fatal(output)
+	}
+	t.Log(output)
+}
+
+func TestEveryRuleIsNeeded(t *testing.T) {
+	// Member changes are left out where the counterexample needs none, which finds it sooner.
+	for rule, changes := range map[string]string{
+		"EXTENDING": "0", "ONE_LOCK": "0", "ONE_REPORT": "0", "ASSUMED_LEASE": "0", "CATCHING_UP": "0",
+		"VERSION": "2", "WAITING": "2", "OUTWAITING": "2",
+	} {
+		t.Run(rule, func(t *testing.T) {
+			if output := search(t, "-DWITHOUT_"+rule, "-DCHANGES="+changes); !strings.Contains(output, "assertion violated  !((takenOver&&(lease>0)))") {
+				t.Fatal(output)
+			}
+		})
+	}
+}

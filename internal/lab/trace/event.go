@@ -21,11 +21,11 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier
 // Add returns t + d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 
-// CallID names a call of the lab, and EndID one dialog of one endpoint. Both are unique across shares.
-type (
-	CallID uint32
-	EndID  uint32
-)
+// CallID names a call of the lab. It is unique across shares.
+type CallID uint32
+
+// EndID names one dialog of one endpoint. It is unique across shares.
+type EndID uint32
 
 // Event has exactly one of its pointers set.
 type Event struct {
@@ -197,6 +197,7 @@ type DialogError struct {
 }
 
 // GapThreshold is the least silence that is logged. An undisturbed call reads 20 ms, the time between packets.
+// With simulated loss it is 20 ms more, or each lost packet would be an event.
 const GapThreshold = 30 * time.Millisecond
 
 // Gap is a stretch in which the far end sent audio and End accepted none.

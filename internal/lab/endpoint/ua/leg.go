@@ -214,7 +214,7 @@ func (l *Leg) HangUp(cause trace.Cause) {
 				world.farewell--
 			}
 		})
-		l.End.Ended = world.Now().Add(l.agent.Habits.RTT)
+		l.Ended = world.Now().Add(l.agent.Habits.RTT)
 		l.Drop(cause)
 	}
 }
@@ -228,8 +228,8 @@ func (l *Leg) Drop(cause trace.Cause) {
 		cause = trace.Timeout // The caller did hang up.
 	}
 	l.state, l.Cause = over, cause
-	if l.End.Ended == 0 {
-		l.End.Ended = l.agent.World.Now()
+	if l.Ended == 0 {
+		l.Ended = l.agent.World.Now()
 	}
 	delete(l.agent.legs, l.localTag)
 	l.stopAckWait()

@@ -1,0 +1,133 @@
+package call
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/directory"
+	"stayline/internal/records"
+	"stayline/internal/routing"
+	"stayline/internal/sdp"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+// The extensions that we support.
+var extensions = []string{"timer", "100rel", "replaces", "norefersub"}
+
+// IsEmergency reports whether an INVITE is for an emergency number.
+func IsEmergency(dir directory.Directory, req *sipgo.Request) bool {
+	_, ok := dir.Emergency(sip.User(req.Recipient))
+	return ok
+}
+
+// Place returns the phone that a trunk's call will most likely ring.
+func Place(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (Phone, bool) {
+	if caller.Trunk == "" {
+		return Phone{}, false
+	}
+	_, target := route(dir, caller, req)
+	if len(target.Members) > 0 {
+		target = routing.Follow(dir, target.Tenant, target.Members[0])
+	}
+	return Phone{target.Tenant, target.Name}, target.Kind == routing.Phone
+}
+
+// route returns who is calling, and what.
+func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (routing.Party, routing.Target) {
+	from, dialled := sip.User(req.From().Address), sip.User(req.Recipient)
+	privacy := strings.ToLower(header(req, "Privacy"))
+	party := routing.Party{Withheld: strings.EqualFold(from, "anonymous") || privacy != "" && privacy != "none"}
+	if caller.Trunk == "" {
+		party.Tenant, party.Extension = caller.Tenant, caller.Extension
+		return party, routing.Dial(dir, caller.Tenant, dialled)
+	}
+	trunk, _ := dir.Trunk(caller.Trunk)
+	// A carrier with which we register may address our Contact, and give the number only in To.
+	tenant, target := routing.Inbound(dir, trunk, dialled, sip.User(req.To().Address))
+	party.Tenant, party.Number, party.Name = tenant, plainText(routing.FromTrunk(trunk, from)), plainText(req.From().DisplayName)
+	return party, target
+}
+
+func (s *step) invited(e Invited) {
+	req := e.Request
+	party, target := route(s.Directory, e.Caller, req)
+	l := s.addLeg(ringing, party, e.Flow)
+	l.Trunk, l.Dialog = e.Caller.Trunk, dialog.Accept(req, l.LocalTag)
+	l.Seq = s.Epoch.Sequence(0)
+	l.In = &incoming{Server: s.accept(l, req, e.Flow), First: true, Reliable: sip.HasOption(req, "Require", "100rel")}
+	s.followDialog(l)
+	s.Pair[0], s.Emergency = l.ID, target.Emergency
+	s.openRecord(l, target, sip.User(req.Recipient))
+
+	hops := 70
+	if header := req.MaxForwards(); header != nil {
+		hops = int(min(header.Val(), 70))
+	}
+	offer, refusal := readOffer(req)
+	switch {
+	case refusal.Status == sipgo.StatusNotAcceptableHere:
+		s.end(routing.Incompatible, s.Now)
+	case refusal.Status != 0:
+		l.In.Fields = refusal.Fields
+		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
+	case hops <= 1:
+		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
+	case header(req, "Replaces") != "":
+		s.end(routing.Barred, s.Now) // Calls are joined by REFER; nobody may take one over by INVITE.
+	default:
+		l.Heard, l.In.Late = offer, !offer.Known()
+		l.Session = requestedSession(req)
+		s.findDevice(l)
+		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))
+	}
+}
+
+func (s *step) openRecord(caller *leg, target routing.Target, dialled string) {
+	r := &s.Record
+	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, s.Now.UTC()
+	r.From, r.FromName = caller.Party.String(), caller.Party.Name
+	r.To = cmp.Or(target.Number, target.Name, plainText(dialled))
+	r.Owners = []records.Owner{{Node: s.Node, Epoch: s.Epoch, Since: r.StartedAt}}
+	owner, _, _ := s.Directory.Number(target.Number)
+	switch {
+	case caller.Trunk != "":
+		r.Direction = "inbound"
+	case owner != r.Tenant && (target.Emergency || strings.HasPrefix(r.To, "+")):
+		r.Direction = "outbound"
+	default:
+		r.Direction = "internal"
+	}
+	if phone, ok := s.Directory.Phone(r.Tenant, caller.Party.Extension); ok {
+		r.FromName = phone.Name
+	}
+	tenant, _ := s.Directory.Tenant(r.Tenant)
+	s.Music = tenant.Music
+}
+
+// readOffer checks an INVITE or UPDATE and returns its description, if it has one, or else its refusal.
+func readOffer(req *sipgo.Request) (sdp.Description, reply) {
+	unknown := slices.DeleteFunc(sip.Options(req, "Require"), func(option string) bool { return slices.Contains(extensions, option) })
+	if len(unknown) > 0 {
+		return sdp.Description{}, reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", strings.Join(unknown, ", "))}
+	}
+	if refusal, tooShort := checkSession(req); tooShort {
+		return sdp.Description{}, refusal
+	}
+	offer, err := readDescription(&req.MessageData)
+	switch {
+	case errors.Is(err, errNotSDP):
+		return offer, reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType)}
+	case errors.Is(err, sdp.ErrNoAudio):
+		return offer, reply{Status: sipgo.StatusNotAcceptableHere}
+	case err != nil:
+		return offer, reply{Status: sipgo.StatusBadRequest}
+	}
+	return offer, reply{}
+}

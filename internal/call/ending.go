@@ -1,0 +1,147 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/records"
+	"stayline/internal/routing"
+	"stayline/internal/sip/txn"
+)
+
+// The ways in which a call ends, beside routing's failures. The status is for an INVITE that is still pending.
+var (
+	completed  = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "completed"}
+	byCaller   = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "cancelled"}
+	joined     = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "transferred"}
+	tooLong    = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "max_length"}
+	vanished   = routing.Failure{Status: sipgo.StatusTemporarilyUnavailable, Cause: "vanished"}
+	audioLost  = routing.Failure{Status: sipgo.StatusServiceUnavailable, Cause: "audio_lost"}
+	serverLost = routing.Failure{Status: sipgo.StatusServiceUnavailable, Cause: "server_lost"}
+	byOperator = routing.Failure{Status: sipgo.StatusGlobalDecline, Cause: "operator"}
+)
+
+// end gives the call's one record, and starts to clear every leg.
+func (s *step) end(why routing.Failure, at time.Time) {
+	if s.Ended {
+		return
+	}
+	if s.Transfer != nil {
+		s.notify(sipgo.StatusRequestTerminated)
+	}
+	for _, l := range s.Legs {
+		if l.In != nil && l.In.First && !l.In.Final() {
+			s.finish(l, why.Status)
+		}
+		if l.Alive.After(at) {
+			s.leave(l, s.Now) // It outlived the end that went, and its carrier bills until our BYE.
+		} else {
+			s.leave(l, at)
+		}
+	}
+	s.Ended, s.Hunt, s.Transfer, s.Until = true, nil, nil, time.Time{}
+	r := s.Record
+	r.Cause, r.EndedAt = why.Cause, latest(at, r.StartedAt).UTC()
+	if r.AnsweredAt != nil {
+		r.EndedAt = latest(r.EndedAt, *r.AnsweredAt).UTC()
+		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
+	}
+	s.Record.Legs, s.Record.Owners, s.Record.Transfers = nil, nil, nil
+	s.out.Record, s.out.Save = &r, true
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// leave takes a leg out of the call and into its record.
+func (s *step) leave(l *leg, at time.Time) {
+	if l.State == clearing {
+		return
+	}
+	if l.State == preparing || l.Out != nil && l.Out.Unsent {
+		l.Out = nil
+	} else {
+		s.Record.Legs = append(s.Record.Legs, l.record(at))
+	}
+	if i := slices.Index(s.Pair[:], l.ID); i >= 0 {
+		s.Pair[i] = 0
+	}
+	if !l.Out.first() {
+		l.Out = nil
+	}
+	if l.In != nil && !l.In.Final() {
+		s.finish(l, sipgo.StatusRequestTerminated)
+	}
+	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
+	l.State, l.Owed, l.OfferAt, l.Session.Due, l.allocateAt = clearing, false, time.Time{}, time.Time{}, time.Time{}
+	s.out.SaveSoon = s.Admitted
+}
+
+func (l *leg) record(at time.Time) records.Leg {
+	r := records.Leg{
+		Trunk: l.Trunk, SIPCallID: l.CallID, Party: l.Party.String(),
+		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
+	}
+	if !l.AnsweredAt.IsZero() {
+		r.BillableMS = max(at.Sub(l.AnsweredAt).Milliseconds(), 0)
+	}
+	return r
+}
+
+// hungUp takes an end's BYE.
+func (s *step) hungUp(l *leg, at time.Time) {
+	switch {
+	case l.calling():
+		s.legFailed(l, routing.NoAnswer, false)
+	case l.State == ringing:
+		s.end(byCaller, at)
+	case l.State == up:
+		s.departed(l, completed, s.outage.hangUpTime(l, at))
+	}
+	if l.In != nil && l.In.Accepted() {
+		l.In = nil
+	}
+	l.OwesBye, l.Queue, l.Ack.Waiting = false, nil, false
+}
+
+// departed handles the loss of an end that was talking. Only a transferor may go without ending the call.
+func (s *step) departed(l *leg, why routing.Failure, at time.Time) {
+	if s.Transfer == nil || s.Transfer.By != l.ID {
+		s.end(why, at)
+		return
+	}
+	s.leave(l, at)
+	s.out.Save = true
+}
+
+// settleClearing tells an end that has left the call, as soon as SIP allows.
+func (s *step) settleClearing(l *leg) {
+	switch out := l.Out; {
+	case l.State != clearing:
+	case out != nil:
+		if out.Proceeding && !out.Cancelled { // RFC 3261 §9.1.
+			var content txn.Content
+			if out.Elsewhere {
+				content.Fields = content.Fields.With("Reason", `SIP;cause=200;text="Call completed elsewhere"`)
+			}
+			out.Cancelled, out.Timer, l.Queue = true, txn.Timer{Expires: s.Now.Add(txn.Timeout)}, nil
+			l.enqueue(sipgo.CANCEL, content)
+		}
+	case l.In != nil && l.In.First && l.In.Accepted() && (!l.In.Doubtful || !l.In.grace.IsZero()):
+		// BYE waits for the ACK (§15).
+	case l.OwesBye:
+		if l.Ack.Repeat && l.Ack.Seq != 0 {
+			s.sendAck(l, l.Ack.Seq)
+		}
+		l.OwesBye = false
+		l.enqueue(sipgo.BYE, txn.Content{})
+	case l.In != nil && l.In.Accepted() && len(l.Queue) == 0:
+		l.In = nil
+	}
+}

@@ -1,0 +1,218 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// The waits between looks for an end that has lost its connection.
+const (
+	firstSearch = 100 * time.Millisecond
+	lastSearch  = 2 * time.Second
+)
+
+// search looks for a new flow to an end, while there is something to send it.
+type search struct {
+	lost    bool
+	looking bool // A Locate is in flight.
+	at      time.Time
+	wait    time.Duration
+}
+
+func (s *step) reachable(flows []sip.Flow) []sip.Flow {
+	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return !s.View.Reachable(f.Local.Addr()) })
+}
+
+// ways returns the flows to a phone that still work; failing that, UDP from this server, which reaches a
+// phone that is behind no filter.
+func (s *step) ways(flows []sip.Flow) []sip.Flow {
+	ways := s.reachable(flows)
+	if i := slices.IndexFunc(flows, func(f sip.Flow) bool { return f.Transport == sip.UDP }); len(ways) == 0 && i >= 0 {
+		return []sip.Flow{{Local: s.Home, Remote: flows[i].Remote}}
+	}
+	return ways
+}
+
+// findDevice looks up a caller's registration, if its flow is one that a takeover would not bring back.
+func (s *step) findDevice(l *leg) {
+	if l.isPhone() && (l.Flow.Transport != sip.UDP || s.View.Addresses[l.Flow.Local.Addr()].Fixed) {
+		s.locate(l.phone())
+	}
+}
+
+// relocate takes a phone's present registrations. Another device of the same extension must never be taken
+// for the end: it would answer 481, and so end the call.
+func (s *step) relocate(l *leg, contacts []registrar.Contact) {
+	i := slices.IndexFunc(contacts, func(c registrar.Contact) bool {
+		if l.Device != "" {
+			return c.Device == l.Device
+		}
+		return slices.Contains(c.Flows, l.Flow) || c.URI == l.Target && slices.ContainsFunc(c.Flows, func(f sip.Flow) bool {
+			return f.Remote.Addr() == l.Flow.Remote.Addr()
+		})
+	})
+	if i < 0 {
+		return
+	}
+	if l.Device == "" {
+		l.Device, s.out.SaveSoon = contacts[i].Device, s.Admitted
+	}
+	l.Spare = slices.DeleteFunc(s.reachable(contacts[i].Flows), func(f sip.Flow) bool { return f == l.Flow })
+	if l.search.looking {
+		l.search.looking = false
+		if s.takeSpare(l) || s.View.Reachable(l.Flow.Local.Addr()) {
+			s.resend(l)
+		}
+	}
+}
+
+func (s *step) takeSpare(l *leg) bool {
+	l.Spare = s.reachable(l.Spare)
+	if len(l.Spare) == 0 {
+		return false
+	}
+	flow := l.Spare[0]
+	l.Spare = l.Spare[1:]
+	s.useFlow(l, flow)
+	return true
+}
+
+func (s *step) useFlow(l *leg, flow sip.Flow) {
+	if l.In != nil && flow.Transport == sip.UDP && l.In.Flow.Transport == sip.UDP && flow.Remote == l.Flow.Remote {
+		l.In.Flow.Local = flow.Local
+	} else if l.In != nil {
+		l.In.Flow = flow
+	}
+	l.Flow, l.search.at, s.out.SaveSoon = flow, time.Time{}, s.Admitted
+}
+
+// followPhone moves a phone to the flow of its latest request: it has reconnected, or its NAT has changed.
+func (s *step) followPhone(l *leg, flow sip.Flow) {
+	if !l.isPhone() || flow == l.Flow || l.Flow.Transport == sip.TLS && flow.Transport != sip.TLS {
+		return
+	}
+	lost := l.search.lost
+	s.useFlow(l, flow)
+	if l.search = (search{}); lost {
+		s.resendRequests(l)
+	}
+}
+
+// leaveAddress finds another way to an end whose service address is no longer reachable.
+func (s *step) leaveAddress(l *leg) {
+	if l.Trunk != "" && s.takeTrunkFlow(l) || s.takeSpare(l) {
+		return
+	}
+	if l.Flow.Transport == sip.UDP || l.Dial != "" {
+		s.useFlow(l, sip.Flow{Transport: l.Flow.Transport, Local: s.Home, Remote: l.Flow.Remote})
+	} else {
+		s.lose(l)
+	}
+}
+
+// takeTrunkFlow keeps to the carrier's host that has the dialog, where it can.
+func (s *step) takeTrunkFlow(l *leg) bool {
+	flows := s.reachable(s.Trunks.Flows(l.Trunk))
+	if len(flows) == 0 {
+		return false
+	}
+	flow := flows[max(0, slices.IndexFunc(flows, func(f sip.Flow) bool { return f.Remote.Addr() == l.Flow.Remote.Addr() }))]
+	if flow.Transport == sip.UDP && l.Flow.Transport == sip.UDP {
+		flow.Remote = l.Flow.Remote
+	}
+	if trunk, _ := s.Directory.Trunk(l.Trunk); flow.Transport != sip.UDP {
+		l.Dial = withoutPort(trunk.Host)
+	}
+	s.useFlow(l, flow)
+	return true
+}
+
+func (s *step) flowFailed(flow sip.Flow) {
+	for _, l := range s.Legs {
+		switch {
+		case l.Flow != flow:
+		case l.Out.first() && !l.isPhone() && !l.Out.Proceeding:
+			if l.calling() {
+				s.noResponse(l)
+			}
+			l.Out = nil
+		case s.takeSpare(l) || l.Trunk != "" && l.Dial == "" && flow.Transport != sip.UDP && s.takeTrunkFlow(l):
+			s.resend(l)
+		default:
+			s.lose(l)
+		}
+	}
+}
+
+func (s *step) lose(l *leg) {
+	if l.search.lost = true; l.search.at.IsZero() {
+		l.search.wait = min(max(2*l.search.wait, firstSearch), lastSearch)
+		l.search.at = s.Now.Add(l.search.wait)
+	}
+}
+
+func (s *step) tickSearch(l *leg) {
+	if !s.expired(&l.search.at) || l.In == nil && l.Out == nil && len(l.Queue) == 0 {
+		return
+	}
+	if l.isPhone() {
+		l.search.looking = true
+		s.locate(l.phone())
+		s.lose(l)
+		return
+	}
+	if l.Trunk != "" {
+		s.takeTrunkFlow(l)
+	}
+	s.resend(l)
+}
+
+// resend repeats whatever is in flight, on the leg's present flow. The time limits stay as they were.
+func (s *step) resend(l *leg) {
+	if l.In != nil {
+		s.sendResponse(l)
+	}
+	s.resendRequests(l)
+}
+
+func (s *step) resendRequests(l *leg) {
+	repeat := func(c *txn.Client) {
+		fresh := txn.Start(s.Now, c.Method, c.Seq, l.Flow.Transport)
+		if !c.Expires.IsZero() {
+			c.Next, c.Interval = fresh.Next, fresh.Interval
+		}
+	}
+	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
+		repeat(&out.Client)
+		s.sendInvite(l)
+	}
+	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
+		repeat(&l.Queue[0].Client)
+		s.sendRequest(l)
+	}
+}
+
+// restartTimers gives what is in flight its full time again, since the wait so far was no fault of the end's.
+func (s *step) restartTimers(l *leg) {
+	restart := func(t *txn.Timer) {
+		if !t.Expires.IsZero() {
+			t.Expires = s.Now.Add(txn.Timeout)
+		}
+	}
+	if l.In != nil && !l.In.Expires.IsZero() {
+		l.In.AwaitAck(s.Now)
+	}
+	if l.Out != nil {
+		restart(&l.Out.Timer)
+	}
+	if len(l.Queue) > 0 {
+		restart(&l.Queue[0].Timer)
+	}
+	if !l.Session.Due.IsZero() && !l.Session.Ours {
+		l.Session.Due = latest(l.Session.Due, s.Now.Add(txn.Timeout))
+	}
+}

@@ -1,0 +1,315 @@
+package call
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/routing"
+	"stayline/internal/sdp"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// incoming is an INVITE from the end, until its final response is acknowledged.
+type incoming struct {
+	txn.Server `cbor:"1,keyasint"`
+	First      bool `cbor:"2,keyasint,omitempty"`
+	// Late says that the INVITE had no offer, so that ours is in the 200 and the answer in the ACK.
+	Late bool `cbor:"3,keyasint,omitempty"`
+	// Offer is a re-INVITE's, while it waits for the peer to take one of its codecs.
+	Offer sdp.Description `cbor:"4,keyasint,omitzero"`
+	// Described says that the responses carry the leg's Told.
+	Described bool       `cbor:"5,keyasint,omitempty"`
+	Fields    txn.Fields `cbor:"6,keyasint,omitempty"` // Of a refusal.
+	// Reliable provisional responses (RFC 3262) are numbered by RSeq, and only one is Unacked at a time.
+	Reliable bool   `cbor:"7,keyasint,omitempty"`
+	RSeq     uint32 `cbor:"8,keyasint,omitempty"`
+	Unacked  bool   `cbor:"9,keyasint,omitempty"`
+	// Doubtful says that the ACK may have gone to a server that died, so that its absence proves nothing.
+	// Our own re-INVITE then waits for it only until grace.
+	Doubtful bool `cbor:"10,keyasint,omitempty"`
+
+	grace time.Time
+}
+
+// accept begins the transaction of an end's request. A carrier that does not ask for symmetric responses
+// gets them on the port in its Via (RFC 3261 §18.2.2).
+func (s *step) accept(l *leg, req *sipgo.Request, flow sip.Flow) txn.Server {
+	server := txn.Accept(req, flow, l.LocalTag)
+	if via := req.Via(); !l.isPhone() && flow.Transport == sip.UDP && !via.Params.Has("rport") {
+		if sentBy, ok := sip.UDP.Literal(via.SentBy()); ok && sentBy.Addr() == flow.Remote.Addr() {
+			server.Flow.Remote = sentBy
+		}
+	}
+	return server
+}
+
+// sendResponse sends, or repeats, the last response to the end's INVITE.
+func (s *step) sendResponse(l *leg) {
+	in := l.In
+	if in.Status == 0 {
+		return
+	}
+	if in.Status == sipgo.StatusTrying || in.Status >= 300 {
+		s.respond(&in.Server, txn.Content{Fields: in.Fields})
+		return
+	}
+	fields := s.introduction(l)
+	if in.First {
+		fields += l.RecordRoute()
+	}
+	if in.Final() {
+		fields += l.Session.responseFields()
+	} else if in.Reliable {
+		fields = fields.With("Require", "100rel").With("RSeq", strconv.FormatUint(uint64(in.RSeq), 10))
+	}
+	if in.Described {
+		s.respond(&in.Server, l.body(fields, &l.Told, l.Origin.Version))
+	} else {
+		s.respond(&in.Server, txn.Content{Fields: fields})
+	}
+}
+
+func (s *step) finish(l *leg, status int) {
+	l.In.Status, l.In.Offer, l.In.Unacked = status, sdp.Description{}, false
+	l.In.AwaitAck(s.Now)
+	s.sendResponse(l)
+}
+
+// settleAnswer gives the end's INVITE the best response that the call has for it.
+func (s *step) settleAnswer(l *leg) {
+	in := l.In
+	if in == nil || in.Final() {
+		return
+	}
+	switch {
+	case !l.Anchor.IsValid():
+	case in.First:
+		s.answerCaller(l)
+	default:
+		s.answerReinvite(l)
+	}
+	// 100 Trying stops the retransmissions from which another server could learn of the request.
+	if l.In != nil && in.Status == 0 && (s.out.Save || s.Admitted && in.First || !in.First) {
+		s.out.Save = s.out.Save || !in.First
+		in.Status = sipgo.StatusTrying
+		s.sendResponse(l)
+	}
+}
+
+func (s *step) answerCaller(l *leg) {
+	in, peer := l.In, s.peer(l)
+	answered := peer != nil && peer.State == up
+	if in.Unacked && (in.Described || !answered) {
+		return // RFC 3262 §3.
+	}
+	news := false
+	if !in.Described && peer != nil && (answered || !in.Late) {
+		d, ok := s.describeToCaller(l, peer)
+		if !ok {
+			s.end(routing.Incompatible, s.Now)
+			return
+		}
+		s.tell(l, d)
+		in.Described, news = true, true
+	}
+	switch {
+	case answered:
+		s.answerCall(l)
+	case s.Hunt == nil || s.Hunt.Progress == 0 || s.Hunt.Progress == in.Status && !news:
+	case in.Reliable && in.Late: // The first reliable response would need an offer, and we have none yet.
+	default:
+		if in.Status = s.Hunt.Progress; in.Reliable {
+			in.RSeq, in.Unacked = in.RSeq+1, true
+			in.AwaitAck(s.Now)
+		}
+		s.sendResponse(l)
+	}
+}
+
+func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
+	if l.In.Late {
+		return s.describe(l, s.firstOffer(l), peer.Heard.Codecs, peer.Heard.Ptime), true
+	}
+	return s.answerTo(l, l.Heard)
+}
+
+// answerCall passes the 200 OK on, after the save that makes the call one that survives.
+func (s *step) answerCall(l *leg) {
+	at := s.Now.UTC()
+	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked = up, true, at, at, true
+	s.Record.AnsweredAt, s.out.Save = &at, true
+	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
+		s.Until = s.Now.Add(routing.MaxCall(tenant))
+	}
+	l.Session.restart(s.Now)
+	s.finish(l, sipgo.StatusOK)
+}
+
+// reinvited takes an end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
+func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
+	offer, refusal := readOffer(req)
+	if refusal.Status == 0 {
+		refusal = s.mayOffer(l, offer, true)
+	}
+	if refusal.Status != 0 {
+		s.reply(l, server, refusal)
+		return
+	}
+	l.In = &incoming{Server: server, Offer: offer, Late: !offer.Known()}
+	s.refreshed(l, req)
+	if peer := s.peer(l); peer != nil {
+		peer.Stubborn = false
+	}
+}
+
+// mayOffer returns the refusal of a re-INVITE or UPDATE that comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2).
+func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
+	in := l.In
+	switch {
+	case !invite && !offer.Known():
+		return reply{}
+	case l.Out != nil && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
+		return reply{Status: sipgo.StatusRequestPending}
+	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
+		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
+	case offer.Known() && l.Heard.Crypto.Suite != "" && offer.Crypto.Suite == "":
+		return reply{Status: sipgo.StatusNotAcceptableHere} // An encrypted call stays encrypted.
+	}
+	return reply{}
+}
+
+// refreshed takes the target and the session timer of a re-INVITE or UPDATE.
+func (s *step) refreshed(l *leg, req *sipgo.Request) {
+	target, session := l.Target, l.Session
+	l.Refresh(&req.MessageData)
+	s.followDialog(l)
+	if l.State == up {
+		l.Session = requestedSession(req)
+		l.Session.restart(s.Now)
+	}
+	s.out.SaveSoon = true
+	s.out.Save = s.out.Save || l.Target != target || l.Session.Seconds != session.Seconds || l.Session.Ours != session.Ours
+}
+
+func (s *step) answerReinvite(l *leg) {
+	in, peer := l.In, s.peer(l)
+	switch {
+	case in.Late:
+		offer := s.reoffer(l)
+		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
+		s.tell(l, offer)
+		s.out.Save = true
+	case s.takeOffer(l, in.Offer):
+	case peer.Stubborn || peer.State != up:
+		s.out.Save = true
+		s.finish(l, sipgo.StatusNotAcceptableHere)
+		return
+	default:
+		return
+	}
+	in.Described = true
+	s.finish(l, sipgo.StatusOK)
+}
+
+// takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.
+func (s *step) takeOffer(l *leg, offer sdp.Description) bool {
+	answer, ok := s.answerTo(l, offer)
+	if !ok {
+		return false
+	}
+	s.out.Save = s.out.Save || !offer.Equal(&l.Heard) || !answer.Equal(&l.Told)
+	s.hear(l, offer)
+	s.tell(l, answer)
+	l.Holding, l.Stubborn = l.State == up && !offer.Direction.Receives(), false
+	return true
+}
+
+func (s *step) updated(l *leg, req *sipgo.Request) reply {
+	offer, refusal := readOffer(req)
+	if refusal.Status == 0 {
+		refusal = s.mayOffer(l, offer, false)
+	}
+	if refusal.Status != 0 {
+		return refusal
+	}
+	if offer.Known() && !s.takeOffer(l, offer) {
+		return reply{Status: sipgo.StatusNotAcceptableHere}
+	}
+	s.refreshed(l, req)
+	return reply{Status: sipgo.StatusOK, Refreshes: true, Described: offer.Known()}
+}
+
+func (s *step) acked(l *leg, req *sipgo.Request) {
+	in := l.In
+	if in == nil || !in.Final() || in.Seq != req.CSeq().SeqNo {
+		return
+	}
+	l.In, s.out.SaveSoon = nil, !s.Ended
+	if !in.Late || !in.Accepted() || l.State != up {
+		return
+	}
+	answer, _ := readDescription(&req.MessageData)
+	switch {
+	case s.takeAnswer(l, l.Told, l.Origin.Version, answer):
+		l.Holding, s.out.Save = !in.First && !answer.Direction.Receives(), true
+	case !l.Heard.Known():
+		s.end(routing.Incompatible, s.Now)
+	}
+}
+
+func (s *step) pracked(l *leg, req *sipgo.Request) reply {
+	in, rack := l.In, strings.Fields(header(req, "RAck"))
+	if in == nil || in.RSeq == 0 || len(rack) == 0 || rack[0] != strconv.FormatUint(uint64(in.RSeq), 10) {
+		return reply{Status: sipgo.StatusCallTransactionDoesNotExists}
+	}
+	if in.Unacked {
+		in.Unacked, in.Timer = false, txn.Timer{}
+	}
+	// A PRACK cannot refuse its offer (RFC 3262 §5), so one that we cannot take gets the last answer again.
+	offer, _ := readDescription(&req.MessageData)
+	if offer.Known() && in.Described && s.mayOffer(l, offer, false).Status == 0 {
+		s.takeOffer(l, offer)
+	}
+	return reply{Status: sipgo.StatusOK, Described: offer.Known()}
+}
+
+func (s *step) cancelled(l *leg, server txn.Server, at time.Time) {
+	in := l.In
+	if server.Status = sipgo.StatusOK; server.Seq >= l.NextRemote {
+		server.Status = sipgo.StatusCallTransactionDoesNotExists
+	}
+	pending := in != nil && in.Seq == server.Seq && !in.Final()
+	if s.Admitted || pending {
+		s.respond(&server, txn.Content{})
+	}
+	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
+	if pending && in.First {
+		s.end(byCaller, at)
+	}
+}
+
+func (s *step) tickIncoming(l *leg) {
+	in := l.In
+	if in == nil {
+		return
+	}
+	s.expired(&in.grace)
+	switch in.Tick(s.Now) {
+	case txn.Resend:
+		s.sendResponse(l)
+	case txn.TimedOut:
+		if !in.Final() {
+			s.end(routing.Failure{Status: sipgo.StatusGatewayTimeout, Cause: vanished.Cause}, s.Now)
+			return
+		}
+		l.In = nil
+		// RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows has evidently had the response.
+		if in.Accepted() && l.State == up && (!l.Heard.Known() || !in.Doubtful && !s.audible(l)) {
+			s.vanish(l)
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package call
+
+import (
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/routing"
+	"stayline/internal/sdp"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+// maxPerEpoch keeps the CSeq and SDP version of one epoch from running into the next.
+const maxPerEpoch = 0xff00
+
+type legState uint8
+
+const (
+	up        legState = iota // Answered.
+	ringing                   // Its first INVITE, ours or the end's, has no final response.
+	preparing                 // We will call it once it has an anchor.
+	clearing                  // It has left the call, and its last transactions are finishing.
+)
+
+// leg is one end of a call: its dialog, the way to it, and its audio.
+type leg struct {
+	dialog.Dialog `cbor:"1,keyasint"`
+	ID            LegID         `cbor:"2,keyasint"`
+	State         legState      `cbor:"3,keyasint,omitempty"`
+	Party         routing.Party `cbor:"4,keyasint"`
+	Trunk         string        `cbor:"5,keyasint,omitempty"`
+	// Branch is the index in the hunt of a leg that we are calling.
+	Branch     int       `cbor:"6,keyasint,omitempty"`
+	AnsweredAt time.Time `cbor:"7,keyasint,omitzero"`
+	// OwesBye is set while the end believes in the dialog and we have not yet sent it BYE.
+	OwesBye bool `cbor:"8,keyasint,omitempty"`
+
+	Flow sip.Flow `cbor:"9,keyasint"`
+	// Spare flows are tried when Flow fails. Device finds new ones, once the phone has reconnected.
+	Spare  []sip.Flow `cbor:"10,keyasint,omitempty"`
+	Device string     `cbor:"11,keyasint,omitempty"`
+	Dial   string     `cbor:"12,keyasint,omitempty"`
+
+	Anchor netip.AddrPort `cbor:"13,keyasint,omitzero"`
+	// Key is our SRTP key at Anchor.
+	Key    string       `cbor:"14,keyasint,omitempty"`
+	Learnt media.Learnt `cbor:"15,keyasint,omitzero"`
+	// Told and Heard are the last descriptions that were accepted: ours and the end's.
+	Told  sdp.Description `cbor:"16,keyasint,omitzero"`
+	Heard sdp.Description `cbor:"17,keyasint,omitzero"`
+	// Origin goes with Told. Version is the highest ever used, which a refused offer leaves ahead of Origin's.
+	Origin  sdp.Origin `cbor:"18,keyasint,omitzero"`
+	Version uint32     `cbor:"19,keyasint"`
+	Holding bool       `cbor:"20,keyasint,omitempty"`
+	// Stubborn says that the end refused other codecs, and is not asked again until something changes.
+	Stubborn bool `cbor:"21,keyasint,omitempty"`
+
+	In  *incoming `cbor:"22,keyasint,omitempty"`
+	Out *outgoing `cbor:"23,keyasint,omitempty"`
+	Ack ack       `cbor:"24,keyasint,omitzero"`
+	// Queue holds our other requests. Only the first is in flight, so that they arrive in order.
+	Queue []*request `cbor:"25,keyasint,omitempty"`
+	// Replies holds our answers to the end's last few other requests, for their retransmissions.
+	Replies []reply `cbor:"26,keyasint,omitempty"`
+
+	// Owed says that the end must get a re-INVITE even if nothing changes. None is sent before OfferAt.
+	Owed    bool         `cbor:"27,keyasint,omitempty"`
+	OfferAt time.Time    `cbor:"28,keyasint,omitzero"`
+	Tries   int          `cbor:"29,keyasint,omitempty"`
+	Session sessionTimer `cbor:"30,keyasint,omitzero"`
+	// Checked says that the leg has passed the limits on concurrent calls.
+	Checked  bool `cbor:"31,keyasint,omitempty"`
+	Referred bool `cbor:"32,keyasint,omitempty"`
+	// Alive is the last sign, by SIP or audio, that the end was in the call.
+	Alive   time.Time `cbor:"33,keyasint,omitzero"`
+	Quality quality   `cbor:"34,keyasint,omitzero"`
+	// Misaimed says that no audio may be sent to the address in Heard.
+	Misaimed bool `cbor:"35,keyasint,omitempty"`
+
+	audioAt    time.Time // When its audio last came.
+	probes     int       // Since then.
+	allocateAt time.Time // When to ask for an anchor again.
+	search     search
+	repaired   [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
+}
+
+type addressEpoch struct {
+	ip    netip.Addr
+	epoch ident.Epoch
+}
+
+func (s *step) addLeg(state legState, party routing.Party, flow sip.Flow) *leg {
+	s.LastLeg++
+	l := &leg{ID: s.LastLeg, State: state, Party: party, Flow: flow, Version: s.Epoch.Sequence(0), Alive: s.Now}
+	l.LocalTag, l.Seq = legTag(s.Record.ID, l.ID), s.Epoch.Sequence(0)
+	s.Legs = append(s.Legs, l)
+	return l
+}
+
+func (l *leg) isPhone() bool { return l.Party.Extension != "" }
+
+func (l *leg) phone() Phone { return Phone{l.Party.Tenant, l.Party.Extension} }
+
+// calling reports whether our first INVITE to the end is still to be sent or answered.
+func (l *leg) calling() bool { return l.Ours && (l.State == preparing || l.State == ringing) }
+
+func (l *leg) cleared() bool {
+	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye
+}
+
+func (l *leg) deadline() time.Time {
+	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at)
+	if l.In != nil {
+		next = txn.Earliest(next, l.In.Deadline(), l.In.grace)
+	}
+	if l.Out != nil {
+		next = txn.Earliest(next, l.Out.Deadline(), l.Out.GiveUp)
+	}
+	if len(l.Queue) > 0 {
+		next = txn.Earliest(next, l.Queue[0].Deadline())
+	}
+	return next
+}
+
+func (s *step) runTimers(l *leg) {
+	s.tickIncoming(l)
+	s.tickOutgoing(l)
+	s.tickQueue(l)
+	s.tickSession(l)
+	s.tickSearch(l)
+	s.expired(&l.OfferAt)
+	if l.State == up && max(uint16(l.Seq), uint16(l.Version)) > maxPerEpoch {
+		s.end(tooLong, s.Now)
+	}
+}
+
+func (s *step) advertised(local netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(s.View.Advertised(local.Addr()), local.Port())
+}
+
+func (s *step) origin(flow sip.Flow) dialog.Origin {
+	return dialog.Origin{Transport: flow.Transport, Address: s.advertised(flow.Local)}
+}
+
+func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
+	s.out.Send = append(s.out.Send, sip.Packet{Flow: l.Flow, Data: d.Write(s.origin(l.Flow), r), Dial: l.Dial})
+}
+
+func (s *step) respond(server *txn.Server, content txn.Content) {
+	s.out.Send = append(s.out.Send, sip.Packet{Flow: server.Flow, Data: server.Response(content)})
+}
+
+const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, NOTIFY"
+
+// introduction returns the headers of a message that sets up or refreshes the dialog.
+func (s *step) introduction(l *leg) txn.Fields {
+	return txn.Fields("").With("Contact", s.origin(l.Flow).Contact()).With("Allow", allowed)
+}
+
+func header(m sipgo.Message, name string) string {
+	if values := sip.Values(m, name); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}

@@ -1,0 +1,88 @@
+package call
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// probeAfter is how long an end may give no sign before it is asked. Silence alone never ends a call,
+	// since many phones send nothing while they hold or are muted.
+	probeAfter = 30 * time.Second
+	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
+	probesPerReinvite = 10
+	// audibleFor covers the time between reports and a pause in speech.
+	audibleFor = 3 * media.ReportEvery
+	// reconnectTime is how long a silent phone that lost its connection keeps its call.
+	reconnectTime = 2 * time.Minute
+	// longOutage is the shortest after which a BYE's arrival says less about its time than the outage's start.
+	longOutage = 1500 * time.Millisecond
+)
+
+// quality sums up an anchor's reports.
+type quality struct {
+	Packets uint64 `cbor:"1,keyasint,omitempty"`
+	Lost    uint64 `cbor:"2,keyasint,omitempty"`
+	// Jitter is the sum over packets, in microseconds.
+	Jitter uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+func (q quality) jitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1)) / 1000 }
+
+func (s *step) reported(r media.Report) {
+	l := s.findLeg(func(l *leg) bool { return l.Anchor == r.Anchor && l.State != clearing })
+	if l == nil {
+		return
+	}
+	if r.Learnt != l.Learnt {
+		l.Learnt, s.out.SaveSoon = r.Learnt, true
+	}
+	l.Quality.Packets += uint64(r.Packets)
+	l.Quality.Lost += uint64(r.Lost)
+	l.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
+	if r.Heard {
+		l.audioAt = s.Now.Add(-r.Quiet)
+		l.Alive = latest(l.Alive, l.audioAt)
+	}
+	switch {
+	case s.audible(l):
+		l.probes = 0
+	case l.State != up || s.Now.Sub(l.Alive) < probeAfter || l.Out != nil || l.Owed || len(l.Queue) > 0:
+	default:
+		if l.probes++; l.probes%probesPerReinvite == 0 {
+			l.Owed = true
+		} else {
+			l.enqueue(sipgo.OPTIONS, txn.Content{})
+		}
+	}
+}
+
+func (s *step) audible(l *leg) bool { return s.Now.Sub(l.audioAt) < audibleFor }
+
+// unanswered handles a request of ours that timed out, and reports whether the end stays in the call.
+func (s *step) unanswered(l *leg) bool {
+	stays := s.audible(l) || l.search.lost && l.isPhone() && s.Now.Sub(l.Alive) < reconnectTime
+	if !stays {
+		s.vanish(l)
+	}
+	return stays
+}
+
+// vanish clears an end that went without a BYE, as of its last sign of life.
+func (s *step) vanish(l *leg) { s.departed(l, vanished, l.Alive) }
+
+// outage is the last time in which the call's ends could reach nobody.
+type outage struct{ from, to time.Time }
+
+// hangUpTime returns when an end hung up, whose BYE came at the given time. Just after a long outage the BYE
+// is a retransmission, and the call is billed only for as long as it is known to have worked.
+func (o outage) hangUpTime(l *leg, at time.Time) time.Time {
+	if o.to.Sub(o.from) > longOutage && at.Sub(o.to) <= txn.T2+txn.T1 && !l.Alive.After(o.to) {
+		return latest(o.from, l.Alive)
+	}
+	return at
+}

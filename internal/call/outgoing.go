@@ -1,0 +1,285 @@
+package call
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/routing"
+	"stayline/internal/sdp"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+const maxChallenges = 2 // The second allows for a stale nonce.
+
+// outgoing is an INVITE of ours, until its final response.
+type outgoing struct {
+	txn.Client `cbor:"1,keyasint"`
+	// Offer is absent if the caller made none; the end's 200 then has one.
+	Offer       sdp.Description `cbor:"2,keyasint,omitzero"`
+	Version     uint32          `cbor:"3,keyasint,omitempty"`
+	Credentials credentials     `cbor:"4,keyasint,omitzero"`
+
+	// The rest is for a first INVITE, which is one with a URI.
+	URI    string     `cbor:"5,keyasint,omitempty"`
+	Fields txn.Fields `cbor:"6,keyasint,omitempty"`
+	Hops   int        `cbor:"7,keyasint,omitempty"`
+	Unsent bool       `cbor:"8,keyasint,omitempty"`
+	// GiveUp is when to try elsewhere, if there has been no response at all.
+	GiveUp    time.Time `cbor:"9,keyasint,omitzero"`
+	RSeq      uint32    `cbor:"10,keyasint,omitempty"`
+	Cancelled bool      `cbor:"11,keyasint,omitempty"`
+	// Elsewhere says that another leg answered, so that the phone shows no missed call (RFC 3326).
+	Elsewhere bool `cbor:"12,keyasint,omitempty"`
+}
+
+func (o *outgoing) first() bool { return o != nil && o.URI != "" }
+
+// ack is that of our last accepted INVITE.
+type ack struct {
+	Seq uint32 `cbor:"1,keyasint,omitempty"`
+	// Answers says that it carries the leg's Told. It is Waiting until the peer has supplied that answer.
+	Answers bool `cbor:"2,keyasint,omitempty"`
+	Waiting bool `cbor:"3,keyasint,omitempty"`
+	// Repeat says that it may have been lost with a server.
+	Repeat bool `cbor:"4,keyasint,omitempty"`
+}
+
+// credentials answer a carrier's challenge to one request.
+type credentials struct {
+	Fields     txn.Fields `cbor:"1,keyasint,omitempty"`
+	Challenges int        `cbor:"2,keyasint,omitempty"`
+}
+
+// authorize reports whether the response is a challenge that it could answer.
+func (s *step) authorize(l *leg, c *credentials, res *sipgo.Response, uri string) bool {
+	trunk, _ := s.Directory.Trunk(l.Trunk)
+	challenged := res.StatusCode == sipgo.StatusUnauthorized || res.StatusCode == sipgo.StatusProxyAuthRequired
+	if !challenged || trunk.Username == "" || c.Challenges >= maxChallenges {
+		return false
+	}
+	answer, err := auth.Answer(res, res.CSeq().MethodName, uri, trunk.Username, trunk.Password)
+	if err != nil {
+		return false
+	}
+	// A proxy and the server behind it may each challenge.
+	if strings.HasPrefix(string(c.Fields), answer.Name()) {
+		c.Fields = ""
+	}
+	c.Fields, c.Challenges = c.Fields.With(answer.Name(), answer.Value()), c.Challenges+1
+	return true
+}
+
+// inviteDialog returns the dialog as our pending INVITE was sent in it, before any response changed it.
+func (l *leg) inviteDialog() *dialog.Dialog {
+	d := l.Dialog
+	if l.Out.first() {
+		d.Target, d.RemoteTag, d.Routes = l.Out.URI, "", nil
+	}
+	return &d
+}
+
+func (s *step) startInvite(l *leg) {
+	l.Out.Client = txn.Start(s.Now, sipgo.INVITE, l.Out.Seq, l.Flow.Transport)
+	s.sendInvite(l)
+}
+
+func (s *step) sendInvite(l *leg) {
+	out, supported := l.Out, "timer, replaces"
+	if out.first() && out.Offer.Known() {
+		supported += ", 100rel"
+	}
+	fields := s.introduction(l).With("Supported", supported) + l.Session.requestFields() + out.Fields + out.Credentials.Fields
+	s.send(l, l.inviteDialog(), dialog.Request{Method: sipgo.INVITE, Seq: out.Seq, MaxForwards: out.Hops, Content: l.body(fields, &out.Offer, out.Version)})
+}
+
+func (s *step) sendAck(l *leg, seq uint32) {
+	r := dialog.Request{Method: sipgo.ACK, Seq: seq, OwnBranch: true}
+	if seq == l.Ack.Seq && l.Ack.Waiting {
+		return
+	}
+	if seq == l.Ack.Seq && l.Ack.Answers {
+		r.Content = l.body("", &l.Told, l.Origin.Version)
+	}
+	s.send(l, &l.Dialog, r)
+}
+
+// settleAck answers the offer in a callee's 200, once the caller has answered ours or the leg has left.
+func (s *step) settleAck(l *leg) {
+	peer := s.peer(l)
+	if !l.Ack.Waiting || l.State == up && (peer == nil || !peer.Heard.Known() || !l.Anchor.IsValid()) {
+		return
+	}
+	if !l.Anchor.IsValid() {
+		l.Anchor = s.Home // Any address will do in an answer that BYE follows.
+	}
+	answer, ok := s.answerTo(l, l.Heard)
+	if !ok {
+		s.end(routing.Incompatible, s.Now)
+		answer, _ = s.answerTo(l, l.Heard)
+	}
+	if l.State == clearing {
+		answer.Direction = sdp.Inactive
+	}
+	s.tell(l, answer)
+	l.Ack.Waiting, s.out.Save = false, true
+	s.sendAck(l, l.Ack.Seq)
+}
+
+// inviteResponse takes any response to any INVITE of ours, even to an earlier owner's.
+func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
+	seq, tag := res.CSeq().SeqNo, res.To().Params.GetOr("tag", "")
+	out := l.Out
+	pending := out != nil && out.Matches(res)
+	if res.StatusCode >= 300 {
+		d := l.inviteDialog()
+		d.RemoteTag = tag
+		s.send(l, d, dialog.Request{Method: sipgo.ACK, Seq: seq})
+	}
+	switch {
+	case !pending && !res.IsSuccess():
+	case !pending && (tag != l.RemoteTag || l.AnsweredAt.IsZero()):
+		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // A second fork beyond a proxy answered.
+	case !pending:
+		s.sendAck(l, seq)
+	case res.IsProvisional():
+		s.proceeding(l, res)
+	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:
+		out.Seq, out.RSeq, s.out.Save = l.Next(), 0, s.out.Save || out.first()
+		s.startInvite(l)
+	case !out.first():
+		l.Out = nil
+		s.reinviteAnswered(l, out, res)
+	case res.IsSuccess():
+		s.calleeAnswered(l, res)
+	default:
+		s.calleeRefused(l, res)
+	}
+}
+
+func (s *step) proceeding(l *leg, res *sipgo.Response) {
+	out := l.Out
+	expires := out.Expires
+	if out.Provisional(); !out.first() || out.Cancelled {
+		out.Expires = expires // Only a ringing phone may take its time.
+		return
+	}
+	out.GiveUp = time.Time{}
+	if res.StatusCode == sipgo.StatusTrying || l.State == clearing {
+		return
+	}
+	s.establish(l, res)
+	reliable := sip.HasOption(res, "Require", "100rel")
+	if reliable {
+		rseq, err := strconv.ParseUint(header(res, "RSeq"), 10, 32)
+		if err != nil || out.RSeq != 0 && uint32(rseq) != out.RSeq+1 {
+			return // RFC 3262 §4.
+		}
+		out.RSeq = uint32(rseq)
+		rack := strconv.FormatUint(rseq, 10) + " " + strconv.FormatUint(uint64(out.Seq), 10) + " INVITE"
+		l.enqueue(sipgo.PRACK, txn.Content{Fields: txn.Fields("").With("RAck", rack)})
+	}
+	answer, _ := readDescription(&res.MessageData)
+	early := s.takeAnswer(l, out.Offer, out.Version, answer)
+	alone := s.findLeg(func(other *leg) bool { return other != l && other.calling() }) == nil
+	switch {
+	case s.Transfer != nil:
+		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer.
+		s.out.Save = s.out.Save || early && reliable
+	case early && alone:
+		s.Pair[1], s.Hunt.Progress = l.ID, sipgo.StatusSessionInProgress
+	case early || res.StatusCode != sipgo.StatusSessionInProgress:
+		s.Hunt.Progress = sipgo.StatusRinging
+	}
+}
+
+// establish follows the early dialog that spoke last, when a proxy beyond the leg forks.
+func (s *step) establish(l *leg, res *sipgo.Response) {
+	if res.To().Params.GetOr("tag", "") != l.RemoteTag {
+		l.Heard, l.Out.RSeq, l.NextRemote = sdp.Description{}, 0, 0
+	}
+	l.Establish(res)
+}
+
+func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
+	s.establish(l, res)
+	out := l.Out
+	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq}
+	l.dropQueued(sipgo.CANCEL)
+	s.followDialog(l)
+	d, _ := readDescription(&res.MessageData)
+	switch secure := s.firstOffer(l).Profile == sdp.Secure; {
+	case out.Offer.Known():
+		if d.Known() && !s.takeAnswer(l, out.Offer, out.Version, d) {
+			l.Heard = sdp.Description{}
+		}
+	case d.Known():
+		s.hear(l, d)
+		l.Ack.Answers, l.Ack.Waiting = true, true
+		if secure && d.Crypto.Suite == "" && l.State != clearing {
+			s.legFailed(l, routing.Incompatible, false)
+		}
+	}
+	s.sendAck(l, out.Seq)
+	switch {
+	case l.State == clearing:
+		s.out.Save = true
+	case !l.Heard.Known():
+		s.legFailed(l, routing.Incompatible, false)
+	default:
+		l.State, l.Session = up, grantedSession(res)
+		l.Session.restart(s.Now)
+		s.won(l)
+	}
+}
+
+func (s *step) calleeRefused(l *leg, res *sipgo.Response) {
+	if l.State != clearing {
+		s.refusedBy(l, res)
+	}
+	l.Out, l.Queue = nil, nil
+}
+
+func (s *step) refusedBy(l *leg, res *sipgo.Response) {
+	b := s.Hunt.Branches[l.Branch]
+	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && l.isPhone() && !b.Grouped && len(contacts) > 0 {
+		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
+		s.divert(l.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
+		return
+	}
+	s.legFailed(l, routing.FromStatus(res.StatusCode), routing.FailsOver(res.StatusCode))
+}
+
+func (s *step) tickOutgoing(l *leg) {
+	out := l.Out
+	if out == nil {
+		return
+	}
+	action := out.Tick(s.Now)
+	if (s.expired(&out.GiveUp) || action == txn.TimedOut) && l.calling() {
+		s.noResponse(l)
+	}
+	switch action {
+	case txn.Resend:
+		s.sendInvite(l)
+	case txn.TimedOut:
+		if l.Out = nil; l.State == up {
+			s.reinviteTimedOut(l)
+		} else {
+			l.dropQueued(sipgo.CANCEL)
+		}
+	}
+}
+
+func (s *step) noResponse(l *leg) {
+	if l.isPhone() {
+		s.legFailed(l, routing.Unreachable, true)
+	} else {
+		s.legFailed(l, routing.Unavailable, true)
+	}
+}

@@ -1,0 +1,187 @@
+package call
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/routing"
+	"stayline/internal/sdp"
+)
+
+const (
+	maxRetryAfter = 10 * time.Second
+	// maxTries bounds the re-INVITEs that an end may refuse in a row for a passing reason.
+	maxTries = 30
+)
+
+// displaced reports whether the end sends its audio to an anchor, or with a key, that we no longer have.
+func (s *step) displaced(l *leg) bool {
+	return l.Told.RTP != s.advertised(l.Anchor) || l.Told.Crypto.Suite != "" && l.Told.Crypto.Key != l.Key
+}
+
+// misfit reports whether the end may send a codec that its peer cannot take.
+func (s *step) misfit(l *leg) bool {
+	peer := s.peer(l)
+	if peer == nil || peer.State != up || peer.wants() == nil || l.Stubborn {
+		return false
+	}
+	return !peer.wants().Understands(l.Told.Codecs.Shared(l.Heard.Codecs))
+}
+
+// reoffer returns the last accepted description, at the present anchor and with codecs that suit the peer.
+func (s *step) reoffer(l *leg) sdp.Description {
+	codecs := l.Told.Codecs
+	if inUse := codecs.Shared(l.Heard.Codecs); inUse != nil {
+		codecs = inUse
+	}
+	if s.misfit(l) {
+		codecs = s.peer(l).wants()
+		if shared := codecs.Shared(l.accepts()); shared != nil {
+			codecs = shared
+		}
+	}
+	return s.describe(l, l.Told, codecs, l.Told.Ptime)
+}
+
+// settleOffer sends a re-INVITE if the end needs one and the dialog is free for it.
+func (s *step) settleOffer(l *leg) {
+	if l.State != up || l.Out != nil || l.Ack.Waiting || !l.Anchor.IsValid() || !l.OfferAt.IsZero() {
+		return
+	}
+	if in := l.In; in != nil && (!in.Final() || in.Accepted() && (!in.Doubtful || !in.grace.IsZero())) {
+		return
+	}
+	// Codecs change at one end at a time, or the two could swap for ever.
+	if !l.Owed && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
+		return
+	}
+	if l.Ack.Repeat {
+		// An end that missed our last ACK refuses a re-INVITE, or takes it and hangs up 32 s later.
+		l.Ack.Repeat = false
+		s.sendAck(l, l.Ack.Seq)
+	}
+	l.Out = &outgoing{Offer: s.reoffer(l)}
+	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
+	s.startInvite(l)
+}
+
+// owe has the end sent a re-INVITE after wait, or at its carrier's next turn after that.
+func (s *step) owe(l *leg, wait time.Duration) {
+	l.Owed, l.OfferAt = true, s.Now.Add(wait)
+	if l.Trunk != "" && wait == 0 {
+		l.OfferAt = s.Trunks.Pace(l.Trunk, s.Now)
+	}
+	s.expired(&l.OfferAt)
+}
+
+func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
+	if res.IsSuccess() {
+		s.reinviteAccepted(l, out, res)
+		return
+	}
+	l.Tries++
+	switch status := res.StatusCode; {
+	case status == sipgo.StatusCallTransactionDoesNotExists && l.In == nil:
+		l.OwesBye = false
+		s.vanish(l)
+	case dialogFailed(status) && l.In == nil:
+		s.reinviteTimedOut(l)
+	case l.Tries > maxTries:
+		s.reinviteRefused(l)
+	case status == sipgo.StatusRequestPending:
+		s.owe(l, s.glareWait(l))
+	case status == statusIntervalTooSmall && l.Session.raise(res):
+		s.owe(l, 0)
+	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
+		// With the 200 of the end's own INVITE unacknowledged, it may not yet know the dialog.
+		s.owe(l, s.retryWait(res))
+	default:
+		s.reinviteRefused(l)
+	}
+}
+
+// dialogFailed reports whether a response says that the end is gone or cannot be found (RFC 5057 §5.1).
+func dialogFailed(status int) bool {
+	switch status {
+	case 404, 408, 410, 481, 502, 504, 604:
+		return true
+	}
+	return false
+}
+
+func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
+	told, heard, target := l.Told, l.Heard, l.Target
+	l.Refresh(&res.MessageData)
+	s.followDialog(l)
+	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(l, out.Offer, out.Version, answer) {
+		// An end that accepts with no usable answer goes on as before, at our new address.
+		l.Told, l.Origin.Version, l.Stubborn = out.Offer, out.Version, true
+		if heard.Codecs.Shared(out.Offer.Codecs) == nil {
+			l.Told.Codecs = told.Codecs
+		}
+	}
+	if l.In != nil && l.In.Accepted() {
+		l.In = nil
+	}
+	l.Ack, l.Owed, l.Tries, l.Session = ack{Seq: out.Seq}, false, 0, grantedSession(res)
+	l.Session.restart(s.Now)
+	s.sendAck(l, out.Seq)
+	// Narrowing our own offer to the codecs in use is no change.
+	told.Codecs = told.Codecs.Shared(heard.Codecs)
+	heard.Codecs = heard.Codecs.Shared(told.Codecs)
+	s.out.SaveSoon = true
+	s.out.Save = s.out.Save || !told.Equal(&l.Told) || !heard.Equal(&l.Heard) || target != l.Target
+	s.checkCodecs(l)
+}
+
+// reinviteRefused leaves the session as it was (RFC 3261 §14.1), which ends the call only if that has no audio.
+func (s *step) reinviteRefused(l *leg) {
+	if s.displaced(l) {
+		if s.owe(l, time.Second); l.Tries >= 3 {
+			s.departed(l, audioLost, s.Now)
+		}
+		return
+	}
+	l.Owed, l.Tries, l.Stubborn = false, 0, true
+	l.Session.restart(s.Now)
+	s.checkCodecs(l)
+}
+
+// checkCodecs ends a call whose ends share no codec, once both have refused to change.
+func (s *step) checkCodecs(l *leg) {
+	if peer := s.peer(l); peer != nil && l.Stubborn && peer.Stubborn && l.accepts().Shared(peer.accepts()) == nil {
+		s.end(routing.Incompatible, s.Now)
+	}
+}
+
+func (s *step) reinviteTimedOut(l *leg) {
+	if s.unanswered(l) {
+		l.Stubborn = true
+		s.owe(l, time.Second)
+	}
+}
+
+// glareWait is that of RFC 3261 §14.1, but short while the end has no audio.
+func (s *step) glareWait(l *leg) time.Duration {
+	const unit = 10 * time.Millisecond
+	switch {
+	case s.displaced(l):
+		return unit * time.Duration(10*min(l.Tries, 10)+s.Rand.IntN(20))
+	case l.Ours:
+		return unit * time.Duration(210+s.Rand.IntN(190))
+	}
+	return unit * time.Duration(1+s.Rand.IntN(200))
+}
+
+// retryWait adds a random part, so that the calls which a carrier refused together do not return together.
+func (s *step) retryWait(res *sipgo.Response) time.Duration {
+	wait := time.Second
+	digits, _, _ := strings.Cut(strings.NewReplacer(";", " ", "(", " ").Replace(header(res, "Retry-After")), " ")
+	if seconds, err := strconv.ParseUint(digits, 10, 16); err == nil {
+		wait = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	return wait + time.Duration(1+s.Rand.IntN(500))*time.Millisecond
+}

@@ -1,0 +1,175 @@
+package call
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/records"
+	"stayline/internal/sip/txn"
+)
+
+// ackGrace is how long a re-INVITE waits for the ACK of a 200 that we have just repeated.
+const ackGrace = 250 * time.Millisecond
+
+func (s *step) adopted(e Adopted) {
+	raised := e.Epoch - s.Epoch
+	s.Epoch = e.Epoch
+	if !s.Ended {
+		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
+		s.out.SaveSoon = s.Admitted
+	}
+	if !e.Planned {
+		// Owners that died before their first save count too.
+		s.Record.Takeovers += int(raised)
+		s.noteOutage(e.LastAlive)
+	}
+	for _, l := range s.Legs {
+		// A leg that came from another call has an epoch of its own, which rises in step with the call's.
+		l.Seq = (ident.Epoch(l.Seq>>16) + raised).Sequence(0)
+		l.Version = (ident.Epoch(l.Version>>16) + raised).Sequence(0)
+		if !e.Planned {
+			s.doubt(l)
+		}
+	}
+	for _, l := range s.Legs {
+		local := l.isPhone() && slices.Contains(e.Local, l.Flow.Local.Addr()) && slices.Contains(e.Local, l.Anchor.Addr())
+		s.repair(l, !e.Planned && !local)
+	}
+	if s.Record.AnsweredAt == nil && !e.Planned {
+		s.end(serverLost, s.Now)
+	}
+	if t := s.Transfer; t != nil && t.Other != "" {
+		s.askJoin()
+	}
+}
+
+// doubt allows for all that the old owner may have done after its last save.
+func (s *step) doubt(l *leg) {
+	l.Owed, l.OfferAt, l.Tries, l.Checked = false, time.Time{}, 0, true
+	if l.In != nil {
+		l.In.Doubtful = true
+	}
+	switch out := l.Out; {
+	case out == nil:
+	case !out.first():
+		l.Out, l.Ack = nil, ack{Seq: out.Seq}
+	case l.State == clearing || s.Record.AnsweredAt == nil:
+		// It may be ringing, so it is cancelled without the wait for a provisional response.
+		out.Unsent, out.Proceeding = false, true
+	default:
+		// A transfer's target goes on ringing. Repeating the INVITE brings its last response again.
+		out.Unsent, out.Client = false, txn.Start(s.Now, sipgo.INVITE, out.Seq, l.Flow.Transport)
+		if !out.GiveUp.IsZero() {
+			out.GiveUp = s.Now.Add(phonePatience)
+		}
+	}
+	// What is left goes again under the new epoch, since the end may have seen a higher CSeq than the stored one.
+	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
+	if len(l.Queue) > 0 {
+		l.Queue[0].Client, l.Queue[0].Credentials = txn.Client{Method: l.Queue[0].Method}, credentials{}
+	}
+}
+
+// noteOutage takes the ends that were last known to be there as alive until the outage began.
+func (s *step) noteOutage(since time.Time) {
+	if since.IsZero() {
+		return
+	}
+	s.outage = outage{since, s.Now}
+	for _, l := range s.Legs {
+		l.Alive = latest(l.Alive, since)
+	}
+}
+
+// repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
+// repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
+func (s *step) repair(l *leg, reinvite bool) {
+	if l.Anchor.IsValid() && !s.View.Reachable(l.Anchor.Addr()) {
+		s.dropAnchor(l)
+		reinvite = true
+	}
+	if !s.View.Reachable(l.Flow.Local.Addr()) {
+		s.leaveAddress(l)
+		reinvite = true
+		// The responses to an INVITE of ours would go to the address that is gone.
+		switch {
+		case l.State == ringing && l.calling():
+			b := s.Hunt.Branches[l.Branch]
+			b.Next, b.Flows = 0, nil
+			s.leave(l, s.Now)
+		case l.Out != nil && !l.Out.first():
+			l.Out, l.Ack = nil, ack{Seq: l.Out.Seq}
+		}
+	}
+	if in := l.In; in != nil && (reinvite || in.Doubtful) {
+		in.Doubtful, in.grace = true, s.Now.Add(ackGrace)
+	}
+	s.restartTimers(l)
+	s.resend(l)
+	if reinvite && l.State == up {
+		l.Ack.Repeat, l.Tries = l.Ack.Seq != 0, 0
+		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
+		if !l.Owed || l.OfferAt.IsZero() && l.Out == nil {
+			s.owe(l, 0)
+		}
+	}
+}
+
+// heldAt returns an address with the epoch under which it works, or will once its heir has it.
+func (s *step) heldAt(ip netip.Addr) addressEpoch {
+	address := s.View.Addresses[ip]
+	if !s.View.Live(address.Holder) {
+		address.Epoch++
+	}
+	return addressEpoch{ip, address.Epoch}
+}
+
+func (s *step) dropAnchor(l *leg) {
+	l.Anchor, l.Learnt, l.allocateAt = netip.AddrPort{}, media.Learnt{}, time.Time{}
+}
+
+func (s *step) moved(e Moved) {
+	for _, l := range s.Legs {
+		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
+			continue
+		}
+		if !e.Planned && s.audible(l) {
+			l.Alive = s.Now
+		}
+		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
+		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
+	}
+}
+
+func (s *step) anchorLost(anchor netip.AddrPort) {
+	if l := s.findLeg(func(l *leg) bool { return l.Anchor == anchor && l.State != clearing }); l != nil {
+		s.dropAnchor(l)
+	}
+}
+
+func (s *step) resumed(since time.Time) {
+	s.outage = outage{since, s.Now}
+	lost := s.Now.Sub(since)
+	for _, l := range s.Legs {
+		if since.Sub(l.audioAt) < audibleFor {
+			l.Alive = latest(l.Alive, since)
+		}
+		if l.In != nil {
+			l.In.Doubtful = true
+		}
+		if l.Out != nil && !l.Out.GiveUp.IsZero() {
+			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
+		}
+		s.restartTimers(l)
+		s.resend(l)
+		// An end that hung up early in a long outage has given up repeating its BYE.
+		if l.State == up && lost > txn.Timeout-txn.T2 && len(l.Queue) == 0 {
+			l.enqueue(sipgo.OPTIONS, txn.Content{})
+		}
+	}
+}

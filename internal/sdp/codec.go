@@ -1,0 +1,85 @@
+package sdp
+
+import (
+	"slices"
+	"strings"
+)
+
+// Codec is one payload type.
+type Codec struct {
+	_    struct{} `cbor:",toarray"`
+	Type uint8
+	// Name is the rtpmap's value, such as "opus/48000/2"; empty if that is the usual one for Type.
+	Name   string
+	Params string // The fmtp's value.
+}
+
+// The G.711 codecs, which every phone has and in which music is played.
+var (
+	PCMU = Codec{Type: 0}
+	PCMA = Codec{Type: 8}
+)
+
+const firstDynamic = 96
+
+// usualNames holds RFC 3551's static types, and the dynamic one that nearly every end gives to DTMF.
+var usualNames = map[uint8]string{
+	0: "PCMU/8000", 3: "GSM/8000", 4: "G723/8000", 5: "DVI4/8000", 6: "DVI4/16000", 7: "LPC/8000", 8: "PCMA/8000",
+	9: "G722/8000", 10: "L16/44100/2", 11: "L16/44100", 12: "QCELP/8000", 13: "CN/8000", 14: "MPA/90000",
+	15: "G728/8000", 16: "DVI4/11025", 17: "DVI4/22050", 18: "G729/8000", 101: "telephone-event/8000",
+}
+
+// Format returns the codec's name, rate and channels.
+func (c Codec) Format() string {
+	if c.Name != "" {
+		return c.Name
+	}
+	return usualNames[c.Type]
+}
+
+// Is reports whether two codecs are the same, whatever their numbers.
+func (c Codec) Is(other Codec) bool {
+	if c.Type < firstDynamic && c.Type == other.Type {
+		return true // Ends spell static types in many ways, such as G729a.
+	}
+	return strings.EqualFold(c.Format(), other.Format())
+}
+
+// voice is false for the payloads that only accompany speech: DTMF (RFC 4733) and comfort noise.
+func (c Codec) voice() bool {
+	name, _, _ := strings.Cut(c.Format(), "/")
+	return !strings.EqualFold(name, "telephone-event") && !strings.EqualFold(name, "CN")
+}
+
+// Codecs are in order of preference.
+type Codecs []Codec
+
+// Has reports whether the codec is listed, under any number.
+func (list Codecs) Has(codec Codec) bool { return slices.ContainsFunc(list, codec.Is) }
+
+// Shared returns those of the codecs that other has too, or nil if none of them carries speech.
+func (list Codecs) Shared(other Codecs) Codecs {
+	shared := slices.DeleteFunc(slices.Clone(list), func(c Codec) bool { return !other.Has(c) })
+	if !slices.ContainsFunc(shared, Codec.voice) {
+		return nil
+	}
+	return shared
+}
+
+// Understands reports whether a receiver with these codecs can take, unchanged, what a sender that uses sent
+// may send. DTMF and comfort noise that the receiver does not know at all are harmless.
+func (list Codecs) Understands(sent Codecs) bool {
+	for _, codec := range sent {
+		same := func(c Codec) bool { return c.Type == codec.Type && c.Is(codec) }
+		if !slices.ContainsFunc(list, same) && (codec.voice() || list.Has(codec)) {
+			return false
+		}
+	}
+	return true
+}
+
+// WithG711 returns the codecs followed by those of G.711 that they lack.
+func (list Codecs) WithG711() Codecs {
+	missing := slices.DeleteFunc(Codecs{PCMU, PCMA}, list.Has)
+	return slices.Concat(list, missing)
+}

@@ -1,0 +1,125 @@
+// Package sdp reads and writes the session descriptions of RFC 3264, reduced to the one audio stream that
+// we relay. Nothing else of an end's description reaches the other end.
+package sdp
+
+import (
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ContentType is the media type of a description.
+const ContentType = "application/sdp"
+
+// The RTP profiles that we offer.
+const (
+	Plain  = "" // RTP/AVP.
+	Secure = "RTP/SAVP"
+)
+
+// Description is one side's view of a session.
+type Description struct {
+	// RTP is unset when the address is not one to which audio could be sent, such as 0.0.0.0 or a name.
+	RTP netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	// RTCPPort is set when RTCP is not on the port after RTP's (RFC 3605).
+	RTCPPort  uint16    `cbor:"2,keyasint,omitempty"`
+	Codecs    Codecs    `cbor:"3,keyasint,omitempty"`
+	Ptime     int       `cbor:"4,keyasint,omitempty"`
+	Direction Direction `cbor:"5,keyasint,omitempty"`
+	Profile   string    `cbor:"6,keyasint,omitempty"`
+	Crypto    Crypto    `cbor:"7,keyasint,omitzero"`
+	// Declined holds the m= lines of the other streams, with port 0. The audio stream comes before the one
+	// at Position, since streams never change places (RFC 3264 §8).
+	Declined []string `cbor:"8,keyasint,omitempty"`
+	Position int      `cbor:"9,keyasint,omitempty"`
+}
+
+// Known reports whether there is a description.
+func (d *Description) Known() bool { return len(d.Codecs) > 0 }
+
+// RTCP returns where RTCP is to be sent.
+func (d *Description) RTCP() netip.AddrPort {
+	if d.RTCPPort != 0 {
+		return netip.AddrPortFrom(d.RTP.Addr(), d.RTCPPort)
+	}
+	return netip.AddrPortFrom(d.RTP.Addr(), d.RTP.Port()+1)
+}
+
+// Equal reports whether two descriptions say the same.
+func (d *Description) Equal(other *Description) bool {
+	return d.RTP == other.RTP && d.RTCPPort == other.RTCPPort && slices.Equal(d.Codecs, other.Codecs) &&
+		d.Ptime == other.Ptime && d.Direction == other.Direction && d.Profile == other.Profile &&
+		d.Crypto == other.Crypto && slices.Equal(d.Declined, other.Declined) && d.Position == other.Position
+}
+
+// Direction says which ways the describer wants audio to flow.
+type Direction uint8
+
+// The directions. The first bit withholds sending and the second receiving.
+const (
+	SendRecv Direction = iota
+	RecvOnly
+	SendOnly
+	Inactive
+)
+
+var directionNames = []string{"sendrecv", "recvonly", "sendonly", "inactive"}
+
+func (d Direction) String() string { return directionNames[d] }
+
+// Receives reports whether the describer takes audio.
+func (d Direction) Receives() bool { return d&SendOnly == 0 }
+
+// Mirror returns the most that an answer to this direction may say (RFC 3264 §6.1).
+func (d Direction) Mirror() Direction { return d>>1 | d&1<<1 }
+
+// Origin is our o= line. Only its version may change in a session (RFC 3264 §8).
+type Origin struct {
+	Session uint32     `cbor:"1,keyasint"`
+	Version uint32     `cbor:"2,keyasint"`
+	Address netip.Addr `cbor:"3,keyasint"`
+}
+
+// Write returns the description as text.
+func (d *Description) Write(origin Origin) []byte {
+	text := make([]byte, 0, 384)
+	line := func(parts ...string) {
+		for _, part := range parts {
+			text = append(text, part...)
+		}
+		text = append(text, "\r\n"...)
+	}
+	line("v=0\r\no=- ", number(origin.Session), " ", number(origin.Version), " IN IP4 ", origin.Address.String())
+	line("s=-\r\nc=IN IP4 ", d.RTP.Addr().String(), "\r\nt=0 0")
+	for _, stream := range d.Declined[:d.Position] {
+		line("m=", stream)
+	}
+	media := []string{"m=audio", number(d.RTP.Port()), d.Profile}
+	if d.Profile == Plain {
+		media[2] = "RTP/AVP"
+	}
+	for _, codec := range d.Codecs {
+		media = append(media, number(codec.Type))
+	}
+	line(strings.Join(media, " "))
+	for _, codec := range d.Codecs {
+		line("a=rtpmap:", number(codec.Type), " ", codec.Format())
+		if codec.Params != "" {
+			line("a=fmtp:", number(codec.Type), " ", codec.Params)
+		}
+	}
+	if d.Ptime != 0 {
+		line("a=ptime:", number(d.Ptime))
+	}
+	if d.Crypto.Suite != "" {
+		line("a=crypto:", number(d.Crypto.Tag), " ", d.Crypto.Suite, " inline:", d.Crypto.Key)
+	}
+	line("a=", d.Direction.String())
+	for _, stream := range d.Declined[d.Position:] {
+		line("m=", stream)
+	}
+	return text
+}
+
+func number[N int | uint8 | uint16 | uint32](n N) string { return strconv.FormatInt(int64(n), 10) }

@@ -1,0 +1,174 @@
+package sdp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	pion "github.com/pion/sdp/v3"
+)
+
+// The reasons for which Parse fails.
+var (
+	ErrMalformed = errors.New("malformed SDP")
+	ErrNoAudio   = errors.New("no audio stream that can be relayed")
+)
+
+// The limits keep a stored call small.
+const (
+	maxStreams = 16
+	maxCodecs  = 32
+	maxValue   = 256
+)
+
+// section is the session's part of a description, or one stream's.
+type section struct {
+	media                  []string // The m= line's fields.
+	connection, attributes string   // Whole lines.
+}
+
+// Parse reads a description, and chooses the first audio stream that we can relay.
+func Parse(body []byte) (Description, error) {
+	sections, err := split(string(body))
+	if err != nil {
+		return Description{}, err
+	}
+	var chosen Description
+	var declined []string
+	for _, stream := range sections[1:] {
+		if !chosen.Known() {
+			if chosen, err = parseStream(sections[0], stream); err != nil {
+				return Description{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+			}
+			if chosen.Known() {
+				chosen.Position = len(declined)
+				continue
+			}
+		}
+		declined = append(declined, stream.media[0]+" 0 "+stream.media[2]+" "+stream.media[3])
+	}
+	if !chosen.Known() {
+		return Description{}, ErrNoAudio
+	}
+	chosen.Declined = declined
+	return chosen, nil
+}
+
+// split sorts the lines that matter by section. pion refuses a whole description for one stream of a kind
+// that it does not know, such as T.38, and those must be declined one by one.
+func split(text string) ([]section, error) {
+	if !strings.HasPrefix(strings.TrimSpace(text), "v=0") {
+		return nil, fmt.Errorf("%w: it does not start with v=0", ErrMalformed)
+	}
+	sections := make([]section, 1, 2)
+	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\r' || r == '\n' }) {
+		last := &sections[len(sections)-1]
+		switch line = strings.TrimSpace(line); {
+		case strings.HasPrefix(line, "m="):
+			media := strings.Fields(line[2:])
+			if len(media) < 4 || len(line) > 2*maxValue || len(sections) > maxStreams {
+				return nil, fmt.Errorf("%w: a bad m= line, or more than %d", ErrMalformed, maxStreams)
+			}
+			sections = append(sections, section{media: media})
+		case strings.HasPrefix(line, "c="):
+			last.connection = line + "\r\n"
+		case strings.HasPrefix(line, "a=") && len(line) <= maxValue && needed(line[2:]):
+			last.attributes += line + "\r\n"
+		}
+	}
+	return sections, nil
+}
+
+func needed(attribute string) bool {
+	name, _, _ := strings.Cut(attribute, ":")
+	return slices.Contains([]string{"rtpmap", "fmtp", "ptime", "rtcp", "crypto"}, name) || slices.Contains(directionNames, name)
+}
+
+// parseStream returns no description for a stream that we cannot relay.
+func parseStream(session, stream section) (Description, error) {
+	profile := stream.media[2]
+	if stream.media[0] != "audio" || !slices.Contains([]string{"RTP/AVP", "RTP/AVPF", Secure, "RTP/SAVPF"}, profile) {
+		return Description{}, nil
+	}
+	var parsed pion.SessionDescription
+	if err := parsed.UnmarshalString("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\nm=" + strings.Join(stream.media, " ") + "\r\n" +
+		cmp.Or(stream.connection, session.connection) + session.attributes + stream.attributes); err != nil {
+		return Description{}, err
+	}
+	media := parsed.MediaDescriptions[0]
+	port := uint16(media.MediaName.Port.Value)
+	if port == 0 {
+		return Description{}, nil
+	}
+	if media.ConnectionInformation == nil || media.ConnectionInformation.Address == nil {
+		return Description{}, errors.New("the audio stream has no c= line")
+	}
+	codecs, err := parseCodecs(media)
+	if err != nil {
+		return Description{}, err
+	}
+	d := Description{Codecs: codecs.Shared(codecs)}
+	for _, attribute := range media.Attributes {
+		d.take(attribute, port)
+	}
+	switch ip, _ := netip.ParseAddr(media.ConnectionInformation.Address.Address); {
+	case ip.IsUnspecified():
+		d.Direction |= SendOnly // RFC 2543's hold (RFC 3264 §8.4).
+	case ip.Is4():
+		d.RTP = netip.AddrPortFrom(ip, port)
+	}
+	if profile != "RTP/AVP" {
+		d.Profile = profile
+	}
+	if strings.HasPrefix(profile, Secure) && d.Crypto.Suite == "" {
+		return Description{}, nil
+	}
+	return d, nil
+}
+
+func (d *Description) take(attribute pion.Attribute, rtpPort uint16) {
+	first, _, _ := strings.Cut(strings.TrimSpace(attribute.Value), " ")
+	n, _ := strconv.ParseUint(first, 10, 16) // An optional number that cannot be read is left out.
+	switch direction := slices.Index(directionNames, attribute.Key); {
+	case direction >= 0:
+		d.Direction = Direction(direction)
+	case attribute.Key == "ptime":
+		d.Ptime = int(n)
+	case attribute.Key == "rtcp" && uint16(n) != rtpPort+1:
+		d.RTCPPort = uint16(n)
+	case attribute.Key == "crypto" && d.Crypto.Suite == "":
+		d.Crypto, _ = parseCrypto(attribute.Value)
+	}
+}
+
+func parseCodecs(media *pion.MediaDescription) (Codecs, error) {
+	var codecs Codecs
+	for _, format := range media.MediaName.Formats {
+		number, err := strconv.ParseUint(format, 10, 7)
+		if err != nil {
+			return nil, fmt.Errorf("payload type %q is not a number below 128", format)
+		}
+		codec := Codec{Type: uint8(number), Params: attributeOf(media, "fmtp", format)}
+		name := strings.TrimSuffix(attributeOf(media, "rtpmap", format), "/1")
+		if !strings.EqualFold(name, usualNames[codec.Type]) {
+			codec.Name = name
+		}
+		if named := name != "" || codec.Type < firstDynamic && codec.Format() != ""; named && len(codecs) < maxCodecs {
+			codecs = append(codecs, codec)
+		}
+	}
+	return codecs, nil
+}
+
+func attributeOf(media *pion.MediaDescription, key, format string) string {
+	for _, attribute := range media.Attributes {
+		if number, value, _ := strings.Cut(strings.TrimSpace(attribute.Value), " "); attribute.Key == key && number == format {
+			return strings.TrimSpace(value)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,177 @@
+// Package dialog holds a SIP dialog (RFC 3261 §12) as plain data, which is all that another server needs in
+// order to resume it.
+package dialog
+
+import (
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// Dialog is our side of one dialog. Local and Remote stay as they are whoever sends a request.
+type Dialog struct {
+	CallID    string `cbor:"1,keyasint"`
+	LocalTag  string `cbor:"2,keyasint"`
+	RemoteTag string `cbor:"3,keyasint,omitempty"`
+	// Local and Remote are From or To without its tag.
+	Local  string `cbor:"4,keyasint"`
+	Remote string `cbor:"5,keyasint"`
+	Target string `cbor:"6,keyasint"`
+	// Routes are URIs, nearest hop first.
+	Routes []string `cbor:"7,keyasint,omitempty"`
+	// Seq is the CSeq of our last request.
+	Seq uint32 `cbor:"8,keyasint"`
+	// NextRemote is the lowest CSeq that a new request from the end may have (§12.2.2).
+	NextRemote uint32 `cbor:"9,keyasint,omitempty"`
+	// Ours says that we made the Call-ID, which sets the wait after a 491 (§14.1).
+	Ours bool `cbor:"10,keyasint,omitempty"`
+}
+
+// Accept returns the dialog that answering an INVITE makes (§12.1.1).
+func Accept(invite *sipgo.Request, tag string) Dialog {
+	from, to := invite.From(), invite.To()
+	d := Dialog{
+		CallID: invite.CallID().Value(), LocalTag: tag, RemoteTag: from.Params.GetOr("tag", ""),
+		Local: "<" + to.Address.String() + ">", Remote: "<" + from.Address.String() + ">",
+		Target: from.Address.String(), Routes: recordRoutes(invite), NextRemote: invite.CSeq().SeqNo + 1,
+	}
+	d.Refresh(&invite.MessageData)
+	return d
+}
+
+// Answered returns the dialog of a response to an INVITE of ours that we no longer know.
+func Answered(res *sipgo.Response) Dialog {
+	from, to := res.From(), res.To()
+	d := Dialog{
+		CallID: res.CallID().Value(), LocalTag: from.Params.GetOr("tag", ""), Seq: res.CSeq().SeqNo,
+		Local: "<" + from.Address.String() + ">", Remote: "<" + to.Address.String() + ">", Target: to.Address.String(),
+	}
+	d.Establish(res)
+	return d
+}
+
+// Establish takes the end's side from a response to our first INVITE (§12.1.2, §13.2.2.4).
+func (d *Dialog) Establish(res *sipgo.Response) {
+	d.RemoteTag, d.Routes = res.To().Params.GetOr("tag", ""), recordRoutes(res)
+	slices.Reverse(d.Routes)
+	d.Refresh(&res.MessageData)
+}
+
+// Refresh takes a new target from the Contact of a re-INVITE, an UPDATE or their 2xx, if it has one.
+func (d *Dialog) Refresh(m *sipgo.MessageData) {
+	if contact := m.Contact(); contact != nil && !contact.Address.Wildcard {
+		uri := contact.Address
+		uri.Headers = nil
+		d.Target = uri.String()
+	}
+}
+
+func recordRoutes(m sipgo.Message) []string {
+	var routes []string
+	for _, header := range m.GetHeaders("record-route") {
+		if route, ok := header.(*sipgo.RecordRouteHeader); ok {
+			routes = append(routes, route.Address.String())
+		}
+	}
+	return routes
+}
+
+// RecordRoute returns the lines that a response to the end's first INVITE repeats.
+func (d *Dialog) RecordRoute() txn.Fields { return routeFields("Record-Route", d.Routes) }
+
+func routeFields(name string, routes []string) (fields txn.Fields) {
+	for _, route := range routes {
+		fields = fields.With(name, "<"+route+">")
+	}
+	return fields
+}
+
+// NextHop returns the address to which §12.2.1.1 sends requests, if the dialog names it as an IP address.
+func (d *Dialog) NextHop(transport sip.Transport) (netip.AddrPort, bool) {
+	hop := d.Target
+	if len(d.Routes) > 0 {
+		hop = d.Routes[0]
+	}
+	uri := parseURI(hop)
+	return transport.Literal(uri.HostPort())
+}
+
+// parseURI reads a URI that the parser has already accepted once.
+func parseURI(text string) (uri sipgo.Uri) {
+	_ = sipgo.ParseUri(text, &uri)
+	return uri
+}
+
+// Next takes the CSeq of a new request.
+func (d *Dialog) Next() uint32 {
+	d.Seq++
+	return d.Seq
+}
+
+// Origin is how an end sees us.
+type Origin struct {
+	Transport sip.Transport
+	Address   netip.AddrPort
+}
+
+// Contact returns the value of our Contact header.
+func (o Origin) Contact() string {
+	if o.Transport == sip.UDP {
+		return "<sip:call@" + o.Address.String() + ">"
+	}
+	return "<sip:call@" + o.Address.String() + ";transport=" + strings.ToLower(o.Transport.String()) + ">"
+}
+
+// Request is one of our requests. Its branch follows from our tag and its CSeq, so a new owner can repeat
+// or cancel it.
+type Request struct {
+	Method sipgo.RequestMethod
+	Seq    uint32
+	// OwnBranch is for the ACK of a 2xx, which does not share its INVITE's transaction (§17.1.1.3).
+	OwnBranch   bool
+	MaxForwards int // 70, if 0.
+	txn.Content
+}
+
+// URI returns the Request-URI of our requests.
+func (d *Dialog) URI() string {
+	uri, _ := d.route()
+	return uri
+}
+
+func (d *Dialog) route() (uri string, routes []string) {
+	if len(d.Routes) > 0 && !parseURI(d.Routes[0]).UriParams.Has("lr") {
+		return d.Routes[0], append(slices.Clone(d.Routes[1:]), d.Target)
+	}
+	return d.Target, d.Routes
+}
+
+// Write returns a request in the dialog (§12.2.1.1).
+func (d *Dialog) Write(origin Origin, r Request) []byte {
+	uri, routes := d.route()
+	seq, to := strconv.FormatUint(uint64(r.Seq), 10), d.Remote
+	branch := sipgo.RFC3261BranchMagicCookie + d.LocalTag + "." + seq
+	if r.OwnBranch {
+		branch += ".a"
+	}
+	if d.RemoteTag != "" {
+		to += ";tag=" + d.RemoteTag
+	}
+	hops := "70"
+	if r.MaxForwards > 0 {
+		hops = strconv.Itoa(r.MaxForwards)
+	}
+	fields := txn.Fields("Via: SIP/2.0/"+origin.Transport.String()+" "+origin.Address.String()+";branch="+branch+";rport\r\n"+
+		"Max-Forwards: "+hops+"\r\n"+
+		"From: "+d.Local+";tag="+d.LocalTag+"\r\n"+
+		"To: "+to+"\r\n"+
+		"Call-ID: "+d.CallID+"\r\n"+
+		"CSeq: "+seq+" "+string(r.Method)+"\r\n") + routeFields("Route", routes)
+	return txn.Write(string(r.Method)+" "+uri+" SIP/2.0", fields, r.Content)
+}

@@ -1,0 +1,55 @@
+package txn
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+)
+
+// Server is a request that we answer (§17.2), with all that its responses need.
+type Server struct {
+	Flow sip.Flow `cbor:"1,keyasint"`
+	Seq  uint32   `cbor:"2,keyasint"`
+	// Echo holds the Via, From, Call-ID and CSeq lines that every response repeats.
+	Echo string `cbor:"3,keyasint"`
+	To   string `cbor:"4,keyasint"`
+	// Status is that of the last response; 0 before the first.
+	Status int `cbor:"5,keyasint,omitempty"`
+	Timer  `cbor:"6,keyasint,omitzero"`
+}
+
+// Accept begins the transaction of a request that came on flow. Responses add tag to a To that has none.
+func Accept(req *sipgo.Request, flow sip.Flow, tag string) Server {
+	var echo Fields
+	for _, via := range sip.Vias(req, flow) {
+		echo = echo.With("Via", via)
+	}
+	echo = echo.With("From", req.From().Value()).With("Call-ID", req.CallID().Value()).With("CSeq", req.CSeq().Value())
+	to := req.To().Value()
+	if !req.To().Params.Has("tag") {
+		to += ";tag=" + tag
+	}
+	return Server{Flow: flow, Seq: req.CSeq().SeqNo, Echo: string(echo), To: to}
+}
+
+// Response writes the response with the transaction's Status.
+func (s *Server) Response(content Content) []byte {
+	return Write(StatusLine(s.Status), Fields(s.Echo).With("To", s.To), content)
+}
+
+// Final reports whether the final response has been given.
+func (s *Server) Final() bool { return s.Status >= sipgo.StatusOK }
+
+// Accepted reports whether the final response was a 2xx.
+func (s *Server) Accepted() bool { return s.Status/100 == 2 }
+
+// AwaitAck repeats an INVITE's response until the user has its ACK or PRACK. Only a refusal is left to a
+// reliable transport (§17.2.1, §13.3.1.4, RFC 3262 §3).
+func (s *Server) AwaitAck(now time.Time) {
+	s.Timer = startTimer(now, s.Flow.Transport == sip.UDP || s.Status < 300)
+}
+
+// Tick says what is due.
+func (s *Server) Tick(now time.Time) Action { return s.tick(now, T2) }

@@ -44,12 +44,14 @@ func (c *call) spec(l *leg) media.Spec {
 		spec.Mute, spec.SRTP = true, media.SRTP{}
 		return spec
 	}
-	peer := c.peer(l)
+	peer, accepted := c.peer(l), l.accepts()
+	if len(accepted) > 0 {
+		spec.ClockRate = accepted[0].ClockRate()
+	}
 	if peer != nil && ready(peer) {
 		spec.Peer = peer.Anchor
 	}
 	if waits := peer == nil || peer.Holding; waits && l.State == up && !spec.Mute {
-		accepted := l.accepts()
 		if i := slices.IndexFunc(accepted, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
 			spec.Music = media.Music{On: true, Name: c.Music, PayloadType: accepted[i].Type}
 		}
@@ -61,9 +63,6 @@ func (c *call) spec(l *leg) media.Spec {
 // end cannot have, is not refused, because a phone behind NAT may innocently share a private address with a
 // server. Its audio goes only to where its own packets come from.
 func (s *step) hear(l *leg, d sdp.Description) {
-	if d.RTP != l.Heard.RTP && l.Heard.Known() {
-		l.Learnt.Source = netip.AddrPort{}
-	}
 	ip := d.RTP.Addr()
 	possible := ip.IsGlobalUnicast() || ip.IsLoopback() && l.Flow.Remote.Addr().IsLoopback()
 	l.Heard, l.Misaimed = d, d.RTP.IsValid() && (!possible || s.inside(d.RTP) || s.inside(d.RTCP()))

@@ -2,6 +2,7 @@ package sdp
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -35,6 +36,14 @@ func (c Codec) Format() string {
 		return c.Name
 	}
 	return usualNames[c.Type]
+}
+
+// ClockRate returns the rate of the codec's RTP timestamps, or 0 if its name gives none.
+func (c Codec) ClockRate() uint32 {
+	_, rest, _ := strings.Cut(c.Format(), "/")
+	digits, _, _ := strings.Cut(rest, "/")
+	rate, _ := strconv.ParseUint(digits, 10, 32)
+	return uint32(rate)
 }
 
 // Is reports whether two codecs are the same, whatever their numbers.

@@ -11,7 +11,10 @@ import (
 const DefaultSuite = "AES_CM_128_HMAC_SHA1_80"
 
 // keyLengths gives the bytes of master key and salt for each suite that the relay knows.
-var keyLengths = map[string]int{DefaultSuite: 30, "AES_CM_128_HMAC_SHA1_32": 30}
+var keyLengths = map[string]int{
+	DefaultSuite: 30, "AES_CM_128_HMAC_SHA1_32": 30, "AES_256_CM_HMAC_SHA1_80": 46, "AES_256_CM_HMAC_SHA1_32": 46,
+	"AEAD_AES_128_GCM": 28, "AEAD_AES_256_GCM": 44,
+}
 
 // Crypto is one SDES attribute (RFC 4568). An empty Suite means plain RTP.
 type Crypto struct {

@@ -155,6 +155,7 @@ func (j *judge) report() *Report {
 		}
 	}
 	r.Void, r.Problems, r.Notes, r.Traffic, r.Lab = j.voids, j.observed.Problems, j.observed.Notes, j.traffic, j.lab
+	r.Usage = j.observed.Usage
 	switch {
 	case len(r.Void) > 0 && len(r.Problems) == 0:
 		r.Verdict = Void

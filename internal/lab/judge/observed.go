@@ -27,6 +27,7 @@ type Observed struct {
 	Takeovers      []cluster.Takeover `json:"takeovers"`
 	DoubleBindings []string           `json:"double_bindings"` // Contacts with more than one live binding.
 
+	Usage    []Usage  `json:"usage"`
 	NotRun   []string `json:"not_run"`
 	Problems []string `json:"problems"` // Each fails the run, such as a node that exited by itself.
 	Notes    []string `json:"notes"`
@@ -45,6 +46,13 @@ type Fault struct {
 	Stopped []ident.NodeName `json:"stopped,omitempty"`
 	// Probed is the number of registrations that its nodes held, if their phones were to be called.
 	Probed int `json:"probed,omitempty"`
+}
+
+// Usage is what a process of the run used. For a node, it is that of its last process.
+type Usage struct {
+	Process string  `json:"process"`
+	CPU     float64 `json:"cpu_s"`
+	PeakMB  int     `json:"peak_mb"`
 }
 
 // Isolation is a stretch in which a server certainly could not renew its lease.

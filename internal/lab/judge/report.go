@@ -42,6 +42,7 @@ type Report struct {
 	Faults    []*FaultReport              `json:"faults"`
 	Traffic   Traffic                     `json:"traffic"`
 	Lab       Lab                         `json:"lab"`
+	Usage     []Usage                     `json:"usage,omitempty"`
 }
 
 // Result is one figure against its limit.

@@ -96,12 +96,12 @@ func (c *checker) figures(field string, limits map[Figure]float64, known []Figur
 func (s *Scenario) checkCluster(c *checker) {
 	within(c, "servers", s.Servers, 1, MaxServers)
 	c.skew("server_skew", s.ServerSkew)
-	within(c, "store_members", s.StoreMembers, 1, 7)
+	oneOf(c, "store_members", s.StoreMembers, 1, 3, 5)
 	oneOf(c, "store_placement", s.StorePlacement, Shared, Separate)
 	c.require(s.StorePlacement == Separate || s.StoreMembers <= s.Servers, "store_members",
 		"is %d, but shared members need as many servers, and there are %d", s.StoreMembers, s.Servers)
 	oneOf(c, "addresses", s.Addresses, Floating, Fixed)
-	within(c, "lease_ms", s.Lease, 10, 60_000)
+	within(c, "lease_ms", s.Lease, 20, 3000)
 	within(c, "network.sites", s.Network.Sites, 1, max(1, s.Servers))
 	within(c, "network.cluster_rtt_ms", s.Network.ClusterRTT, 0, 10_000)
 	ordered(c, "network.endpoint_rtt_ms", s.Network.EndpointRTT, 0, 10_000)

@@ -58,7 +58,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 	}
 	for _, tc := range []struct{ old, bad, cause string }{
 		{"phones: 60000", "fones: 60000", "fones"},
-		{"phones: 60000", "phones: many", "many"},
+		{"phones: 60000", "phones: many", "whole number"},
 		{"nat_share: 0.9", "nat_share: 90", "nat_share is 90"},
 		{"nat_share: 0.9", "nat_share: .nan", "nat_share is NaN"},
 		{"udp: 0.7", "udp: 0.2", "transports adds up to 0.5"},

@@ -1,0 +1,165 @@
+// Package harness runs a scenario on one machine: it starts the nodes and the endpoints, injects the faults,
+// and gives the judge what it saw.
+package harness
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/lab/endpoint"
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/observer"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/site"
+	"stayline/internal/lab/trace"
+	"stayline/internal/localcluster"
+)
+
+// Options describe a run.
+type Options struct {
+	Scenario *scenario.Scenario
+	Dir      string // An empty folder for the cluster, the logs and observed.json.
+	Binary   string // The stayline that the nodes run.
+	Self     string // The stayline that the endpoints run.
+	// Loopback, a /15 in 127.0.0.0/8, puts the nodes and endpoints there, where no network fault can be run.
+	// If it is unset, the process must have been started through network.Isolate.
+	Loopback netip.Prefix
+	Watcher  Watcher
+}
+
+// Watcher is told how a run goes. Its methods are called from several goroutines.
+type Watcher interface {
+	// Ready says that the cluster is provisioned.
+	Ready(cluster *localcluster.Cluster)
+	// Fault says that a fault has begun, or ended.
+	Fault(plan scenario.Fault, fault judge.Fault, ended bool)
+	// Second gives the endpoints' progress, summed over the shares. at is counted like at_s.
+	Second(at time.Duration, progress trace.Progress)
+}
+
+type harness struct {
+	Options
+	population  *scenario.Population
+	network     *network.Network // Nil on loopback.
+	cluster     *localcluster.Cluster
+	client      *api.Client
+	layout      *site.Layout
+	nodes       []*node
+	observer    *observer.Observer
+	shares      *shares
+	runStart    time.Time
+	background  sync.WaitGroup
+	disksCopied chan struct{}
+
+	// mu orders every change to the nodes and the network, and guards what follows.
+	mu       sync.Mutex
+	observed judge.Observed
+	faults   map[string]*fault
+	cuts     []*network.Cut
+	source   *node // Whom the lab asks about the cluster.
+}
+
+// Run returns the judge's report. An error means that there was no run to judge.
+func Run(ctx context.Context, options Options) (*judge.Report, error) {
+	began, s := time.Now(), options.Scenario
+	h := &harness{Options: options, population: scenario.Populate(s), faults: map[string]*fault{}, disksCopied: make(chan struct{})}
+	h.observed.NotRun = endpoint.Unsupported(s)
+	if !h.Loopback.IsValid() {
+		if err := h.buildNetwork(ctx); err != nil {
+			return judge.Blank(s, fmt.Sprintf("the lab's network cannot be built on this machine: %v", err)), nil
+		}
+		defer h.network.Close()
+	}
+	defer h.stopNodes()
+	if err := h.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	h.Watcher.Ready(h.cluster)
+	events, err := h.play(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h.stopNodes()
+	observed, err := json.Marshal(h.observed)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(filepath.Join(h.Dir, "observed.json"), observed, 0o644); err != nil {
+		return nil, err
+	}
+	report := judge.Judge(s, &h.observed, events)
+	report.Wall = time.Since(began).Round(time.Second).Seconds()
+	return report, nil
+}
+
+// play runs the endpoints and the faults, and returns the endpoints' events.
+func (h *harness) play(ctx context.Context) (events []trace.Event, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.source = h.chooseSource(nil)
+	if h.observer, err = observer.Start(ctx, h.ask()); err != nil {
+		return nil, err
+	}
+	start := time.Now().Add(shareStartup(h.Scenario))
+	h.runStart = start.Add(h.Scenario.Warmup.Duration())
+	h.observed.Start, h.observed.Shares = trace.At(start), len(h.layout.Shares)
+	if h.shares, err = h.startShares(ctx, start); err != nil {
+		return nil, err
+	}
+	playing, over := context.WithCancel(ctx)
+	h.background.Go(func() { h.showProgress(playing) })
+	h.background.Go(func() { h.copyDisks(playing) })
+	h.scheduleFaults(ctx, playing)
+	events, err = h.shares.wait()
+	over()
+	h.background.Wait()
+	if err != nil || ctx.Err() != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	h.restoreMajority(ctx)
+	final := judge.Observed{Start: h.observed.Start}
+	h.observer.Finish(ctx, h.client, h.Scenario, &final)
+	h.record(func(o *judge.Observed) {
+		o.History, o.Records, o.LiveCalls, o.Takeovers = final.History, final.Records, final.LiveCalls, final.Takeovers
+		o.DoubleBindings, o.Problems = final.DoubleBindings, append(o.Problems, final.Problems...)
+	})
+	return events, ctx.Err()
+}
+
+func (h *harness) record(change func(*judge.Observed)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change(&h.observed)
+}
+
+func (h *harness) notRun(format string, args ...any) {
+	h.record(func(o *judge.Observed) { o.NotRun = append(o.NotRun, fmt.Sprintf(format, args...)) })
+}
+
+func (h *harness) showProgress(ctx context.Context) {
+	// Half a second after the shares have logged theirs.
+	for at := -h.Scenario.Warmup.Duration().Truncate(time.Second); sleepUntil(ctx, h.runStart.Add(at+time.Second/2)); at += time.Second {
+		h.Watcher.Second(at, h.shares.progress())
+	}
+}
+
+// sleepUntil reports whether the time came before ctx ended.
+func sleepUntil(ctx context.Context, at time.Time) bool {
+	select {
+	case <-time.After(time.Until(at)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func now() trace.Time { return trace.At(time.Now()) }

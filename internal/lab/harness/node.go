@@ -1,0 +1,220 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/config"
+	"stayline/internal/ident"
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/slowdisk"
+	"stayline/internal/lab/trace"
+)
+
+// node is one node of the cluster and the machine under it. harness.mu guards what changes.
+type node struct {
+	config.Node
+	host network.Host
+	site int
+	disk *slowdisk.Disk // Nil unless the scenario slows a disk.
+
+	process    *process // The latest.
+	pauses     int
+	draining   bool
+	poweredOff bool
+	reconnect  func() error // Ends the cut of a machine loss.
+	isolated   trace.Time   // Since when it cannot have renewed a lease; zero if it can.
+}
+
+type process struct {
+	cmd    *exec.Cmd
+	exited chan struct{}
+	ended  atomic.Bool // The lab has ended it, or it has ended by itself.
+}
+
+func (n *node) running() bool { return n.process != nil && !n.process.ended.Load() }
+
+// live reports whether no fault keeps the node from its work.
+func (n *node) live() bool { return n.running() && n.isolated == 0 && !n.draining }
+
+// start needs harness.mu. It does nothing if the node is running.
+func (h *harness) start(n *node) error {
+	if n.running() {
+		return nil
+	}
+	if n.process != nil {
+		<-n.process.exited
+	}
+	if err := h.powerOn(n); err != nil {
+		return err
+	}
+	cmd, err := h.cluster.Command(h.Binary, n.Name)
+	if err != nil {
+		return err
+	}
+	defer cmd.Stderr.(io.Closer).Close()
+	if h.network == nil {
+		err = cmd.Start()
+	} else {
+		err = h.network.Start(n.host, cmd)
+	}
+	if err != nil {
+		return err
+	}
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	n.process, n.pauses, n.draining = p, 0, false
+	go func() {
+		_ = cmd.Wait()
+		expected := p.ended.Swap(true)
+		close(p.exited)
+		if expected {
+			return
+		}
+		h.record(func(o *judge.Observed) {
+			o.Problems = append(o.Problems, fmt.Sprintf("%s ended by itself (%v); see %s", n.Name, cmd.ProcessState, h.cluster.LogFile(n.Name)))
+		})
+	}()
+	return nil
+}
+
+func (h *harness) powerOn(n *node) error {
+	if h.network == nil || !n.poweredOff {
+		return nil
+	}
+	var fixed []netip.Addr
+	if n.Addresses.Mode == config.ModeFixed {
+		fixed = n.Addresses.Own
+	}
+	if err := h.network.Boot(n.host, fixed); err != nil {
+		return err
+	}
+	n.poweredOff = false
+	if n.reconnect != nil {
+		return n.reconnect()
+	}
+	return nil
+}
+
+// end signals the process, and no longer counts its exit as a problem.
+func (n *node) end(signal syscall.Signal) {
+	if n.process != nil {
+		n.process.ended.Store(true)
+		_ = n.process.cmd.Process.Signal(signal) // Fails only if it is gone already.
+	}
+}
+
+// freeze returns once every thread has stopped.
+func freeze(nodes []*node) {
+	for _, n := range nodes {
+		n.pauses++
+		_ = n.process.cmd.Process.Signal(unix.SIGSTOP)
+	}
+	for _, n := range nodes {
+		_ = unix.Waitid(unix.P_PID, n.process.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	}
+}
+
+func thaw(nodes []*node) {
+	for _, n := range nodes {
+		if n.pauses = max(0, n.pauses-1); n.pauses == 0 {
+			_ = n.process.cmd.Process.Signal(unix.SIGCONT)
+		}
+	}
+}
+
+// stopNodes may be called twice.
+func (h *harness) stopNodes() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, n := range h.nodes {
+		n.end(unix.SIGKILL)
+	}
+	for _, n := range h.nodes {
+		if n.process != nil {
+			<-n.process.exited
+			state := n.process.cmd.ProcessState
+			h.observed.Usage = append(h.observed.Usage, usage(string(n.Name), state))
+		}
+		if n.disk != nil {
+			_ = n.disk.Unmount() // It also goes with the lab's mount namespace.
+		}
+		h.endIsolation(n, now())
+	}
+	h.nodes = nil
+}
+
+// restoreMajority starts dead members if the scenario left too few for the records to be read.
+func (h *harness) restoreMajority(ctx context.Context) {
+	var started []*node
+	err := h.change(func() error {
+		if slices.ContainsFunc(h.nodes, h.hasMajority) {
+			return nil
+		}
+		h.observed.Notes = append(h.observed.Notes, "the faults left no majority, so the dead nodes were started to read the records")
+		started = slices.DeleteFunc(slices.Clone(h.nodes), (*node).running)
+		return h.startAll(started)
+	})
+	if err != nil || len(started) == 0 {
+		return
+	}
+	h.avoid(ctx, nil)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for h.ask().Ready(ctx) != nil && sleepUntil(ctx, time.Now().Add(time.Second)) {
+	}
+}
+
+// chooseSource needs harness.mu. It prefers the last nodes, which carry the fewest calls.
+func (h *harness) chooseSource(victims []*node) *node {
+	best, bestRank := h.nodes[0], -1
+	for _, n := range h.nodes {
+		rank := 0
+		for _, good := range []bool{n.running(), !slices.Contains(victims, n), n.live(), n == h.source, !n.Server} {
+			if rank *= 2; good {
+				rank++
+			}
+		}
+		if rank >= bestRank {
+			best, bestRank = n, rank
+		}
+	}
+	return best
+}
+
+// avoid moves the lab's questions and the history's stream away from nodes that a fault is about to hit.
+func (h *harness) avoid(ctx context.Context, victims []*node) {
+	h.mu.Lock()
+	before := h.source
+	h.source = h.chooseSource(victims)
+	moved := h.source != before
+	h.mu.Unlock()
+	if moved {
+		h.observer.Follow(ctx, h.ask())
+	}
+}
+
+// ask returns a client for a node that no fault has hit.
+func (h *harness) ask() *api.Client {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.client.At(h.source.Endpoint.For(ident.Admin).String())
+}
+
+func names(nodes []*node) []ident.NodeName {
+	list := make([]ident.NodeName, len(nodes))
+	for i, n := range nodes {
+		list[i] = n.Name
+	}
+	return list
+}

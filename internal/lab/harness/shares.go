@@ -1,0 +1,164 @@
+package harness
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/lab/endpoint"
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+)
+
+const (
+	callsPerShare = 1000
+	// connectionsPerShare leaves room under a limit of 20,000 open files for tenants of uneven size.
+	connectionsPerShare = 8000
+	// shareNiceness puts the endpoints behind the nodes, whose leases must not suffer from the lab's own load.
+	shareNiceness = 3
+	// overtime is how long after settling a share may take to end.
+	overtime = 30 * time.Second
+)
+
+func shareCount(s *scenario.Scenario) int {
+	connections := float64(s.Phones) * (1 - s.Transports.UDP) * (1 + s.SecondFlowShare)
+	count := max((s.ConcurrentCalls+callsPerShare-1)/callsPerShare, 1+int(connections/connectionsPerShare))
+	return min(count, s.Tenants, network.MaxShares)
+}
+
+// shareStartup is the time that the shares get to build their endpoints before the warm-up.
+func shareStartup(s *scenario.Scenario) time.Duration {
+	return time.Second + time.Duration(s.Phones)*20*time.Microsecond
+}
+
+// shares are the processes that play the endpoints.
+type shares struct {
+	group  *errgroup.Group
+	events [][]trace.Event
+
+	mu     sync.Mutex
+	orders []*json.Encoder
+	latest []trace.Progress
+}
+
+func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, error) {
+	scenarioFile, err := h.writeYAML("scenario.yaml", h.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	layoutFile, err := h.writeYAML("layout.yaml", h.layout)
+	if err != nil {
+		return nil, err
+	}
+	count := len(h.layout.Shares)
+	s := &shares{events: make([][]trace.Event, count), latest: make([]trace.Progress, count)}
+	s.group, ctx = errgroup.WithContext(ctx)
+	for share := range count {
+		cmd := exec.CommandContext(ctx, h.Self, "lab", "share", scenarioFile, "--layout", layoutFile,
+			"--share", strconv.Itoa(share), "--start", start.Format(time.RFC3339Nano), "--log", "-", "--orders")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+		orders, err := cmd.StdinPipe()
+		if err != nil {
+			return nil, err
+		}
+		s.orders = append(s.orders, json.NewEncoder(orders))
+		s.group.Go(func() error {
+			if err := h.runShare(s, share, cmd, start.Add(h.Scenario.Length()+overtime)); err != nil {
+				return fmt.Errorf("share %d of the endpoints: %w", share, err)
+			}
+			return nil
+		})
+	}
+	return s, nil
+}
+
+func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Time) error {
+	log, err := os.Create(filepath.Join(h.Dir, fmt.Sprintf("share%d.log", share)))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer time.AfterFunc(time.Until(deadline), func() { _ = cmd.Process.Signal(unix.SIGQUIT) }).Stop()
+	// The system call gives 20 less the niceness. Lowering a priority is always allowed.
+	if own, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PGRP, cmd.Process.Pid, 20-own+shareNiceness)
+	}
+	readErr := s.read(share, io.TeeReader(output, log))
+	_ = output.Close()
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("%w: %.4000s", err, complaints.Bytes())
+	}
+	h.record(func(o *judge.Observed) {
+		o.Usage = append(o.Usage, usage(fmt.Sprint("share", share), cmd.ProcessState))
+	})
+	return readErr
+}
+
+func (s *shares) read(share int, log io.Reader) error {
+	for event, err := range trace.Read(log) {
+		if err != nil {
+			return err
+		}
+		s.events[share] = append(s.events[share], event)
+		if event.Progress != nil {
+			s.mu.Lock()
+			s.latest[share] = *event.Progress
+			s.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+func (s *shares) order(share int, order endpoint.Order) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.orders[share].Encode(order) // The judge notices probes that were never made.
+}
+
+func (s *shares) progress() (sum trace.Progress) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.latest {
+		sum = trace.Progress{
+			Phones: sum.Phones + p.Phones, Registered: sum.Registered + p.Registered, Ringing: sum.Ringing + p.Ringing,
+			Talking: sum.Talking + p.Talking, Started: sum.Started + p.Started, Refused: sum.Refused + p.Refused, Lost: sum.Lost + p.Lost,
+			Sent: sum.Sent + p.Sent, Received: sum.Received + p.Received, Drops: sum.Drops + p.Drops,
+			AudioLate: max(sum.AudioLate, p.AudioLate), SignalLate: max(sum.SignalLate, p.SignalLate),
+		}
+	}
+	return sum
+}
+
+func (s *shares) wait() ([]trace.Event, error) {
+	err := s.group.Wait()
+	return slices.Concat(s.events...), err
+}
+
+func usage(name string, state *os.ProcessState) judge.Usage {
+	peakKB := state.SysUsage().(*syscall.Rusage).Maxrss
+	return judge.Usage{Process: name, CPU: (state.UserTime() + state.SystemTime()).Round(time.Millisecond).Seconds(), PeakMB: int(peakKB >> 10)}
+}

@@ -1,0 +1,78 @@
+// Package site says where a scenario runs, and runs one share of its endpoints there.
+package site
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"time"
+
+	"stayline/internal/directory"
+	"stayline/internal/lab/endpoint"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/yamlfile"
+)
+
+// Layout is the file that every machine of a run reads.
+type Layout struct {
+	// Servers has the service addresses that each server starts with, in the order of server_skew.
+	Servers [][]netip.Addr `yaml:"servers"`
+	// Shares has a network for each share of the endpoints, in which its machine can bind every address.
+	Shares []netip.Prefix `yaml:"shares"`
+	// TLSCA is a file with the roots of the servers' SIP certificate, which is for TLSName.
+	TLSCA   string `yaml:"tls_ca,omitempty"`
+	TLSName string `yaml:"tls_name,omitempty"`
+}
+
+// Load reads a layout, and checks that it fits the scenario.
+func Load(path string, s *scenario.Scenario) (*Layout, error) {
+	layout := &Layout{}
+	source, err := yamlfile.Load(path, layout)
+	if err != nil {
+		return nil, err
+	}
+	if len(layout.Servers) != s.Servers {
+		return nil, source.At("servers", fmt.Sprintf("%d servers are listed, and the scenario has %d", len(layout.Servers), s.Servers))
+	}
+	for i, addresses := range layout.Servers {
+		if len(addresses) == 0 {
+			return nil, source.At(fmt.Sprint("servers.", i), "list at least one service address for each server")
+		}
+	}
+	if len(layout.Shares) == 0 {
+		return nil, source.At("shares", "list a network for each share of the endpoints, such as 100.64.0.0/16")
+	}
+	for i, network := range layout.Shares {
+		if !network.Addr().Is4() || network.Bits() > 22 {
+			return nil, source.At(fmt.Sprint("shares.", i), "a share needs an IPv4 network of /22 or wider")
+		}
+	}
+	return layout, nil
+}
+
+// Directory returns what the cluster must be provisioned with.
+func (l *Layout) Directory(s *scenario.Scenario) directory.File {
+	population := scenario.Populate(s)
+	return population.Directory(endpoint.TrunkHosts(population, l.Shares), l.Servers)
+}
+
+// Play runs one share of the endpoints from start, the beginning of the warm-up, until they have settled.
+func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, start time.Time, log io.Writer, orders <-chan endpoint.Order) error {
+	config := endpoint.Config{
+		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Servers, Nets: l.Shares,
+		Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
+	}
+	if l.TLSCA != "" {
+		roots, err := os.ReadFile(l.TLSCA)
+		if err != nil {
+			return err
+		}
+		if config.Roots = x509.NewCertPool(); !config.Roots.AppendCertsFromPEM(roots) {
+			return fmt.Errorf("%s holds no certificate in PEM", l.TLSCA)
+		}
+	}
+	return endpoint.Run(ctx, config)
+}

@@ -86,7 +86,7 @@ func (h *harness) plan() ([]config.Node, error) {
 			if s.Addresses == scenario.Fixed {
 				node.Addresses.Mode = config.ModeFixed
 			}
-			h.layout.Servers = append(h.layout.Servers, node.Addresses.Own)
+			h.layout.Servers = append(h.layout.Servers, site.Server{Name: node.Name, Addresses: node.Addresses.Own})
 		}
 	}
 	return nodes, writeCertificate(sip.TLSCert, sip.TLSKey)

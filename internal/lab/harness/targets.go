@@ -110,10 +110,10 @@ func (h *harness) rank(plan scenario.Fault, status []api.Node) (ranked []ident.N
 			leader = h.node(n.Name)
 		}
 	}
-	calls, holders := h.observer.Calls(), h.observer.Holders()
+	calls, holders, addresses := h.observer.Calls(), h.observer.Holders(), h.layout.Addresses()
 	servers := by(where(func(n *node) bool { return n.Server }), calls)
 	followers := by(where(func(n *node) bool { return n.Member && n != leader }), calls)
-	holderOf := func(trunk int) ident.NodeName { return holders[h.population.Trunks[trunk].Address(h.layout.Servers)] }
+	holderOf := func(trunk int) ident.NodeName { return holders[h.population.Trunks[trunk].Address(addresses)] }
 
 	count = max(1, plan.Count)
 	switch plan.Target {

@@ -28,8 +28,9 @@ func (l *Layout) ProbeOrder(fault scenario.Fault, addresses []netip.Addr, share 
 
 // PhonesAt counts the phones that first connect to the addresses.
 func (l *Layout) PhonesAt(population *scenario.Population, addresses []netip.Addr) (count int) {
+	servers := l.Addresses()
 	for _, phone := range population.Phones {
-		if slices.Contains(addresses, phone.Address(l.Servers)) {
+		if slices.Contains(addresses, phone.Address(servers)) {
 			count++
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stayline/internal/directory"
+	"stayline/internal/ident"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/yamlfile"
@@ -18,13 +19,28 @@ import (
 
 // Layout is the file that every machine of a run reads.
 type Layout struct {
-	// Servers has the service addresses that each server starts with, in the order of server_skew.
-	Servers [][]netip.Addr `yaml:"servers"`
+	// Servers are in the order of server_skew.
+	Servers []Server `yaml:"servers"`
 	// Shares has a network for each share of the endpoints, in which its machine can bind every address.
 	Shares []netip.Prefix `yaml:"shares"`
 	// TLSCA is a file with the roots of the servers' SIP certificate, which is for TLSName.
 	TLSCA   string `yaml:"tls_ca,omitempty"`
 	TLSName string `yaml:"tls_name,omitempty"`
+}
+
+// Server is a node, and the service addresses that it starts with.
+type Server struct {
+	Name      ident.NodeName `yaml:"name"`
+	Addresses []netip.Addr   `yaml:"addresses"`
+}
+
+// Addresses returns the service addresses of each server.
+func (l *Layout) Addresses() [][]netip.Addr {
+	addresses := make([][]netip.Addr, len(l.Servers))
+	for i, server := range l.Servers {
+		addresses[i] = server.Addresses
+	}
+	return addresses
 }
 
 // Load reads a layout, and checks that it fits the scenario.
@@ -37,9 +53,9 @@ func Load(path string, s *scenario.Scenario) (*Layout, error) {
 	if len(layout.Servers) != s.Servers {
 		return nil, source.At("servers", fmt.Sprintf("%d servers are listed, and the scenario has %d", len(layout.Servers), s.Servers))
 	}
-	for i, addresses := range layout.Servers {
-		if len(addresses) == 0 {
-			return nil, source.At(fmt.Sprint("servers.", i), "list at least one service address for each server")
+	for i, server := range layout.Servers {
+		if server.Name == "" || len(server.Addresses) == 0 {
+			return nil, source.At(fmt.Sprint("servers.", i), "give each server its name and at least one service address")
 		}
 	}
 	if len(layout.Shares) == 0 {
@@ -56,13 +72,13 @@ func Load(path string, s *scenario.Scenario) (*Layout, error) {
 // Directory returns what the cluster must be provisioned with.
 func (l *Layout) Directory(s *scenario.Scenario) directory.File {
 	population := scenario.Populate(s)
-	return population.Directory(endpoint.TrunkHosts(population, l.Shares), l.Servers)
+	return population.Directory(endpoint.TrunkHosts(population, l.Shares), l.Addresses())
 }
 
 // Play runs one share of the endpoints from start, the beginning of the warm-up, until they have settled.
 func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, start time.Time, log io.Writer, orders <-chan endpoint.Order) error {
 	config := endpoint.Config{
-		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Servers, Nets: l.Shares,
+		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Addresses(), Nets: l.Shares,
 		Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
 	}
 	if l.TLSCA != "" {

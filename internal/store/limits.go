@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -32,10 +33,14 @@ func (t Txn) Size() (ops, bytes int) {
 	return len(t.If) + len(t.Then) + len(t.Reads), bytes
 }
 
-// Check returns an ErrInvalid if the transaction is too large, or writes an empty key or one key twice.
+// Check returns an ErrInvalid if the transaction is too large, names an empty key or writes one key twice.
 func (t Txn) Check() error {
 	if ops, bytes := t.Size(); ops > MaxOps || bytes > MaxBytes {
 		return fmt.Errorf("%w: %d operations and %d bytes, but the limits are %d and %d", ErrInvalid, ops, bytes, MaxOps, MaxBytes)
+	}
+	if slices.ContainsFunc(t.If, func(c Cond) bool { return c.Key == "" }) ||
+		slices.ContainsFunc(t.Reads, func(q Query) bool { return q.Key == "" && !q.Prefix }) {
+		return fmt.Errorf("%w: an empty key", ErrInvalid)
 	}
 	written := make(map[string]bool, len(t.Then))
 	for _, op := range t.Then {

@@ -101,5 +101,9 @@ type Client interface {
 	History(ctx context.Context, prefix string, from Revision, each func(Entry) error) error
 }
 
+// ForkPrefix has a key for each time that the store's history began anew: at its founding, and whenever an operator
+// forced one member to go on alone. The value is the last Revision shared with the history before.
+const ForkPrefix = "fork/"
+
 // WriterKey counts an incarnation's batches of writes. Deleting it fences the incarnation.
 func WriterKey(writer ident.Incarnation) string { return fmt.Sprintf("writer/%016x", uint64(writer)) }

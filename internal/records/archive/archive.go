@@ -1,0 +1,152 @@
+// Package archive keeps the call records on every member's disk, and reads them from any node.
+//
+// Records are ordered by the store revision that wrote them. An archive is described by one number, stored with
+// its rows: it holds every record up to that revision. A record leaves the store once a majority say so, and an
+// archive that finds itself behind what has left copies the difference from another.
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/records"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/probe"
+)
+
+const (
+	collectEvery = 100 * time.Millisecond
+	peerPatience = time.Second
+)
+
+// Config describes one member's archive.
+type Config struct {
+	Store   *etcd.Client
+	DataDir string
+	// Retention, if set, deletes the records that ended longer ago and that every sink has taken.
+	Retention time.Duration
+	Sinks     []Sink
+	Log       *slog.Logger
+}
+
+// Archive implements member.Archive.
+type Archive struct {
+	config Config
+	client *etcd.Client
+	db     *database
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	// turn is held by the one goroutine that adds rows.
+	turn chan struct{}
+	// held is nil until the database has been read. It may be ahead of the stored one by revisions that wrote no record.
+	held atomic.Pointer[holding]
+}
+
+// holding says that an archive has, on disk, every record up to a revision of one of the store's histories.
+type holding struct {
+	Fork string         `cbor:"1,keyasint"`
+	Rev  store.Revision `cbor:"2,keyasint"`
+}
+
+const (
+	askHolding probe.Method[struct{}, holding]           = "/records/holding"
+	askCopy    probe.Method[place, copied]               = "/records/copy"
+	askList    probe.Method[records.Query, records.Page] = "/records/list"
+)
+
+// Start runs the archive until ctx ends or Close is called. A disk that fails is logged and tried again.
+func Start(ctx context.Context, config Config) (*Archive, error) {
+	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+		return nil, err
+	}
+	db, err := openDatabase(filepath.Join(config.DataDir, "records.db"))
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{config: config, client: config.Store, db: db, turn: make(chan struct{}, 1)}
+	ctx, a.cancel = context.WithCancel(ctx)
+	a.repeat(ctx, "archive", collectEvery, (&trimmer{Archive: a}).collectAndTrim)
+	for _, sink := range config.Sinks {
+		a.repeat(ctx, sink.Name(), exportEvery, (&exporter{Archive: a, sink: sink}).export)
+	}
+	if config.Retention > 0 {
+		a.repeat(ctx, "retention", min(expireEvery, config.Retention), a.expire)
+	}
+	return a, nil
+}
+
+// Close waits for the archive's work to stop.
+func (a *Archive) Close() {
+	a.cancel()
+	a.tasks.Wait()
+	for _, sink := range a.config.Sinks {
+		sink.Close()
+	}
+	if err := a.db.close(); err != nil {
+		a.config.Log.Warn("closing the archive of call records", "err", err)
+	}
+}
+
+// repeat runs a task again and again, less often while it fails.
+func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, task func(context.Context) error) {
+	const maxPause, logEvery = 5 * time.Second, time.Minute
+	a.tasks.Go(func() {
+		var logged time.Time
+		for pause := time.Duration(0); store.Pause(ctx, pause); {
+			err := task(ctx)
+			if err == nil || ctx.Err() != nil {
+				pause, logged = every, time.Time{}
+				failing.WithLabelValues(name).Set(0)
+				continue
+			}
+			pause = max(every, min(pause*3/2, maxPause))
+			failing.WithLabelValues(name).Set(1)
+			if time.Since(logged) > logEvery {
+				logged = time.Now()
+				a.config.Log.Warn("call records wait", "task", name, "err", err)
+			}
+		}
+	})
+}
+
+// Serve implements member.Archive.
+func (a *Archive) Serve(mux *http.ServeMux) {
+	askHolding.Serve(mux, func(context.Context, struct{}) (holding, error) { return a.holding() })
+	askCopy.Serve(mux, a.copyAfter)
+	askList.Serve(mux, func(ctx context.Context, query records.Query) (records.Page, error) {
+		if _, err := a.collect(ctx); err != nil {
+			return records.Page{}, err
+		}
+		return a.db.list(ctx, query)
+	})
+}
+
+func (a *Archive) holding() (holding, error) {
+	if held := a.held.Load(); held != nil {
+		return *held, nil
+	}
+	return holding{}, errors.New("the archive is not open")
+}
+
+// HeldBy implements member.Archive.
+func (a *Archive) HeldBy(ctx context.Context, members []cluster.Member) error {
+	now, err := readLedger(ctx, a.client, nil)
+	if err != nil {
+		return err
+	}
+	if held := a.heldByMajority(ctx, now, members, members); held < now.trimmed {
+		return fmt.Errorf("a majority of the remaining members hold call records up to revision %d of %d", held, now.trimmed)
+	}
+	return nil
+}

@@ -1,0 +1,276 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	_ "modernc.org/sqlite" // The driver.
+
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/records"
+	"stayline/internal/store"
+)
+
+const schemaVersion = 1
+
+const schema = `
+CREATE TABLE IF NOT EXISTS records (
+	id     TEXT NOT NULL UNIQUE,
+	rev    INTEGER NOT NULL,
+	tenant TEXT NOT NULL,
+	ended  INTEGER NOT NULL, -- Microseconds since 1970.
+	body   BLOB NOT NULL
+) STRICT;
+CREATE INDEX IF NOT EXISTS by_rev ON records (rev, id);
+CREATE INDEX IF NOT EXISTS by_end ON records (ended, id);
+CREATE INDEX IF NOT EXISTS by_tenant ON records (tenant, ended, id);
+CREATE TABLE IF NOT EXISTS holding (only INTEGER PRIMARY KEY, fork TEXT NOT NULL, rev INTEGER NOT NULL) STRICT;
+INSERT OR IGNORE INTO holding VALUES (1, '', 0);
+PRAGMA user_version = 1`
+
+// place is a position in the order in which the store took records.
+type place struct {
+	Rev store.Revision `cbor:"1,keyasint"`
+	ID  ident.CallID   `cbor:"2,keyasint"`
+}
+
+// endOf returns the place after every record of a revision.
+func endOf(rev store.Revision) place { return place{Rev: rev + 1} }
+
+// row is one record, as the store held it.
+type row struct {
+	Place place  `cbor:"1,keyasint"`
+	Body  []byte `cbor:"2,keyasint"`
+}
+
+// database is the SQLite file. Readers see the last commit, and do not wait for the writer.
+type database struct {
+	path           string
+	writer, reader *sql.DB
+}
+
+func openDatabase(path string) (*database, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	// SQLite would make the file readable by all, and gives its journal the same mode.
+	if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = file.Close()
+	}
+	open := func(connections int, pragmas ...string) (*sql.DB, error) {
+		source := url.URL{Scheme: "file", Path: path, RawQuery: url.Values{"_pragma": append(pragmas, "busy_timeout(10000)")}.Encode()}
+		db, err := sql.Open("sqlite", source.String())
+		if err == nil {
+			db.SetMaxOpenConns(connections)
+		}
+		return db, err
+	}
+	writer, err := open(1, "journal_mode(WAL)", "synchronous(FULL)", "cache_size(-32768)", "wal_autocheckpoint(8192)", "journal_size_limit(67108864)")
+	if err != nil {
+		return nil, err
+	}
+	reader, err := open(4, "query_only(true)")
+	return &database{path, writer, reader}, err
+}
+
+func (d *database) close() error { return errors.Join(d.reader.Close(), d.writer.Close()) }
+
+// prepare creates what is missing, and returns what the file holds.
+func (d *database) prepare(ctx context.Context) (held holding, err error) {
+	var version int
+	if err := d.writer.QueryRowContext(ctx, `PRAGMA user_version`).Scan(&version); err != nil {
+		return held, fmt.Errorf("%s: %w (move a damaged file away and restart: the member copies the records from the others)", d.path, err)
+	}
+	if version > schemaVersion {
+		return held, fmt.Errorf("%s has format %d, but this build reads %d", d.path, version, schemaVersion)
+	}
+	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
+		return held, err
+	}
+	return held, d.writer.QueryRowContext(ctx, `SELECT fork, rev FROM holding`).Scan(&held.Fork, &held.Rev)
+}
+
+// add stores rows and the new holding together. A record that is there already is skipped.
+func (d *database) add(ctx context.Context, rows []row, held holding) error {
+	tx, err := d.writer.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	insert, err := tx.PrepareContext(ctx, `INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?, ?)`)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = insert.Close() }()
+	for _, r := range rows {
+		if err := addRow(tx, insert, r); err != nil {
+			return fmt.Errorf("record %s: %w", r.Place.ID, err)
+		}
+	}
+	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Rev); err != nil {
+		return err
+	}
+	return tx.Commit()
+}
+
+func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
+	record, err := codec.Decode[records.Record](r.Body)
+	if err != nil {
+		return err
+	}
+	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
+	ctx := context.Background()
+	for {
+		result, err := insert.ExecContext(ctx, record.ID, r.Place.Rev, record.Tenant, record.EndedAt.UnixMicro(), r.Body)
+		if err != nil {
+			return err
+		}
+		if added, err := result.RowsAffected(); added == 1 || err != nil {
+			return err
+		}
+		var body []byte
+		if err := tx.QueryRowContext(ctx, `SELECT body FROM records WHERE id = ?`, record.ID).Scan(&body); err != nil {
+			return err
+		}
+		if earlier, err := codec.Decode[records.Record](body); err != nil || earlier.StartedAt.Equal(record.StartedAt) {
+			return err
+		}
+		// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
+		// same id. That call is billed too, under an id that every member derives alike.
+		sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
+		record.ID = ident.CallID(hex.EncodeToString(sum[:12]))
+		r.Body = codec.Encode(record)
+	}
+}
+
+// after returns rows in the store's order, up to the end of a revision.
+func (d *database) after(ctx context.Context, from place, upTo store.Revision, limit int) ([]row, error) {
+	return d.query(ctx, `WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Rev, from.ID, upTo, limit)
+}
+
+func (d *database) query(ctx context.Context, clauses string, args ...any) ([]row, error) {
+	found, err := d.reader.QueryContext(ctx, `SELECT rev, id, body FROM records `+clauses, args...)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = found.Close() }()
+	var rows []row
+	for found.Next() {
+		var r row
+		if err := found.Scan(&r.Place.Rev, &r.Place.ID, &r.Body); err != nil {
+			return nil, err
+		}
+		rows = append(rows, r)
+	}
+	return rows, found.Err()
+}
+
+func decode(rows []row) ([]records.Record, error) {
+	all := make([]records.Record, len(rows))
+	for i, r := range rows {
+		var err error
+		if all[i], err = codec.Decode[records.Record](r.Body); err != nil {
+			return nil, fmt.Errorf("record %s: %w", r.Place.ID, err)
+		}
+	}
+	return all, nil
+}
+
+// bound is a position in the order of end times.
+type bound struct {
+	ended int64
+	id    ident.CallID
+}
+
+func parseCursor(cursor string) (bound, error) {
+	ended, id, found := strings.Cut(cursor, "_")
+	micros, err := strconv.ParseInt(ended, 10, 64)
+	if !found || err != nil {
+		return bound{}, records.ErrBadCursor
+	}
+	return bound{micros, ident.CallID(id)}, nil
+}
+
+// selection turns a query into one range of one index, whatever its filters and however deep its page.
+func selection(query records.Query) (clauses string, args []any, err error) {
+	low, high, order := bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}, "ended, id"
+	if !query.Since.IsZero() {
+		low.ended = query.Since.UnixMicro()
+	}
+	if !query.Until.IsZero() {
+		high.ended = query.Until.UnixMicro()
+	}
+	if query.NewestFirst {
+		order = "ended DESC, id DESC"
+	}
+	if query.Cursor != "" {
+		cursor, err := parseCursor(query.Cursor)
+		switch {
+		case err != nil:
+			return "", nil, err
+		case query.NewestFirst && cursor.ended < high.ended:
+			high = cursor
+		case !query.NewestFirst && cursor.ended >= low.ended:
+			low = cursor
+		}
+	}
+	index, filters := "INDEXED BY by_end", ""
+	args = []any{low.ended, low.id, high.ended, high.id}
+	if query.Tenant != "" {
+		index, filters, args = "INDEXED BY by_tenant", " AND tenant = ?", append(args, query.Tenant)
+	}
+	if query.ID != "" {
+		index, filters, args = "", filters+" AND id = ?", append(args, query.ID)
+	}
+	return index + " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)" + filters + " ORDER BY " + order, args, nil
+}
+
+func (d *database) list(ctx context.Context, query records.Query) (page records.Page, err error) {
+	limit := records.DefaultLimit
+	if query.Limit > 0 {
+		limit = min(query.Limit, records.MaxLimit)
+	}
+	clauses, args, err := selection(query)
+	if err != nil {
+		return page, err
+	}
+	rows, err := d.query(ctx, clauses+" LIMIT ?", append(args, limit+1)...)
+	if err != nil {
+		return page, err
+	}
+	if page.Records, err = decode(rows[:min(limit, len(rows))]); err == nil && len(rows) > limit {
+		last := page.Records[limit-1]
+		page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
+	}
+	return page, err
+}
+
+// expire deletes some of the records that ended before a time and came before a revision, and says how many.
+func (d *database) expire(ctx context.Context, before time.Time, below store.Revision, limit int) (int64, error) {
+	result, err := d.writer.ExecContext(ctx,
+		`DELETE FROM records WHERE rowid IN (SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev < ? LIMIT ?)`,
+		before.UnixMicro(), below, limit)
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
+}
+
+// drop deletes the rows after one place, up to and including another.
+func (d *database) drop(ctx context.Context, from, to place) error {
+	_, err := d.writer.ExecContext(ctx, `DELETE FROM records WHERE (rev, id) > (?, ?) AND (rev, id) <= (?, ?)`, from.Rev, from.ID, to.Rev, to.ID)
+	return err
+}

@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/records"
+	"stayline/internal/store"
+)
+
+const (
+	exportEvery = 250 * time.Millisecond
+	exportBatch = 1000
+	// exportNeglect is how long records may wait for the member that exports them, before another does.
+	exportNeglect = 5 * time.Second
+
+	expireEvery = time.Minute
+	expireBatch = 2000
+)
+
+// Sink is one of the operator's systems.
+type Sink interface {
+	// Name stays the same across restarts. A new name is sent every record from the first.
+	Name() string
+	// Deliver returns nil once the system has every one of the records for good. After a failure or a crash
+	// it is given them again, and the system must know them by their ids.
+	Deliver(ctx context.Context, batch []records.Record) error
+	Close()
+}
+
+// progress is a sink's entry in the store.
+type progress struct {
+	Delivered place          `cbor:"1,keyasint"`
+	By        ident.NodeName `cbor:"2,keyasint"`
+}
+
+func progressKey(sink Sink) string { return "archive/export/" + sink.Name() }
+
+func (a *Archive) readProgress(ctx context.Context, sink Sink) (progress, store.Revision, error) {
+	result, err := a.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: progressKey(sink)}}})
+	if err != nil {
+		return progress{}, 0, err
+	}
+	return value[progress](result.Pages[0])
+}
+
+// exporter feeds one sink. Every archive has the same records in the same order, so any member can go on
+// from where another stopped. One does at a time, only to spare the sink repeats.
+type exporter struct {
+	*Archive
+	sink   Sink
+	rev    store.Revision // Of the sink's entry.
+	tended time.Time      // When rev last changed, or nothing waited.
+}
+
+func (e *exporter) export(ctx context.Context) error {
+	for {
+		held := e.held.Load()
+		if held == nil {
+			return nil
+		}
+		current, rev, err := e.readProgress(ctx, e.sink)
+		if err != nil {
+			return err
+		}
+		mine, limit := current.By == e.client.Self().Name, 1
+		if mine {
+			limit = exportBatch
+		}
+		rows, err := e.db.after(ctx, current.Delivered, held.Rev, limit)
+		if rev != e.rev || len(rows) == 0 {
+			e.rev, e.tended = rev, time.Now()
+		}
+		if len(rows) == 0 || !mine && rev != 0 && time.Since(e.tended) < exportNeglect {
+			return err
+		}
+		if mine {
+			if rev, err = e.deliver(ctx, rows, current, rev); err != nil {
+				return err
+			}
+			current.Delivered = rows[len(rows)-1].Place
+		}
+		current.By = e.client.Self().Name
+		if result, err := e.record(ctx, current, rev); err != nil || !result.OK || mine && len(rows) < limit {
+			return err
+		}
+	}
+}
+
+func (e *exporter) record(ctx context.Context, current progress, rev store.Revision) (store.Result, error) {
+	key := progressKey(e.sink)
+	return e.client.Do(ctx, store.Txn{If: []store.Cond{{Key: key, Rev: rev}}, Then: []store.Op{{Key: key, Value: codec.Encode(current)}}})
+}
+
+// deliver rewrites the sink's entry while a slow delivery lasts, so that no other member takes it for neglect.
+// It returns the entry's revision.
+func (e *exporter) deliver(ctx context.Context, rows []row, current progress, rev store.Revision) (store.Revision, error) {
+	batch, err := decode(rows)
+	if err != nil {
+		return rev, err
+	}
+	done := make(chan error, 1)
+	go func() { done <- e.sink.Deliver(ctx, batch) }()
+	for {
+		select {
+		case err := <-done:
+			if err == nil {
+				exported.WithLabelValues(e.sink.Name()).Add(float64(len(batch)))
+			}
+			return rev, err
+		case <-time.After(exportNeglect / 3):
+			if result, err := e.record(ctx, current, rev); err == nil && result.OK {
+				rev = result.Rev
+			}
+		}
+	}
+}
+
+func (a *Archive) expire(ctx context.Context) error {
+	if a.held.Load() == nil {
+		return nil
+	}
+	below := store.Revision(math.MaxInt64)
+	for _, sink := range a.config.Sinks {
+		current, _, err := a.readProgress(ctx, sink)
+		if err != nil {
+			return err
+		}
+		below = min(below, current.Delivered.Rev)
+	}
+	for {
+		deleted, err := a.db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)
+		if deleted < expireBatch || !store.Pause(ctx, collectEvery) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/records"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+)
+
+const (
+	askNextAfter = 300 * time.Millisecond
+	listPatience = 15 * time.Second
+	// admissionSlack covers a call that has begun but is not stored yet, and the differences between servers' clocks.
+	admissionSlack = time.Minute
+)
+
+// Reader implements records.Reader. A member answers only after it has collected everything up to the moment
+// of the query, so any one member's answer is complete.
+type Reader struct{ client *etcd.Client }
+
+// NewReader returns a reader for any node.
+func NewReader(client *etcd.Client) Reader { return Reader{client} }
+
+// List implements records.Reader.
+func (r Reader) List(ctx context.Context, query records.Query) (records.Page, error) {
+	if _, _, err := selection(query); err != nil {
+		return records.Page{}, err
+	}
+	type answer struct {
+		page records.Page
+		err  error
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	members := r.client.Members()
+	answers := make(chan answer, len(members))
+	var failures []error
+	for asked := 0; len(failures) < len(members); asked++ {
+		if asked < len(members) {
+			member := members[asked]
+			calls.Go(func() {
+				page, err := askList.Call(ctx, r.client.Probe(), member.Endpoint, query)
+				answers <- answer{page, err}
+			})
+		}
+		select {
+		case <-time.After(askNextAfter):
+		case a := <-answers:
+			if a.err == nil {
+				return a.page, nil
+			}
+			failures = append(failures, a.err)
+		}
+	}
+	return records.Page{}, fmt.Errorf("no member can give every call record: %w", errors.Join(failures...))
+}
+
+// CompleteUntil implements records.Reader. A call whose ends vanished is given the time of its last audio, which
+// can be any time after its start. So the oldest call without a record sets the bound.
+func (r Reader) CompleteUntil(ctx context.Context) (time.Time, error) {
+	until := clock.Now().Add(-admissionSlack)
+	// One read, because a call that changes owner changes key, and could slip between two pages.
+	result, err := r.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.OwnedPrefix, Prefix: true}}})
+	if err != nil {
+		return time.Time{}, err
+	}
+	for _, entry := range result.Pages[0].Entries {
+		call, err := codec.Decode[cluster.Owned](entry.Value)
+		if err != nil {
+			return time.Time{}, fmt.Errorf("%s: %w", entry.Key, err)
+		}
+		if !call.Summary.Ended && call.Summary.StartedAt.Before(until) {
+			until = call.Summary.StartedAt
+		}
+	}
+	return until, nil
+}

@@ -1,0 +1,126 @@
+package etcd
+
+import (
+	"context"
+	"math"
+	"net"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+)
+
+const (
+	pollEvery     = 500 * time.Millisecond
+	pollEveryDown = 50 * time.Millisecond
+	pollPatience  = 1500 * time.Millisecond
+)
+
+// Window is the flow-control window of connections to members: a takeover's batch fits without a round trip.
+const Window = 8 << 20
+
+// link is the connection to one member.
+type link struct {
+	member cluster.Member
+	conn   *grpc.ClientConn
+	ctx    context.Context
+	cancel context.CancelFunc
+	wake   chan struct{} // Asks for a poll now.
+
+	socket  atomic.Pointer[net.Conn]
+	heard   atomic.Pointer[hearing]
+	doubted atomic.Bool // It was slow or reported dead, and has not answered a poll since.
+}
+
+// hearing is the outcome of a poll.
+type hearing struct {
+	alive, leads bool
+	term         uint64
+}
+
+func (c *Client) connect(member cluster.Member) (*link, error) {
+	l := &link{member: member, wake: make(chan struct{}, 1)}
+	l.heard.Store(&hearing{})
+	var err error
+	l.conn, err = grpc.NewClient("passthrough:///"+member.Endpoint.For(ident.StoreClient).String(),
+		grpc.WithTransportCredentials(credentials.NewTLS(c.tls)),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := c.dialer.DialContext(ctx, "tcp", address)
+			if err == nil {
+				l.socket.Store(&socket)
+			}
+			return socket, err
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	)
+	if err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	c.tasks.Go(l.keepWarm)
+	return l, nil
+}
+
+func (l *link) keepWarm() {
+	defer func() { _ = l.conn.Close() }()
+	for l.ctx.Err() == nil {
+		pause := pollEveryDown
+		if l.poll() {
+			pause = pollEvery
+		}
+		select {
+		case <-l.ctx.Done():
+		case <-l.wake:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// poll reports whether the member works and knows a leader.
+func (l *link) poll() bool {
+	ctx, cancel := context.WithTimeout(l.ctx, pollPatience)
+	defer cancel()
+	doubted, socket := l.doubted.Load(), l.socket.Load()
+	answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{})
+	if err != nil {
+		// After a partition TCP may back off for as long again. A fresh connection works as soon as the network does.
+		if !l.heard.Swap(&hearing{}).alive && socket != nil && status.Code(err) == codes.DeadlineExceeded {
+			_ = (*socket).Close()
+		}
+		return false
+	}
+	l.heard.Store(&hearing{alive: !answer.IsLearner, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm})
+	if doubted {
+		l.doubted.Store(false)
+	}
+	return !answer.IsLearner && answer.Leader != 0
+}
+
+// doubt reports whether the doubt is new.
+func (l *link) doubt() bool {
+	fresh := !l.doubted.Swap(true)
+	if fresh {
+		l.refresh()
+	}
+	return fresh
+}
+
+func (l *link) refresh() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}

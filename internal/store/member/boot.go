@@ -1,0 +1,203 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+)
+
+const (
+	retryEvery    = 25 * time.Millisecond
+	storePatience = 3 * time.Second
+	// soleFounderWait gives the members of a cluster that has grown from one founder the time to greet it.
+	soleFounderWait = 2*greetPatience + greetEvery
+	// settleWait is how long a member hopes to keep its disk while some voter is unaccounted for.
+	settleWait = 2 * time.Second
+)
+
+// boot is one stopped member's way back to running.
+type boot struct {
+	*Member
+	found      *disk
+	began      time.Time
+	majorityAt time.Time // When a write first succeeded without this member.
+}
+
+// decide returns once the member may start, and says how.
+func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
+	b := boot{Member: m, found: found, began: time.Now()}
+	for pause := retryEvery; ; {
+		plan, err := b.try(ctx)
+		if err == nil {
+			return plan, nil
+		}
+		if time.Since(b.began) > time.Second && ctx.Err() == nil {
+			m.wait(err.Error())
+			pause = greetEvery
+		}
+		if !store.Pause(ctx, pause) {
+			return plan, ctx.Err()
+		}
+	}
+}
+
+func (b *boot) try(ctx context.Context) (plan, error) {
+	if store.FreeSpace(b.dir) < resumeFree {
+		return plan{}, errDiskFull
+	}
+	own, err := b.report()
+	if err != nil {
+		return plan{}, err
+	}
+	answers := b.greet(ctx, b.acquaintances()...)
+	if slices.ContainsFunc(answers, func(r report) bool { return r.Leader != 0 }) {
+		ctx, cancel := context.WithTimeout(ctx, storePatience)
+		defer cancel()
+		return b.besideMajority(ctx, own, answers)
+	}
+	switch {
+	case own.ID == 0:
+		return b.foundCluster(append(answers, own))
+	case forced(b.dir):
+		b.log.Warn("store member starts as the only one, on the operator's order")
+		return plan{path: b.found.Path, alone: true}, nil
+	}
+	if reason := coldStart(own, answers); reason != "" {
+		return plan{}, errors.New(reason)
+	}
+	return plan{path: b.found.Path}, nil
+}
+
+// acquaintances lists every other member that this one has heard of, from any source.
+func (b *boot) acquaintances() []cluster.Member {
+	members := slices.Concat(b.config.Founders, b.config.Store.Members())
+	seats := slices.Clone(b.found.Seats)
+	for _, heard := range b.peers.all() {
+		members, seats = append(members, heard.Member), append(seats, heard.Seats...)
+	}
+	for _, s := range seats {
+		members = append(members, s.Member)
+	}
+	seen := map[ident.Endpoint]bool{b.self.Endpoint: true}
+	return slices.DeleteFunc(members, func(member cluster.Member) bool {
+		repeated := seen[member.Endpoint]
+		seen[member.Endpoint] = true
+		return repeated
+	})
+}
+
+func (b *boot) foundCluster(answers []report) (plan, error) {
+	founders := b.config.Founders
+	var everHeard []report
+	for _, heard := range b.peers.all() {
+		everHeard = append(everHeard, heard.report)
+	}
+	switch {
+	case b.found.Problem != nil:
+		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
+	case !slices.Contains(founders, b.self) || !mayFound(everHeard):
+		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
+	case len(founders) == 1 && time.Since(b.began) < soleFounderWait:
+		return plan{}, errors.New("listening for an existing cluster")
+	}
+	for _, founder := range founders {
+		if !slices.ContainsFunc(answers, func(r report) bool { return r.Member == founder }) {
+			return plan{}, fmt.Errorf("the disk is empty: waiting for the founder %s at %s", founder.Name, founder.Endpoint)
+		}
+	}
+	path, err := freshDir(b.dir)
+	return plan{path: path, members: founders, founding: true}, err
+}
+
+// besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
+func (b *boot) besideMajority(ctx context.Context, own report, answers []report) (plan, error) {
+	client := b.config.Store
+	for _, answer := range answers {
+		if answer.Leader != 0 {
+			client.Introduce(answer.Member)
+		}
+	}
+	proof := store.Txn{If: []store.Cond{{Key: retiredKey(b.self.Name)}}}
+	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
+		return plan{}, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", b.self.Name)
+	}
+	proof.Then = []store.Op{{Key: proofKey(b.self.Name), Fleeting: true}}
+	if result, err := client.Do(ctx, proof); err != nil || !result.OK {
+		return plan{}, errors.New("waiting for a majority of the other members")
+	}
+	seats, err := listSeats(ctx, client)
+	if err != nil {
+		return plan{}, err
+	}
+	if own.ID == 0 {
+		reason := "its disk is empty"
+		if b.found.Problem != nil {
+			reason = b.found.Problem.Error()
+		}
+		return b.join(ctx, seats, reason)
+	}
+	if reason := objection(own, seats, answers); reason != "" {
+		return b.join(ctx, seats, reason)
+	}
+	if b.majorityAt.IsZero() {
+		b.majorityAt = time.Now()
+	}
+	switch name := unsettled(own, seats, answers); {
+	case name == "":
+		return plan{path: b.found.Path}, nil
+	case time.Since(b.majorityAt) < settleWait:
+		return plan{}, fmt.Errorf("waiting for %s, which may hold a vote of this member's", name)
+	default:
+		return b.join(ctx, seats, name+" does not answer, and may hold a vote that this disk has forgotten")
+	}
+}
+
+func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, err error) {
+	err = client.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) error {
+		list, err := raft.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+		for _, m := range list.GetMembers() {
+			seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
+		}
+		return err
+	})
+	return seats, err
+}
+
+// join gives up the member's old seat and takes a new one as a learner. The leader promotes it once it has
+// caught up. The old disk is deleted last, when a majority has committed that it no longer counts.
+func (b *boot) join(ctx context.Context, seats []seat, reason string) (plan, error) {
+	members := []cluster.Member{b.self}
+	err := b.config.Store.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) error {
+		for _, s := range seats {
+			switch {
+			case s.Member.Endpoint == b.self.Endpoint:
+				if _, err := raft.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: uint64(s.ID)}); err != nil {
+					return err
+				}
+			case s.Member.Name == b.self.Name:
+				return fmt.Errorf("the member at %s has the same name: remove it first", s.Member.Endpoint)
+			default:
+				// etcd matches them by address, and a learner may have no name yet.
+				members = append(members, cluster.Member{Name: ident.NodeName(s.Member.Endpoint.String()), Endpoint: s.Member.Endpoint})
+			}
+		}
+		_, err := raft.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL(b.self.Endpoint)}, IsLearner: true})
+		return err
+	})
+	if err != nil {
+		return plan{}, fmt.Errorf("joining the store: %w", err)
+	}
+	rejoins.Inc()
+	b.log.Warn("store member joins as a learner", "because", reason)
+	path, err := freshDir(b.dir)
+	return plan{path: path, members: members}, err
+}

@@ -1,0 +1,145 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"stayline/internal/ident"
+)
+
+const (
+	// leaderSilence is how long a follower bears with a leader whose lease nobody reports.
+	leaderSilence = 125 * time.Millisecond
+	// Members campaign in order of rank, a turn apart. The first waits a moment for the others to forget the leader.
+	firstTurn  = time.Millisecond
+	turn       = 3 * time.Millisecond
+	firstRound = 20 * time.Millisecond
+	lastRound  = 500 * time.Millisecond
+	// recently is how long a peer counts as alive after its last report.
+	recently = 3 * greetEvery
+)
+
+// LeaderLost says that a node's lease has run out. If it leads the store, the member calls an election now.
+// It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
+func (m *Member) LeaderLost(name ident.NodeName) {
+	m.config.Store.Avoid(name)
+	r := m.raft.Load()
+	if r == nil {
+		return
+	}
+	if leader, known := r.leader(); known && leader.Member.Name == name && !r.leads() {
+		select {
+		case r.lost <- leader.ID:
+		default:
+		}
+	}
+}
+
+func (r *raftServer) leader() (seat, bool) {
+	leader := r.Cluster().Member(r.Leader())
+	if leader == nil {
+		return seat{}, false
+	}
+	return seatOf(leader), true
+}
+
+// watchLeader calls an election when the leader is reported lost, is silent, or is missing.
+func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
+	ticker := time.NewTicker(greetLeaderEvery / 2)
+	defer ticker.Stop()
+	current, since := raftID(0), time.Now()
+	for {
+		var reported raftID
+		select {
+		case <-ctx.Done():
+			return
+		case reported = <-r.lost:
+		case <-ticker.C:
+		}
+		leader, known := r.leader()
+		if leader.ID != current {
+			current, since = leader.ID, time.Now()
+		}
+		_, heard := m.peers.heardWithin(leader, leaderSilence)
+		silent := !heard && time.Since(since) > leaderSilence
+		if r.leads() || !silent && (!known || reported != leader.ID) || !r.votes() {
+			continue
+		}
+		if known {
+			m.config.Store.Avoid(leader.Member.Name)
+		}
+		start := time.Now()
+		r.replaceLeader(ctx, leader.ID)
+		if next, elected := r.leader(); known && elected && next.ID != leader.ID {
+			m.log.Info("store leader replaced", "lost", leader.Member.Name, "leader", next.Member.Name, "took", time.Since(start))
+		}
+		since = time.Now()
+	}
+}
+
+// replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
+// A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
+// the leader) changes no term and disturbs nothing.
+func (r *raftServer) replaceLeader(ctx context.Context, lost raftID) {
+	elected := r.LeaderChangedNotify()
+	r.step(ctx, raftpb.MsgForgetLeader)
+	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
+	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
+	// Rounds lengthen, so that an election on slow disks is at last left to finish.
+	for pause, round := firstTurn+rank*turn, firstRound; pause < lastRound; pause, round = round+rank*round/4, round*3/2 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-elected:
+			return
+		case <-time.After(pause):
+			r.step(ctx, raftpb.MsgHup)
+		}
+	}
+}
+
+// step hands Raft a message as from the member itself, which is the only sender whose MsgHup it takes.
+func (r *raftServer) step(ctx context.Context, kind raftpb.MessageType) {
+	// It fails only when the server stops.
+	_ = r.Process(ctx, &raftpb.Message{Type: kind.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(r.id()))})
+}
+
+// Resign hands leadership to the live member with the quickest disk. It does nothing on a follower or a lone member.
+func (m *Member) Resign(ctx context.Context) error {
+	r := m.raft.Load()
+	if r == nil || !r.leads() || len(voters(r.seats())) == 1 {
+		return nil
+	}
+	for r.leads() && ctx.Err() == nil {
+		heirs := m.liveFollowers(r)
+		if len(heirs) == 0 {
+			return errors.New("no other member is alive to lead the store")
+		}
+		// Raft gives a transfer up after an election timeout.
+		attempt, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
+		_ = r.MoveLeader(attempt, uint64(r.id()), uint64(heirs[0].ID))
+		cancel()
+	}
+	if r.leads() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// liveFollowers returns the reports of the other voters that run, quickest disk first.
+func (m *Member) liveFollowers(r *raftServer) []report {
+	var live []report
+	for _, s := range voters(r.seats()) {
+		if heard, alive := m.peers.heardWithin(s, leaderSilence); alive && s.ID != r.id() {
+			live = append(live, heard)
+		}
+	}
+	slices.SortFunc(live, func(a, b report) int { return cmp.Compare(a.Sync, b.Sync) })
+	return live
+}

@@ -1,0 +1,63 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/store"
+)
+
+const (
+	// etcd cannot go on after a failed write, so the member stops while there is still room, and starts
+	// again only when there is clearly more.
+	minFree    = 64 << 20
+	resumeFree = 2 * minFree
+
+	healthEvery = 200 * time.Millisecond
+	syncSamples = 4
+)
+
+var errDiskFull = fmt.Errorf("the disk is full: the member needs %d MiB free", resumeFree>>20)
+
+// health measures the member's disk.
+type health struct {
+	free atomic.Uint64
+	// sync is the quickest of the last few synced writes, so that one hiccup does not count as a slow disk.
+	sync atomic.Int64
+}
+
+func (h *health) watch(ctx context.Context, dir string) {
+	var samples [syncSamples]time.Duration
+	for i := 0; ; i++ {
+		h.free.Store(store.FreeSpace(dir))
+		freeBytes.Set(float64(h.free.Load()))
+		start := time.Now()
+		if err := writeSynced(filepath.Join(dir, "pulse"), make([]byte, 512)); err == nil {
+			samples[i%syncSamples] = time.Since(start)
+		}
+		quickest := slices.Min(samples[:])
+		h.sync.Store(int64(quickest))
+		syncSeconds.Set(quickest.Seconds())
+		if !store.Pause(ctx, healthEvery) {
+			return
+		}
+	}
+}
+
+// writeSynced overwrites the start of a file, which costs the file system no more than an append to the log.
+func writeSynced(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, unix.Fdatasync(int(file.Fd())), file.Close())
+}

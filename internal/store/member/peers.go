@@ -1,0 +1,148 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/probe"
+)
+
+const (
+	// Followers greet the leader often, which is how they notice its silence, and each other seldom.
+	greetLeaderEvery = 20 * time.Millisecond
+	greetEvery       = 200 * time.Millisecond
+	greetPatience    = 500 * time.Millisecond
+)
+
+// report is what members tell each other, in both directions of an exchange.
+type report struct {
+	Member  cluster.Member `cbor:"1,keyasint"`
+	ID      raftID         `cbor:"2,keyasint,omitempty"` // 0 without a usable disk.
+	Running bool           `cbor:"3,keyasint,omitempty"`
+	Leader  raftID         `cbor:"4,keyasint,omitempty"`
+	// Last is the end of a stopped member's log, or the last entry that a running one has applied.
+	Last  position `cbor:"5,keyasint"`
+	Seats []seat   `cbor:"6,keyasint,omitempty"`
+	// Witnessed is the furthest index that the answering member ever heard the asking one's ID report.
+	Witnessed uint64        `cbor:"7,keyasint,omitempty"`
+	Sync      time.Duration `cbor:"8,keyasint,omitempty"`
+	// Damaged says that the member had data, which it cannot use.
+	Damaged bool `cbor:"9,keyasint,omitempty"`
+}
+
+const exchange probe.Method[report, report] = "/member/exchange"
+
+// peers is what this process has heard from other members.
+type peers struct {
+	mu        sync.Mutex
+	latest    map[ident.Endpoint]hearing
+	witnessed map[raftID]uint64
+}
+
+type hearing struct {
+	report
+	at time.Time
+}
+
+func (p *peers) note(heard report) (witnessed uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.latest == nil {
+		p.latest, p.witnessed = map[ident.Endpoint]hearing{}, map[raftID]uint64{}
+	}
+	p.latest[heard.Member.Endpoint] = hearing{heard, time.Now()}
+	if heard.Running {
+		p.witnessed[heard.ID] = max(p.witnessed[heard.ID], heard.Last.Index)
+	}
+	return p.witnessed[heard.ID]
+}
+
+// heardWithin returns the latest report of a seat's member, if it is recent and the member runs.
+func (p *peers) heardWithin(s seat, age time.Duration) (report, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	heard := p.latest[s.Member.Endpoint]
+	return heard.report, heard.Running && heard.ID == s.ID && time.Since(heard.at) < age
+}
+
+func (p *peers) all() []hearing {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.latest))
+}
+
+// report describes this member. It fails while the member is between running and having read its disk.
+func (m *Member) report() (report, error) {
+	own := report{Member: m.self, Sync: time.Duration(m.health.sync.Load())}
+	if r := m.raft.Load(); r != nil {
+		own.ID, own.Running, own.Leader = r.id(), true, raftID(r.Lead())
+		own.Last, own.Seats = position{r.Term(), r.AppliedIndex()}, r.seats()
+		return own, nil
+	}
+	found := m.disk.Load()
+	if found == nil {
+		return own, errors.New("the member is reading its disk")
+	}
+	own.ID, own.Last, own.Seats, own.Damaged = found.ID, found.Last, found.Seats, found.Problem != nil
+	return own, nil
+}
+
+func (m *Member) answer(_ context.Context, asker report) (report, error) {
+	own, err := m.report()
+	own.Witnessed = m.peers.note(asker)
+	return own, err
+}
+
+// greet exchanges reports with several members.
+func (m *Member) greet(ctx context.Context, members ...cluster.Member) []report {
+	own, err := m.report()
+	if err != nil {
+		return nil
+	}
+	answers := slices.Collect(maps.Values(exchange.Gather(ctx, m.config.Store.Probe(), members, greetPatience, own)))
+	for _, answer := range answers {
+		m.peers.note(answer)
+	}
+	return answers
+}
+
+// greetPeers keeps one exchange going with each other member, so that a dead one delays no other.
+func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
+	var greeters sync.WaitGroup
+	defer greeters.Wait()
+	greeted := map[raftID]bool{r.id(): true}
+	for {
+		for _, s := range r.seats() {
+			if !greeted[s.ID] {
+				greeted[s.ID] = true
+				greeters.Go(func() { m.greetSeat(ctx, r, s) })
+			}
+		}
+		if !store.Pause(ctx, retryEvery) {
+			return
+		}
+	}
+}
+
+func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
+	for !r.IsIDRemoved(uint64(s.ID)) && ctx.Err() == nil {
+		elected := r.LeaderChangedNotify()
+		m.greet(ctx, s.Member)
+		pause := greetEvery
+		if raftID(r.Lead()) == s.ID {
+			pause = greetLeaderEvery
+		}
+		select {
+		case <-ctx.Done():
+		case <-elected:
+		case <-time.After(pause):
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+)
+
+const (
+	// Raft's own timeouts are a calm last resort. Elections are started by replaceLeader.
+	heartbeat     = 50 * time.Millisecond
+	electionTicks = 20
+
+	quota      = 8 << 30
+	maxMembers = 9
+)
+
+func init() {
+	// A member keeps two segments allocated, and reads the last ones twice at each start.
+	wal.SegmentSizeBytes = 16 << 20
+}
+
+// plan says how to start the etcd server.
+type plan struct {
+	path string
+	// members is set for a new disk: the founders, or the cluster that has made room for this learner.
+	members  []cluster.Member
+	founding bool
+	alone    bool
+}
+
+// raftServer is one run of the etcd server. It is served here and not by etcd's embed package, whose stop waits
+// for every stream and whose TLS needs keys on disk.
+type raftServer struct {
+	*etcdserver.EtcdServer
+	alone    atomic.Bool // It was forced, and the store does not say so yet.
+	startRev store.Revision
+	failure  *failure
+	lost     chan raftID // Leaders reported dead.
+	clients  *grpc.Server
+	peers    *http.Server
+	files    []io.Closer
+	serving  sync.WaitGroup
+}
+
+func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
+	r := &raftServer{failure: newFailure(), lost: make(chan raftID, 1)}
+	defer func() {
+		if err != nil {
+			r.closeFiles()
+		}
+	}()
+	peerListener, err := transport.NewListenerWithOpts(m.self.Endpoint.For(ident.StorePeer).String(), "http",
+		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	if err != nil {
+		return nil, err
+	}
+	r.files = append(r.files, peerListener)
+	clientListener, err := net.Listen("tcp", m.self.Endpoint.For(ident.StoreClient).String())
+	if err != nil {
+		return nil, err
+	}
+	r.files = append(r.files, clientListener)
+	settings := m.settings(plan, r.failure.logger(m.log))
+	if settings.PeerTLSInfo, err = r.peerTLS(m.config.Store); err != nil {
+		return nil, err
+	}
+	if err := r.failure.guard(func() (err error) {
+		r.EtcdServer, err = etcdserver.NewServer(settings)
+		if err != nil && plan.members == nil {
+			err = fmt.Errorf("%w: %w", errBroken, err)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	r.alone.Store(plan.alone)
+	r.startRev = store.Revision(r.KV().Rev())
+	r.Start()
+	r.peers = m.httpServer(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))
+	r.clients = v3rpc.Server(r.EtcdServer, m.config.Store.TLS(), r.abandonAtElection,
+		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8))
+	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
+	r.serving.Go(func() {
+		select {
+		case <-r.ReadyNotify():
+			_ = r.clients.Serve(clientListener)
+		case <-ctx.Done():
+		}
+	})
+	r.serving.Go(func() {
+		select {
+		case <-r.failure.happened:
+			stop(r.failure.cause)
+		case <-ctx.Done():
+		}
+	})
+	return r, nil
+}
+
+func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
+	urls := func(endpoint ident.Endpoint, service ident.Service) types.URLs {
+		return types.URLs{url.URL{Scheme: "https", Host: endpoint.For(service).String()}}
+	}
+	initial := types.URLsMap{}
+	for _, member := range plan.members {
+		initial[string(member.Name)] = urls(member.Endpoint, ident.StorePeer)
+	}
+	return config.ServerConfig{
+		Name:                string(m.self.Name),
+		ClientURLs:          urls(m.self.Endpoint, ident.StoreClient),
+		PeerURLs:            urls(m.self.Endpoint, ident.StorePeer),
+		DataDir:             plan.path,
+		InitialPeerURLsMap:  initial,
+		InitialClusterToken: "stayline",
+		NewCluster:          plan.founding,
+		ForceNewCluster:     plan.alone,
+		MaxLearners:         maxMembers,
+
+		TickMs:           uint(heartbeat.Milliseconds()),
+		ElectionTicks:    electionTicks,
+		PreVote:          true,
+		BootstrapTimeout: 10 * time.Millisecond, // The founders have been asked already.
+
+		SnapshotCount:          5000,
+		SnapshotCatchUpEntries: 2000,
+		MaxSnapFiles:           2,
+		MaxWALFiles:            2,
+		QuotaBackendBytes:      quota,
+		BackendFreelistType:    bolt.FreelistMapType,
+		// Limits on nested transactions add up, and each operation has its framing.
+		MaxTxnOps:            4 * store.MaxOps,
+		MaxRequestBytes:      2 * store.MaxBytes,
+		MaxConcurrentStreams: math.MaxUint32,
+
+		WatchProgressNotifyInterval: 5 * time.Second,
+		WarningApplyDuration:        time.Hour, // The warnings would print stored values.
+		WarningUnaryRequestDuration: time.Hour,
+		AuthToken:                   "simple",
+		BcryptCost:                  10,
+		Metrics:                     "basic",
+		V2Deprecation:               config.V2DeprDefault,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate(string(m.self.Name), log),
+		Logger:                      log,
+	}
+}
+
+// peerTLS gives etcd the node's keys, which it takes only as files, in files that exist only in memory.
+func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
+	authority, err := node.Authority()
+	if err != nil {
+		return transport.TLSInfo{}, err
+	}
+	config := node.TLS()
+	certificate := config.Certificates[0]
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err != nil {
+		return transport.TLSInfo{}, err
+	}
+	info := transport.TLSInfo{MinVersion: config.MinVersion, LocalAddr: node.Self().Endpoint.Addr().String()}
+	for path, block := range map[*string]*pem.Block{
+		&info.CertFile:      {Type: "CERTIFICATE", Bytes: certificate.Certificate[0]},
+		&info.TrustedCAFile: {Type: "CERTIFICATE", Bytes: authority.Raw},
+		&info.KeyFile:       {Type: "PRIVATE KEY", Bytes: key},
+	} {
+		fd, err := unix.MemfdCreate("store-tls", unix.MFD_CLOEXEC)
+		if err != nil {
+			return info, err
+		}
+		*path = fmt.Sprintf("/proc/self/fd/%d", fd)
+		file := os.NewFile(uintptr(fd), *path)
+		r.files = append(r.files, file)
+		if err := pem.Encode(file, block); err != nil {
+			return info, err
+		}
+	}
+	return info, nil
+}
+
+// abandonAtElection fails a request when the leader that it was passed to is replaced. Raft drops such a
+// request in silence, and its client should ask again now, not after a timeout.
+func (r *raftServer) abandonAtElection(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	elected := r.LeaderChangedNotify()
+	if _, polled := request.(*pb.StatusRequest); polled || r.Lead() == 0 {
+		return handle(ctx, request) // With no leader, Raft holds a request for the next one.
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-elected:
+			cancel(rpctypes.ErrGRPCLeaderChanged)
+		case <-ctx.Done():
+		}
+	}()
+	response, err := handle(ctx, request)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, rpctypes.ErrGRPCLeaderChanged) {
+		return nil, cause
+	}
+	return response, err
+}
+
+// close stops the server once the duties that use it have ended. What is left of a failed one is abandoned.
+func (r *raftServer) close(duties *sync.WaitGroup) {
+	_ = r.peers.Close()
+	r.PauseSending()
+	_ = r.failure.guard(func() error {
+		r.clients.Stop()
+		duties.Wait()
+		r.HardStop()
+		r.serving.Wait()
+		return nil
+	})
+	r.closeFiles()
+}
+
+func (r *raftServer) closeFiles() {
+	for _, file := range r.files {
+		_ = file.Close()
+	}
+}
+
+func (r *raftServer) id() raftID { return raftID(r.MemberID()) }
+
+func (r *raftServer) leads() bool { return raftID(r.Lead()) == r.id() }
+
+// seats lists the members in order of ID.
+func (r *raftServer) seats() []seat {
+	var seats []seat
+	for _, m := range r.Cluster().Members() {
+		seats = append(seats, seatOf(m))
+	}
+	return seats
+}
+
+func (r *raftServer) votes() bool {
+	return slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
+}
+
+func voters(seats []seat) []seat {
+	return slices.DeleteFunc(slices.Clone(seats), func(s seat) bool { return s.Learner })
+}

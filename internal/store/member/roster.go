@@ -1,0 +1,177 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/store"
+)
+
+// There are two lists of members: Raft's seats, and cluster.Members, which names the grantors and archives.
+// A node joins by taking a seat, and an operator removes one by retiring its name. The leader then brings
+// both lists in line a step at a time, so a change that a crash interrupts is finished by the next leader.
+
+const (
+	retiredPrefix  = "member/retired/"
+	reconcileEvery = 250 * time.Millisecond
+)
+
+func retiredKey(name ident.NodeName) string { return retiredPrefix + string(name) }
+
+func proofKey(name ident.NodeName) string { return "member/proof/" + string(name) }
+
+// roster is the store's own account of its members.
+type roster struct {
+	cluster.Members
+	rev     store.Revision
+	retired map[ident.NodeName]bool
+	// installed says that a majority of grantors use this version, so that the next may be made.
+	installed bool
+}
+
+func readRoster(ctx context.Context, client store.Client) (roster, error) {
+	r := roster{retired: map[ident.NodeName]bool{}}
+	result, err := client.Do(ctx, store.Txn{Reads: []store.Query{
+		{Key: cluster.MembersKey}, {Key: retiredPrefix, Prefix: true}, {Key: cluster.InstalledKey(""), Prefix: true},
+	}})
+	if err != nil || len(result.Pages[0].Entries) == 0 {
+		return r, err
+	}
+	r.rev = result.Pages[0].Entries[0].Rev
+	if r.Members, err = codec.Decode[cluster.Members](result.Pages[0].Entries[0].Value); err != nil {
+		return r, err
+	}
+	for _, entry := range result.Pages[1].Entries {
+		r.retired[ident.NodeName(entry.Key[len(retiredPrefix):])] = true
+	}
+	installed := 0
+	for _, entry := range result.Pages[2].Entries {
+		version, err := codec.Decode[uint64](entry.Value)
+		if err == nil && version == r.Version && r.lists(ident.NodeName(entry.Key[len(cluster.InstalledKey("")):])) {
+			installed++
+		}
+	}
+	r.installed = installed >= store.Majority(len(r.List))
+	return r, nil
+}
+
+func (r roster) lists(name ident.NodeName) bool {
+	return slices.ContainsFunc(r.List, func(m cluster.Member) bool { return m.Name == name })
+}
+
+func (r roster) without(name ident.NodeName) []cluster.Member {
+	return slices.DeleteFunc(slices.Clone(r.List), func(m cluster.Member) bool { return m.Name == name })
+}
+
+// replace writes the next version, unless another leader has.
+func (r roster) replace(ctx context.Context, client store.Client, list []cluster.Member, also ...store.Op) error {
+	slices.SortFunc(list, func(a, b cluster.Member) int { return cmp.Compare(a.Name, b.Name) })
+	_, err := client.Do(ctx, store.Txn{
+		If:   []store.Cond{{Key: cluster.MembersKey, Rev: r.rev}},
+		Then: append(also, store.Op{Key: cluster.MembersKey, Value: codec.Encode(cluster.Members{Version: r.Version + 1, List: list})}),
+	})
+	return err
+}
+
+func fork(after store.Revision) store.Op {
+	return store.Op{Key: store.ForkPrefix + rand.Text(), Value: codec.Encode(after)}
+}
+
+func (m *Member) reconcile(ctx context.Context, r *raftServer) {
+	var last string
+	for ctx.Err() == nil {
+		elected := r.LeaderChangedNotify()
+		if r.leads() {
+			step, cancel := context.WithTimeout(ctx, storePatience)
+			if err := m.reconcileOnce(step, r); err != nil && err.Error() != last && ctx.Err() == nil {
+				last = err.Error()
+				m.log.Info("a change of the store's members waits", "reason", err)
+			}
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+		case <-elected:
+		case <-time.After(reconcileEvery):
+		}
+	}
+}
+
+func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
+	client := m.config.Store
+	client.Introduce(m.self)
+	current, err := readRoster(ctx, client)
+	if err != nil {
+		return err
+	}
+	switch {
+	case current.rev == 0:
+		return current.replace(ctx, client, slices.Clone(m.config.Founders), fork(0))
+	case r.alone.Load():
+		err := current.replace(ctx, client, []cluster.Member{m.self}, fork(r.startRev))
+		r.alone.Store(err != nil)
+		return err
+	}
+	var waits []error
+	for _, s := range r.seats() {
+		name := s.Member.Name
+		switch {
+		case current.retired[name] && !current.lists(name) && current.installed:
+			waits = append(waits, m.unseat(ctx, r, s))
+		case current.retired[name]:
+		case s.Learner:
+			// Its own word is needed too: Raft's test of having caught up is a share of the whole log's length.
+			if heard, alive := m.peers.heardWithin(s, recently); alive && name != "" && heard.Last.Index+maxLag > r.AppliedIndex() {
+				_, err := r.PromoteMember(ctx, uint64(s.ID))
+				waits = append(waits, err)
+			}
+		case !current.lists(name) && current.installed && name != "":
+			m.log.Info("adding a member of the store", "member", name)
+			return current.replace(ctx, client, append(current.List, s.Member))
+		}
+	}
+	for _, listed := range current.List {
+		if current.retired[listed.Name] && current.installed {
+			return m.delist(ctx, r, current, listed.Name)
+		}
+	}
+	return errors.Join(waits...)
+}
+
+// maxLag is how many entries a learner may be behind, by a report that is itself a little old, and be promoted.
+const maxLag = 1000
+
+func (m *Member) delist(ctx context.Context, r *raftServer, current roster, name ident.NodeName) error {
+	rest, alive := current.without(name), 0
+	for _, s := range voters(r.seats()) {
+		if _, heard := m.peers.heardWithin(s, recently); (heard || s.ID == r.id()) && slices.Contains(rest, s.Member) {
+			alive++
+		}
+	}
+	if alive < store.Majority(len(rest)) {
+		return fmt.Errorf("without %s, only %d of %d members would be alive", name, alive, len(rest))
+	}
+	if m.config.Archive != nil {
+		if err := m.config.Archive.HeldBy(ctx, rest); err != nil {
+			return err
+		}
+	}
+	m.log.Info("removing a member of the store", "member", name)
+	return current.replace(ctx, m.config.Store, rest)
+}
+
+func (m *Member) unseat(ctx context.Context, r *raftServer, s seat) error {
+	if s.ID == r.id() {
+		return m.Resign(ctx)
+	}
+	_, err := r.RemoveMember(ctx, uint64(s.ID))
+	return err
+}

@@ -1,0 +1,103 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"stayline/internal/store"
+)
+
+const (
+	tidyEvery = 500 * time.Millisecond
+	// The store keeps its history for keepHistory, or for only keepAtLeast once it has grown past crowded.
+	keepHistory  = 5 * time.Minute
+	keepAtLeast  = 20 * time.Second
+	compactEvery = 10 * time.Second
+	crowded      = 512 << 20
+	// A file is rewritten when it is twice the size of its contents, and wastes at least this much.
+	minWaste = 128 << 20
+	// A leader resigns when its disk is this slow, and several times slower than a follower's.
+	slowSync  = 15 * time.Millisecond
+	slowRatio = 4
+)
+
+// checkpoint is the store's revision at one time.
+type checkpoint struct {
+	at  time.Time
+	rev int64
+}
+
+// tidy keeps the store small, and its leadership on a quick disk.
+func (m *Member) tidy(ctx context.Context, r *raftServer) {
+	var checkpoints []checkpoint
+	for last := time.Now(); store.Pause(ctx, tidyEvery); {
+		step, cancel := context.WithTimeout(ctx, storePatience)
+		err := m.resignIfSlow(step, r)
+		if time.Since(last) >= compactEvery && err == nil {
+			last = time.Now()
+			checkpoints, err = compact(step, r, append(checkpoints, checkpoint{last, r.KV().Rev()}))
+			err = errors.Join(err, m.defragment(step, r))
+		}
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			m.log.Warn("upkeep of the store failed", "err", err)
+		}
+	}
+}
+
+func (m *Member) resignIfSlow(ctx context.Context, r *raftServer) error {
+	own := time.Duration(m.health.sync.Load())
+	if !r.leads() || own < slowSync {
+		return nil
+	}
+	if followers := m.liveFollowers(r); len(followers) == 0 || followers[0].Sync == 0 || own < slowRatio*followers[0].Sync {
+		return nil
+	}
+	m.log.Warn("store leader resigns because its disk is slow", "sync", own)
+	return m.Resign(ctx)
+}
+
+// compact drops old history, and returns the checkpoints that are still to come. Followers keep theirs too,
+// so that elections do not put compaction off.
+func compact(ctx context.Context, r *raftServer, checkpoints []checkpoint) ([]checkpoint, error) {
+	keep := keepHistory
+	if r.Backend().SizeInUse() > crowded {
+		keep = keepAtLeast
+	}
+	var rev int64
+	for len(checkpoints) > 0 && time.Since(checkpoints[0].at) > keep {
+		rev, checkpoints = checkpoints[0].rev, checkpoints[1:]
+	}
+	if !r.leads() || rev <= max(r.KV().FirstRev(), 0) {
+		return checkpoints, nil
+	}
+	_, err := r.Compact(ctx, &pb.CompactionRequest{Revision: rev})
+	return checkpoints, err
+}
+
+// defragment gives free pages back. The member applies nothing meanwhile, so a leader first steps down.
+func (m *Member) defragment(ctx context.Context, r *raftServer) error {
+	size, used := r.Backend().Size(), r.Backend().SizeInUse()
+	if size < 2*used || size-used < minWaste || m.health.free.Load() < uint64(used)+resumeFree {
+		return liftAlarm(ctx, r)
+	}
+	if err := m.Resign(ctx); err != nil {
+		return err
+	}
+	m.log.Info("defragmenting the store", "bytes", size, "in_use", used)
+	return r.Defragment()
+}
+
+// liftAlarm lets writes go on once a member that outgrew its quota has shrunk.
+func liftAlarm(ctx context.Context, r *raftServer) error {
+	for _, alarm := range r.Alarms() {
+		if alarm.Alarm == pb.AlarmType_NOSPACE && raftID(alarm.MemberID) == r.id() && r.Backend().Size() < quota*3/4 {
+			_, err := r.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm})
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,239 @@
+// Package storetest runs a store of real members inside a test.
+package storetest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/member"
+)
+
+// Patience bounds every wait of a test. It is long, for the sake of busy machines.
+const Patience = 40 * time.Second
+
+// Site is what the nodes of one test cluster share. They are numbered from 1, on a loopback network of their own.
+type Site struct {
+	Dir      string
+	Secret   string
+	Network  [2]byte
+	Founders int
+}
+
+// NewSite picks a folder, a secret and a network.
+func NewSite(t testing.TB, founders int) Site {
+	return Site{Dir: t.TempDir(), Secret: keys.NewSecret().Reveal(), Network: [2]byte{byte(128 + rand.N(127)), byte(rand.N(256))}, Founders: founders}
+}
+
+// Member names node i.
+func (s Site) Member(i int) cluster.Member {
+	ip := netip.AddrFrom4([4]byte{127, s.Network[0], s.Network[1], byte(i)})
+	return cluster.Member{Name: ident.NodeName(fmt.Sprintf("m%d", i)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
+}
+
+// DataDir returns node i's folder.
+func (s Site) DataDir(i int) string { return filepath.Join(s.Dir, string(s.Member(i).Name)) }
+
+func (s Site) founders() []cluster.Member {
+	var founders []cluster.Member
+	for i := 1; i <= s.Founders; i++ {
+		founders = append(founders, s.Member(i))
+	}
+	return founders
+}
+
+// Dial returns node i's client.
+func (s Site) Dial(ctx context.Context, i int, log *slog.Logger) (*etcd.Client, error) {
+	secret, err := keys.Parse(s.Secret)
+	if err != nil {
+		return nil, err
+	}
+	self := s.Member(i)
+	return etcd.Dial(ctx, etcd.Config{Name: self.Name, Endpoint: self.Endpoint, Secret: secret, Members: s.founders(), DataDir: s.DataDir(i), Log: log})
+}
+
+// Client returns a client that is not a member, until the test ends.
+func (s Site) Client(t testing.TB) *etcd.Client {
+	t.Helper()
+	client, err := s.Dial(t.Context(), 200, Log(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return client
+}
+
+// Start runs node i's member. In place of a grantor, it reports each list of members as installed.
+func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive member.Archive, log *slog.Logger) (*member.Member, error) {
+	go client.Mirror(ctx, cluster.MembersKey, func(_ store.Revision, changes []store.Entry) {
+		for _, change := range changes {
+			if members, err := codec.Decode[cluster.Members](change.Value); err == nil {
+				// It fails only when the node stops.
+				_, _ = client.Do(ctx, store.Txn{Then: []store.Op{{Key: cluster.InstalledKey(client.Self().Name), Value: codec.Encode(members.Version)}}})
+			}
+		}
+	})
+	return member.Start(ctx, member.Config{Store: client, Founders: s.founders(), DataDir: s.DataDir(i), Archive: archive, Log: log})
+}
+
+// Node is a member in the test's own process.
+type Node struct {
+	*member.Member
+	Client *etcd.Client
+	stop   func()
+}
+
+// Cluster is a set of Nodes.
+type Cluster struct {
+	Site
+	Nodes map[int]*Node
+	// Archive, if set, starts a node's archive, and returns what stops it.
+	Archive func(i int, client *etcd.Client, log *slog.Logger) (member.Archive, func())
+	t       testing.TB
+}
+
+// New returns a cluster none of whose nodes run. Those that do when the test ends are stopped.
+func New(t testing.TB, founders int) *Cluster {
+	c := &Cluster{Site: NewSite(t, founders), Nodes: map[int]*Node{}, t: t}
+	t.Cleanup(func() {
+		for i := range c.Nodes {
+			c.Stop(i)
+		}
+	})
+	return c
+}
+
+// Launch starts nodes, and does not wait for them.
+func (c *Cluster) Launch(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		log := Log(c.t).With("node", c.Member(i).Name)
+		client, err := c.Dial(context.Background(), i, log)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		archive, stopArchive := member.Archive(nil), func() {}
+		if c.Archive != nil {
+			archive, stopArchive = c.Archive(i, client, log)
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		m, err := c.Start(ctx, client, i, archive, log)
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.Nodes[i] = &Node{Member: m, Client: client, stop: func() {
+			cancel()
+			m.Close()
+			stopArchive()
+			client.Close()
+		}}
+	}
+}
+
+// Up starts nodes, and waits until they vote.
+func (c *Cluster) Up(nodes ...int) {
+	c.t.Helper()
+	c.Launch(nodes...)
+	c.AwaitVoting(nodes...)
+}
+
+// AwaitVoting waits until the nodes vote.
+func (c *Cluster) AwaitVoting(nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		Eventually(c.t, fmt.Sprintf("node %d votes", i), func() bool { return c.Nodes[i].Waiting() == "" })
+	}
+}
+
+// Stop stops nodes without a handover.
+func (c *Cluster) Stop(nodes ...int) {
+	for _, i := range nodes {
+		c.Nodes[i].stop()
+		delete(c.Nodes, i)
+	}
+}
+
+// Wipe empties a stopped node's disk.
+func (s Site) Wipe(t testing.TB, i int) {
+	t.Helper()
+	if err := os.RemoveAll(s.DataDir(i)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// CopyDisk copies a stopped node's disk, and returns a function that puts the copy back.
+func (s Site) CopyDisk(t testing.TB, i int) (restore func()) {
+	t.Helper()
+	saved := t.TempDir()
+	if err := os.CopyFS(saved, os.DirFS(s.DataDir(i))); err != nil {
+		t.Fatal(err)
+	}
+	return func() {
+		s.Wipe(t, i)
+		if err := os.CopyFS(s.DataDir(i), os.DirFS(saved)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Leader waits until the client knows a leader, and returns its number.
+func (s Site) Leader(t testing.TB, client *etcd.Client) (leader int) {
+	t.Helper()
+	Eventually(t, "a leader is known", func() bool {
+		best := client.Status()[0]
+		leader = int(best.Endpoint.Addr().As4()[3])
+		return best.Leader
+	})
+	return leader
+}
+
+// Log writes to the test's log.
+func Log(t testing.TB) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
+
+// Eventually fails the test unless the condition comes true.
+func Eventually(t testing.TB, what string, condition func() bool) {
+	t.Helper()
+	for start := time.Now(); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > Patience {
+			t.Fatalf("timed out waiting until %s", what)
+		}
+	}
+}
+
+// Do runs a transaction, and fails the test on an error.
+func Do(t testing.TB, client store.Client, txn store.Txn) store.Result {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	result, err := client.Do(ctx, txn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+// Put returns an unconditional write.
+func Put(key, value string) store.Txn {
+	return store.Txn{Then: []store.Op{{Key: key, Value: []byte(value)}}}
+}
+
+// Get returns a key's entry, or the zero Entry.
+func Get(t testing.TB, client store.Client, key string) store.Entry {
+	t.Helper()
+	if found := Do(t, client, store.Txn{Reads: []store.Query{{Key: key}}}).Pages[0].Entries; len(found) > 0 {
+		return found[0]
+	}
+	return store.Entry{}
+}

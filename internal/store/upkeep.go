@@ -1,0 +1,29 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Pause waits between two rounds of a background task, and reports whether ctx is still live.
+func Pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// FreeSpace returns the bytes that may still be written under dir, or 0 if it is out of reach.
+func FreeSpace(dir string) uint64 {
+	var stat unix.Statfs_t
+	if unix.Statfs(dir, &stat) != nil {
+		return 0
+	}
+	return stat.Bavail * uint64(stat.Bsize)
+}
+
+// Majority returns how many of a number of members are more than half.
+func Majority(of int) int { return of/2 + 1 }

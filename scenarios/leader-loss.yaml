@@ -11,7 +11,7 @@ settle_s: 15
 
 servers: 12
 server_skew: {top_share: 0, zipf: 0.35}
-store_members: 5
+store_members: 3
 store_placement: shared
 addresses: floating
 network: {sites: 1, cluster_rtt_ms: 0, endpoint_rtt_ms: [10, 60], endpoint_loss: 0.0, address_move_ms: 0}

@@ -1,0 +1,178 @@
+package judge_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/ident"
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+	"stayline/internal/records"
+)
+
+func missed(results map[scenario.Figure]judge.Result) []scenario.Figure {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(results)), func(figure scenario.Figure) bool { return results[figure].OK })
+}
+
+func TestSoundRunPasses(t *testing.T) {
+	report := newStory(t).judge()
+	if report.Verdict != judge.Pass || len(missed(report.Goal)) > 0 || len(report.Traffic.FalseTakeovers) > 0 {
+		t.Fatal(report.Summary())
+	}
+	cut := report.Faults[0]
+	got := []float64{
+		float64(cut.CallsHit), float64(cut.CallsOwned), float64(cut.Reinvites), float64(cut.EndsLeftAlone), float64(cut.PhonesRang),
+		cut.Silence["udp_nat"].Worst, cut.Silence["all"].Worst, cut.Phases["claimed"], report.Pass[scenario.DrainGapUnder].Measured,
+	}
+	if want := []float64{1, 1, 1, 1, 1, 230, 240, 200, 40}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+type doctored struct {
+	name   string
+	figure scenario.Figure
+	doctor func(*story)
+}
+
+// broken has, for every figure under `pass`, at least one run that must fail it and no other.
+var broken = []doctored{
+	{"too few calls", scenario.MinCallsHit, func(y *story) { y.scenario.Pass[scenario.MinCallsHit] = 2 }},
+	{"long silence", scenario.SilenceMax, func(y *story) { y.gap(movedEnd, 11, 16.1) }},
+	{"long silence without a fault", scenario.SilenceMax, func(y *story) { y.gap(bystanderEnd, 41, 46.1) }},
+	{"silence that outlasts a safety_only fault", scenario.SilenceMax, func(y *story) {
+		y.scenario.Faults[0].Expect = scenario.SafetyOnly
+		y.gap(movedEnd, 11, 35.1)
+	}},
+	{"gap of exactly the drain's limit", scenario.DrainGapUnder, func(y *story) { y.gap(drainedEnd, 31, 31.2) }},
+	{"lost call", scenario.LostSavedCalls, func(y *story) { y.calls[1].Lost = "patience" }},
+	{"two owners in one epoch", scenario.DoubleOwners, func(y *story) {
+		y.change(40, judge.Change{Call: &judge.Ownership{ID: "c3", Owner: 2, Epoch: 1}})
+	}},
+	{"address taken from a live server", scenario.DoubleOwners, func(y *story) {
+		y.change(40, judge.Change{Address: &judge.Holding{IP: ip(4), Holder: 2, Epoch: 2}})
+	}},
+	{"stale BYE obeyed", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(10.22, trace.Event{Request: &trace.Request{End: movedEnd, Method: "BYE", CSeq: 1<<16 + 5, Status: 200, Stale: true}})
+	}},
+	{"old owner's BYE to an end left alone", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(12, trace.Event{Request: &trace.Request{End: localEnd, Method: "BYE", CSeq: 1<<16 + 5, Status: 200}})
+	}},
+	{"stale audio", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(12, trace.Event{OddAudio: &trace.OddAudio{End: movedEnd, Kind: trace.StaleAudio}})
+	}},
+	{"stale trunk REGISTER", scenario.StaleActionsAccepted, func(y *story) {
+		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{CSeq: 2<<16 + 1, Status: 200}})
+		y.log(12, trace.Event{TrunkBinding: &trace.TrunkBinding{CSeq: 1<<16 + 9, Status: 200}})
+	}},
+	{"packet a millisecond past the lease", scenario.ActionsAfterLease, func(y *story) { y.observed.Emissions[0].To = at(10.161) }},
+	{"packet from a lost address after the repair", scenario.ActionsAfterLease, func(y *story) {
+		y.observed.Emissions[0].From, y.observed.Emissions[0].To = at(20.01), at(20.02)
+	}},
+	{"second contact at a carrier", scenario.DoubleRegistrations, func(y *story) {
+		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 200, Displaced: "sip:old"}})
+	}},
+	{"second contact refused by a carrier", scenario.DoubleRegistrations, func(y *story) {
+		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 403}})
+	}},
+	{"phone bound twice", scenario.DoubleRegistrations, func(y *story) { y.observed.DoubleBindings = []string{"sip:1000@x"} }},
+	{"reused CSeq", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{DialogError: &trace.DialogError{Kind: "cseq"}}) }},
+	{"crossed audio", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{OddAudio: &trace.OddAudio{Kind: trace.WrongCallAudio}}) }},
+	{"end still up", scenario.StuckCalls, func(y *story) { y.ends[localEnd].Cause = trace.Stuck }},
+	{"call still stored", scenario.StuckCalls, func(y *story) { y.observed.LiveCalls = []ident.CallID{"c1"} }},
+	{"phone did not ring", scenario.UnreachableRegistrations, func(y *story) { y.calls[4].Rang = 0 }},
+	{"other server's phone registered", scenario.BystanderReregisters, func(y *story) {
+		y.log(11, trace.Event{Registration: &trace.Registration{Server: sip(4), Reason: trace.Reconnect, Started: at(11)}})
+	}},
+	{"no record", scenario.MissingRecords, func(y *story) { y.observed.Records = slices.Delete(y.observed.Records, 2, 3) }},
+	{"answered call recorded as unanswered", scenario.MissingRecords, func(y *story) { y.observed.Records[2].AnsweredAt = nil }},
+	{"two records", scenario.DuplicateRecords, func(y *story) { y.observed.Records = append(y.observed.Records, y.observed.Records[0]) }},
+	{"record of no call", scenario.DuplicateRecords, func(y *story) {
+		y.observed.Records = append(y.observed.Records, records.Record{ID: "c9", SIPCallID: "sip9"})
+	}},
+	{"inherited address taken for local", scenario.MissingReinvites, func(y *story) { y.reinvite.Method = "OPTIONS" }},
+	{"local phone disturbed", scenario.NeedlessReinvites, func(y *story) {
+		y.log(10.21, trace.Event{Request: &trace.Request{End: localEnd, Method: "INVITE", CSeq: 2<<16 + 1, Status: 200}})
+	}},
+	{"500 during a takeover", scenario.WrongRefusals, func(y *story) { y.refuse(10.1, 500) }},
+	{"503 long after", scenario.WrongRefusals, func(y *story) { y.refuse(25.5, 503) }},
+}
+
+func TestEveryFigureCanFail(t *testing.T) {
+	for _, figure := range scenario.PassFigures {
+		if !slices.ContainsFunc(broken, func(d doctored) bool { return d.figure == figure }) {
+			t.Errorf("no doctored run fails %s", figure)
+		}
+	}
+	for _, tc := range broken {
+		y := newStory(t)
+		tc.doctor(y)
+		report, want := y.judge(), judge.Fail
+		if tc.figure == scenario.MinCallsHit {
+			want = judge.Void
+		}
+		if report.Verdict != want || !slices.Equal(missed(report.Pass), []scenario.Figure{tc.figure}) {
+			t.Errorf("%s must fail only %s:\n%s", tc.name, tc.figure, report.Summary())
+		}
+	}
+}
+
+func TestMissedGoalsAreOnlyReported(t *testing.T) {
+	for _, tc := range []doctored{
+		{"slow takeover", scenario.SilenceWorst, func(y *story) { y.gap(movedEnd, 11, 12) }},
+		{"slow takeover", scenario.SilenceP99, func(y *story) { y.gap(movedEnd, 11, 12) }},
+		{"bystander's gap", scenario.BystanderGap, func(y *story) { y.gap(bystanderEnd, 10, 10.1) }},
+		{"slow set-up", scenario.SetupP99, func(y *story) { y.calls[1].Setup = time.Second }},
+		{"503 during a takeover", scenario.RefusedShare, func(y *story) { y.refuse(10.1, 503) }},
+		{"overbilled", scenario.RecordError, func(y *story) { y.observed.Records[0].BillableMS += 1001 }},
+	} {
+		y := newStory(t)
+		tc.doctor(y)
+		if report := y.judge(); report.Verdict != judge.Pass || report.Goal[tc.figure].OK {
+			t.Errorf("%s must pass and miss %s:\n%s", tc.name, tc.figure, report.Summary())
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	progress := func(p trace.Progress) func(*story) {
+		return func(y *story) { y.log(40, trace.Event{Progress: &p}) }
+	}
+	for _, tc := range []struct {
+		name   string
+		want   judge.Verdict
+		doctor func(*story)
+	}{
+		{"late audio", judge.Void, progress(trace.Progress{AudioLate: 101 * time.Millisecond})},
+		{"late signalling", judge.Void, progress(trace.Progress{SignalLate: time.Second})},
+		{"own drops", judge.Void, func(y *story) { y.events[len(y.events)-1].Progress.Drops = 11 }},
+		{"missing log", judge.Void, func(y *story) { y.observed.Shares = 2 }},
+		{"load not reached", judge.Void, func(y *story) { y.scenario.ConcurrentCalls = 4 }},
+		{"no phone called", judge.Void, func(y *story) { y.calls[4].Tag = "" }},
+		{"fault that never fired", judge.NotRun, func(y *story) { y.observed.Faults = y.observed.Faults[:1] }},
+		{"feature not run", judge.NotRun, func(y *story) { y.observed.NotRun = []string{"no FUSE"} }},
+		{"node crashed", judge.Fail, func(y *story) { y.observed.Problems = []string{"s2 ended by itself"} }},
+		{"silence and a lost call under safety_only", judge.Pass, func(y *story) {
+			y.scenario.Faults[0].Expect = scenario.SafetyOnly
+			y.gap(movedEnd, 11, 29)
+			y.calls[1].Lost, y.calls[1].Ended = "patience", at(29)
+		}},
+		{"second fault starts the limit again", judge.Pass, func(y *story) {
+			y.scenario.Faults[1].Expect = scenario.SurviveCalls
+			y.observed.Faults[1] = judge.Fault{ID: "drain", Nodes: []ident.NodeName{"s2"}, At: at(14), End: at(14)}
+			y.gap(movedEnd, 10.3, 18)
+		}},
+		{"victim's phone reconnects", judge.Pass, func(y *story) {
+			y.log(25, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(25)}})
+		}},
+	} {
+		y := newStory(t)
+		tc.doctor(y)
+		if report := y.judge(); report.Verdict != tc.want {
+			t.Errorf("%s must be %s:\n%s", tc.name, tc.want, report.Summary())
+		}
+	}
+}

@@ -120,6 +120,14 @@ func (s *Server) moveAddress() {
 	}
 }
 
+// Serving reports whether the server has had its lease, and each address that it brings has a live holder.
+func (s *Server) Serving() bool {
+	return s.granted && !slices.ContainsFunc(s.cfg.Own, func(own cluster.Address) bool {
+		holder := s.view.Addresses[own.IP].Holder
+		return !s.view.Live(holder) || holder == s.self && !s.holds(own.IP)
+	})
+}
+
 func (s *Server) holds(ip netip.Addr) bool {
 	_, holds := s.held[ip]
 	return holds

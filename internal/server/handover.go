@@ -1,9 +1,11 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
 )
@@ -24,14 +26,16 @@ type handing struct {
 
 func (s *Server) draining() bool { return s.view.Servers[s.self].Draining }
 
-// Drained reports whether the server has been told to drain and has nothing left, or nobody to give it to.
-func (s *Server) Drained() bool {
-	for _, address := range s.view.Addresses {
-		if address.Holder == s.self && s.plan.Holder(address.IP) != s.self && !s.alone() {
-			return false
-		}
+// Drain marks the server as draining, as an operator can from any node. It reports whether the server has
+// nothing left, or nobody to give it to.
+func (s *Server) Drain() bool {
+	if self := s.view.Servers[s.self]; !self.Draining {
+		self.Draining = true
+		s.write(cluster.Update(self))
+		return false
 	}
-	return s.draining() && (len(s.calls)+s.offers == 0 || s.alone())
+	holds := slices.ContainsFunc(s.view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == s.self })
+	return s.alone() || !holds && len(s.calls)+s.offers == 0
 }
 
 // alone reports whether every live server is draining.

@@ -1,0 +1,226 @@
+package node
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/address"
+	"stayline/internal/auth"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/config"
+	"stayline/internal/directory"
+	"stayline/internal/gate"
+	"stayline/internal/lease"
+	"stayline/internal/loop"
+	"stayline/internal/media/relay"
+	"stayline/internal/peer/link"
+	"stayline/internal/registrar"
+	"stayline/internal/server"
+	"stayline/internal/sip"
+	"stayline/internal/sip/transport"
+	"stayline/internal/trunk"
+)
+
+// incarnation is everything that lives and dies with one lease. Nothing of it is reused by the next.
+type incarnation struct {
+	node *node
+	self cluster.Server
+	log  *slog.Logger
+	ctx  context.Context
+	// end drops everything in silence: no BYE, no unREGISTER and no record.
+	end context.CancelFunc
+
+	gate      *gate.Keeper
+	holder    atomic.Pointer[lease.Holder]
+	mover     address.Mover
+	relay     *relay.Relay
+	link      *link.Link
+	transport *transport.Transport
+
+	loop   *loop.Real // Runs server and trunks.
+	server *server.Server
+	trunks *trunk.Manager
+	view   *cluster.View // The server's.
+	// The registrar has a loop of its own, so that a crowd of phones delays no call.
+	registrarLoop *loop.Real
+	registrar     *registrar.Registrar
+
+	workers  sync.WaitGroup
+	serving  atomic.Bool
+	draining atomic.Bool
+}
+
+// incarnate runs one incarnation until it is fenced or ctx ends, and returns when nothing of it is left.
+func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, draining bool) (*incarnation, error) {
+	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New()}
+	in.draining.Store(draining)
+	in.ctx, in.end = context.WithCancel(ctx)
+	var closers []func()
+	defer func() {
+		_ = in.gate.Close() // First of all, and the holder reports a failure.
+		in.end()
+		n.running.Store(nil)
+		in.workers.Wait()
+		for _, closer := range closers {
+			closer()
+		}
+	}()
+
+	in.gate = n.newGate(in.askReplacement)
+	var err error
+	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Log: n.log}); err != nil {
+		return nil, err
+	}
+	closers = append(closers, in.mover.Close)
+	in.self, err = n.join(ctx, cluster.Server{
+		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
+	})
+	if err != nil {
+		return nil, err
+	}
+	in.log = n.log.With("incarnation", in.self.Incarnation)
+	if err := in.open(&closers); err != nil {
+		return nil, err
+	}
+
+	n.mu.Lock()
+	in.view = n.view.Load()
+	in.wire(steadyAfter)
+	n.running.Store(in)
+	in.setView(in.view)
+	n.mu.Unlock()
+	in.workers.Go(func() { in.registrarLoop.Run(in.ctx) })
+	in.loop.Run(in.ctx)
+	return in, nil
+}
+
+// open starts the parts that have sockets. None of them sends before the first lease.
+func (in *incarnation) open(closers *[]func()) error {
+	cfg, secret := in.node.cfg, in.node.secret
+	var err error
+	in.relay, err = relay.Start(in.ctx, relay.Config{
+		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media,
+		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Log: in.log,
+		Music: func(name string) []int16 { return in.directory().Music(name) },
+	})
+	if err != nil {
+		return err
+	}
+	*closers = append(*closers, in.relay.Close)
+
+	in.link, err = link.Start(in.ctx, link.Config{Self: in.self, TLS: in.node.store.TLS(), Gate: in.gate, OnMessage: in.onPeer, Log: in.log})
+	if err != nil {
+		return err
+	}
+	*closers = append(*closers, in.link.Close)
+
+	in.transport, err = transport.Start(in.ctx, transport.Config{
+		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate,
+		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
+	})
+	if err != nil {
+		return err
+	}
+	*closers = append(*closers, in.transport.Close)
+
+	holder, err := lease.StartHolder(in.ctx, lease.HolderConfig{
+		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Lease: cfg.Lease,
+		Extend: in.gate.Extend, CloseGate: in.gate.Close, OnVerdict: in.onVerdict, Log: in.log,
+	})
+	if err != nil {
+		return err
+	}
+	in.holder.Store(holder)
+	*closers = append(*closers, holder.Wait)
+	return nil
+}
+
+// wire makes the parts that run on the loops.
+func (in *incarnation) wire(steadyAfter time.Duration) {
+	cfg := in.node.cfg
+	session := in.node.store.Session(in.ctx, in.self.Incarnation)
+	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
+	dns := trunk.NewDNS(in.ctx, net.DefaultResolver)
+
+	in.registrar = registrar.New(registrar.Config{
+		Loop: in.registrarLoop, Store: session, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
+		Rand: newRand(), Log: in.log,
+	})
+	in.trunks = trunk.New(trunk.Config{
+		Loop: in.loop, Store: session, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
+		Rand: newRand(), Log: in.log,
+	})
+	own := make([]cluster.Address, len(cfg.Addresses.Own))
+	for i, ip := range cfg.Addresses.Own {
+		own[i] = cluster.Address{IP: ip, Fixed: cfg.Addresses.Mode == config.ModeFixed, Public: cfg.Addresses.Public[ip]}
+	}
+	in.server = server.New(server.Config{
+		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: cfg.Lease, SteadyAfter: steadyAfter,
+		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
+		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks,
+		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.askReplacement,
+		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
+			registrar.Lookup(session, phone.Tenant, phone.Extension, done)
+		},
+		Resolve: func(host string, done func([]netip.AddrPort)) {
+			dns.Resolve(host, sip.UDP, func(remotes []netip.AddrPort, _ error) { done(remotes) })
+		},
+	}, in.view)
+}
+
+func (in *incarnation) directory() directory.Directory { return in.node.provisioning.Current() }
+
+func (in *incarnation) askReplacement() {
+	if holder := in.holder.Load(); holder != nil {
+		holder.AskReplacement()
+	}
+}
+
+// Hold implements server.Addresses.
+func (in *incarnation) Hold(held cluster.Address) {
+	if in.view.Reachable(held.IP) {
+		for _, hold := range []func(netip.Addr) error{in.mover.Hold, in.relay.Hold, in.transport.Hold} {
+			if err := hold(held.IP); err != nil {
+				in.log.Error("an address cannot be served", "address", held.IP, "error", err)
+			}
+		}
+	}
+	in.registrarLoop.Post(func() { in.registrar.Hold(held) })
+	in.trunks.Hold(held)
+}
+
+// Release implements server.Addresses.
+func (in *incarnation) Release(ip netip.Addr) {
+	in.trunks.Release(ip)
+	in.transport.Release(ip)
+	in.relay.Release(ip)
+	in.mover.Release(ip)
+	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
+}
+
+// drain asks the server to drain, and reports whether it has.
+func (in *incarnation) drain(ctx context.Context) bool {
+	drained := make(chan bool, 1)
+	in.loop.Post(func() { drained <- in.server.Drain() })
+	select {
+	case done := <-drained:
+		return done
+	case <-in.ctx.Done():
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func newRand() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	return rand.New(rand.NewChaCha8(seed))
+}

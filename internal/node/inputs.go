@@ -1,0 +1,105 @@
+package node
+
+import (
+	sipgo "github.com/emiago/sipgo/sip"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/lease"
+	"stayline/internal/loop"
+	"stayline/internal/media"
+	"stayline/internal/peer"
+	"stayline/internal/sip"
+)
+
+// How much may already wait on a loop when each kind of input is dropped. New calls go first, so that an
+// overloaded server keeps the ones that it has; their senders repeat them.
+const (
+	newCallBacklog  = 2000
+	reportBacklog   = 20000
+	messageBacklog  = 100000
+	registerBacklog = 100000
+)
+
+var shed = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "stayline_input_shed_total", Help: "Inputs dropped because the server was too far behind.",
+}, []string{"kind"})
+
+func offer(to *loop.Real, kind string, backlog int, f func()) {
+	if !to.Offer(f, backlog) {
+		shed.WithLabelValues(kind).Inc()
+	}
+}
+
+// setView is called under the node's lock.
+func (in *incarnation) setView(view *cluster.View) {
+	if view.Fenced(in.self.Incarnation) {
+		in.end()
+		return
+	}
+	in.relay.SetView(view)
+	in.link.SetView(view)
+	in.loop.Post(func() {
+		in.view = view
+		in.server.SetView(view)
+		in.updateTrunks()
+		in.noteServing()
+	})
+	in.holder.Load().SetView(view)
+	if view.Servers[in.self.Incarnation].Draining && !in.draining.Swap(true) {
+		go in.node.resign(in.ctx)
+	}
+}
+
+func (in *incarnation) updateTrunks() { in.trunks.Update(in.view, in.directory()) }
+
+func (in *incarnation) noteServing() { in.serving.Store(in.server.Serving()) }
+
+func (in *incarnation) onVerdict(verdict lease.Verdict) {
+	switch verdict.Kind {
+	case lease.Fenced:
+		in.end()
+	case lease.Granted, lease.Resumed:
+		in.loop.Post(func() {
+			in.log.Info("lease " + verdict.Kind.String())
+			in.server.Granted()
+			in.noteServing()
+		})
+	case lease.Suspended:
+		in.loop.Post(func() {
+			in.log.Warn("lease lapsed")
+			in.server.Suspended()
+		})
+	case lease.Reported:
+		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
+		in.loop.Post(func() { in.server.Reported(verdict.Incarnation) })
+	case lease.Quiet:
+		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
+	}
+}
+
+func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
+	request, _ := message.(*sipgo.Request)
+	switch {
+	case request != nil && request.Method == sipgo.REGISTER:
+		offer(in.registrarLoop, "register", registerBacklog, func() { in.registrar.Handle(request, flow) })
+	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
+		offer(in.loop, "new", newCallBacklog, func() { in.server.Receive(message, flow) })
+	default:
+		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow) })
+	}
+}
+
+func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
+	offer(in.loop, "peer", messageBacklog, func() { in.server.FromPeer(from, message) })
+}
+
+func (in *incarnation) onReport(report media.Report) {
+	offer(in.loop, "report", reportBacklog, func() { in.server.Report(report) })
+}
+
+func (in *incarnation) onFlowFailed(packet sip.Packet) {
+	offer(in.loop, "message", messageBacklog, func() { in.server.FlowFailed(packet) })
+}

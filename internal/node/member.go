@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"stayline/internal/ident"
+	"stayline/internal/lease"
+	"stayline/internal/records/archive"
+	"stayline/internal/store/member"
+)
+
+// startMember starts the three things that a member is: a voter, a keeper of records and a grantor.
+func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
+	records, err := archive.Start(ctx, archive.Config{Store: n.store, DataDir: n.cfg.DataDir, Log: n.log})
+	if err != nil {
+		return nil, err
+	}
+	voter, err := member.Start(ctx, member.Config{Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Log: n.log})
+	if err != nil {
+		records.Close()
+		return nil, err
+	}
+	n.member.Store(voter)
+	group.Go(func() error {
+		return lease.RunGrantor(ctx, lease.GrantorConfig{
+			Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Store: n.store, Log: n.log,
+			OnLapsed: func(name ident.NodeName) {
+				n.store.Avoid(name)
+				voter.LeaderLost(name)
+			},
+		})
+	})
+	return func() {
+		voter.Close()
+		records.Close()
+	}, nil
+}
+
+// resign passes the store's leadership on, if this node has it.
+func (n *node) resign(ctx context.Context) {
+	if voter := n.member.Load(); voter != nil {
+		if err := voter.Resign(ctx); err != nil {
+			n.log.Warn("the store's leadership could not be passed on", "error", err)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+// Package node puts one node together: its way to the store, its member if it has one, the provisioning,
+// the admin API and, if it is a server, one incarnation after another.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"stayline/internal/admin"
+	"stayline/internal/cluster"
+	"stayline/internal/config"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/provision"
+	"stayline/internal/records/archive"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/member"
+)
+
+// errLeft ends a node that has drained on request.
+var errLeft = errors.New("the node has left")
+
+type node struct {
+	cfg          config.Node
+	secret       keys.Secret
+	log          *slog.Logger
+	store        *etcd.Client
+	member       atomic.Pointer[member.Member] // Nil unless the node is one.
+	provisioning *provision.Provisioning
+
+	// mu orders the views that the running incarnation is given.
+	mu      sync.Mutex
+	view    atomic.Pointer[cluster.View]
+	changed chan struct{} // Closed and replaced with each view.
+	running atomic.Pointer[incarnation]
+}
+
+// Run runs the node until ctx ends, which stops it at once, or until leave is closed and it has handed over
+// what it holds.
+func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.Logger) error {
+	secret, err := keys.Load(cfg.SecretFile)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(cfg.DataDir, 0o700); err != nil {
+		return err
+	}
+	n := &node{cfg: cfg, secret: secret, log: log, changed: make(chan struct{})}
+	n.view.Store(&cluster.View{})
+	if cfg.Server {
+		if err := n.checkGate(); err != nil {
+			return err
+		}
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.run(ctx, group) })
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-leave:
+			n.leave(ctx)
+			return errLeft
+		}
+	})
+	if err := group.Wait(); !errors.Is(err, errLeft) && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
+	client, err := etcd.Dial(ctx, etcd.Config{
+		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Members: n.founders(), DataDir: n.cfg.DataDir, Log: n.log,
+	})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	n.store = client
+	if n.cfg.Member {
+		stop, err := n.startMember(ctx, group)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	group.Go(func() error { return n.mirror(ctx) })
+
+	n.provisioning, err = provision.Follow(ctx, provision.Config{Store: n.store, Secret: n.secret, Log: n.log, Changed: func(directory.Directory) {
+		if running := n.running.Load(); running != nil {
+			running.loop.Post(running.updateTrunks)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	api := admin.Config{
+		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
+		Records: archive.NewReader(n.store), Leader: n.leader, Log: n.log,
+	}
+	if n.cfg.Server {
+		api.Local = n
+	}
+	group.Go(func() error { return admin.Serve(ctx, api) })
+	if n.cfg.Server {
+		return n.serve(ctx)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (n *node) founders() []cluster.Member {
+	founders := make([]cluster.Member, len(n.cfg.Members))
+	for i, founder := range n.cfg.Members {
+		founders[i] = cluster.Member(founder)
+	}
+	return founders
+}
+
+func (n *node) leader(context.Context) ident.NodeName {
+	for _, status := range n.store.Status() {
+		if status.Leader {
+			return status.Name
+		}
+	}
+	return ""
+}
+
+// mirror keeps the view current, and passes each one to the running incarnation.
+func (n *node) mirror(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n.store.Mirror(ctx, cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
+		view, err := n.view.Load().With(rev, changes)
+		if err != nil {
+			fail(fmt.Errorf("the cluster's state is unreadable: %w", err))
+			return
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.view.Store(view)
+		close(n.changed)
+		n.changed = make(chan struct{})
+		if running := n.running.Load(); running != nil {
+			running.setView(view)
+		}
+	})
+	return context.Cause(ctx)
+}
+
+// awaitView returns the first view that is newer than rev.
+func (n *node) awaitView(ctx context.Context, rev store.Revision) (*cluster.View, error) {
+	for {
+		n.mu.Lock()
+		view, changed := n.view.Load(), n.changed
+		n.mu.Unlock()
+		if view.Rev > rev {
+			return view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

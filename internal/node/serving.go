@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/config"
+	"stayline/internal/gate"
+	"stayline/internal/ident"
+)
+
+const (
+	// A server is steady after firstSteady. Each incarnation that is fenced within forgiveAfter doubles the wait
+	// of the next, so that a server that flaps does not keep taking work back.
+	firstSteady  = 10 * time.Second
+	lastSteady   = 5 * time.Minute
+	forgiveAfter = 10 * time.Minute
+	rejoinPause  = 250 * time.Millisecond
+
+	drainTime = 30 * time.Second
+	// lingerTime lets a drained server pass on the audio that is still on its way to it.
+	lingerTime = 500 * time.Millisecond
+	pollEvery  = 50 * time.Millisecond
+)
+
+func (n *node) newGate(onFailure func()) *gate.Keeper {
+	return gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, OnFailure: onFailure, Log: n.log})
+}
+
+func (n *node) checkGate() error {
+	keeper := n.newGate(nil)
+	defer keeper.Close()
+	missing := keeper.Unavailable()
+	switch {
+	case missing == nil:
+	case n.cfg.KernelGate == config.GateRequired:
+		return fmt.Errorf("the kernel cannot enforce the lease: %w; grant CAP_NET_ADMIN, or set kernel_gate: optional to run without it", missing)
+	default:
+		n.log.Warn("running without the kernel's gate: a process that freezes just before a send may send once after its lease", "reason", missing)
+	}
+	return nil
+}
+
+// serve runs one incarnation after another.
+func (n *node) serve(ctx context.Context) error {
+	steadyAfter, draining := firstSteady, false
+	for {
+		began := time.Now()
+		ended, err := n.incarnate(ctx, steadyAfter, draining)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		draining = ended.draining.Load()
+		if steadyAfter = min(2*steadyAfter, lastSteady); time.Since(began) > forgiveAfter {
+			steadyAfter = firstSteady
+		}
+		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
+		sleep(ctx, rejoinPause)
+	}
+}
+
+// join makes a new incarnation, and returns once the view shows it.
+func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server, error) {
+	view, err := n.awaitView(ctx, 0)
+	for err == nil {
+		joined, txn := view.Join(server)
+		result, failed := n.store.Do(ctx, txn)
+		switch {
+		case failed != nil:
+			n.log.Warn("could not join the cluster", "error", failed)
+			sleep(ctx, rejoinPause)
+			view, err = n.view.Load(), ctx.Err()
+		case result.OK:
+			_, err = n.awaitView(ctx, result.Rev-1)
+			return joined, err
+		default:
+			view, err = n.awaitView(ctx, view.Rev)
+		}
+	}
+	return server, err
+}
+
+// leave drains the node. It gives up after drainTime, and the survivors then take over what is left.
+func (n *node) leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, drainTime)
+	defer cancel()
+	n.log.Info("draining before stopping")
+	for running := n.running.Load(); running != nil && ctx.Err() == nil; running = n.running.Load() {
+		if running.drain(ctx) {
+			sleep(ctx, lingerTime)
+			break
+		}
+		sleep(ctx, pollEvery)
+	}
+	ctx, cancel = context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	n.resign(ctx)
+}
+
+// HangUp implements admin.Local.
+func (n *node) HangUp(id ident.CallID) bool {
+	running := n.running.Load()
+	if running != nil {
+		running.loop.Post(func() { running.server.HangUp(id) })
+	}
+	return running != nil
+}
+
+// Serving implements admin.Local.
+func (n *node) Serving() bool {
+	running := n.running.Load()
+	return running != nil && running.serving.Load() && running.gate.Open()
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -102,6 +102,11 @@ func (v *View) Reachable(ip netip.Addr) bool {
 	return known && (!address.Fixed || v.Live(address.Holder) && v.Servers[address.Holder].Name == address.Home)
 }
 
+// Leaving reports whether the address is fixed and its server is draining: it still works, but its ends must move.
+func (v *View) Leaving(ip netip.Addr) bool {
+	return v.Reachable(ip) && v.Addresses[ip].Fixed && v.Servers[v.Addresses[ip].Holder].Draining
+}
+
 // Advertised returns the address to write in SIP and SDP for a service address.
 func (v *View) Advertised(ip netip.Addr) netip.Addr { return cmp.Or(v.Addresses[ip].Public, ip) }
 

@@ -159,7 +159,7 @@ func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
 func (s *Server) homeAddress() netip.Addr {
 	var home netip.Addr
 	for ip := range s.held {
-		if s.view.Reachable(ip) && (!home.IsValid() || s.held[ip].settled.Before(s.held[home].settled) ||
+		if s.lasting(ip) && (!home.IsValid() || s.held[ip].settled.Before(s.held[home].settled) ||
 			s.held[ip].settled.Equal(s.held[home].settled) && ip.Less(home)) {
 			home = ip
 		}
@@ -168,9 +168,14 @@ func (s *Server) homeAddress() netip.Addr {
 		return home
 	}
 	for _, address := range s.view.SortedAddresses() {
-		if s.view.Reachable(address.IP) {
+		if s.lasting(address.IP) {
 			return address.IP
+		}
+		if s.view.Reachable(address.IP) {
+			home = address.IP
 		}
 	}
 	return home
 }
+
+func (s *Server) lasting(ip netip.Addr) bool { return s.view.Reachable(ip) && !s.view.Leaving(ip) }

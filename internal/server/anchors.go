@@ -43,8 +43,9 @@ type allocation struct {
 }
 
 type watchedAddress struct {
-	ip    netip.Addr
-	epoch ident.Epoch
+	ip      netip.Addr
+	epoch   ident.Epoch
+	leaving bool
 }
 
 func (s *Server) syncAnchors(c *hosted, specs []media.Spec) {
@@ -111,7 +112,7 @@ func (s *Server) removeAnchor(id ident.CallID, epoch ident.Epoch, at netip.AddrP
 // requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
 func (s *Server) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	ip := wanted.Near
-	if !s.view.Reachable(ip) {
+	if !s.view.Reachable(ip) || s.view.Leaving(ip) {
 		ip = s.homeAddress()
 	}
 	s.tickets++
@@ -170,7 +171,7 @@ func (s *Server) watchAddresses(c *hosted, summary cluster.CallSummary, adopted 
 	var watched []watchedAddress
 	for _, ip := range summary.Addresses() {
 		address := s.view.Addresses[ip]
-		entry := watchedAddress{ip, address.Epoch}
+		entry := watchedAddress{ip, address.Epoch, adopted && s.view.Leaving(ip)}
 		if i := slices.IndexFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip }); i >= 0 {
 			entry = c.addresses[i]
 		} else if adopted && !s.view.Live(address.Holder) {
@@ -202,6 +203,9 @@ func (s *Server) noteMoves(c *hosted) {
 			// A move that the view skipped over counts as a fault.
 			planned := address.Planned && address.Epoch == watched.epoch+1
 			s.cfg.Loop.Post(func() { s.moved(c, call.Moved{IP: watched.ip, Planned: planned}) })
+		} else if s.view.Leaving(watched.ip) && !watched.leaving && !s.draining() {
+			c.addresses[i].leaving = true
+			s.cfg.Loop.Post(func() { s.moved(c, call.Moved{IP: watched.ip, Planned: true}) })
 		}
 	}
 }
@@ -216,7 +220,7 @@ func (s *Server) moved(c *hosted, event call.Moved) {
 
 func addressesMoved(before, after *cluster.View) bool {
 	for ip, address := range before.Addresses {
-		if after.Addresses[ip].Epoch != address.Epoch {
+		if after.Addresses[ip].Epoch != address.Epoch || after.Leaving(ip) != before.Leaving(ip) {
 			return true
 		}
 	}

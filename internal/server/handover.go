@@ -16,12 +16,15 @@ const (
 	drainBatch = 50
 	// offerTime is how long an offered call may stay unclaimed before its last owner claims it back.
 	offerTime = 500 * time.Millisecond
+	// leaveTime is how long a fixed address goes on carrying audio while its ends answer their re-INVITEs.
+	leaveTime = 4 * time.Second
 	joinTime  = 3 * time.Second
 )
 
 // handing is the planned passing of calls to other servers.
 type handing struct {
-	offers int // Calls that are offered and not known to be claimed.
+	offers     int // Calls that are offered and not known to be claimed.
+	emptySince time.Time
 }
 
 func (s *Server) draining() bool { return s.view.Servers[s.self].Draining }
@@ -59,8 +62,15 @@ func (s *Server) drain() {
 			s.yield(c, s.plan.Adopter(c.owned(s.self)))
 		}
 	}
-	if ips := s.heldAddresses(); len(calls)+s.offers == 0 && len(ips) > 0 {
-		s.giveAddress(s.view.Addresses[ips[0]], s.plan.Holder(ips[0]))
+	if len(calls)+s.offers > 0 || s.emptySince.IsZero() {
+		s.emptySince = s.now()
+		return
+	}
+	for _, ip := range s.heldAddresses() {
+		if !s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime {
+			s.giveAddress(s.view.Addresses[ip], s.plan.Holder(ip))
+			return
+		}
 	}
 }
 

@@ -1,0 +1,40 @@
+# What a survivor reads, and how it plans
+
+## Problem
+
+After a loss every survivor must find the lost server's calls, agree who takes which, and know for each end whether it is local.
+All of it happens inside the silence.
+
+## Layout
+
+Options, judged by arithmetic and not built side by side:
+
+- **One key a call, under its owner.** Listing is one range read, but every survivor would read every value to plan: 11 survivors × 700
+  calls × about 2 KB is 15 MB out of the store, and a claim would rewrite each value through Raft.
+- **A small ownership record beside the value** (chosen). Survivors list about 200 bytes a call. A claim moves the small record, and reads the
+  value in the same transaction, so each value is read once and not written.
+- **One survivor plans for all.** That is one more hop, and one more thing that can die halfway.
+
+The price is a second put in each save.
+
+## Local, without a clock
+
+The first idea was to compare an address's revision with the fence's. It fails when two servers die together: an address inherited from
+the first looks local for the second's calls, though its ends have had no re-INVITE. The rule now compares the address's revision with the
+*call's*: an owner saves a call after any of its addresses moves, so an address newer than the call's last save was inherited in this fault or never repaired.
+
+## A wrong guess: least loaded heirs
+
+The first plan gave each orphaned address to the server that held fewest, in address order. I argued that a claim that has landed cannot change
+the rest of the plan, since the heir's count then includes it. A property test refuted that on its first case (4 servers, 2 lost): when a *later*
+address is claimed first, its heir's higher count changes who gets an *earlier* one. No call would have been lost, since conditional writes settle
+it, but survivors would have sent calls to a server that then did not get their anchor.
+
+Addresses are now dealt out in turn by their rank among all addresses that are away from home, which no claim changes. This ignores load: after a
+second loss one server can hold one address more than a count would have given it.
+
+## One path for takeover and drain
+
+A handover could have been one write by the old owner that names the new one. Then a lost notice leaves a call whose owner does not know of it, and
+every server needs an audit of its own keys. Instead the old owner only saves, stops and offers; the heir runs the takeover's claim, and after 500 ms the old owner runs it too.
+Whoever is first wins by revision, and if both die it is an ordinary takeover. An attended transfer uses the same offer to bring its two calls to one server.

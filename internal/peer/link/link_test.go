@@ -1,0 +1,104 @@
+package link_test
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/peer"
+	"stayline/internal/peer/link"
+)
+
+type switchGate struct{ shut atomic.Bool }
+
+func (g *switchGate) Open() bool       { return !g.shut.Load() }
+func (*switchGate) Mark(uintptr) error { return nil }
+
+type side struct {
+	*link.Link
+	gate switchGate
+	got  chan uint64
+}
+
+func endpoint() ident.Endpoint {
+	ip := netip.AddrFrom4([4]byte{127, byte(100 + rand.IntN(100)), byte(rand.IntN(256)), byte(1 + rand.IntN(250))})
+	return ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}
+}
+
+func start(t *testing.T, secret keys.Secret, self cluster.Server, others ...cluster.Server) *side {
+	t.Helper()
+	config, err := secret.TLS("node", self.Endpoint.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &side{got: make(chan uint64, 10000)}
+	s.Link, err = link.Start(t.Context(), link.Config{
+		Self: self, TLS: config, Gate: &s.gate, Log: slog.New(slog.DiscardHandler),
+		OnMessage: func(_ ident.Incarnation, message peer.Message) { s.got <- message.ToHolder.Ticket },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}}
+	for _, other := range others {
+		view.Servers[other.Incarnation] = other
+	}
+	s.SetView(view)
+	return s
+}
+
+func (s *side) send(to ident.Incarnation, ticket uint64) {
+	s.Send(to, peer.Message{ToHolder: &peer.ToHolder{Ticket: ticket}})
+}
+
+func (s *side) expect(t *testing.T, ticket uint64) {
+	t.Helper()
+	select {
+	case got := <-s.got:
+		if got != ticket {
+			t.Fatalf("got message %d, want %d", got, ticket)
+		}
+	case <-time.After(10 * time.Second):
+		t.Fatalf("message %d did not arrive", ticket)
+	}
+}
+
+func TestMessagesArriveInOrderAndNonePassesAShutGate(t *testing.T) {
+	secret := keys.NewSecret()
+	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint()}, cluster.Server{Incarnation: 2, Endpoint: endpoint()}
+	receiver := start(t, secret, two)
+	sender := start(t, secret, one, two)
+	const count = 5000
+	for ticket := range uint64(count) {
+		sender.send(2, ticket)
+	}
+	for ticket := range uint64(count) {
+		receiver.expect(t, ticket)
+	}
+	sender.gate.shut.Store(true)
+	sender.send(2, count)
+	sender.gate.shut.Store(false)
+	sender.send(2, count+1)
+	receiver.expect(t, count+1)
+}
+
+func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {
+	secret := keys.NewSecret()
+	successor := cluster.Server{Incarnation: 5, Endpoint: endpoint()}
+	predecessor := cluster.Server{Incarnation: 4, Endpoint: successor.Endpoint}
+	receiver := start(t, secret, successor)
+	sender := start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()}, predecessor, successor)
+	stranger := start(t, keys.NewSecret(), cluster.Server{Incarnation: 2, Endpoint: endpoint()}, successor)
+	sender.send(4, 1)
+	stranger.send(5, 2)
+	time.Sleep(300 * time.Millisecond)
+	sender.send(5, 3)
+	receiver.expect(t, 3)
+}

@@ -20,7 +20,6 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/provision"
-	"stayline/internal/records/archive"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
@@ -107,7 +106,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
-		Records: archive.NewReader(n.store), Leader: n.leader, Log: n.log,
+		Leader: n.leader, Log: n.log,
 	}
 	if n.cfg.Server {
 		api.Local = n

@@ -5,8 +5,7 @@ import (
 	"strings"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -165,9 +164,8 @@ func (s *Server) ownerless(message peer.ToOwner) {
 		s.removeAnchor(message.Call, ident.MaxEpoch, message.Report.Anchor)
 	case message.SIP != nil && !message.SIP.Rerouted:
 		s.reroute(message, func() {
-			// A repeated first INVITE of an ended call has had its final response, and an ACK takes none.
-			if request, ok := message.SIP.Message.(*sipgo.Request); ok && !request.IsAck() && !isFirstInvite(request) {
-				s.reply(sip.Reply(request, message.SIP.Flow, sipgo.StatusCallTransactionDoesNotExists, "Call/Transaction Does Not Exist"))
+			for _, packet := range call.Stray(s.view, message.SIP.Message, message.SIP.Flow) {
+				s.reply(packet)
 			}
 		})
 	}

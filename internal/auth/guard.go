@@ -2,7 +2,7 @@ package auth
 
 import (
 	"cmp"
-	"crypto/md5" //nolint:gosec // RFC 3261 §22.4 requires it, and most phones know nothing else.
+	"crypto/md5" // RFC 3261 §22.4 requires it, and most phones know nothing else.
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
@@ -146,7 +146,7 @@ func (g *Guard) Trust(phone Caller, source netip.AddrPort) {
 func (g *Guard) schemeFor(claimed *account) scheme {
 	offer := scheme{realm: cmp.Or(claimed.phone.Realm, claimed.domain), algorithm: algorithmMD5}
 	switch {
-	case !claimed.exists():
+	case claimed.phone.HA1 == "" && claimed.phone.HA1SHA256 == "":
 		return cmp.Or(g.usual[claimed.Tenant], offer)
 	case claimed.phone.HA1 == "":
 		offer.algorithm = algorithmSHA256
@@ -192,7 +192,7 @@ func coversTarget(signed string, request *sipgo.Request) bool {
 }
 
 func md5Hex(text string) string {
-	sum := md5.Sum([]byte(text)) //nolint:gosec // See the import.
+	sum := md5.Sum([]byte(text))
 	return hex.EncodeToString(sum[:])
 }
 

@@ -55,8 +55,9 @@ type Registrar struct {
 	addresses []*holding
 	phones    map[string]*phone // By path. A phone is here while it has an entry or a job.
 
-	entries []*entry // In the order of the sweep, which has come as far as cursor.
+	entries []*entry // The sweep has come down to cursor, by stride at each tick.
 	cursor  int
+	stride  int
 	ticking bool
 	polling bool
 	polled  time.Time // When the last successful poll for notices was sent.

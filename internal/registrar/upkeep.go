@@ -65,8 +65,12 @@ func (r *Registrar) sweep() {
 	r.cfg.Loop.After(sweepTick, r.sweep)
 	r.pollNotices()
 	now := r.cfg.Loop.Now()
-	for range (len(r.entries) + sweepParts - 1) / sweepParts {
-		r.cursor = (r.cursor + 1) % len(r.entries)
+	// It goes backwards, so that an entry which drop moves into a gap is never skipped.
+	if r.cursor = min(r.cursor, len(r.entries)); r.cursor == 0 {
+		r.cursor, r.stride = len(r.entries), len(r.entries)/sweepParts+1
+	}
+	for range min(r.stride, r.cursor) {
+		r.cursor--
 		switch e := r.entries[r.cursor]; {
 		case len(e.phone.jobs) > 0:
 		case now.After(e.expires):

@@ -1,0 +1,391 @@
+package registrar_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/loop/looptest"
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+)
+
+var (
+	x = netip.MustParseAddr("192.0.2.1")
+	y = netip.MustParseAddr("192.0.2.2")
+)
+
+const (
+	contact    = "Contact: <sip:100@10.0.0.9>;expires=60"
+	storeDelay = 2 * time.Millisecond
+	phones     = 3000
+)
+
+// world is a store, and a registrar for each address. It is their Session and their Flows.
+type world struct {
+	*looptest.Loop
+	t             *testing.T
+	store         *memory.Store
+	dir           directory.Directory
+	secret        keys.Secret
+	holders       map[netip.Addr]*registrar.Registrar
+	epoch         ident.Epoch
+	sent          []sip.Packet
+	reads, writes int
+	busy          bool
+	sequence      sip.Sequence
+	resets        map[sip.Flow]sip.Sequence
+	keptAlive     map[string]int
+}
+
+func newWorld(t *testing.T) *world {
+	tenant := directory.Tenant{Name: "acme", Domain: "acme.test"}
+	for i := range phones {
+		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: strconv.Itoa(100 + i), Password: "secret"})
+	}
+	dir, err := directory.Build(directory.File{Tenants: []directory.Tenant{tenant}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{
+		Loop: looptest.New(), t: t, store: memory.New(), dir: dir, secret: keys.NewSecret(),
+		holders: map[netip.Addr]*registrar.Registrar{}, resets: map[sip.Flow]sip.Sequence{}, keptAlive: map[string]int{},
+	}
+	w.takeOver(x)
+	w.takeOver(y)
+	w.Advance(time.Second)
+	return w
+}
+
+// takeOver gives the address to a new server, and does not tell the old one.
+func (w *world) takeOver(ip netip.Addr) {
+	w.epoch++
+	address := cluster.Address{IP: ip, Epoch: w.epoch}
+	result, _ := w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
+	address.Rev = result.Rev
+	w.holders[ip] = registrar.New(registrar.Config{
+		Loop: w, Store: w, Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, ident.Incarnation(w.epoch)),
+		Send: func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+	})
+	w.holders[ip].Hold(address)
+}
+
+func (w *world) Submit(txn store.Txn, done func(store.Result)) {
+	if w.busy {
+		done(store.Result{Err: store.ErrBusy})
+		return
+	}
+	if len(txn.Then) > 0 {
+		w.writes++
+	} else if !txn.Reads[0].Prefix {
+		w.reads++
+	}
+	w.After(storeDelay, func() {
+		result, _ := w.store.Do(w.t.Context(), txn)
+		done(result)
+	})
+}
+
+func (w *world) Sequence(sip.Flow) sip.Sequence         { return w.sequence }
+func (w *world) Inherit(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
+func (w *world) Forget(flow sip.Flow)                   { delete(w.resets, flow) }
+
+func (w *world) KeepAlive(_ sip.Flow, uri string) time.Duration {
+	w.keptAlive[uri]++
+	return 20 * time.Second
+}
+
+func phoneAt(ip netip.Addr, port uint16) *siptest.Phone {
+	return &siptest.Phone{
+		Extension: "100", Domain: "acme.test", Password: "secret", CallID: fmt.Sprint("call", port),
+		Flow: sip.Flow{Local: netip.AddrPortFrom(ip, 5060), Remote: netip.AddrPortFrom(netip.MustParseAddr("198.51.100.7"), port)},
+	}
+}
+
+func (w *world) deliver(p *siptest.Phone, data []byte) {
+	w.sent = nil
+	w.holders[p.Flow.Local.Addr()].Handle(siptest.Parse[*sipgo.Request](w.t, data), p.Flow)
+}
+
+// ask delivers an authenticated REGISTER, and returns it without letting time pass.
+func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
+	data := p.Register(lines...)
+	if w.deliver(p, data); len(w.sent) == 1 && p.Learn(w.answer()) {
+		data = p.Register(lines...)
+		w.deliver(p, data)
+	}
+	return data
+}
+
+func (w *world) answer() *sipgo.Response {
+	w.t.Helper()
+	if len(w.sent) != 1 {
+		w.t.Fatalf("%d answers", len(w.sent))
+	}
+	return siptest.Parse[*sipgo.Response](w.t, w.sent[0].Data)
+}
+
+func (w *world) register(code int, p *siptest.Phone, lines ...string) *sipgo.Response {
+	w.t.Helper()
+	w.ask(p, lines...)
+	w.Advance(10 * storeDelay)
+	if w.answer().StatusCode != code {
+		w.t.Fatalf("want %d:\n%s", code, w.sent[0].Data)
+	}
+	return w.answer()
+}
+
+func (w *world) lookup() (contacts []registrar.Contact) {
+	registrar.Lookup(w.store.Session(w.t.Context(), 0), "acme", "100", func(found []registrar.Contact, err error) {
+		if contacts = found; err != nil {
+			w.t.Fatal(err)
+		}
+	})
+	return contacts
+}
+
+// wantFlows checks extension 100's flows, and that the copies under the addresses agree.
+func (w *world) wantFlows(want ...sip.Flow) {
+	w.t.Helper()
+	var got []sip.Flow
+	for _, c := range w.lookup() {
+		got = append(got, c.Flows...)
+	}
+	counts, err := registrar.Count(w.t.Context(), w.store, []netip.Addr{x, y})
+	if err != nil || !slices.Equal(got, want) || counts[x]+counts[y] != len(want) {
+		w.t.Fatalf("flows %v, counts %v (%v), want %v", got, counts, err, want)
+	}
+}
+
+func TestStoredOnceBeforeThe200(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.busy = true
+	data := w.ask(p, contact)
+	w.Advance(time.Second)
+	if w.deliver(p, data); len(w.sent) > 0 {
+		t.Fatalf("answered before the store had it:\n%s", w.sent[0].Data)
+	}
+	w.busy = false
+	w.Advance(time.Second)
+	if w.answer().StatusCode != 200 || w.writes != 1 || w.reads != 0 {
+		t.Errorf("%d after %d writes and %d reads", w.answer().StatusCode, w.writes, w.reads)
+	}
+	w.wantFlows(p.Flow)
+}
+
+func TestRefreshesNeedNoStoreAndSilenceExpires(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.register(200, p, contact)
+	var granted uint32
+	for i := range 20 {
+		w.Advance(25 * time.Second)
+		if i%2 == 0 {
+			p.Challenge = nil // Some phones wait for a new challenge each time.
+		}
+		response := w.register(200, p, contact)
+		granted = sip.Expires(response, response.Contact(), 0)
+	}
+	if w.writes != 1 || w.reads != 0 {
+		t.Errorf("%d writes and %d reads", w.writes, w.reads)
+	}
+	w.Advance(time.Duration(granted) * time.Second)
+	w.wantFlows(p.Flow)
+	w.Advance(3 * time.Second)
+	w.wantFlows()
+}
+
+func TestHeirHonoursAFullIntervalAndTheOldHolderCannotWrite(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.register(200, p, contact)
+	w.Advance(20 * time.Second)
+	old := w.holders[x]
+	w.takeOver(x)
+	heir := w.holders[x]
+	w.holders[x] = old
+	w.ask(phoneAt(x, 4001), "Contact: <sip:100@10.0.0.10>")
+	if w.Advance(60 * time.Second); len(w.sent) > 0 {
+		t.Fatalf("the old holder answered:\n%s", w.sent[0].Data)
+	}
+	w.wantFlows(p.Flow)
+
+	old.Release(x)
+	w.Advance(10 * storeDelay)
+	w.holders[x], w.writes = heir, 0
+	if w.register(200, p, contact); w.writes != 0 || p.CSeq != 3 {
+		t.Errorf("the refresh at the heir took %d writes and came to CSeq %d", w.writes, p.CSeq)
+	}
+	heir.Release(x)
+	w.takeOver(x)
+	w.Advance(63 * time.Second)
+	w.wantFlows()
+}
+
+func TestGoingElsewhereAndBackIsNotTakenForUnchanged(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	for _, ip := range []netip.Addr{x, y, x, y} {
+		p.Flow.Local = netip.AddrPortFrom(ip, 5060)
+		w.register(200, p, contact)
+		w.wantFlows(p.Flow)
+	}
+	for range 5 { // The first address must not expire what is now the second's.
+		w.Advance(25 * time.Second)
+		w.register(200, p, contact)
+		w.wantFlows(p.Flow)
+	}
+}
+
+func TestAPhoneWithACallIDForEachAddressEndsUpWhereItWasLast(t *testing.T) {
+	for _, away := range []time.Duration{0, 5 * time.Second} {
+		w, atX, atY := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+		w.register(200, atX, contact)
+		w.register(200, atY, contact)
+		w.Advance(away)
+		w.wantFlows(atY.Flow)
+		w.register(200, atX, contact)
+		w.Advance(3 * time.Second)
+		w.wantFlows(atX.Flow)
+		w.store.With(func(core *memory.Core) {
+			if left := core.List("displaced/"); len(left) > 0 {
+				t.Errorf("%s is left", left[0].Key)
+			}
+		})
+	}
+}
+
+func TestDevicesFlowsAndRemoval(t *testing.T) {
+	w, first, second, desk := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001), phoneAt(x, 4002)
+	const outbound = `Contact: <sip:100@10.0.0.9>;+sip.instance="<urn:uuid:1>";reg-id=`
+	if response := w.register(200, first, outbound+"1", "Supported: outbound"); !sip.HasOption(response, "Require", "outbound") {
+		t.Error(response)
+	}
+	w.register(200, second, outbound+"2")
+	w.register(200, desk, "Contact: <sip:100@10.0.0.7:4002>")
+	before := w.lookup()
+	desk.Flow.Remote = phoneAt(x, 4003).Flow.Remote
+	w.register(200, desk, "Contact: <sip:100@10.0.0.7:4003>")
+	w.wantFlows(desk.Flow, second.Flow, first.Flow)
+	if after := w.lookup(); len(after) != 2 || after[0].Device != before[0].Device || after[0].URI != "sip:100@10.0.0.7:4003" {
+		t.Errorf("before reconnecting %v, after %v", before, after)
+	}
+	if listed := sip.Values(w.register(200, desk), "Contact"); len(listed) != 3 {
+		t.Errorf("a query lists %q", listed)
+	}
+	w.register(200, second, outbound+"2", "Expires: 0")
+	w.wantFlows(desk.Flow, first.Flow)
+	w.register(400, desk, "Contact: *")
+	w.register(200, desk, "Contact: *", "Expires: 0")
+	w.wantFlows()
+}
+
+func TestRefusals(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	for range 5 {
+		w.register(200, p, contact)
+	}
+	p.CSeq = 3
+	w.register(400, p, "Contact: <sip:100@10.0.0.9>;expires=0")
+	w.wantFlows(p.Flow)
+	w.register(420, p, contact, "Require: path")
+	for i := range uint16(registrar.MaxBindings) {
+		code := 200
+		if i == registrar.MaxBindings-1 {
+			code = 403
+		}
+		w.register(code, phoneAt(y, i), fmt.Sprintf("Contact: <sip:100@10.0.1.%d>", i))
+	}
+}
+
+func TestTwoAddressesWriteOneExtensionAtOnce(t *testing.T) {
+	w, a, b := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+	w.ask(a, contact)
+	w.ask(b, "Contact: <sip:100@10.0.0.10>")
+	w.Advance(time.Second)
+	w.wantFlows(b.Flow, a.Flow)
+}
+
+func TestAStampedeIsStoredListedAndDispersed(t *testing.T) {
+	w := newWorld(t)
+	for i := range uint16(phones) {
+		p := phoneAt(x, i)
+		p.Extension = strconv.Itoa(100 + int(i))
+		w.ask(p, contact)
+	}
+	w.Advance(time.Second)
+	perSecond := map[uint32]int{}
+	for _, packet := range w.sent {
+		response := siptest.Parse[*sipgo.Response](t, packet.Data)
+		perSecond[sip.Expires(response, response.Contact(), 0)]++
+	}
+	for granted, count := range perSecond {
+		if granted < 30 || granted > 60 || count > 3*phones/60 {
+			t.Errorf("%d phones were granted %d s", count, granted)
+		}
+	}
+	for filter, want := range map[registrar.Filter]int{
+		{}: phones, {Tenant: "acme"}: phones, {Tenant: "acm"}: 0, {Address: x}: phones, {Address: y}: 0,
+		{Tenant: "acme", Extension: "100"}: 1, {Tenant: "acme", Extension: "100", Address: x}: 1,
+	} {
+		got := 0
+		for page, more := filter, true; more; more = page.After != "" {
+			page.Limit = 700
+			bindings, next, err := registrar.List(t.Context(), w.store, page)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, page.After = got+len(bindings), next
+		}
+		if got != want || len(w.sent) != phones {
+			t.Errorf("%+v lists %d, want %d; %d were answered", filter, got, want, len(w.sent))
+		}
+	}
+	w.holders[x].Release(x)
+	w.takeOver(x)
+	w.Advance(65 * time.Second)
+	w.wantFlows()
+}
+
+func TestHeirResetsAConnectionWithItsLatestNumbers(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	p.Flow.Transport, w.sequence = sip.TLS, sip.Sequence{Send: 1<<32 - 100, Receive: 5}
+	w.register(200, p, contact)
+	w.sequence.Send += 1000
+	if w.register(200, p, contact); w.writes != 1 {
+		t.Errorf("a little drift took %d writes", w.writes)
+	}
+	w.sequence.Send += 20000
+	w.Advance(6 * time.Second)
+	w.holders[x].Release(x)
+	w.takeOver(x)
+	if w.Advance(time.Second); w.resets[p.Flow] != w.sequence {
+		t.Fatalf("resets %v, want %v", w.resets, w.sequence)
+	}
+	p.Flow.Remote = phoneAt(x, 4001).Flow.Remote
+	if w.register(200, p, contact); len(w.resets) > 0 {
+		t.Errorf("resets %v after the phone came back", w.resets)
+	}
+}
+
+func TestOnlyPhonesBehindNATAreKeptAlive(t *testing.T) {
+	w := newWorld(t)
+	w.register(200, phoneAt(x, 4000), "Contact: <sip:100@10.0.0.9>")
+	w.register(200, phoneAt(x, 4001), "Contact: <sip:100@198.51.100.7:4001>")
+	if w.Advance(50 * time.Second); len(w.keptAlive) != 1 || w.keptAlive["sip:100@10.0.0.9"] != 3 {
+		t.Error(w.keptAlive)
+	}
+}

@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"bufio"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/config"
+	"stayline/internal/nettest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+)
+
+// patience bounds waits for what must happen; lull is how long a test watches for what must not.
+const (
+	patience = 20 * time.Second
+	lull     = 200 * time.Millisecond
+)
+
+type arrival struct {
+	message sipgo.Message
+	flow    sip.Flow
+}
+
+// rig is a transport that holds one loopback address. It is its own gate.
+type rig struct {
+	*Transport
+	t        *testing.T
+	ip       netip.Addr
+	shut     atomic.Bool
+	marked   atomic.Int32
+	arrivals chan arrival
+	failures chan sip.Packet
+}
+
+func (r *rig) Open() bool { return !r.shut.Load() }
+
+func (r *rig) Mark(uintptr) error {
+	r.marked.Add(1)
+	return nil
+}
+
+func someIP() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(128 + rand.IntN(127)), byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
+}
+
+func newRig(t *testing.T, ip netip.Addr, cfg Config) *rig {
+	r := &rig{t: t, ip: ip, arrivals: make(chan arrival, 4096), failures: make(chan sip.Packet, 4096)}
+	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Gate, cfg.Log = 15060, 15061, r, slog.New(slog.DiscardHandler)
+	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow) { r.arrivals <- arrival{message, flow} }
+	cfg.OnFlowFailed = func(packet sip.Packet) { r.failures <- packet }
+	var err error
+	r.Transport, err = Start(t.Context(), cfg)
+	nettest.Must(t, err)
+	t.Cleanup(r.Close)
+	nettest.Must(t, r.Hold(ip))
+	return r
+}
+
+func withCertificate(t *testing.T, name string) Config {
+	files := config.SIP{TLSCert: filepath.Join(t.TempDir(), "cert"), TLSKey: filepath.Join(t.TempDir(), "key")}
+	siptest.WriteCertificate(t, files.TLSCert, files.TLSKey, name)
+	return Config{SIP: files}
+}
+
+func await[T any](t *testing.T, c <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-c:
+		return value
+	case <-time.After(patience):
+		t.Fatal("nothing came")
+		panic("unreachable")
+	}
+}
+
+// client is a phone's end of a flow.
+type client struct {
+	net.Conn
+	siptest.Phone
+	t      *testing.T
+	reader *bufio.Reader
+}
+
+func (r *rig) connect(network string) (net.Conn, error) {
+	return net.Dial(network, netip.AddrPortFrom(r.ip, r.cfg.SIP.Port).String())
+}
+
+func (r *rig) dial(network string) *client {
+	conn, err := r.connect(network)
+	nettest.Must(r.t, err)
+	return newClient(r.t, conn)
+}
+
+func newClient(t *testing.T, conn net.Conn) *client {
+	t.Cleanup(func() { _ = conn.Close() })
+	phone := siptest.Phone{Extension: "100", Domain: "acme.test", CallID: "c", Flow: sip.Flow{Remote: netip.MustParseAddrPort(conn.LocalAddr().String())}}
+	return &client{Conn: conn, Phone: phone, t: t, reader: bufio.NewReaderSize(conn, 1<<16)}
+}
+
+func (c *client) send(data []byte) {
+	c.t.Helper()
+	_, err := c.Write(data)
+	nettest.Must(c.t, err)
+}
+
+func (c *client) next(wait time.Duration) ([]byte, error) {
+	_ = c.SetReadDeadline(time.Now().Add(wait))
+	return readMessage(c.reader)
+}
+
+func (c *client) wantStatus(code int) {
+	c.t.Helper()
+	data, err := c.next(patience)
+	nettest.Must(c.t, err)
+	if siptest.Parse[*sipgo.Response](c.t, data).StatusCode != code {
+		c.t.Fatalf("want %d:\n%s", code, data)
+	}
+}
+
+// greet sends a request, and returns the 200 OK that the test may send back.
+func (r *rig) greet(c *client) sip.Packet {
+	r.t.Helper()
+	c.send(c.Register())
+	got := await(r.t, r.arrivals)
+	return sip.Reply(got.message.(*sipgo.Request), got.flow, 200, "OK")
+}

@@ -29,6 +29,10 @@ func init() {
 			}
 			return []any{c.ID, c.Tenant, c.From, c.To, state, time.Since(c.StartedAt).Round(time.Second), c.Owner, c.Epoch}
 		})
+	listCommand(root, "registrations", "List registered phones", "/v1/registrations", []string{"tenant", "extension", "address"},
+		"TENANT EXTENSION TRANSPORT SOURCE ADDRESS NODE USER_AGENT", func(r api.Registration) []any {
+			return []any{r.Tenant, r.Extension, r.Transport, r.Source, r.Address, r.Node, r.UserAgent}
+		})
 	clusterCommand(root, &cobra.Command{Use: "hangup CALL", Short: "End a live call", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
 			return client.HangUp(cmd.Context(), ident.CallID(args[0]))

@@ -25,7 +25,14 @@ func init() {
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
 			}
-			return printTable(cmd.OutOrStdout(), "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", each(status.Nodes), nodeRow)
+			out := cmd.OutOrStdout()
+			if err := printTable(out, "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", each(status.Nodes), nodeRow); err != nil || len(status.Trunks) == 0 {
+				return err
+			}
+			fmt.Fprintln(out)
+			return printTable(out, "TRUNK STATE ADDRESS OWNER EPOCH PROBLEM", each(status.Trunks), func(t api.TrunkState) []any {
+				return []any{t.Name, t.State, t.Address, t.Owner, t.Epoch, t.Problem}
+			})
 		}).Flags().BoolVar(&asJSON, "json", false, "print JSON")
 
 	clusterCommand(root, &cobra.Command{Use: "drain NODE", Short: "Hand a node's calls and addresses to the others", Args: cobra.ExactArgs(1)},

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/provision"
+	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	Store        store.Client
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
+	Records      records.Reader
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName
 	// Local is nil on a node that is not a server.

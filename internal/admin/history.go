@@ -17,7 +17,7 @@ import (
 	"stayline/internal/store"
 )
 
-func (s *service) takeovers(ctx context.Context, in *paging) (api.Page[cluster.Takeover], error) {
+func (s *service) takeovers(ctx context.Context, in *Paging) (api.Page[cluster.Takeover], error) {
 	return scanStore(ctx, s, cluster.TakeoverPrefix, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
 }
 

@@ -17,6 +17,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/provision"
+	"stayline/internal/registrar"
 	"stayline/internal/store"
 )
 
@@ -112,7 +113,7 @@ func roster(view *cluster.View) []api.Node {
 
 func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 	view := s.View()
-	status := api.Status{Nodes: roster(view)}
+	status := api.Status{Nodes: roster(view), Trunks: s.trunkStates(view)}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -140,6 +141,25 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 		}
 	}
 	return status, nil
+}
+
+func (s *service) trunkStates(view *cluster.View) []api.TrunkState {
+	states := []api.TrunkState{}
+	for _, provisioned := range s.Provisioning.Current().Trunks() {
+		trunk := view.Trunks[provisioned.Name]
+		state := api.TrunkState{
+			Name: provisioned.Name, Host: provisioned.Host, State: "down", Problem: trunk.Problem,
+			Address: trunk.IP, Owner: view.Servers[trunk.Owner].Name, Epoch: trunk.Epoch,
+		}
+		switch {
+		case trunk.Registered:
+			state.State = "registered"
+		case !provisioned.Register && trunk.Problem == "" && len(trunk.Hosts) > 0:
+			state.State = "up"
+		}
+		states = append(states, state)
+	}
+	return states
 }
 
 func stateOf(node api.Node) string {
@@ -182,7 +202,7 @@ type holdings struct {
 }
 
 func (s *service) count(ctx context.Context, view *cluster.View) (holdings, error) {
-	held := holdings{calls: map[ident.NodeName]int{}, registrations: map[netip.Addr]int{}}
+	held := holdings{calls: map[ident.NodeName]int{}}
 	servers := view.SortedServers()
 	queries := []store.Query{{Key: cluster.MembersKey, CountOnly: true}}
 	for _, server := range servers {
@@ -196,7 +216,8 @@ func (s *service) count(ctx context.Context, view *cluster.View) (holdings, erro
 	for i, server := range servers {
 		held.calls[server.Name] += result.Pages[1+i].Count
 	}
-	return held, nil
+	held.registrations, err = registrar.Count(ctx, s.Store, slices.Collect(maps.Keys(view.Addresses)))
+	return held, err
 }
 
 func countCalls(server cluster.Server) store.Query {

@@ -13,18 +13,18 @@ import (
 	"stayline/internal/store"
 )
 
-type paging struct {
+var errBadCursor = refuse(http.StatusBadRequest, "the cursor is not one that a page gave")
+
+// Paging is part of the input of every list.
+type Paging struct {
 	Cursor string `query:"cursor" doc:"The previous page's next."`
 	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000"`
 }
 
-// Paging is embedded in an operation's input, where the router sees only exported fields.
-type Paging = paging
-
-func (p paging) after() (string, error) {
+func (p Paging) after() (string, error) {
 	after, err := base64.RawURLEncoding.DecodeString(p.Cursor)
 	if err != nil {
-		return "", refuse(http.StatusBadRequest, "the cursor is not one that a page gave")
+		return "", errBadCursor
 	}
 	return string(after), nil
 }
@@ -43,7 +43,7 @@ func (q search) in(fields ...string) bool {
 const maxScanned = 20_000
 
 // scanStore returns a page of the values under a prefix that pick accepts.
-func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
 	page := api.Page[Item]{Items: []Item{}}
 	after, err := p.after()
 	if err != nil {

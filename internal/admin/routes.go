@@ -30,6 +30,12 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/calls/{id}", summary: "Get a live call", access: tenants}, s.getCall)
 	handle(r, route{pattern: "DELETE /v1/calls/{id}", summary: "Hang up a call", access: tenants}, s.hangUp)
 
+	handle(r, route{pattern: "GET /v1/registrations", summary: "List registrations", access: tenants}, s.listRegistrations)
+
+	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.listRecords)
+	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.completeness)
+	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.recordsCSV)
+
 	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.change)
 	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.export(false))
 	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.export(true))

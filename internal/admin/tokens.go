@@ -113,7 +113,7 @@ func (s *service) issueToken(ctx context.Context, in *body[api.Grant]) (issued a
 	return api.Issued{Grant: grant, Token: token}, nil
 }
 
-func (s *service) listTokens(ctx context.Context, in *paging) (api.Page[api.Grant], error) {
+func (s *service) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
 	return scanStore(ctx, s, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
 }
 

@@ -17,6 +17,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/ident"
+	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -35,11 +36,18 @@ func Fetch[T any](ctx context.Context, c *Client, request Request) (T, error) {
 
 // List yields every item of a paged list, and stops after an error.
 func List[T any](ctx context.Context, c *Client, path string, filter url.Values) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		query := url.Values{"limit": {strconv.Itoa(MaxPage)}}
+	return Items(func(cursor string) (Page[T], error) {
+		query := url.Values{"limit": {strconv.Itoa(MaxPage)}, "cursor": {cursor}}
 		maps.Copy(query, filter)
-		for {
-			page, err := Fetch[Page[T]](ctx, c, Request{Path: path, Query: query})
+		return Fetch[Page[T]](ctx, c, Request{Path: path, Query: query})
+	})
+}
+
+// Items yields the items of one page after another, and stops after an error.
+func Items[T any](fetch func(cursor string) (Page[T], error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for cursor := ""; ; {
+			page, err := fetch(cursor)
 			if err != nil {
 				yield(*new(T), err)
 				return
@@ -49,10 +57,9 @@ func List[T any](ctx context.Context, c *Client, path string, filter url.Values)
 					return
 				}
 			}
-			if page.Next == "" {
+			if cursor = page.Next; cursor == "" {
 				return
 			}
-			query.Set("cursor", page.Next)
 		}
 	}
 }
@@ -96,6 +103,16 @@ func (c *Client) ChangeWith(ctx context.Context, change directory.Change, dryRun
 // Calls returns the live calls.
 func (c *Client) Calls(ctx context.Context) ([]Call, error) {
 	return collect(List[Call](ctx, c, "/v1/calls", nil))
+}
+
+// Registrations returns every registration.
+func (c *Client) Registrations(ctx context.Context) ([]Registration, error) {
+	return collect(List[Registration](ctx, c, "/v1/registrations", nil))
+}
+
+// Records returns every call record. Use List where they may not fit in memory.
+func (c *Client) Records(ctx context.Context) ([]records.Record, error) {
+	return collect(List[records.Record](ctx, c, "/v1/records", nil))
 }
 
 // HangUp ends a live call.

@@ -15,7 +15,8 @@ import (
 
 // Status is the cluster as one node sees it.
 type Status struct {
-	Nodes []Node `json:"nodes"`
+	Nodes  []Node       `json:"nodes"`
+	Trunks []TrunkState `json:"trunks"`
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
 	Majority bool           `json:"majority"`
 	Revision store.Revision `json:"revision"`
@@ -85,6 +86,38 @@ type Call struct {
 	SIPCallID string         `json:"sip_call_id"`
 	StartedAt time.Time      `json:"started_at"`
 	Answered  bool           `json:"answered"`
+}
+
+// Registration is one flow of one registered device.
+type Registration struct {
+	Tenant          string         `json:"tenant"`
+	Extension       string         `json:"extension"`
+	Contact         string         `json:"contact"`
+	Device          string         `json:"device" doc:"The same for all flows of one device."`
+	Transport       string         `json:"transport"`
+	Source          string         `json:"source" doc:"The address and port that the phone's packets come from."`
+	Address         netip.Addr     `json:"address" doc:"The service address that it registered at."`
+	Node            ident.NodeName `json:"node" doc:"That address's holder."`
+	NAT             bool           `json:"nat"`
+	IntervalSeconds int            `json:"interval_s"`
+	UserAgent       string         `json:"user_agent"`
+	StoredAt        time.Time      `json:"stored_at" doc:"When it last changed. A plain refresh changes nothing."`
+}
+
+// TrunkState is what a trunk's owner knows of it.
+type TrunkState struct {
+	Name    string         `json:"name"`
+	Host    string         `json:"host"`
+	State   string         `json:"state" enum:"registered,up,down"`
+	Problem string         `json:"problem,omitempty"`
+	Address netip.Addr     `json:"address,omitzero" doc:"The service address that it is pinned to."`
+	Owner   ident.NodeName `json:"owner,omitempty"`
+	Epoch   ident.Epoch    `json:"epoch"`
+}
+
+// Completeness says how far the call records are final.
+type Completeness struct {
+	Until time.Time `json:"complete_until" doc:"No more records can appear with an end before this. Ask before listing them."`
 }
 
 // Changed is the outcome of a change of the provisioning.

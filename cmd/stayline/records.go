@@ -1,0 +1,57 @@
+package main
+
+import (
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/billing"
+	"stayline/internal/records"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "records", Short: "Print call records, in order of end time"}
+	var selection billing.Selection
+	flags := cmd.Flags()
+	flags.StringVar(&selection.Month, "month", "", "calls that ended in this month, such as 2027-01")
+	flags.StringVar(&selection.Since, "since", "", "calls that ended at or after this date or time")
+	flags.StringVar(&selection.Until, "until", "", "calls that ended before this date or time")
+	flags.StringVar(&selection.Zone, "tz", "UTC", "the time zone of the period and of the output, such as America/New_York")
+	tenant, id := flags.String("tenant", "", "only this tenant's"), flags.String("id", "", "only this call's")
+	asJSON, asCSV := flags.Bool("json", false, "print one JSON object a line"), flags.Bool("csv", false, "print CSV")
+	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+
+	clusterCommand(root, cmd, func(cmd *cobra.Command, client *api.Client, _ []string) error {
+		period, err := selection.Period()
+		if err != nil {
+			return badInput(err)
+		}
+		complete, err := api.Fetch[api.Completeness](cmd.Context(), client, api.Request{Path: "/v1/records/complete"})
+		if err != nil {
+			return err
+		}
+		calls := api.List[records.Record](cmd.Context(), client, "/v1/records", url.Values{
+			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone}, "tenant": {*tenant}, "id": {*id},
+		})
+		switch out := cmd.OutOrStdout(); {
+		case *asJSON:
+			err = printLines(out, calls)
+		case *asCSV:
+			err = billing.WriteCSV(out, calls)
+		default:
+			err = printTable(out, "ID ENDED TENANT FROM TO BILLABLE CAUSE TAKEOVERS", calls, func(r records.Record) []any {
+				return []any{r.ID, r.EndedAt.Format(time.DateTime), r.Tenant, r.From, r.To, time.Duration(r.BillableMS) * time.Millisecond, r.Cause, r.Takeovers}
+			})
+		}
+		switch {
+		case err != nil || *id != "":
+		case period.Until.IsZero() || complete.Until.Before(period.Until):
+			cmd.PrintErrf("complete only for calls that ended before %s\n", complete.Until.In(period.Zone).Format(time.RFC3339))
+		default:
+			cmd.PrintErrf("complete: no more calls can end before %s\n", period.Until.In(period.Zone).Format(time.RFC3339))
+		}
+		return err
+	})
+}

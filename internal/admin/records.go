@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/billing"
+	"stayline/internal/ident"
+	"stayline/internal/records"
+)
+
+// RecordFilter selects call records.
+type RecordFilter struct {
+	billing.Selection
+	ID          ident.CallID `query:"id"`
+	Tenant      string       `query:"tenant"`
+	NewestFirst bool         `query:"newest_first"`
+}
+
+type recordsInput struct {
+	Paging
+	RecordFilter
+}
+
+func (f RecordFilter) query(ctx context.Context) (records.Query, billing.Period, error) {
+	period, err := f.Period()
+	if err != nil {
+		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
+	}
+	tenant, err := scope(ctx, f.Tenant)
+	return records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, err
+}
+
+func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
+	query, period, err := in.query(ctx)
+	if err != nil {
+		return api.Page[records.Record]{}, err
+	}
+	query.Cursor, query.Limit = in.Cursor, in.Limit
+	found, err := s.Records.List(ctx, query)
+	if errors.Is(err, records.ErrBadCursor) {
+		err = errBadCursor
+	}
+	page := api.Page[records.Record]{Items: make([]records.Record, len(found.Records)), Next: found.Next}
+	for i, record := range found.Records {
+		page.Items[i] = period.Localize(record)
+	}
+	return page, err
+}
+
+func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	until, err := s.Records.CompleteUntil(ctx)
+	return api.Completeness{Until: until.UTC()}, err
+}
+
+func (s *service) recordsCSV(ctx context.Context, in *RecordFilter) (*huma.StreamResponse, error) {
+	_, period, err := in.query(ctx)
+	if err != nil {
+		return nil, err
+	}
+	complete, err := s.completeness(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	all := api.Items(func(cursor string) (api.Page[records.Record], error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return s.listRecords(ctx, &recordsInput{Paging{cursor, api.MaxPage}, *in})
+	})
+	return &huma.StreamResponse{Body: func(call huma.Context) {
+		call.SetHeader("Content-Type", "text/csv; charset=utf-8")
+		call.SetHeader("Stayline-Complete-Until", complete.Until.In(period.Zone).Format(time.RFC3339))
+		if err := billing.WriteCSV(call.BodyWriter(), all); err != nil {
+			s.Log.Warn("an export of records was cut short", "error", err)
+			panic(http.ErrAbortHandler) // A clean end would pass for a whole file.
+		}
+	}}, nil
+}

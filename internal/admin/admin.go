@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/capture"
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/config"
@@ -41,6 +42,8 @@ type Config struct {
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
+	// Capture is what the server feeds with its calls' messages; nil on a node that is not a server.
+	Capture *capture.Recorder
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName
 	// Local is nil on a node that is not a server.
@@ -86,6 +89,14 @@ func Serve(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { cfg.Store.Mirror(ctx, tokenPrefix, s.tokens.apply) })
+
+	if cfg.Capture != nil && cfg.Node.HEP.IsValid() {
+		workers.Go(func() {
+			if err := cfg.Capture.ExportHEP(ctx, cfg.Node.HEP, cfg.Node.Name); err != nil {
+				cfg.Log.Error("cannot export HEP", "error", err)
+			}
+		})
+	}
 
 	handler, _ := s.routes()
 	server := &http.Server{

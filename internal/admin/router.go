@@ -106,7 +106,7 @@ func handle[In, Out any](r router, route route, operation func(context.Context, 
 func register[In, Out any](r router, route route, operation func(context.Context, *In) (*Out, error)) {
 	method, path, _ := strings.Cut(route.pattern, " ")
 	described := huma.Operation{
-		OperationID: huma.GenerateOperationID(method, path, nil), Method: method, Path: path,
+		OperationID: huma.GenerateOperationID(method, path, new(Out)), Method: method, Path: path,
 		Summary: route.summary, Description: accessNotes[route.access],
 		MaxBodyBytes: route.maxBody, BodyReadTimeout: cmp.Or(route.timeout, requestTimeout),
 		SkipValidateBody: true, // The directory checks more, and in a fraction of the time and memory.

@@ -29,6 +29,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/calls", summary: "List live calls", access: tenants}, s.listCalls)
 	handle(r, route{pattern: "GET /v1/calls/{id}", summary: "Get a live call", access: tenants}, s.getCall)
 	handle(r, route{pattern: "DELETE /v1/calls/{id}", summary: "Hang up a call", access: tenants}, s.hangUp)
+	handle(r, route{pattern: "GET /v1/calls/{id}/trace", summary: "Get a live or ended call's owners and SIP messages"}, s.trace)
 
 	handle(r, route{pattern: "GET /v1/registrations", summary: "List registrations", access: tenants}, s.listRegistrations)
 
@@ -50,6 +51,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 
 	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self)
 	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.hangUpHere)
+	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.messagesHere)
 	return r.mux, r.api.OpenAPI()
 }
 

@@ -27,6 +27,8 @@ type Node struct {
 	Media      Media         `yaml:"media,omitempty"`
 	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
 	MaxCalls int `yaml:"max_calls,omitempty"`
+	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.
+	HEP netip.AddrPort `yaml:"hep,omitempty"`
 }
 
 // Member names a node of the store.

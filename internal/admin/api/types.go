@@ -10,6 +10,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/ident"
+	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -86,6 +87,42 @@ type Call struct {
 	SIPCallID string         `json:"sip_call_id"`
 	StartedAt time.Time      `json:"started_at"`
 	Answered  bool           `json:"answered"`
+}
+
+// Trace is a call's story. One of Call and Record is set.
+type Trace struct {
+	Call        *Call            `json:"call,omitempty"`
+	Record      *records.Record  `json:"record,omitempty"`
+	Messages    []Message        `json:"messages" doc:"In order of epoch, then time. Credentials, keys and keypad digits are masked."`
+	Unreachable []ident.NodeName `json:"unreachable,omitempty" doc:"Servers that did not answer."`
+}
+
+// Owners returns the call's known owners, by epoch.
+func (t Trace) Owners() map[ident.Epoch]ident.NodeName {
+	owners := map[ident.Epoch]ident.NodeName{}
+	for _, m := range t.Messages {
+		owners[m.Epoch] = m.Node
+	}
+	if t.Call != nil {
+		owners[t.Call.Epoch] = t.Call.Owner
+	} else {
+		for _, owner := range t.Record.Owners {
+			owners[owner.Epoch] = owner.Node
+		}
+	}
+	return owners
+}
+
+// Message is a SIP message as a call's owner sent or received it.
+type Message struct {
+	At        time.Time      `json:"at"`
+	Node      ident.NodeName `json:"node"`
+	Epoch     ident.Epoch    `json:"epoch"`
+	Sent      bool           `json:"sent"`
+	Transport string         `json:"transport"`
+	Local     string         `json:"local"`
+	Remote    string         `json:"remote"`
+	Text      string         `json:"text"`
 }
 
 // Registration is one flow of one registered device.

@@ -82,3 +82,9 @@ type Media struct {
 	LastPort  uint16 `yaml:"last_port,omitempty"`  // 32767, below the kernel's ephemeral ports.
 	Engine    string `yaml:"engine,omitempty"`     // The fastest that the process may use, if empty.
 }
+
+// The values of Media.Engine.
+const (
+	EngineRing    = "ring"    // AF_PACKET rings; needs an Ethernet interface, CAP_NET_RAW and CAP_NET_ADMIN.
+	EngineSockets = "sockets" // A socket for each port; needs no privilege.
+)

@@ -15,6 +15,8 @@ const (
 type Packet struct {
 	Local, Remote netip.AddrPort
 	Data          []byte
+	// Arrived is when the kernel got it, in Unix nanoseconds; 0 if the engine cannot tell cheaply.
+	Arrived int64
 }
 
 // Engine serves the audio ports of service addresses. Its methods may be called from any goroutine.
@@ -48,4 +50,13 @@ type Sender interface {
 	// Send does not keep the packet's Data, but may hold a copy until Flush.
 	Send(Packet)
 	Flush()
+}
+
+// AsLanes converts a slice for Engine.Lanes.
+func AsLanes[T Lane](own []T) []Lane {
+	lanes := make([]Lane, len(own))
+	for i, l := range own {
+		lanes[i] = l
+	}
+	return lanes
 }

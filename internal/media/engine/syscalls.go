@@ -77,3 +77,12 @@ func Socket(domain, kind, protocol int, mark func(fd uintptr) error, options ...
 func Bind(fd int, at netip.AddrPort) error {
 	return unix.Bind(fd, &unix.SockaddrInet4{Addr: at.Addr().As4(), Port: int(at.Port())})
 }
+
+// Enlarge gives a socket that many calls share room for some tens of milliseconds of their audio, or as
+// much of that as the process may have.
+func Enlarge(fd int) {
+	const size = 4 << 20
+	for _, name := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, name, size) // The last two need CAP_NET_ADMIN.
+	}
+}

@@ -98,7 +98,7 @@ func (l *Latch) fit(from netip.AddrPort) int {
 func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
 	if from != l.source {
 		sameEnd := proven || l.stream.continuedBy(p) || l.former.continuedBy(p)
-		vacant := !l.source.IsValid() || !l.final && now-l.heard >= yieldTime
+		vacant := !l.source.IsValid() || !l.final && now-l.heard >= yieldTime && l.fit(from) == l.fit(l.source)
 		if !l.Considers(from) || !sameEnd && !vacant && l.fit(from) <= l.fit(l.source) {
 			return false
 		}
@@ -122,8 +122,8 @@ func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now tim
 }
 
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
-func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP, proven bool) bool {
-	sameEnd := proven || from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
+func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
+	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
 	vacant := !l.source.IsValid() && !l.sourceRTCP.IsValid()
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false

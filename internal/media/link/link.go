@@ -32,9 +32,6 @@ type Link struct {
 	counter atomic.Uint64
 }
 
-// bufferSize holds some tens of milliseconds of a busy server's bundles. The kernel may allow less.
-const bufferSize = 4 << 20
-
 // Open binds the link's port, and ties its socket to the lease with mark.
 func Open(self Peer, secret keys.Secret, mark func(fd uintptr) error) (*Link, error) {
 	if !self.Port.Addr().Is4() {
@@ -45,13 +42,12 @@ func Open(self Peer, secret keys.Secret, mark func(fd uintptr) error) (*Link, er
 		return nil, err
 	}
 	fd, err := engine.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0, mark, engine.Expedited,
-		engine.Option{Level: unix.SOL_SOCKET, Name: unix.SO_RCVBUF, Value: bufferSize},
-		engine.Option{Level: unix.SOL_SOCKET, Name: unix.SO_SNDBUF, Value: bufferSize},
 		// Where the path's MTU is smaller, as in a tunnel, fragments are better than silence.
 		engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_MTU_DISCOVER, Value: unix.IP_PMTUDISC_DONT})
 	if err != nil {
 		return nil, fmt.Errorf("audio link: %w", err)
 	}
+	engine.Enlarge(fd)
 	if err := engine.Bind(fd, self.Port); err != nil {
 		unix.Close(fd)
 		return nil, fmt.Errorf("audio link on %s: %w", self.Port, err)

@@ -30,6 +30,11 @@ func firstAnchor(m config.Media) int { return (int(m.FirstPort) + 1) &^ 1 }
 
 func anchorsIn(m config.Media) int { return (int(m.LastPort) + 1 - firstAnchor(m)) / 2 }
 
+// overlaps reports whether any of count ports from first is an audio port.
+func overlaps(m config.Media, first uint16, count int) bool {
+	return first <= m.LastPort && int(first)+count > int(m.FirstPort)
+}
+
 func (r *Relay) isAnchor(at netip.AddrPort) bool {
 	m := r.config.Media
 	return at.Addr().Is4() && at.Port()%2 == 0 && at.Port() >= m.FirstPort && at.Port() < m.LastPort
@@ -146,12 +151,16 @@ func (r *Relay) Install(spec media.Spec) error {
 	if err := r.engine.Open(spec.Anchor); err != nil {
 		return err
 	}
-	opens := a.state != installed
+	opens, music := a.state != installed, a.spec.Music.Name
 	if err := a.install(&spec, r.now()); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
 	if opens {
 		openAnchors.Inc()
+	}
+	r.cue(a, spec.Music.Name != music)
+	if !opens {
+		r.announce(a)
 	}
 	r.changes.Add(1)
 	return nil

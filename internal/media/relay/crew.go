@@ -96,7 +96,17 @@ func (c *crew) turn(t *thread, active int) {
 	case count > 1 || parked:
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(rest))), nil)
 	default:
-		_, _ = unix.Poll(t.polled, int(idleWait.Milliseconds()))
+		t.awaitPackets()
+	}
+}
+
+func (t *thread) awaitPackets() {
+	_, _ = unix.Poll(t.polled, int(idleWait.Milliseconds()))
+	for _, polled := range t.polled {
+		if polled.Revents&unix.POLLERR != 0 {
+			// A packet socket whose interface went down polls ready until its error is read.
+			_, _ = unix.GetsockoptInt(int(polled.Fd), unix.SOL_SOCKET, unix.SO_ERROR)
+		}
 	}
 }
 

@@ -219,18 +219,23 @@ type end struct {
 	sequence uint16
 }
 
-func (s *site) end(holder *server, host int) *end {
-	e := &end{port: listen(s.t, s.ip(host)), control: listen(s.t, s.ip(host)), holder: holder, ssrc: rand.Uint32(), sequence: 1000}
+func (s *site) end(holder *server, host int) *end { return newEnd(s.t, holder, s.ip(host)) }
+
+func newEnd(t *testing.T, holder *server, ip netip.Addr) *end {
+	e := &end{port: listen(t, ip), control: listen(t, ip), holder: holder, ssrc: rand.Uint32(), sequence: 1000}
 	e.spec = media.Spec{
 		Anchor: must(holder.Allocate(holder.ip)), Call: "call", Epoch: 1, Owner: holder.config.Incarnation,
-		Remote: e.at(), RemoteRTCP: e.control.at(), SignalIP: s.ip(host),
+		Remote: e.at(), RemoteRTCP: e.control.at(), SignalIP: ip,
 	}
 	return e
 }
 
 // call connects two new ends, after edits to their specs.
 func (s *site) call(x, y *server, edits ...func(a, b *media.Spec)) (a, b *end) {
-	a, b = s.end(x, 101), s.end(y, 102)
+	return connect(s.end(x, 101), s.end(y, 102), edits...)
+}
+
+func connect(a, b *end, edits ...func(a, b *media.Spec)) (_, _ *end) {
 	a.spec.Peer, b.spec.Peer = b.spec.Anchor, a.spec.Anchor
 	for _, edit := range edits {
 		edit(&a.spec, &b.spec)

@@ -32,8 +32,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case accepted:
 			e.FromEpoch, e.ToEpoch = place.epoch, 0
 		case delivered:
-			w.ends.Send(w.out)
-			w.sent++
+			w.send()
 			return true
 		case early:
 			return false
@@ -86,10 +85,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		result = delivered
 	}
 	if a.hasNews && !hadNews {
-		select {
-		case w.relay.news <- a:
-		default:
-		}
+		w.relay.announce(a)
 	}
 	return result
 }

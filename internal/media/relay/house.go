@@ -25,6 +25,14 @@ func (r *Relay) keepHouse(ctx context.Context) {
 	}
 }
 
+// announce has an anchor's news reported without waiting for the sweep.
+func (r *Relay) announce(a *anchor) {
+	select {
+	case r.news <- a:
+	default:
+	}
+}
+
 func (r *Relay) report(a *anchor) {
 	if report, due := a.takeReport(r.now()); due && r.config.OnReport != nil {
 		r.config.OnReport(report)

@@ -76,6 +76,7 @@ func (w *worker) retry(l *lot, changes uint64) {
 	clear(l.waiting)
 	for i := range queue {
 		if !w.step(&queue[i].entry, l) {
+			queue[i].entry.Data = slices.Clone(queue[i].entry.Data) // It may have been decrypted into w.plain.
 			l.add(queue[i])
 		}
 	}

@@ -13,6 +13,11 @@ var (
 		Name: "stayline_media_relayed_packets_total",
 		Help: "RTP and RTCP packets handed to the engine for phones and carriers.",
 	})
+	waits = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "stayline_media_wait_seconds",
+		Help:    "How long the oldest packet of each batch waited in the packet ring.",
+		Buckets: []float64{0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1},
+	})
 	openAnchors = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stayline_media_anchors",
 		Help: "Anchors that relay audio on this server.",
@@ -20,6 +25,7 @@ var (
 
 	notAudio  = engine.Dropped.WithLabelValues("not_rtp")
 	strangers = engine.Dropped.WithLabelValues("stranger")
+	forged    = engine.Dropped.WithLabelValues("srtp_refused")
 	noAnchor  = engine.Dropped.WithLabelValues("no_anchor")
 	notPeer   = engine.Dropped.WithLabelValues("not_peer")
 	ownPorts  = engine.Dropped.WithLabelValues("own_port")

@@ -31,7 +31,7 @@ type Config struct {
 	Gate        gate.Gate
 	Media       config.Media
 	SIP         config.SIP // For its ports, to which no audio may go.
-	// Interface carries the service addresses. Without one, the engine is Sockets.
+	// Interface carries the service addresses. Without one, the engine uses sockets.
 	Interface string
 	// Music returns 8 kHz samples without blocking, or nil for the built-in music. It may be nil.
 	Music func(name string) []int16
@@ -51,6 +51,7 @@ type Relay struct {
 	engineName string
 	link       *link.Link
 	crew       *crew
+	musician   *worker
 	stop       context.CancelFunc
 	stopped    chan struct{}
 
@@ -81,6 +82,9 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 	if anchorsIn(c.Media) < 1 {
 		return nil, fmt.Errorf("audio ports %d to %d hold no even port with the next above it", c.Media.FirstPort, c.Media.LastPort)
 	}
+	if overlaps(c.Media, c.SIP.Port, 1) {
+		return nil, fmt.Errorf("audio ports %d to %d include the SIP port", c.Media.FirstPort, c.Media.LastPort)
+	}
 	r := &Relay{
 		config: c, started: time.Now(), stopped: make(chan struct{}),
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
@@ -95,7 +99,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 		r.link.Close()
 		return nil, err
 	}
-	r.crew = newCrew(r)
+	r.crew, r.musician = newCrew(r), newWorker(r)
 	ctx, r.stop = context.WithCancel(ctx)
 	go r.run(ctx)
 	return r, nil
@@ -104,7 +108,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 func (r *Relay) run(ctx context.Context) {
 	defer close(r.stopped)
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved} {
+	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic} {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
@@ -148,6 +152,8 @@ func (r *Relay) Hold(ip netip.Addr) error {
 		return fmt.Errorf("hold %s: the relay is closed", ip)
 	case !ip.Is4():
 		return fmt.Errorf("hold %s: a service address must be IPv4", ip)
+	case ip == r.config.Endpoint.Addr() && overlaps(r.config.Media, r.config.Endpoint.Port(), int(ident.PortCount)):
+		return fmt.Errorf("hold %s: the audio ports include those of the node's endpoint", ip)
 	case r.tenures[ip].held:
 		return nil
 	}
@@ -177,4 +183,5 @@ func (r *Relay) Release(ip netip.Addr) {
 	}
 	r.mu.Unlock()
 	r.crew.awaitPasses()
+	r.musician.awaitPass()
 }

@@ -63,12 +63,20 @@ func (r *routes) place(ip netip.Addr) *place {
 	return r.places[ip.As4()]
 }
 
+// ownEpoch returns the epoch under which this server holds an address, or 0 if the view does not say yet.
+func (r *routes) ownEpoch(ip netip.Addr) ident.Epoch {
+	if p := r.place(ip); p != nil && p.confirmed {
+		return p.epoch
+	}
+	return 0
+}
+
 // isOurs reports whether the cluster itself listens there. Audio sent to such a port could loop, or
 // pose as a message from a server.
 func (r *routes) isOurs(to netip.AddrPort) bool {
 	port, c := to.Port(), r.config
 	if r.place(to.Addr()) != nil || r.public[to.Addr()] {
-		if port >= c.Media.FirstPort && port <= c.Media.LastPort || port == c.SIP.Port || port == c.SIP.TLSPort {
+		if overlaps(c.Media, port, 1) || port == c.SIP.Port || port == c.SIP.TLSPort {
 			return true
 		}
 	}

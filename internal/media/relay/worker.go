@@ -31,6 +31,9 @@ func arrivals(from engine.Lane) *lane {
 	entries := make([]link.Entry, engine.BatchSize)
 	return &lane{fd: from.FD(), receive: func() ([]link.Entry, bool) {
 		packets, drained := from.Receive()
+		if len(packets) > 0 && packets[0].Arrived != 0 {
+			waits.Observe(time.Since(time.Unix(0, packets[0].Arrived)).Seconds())
+		}
 		for i, p := range packets {
 			entries[i] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
 		}
@@ -51,6 +54,8 @@ type worker struct {
 	routes  *routes
 	out     engine.Packet
 	sent    int
+	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
+	plain, sealed [engine.MaxPayload]byte
 }
 
 func newWorker(r *Relay) *worker {
@@ -68,6 +73,12 @@ func (w *worker) begin() {
 	w.passing.Lock()
 	w.began = w.relay.now()
 	w.now, w.routes = w.began, w.relay.routes.Load()
+}
+
+// send hands w.out to the engine.
+func (w *worker) send() {
+	w.ends.Send(w.out)
+	w.sent++
 }
 
 func (w *worker) finish() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,11 +17,12 @@ import (
 
 // Engine implements engine.Engine.
 type Engine struct {
-	mark    func(fd uintptr) error
-	lanes   []*lane
-	budget  int                 // The most sockets; the rest of the process needs descriptors too.
-	pending chan netip.AddrPort // Anchors that wait for an RTCP socket. When it is full, one goes without.
-	opener  sync.WaitGroup
+	mark     func(fd uintptr) error
+	lanes    []*lane
+	budget   int                 // The most sockets; the rest of the process needs descriptors too.
+	pending  chan netip.AddrPort // Anchors that wait for an RTCP socket. When it is full, one goes without.
+	opener   sync.WaitGroup
+	lastOpen atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	sockets engine.Table[socket]
@@ -35,8 +38,12 @@ type socket struct {
 	fd int // -1 once closed.
 }
 
-// maxDescriptors bounds the growth of the descriptor table where the limit is in the millions.
-const maxDescriptors = 1 << 16
+const (
+	// maxDescriptors bounds the growth of the descriptor table where the limit is in the millions.
+	maxDescriptors = 1 << 16
+	// lull is the time without an Open after which RTCP ports are opened.
+	lull = 2 * time.Millisecond
+)
 
 // New returns an engine with that many lanes. Every socket is passed to mark before its first use.
 func New(lanes int, mark func(fd uintptr) error) (*Engine, error) {
@@ -48,7 +55,7 @@ func New(lanes int, mark func(fd uintptr) error) (*Engine, error) {
 	e := &Engine{
 		mark:    mark,
 		budget:  descriptors - descriptors/8,
-		pending: make(chan netip.AddrPort, 1<<13),
+		pending: make(chan netip.AddrPort, 1<<15),
 		control: map[*socket]struct{}{},
 	}
 	for range lanes {
@@ -91,6 +98,7 @@ func (e *Engine) Open(anchor netip.AddrPort) error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", anchor, err)
 	}
+	e.lastOpen.Store(new(time.Now()))
 	select {
 	case e.pending <- anchor:
 	default:
@@ -100,6 +108,7 @@ func (e *Engine) Open(anchor netip.AddrPort) error {
 
 func (e *Engine) openControlPorts() {
 	for anchor := range e.pending {
+		e.awaitLull()
 		e.mu.Lock()
 		// The last quarter of the budget is left to RTP, so that Open seldom has to make room.
 		if port := controlPort(anchor); e.count < e.budget*3/4 && e.sockets.Get(anchor) != nil && e.sockets.Get(port) == nil {
@@ -108,6 +117,13 @@ func (e *Engine) openControlPorts() {
 			}
 		}
 		e.mu.Unlock()
+	}
+}
+
+// awaitLull lets a takeover's burst of RTP ports go first.
+func (e *Engine) awaitLull() {
+	for len(e.pending) < cap(e.pending)/2 && time.Since(*e.lastOpen.Load()) < lull {
+		time.Sleep(lull)
 	}
 }
 
@@ -164,13 +180,7 @@ func (e *Engine) shut(s *socket) {
 }
 
 // Lanes implements engine.Engine.
-func (e *Engine) Lanes() []engine.Lane {
-	lanes := make([]engine.Lane, len(e.lanes))
-	for i, l := range e.lanes {
-		lanes[i] = l
-	}
-	return lanes
-}
+func (e *Engine) Lanes() []engine.Lane { return engine.AsLanes(e.lanes) }
 
 // NewSender implements engine.Engine.
 func (e *Engine) NewSender(allowed func() bool) engine.Sender { return sender{&e.sockets, allowed} }

@@ -1,0 +1,138 @@
+package ring
+
+import (
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/media/engine"
+)
+
+// The ring is TPACKET_V2, whose frames are ours one by one. V3 hands over whole blocks on a timer
+// that is as coarse as the kernel's tick.
+const (
+	frameSize      = 1600 // The ring's header and a frame of 1,514 bytes.
+	blockSize      = 1 << 15
+	framesPerBlock = blockSize / frameSize
+	blocks         = 128
+	frames         = blocks * framesPerBlock
+)
+
+// lane is one packet socket and its receive ring.
+type lane struct {
+	engine *Engine
+	fd     int
+	memory []byte
+	// The frames from first to next are lent to the caller of Receive.
+	first, next int
+	packets     [engine.BatchSize]engine.Packet
+}
+
+// slot is the start of a frame in the ring.
+type slot struct {
+	unix.Tpacket2Hdr
+	from unix.RawSockaddrLinklayer
+}
+
+func newLane(e *Engine) (*lane, error) {
+	fd, err := engine.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0, e.config.Mark,
+		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2})
+	if err != nil {
+		return nil, err
+	}
+	engine.Enlarge(fd)
+	l := &lane{engine: e, fd: fd}
+	request := unix.TpacketReq{Block_size: blockSize, Block_nr: blocks, Frame_size: frameSize, Frame_nr: frames}
+	if err = unix.SetsockoptTpacketReq(fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &request); err == nil {
+		l.memory, err = unix.Mmap(fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}
+	if err == nil {
+		// Only a socket for all protocols sees a frame before the shield drops it.
+		err = unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: e.link.Index})
+	}
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+// shareArrivals has the kernel give each flow to one of the lanes.
+func shareArrivals(lanes []*lane) error {
+	const mode = unix.PACKET_FANOUT_HASH | unix.PACKET_FANOUT_FLAG_IGNORE_OUTGOING
+	if err := unix.SetsockoptInt(lanes[0].fd, unix.SOL_PACKET, unix.PACKET_FANOUT, (mode|unix.PACKET_FANOUT_FLAG_UNIQUEID)<<16); err != nil {
+		return err
+	}
+	group, err := unix.GetsockoptInt(lanes[0].fd, unix.SOL_PACKET, unix.PACKET_FANOUT)
+	for _, l := range lanes[1:] {
+		if err == nil {
+			err = unix.SetsockoptInt(l.fd, unix.SOL_PACKET, unix.PACKET_FANOUT, mode<<16|group&0xffff)
+		}
+	}
+	return err
+}
+
+func (l *lane) close() {
+	if l.memory != nil {
+		_ = unix.Munmap(l.memory) // It fails only for memory that is not mapped.
+	}
+	unix.Close(l.fd)
+}
+
+func (l *lane) frame(i int) (*slot, []byte) {
+	memory := l.memory[i/framesPerBlock*blockSize+i%framesPerBlock*frameSize:][:frameSize]
+	return (*slot)(unsafe.Pointer(&memory[0])), memory
+}
+
+func (l *lane) FD() int { return l.fd }
+
+func (l *lane) Receive() ([]engine.Packet, bool) {
+	for ; l.first != l.next; l.first = (l.first + 1) % frames {
+		s, _ := l.frame(l.first)
+		atomic.StoreUint32(&s.Status, unix.TP_STATUS_KERNEL)
+	}
+	held, c := *l.engine.held.Load(), &l.engine.config
+	packets := l.packets[:0]
+	for range engine.BatchSize {
+		s, memory := l.frame(l.next)
+		status := atomic.LoadUint32(&s.Status)
+		if status&unix.TP_STATUS_USER == 0 {
+			break
+		}
+		l.next = (l.next + 1) % frames
+		if status&unix.TP_STATUS_LOSING != 0 {
+			l.countOverflow()
+		}
+		otherVLAN := status&unix.TP_STATUS_VLAN_VALID != 0 && s.Vlan_tci&0xfff != 0
+		if s.from.Pkttype != unix.PACKET_HOST || s.from.Protocol != engine.NetworkOrder(unix.ETH_P_IP) || otherVLAN {
+			continue
+		}
+		datagram := memory[s.Net:max(uint32(s.Net), uint32(s.Mac)+s.Snaplen)]
+		p, ok := parse(datagram)
+		if port := p.Local.Port(); !ok || port < c.FirstPort || port > c.LastPort || !held[p.Local.Addr().As4()] {
+			continue
+		}
+		// A frame from this machine has no checksum yet, and a network card may have checked it.
+		if status&(unix.TP_STATUS_CSUMNOTREADY|unix.TP_STATUS_CSUM_VALID) == 0 && !intact(datagram) {
+			corrupt.Inc()
+			continue
+		}
+		p.Arrived = int64(s.Sec)*int64(time.Second) + int64(s.Nsec)
+		packets = append(packets, p)
+	}
+	return packets, l.first == l.next
+}
+
+var (
+	corrupt  = engine.Dropped.WithLabelValues("checksum")
+	overflow = engine.Dropped.WithLabelValues("ring_full")
+)
+
+// countOverflow reads the kernel's count of drops, which also resets it.
+func (l *lane) countOverflow() {
+	if stats, err := unix.GetsockoptTpacketStats(l.fd, unix.SOL_PACKET, unix.PACKET_STATISTICS); err == nil {
+		overflow.Add(float64(stats.Drops))
+	}
+}

@@ -1,0 +1,157 @@
+// Package ring is the engine for a process with CAP_NET_RAW and CAP_NET_ADMIN. It reads frames from
+// AF_PACKET rings and writes them whole, so audio skips the kernel's IP and UDP code, and a port needs no socket.
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/media/engine"
+)
+
+// Config configures an Engine.
+type Config struct {
+	Interface           string
+	FirstPort, LastPort uint16
+	Lanes               int
+	Mark                func(fd uintptr) error // Is given every socket that sends, before its first use.
+	Log                 *slog.Logger
+}
+
+// Engine implements engine.Engine.
+type Engine struct {
+	config  Config
+	link    *netlink.LinkAttrs
+	lanes   []*lane
+	raw     int // Sends through the kernel's routing, where no next hop is known.
+	hops    *hops
+	shield  *shield
+	senders atomic.Uint32
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
+
+	mu   sync.Mutex
+	held atomic.Pointer[addressSet] // Replaced under mu, never changed.
+}
+
+type addressSet map[[4]byte]bool
+
+// ErrUnsuitable says that the interface is not one for this engine.
+var ErrUnsuitable = errors.New("the packet ring needs an Ethernet interface")
+
+// New starts an engine on one interface, by which all audio must arrive.
+func New(c Config) (_ *Engine, err error) {
+	if c.Interface == "" {
+		return nil, ErrUnsuitable
+	}
+	link, err := netlink.LinkByName(c.Interface)
+	if err != nil {
+		return nil, fmt.Errorf("interface %s: %w", c.Interface, err)
+	}
+	if link.Attrs().EncapType != "ether" {
+		return nil, fmt.Errorf("%w, and %s is %s", ErrUnsuitable, c.Interface, link.Attrs().EncapType)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	e := &Engine{config: c, link: link.Attrs(), stop: stop}
+	e.held.Store(&addressSet{})
+	defer func() {
+		if err != nil {
+			e.Close()
+		}
+	}()
+	// A transparent socket may be routed by a source address that has yet to reach the interface.
+	transparent := engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_TRANSPARENT, Value: 1}
+	if e.raw, err = engine.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_RAW, c.Mark, transparent); err != nil {
+		return nil, fmt.Errorf("the packet ring needs CAP_NET_RAW: %w", err)
+	}
+	engine.Enlarge(e.raw)
+	if e.shield, err = newShield(c); err != nil {
+		return nil, fmt.Errorf("the packet ring needs CAP_NET_ADMIN and nftables: %w", err)
+	}
+	if e.hops, err = newHops(e.link.Index, c.Log); err != nil {
+		return nil, err
+	}
+	if err = e.openLanes(); err != nil {
+		return nil, fmt.Errorf("packet ring on %s: %w", c.Interface, err)
+	}
+	e.tasks.Go(func() { e.shield.follow(ctx, &e.held) })
+	e.tasks.Go(func() { e.hops.run(ctx) })
+	return e, nil
+}
+
+// openLanes makes the rings side by side, since each waits for an RCU grace period.
+func (e *Engine) openLanes() error {
+	e.lanes = make([]*lane, e.config.Lanes)
+	var group errgroup.Group
+	for i := range e.lanes {
+		group.Go(func() (err error) {
+			e.lanes[i], err = newLane(e)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return shareArrivals(e.lanes)
+}
+
+// Hold implements engine.Engine.
+func (e *Engine) Hold(ip netip.Addr) error {
+	e.change(func(held addressSet) { held[ip.As4()] = true })
+	return nil
+}
+
+// Forget implements engine.Engine.
+func (e *Engine) Forget(ip netip.Addr) { e.change(func(held addressSet) { delete(held, ip.As4()) }) }
+
+func (e *Engine) change(edit func(addressSet)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	next := maps.Clone(*e.held.Load())
+	edit(next)
+	e.held.Store(&next)
+	e.shield.nudge()
+}
+
+// Open implements engine.Engine. Every audio port of a held address is served already.
+func (*Engine) Open(netip.AddrPort) error { return nil }
+
+// Shut implements engine.Engine.
+func (*Engine) Shut(netip.AddrPort) {}
+
+// Lanes implements engine.Engine.
+func (e *Engine) Lanes() []engine.Lane { return engine.AsLanes(e.lanes) }
+
+// NewSender implements engine.Engine. Senders take turns at the lanes' sockets, so that few share one.
+func (e *Engine) NewSender(allowed func() bool) engine.Sender {
+	return newSender(e, e.lanes[int(e.senders.Add(1))%len(e.lanes)].fd, allowed)
+}
+
+// Close implements engine.Engine.
+func (e *Engine) Close() {
+	e.stop()
+	e.tasks.Wait()
+	for _, l := range e.lanes {
+		if l != nil {
+			e.tasks.Go(l.close)
+		}
+	}
+	if e.shield != nil {
+		e.shield.close()
+	}
+	if e.hops != nil {
+		e.hops.close()
+	}
+	unix.Close(e.raw)
+	e.tasks.Wait()
+}

@@ -1,0 +1,171 @@
+package latch
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+var (
+	at      = netip.MustParseAddrPort
+	natSpec = media.Spec{SignalIP: netip.MustParseAddr("203.0.113.5"), Remote: at("192.168.1.9:4000"), RemoteRTCP: at("192.168.1.9:4001")}
+)
+
+type sender struct {
+	from     netip.AddrPort
+	ssrc     uint32
+	sequence uint16
+}
+
+type bench struct {
+	Latch
+	t   *testing.T
+	now time.Duration
+}
+
+// settled returns a latch that has heard a phone behind an office's NAT for a while.
+func settled(t *testing.T) (*bench, *sender) {
+	b, phone := &bench{t: t, now: time.Hour}, &sender{from: at("203.0.113.5:30001"), ssrc: 1, sequence: 65500}
+	b.Expect(&natSpec)
+	b.hears(phone, 100, true)
+	return b, phone
+}
+
+func colleague() *sender { return &sender{from: at("203.0.113.5:30777"), ssrc: 2} }
+
+func (s *sender) next() packet.RTP {
+	s.sequence++
+	p := make(packet.RTP, packet.HeaderSize)
+	p.SetSSRC(s.ssrc)
+	p.SetSequence(s.sequence)
+	return p
+}
+
+func (b *bench) hears(s *sender, packets int, want bool) {
+	b.t.Helper()
+	for range packets {
+		b.now += 20 * time.Millisecond
+		if got := b.AdmitRTP(s.from, s.next(), false, b.now); got != want {
+			b.t.Fatalf("packet %d from %s admitted: %t", s.sequence, s.from, got)
+		}
+	}
+	if target := b.Target(packet.IsRTP); (target == s.from) != want {
+		b.t.Fatalf("after packets from %s, audio goes to %s", s.from, target)
+	}
+}
+
+func TestStrangerCannotCapture(t *testing.T) {
+	b := &bench{t: t}
+	b.Expect(&natSpec)
+	b.hears(&sender{from: at("198.51.100.1:4000")}, 10, false)
+
+	b, phone := settled(t)
+	b.hears(colleague(), 3000, false) // The phone is silent for a minute.
+	b.hears(&sender{from: at("198.51.100.1:4000"), ssrc: phone.ssrc, sequence: phone.sequence}, 10, false)
+	b.hears(&sender{from: colleague().from, ssrc: phone.ssrc, sequence: phone.sequence - 20}, 20, false) // A replay.
+	b.hears(phone, 1, true)
+}
+
+func TestFollowsAChangedMapping(t *testing.T) {
+	b, phone := settled(t)
+	late := *phone
+	phone.from = at("203.0.113.5:41000")
+	b.hears(phone, 2, true)
+	b.hears(&late, 1, false)
+}
+
+func TestFollowsTheHolderOfTheKey(t *testing.T) {
+	b, _ := settled(t)
+	if restarted := colleague(); !b.AdmitRTP(restarted.from, restarted.next(), true, b.now) {
+		t.Error("an authenticated packet was refused")
+	}
+}
+
+func TestBetterFitBeatsWhoeverCameFirst(t *testing.T) {
+	b, first := settled(t)
+	b.hears(&sender{from: at("203.0.113.5:4000"), ssrc: 7}, 1, true)
+	b.hears(first, 100, false)
+}
+
+func TestHeirKeepsASilentPhonesSource(t *testing.T) {
+	old, phone := settled(t)
+	source, ssrc := old.Source()
+	b := &bench{t: t, now: time.Hour}
+	b.Expect(&natSpec)
+	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: natSpec.Remote})
+	if target := b.Target(packet.IsRTP); target != phone.from {
+		t.Fatalf("audio goes to %s", target)
+	}
+	b.hears(colleague(), 500, false)
+	phone.from = at("203.0.113.5:41000")
+	b.hears(phone, 1, true)
+
+	b = &bench{t: t}
+	b.Expect(&natSpec)
+	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: at("192.168.1.9:3998")})
+	if source, _ := b.Source(); source.IsValid() {
+		t.Errorf("inherited %s, which was learnt for an earlier SDP", source)
+	}
+}
+
+func TestResumeAllowsANewStreamButThePhoneWinsBack(t *testing.T) {
+	b, phone := settled(t)
+	b.now += time.Minute
+	b.Loosen(b.now)
+	other := colleague()
+	b.hears(other, 100, true)
+	b.hears(phone, 1, true)
+	b.hears(other, 100, false)
+}
+
+func TestNewSDPOutlivesPacketsInFlight(t *testing.T) {
+	b, old := settled(t)
+	moved := natSpec
+	moved.Remote = at("192.168.1.9:4010")
+	b.Expect(&moved)
+	b.hears(old, 1, true)
+	b.now += yieldTime
+	b.hears(colleague(), 100, true)
+	b.hears(old, 1, false)
+}
+
+func TestRTCPMustNameTheStream(t *testing.T) {
+	b, phone := settled(t)
+	report := func(ssrc uint32) packet.RTCP { return binary.BigEndian.AppendUint32([]byte{0x80, 201, 0, 1}, ssrc) }
+	if b.AdmitRTCP(colleague().from, report(2)) || !b.AdmitRTCP(at("203.0.113.5:30002"), report(phone.ssrc)) {
+		t.Error("RTCP was latched by address alone")
+	}
+	if target := b.Target(packet.IsRTCP); target != at("203.0.113.5:30002") {
+		t.Errorf("RTCP goes to %s", target)
+	}
+}
+
+func TestTargetBeforeAnyPacket(t *testing.T) {
+	for _, test := range []struct {
+		signal, remote string
+		sends          bool
+	}{
+		{"203.0.113.5", "198.51.100.7:4000", true},
+		{"10.1.1.1", "10.2.2.2:4000", true},
+		{"127.0.0.1", "127.0.0.2:4000", true},
+		{"203.0.113.5", "10.2.2.2:4000", false},
+		{"203.0.113.5", "100.64.0.1:4000", false},
+		{"203.0.113.5", "127.0.0.1:4000", false},
+		{"10.1.1.1", "169.254.7.7:4000", false},
+		{"203.0.113.5", "0.0.0.0:4000", false},
+		{"203.0.113.5", "224.0.0.1:4000", false},
+		{"203.0.113.5", "255.255.255.255:4000", false},
+		{"203.0.113.5", "[2001:db8::1]:4000", false},
+		{"203.0.113.5", "203.0.113.5:0", false},
+	} {
+		var l Latch
+		l.Expect(&media.Spec{SignalIP: netip.MustParseAddr(test.signal), Remote: at(test.remote)})
+		if got := l.Target(packet.IsRTP).IsValid(); got != test.sends {
+			t.Errorf("signalling from %s, SDP for %s: sends is %t", test.signal, test.remote, got)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package relay
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"testing"
+
+	"github.com/pion/srtp/v3"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/media"
+	"stayline/internal/media/music"
+	"stayline/internal/media/packet"
+	"stayline/internal/nettest"
+)
+
+func newKey() (string, *srtp.Context) {
+	raw := make([]byte, 30)
+	must(rand.Read(raw))
+	return base64.StdEncoding.EncodeToString(raw), must(srtp.CreateContext(raw[:16], raw[16:], srtp.ProtectionProfileAes128CmHmacSha1_80))
+}
+
+func TestEncryptedPhoneAndPlainCarrierThroughTakeoverAndWrap(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	remoteKey, seal := newKey()
+	localKey, unseal := newKey()
+	phone, carrier := s.call(x, y, func(a, _ *media.Spec) {
+		a.SRTP = media.SRTP{Suite: "AES_CM_128_HMAC_SHA1_80", RemoteKey: remoteKey, LocalKey: localKey}
+	})
+	heard := map[uint32]bool{}
+	talk := func(sequence uint16) {
+		t.Helper()
+		phone.sequence, carrier.sequence = sequence, sequence
+		carrier.carry(carrier.spec.Anchor, func() []byte {
+			plain := phone.next()
+			phone.send(must(seal.EncryptRTP(nil, plain, nil)), phone.spec.Anchor)
+			return plain
+		})
+		eventually(t, "the phone heard the carrier", func() bool {
+			said := carrier.speak()
+			sealed, _ := phone.receive(hush)
+			if sealed == nil {
+				return false
+			}
+			plain := packet.RTP(must(unseal.DecryptRTP(nil, sealed, nil)))
+			heard[plain.SSRC()] = true
+			return bytes.Equal(plain[12:], said[12:])
+		})
+	}
+	for _, sequence := range []uint16{40000, 60000, 10000, 30000, 50000, 65000} {
+		talk(sequence)
+	}
+	counts(t, forged, func() { phone.misses(carrier) })
+	phone.spec.Learnt = x.reported(t, phone.spec.Anchor, func(r media.Report) bool {
+		return r.Learnt.Sent.Position.Index > 1<<16+50000 && r.Learnt.Received.Index > 1<<16+50000
+	}).Learnt
+	talk(5)
+
+	x.Close()
+	s.change(move(x.ip, y, false))
+	phone.reopenAt(y)
+	talk(100)
+	if len(heard) != 1 {
+		t.Errorf("the phone heard %d SSRCs", len(heard))
+	}
+	carrier.control.carry(above(carrier.spec.Anchor), func() []byte {
+		for ssrc := range heard {
+			phone.control.send(must(seal.EncryptRTCP(nil, receiverReport(phone.ssrc, ssrc), nil)), above(phone.spec.Anchor))
+		}
+		return receiverReport(phone.ssrc, carrier.ssrc)
+	})
+
+	phone.spec.SRTP.LocalKey = "short"
+	if y.Install(phone.spec) == nil {
+		t.Error("installed a bad key")
+	}
+	talk(200)
+}
+
+func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
+	s := newSite(t)
+	x := s.server(func(c *Config) {
+		c.Music = func(name string) []int16 { return map[string][]int16{"silence": {0}}[name] }
+	})
+	a, b := s.call(x, x)
+	last := map[uint32]uint16{}
+	for _, name := range []string{"", "silence", "missing"} {
+		a.reaches(b)
+		b.spec.Music = media.Music{On: true, Name: name, PayloadType: music.PCMA}
+		b.install()
+		for range 5 {
+			a.speak()
+			data, _ := b.receive(patience)
+			p := packet.RTP(data)
+			if len(p) != 172 || p.PayloadType() != music.PCMA || (bytes.Count(p[12:], []byte{0xd5}) == 160) != (name == "silence") {
+				t.Fatalf("music %q is %x", name, p)
+			}
+			if before, known := last[p.SSRC()]; known && int16(p.Sequence()-before) <= 0 {
+				t.Fatalf("sequence %d after %d", p.Sequence(), before)
+			}
+			last[p.SSRC()] = p.Sequence()
+		}
+		b.spec.Music = media.Music{}
+		b.install()
+	}
+	a.reaches(b)
+	if len(last) != 1 {
+		t.Errorf("the music had %d SSRCs", len(last))
+	}
+}
+
+func TestReportsCountLoss(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	a.reaches(b)
+	x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Heard && r.Packets > 0 })
+	a.sequence += 7
+	a.reaches(b)
+	x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Lost >= 7 && r.Quiet > 0 })
+	x.reported(t, b.spec.Anchor, func(r media.Report) bool { return !r.Heard && r.Call == "call" && r.Owner == 1 })
+}
+
+func TestRTCPSocketsGiveWayWhenDescriptorsRunOut(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	const limit = 512
+	check(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}))
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	anchors := 2
+	for _, err := x.Allocate(x.ip); !errors.Is(err, media.ErrFull); _, err = x.Allocate(x.ip) {
+		check(t, err)
+		anchors++
+		if anchors == 100 {
+			eventually(t, "RTCP ports opened", func() bool { return x.gate.marked.Load() >= 200 })
+		}
+	}
+	if anchors < limit*7/8 {
+		t.Errorf("only %d anchors fitted", anchors)
+	}
+	listen(t, s.ip(103)) // The rest of the process can still open files.
+	a.reaches(b)
+}

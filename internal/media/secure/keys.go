@@ -1,0 +1,71 @@
+// Package secure is SRTP at one anchor (RFC 3711, with SDES keys). The ciphers are pion's; the choice of
+// each packet's index is made here, because it has to survive a change of holder.
+package secure
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
+)
+
+var suites = map[string]srtp.ProtectionProfile{
+	"AES_CM_128_HMAC_SHA1_80": srtp.ProtectionProfileAes128CmHmacSha1_80,
+	"AES_CM_128_HMAC_SHA1_32": srtp.ProtectionProfileAes128CmHmacSha1_32,
+	"AES_256_CM_HMAC_SHA1_80": srtp.ProtectionProfileAes256CmHmacSha1_80,
+	"AES_256_CM_HMAC_SHA1_32": srtp.ProtectionProfileAes256CmHmacSha1_32,
+	"AEAD_AES_128_GCM":        srtp.ProtectionProfileAeadAes128Gcm,
+	"AEAD_AES_256_GCM":        srtp.ProtectionProfileAeadAes256Gcm,
+}
+
+// Key is a master key and salt for one suite. The zero Key is no key.
+type Key struct {
+	profile   srtp.ProtectionProfile
+	key, salt string
+}
+
+// ParseKey reads SDES's base64 (RFC 4568 §6.1). Empty text gives the zero Key.
+func ParseKey(suite, text string) (Key, error) {
+	profile, known := suites[suite]
+	if !known {
+		return Key{}, fmt.Errorf("unknown SRTP suite %q", suite)
+	}
+	if text == "" {
+		return Key{}, nil
+	}
+	raw, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		if raw, err = base64.RawStdEncoding.DecodeString(text); err != nil { // Some phones leave out the padding.
+			return Key{}, errors.New("the SRTP key is not base64")
+		}
+	}
+	keySize, _ := profile.KeyLen() // These fail only for an unknown profile.
+	saltSize, _ := profile.SaltLen()
+	if len(raw) != keySize+saltSize {
+		return Key{}, fmt.Errorf("the SRTP key has %d bytes, but %s takes %d", len(raw), suite, keySize+saltSize)
+	}
+	return Key{profile, string(raw[:keySize]), string(raw[keySize:])}, nil
+}
+
+// cipher derives its session keys at first use, so that reopening an anchor does not wait for that.
+type cipher struct {
+	key     Key
+	context *srtp.Context
+	header  rtp.Header // Saves an allocation for each packet.
+	streams int        // The SSRCs that context may have been made to remember.
+}
+
+// maxStreams bounds what a context remembers: it never forgets an SSRC, even one that proved false.
+const maxStreams = 64
+
+// ready reports whether there is a context, which it makes if there is a key.
+func (c *cipher) ready() bool {
+	if c.context == nil && c.key != (Key{}) || c.streams > maxStreams {
+		// ParseKey has checked all that could fail, and a failure leaves no context.
+		c.context, _ = srtp.CreateContext([]byte(c.key.key), []byte(c.key.salt), c.key.profile, srtp.SRTCPReplayProtection(windowSize))
+		c.streams = 0
+	}
+	return c.context != nil
+}

@@ -1,0 +1,107 @@
+package secure
+
+import (
+	"slices"
+
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+// Receiver decrypts what an end sends. The zero Receiver has no key, and refuses everything.
+type Receiver struct {
+	current keyed
+	// previous serves until the end first uses a new key: it keeps to the old one until it has our answer.
+	previous *keyed
+	position media.Position
+}
+
+type keyed struct {
+	cipher
+	known recent[stream]
+}
+
+type stream struct {
+	ssrc      uint32
+	window    window
+	published uint64
+}
+
+// SetKey takes the end's key.
+func (r *Receiver) SetKey(key Key) {
+	if key == r.current.key {
+		return
+	}
+	if r.current.known.count > 0 {
+		r.previous = new(r.current)
+	}
+	r.current = keyed{cipher: cipher{key: key}}
+}
+
+// Inherit takes the position that an earlier holder stored.
+func (r *Receiver) Inherit(position media.Position) { r.position = position }
+
+// Position returns what a later holder should Inherit. It changes seldom.
+func (r *Receiver) Position() media.Position { return r.position }
+
+// RTP decrypts into buffer. It returns nil for a packet that is forged or repeated, and reports whether
+// the packet is the newest of its stream.
+func (r *Receiver) RTP(buffer []byte, p packet.RTP) (plain packet.RTP, newest bool) {
+	if plain, newest = r.decrypt(&r.current, buffer, p); plain != nil {
+		r.previous = nil
+	} else if r.previous != nil {
+		return r.decrypt(r.previous, buffer, p)
+	}
+	return plain, newest
+}
+
+func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.RTP, newest bool) {
+	if !k.ready() {
+		return nil, false
+	}
+	s := k.known.find(func(s *stream) bool { return s.ssrc == p.SSRC() })
+	var w window
+	if s != nil {
+		w = s.window
+	} else {
+		k.streams++
+	}
+	// The tag tells which index is right. The stream's own estimate nearly always is; the others serve a
+	// new holder whose stored position is old or missing, and a new key, at which some ends restart the count.
+	stored := nearest(r.position.Index, p.Sequence())
+	guesses := [...]int64{nearest(w.highest, p.Sequence()), stored, stored + rollover, int64(p.Sequence()), int64(p.Sequence()) + rollover}
+	for i, guess := range guesses {
+		if !w.unused(guess) || slices.Contains(guesses[:i], guess) {
+			continue
+		}
+		index := uint64(guess)
+		k.context.SetROC(p.SSRC(), uint32(index>>16))
+		plain, err := k.context.DecryptRTP(buffer[:0], p, &k.header)
+		if err != nil {
+			continue
+		}
+		if s == nil {
+			s = k.known.add(stream{ssrc: p.SSRC()})
+		}
+		if !w.started() || index >= s.published+publishEvery {
+			s.published, r.position = index, media.Position{SSRC: s.ssrc, Index: index}
+		}
+		s.window.use(index)
+		return plain, index == s.window.highest
+	}
+	return nil, false
+}
+
+// RTCP decrypts into buffer. It returns nil for a packet that is forged or repeated.
+func (r *Receiver) RTCP(buffer []byte, p packet.RTCP) packet.RTCP {
+	if !r.current.ready() {
+		return nil
+	}
+	if _, known := r.current.context.Index(p.SSRC()); !known {
+		r.current.streams++
+	}
+	plain, err := r.current.context.DecryptRTCP(buffer[:0], p, nil)
+	if err != nil {
+		return nil
+	}
+	return plain
+}

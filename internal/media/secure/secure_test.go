@@ -1,0 +1,222 @@
+package secure
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"github.com/pion/srtp/v3"
+	"pgregory.net/rapid"
+
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/media/packet"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func keyOf(suite string, fill byte) Key {
+	size := must(suites[suite].KeyLen()) + must(suites[suite].SaltLen())
+	return must(ParseKey(suite, base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{fill}, size))))
+}
+
+var (
+	usual  = keyOf("AES_CM_128_HMAC_SHA1_80", 1)
+	origin = Origin{Anchor: netip.MustParseAddrPort("192.0.2.1:10000"), Peer: netip.MustParseAddrPort("192.0.2.1:10002"), Epoch: 1}
+)
+
+// phone is an end's own SRTP, which counts rollovers and refuses replays by itself.
+func phone(k Key) *srtp.Context {
+	return must(srtp.CreateContext([]byte(k.key), []byte(k.salt), k.profile, srtp.SRTPReplayProtection(64), srtp.SRTCPReplayProtection(64)))
+}
+
+func audio(ssrc uint32, n int) packet.RTP {
+	p := packet.RTP(fmt.Appendf([]byte{0x80, 11: 0}, "packet %d", n))
+	p.SetSSRC(ssrc)
+	p.SetSequence(uint16(n))
+	return p
+}
+
+func report(sender, about uint32) packet.RTCP {
+	p := binary.BigEndian.AppendUint32([]byte{0x81, 201, 0, 7}, sender)
+	return append(binary.BigEndian.AppendUint32(p, about), make([]byte, 20)...)
+}
+
+// The holder changes at each of these packets, some just after a wrap of which nothing was stored.
+var takeovers = map[int]bool{65_300: true, 65_537: true, 65_540: true, 100_000: true, 131_071: true, 131_073: true}
+
+func TestReceiverSurvivesTakeoverAndWrap(t *testing.T) {
+	for suite := range suites {
+		key := keyOf(suite, 1)
+		end, r := phone(key), new(Receiver)
+		r.SetKey(key)
+		var stored media.Position
+		for n := 65_000; n < 132_000; n++ {
+			if takeovers[n] {
+				r = new(Receiver)
+				r.SetKey(key)
+				r.Inherit(stored)
+			}
+			sealed := must(end.EncryptRTP(nil, audio(7, n), nil))
+			if plain, newest := r.RTP(nil, sealed); !bytes.Equal(plain, audio(7, n)) || !newest {
+				t.Fatalf("%s: packet %d became %q", suite, n, plain)
+			}
+			if n%1000 == 0 && n > 66_000 { // The store lags, and at first has nothing.
+				stored = r.Position()
+			}
+		}
+	}
+}
+
+func TestReceiverRefusesForgeriesAndReplays(t *testing.T) {
+	end, r := phone(usual), new(Receiver)
+	first := must(end.EncryptRTP(nil, audio(7, 1), nil))
+	second := must(end.EncryptRTP(nil, audio(7, 2), nil))
+	accepts := func(p []byte) bool {
+		plain, _ := r.RTP(nil, p)
+		return plain != nil
+	}
+	if accepts(first) {
+		t.Error("accepted without a key")
+	}
+	r.SetKey(usual)
+	if !accepts(second) {
+		t.Error("refused a good packet")
+	}
+	for ssrc := range uint32(3 * maxStreams) {
+		if accepts(append(audio(ssrc, 3), "a false tag"...)) {
+			t.Error("accepted a forgery")
+		}
+	}
+	if plain, newest := r.RTP(nil, first); plain == nil || newest {
+		t.Errorf("a late packet gave %q, newest %t", plain, newest)
+	}
+	if accepts(first) || accepts(second) {
+		t.Error("accepted a replay")
+	}
+	next := keyOf("AES_CM_128_HMAC_SHA1_80", 2)
+	r.SetKey(next)
+	if !accepts(must(end.EncryptRTP(nil, audio(7, 3), nil))) || !accepts(must(phone(next).EncryptRTP(nil, audio(7, 4), nil))) {
+		t.Error("lost a packet while the key changed")
+	}
+	if accepts(must(end.EncryptRTP(nil, audio(7, 5), nil))) {
+		t.Error("accepted the old key after the new")
+	}
+}
+
+func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
+	for _, start := range []int{65_000, 65_535} {
+		end, s, o := phone(usual), new(Sender), origin
+		s.SetKey(usual)
+		var stored media.Run
+		heard := map[uint32]bool{}
+		for n := start; n < 132_000; n++ {
+			if takeovers[n] {
+				s, o.Epoch = new(Sender), o.Epoch+1
+				s.SetKey(usual)
+				s.Inherit(stored)
+			}
+			sealed := s.RTP(nil, audio(7, n), o)
+			if n%1000 == 0 || n == start {
+				stored = s.Run()
+			}
+			if n == start {
+				continue // The first packet is lost.
+			}
+			plain, err := end.DecryptRTP(nil, sealed, nil)
+			if err != nil || !bytes.Equal(plain[12:], audio(7, n)[12:]) {
+				t.Fatalf("packet %d became %q: %v", n, plain, err)
+			}
+			heard[packet.RTP(plain).SSRC()] = true
+			if n%250 == 0 {
+				heard[packet.RTCP(must(end.DecryptRTCP(nil, s.RTCP(nil, report(7, 9), o), nil))).SSRC()] = true
+			}
+		}
+		if len(heard) != 1 {
+			t.Errorf("the end heard %d SSRCs", len(heard))
+		}
+		own := report(9, stored.Position.SSRC)
+		if s.Restore(own); !bytes.Equal(own, report(9, 7)) {
+			t.Errorf("the end's report reaches its peer as %x", own)
+		}
+	}
+}
+
+// Every plaintext is zeros, so each ciphertext is its keystream.
+func TestNoKeystreamIsUsedTwice(t *testing.T) {
+	peers := []netip.AddrPort{{}, origin.Peer, netip.MustParseAddrPort("192.0.2.2:10000")}
+	keys := []Key{usual, keyOf("AES_CM_128_HMAC_SHA1_80", 2)}
+	rapid.Check(t, func(t *rapid.T) {
+		s, o, key := new(Sender), origin, usual
+		s.SetKey(key)
+		stored, used := []media.Run{{}}, map[string]bool{}
+		type stream struct {
+			peer netip.AddrPort
+			ssrc uint32
+		}
+		sequences, ssrc := map[stream]uint16{}, uint32(0)
+		note := func(sealed []byte) {
+			if sealed != nil && used[string(sealed[12:28])] {
+				t.Fatalf("keystream %x was used twice", sealed[12:28])
+			} else if sealed != nil {
+				used[string(sealed[12:28])] = true
+			}
+		}
+		send := func(sequence uint16) {
+			note(s.RTP(nil, append(audio(ssrc, int(sequence))[:12], make([]byte, 16)...), o))
+			stored = append(stored, s.Run())
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"talk": func(t *rapid.T) {
+				for range rapid.IntRange(1, 80).Draw(t, "packets") {
+					sequences[stream{o.Peer, ssrc}]++
+					send(sequences[stream{o.Peer, ssrc}])
+				}
+			},
+			"rtcp":     func(*rapid.T) { note(s.RTCP(nil, report(ssrc, 0), o)) },
+			"new ssrc": func(t *rapid.T) { ssrc = rapid.Uint32Range(0, 5).Draw(t, "ssrc") },
+			"transfer": func(t *rapid.T) { o.Peer = rapid.SampledFrom(peers).Draw(t, "peer") },
+			"rekey": func(t *rapid.T) {
+				key = rapid.SampledFrom(keys).Draw(t, "key")
+				s.SetKey(key)
+			},
+			"step back": func(t *rapid.T) {
+				last := sequences[stream{o.Peer, ssrc}]
+				send(last) // A holder cannot know of a repeat that spans a takeover.
+				back := last - rapid.Uint16Range(0, 200).Draw(t, "by")
+				if s.runOf(o, ssrc).window.highest > 0 && s.runOf(o, ssrc).Epoch == 1 {
+					send(back)
+					send(back + 1)
+				}
+			},
+			"takeover": func(t *rapid.T) {
+				for st := range sequences {
+					sequences[st] += 2
+				}
+				s, o.Epoch = new(Sender), o.Epoch+ident.Epoch(rapid.IntRange(1, 2).Draw(t, "epochs"))
+				s.SetKey(key)
+				s.Inherit(rapid.SampledFrom(stored).Draw(t, "stored"))
+			},
+		})
+	})
+}
+
+func TestParseKey(t *testing.T) {
+	const suite = "AES_256_CM_HMAC_SHA1_80"
+	if key, err := ParseKey(suite, base64.RawStdEncoding.EncodeToString(bytes.Repeat([]byte{1}, 46))); err != nil || key != keyOf(suite, 1) {
+		t.Errorf("a key without padding: %v", err)
+	}
+	for _, bad := range [][2]string{{"NULL", ""}, {suite, "AAAA"}, {suite, "not base64!"}} {
+		if _, err := ParseKey(bad[0], bad[1]); err == nil {
+			t.Errorf("accepted %q", bad)
+		}
+	}
+}

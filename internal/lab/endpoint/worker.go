@@ -128,8 +128,10 @@ func (w *worker) watch(due time.Time) {
 	now := time.Now()
 	w.late = max(w.late, now.Sub(due))
 	select {
-	case order := <-w.config.Orders:
-		w.traffic.Probe(order.Probe, order.Max, order.Tag)
+	case order, open := <-w.config.Orders:
+		if open {
+			w.traffic.Probe(order.Probe, order.Max, order.Tag)
+		}
 	default:
 	}
 	if w.over(now) {

@@ -185,7 +185,7 @@ type Action struct {
 	Call    CallID `json:"call"`
 	Kind    string `json:"kind"` // hold, resume, refresh, dtmf, blind_transfer or attended_transfer.
 	Started Time   `json:"started"`
-	Status  int    `json:"status"` // 200 for success, 0 for no answer.
+	Status  int    `json:"status"` // 200 for success, 0 for no answer, 487 for a transfer that the transferor gave up.
 }
 
 // DialogError is a CSeq or SDP version reused or lowered, a wrong hold state, or a session that cannot be used.

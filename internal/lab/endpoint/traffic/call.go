@@ -205,7 +205,9 @@ func (c *call) hangUp() {
 		c.pair[0].Cancel()
 	case !c.talking():
 	case c.transfer != nil:
-		c.transfer.hangUpAfter = true
+		if c.transfer.hangUpAfter = true; !c.transfer.referred {
+			c.transfer.fail(sip.StatusRequestTerminated)
+		}
 	default:
 		e := c.pair[c.traffic.World.Random.IntN(2)]
 		if !e.Confirmed() {
@@ -249,23 +251,16 @@ func (e *end) Ended() {
 	}
 	own := e.call
 	own.ends = slices.DeleteFunc(own.ends, func(other *end) bool { return other == e })
-	if len(own.ends) > 0 {
-		return
-	}
-	if own.talking() && own.Joined {
+	if len(own.ends) == 0 && own.talking() && own.Joined {
 		own.Ended = e.End.Ended
 	}
-	if !own.talking() {
-		own.finish()
-	}
-	if c != own && len(c.ends) == 0 {
-		c.finish()
-	}
+	own.finish()
+	c.finish()
 }
 
-// finish logs a call whose ends are all over.
+// finish logs the call, once it is over and so are all its ends.
 func (c *call) finish() {
-	if t := c.traffic; t.calls[c.ID] != nil {
+	if t := c.traffic; len(c.ends) == 0 && !c.talking() && t.calls[c.ID] != nil {
 		delete(t.calls, c.ID)
 		c.release()
 		record := c.Call

@@ -217,6 +217,7 @@ func (t *Traffic) Abandon() {
 		for _, e := range slices.Clone(c.ends) {
 			e.Drop(trace.Stuck)
 		}
+		c.finish()
 	}
 }
 

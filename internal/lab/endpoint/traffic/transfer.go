@@ -231,7 +231,5 @@ func (c *call) abandoned(transferor *end) {
 	if c.talking() {
 		c.left(transferor)
 	}
-	if len(c.ends) == 0 {
-		c.finish()
-	}
+	c.finish()
 }

@@ -4,8 +4,10 @@ package ua
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -165,7 +167,7 @@ func otherStatus(method string) int {
 
 // FlowFailed ends the requests that wait on a broken connection, as if with 503 (RFC 3261 §8.1.3.1).
 func (a *Agent) FlowFailed(flow Flow) {
-	for _, c := range a.clients {
+	for _, c := range slices.Collect(maps.Values(a.clients)) { // A failure may start another request.
 		if c.request.flow == flow {
 			c.fail(sip.StatusServiceUnavailable)
 		}

@@ -42,7 +42,7 @@ type Config struct {
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
-	// Capture is what the server feeds with its calls' messages; nil on a node that is not a server.
+	// Capture is what the server feeds with its calls' messages.
 	Capture *capture.Recorder
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName

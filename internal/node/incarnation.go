@@ -14,10 +14,12 @@ import (
 	"stayline/internal/address"
 	"stayline/internal/auth"
 	"stayline/internal/call"
+	"stayline/internal/capture"
 	"stayline/internal/cluster"
 	"stayline/internal/config"
 	"stayline/internal/directory"
 	"stayline/internal/gate"
+	"stayline/internal/ident"
 	"stayline/internal/lease"
 	"stayline/internal/loop"
 	"stayline/internal/media/relay"
@@ -167,6 +169,9 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks,
 		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.askReplacement,
+		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
+			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
+		},
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(session, phone.Tenant, phone.Extension, done)
 		},

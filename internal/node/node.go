@@ -14,12 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/admin"
+	"stayline/internal/capture"
 	"stayline/internal/cluster"
 	"stayline/internal/config"
 	"stayline/internal/directory"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/provision"
+	"stayline/internal/records/archive"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
@@ -35,6 +37,7 @@ type node struct {
 	store        *etcd.Client
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
+	capture      capture.Recorder
 
 	// mu orders the views that the running incarnation is given.
 	mu      sync.Mutex
@@ -106,7 +109,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
-		Leader: n.leader, Log: n.log,
+		Records: archive.NewReader(n.store), Capture: &n.capture, Leader: n.leader, Log: n.log,
 	}
 	if n.cfg.Server {
 		api.Local = n

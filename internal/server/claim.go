@@ -274,7 +274,7 @@ func (s *Server) writeAccount(l *loss) {
 	if taken := account.Calls + account.Addresses; taken > 0 && taken != l.accounted {
 		l.accounted = taken
 		s.cfg.Log.Info("took over", "server", account.LostName, "calls", account.Calls, "addresses", account.Addresses,
-			"since_report", account.ClaimedAt.Sub(account.ReportedAt))
+			"claimed_after_ms", cmp.Or(account.ClaimedAt, account.AddressesAt).Sub(account.ReportedAt).Milliseconds())
 		s.submit(store.Txn{Then: []store.Op{{Key: account.Key(), Value: codec.Encode(account)}}}, func(store.Result) {})
 	}
 }

@@ -37,6 +37,7 @@ func labRunCommand() *cobra.Command {
 	binary := flags.String("binary", "", "the stayline that the nodes run (default: this one)")
 	keep := flags.String("keep", "", keepUsage)
 	seed := flags.Uint64("seed", 0, "a seed in place of the scenario's")
+	randomFaults := flags.Uint16("random-faults", 0, "run this many random faults in a row, in place of the scenario's faults and run_s")
 	isolated := flags.String("isolated", "", "the folder of a run that is already in its namespaces")
 	_ = flags.MarkHidden("isolated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -46,6 +47,9 @@ func labRunCommand() *cobra.Command {
 		}
 		if flags.Changed("seed") {
 			s.Seed = *seed
+		}
+		if *randomFaults > 0 {
+			s.AddRandomFaults(int(*randomFaults))
 		}
 		options := harness.Options{Scenario: s, Dir: *isolated, Watcher: harness.Printer{Out: cmd.ErrOrStderr(), Every: 5 * time.Second}}
 		if options.Self, err = os.Executable(); err != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
@@ -84,7 +83,7 @@ func (h *harness) powerOff(nodes []*node) error {
 		return err
 	}
 	for _, n := range nodes {
-		n.end(unix.SIGKILL)
+		n.kill()
 	}
 	for _, n := range nodes {
 		n.poweredOff = true
@@ -103,7 +102,7 @@ func (h *harness) powerOff(nodes []*node) error {
 func (h *harness) crash(plan scenario.Fault, nodes []*node) injection {
 	var processes []*process
 	for _, n := range nodes {
-		n.end(unix.SIGKILL)
+		n.kill()
 		processes = append(processes, n.process)
 	}
 	if plan.Kind != scenario.Restart && plan.Length(h.Scenario.Lease) == 0 {
@@ -177,7 +176,7 @@ func (h *harness) drain(nodes []*node) injection {
 		undo: func() error {
 			for _, n := range nodes {
 				if n.draining {
-					n.end(unix.SIGKILL)
+					n.kill()
 				}
 			}
 			return nil

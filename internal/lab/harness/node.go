@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,9 +37,10 @@ type node struct {
 }
 
 type process struct {
-	cmd    *exec.Cmd
-	exited chan struct{}
-	ended  atomic.Bool // The lab has ended it, or it has ended by itself.
+	cmd     *exec.Cmd
+	started time.Time
+	exited  chan struct{}
+	ended   atomic.Bool // The lab has ended it, or it has ended by itself.
 }
 
 func (n *node) running() bool { return n.process != nil && !n.process.ended.Load() }
@@ -72,7 +72,7 @@ func (h *harness) start(n *node) error {
 	if err != nil {
 		return err
 	}
-	p := &process{cmd: cmd, exited: make(chan struct{})}
+	p := &process{cmd: cmd, started: time.Now(), exited: make(chan struct{})}
 	n.process, n.pauses, n.draining = p, 0, false
 	go func() {
 		_ = cmd.Wait()
@@ -106,11 +106,11 @@ func (h *harness) powerOn(n *node) error {
 	return nil
 }
 
-// end signals the process, and no longer counts its exit as a problem.
-func (n *node) end(signal syscall.Signal) {
+// kill ends the process, whose exit is then no problem of the run.
+func (n *node) kill() {
 	if n.process != nil {
 		n.process.ended.Store(true)
-		_ = n.process.cmd.Process.Signal(signal) // Fails only if it is gone already.
+		_ = n.process.cmd.Process.Kill() // Fails only if it is gone already.
 	}
 }
 
@@ -138,7 +138,7 @@ func (h *harness) stopNodes() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, n := range h.nodes {
-		n.end(unix.SIGKILL)
+		n.kill()
 	}
 	for _, n := range h.nodes {
 		if n.process != nil {
@@ -171,7 +171,8 @@ func (h *harness) restoreMajority(ctx context.Context) {
 	h.avoid(ctx, nil)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for h.ask().Ready(ctx) != nil && sleepUntil(ctx, time.Now().Add(time.Second)) {
+	for ctx.Err() == nil && h.ask().Ready(ctx) != nil {
+		time.Sleep(time.Second)
 	}
 }
 

@@ -137,6 +137,14 @@ func (h *harness) rank(plan scenario.Fault, status []api.Node) (ranked []ident.N
 		return append([]ident.NodeName{leader.Name}, followers...), max(count, h.Scenario.StoreMembers/2+1)
 	case scenario.StoreLeaderSite:
 		return where(func(n *node) bool { return n.site == leader.site }), 0
+	case scenario.OldestServer:
+		ages := map[ident.NodeName]int{}
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		for _, n := range h.nodes {
+			ages[n.Name] = int(time.Since(n.process.started))
+		}
+		return by(servers, ages), count
 	case scenario.RandomServer:
 		hash := fnv.New64()
 		hash.Write([]byte(plan.ID))

@@ -149,7 +149,8 @@ func TestAddressMovesLate(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	start := time.Now()
 	announce(1)
-	for l.arrive(l.endpoint, heir, 1) == 0 && time.Since(start) < 10*time.Second {
+	for came := 0; came == 0 && time.Since(start) < 10*time.Second; {
+		came = l.arrive(l.endpoint, heir, 1)
 	}
 	if took := time.Since(start); took < move || took >= 10*time.Second {
 		t.Errorf("the address moved after %v", took)

@@ -185,7 +185,7 @@ func (s *Scenario) checkFault(c *checker, i int) {
 		refer("target", id)
 	} else {
 		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, MostRegistrations,
-			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, RandomServer, SameAs+":ID", AdopterOf+":ID")
+			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, RandomServer, OldestServer, SameAs+":ID", AdopterOf+":ID")
 		c.require(kind != BusiestTrunkHolder || s.Trunks > 0, at+"target", "needs trunks")
 		c.require(kind != BusiestNumberHolder || s.Trunks > 0 && s.Numbers > 0, at+"target", "needs numbers and trunks")
 	}

@@ -29,9 +29,11 @@ func (f Fault) Length(lease Millis) time.Duration {
 	return f.For.Duration() + (Millis(f.ForLeases) * lease).Duration()
 }
 
+const firstMoveOf = "first_move_of:"
+
 // WaitsFor returns the id of the fault whose first moved call this one waits for.
 func (f Fault) WaitsFor() (id string, waits bool) {
-	return strings.CutPrefix(f.WaitFor, "first_move_of:")
+	return strings.CutPrefix(f.WaitFor, firstMoveOf)
 }
 
 // FaultKind is what a Fault does.
@@ -65,6 +67,7 @@ const (
 	StoreMajority       Target = "store_majority"
 	StoreLeaderSite     Target = "store_leader_site"
 	RandomServer        Target = "random_server"
+	OldestServer        Target = "oldest_server"
 	SameAs              Target = "same_as"
 	AdopterOf           Target = "adopter_of"
 )

@@ -88,6 +88,23 @@ func TestFileAsWindowsSavesIt(t *testing.T) {
 	}
 }
 
+func TestRandomFaultsMakeAValidScenario(t *testing.T) {
+	s := load(t, harborline)
+	s.AddRandomFaults(200)
+	text, err := yamlfile.Marshal(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := parse(t, string(text)); err != nil || len(s.Faults) != 200 {
+		t.Errorf("%d faults: %v", len(s.Faults), err)
+	}
+	for _, want := range []string{"for_leases: 0.9", "for_leases: 1\n", "for_leases: 1.1", "for_leases: 2", "store_majority", "adopter_of", "disk: old"} {
+		if !strings.Contains(string(text), want) {
+			t.Errorf("no fault has %q", want)
+		}
+	}
+}
+
 func TestPopulationFollowsSkews(t *testing.T) {
 	s := load(t, harborline)
 	p := scenario.Populate(s)

@@ -20,7 +20,7 @@ func TestSyncIsSlowAndDataArrives(t *testing.T) {
 	if err != nil {
 		t.Skipf("no FUSE on this machine: %v", err)
 	}
-	defer disk.Unmount()
+	defer func() { _ = disk.Unmount() }()
 	const delay = 300 * time.Millisecond
 	disk.SetDelay(delay)
 	start := time.Now()

@@ -1,20 +1,18 @@
 package ua
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop"
+	"stayline/internal/loop/looptest"
 )
 
 var oldServer, newServer = netip.MustParseAddrPort("127.0.0.2:5060"), netip.MustParseAddrPort("127.0.0.3:5060")
@@ -22,6 +20,7 @@ var oldServer, newServer = netip.MustParseAddrPort("127.0.0.2:5060"), netip.Must
 // script plays the cluster against a phone that has answered a call, on a virtual clock.
 type script struct {
 	*testing.T
+	loop     *looptest.Loop
 	agent    *Agent
 	leg      *Leg
 	sent     []*Message // Peer is where each went.
@@ -46,16 +45,6 @@ func (*script) Ended()                        {}
 func (*script) Notified(int)                  {}
 func (*script) Prompted() bool                { return false }
 
-func (s *script) do(f func()) {
-	s.agent.World.Loop.Post(f)
-	synctest.Wait()
-}
-
-func (s *script) wait(d time.Duration) {
-	time.Sleep(d)
-	synctest.Wait()
-}
-
 // offer names no port, so that the phone sends no audio.
 func offer(version int, address string) string {
 	return fmt.Sprintf("v=0\r\no=- 1 %d IN IP4 127.0.0.2\r\ns=-\r\nc=IN IP4 %s\r\nt=0 0\r\nm=audio 0 RTP/AVP 0\r\n", version, address)
@@ -73,7 +62,7 @@ func (s *script) request(method string, sequence int, from netip.AddrPort, sdp s
 		via: fmt.Sprintf("SIP/2.0/UDP %s;branch=z9hG4bK%d", from, s.branches), headers: []string{"Contact: <sip:" + from.String() + ">"},
 	}
 	s.sent = nil
-	s.do(func() { s.agent.Receive(request.bytes(), from, s) })
+	s.agent.Receive(request.bytes(), from, s)
 	if len(s.sent) == 0 {
 		return 0
 	}
@@ -97,33 +86,28 @@ func play(t *testing.T, quirks scenario.Quirks, steps func(*script)) {
 		t.Fatal(err)
 	}
 	defer engine.Close()
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		s, events := &script{T: t}, loop.New()
-		go events.Run(ctx)
-		world := &World{Loop: events, Random: rand.New(rand.NewPCG(1, 1)), Audio: engine, Provisioned: map[netip.Addr]bool{oldServer.Addr(): true}}
-		world.Log = func(e trace.Event) {
-			if e.DialogError != nil {
-				s.errors = append(s.errors, e.DialogError.Kind)
-			}
+	s := &script{T: t, loop: looptest.New()}
+	world := &World{Loop: s.loop, Random: rand.New(rand.NewPCG(1, 1)), Audio: engine, Provisioned: map[netip.Addr]bool{oldServer.Addr(): true}}
+	world.Log = func(e trace.Event) {
+		if e.DialogError != nil {
+			s.errors = append(s.errors, e.DialogError.Kind)
 		}
-		s.agent = &Agent{World: world, Quirks: quirks, User: "100", Domain: "t", Flows: []Flow{s}}
-		s.agent.AudioHost = func() *audio.Host { return audio.NewHost(s.SentBy().Addr()) }
-		s.agent.Incoming = func(leg *Leg) {
-			s.leg = leg
-			leg.Accept(Use{User: s}, false)
-			leg.Answer()
-		}
-		s.expect("INVITE", s.request("INVITE", 100, oldServer, offer(5, "127.0.0.2")), 200)
-		steps(s)
-	})
+	}
+	s.agent = &Agent{World: world, Quirks: quirks, User: "100", Domain: "t", Flows: []Flow{s}}
+	s.agent.AudioHost = func() *audio.Host { return audio.NewHost(s.SentBy().Addr()) }
+	s.agent.Incoming = func(leg *Leg) {
+		s.leg = leg
+		leg.Accept(Use{User: s}, false)
+		leg.Answer()
+	}
+	s.expect("INVITE", s.request("INVITE", 100, oldServer, offer(5, "127.0.0.2")), 200)
+	steps(s)
 }
 
 func TestMissingAck(t *testing.T) {
 	play(t, scenario.Quirks{}, func(s *script) {
 		s.expect("re-INVITE before the ACK", s.request("INVITE", 200, newServer, offer(6, "127.0.0.3")), 500)
-		s.wait(TransactionTimeout)
+		s.loop.Advance(TransactionTimeout)
 		s.expect("cause", s.leg.Cause, trace.Timeout)
 		s.expect("BYEs", s.count("BYE"), 1)
 	})
@@ -163,9 +147,9 @@ func TestWhereByeGoes(t *testing.T) {
 			s.request("ACK", 100, oldServer, "")
 			s.request("INVITE", 200, newServer, offer(6, "127.0.0.3"))
 			s.request("ACK", 200, newServer, "")
-			s.do(func() { s.leg.HangUp(trace.HungUp) })
+			s.leg.HangUp(trace.HungUp)
 			s.expect("destination", s.sent[0].Peer, want)
-			s.wait(time.Minute)
+			s.loop.Advance(time.Minute)
 			s.expect("transmissions, by RFC 3261 §17.1.2.2", s.count("BYE"), 11)
 		})
 	}
@@ -174,12 +158,12 @@ func TestWhereByeGoes(t *testing.T) {
 func TestUnansweredHold(t *testing.T) {
 	play(t, scenario.Quirks{}, func(s *script) {
 		s.request("ACK", 100, oldServer, "")
-		s.do(func() { s.leg.Hold(true, func(int) { s.Error("the hold was reported") }) })
+		s.leg.Hold(true, func(int) { s.Error("the hold was reported") })
 		s.expect("sendonly", strings.Contains(string(s.sent[0].Body()), "a=sendonly"), true)
-		s.wait(TransactionTimeout - time.Millisecond)
+		s.loop.Advance(TransactionTimeout - time.Millisecond)
 		s.expect("transmissions, by RFC 3261 §17.1.1.2", s.count("INVITE"), 7)
 		s.expect("re-INVITE meanwhile", s.request("INVITE", 200, newServer, offer(6, "127.0.0.3")), 491)
-		s.wait(time.Second)
+		s.loop.Advance(time.Second)
 		s.expect("cause", s.leg.Cause, trace.Timeout)
 		s.expect("request afterwards", s.request("OPTIONS", 201, newServer, ""), 481)
 	})
@@ -189,9 +173,9 @@ func TestSlowReinvite(t *testing.T) {
 	play(t, scenario.Quirks{SlowReinvite: true}, func(s *script) {
 		s.request("ACK", 100, oldServer, "")
 		s.expect("at once", s.request("INVITE", 200, newServer, offer(6, "127.0.0.3")), 100)
-		s.wait(fastestSlowAnswer - time.Millisecond)
+		s.loop.Advance(fastestSlowAnswer - time.Millisecond)
 		s.expect("responses so far", len(s.sent), 1)
-		s.wait(slowestSlowAnswer)
+		s.loop.Advance(slowestSlowAnswer)
 		s.expect("later", s.sent[1].Status, 200)
 	})
 }

@@ -11,7 +11,8 @@ const (
 	// probeGap is added where the victim's phones are called, 5 s after the fault.
 	probeGap Seconds = 3
 	// outageGap lets the limits on service hold again, 10 s after a loss of the majority.
-	outageGap Seconds = 10
+	outageGap   Seconds = 10
+	outageEvery         = 50
 )
 
 // randomKinds are drawn with equal chance.
@@ -51,9 +52,9 @@ func (s *Scenario) AddRandomFaults(count int) {
 		switch roll := random.Float64(); {
 		case len(s.Faults) == 0:
 			fault.Target = BusiestServer
-		case roll < 0.02:
+		case len(s.Faults)%outageEvery == outageEvery/2:
 			fault, gap = Fault{Kind: Pause, Target: StoreMajority, For: 2, Expect: SafetyOnly}, outageGap
-		case roll < 0.08 && s.StoreMembers >= 5 && len(s.Faults)+1 < count:
+		case roll < 0.06 && s.StoreMembers >= 5 && len(s.Faults)+1 < count:
 			fault, cascade = Fault{Kind: MachineLoss, Target: BusiestServer, For: 2, Expect: SurviveCalls}, true
 		case roll < 0.3:
 			fault.Expect, gap = Survive, faultGap+probeGap

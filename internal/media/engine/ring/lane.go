@@ -43,20 +43,20 @@ func newLane(e *Engine) (*lane, error) {
 		return nil, err
 	}
 	engine.Enlarge(fd)
-	l := &lane{engine: e, fd: fd}
+	return &lane{engine: e, fd: fd}, nil
+}
+
+// attach maps the ring, and has the interface's frames put in it.
+func (l *lane) attach() (err error) {
 	request := unix.TpacketReq{Block_size: blockSize, Block_nr: blocks, Frame_size: frameSize, Frame_nr: frames}
-	if err = unix.SetsockoptTpacketReq(fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &request); err == nil {
-		l.memory, err = unix.Mmap(fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err = unix.SetsockoptTpacketReq(l.fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &request); err != nil {
+		return err
 	}
-	if err == nil {
-		// Only a socket for all protocols sees a frame before the shield drops it.
-		err = unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: e.link.Index})
+	if l.memory, err = unix.Mmap(l.fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return err
 	}
-	if err != nil {
-		l.close()
-		return nil, err
-	}
-	return l, nil
+	// Only a socket for all protocols sees a frame before the shield drops it.
+	return unix.Bind(l.fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: l.engine.link.Index})
 }
 
 // shareArrivals has the kernel give each flow to one of the lanes.

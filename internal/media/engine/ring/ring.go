@@ -91,13 +91,16 @@ func New(c Config) (_ *Engine, err error) {
 
 // openLanes makes the rings side by side, since each waits for an RCU grace period.
 func (e *Engine) openLanes() error {
-	e.lanes = make([]*lane, e.config.Lanes)
-	var group errgroup.Group
-	for i := range e.lanes {
-		group.Go(func() (err error) {
-			e.lanes[i], err = newLane(e)
+	for range e.config.Lanes {
+		l, err := newLane(e)
+		if err != nil {
 			return err
-		})
+		}
+		e.lanes = append(e.lanes, l)
+	}
+	var group errgroup.Group
+	for _, l := range e.lanes {
+		group.Go(l.attach)
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -142,9 +145,7 @@ func (e *Engine) Close() {
 	e.stop()
 	e.tasks.Wait()
 	for _, l := range e.lanes {
-		if l != nil {
-			e.tasks.Go(l.close)
-		}
+		e.tasks.Go(l.close)
 	}
 	if e.shield != nil {
 		e.shield.close()

@@ -1,0 +1,124 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"os/exec"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/config"
+	"stayline/internal/gate"
+	"stayline/internal/ident"
+	"stayline/internal/lease"
+	"stayline/internal/media"
+	"stayline/internal/media/relay"
+)
+
+// Stayline's relay, with each of its engines.
+var (
+	Ring    = stayline(config.EngineRing)
+	Sockets = stayline(config.EngineSockets)
+)
+
+// Job is what one server's process is to carry.
+type Job struct {
+	Server, Servers int
+	Ends            []End
+}
+
+const serveVariable = "STAYLINE_BENCH_SERVE"
+
+// Spawn runs the contender's Serve in a process for each server. It is a Contender's Start.
+func (r *Run) Spawn() error {
+	for server := range r.servers {
+		job, err := json.Marshal(Job{server, len(r.servers), r.Ends})
+		if err != nil {
+			return err
+		}
+		command := exec.Command("/proc/self/exe")
+		command.Env, command.Stdin, command.Stderr = append(os.Environ(), serveVariable+"="+r.contender.Name), bytes.NewReader(job), os.Stderr
+		ready, err := command.StdoutPipe()
+		if err != nil {
+			return err
+		}
+		if err := r.Launch(server, command); err != nil {
+			return err
+		}
+		if _, err := ready.Read(make([]byte, 1)); err != nil {
+			return fmt.Errorf("server %d did not start: %w", server, err)
+		}
+	}
+	return nil
+}
+
+func serve(c Contender) error {
+	var job Job
+	if err := json.NewDecoder(os.Stdin).Decode(&job); err != nil {
+		return err
+	}
+	if err := c.Serve(job); err != nil {
+		return err
+	}
+	fmt.Println()
+	select {} // Until it is killed.
+}
+
+// OpenGate returns the kernel's gate, moved on as often as a server's renewals would, for the life of the process.
+func OpenGate() (*gate.Keeper, error) {
+	keeper := gate.New(gate.Config{Interface: Interface, Log: slog.Default()})
+	go func() {
+		for ; ; time.Sleep(lease.Default / 10) {
+			keeper.Extend(clock.BootNow().Add(lease.Default))
+		}
+	}()
+	return keeper, keeper.Unavailable()
+}
+
+func stayline(engine string) Contender {
+	return Contender{Name: engine, Start: (*Run).Spawn, Serve: func(job Job) error {
+		keeper, err := OpenGate()
+		if err != nil {
+			return err
+		}
+		view, self := viewOf(job.Servers), ident.Incarnation(1+job.Server)
+		r, err := relay.Start(context.Background(), relay.Config{
+			Incarnation: self, Endpoint: view.Servers[self].Endpoint, Gate: keeper, Media: config.Media{Engine: engine}, Interface: Interface,
+		})
+		if err != nil {
+			return err
+		}
+		r.SetView(view)
+		err = r.Hold(ServiceIP(job.Server))
+		for i, e := range job.Ends {
+			if err != nil || e.Server != job.Server {
+				continue
+			}
+			spec := media.Spec{
+				Anchor: e.Anchor, Call: ident.CallID(fmt.Sprint(i / 2)), Epoch: 1, Owner: self,
+				Remote: e.At, SignalIP: e.At.Addr(), Peer: job.Ends[i^1].Anchor,
+			}
+			if e.SpeakKey != "" {
+				spec.SRTP = media.SRTP{Suite: Suite, RemoteKey: e.SpeakKey, LocalKey: e.ListenKey}
+			}
+			err = r.Install(spec)
+		}
+		return err
+	}}
+}
+
+func viewOf(servers int) *cluster.View {
+	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}}
+	for i := range servers {
+		view.Last++
+		view.Servers[view.Last] = cluster.Server{Incarnation: view.Last, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ServerIP(i), 7000)}}
+		view.Addresses[ServiceIP(i)] = cluster.Address{IP: ServiceIP(i), Holder: view.Last, Epoch: 1}
+	}
+	return view
+}

@@ -82,7 +82,12 @@ func (p *peers) all() []hearing {
 func (m *Member) report() (report, error) {
 	own := report{Member: m.self, Sync: time.Duration(m.health.sync.Load())}
 	if r := m.raft.Load(); r != nil {
-		own.ID, own.Running, own.Leader = r.id(), true, raftID(r.Lead())
+		own.ID, own.Running = r.id(), true
+		// A learner names its last leader for ever.
+		leader, _ := r.leader()
+		if _, heard := m.peers.heardWithin(leader, recently); heard || r.leads() {
+			own.Leader = leader.ID
+		}
 		own.Last, own.Seats = position{r.Term(), r.AppliedIndex()}, r.seats()
 		return own, nil
 	}

@@ -69,6 +69,7 @@ type raftServer struct {
 	*etcdserver.EtcdServer
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
+	joined   bool // It started as a learner.
 	failure  *failure
 	lost     chan raftID // Leaders reported dead.
 	clients  *grpc.Server
@@ -78,7 +79,7 @@ type raftServer struct {
 }
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
-	r := &raftServer{failure: newFailure(), lost: make(chan raftID, 1)}
+	r := &raftServer{joined: plan.members != nil && !plan.founding, failure: newFailure(), lost: make(chan raftID, 1)}
 	defer func() {
 		if err != nil {
 			r.closeFiles()
@@ -268,6 +269,13 @@ func (r *raftServer) seats() []seat {
 }
 
 func (r *raftServer) votes() bool {
+	select {
+	case <-r.ReadyNotify():
+	default:
+		if r.joined {
+			return false // Until it has caught up, its own list of seats is a guess.
+		}
+	}
 	return slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
 }
 

@@ -183,7 +183,7 @@ func TestStoredOnceBeforeThe200(t *testing.T) {
 	}
 	w.busy = false
 	w.Advance(time.Second)
-	if w.answer().StatusCode != 200 || w.writes != 1 || w.reads != 0 {
+	if w.answer().StatusCode != sipgo.StatusOK || w.writes != 1 || w.reads != 0 {
 		t.Errorf("%d after %d writes and %d reads", w.answer().StatusCode, w.writes, w.reads)
 	}
 	w.wantFlows(p.Flow)

@@ -106,9 +106,10 @@ func (k headerKind) appendTidy(out, value []byte) []byte {
 		return append(out, value...)
 	}
 	var spaced, afterSeparator, inName bool
-	for i, next := 0, 0; i < len(value); i = next {
-		next = skipEnclosed(value, i)
-		c := value[i]
+	for len(value) > 0 {
+		end := skipEnclosed(value, 0)
+		c, enclosed := value[0], value[1:end]
+		value = value[end:]
 		if isSpace(c) {
 			spaced = true
 			continue
@@ -121,7 +122,7 @@ func (k headerKind) appendTidy(out, value []byte) []byte {
 		if inName = c == ';' || inName && c != '='; inName {
 			c = toLower(c)
 		}
-		out = append(append(out, c), value[i+1:next]...)
+		out = append(append(out, c), enclosed...)
 	}
 	return out
 }

@@ -10,8 +10,8 @@ import (
 	"stayline/internal/ident"
 )
 
-// choosePins returns the address that each trunk should have: the operator's choice if it is reachable, else
-// the present one if that is, else the one whose holder has the fewest trunks. Servers with the same view
+// choosePins returns the address that each trunk should have: the operator's choice if it will last, else
+// the present one if that will, else the one whose holder has the fewest trunks. Servers with the same view
 // choose alike, and conditional writes settle the rest.
 func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.Addr {
 	pins := make(map[string]netip.Addr, len(trunks))
@@ -21,13 +21,14 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 		byAddress[ip]++
 		byHolder[view.Addresses[ip].Holder]++
 	}
+	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
 	var loose []string
 	for _, trunk := range trunks {
 		chosen, _ := netip.ParseAddr(trunk.Address)
 		switch present := view.Trunks[trunk.Name].IP; {
-		case view.Reachable(chosen):
+		case lasts(chosen):
 			pin(trunk.Name, chosen)
-		case view.Reachable(present):
+		case lasts(present):
 			pin(trunk.Name, present)
 		default:
 			loose = append(loose, trunk.Name)
@@ -37,7 +38,7 @@ func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.A
 		return pins
 	}
 	usable := slices.DeleteFunc(view.SortedAddresses(), func(a cluster.Address) bool {
-		return !view.Reachable(a.IP) || !view.Live(a.Holder)
+		return !lasts(a.IP) || !view.Live(a.Holder)
 	})
 	for _, name := range loose {
 		if len(usable) > 0 {

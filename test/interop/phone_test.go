@@ -1,0 +1,162 @@
+package interop
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/lab/network"
+	"stayline/internal/nettest"
+)
+
+// tones tell the phones apart. They lie above the music on hold.
+var tones = [clients]float64{1300, 1700, 2100, 2500, 2900}
+
+// model is how one kind of softphone is started and worked.
+type model struct {
+	start                                         func(*phone)
+	dial, hangUp, hold, resume, transfer, consult string // Its commands.
+	connected, ended                              string // What it prints.
+	heard                                         string // The files that get what it hears.
+}
+
+var baresip = &model{
+	start: func(p *phone) {
+		p.render("config", "baresip.conf", p)
+		p.render("accounts", "baresip.accounts", p)
+		p.run("baresip", "-f", p.Dir)
+	},
+	dial: "/dial %s", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
+	connected: `Call established`, ended: `terminated \(duration`,
+	heard: "dump-*-dec.wav",
+}
+
+var linphone = &model{
+	start: func(p *phone) {
+		nettest.Must(p.t, os.MkdirAll(p.path(".local/share/linphone"), 0o700))
+		p.render("rc", "linphone.rc", p)
+		p.run("linphonec", "-c", p.path("rc"), "-a")
+		for _, step := range [][2]string{
+			{"soundcard use files", "Using wav files"}, {"play " + p.path("tone.wav"), "linphonec>"}, {"record " + p.path("heard.wav"), "linphonec>"},
+		} {
+			p.say("%s", step[0])
+			p.expect(step[1])
+		}
+	},
+	dial: "call %s", hangUp: "terminate", hold: "pause", resume: "resume", transfer: "transfer %s", consult: "transfer %d --to-call %d",
+	connected: `Call \d+ with .* connected`, ended: `Call \d+ with .* ended`,
+	heard: "heard.wav",
+}
+
+// setup is how a phone is connected.
+type setup struct {
+	server    network.Host // Whose service address it uses.
+	nat       bool
+	Transport string // udp if empty; tls brings SRTP with it.
+}
+
+type phone struct {
+	*client
+	*model
+	setup
+	Extension, Domain, Password, Certificate string
+	Server                                   netip.AddrPort
+	tone                                     sound
+}
+
+// newPhone provisions an extension, starts a softphone and waits until it has registered.
+func (s *site) newPhone(m *model, how setup) *phone {
+	index := int(s.nextHost - servers)
+	p := &phone{
+		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: domain, Password: password,
+		Certificate: s.certificate(), Server: netip.AddrPortFrom(how.server.ServiceAddress(0), 5060),
+	}
+	switch how.Transport {
+	case "":
+		p.Transport = "udp"
+	case "tls":
+		p.Server = netip.AddrPortFrom(p.Server.Addr(), 5061)
+	}
+	if p.client = s.newClient(p.Extension); how.nat {
+		p.hide()
+	}
+	s.addPhone(directory.Phone{Extension: p.Extension, SRTP: how.Transport == "tls"})
+	nettest.Must(s.t, os.WriteFile(p.path("tone.wav"), toneFile(tones[index]), 0o600))
+	m.start(p)
+	eventually(s.t, p.Extension+" is registered", func() bool { return p.source() != "" })
+	return p
+}
+
+// source returns where the phone's newest registration came from; empty if it has none.
+func (p *phone) source() string {
+	for registration, err := range api.List[api.Registration](p.t.Context(), p.site.api, "/v1/registrations", nil) {
+		if err == nil && registration.Extension == p.Extension {
+			return registration.Source
+		}
+	}
+	return ""
+}
+
+func uri(number string) string { return "sip:" + number + "@" + domain }
+
+// call dials another phone, and waits until each hears the other.
+func (p *phone) call(other *phone) {
+	p.t.Helper()
+	p.say(p.dial, uri(other.Extension))
+	p.expect(p.connected)
+	other.expect(other.connected)
+	p.talksWith(other)
+}
+
+func (p *phone) talksWith(other *phone) {
+	p.t.Helper()
+	first, second := p.listen(), other.listen()
+	first(other.tone, "the tone of "+other.Extension)
+	second(p.tone, "the tone of "+p.Extension)
+}
+
+// listen returns a wait for one second of a sound, in what the phone records from now on.
+func (p *phone) listen() func(wanted sound, what string) {
+	passed := map[string]int{}
+	each := func(use func(fresh []byte)) {
+		files, _ := filepath.Glob(p.path(p.heard))
+		for _, file := range files {
+			audio, _ := os.ReadFile(file)
+			if len(audio) < passed[file] { // linphone starts its file again with each new stream.
+				passed[file] = 0
+			}
+			fresh := audio[passed[file]:]
+			fresh = fresh[:len(fresh)/frameBytes*frameBytes]
+			passed[file] += len(fresh)
+			use(fresh)
+		}
+	}
+	each(func([]byte) {})
+	return func(wanted sound, what string) {
+		p.t.Helper()
+		heard := 0
+		eventually(p.t, fmt.Sprintf("%s hears %s", p.Extension, what), func() bool {
+			each(func(fresh []byte) {
+				for frame := range slices.Chunk(fresh, frameBytes) {
+					if wanted(frame) {
+						heard += frameBytes
+					}
+				}
+			})
+			return heard >= secondBytes
+		})
+	}
+}
+
+// hangUpOn ends the call, and waits until both phones have seen it end.
+func (p *phone) hangUpOn(other *phone) {
+	p.t.Helper()
+	p.say("%s", p.hangUp)
+	p.expect(p.ended)
+	other.expect(other.ended)
+}

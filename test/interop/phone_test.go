@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"stayline/internal/admin/api"
 	"stayline/internal/directory"
 	"stayline/internal/lab/network"
 	"stayline/internal/nettest"
@@ -94,8 +93,9 @@ func (s *site) newPhone(m *model, how setup) *phone {
 
 // source returns where the phone's newest registration came from; empty if it has none.
 func (p *phone) source() string {
-	for registration, err := range api.List[api.Registration](p.t.Context(), p.site.api, "/v1/registrations", nil) {
-		if err == nil && registration.Extension == p.Extension {
+	registrations, _ := p.site.api.Registrations(p.t.Context())
+	for _, registration := range registrations {
+		if registration.Extension == p.Extension {
 			return registration.Source
 		}
 	}

@@ -153,14 +153,9 @@ func (s *site) recorded(count int) (all []records.Record) {
 	s.t.Helper()
 	s.answered(0)
 	eventually(s.t, fmt.Sprint(count, " calls are recorded"), func() bool {
-		all = nil
-		for record, err := range api.List[records.Record](s.t.Context(), s.api, "/v1/records", nil) {
-			if err != nil {
-				return false
-			}
-			all = append(all, record)
-		}
-		return len(all) >= count
+		var err error
+		all, err = s.api.Records(s.t.Context())
+		return err == nil && len(all) >= count
 	})
 	if len(all) != count {
 		s.t.Fatalf("%d records for %d calls: %+v", len(all), count, all)

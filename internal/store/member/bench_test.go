@@ -1,0 +1,149 @@
+package member_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"stayline/internal/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/storetest"
+)
+
+func report(b *testing.B, name string, times []time.Duration) {
+	slices.Sort(times)
+	b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")
+	b.ReportMetric(times[len(times)-1].Seconds()*1000, name+"-worst-ms")
+}
+
+// BenchmarkLeaderLoss freezes the leader under a light load, and times an urgent write. With "reported" it is
+// sent when the members are told of a lapsed lease, 80 ms on; with "unreported" it is sent at once.
+func BenchmarkLeaderLoss(b *testing.B) {
+	for _, how := range []string{"reported", "unreported"} {
+		b.Run(how, func(b *testing.B) {
+			p := storetest.NewProcesses(b, 3)
+			client := p.Client(b)
+			background := newSession(b, client, 1)
+			go func() {
+				for await(background, storetest.Put("load", "")).Err == nil {
+					time.Sleep(2 * time.Millisecond)
+				}
+			}()
+			var stalls []time.Duration
+			for b.Loop() {
+				time.Sleep(time.Second)
+				awaitHealthy(b, client)
+				leader := p.Leader(b, client)
+				p.Signal(leader, syscall.SIGSTOP)
+				if how == "reported" {
+					time.Sleep(80 * time.Millisecond)
+					p.Signal(leader%3+1, syscall.SIGUSR1)
+					p.Signal((leader+1)%3+1, syscall.SIGUSR1)
+					client.Avoid(p.Member(leader).Name)
+				}
+				fence := storetest.Put("fence", "")
+				fence.Urgent = true
+				start := time.Now()
+				storetest.Do(b, client, fence)
+				stalls = append(stalls, time.Since(start))
+				p.Signal(leader, syscall.SIGCONT)
+			}
+			report(b, "write", stalls)
+		})
+	}
+}
+
+// callSave is a write as a call makes it: its small ownership record and its 2 KB value.
+func callSave(owner, id int, rev store.Revision) store.Txn {
+	owned := fmt.Sprintf("owned/%016x/%024x", owner, id)
+	return store.Txn{
+		If:   []store.Cond{{Key: owned, Rev: rev}},
+		Then: []store.Op{{Key: owned, Value: make([]byte, 160)}, {Key: fmt.Sprintf("call/%024x", id), Value: make([]byte, 2048)}},
+	}
+}
+
+// BenchmarkTakeover times one survivor's listing and claiming of 700 calls.
+func BenchmarkTakeover(b *testing.B) {
+	const calls = 700
+	client := storetest.NewProcesses(b, 3).Client(b)
+	session := newSession(b, client, 1)
+	var lists, claims []time.Duration
+	for dead := 100; b.Loop(); dead += 2 {
+		var waiting sync.WaitGroup
+		waiting.Add(calls)
+		for id := range calls {
+			session.Submit(callSave(dead, dead*calls+id, 0), func(store.Result) { waiting.Done() })
+		}
+		waiting.Wait()
+		time.Sleep(200 * time.Millisecond)
+		start := time.Now()
+		listed := await(session, store.Txn{Reads: []store.Query{{Key: fmt.Sprintf("owned/%016x/", dead), Prefix: true}}, Urgent: true})
+		lists, start = append(lists, time.Since(start)), time.Now()
+		waiting.Add(calls)
+		for _, entry := range listed.Pages[0].Entries {
+			id := entry.Key[len(entry.Key)-24:]
+			session.Submit(store.Txn{
+				If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}},
+				Then: []store.Op{
+					{Key: entry.Key, Delete: true}, {Key: fmt.Sprintf("owned/%016x/%s", dead+1, id), Value: entry.Value},
+					{Key: "head/" + id, Value: make([]byte, 8)},
+				},
+				Reads:  []store.Query{{Key: "call/" + id}},
+				Urgent: true,
+			}, func(store.Result) { waiting.Done() })
+		}
+		waiting.Wait()
+		claims = append(claims, time.Since(start))
+	}
+	report(b, "list", lists)
+	report(b, "claim", claims)
+}
+
+// BenchmarkCalls makes the 18 operations of whole calls, in four transactions each, through 12 sessions.
+func BenchmarkCalls(b *testing.B) {
+	const servers, inFlight = 12, 480
+	client := storetest.NewProcesses(b, 3).Client(b)
+	var sessions []store.Session
+	for i := range servers {
+		sessions = append(sessions, newSession(b, client, ident.Incarnation(i+1)))
+	}
+	var (
+		next    atomic.Int64
+		working sync.WaitGroup
+	)
+	b.ResetTimer()
+	for w := range inFlight {
+		working.Go(func() {
+			for id := int(next.Add(1)); id <= b.N; id = int(next.Add(1)) {
+				wholeCall(b, sessions[w%servers], w%servers, id)
+			}
+		})
+	}
+	working.Wait()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
+}
+
+func wholeCall(b *testing.B, session store.Session, owner, id int) {
+	head, use := fmt.Sprintf("head/%024x", id), fmt.Sprintf("use/tenant/%d/%024x", id%400, id)
+	var rev store.Revision
+	for step := range 4 {
+		txn := callSave(owner, id, rev)
+		switch step {
+		case 0:
+			txn.If = append(txn.If, store.Cond{Key: head})
+			txn.Then = append(txn.Then, store.Op{Key: head, Value: make([]byte, 8)}, store.Op{Key: use})
+		case 2:
+			txn.Then = append(txn.Then, store.Op{Key: fmt.Sprintf("record/%024x", id), Value: make([]byte, 400)}, store.Op{Key: use, Delete: true})
+		case 3:
+			txn.Then = []store.Op{{Key: txn.Then[0].Key, Delete: true}, {Key: txn.Then[1].Key, Delete: true}, {Key: head, Fleeting: true}}
+		}
+		result := await(session, txn)
+		if rev = result.Rev; !result.OK {
+			b.Errorf("call %d, step %d: %+v", id, step, result)
+		}
+	}
+}

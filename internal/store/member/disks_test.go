@@ -1,0 +1,301 @@
+package member_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/member"
+	"stayline/internal/store/storetest"
+)
+
+// site is a cluster that counts its acknowledged writes.
+type site struct {
+	*storetest.Cluster
+	t       *testing.T
+	client  *etcd.Client
+	written int
+}
+
+func newSite(t *testing.T, founders int) *site {
+	t.Parallel()
+	s := &site{Cluster: storetest.New(t, founders), t: t}
+	for i := range founders {
+		s.Launch(i + 1)
+	}
+	s.client = s.Client(t)
+	s.write()
+	s.awaitRoles(founders)
+	return s
+}
+
+func (s *site) write() {
+	s.t.Helper()
+	for range 10 {
+		storetest.Do(s.t, s.client, storetest.Put(fmt.Sprint("saved/", s.written), ""))
+		s.written++
+	}
+}
+
+func (s *site) expectAll() {
+	s.t.Helper()
+	result := storetest.Do(s.t, s.client, store.Txn{Reads: []store.Query{{Key: "saved/", Prefix: true, CountOnly: true}}})
+	if got := result.Pages[0].Count; got != s.written {
+		s.t.Fatalf("%d of %d acknowledged writes are left", got, s.written)
+	}
+}
+
+// awaitRoles waits until there are so many members, all voting.
+func (s *site) awaitRoles(count int) {
+	s.t.Helper()
+	storetest.Eventually(s.t, fmt.Sprint(count, " members vote"), func() bool {
+		states, _ := member.List(s.t.Context(), s.client) // An election may fail it.
+		all := fmt.Sprint(states)
+		return len(states) == count && strings.Count(all, "follower")+strings.Count(all, "leader") == count
+	})
+}
+
+// raftDir changes when the member gives its disk up.
+func (s *site) raftDir(i int) string {
+	s.t.Helper()
+	dirs, err := filepath.Glob(filepath.Join(s.DataDir(i), "store", "raft-*"))
+	if err != nil || len(dirs) != 1 {
+		s.t.Fatal(dirs, err)
+	}
+	return dirs[0]
+}
+
+// expectWaiting checks that the nodes give a reason, and keep to it for longer than an election takes.
+func (s *site) expectWaiting(reason string, nodes ...int) {
+	s.t.Helper()
+	for _, i := range nodes {
+		storetest.Eventually(s.t, "it says: "+reason, func() bool { return strings.Contains(s.Nodes[i].Waiting(), reason) })
+	}
+	time.Sleep(time.Second)
+	for _, i := range nodes {
+		if got := s.Nodes[i].Waiting(); !strings.Contains(got, reason) {
+			s.t.Fatalf("node %d says %q", i, got)
+		}
+	}
+}
+
+// oldCopy returns what puts the node's present disk back, once the node has acknowledged more.
+func (s *site) oldCopy(i int) func() {
+	s.Stop(i)
+	restore := s.CopyDisk(s.t, i)
+	s.Up(i)
+	return restore
+}
+
+func TestAKeptDiskResumes(t *testing.T) {
+	s := newSite(t, 3)
+	before := s.raftDir(1)
+	s.Stop(1)
+	s.write()
+	s.Up(1)
+	if s.raftDir(1) != before {
+		t.Fatal("a sound disk was given up")
+	}
+	s.Stop(2)
+	s.expectAll()
+}
+
+func TestABadDiskRejoinsAsALearner(t *testing.T) {
+	for name, spoil := range map[string]func(*site) func(){
+		"old":   func(s *site) func() { return s.oldCopy(1) },
+		"empty": func(s *site) func() { return func() { s.Wipe(s.t, 1) } },
+		"garbled": func(s *site) func() {
+			return func() {
+				if err := os.WriteFile(filepath.Join(s.raftDir(1), "member", "snap", "db"), make([]byte, 1<<16), 0o600); err != nil {
+					s.t.Fatal(err)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 3)
+			before, spoil := s.raftDir(1), spoil(s)
+			s.write()
+			time.Sleep(time.Second) // The others hear how far it got.
+			s.Stop(1)
+			spoil()
+			s.Up(1)
+			if s.raftDir(1) == before {
+				t.Fatal("it votes with the bad disk")
+			}
+			s.Stop(2)
+			s.write()
+			s.expectAll()
+		})
+	}
+}
+
+// Node 2 holds the only sound copy of some writes. Plain Raft lets 1 and 3 elect each other and lose them.
+func TestABadDiskAndALaggardWaitForTheThird(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			s := newSite(t, 3)
+			spoil, reason := s.oldCopy(1), "waiting for m2"
+			if disk == "empty" {
+				spoil, reason = func() { s.Wipe(t, 1) }, "waiting for a majority"
+			}
+			s.Stop(3)
+			s.write()
+			s.Stop(1, 2)
+			spoil()
+			s.Launch(1, 3)
+			s.expectWaiting(reason, 1)
+			s.expectWaiting("waiting for m2", 3)
+			s.Launch(2)
+			s.AwaitVoting(1, 2, 3)
+			s.expectAll()
+		})
+	}
+}
+
+func TestEmptyFoundersDoNotFoundAgain(t *testing.T) {
+	s := newSite(t, 3)
+	s.Stop(1, 2, 3)
+	s.Wipe(t, 1)
+	s.Wipe(t, 2)
+	s.Launch(1, 2)
+	s.expectWaiting("waiting for the founder m3", 1, 2)
+	s.Launch(3)
+	s.expectWaiting("have lost their disks", 3)
+	if err := member.Force(s.DataDir(3)); err != nil {
+		t.Fatal(err)
+	}
+	s.AwaitVoting(1, 2, 3)
+	s.awaitRoles(3)
+	s.expectAll()
+}
+
+func TestASoleFounderOfAGrownClusterRejoins(t *testing.T) {
+	s := newSite(t, 1)
+	s.Up(2, 3)
+	s.awaitRoles(3)
+	s.Stop(1)
+	s.Wipe(t, 1)
+	s.Up(1)
+	s.awaitRoles(3)
+	if storetest.Get(t, s.Nodes[1].Client, "saved/0").Rev == 0 {
+		t.Fatal("it founded a second cluster")
+	}
+}
+
+func TestTheWholeClusterRestarts(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			s, all := newSite(t, size), []int{1, 2, 3, 4, 5}[:size]
+			for range 2 {
+				s.write()
+				s.Stop(all...)
+				s.Up(all...)
+				s.expectAll()
+			}
+		})
+	}
+}
+
+func TestFourOfFiveRestartWithoutTheFifth(t *testing.T) {
+	s := newSite(t, 5)
+	s.Stop(1, 2, 3, 4, 5)
+	s.Launch(1, 2, 3)
+	s.expectWaiting("waiting for m4 and m5", 1, 2, 3)
+	s.Launch(4)
+	s.AwaitVoting(1, 2, 3, 4)
+	s.expectAll()
+}
+
+func TestForceOnARunningSurvivor(t *testing.T) {
+	s := newSite(t, 3)
+	s.Stop(2, 3)
+	if err := member.Force(s.DataDir(1)); err != nil {
+		t.Fatal(err)
+	}
+	s.write()
+	s.awaitRoles(1)
+	s.Up(2, 3)
+	s.awaitRoles(3)
+	s.Stop(1)
+	s.expectAll()
+}
+
+func TestMembersChangeOneAtATime(t *testing.T) {
+	s := newSite(t, 3)
+	s.Up(4, 5)
+	s.awaitRoles(5)
+	leader := s.Leader(t, s.client)
+	if err := member.Retire(t.Context(), s.client, s.Member(leader).Name); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitRoles(4)
+	s.expectWaiting("retired", leader)
+	if err := member.Readmit(t.Context(), s.client, s.Member(leader).Name); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitRoles(5)
+	var sizes []int
+	done := errors.New("done")
+	err := s.client.History(t.Context(), cluster.MembersKey, 1, func(entry store.Entry) error {
+		members, err := codec.Decode[cluster.Members](entry.Value)
+		if sizes = append(sizes, len(members.List)); members.Version == 5 {
+			return done
+		}
+		return err
+	})
+	if !errors.Is(err, done) || fmt.Sprint(sizes) != "[3 4 5 4 5]" {
+		t.Fatal(sizes, err)
+	}
+}
+
+func TestAChangeWaitsForTheGrantors(t *testing.T) {
+	s := newSite(t, 3)
+	install := func(version uint64, nodes ...int) {
+		for _, i := range nodes {
+			key := cluster.InstalledKey(s.Member(i).Name)
+			storetest.Eventually(t, "the node has reported", func() bool { return storetest.Get(t, s.client, key).Rev != 0 })
+			storetest.Do(t, s.client, storetest.Put(key, string(codec.Encode(version))))
+		}
+	}
+	install(0, 1, 2)
+	before := storetest.Get(t, s.client, cluster.MembersKey).Rev
+	s.Up(4)
+	time.Sleep(time.Second)
+	if storetest.Get(t, s.client, cluster.MembersKey).Rev != before {
+		t.Fatal("the list changed before a majority had installed the last")
+	}
+	install(1, 2)
+	s.awaitRoles(4)
+}
+
+func TestRemovalThatWouldLoseTheMajorityIsRefused(t *testing.T) {
+	s := newSite(t, 3)
+	s.Stop(3)
+	storetest.Eventually(t, "the client misses the member", func() bool { return !s.client.Status()[2].Alive })
+	for _, i := range []int{1, 9} {
+		if err := member.Retire(t.Context(), s.client, s.Member(i).Name); !errors.Is(err, member.ErrRefused) {
+			t.Errorf("retiring node %d gave %v", i, err)
+		}
+	}
+	if err := member.Retire(t.Context(), s.client, s.Member(3).Name); err != nil {
+		t.Fatal(err)
+	}
+	s.awaitRoles(2)
+	s.expectAll()
+}
+
+func TestResign(t *testing.T) {
+	s := newSite(t, 3)
+	leader := s.Leader(t, s.client)
+	storetest.Eventually(t, "the leader resigns", func() bool { return s.Nodes[leader].Resign(t.Context()) == nil })
+	storetest.Eventually(t, "another leads", func() bool { return s.Leader(t, s.client) != leader })
+}

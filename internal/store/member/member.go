@@ -171,7 +171,7 @@ func (m *Member) run(ctx context.Context, plan plan) error {
 
 // watchFitness returns when the server must stop.
 func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
-	for store.Pause(ctx, retryEvery) {
+	for led := time.Now(); store.Pause(ctx, retryEvery); {
 		select {
 		case <-server.StoppingNotify():
 			return errRemoved
@@ -186,15 +186,19 @@ func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
 		case server.Lead() == 0 && !server.alone.Load() && forced(m.dir):
 			return errors.New("the operator ordered a restart as the only member")
 		case server.Lead() == 0:
-			m.wait("no leader is elected")
+			if time.Since(led) > lastRound {
+				m.wait("no leader is elected")
+			}
+			continue
 		case !server.votes():
 			m.wait("catching up as a learner")
 		default:
 			m.wait("")
-			if !server.alone.Load() {
+			if forced(m.dir) && !server.alone.Load() && server.inTouch(ctx) {
 				clearForce(m.dir) // It is done or was not needed, and must not apply to some later start.
 			}
 		}
+		led = time.Now()
 	}
 	return ctx.Err()
 }

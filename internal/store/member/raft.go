@@ -69,7 +69,7 @@ type raftServer struct {
 	*etcdserver.EtcdServer
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
-	joined   bool // It started as a learner.
+	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
 	failure  *failure
 	lost     chan raftID // Leaders reported dead.
 	clients  *grpc.Server
@@ -79,7 +79,7 @@ type raftServer struct {
 }
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
-	r := &raftServer{joined: plan.members != nil && !plan.founding, failure: newFailure(), lost: make(chan raftID, 1)}
+	r := &raftServer{failure: newFailure(), lost: make(chan raftID, 1)}
 	defer func() {
 		if err != nil {
 			r.closeFiles()
@@ -110,6 +110,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		return nil, err
 	}
 	r.alone.Store(plan.alone)
+	r.joining.Store(plan.members != nil && !plan.founding)
 	r.startRev = store.Revision(r.KV().Rev())
 	r.Start()
 	r.peers = m.httpServer(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))
@@ -117,11 +118,11 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8))
 	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
 	r.serving.Go(func() {
-		select {
-		case <-r.ReadyNotify():
-			_ = r.clients.Serve(clientListener)
-		case <-ctx.Done():
+		// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
+		for r.joining.Load() && store.Pause(ctx, retryEvery) {
+			r.joining.Store(!r.inTouch(ctx))
 		}
+		_ = r.clients.Serve(clientListener)
 	})
 	r.serving.Go(func() {
 		select {
@@ -255,6 +256,14 @@ func (r *raftServer) closeFiles() {
 	}
 }
 
+// inTouch reports whether the member has just caught up with a leader that a majority follow.
+func (r *raftServer) inTouch(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
+	return err == nil
+}
+
 func (r *raftServer) id() raftID { return raftID(r.MemberID()) }
 
 func (r *raftServer) leads() bool { return raftID(r.Lead()) == r.id() }
@@ -269,14 +278,7 @@ func (r *raftServer) seats() []seat {
 }
 
 func (r *raftServer) votes() bool {
-	select {
-	case <-r.ReadyNotify():
-	default:
-		if r.joined {
-			return false // Until it has caught up, its own list of seats is a guess.
-		}
-	}
-	return slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
+	return !r.joining.Load() && slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
 }
 
 func voters(seats []seat) []seat {

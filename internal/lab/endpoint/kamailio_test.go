@@ -226,7 +226,17 @@ bursts: [{at_s: 0, kind: holds, share: 1, over_s: 0.5}]
 
 func TestFrozenRelayIsSilence(t *testing.T) {
 	t.Parallel()
-	r := startRival(t)
+	for _, bits := range []int{22, 32} {
+		t.Run(fmt.Sprint("network of /", bits), func(t *testing.T) {
+			t.Parallel()
+			r := startRival(t)
+			r.phones = netip.PrefixFrom(r.phones.Addr().Next(), bits)
+			freezeRelay(t, r)
+		})
+	}
+}
+
+func freezeRelay(t *testing.T, r *rival) {
 	frozen := make(chan time.Duration, 1)
 	events := r.play(t, longCalls+"run_s: 3\n", func(chan<- endpoint.Order) {
 		time.Sleep(500 * time.Millisecond)

@@ -23,6 +23,9 @@ import (
 // A share's network is cut into sixteenths:
 //
 //	| tunnel, trunk hosts | carriers' audio | hidden by NAT | phones and offices ... |
+//
+// A network may also be a single address, which several shares may have. Then each endpoint and stream has a port
+// of its own.
 const (
 	parts                                         = 16
 	hostsPart, audioPart, hiddenPart, officesPart = 0, 1, 2, 3
@@ -31,6 +34,8 @@ const (
 
 	// The carriers' ports are not 5060, which some program on the machine may hold on all addresses.
 	trunkPort, tunnelPort = 5080, 5081
+	// On a single address, a trunk or share adds its index to one of these.
+	firstTrunkPort, firstTunnelPort = 5100, 6000
 
 	// A near_wrap stream wraps its sequence in this window around the first fault, where that does most harm.
 	wrapBefore, wrapAfter = 500 * time.Millisecond, time.Second
@@ -48,9 +53,20 @@ func address(net netip.Prefix, part, offset int) netip.Addr {
 func TrunkHosts(population *scenario.Population, nets []netip.Prefix) []netip.AddrPort {
 	hosts := make([]netip.AddrPort, len(population.Trunks))
 	for i := range hosts {
-		hosts[i] = netip.AddrPortFrom(address(nets[i%len(nets)], hostsPart, firstHostOffset+i/len(nets)), trunkPort)
+		if net := nets[i%len(nets)]; net.IsSingleIP() {
+			hosts[i] = netip.AddrPortFrom(net.Addr(), uint16(firstTrunkPort+i))
+		} else {
+			hosts[i] = netip.AddrPortFrom(address(net, hostsPart, firstHostOffset+i/len(nets)), trunkPort)
+		}
 	}
 	return hosts
+}
+
+func tunnel(net netip.Prefix, share int) netip.AddrPort {
+	if net.IsSingleIP() {
+		return netip.AddrPortFrom(net.Addr(), uint16(firstTunnelPort+share))
+	}
+	return netip.AddrPortFrom(address(net, hostsPart, tunnelOffset), tunnelPort)
 }
 
 func (c *Config) check() error {
@@ -68,10 +84,10 @@ func (c *Config) check() error {
 		}
 	}
 	for _, net := range c.Nets {
-		if !net.Addr().Is4() || net.Bits() > longestPrefix {
-			return fmt.Errorf("the network %s must be IPv4, and /%d or larger", net, longestPrefix)
+		if !net.Addr().Is4() || net.Bits() > longestPrefix && !net.IsSingleIP() {
+			return fmt.Errorf("the network %s must be IPv4, and either one address or /%d or larger", net, longestPrefix)
 		}
-		if firstHostOffset+len(c.Population.Trunks)/c.Shares >= partSize(net) {
+		if !net.IsSingleIP() && firstHostOffset+len(c.Population.Trunks)/c.Shares >= partSize(net) {
 			return fmt.Errorf("the network %s is too small for its part of %d trunks", net, len(c.Population.Trunks))
 		}
 	}
@@ -85,11 +101,17 @@ type layout struct {
 	shareOf    []int // By tenant.
 	tenants    []int
 	callWeight float64
+	// only is the host of a network that is a single address.
+	only      *audio.Host
+	hostsUsed int
 }
 
 // newLayout gives each tenant, busiest first, to the share with the least load so far.
 func newLayout(config *Config) *layout {
 	l := &layout{Config: config, net: config.Nets[config.Share]}
+	if l.net.IsSingleIP() {
+		l.only = audio.NewHost(l.net.Addr())
+	}
 	loads := make([]float64, config.Shares)
 	for i, tenant := range config.Population.Tenants {
 		share := slices.Index(loads, slices.Min(loads))
@@ -138,40 +160,83 @@ func (l *layout) habits(world *ua.World, quirks scenario.Quirks, rtt time.Durati
 	return habits
 }
 
-// phones gives each public phone an address of its own, and seats a tenant's other phones in small offices.
+// audio sizes the share's engine.
+func (l *layout) audio() audio.Config {
+	const probes = 500
+	s := l.Scenario
+	calls := float64(s.ConcurrentCalls) * l.callWeight
+	config := audio.Config{Streams: int(2 * calls), Loss: s.Network.EndpointLoss}
+	if l.only != nil {
+		calls = calls*3/2 + probes // The half is for ringing and transfers.
+		for _, burst := range s.Bursts {
+			if burst.Kind == scenario.CallsToBusiestNumber {
+				calls += burst.Share * float64(s.ConcurrentCalls)
+			}
+		}
+		config.Ports = int(2 * calls)
+	}
+	return config
+}
+
 func (l *layout) phones(world *ua.World, network *link.Network) (map[int]*phone.Phone, error) {
 	phones := map[int]*phone.Phone{}
-	used, room := 0, (parts-officesPart)*partSize(l.net)-1
-	newHost := func() *audio.Host {
-		used++
-		return audio.NewHost(address(l.net, officesPart, used-1))
-	}
 	for _, t := range l.tenants {
 		tenant := &l.Population.Tenants[t]
-		var office *audio.Host
-		seated := 0
+		var offices offices
 		for _, i := range tenant.Phones {
 			who := l.Population.Phones[i]
+			habits := l.habits(world, who.Quirks, who.RTT, who.NAT)
 			site := phone.Site{Network: network, Servers: []netip.AddrPort{l.service(who.Server, who.Slot, who.Transport)}, TLS: l.tlsFor}
 			if who.SecondServer >= 0 {
 				site.Servers = append(site.Servers, l.service(who.SecondServer, who.Slot, who.Transport))
 			}
-			if who.NAT {
-				if site.Seat = seated % link.PortsPerAddress; site.Seat == 0 {
-					office = newHost()
-				}
-				site.Host, site.Hidden = office, address(l.net, hiddenPart, 1+seated%(partSize(l.net)-1))
-				seated++
-			} else {
-				site.Host = newHost()
+			if err := l.seat(&site, who, &offices, link.Conditions{RTT: who.RTT, NATTimeout: habits.NATTimeout}); err != nil {
+				return nil, fmt.Errorf("share %d, phone %d: %w; use more shares", l.Share, len(phones)+1, err)
 			}
-			phones[i] = phone.New(world, l.Scenario, who, tenant.Domain, l.habits(world, who.Quirks, who.RTT, who.NAT), site)
+			phones[i] = phone.New(world, l.Scenario, who, tenant.Domain, habits, site)
 		}
 	}
-	if used > room {
-		return nil, fmt.Errorf("share %d needs %d addresses for its phones, and %s has room for %d", l.Share, used, l.net, room)
-	}
 	return phones, nil
+}
+
+// offices are those of one tenant, of which the last is being filled.
+type offices struct {
+	last   *audio.Host
+	seated int
+}
+
+// seat gives a public phone an address of its own, and any other a place in a small office. On a single address
+// there is none to hide behind a NAT, which then only filters.
+func (l *layout) seat(site *phone.Site, who scenario.Phone, offices *offices, conditions link.Conditions) (err error) {
+	if l.only != nil {
+		if site.Host = l.only; who.Transport == scenario.UDP {
+			site.Port, err = site.Network.Bind(netip.AddrPortFrom(l.only.Address, 0), conditions)
+		}
+		return err
+	}
+	seat := 0
+	if who.NAT {
+		if seat = offices.seated % link.PortsPerAddress; seat == 0 {
+			offices.last = l.newHost()
+		}
+		offices.seated++
+		site.Host = offices.last
+		site.Hidden = netip.AddrPortFrom(address(l.net, hiddenPart, offices.seated%partSize(l.net)), site.Network.SharedPort(seat+1))
+	} else {
+		site.Host = l.newHost()
+	}
+	if l.hostsUsed >= (parts-officesPart)*partSize(l.net) {
+		return fmt.Errorf("%s has no address left", l.net)
+	}
+	if who.Transport == scenario.UDP {
+		site.Port = site.Network.Shared(site.Host.Address, seat, conditions)
+	}
+	return nil
+}
+
+func (l *layout) newHost() *audio.Host {
+	l.hostsUsed++
+	return audio.NewHost(address(l.net, officesPart, l.hostsUsed-1))
 }
 
 func (l *layout) tlsFor(server netip.Addr) *tls.Config {
@@ -192,8 +257,8 @@ func (l *layout) carriers(world *ua.World, network *link.Network) ([]*carrier.Ca
 	for _, trunk := range config.Trunks {
 		config.Pinned = append(config.Pinned, l.service(trunk.Server, trunk.Slot, scenario.UDP))
 	}
-	for _, net := range l.Nets {
-		config.Tunnels = append(config.Tunnels, netip.AddrPortFrom(address(net, hostsPart, tunnelOffset), tunnelPort))
+	for share, net := range l.Nets {
+		config.Tunnels = append(config.Tunnels, tunnel(net, share))
 	}
 	forwards := map[string]int{}
 	for i, tenant := range l.Population.Tenants {
@@ -205,9 +270,9 @@ func (l *layout) carriers(world *ua.World, network *link.Network) ([]*carrier.Ca
 		}
 		return traffic.ShareOfNumber(number)
 	}
-	gateways, next := make([]*audio.Host, partSize(l.net)), 0
+	gateways, next := make([]*audio.Host, max(1, partSize(l.net))), 0
 	for i := range gateways {
-		gateways[i] = audio.NewHost(address(l.net, audioPart, i))
+		gateways[i] = cmp.Or(l.only, audio.NewHost(address(l.net, audioPart, i)))
 	}
 	config.AudioHost = func() *audio.Host {
 		next++

@@ -31,7 +31,8 @@ type Config struct {
 	Servers       [][]netip.Addr
 	Port, TLSPort uint16 // 5060 and 5061 if zero.
 	// Nets has an IPv4 network for each share. All of a share's own network must be local to its machine, and all
-	// shares must reach each other's. Addresses hidden behind NAT come from there too.
+	// shares must reach each other's. Addresses hidden behind NAT come from there too. A network may be
+	// a single address.
 	Nets []netip.Prefix
 	// Start is when the warm-up begins.
 	Start time.Time
@@ -68,9 +69,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, log.Close()) }()
 
 	home := newLayout(&config)
-	engine, err := audio.Start(audio.Config{
-		Streams: int(2 * float64(s.ConcurrentCalls) * home.callWeight), Loss: s.Network.EndpointLoss, Log: log.Log,
-	})
+	sound := home.audio()
+	sound.Log = log.Log
+	engine, err := audio.Start(sound)
 	if err != nil {
 		return err
 	}
@@ -94,7 +95,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	network.Start()
+	if err := network.Start(); err != nil {
+		return err
+	}
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()

@@ -1,7 +1,7 @@
 // Package audio sends and hears the endpoints' RTP, and measures silence.
 //
 // A stream is an IP address on one of a few shared sockets. Each lane is a goroutine that serves some of the sockets
-// on a short tick; a stream speaks on every tenth tick. Delay needs no queue: whatever changes a stream's sending
+// on a short tick; a stream speaks on every fifth tick. Delay needs no queue: whatever changes a stream's sending
 // takes effect one round trip later.
 package audio
 
@@ -22,27 +22,30 @@ import (
 )
 
 const (
-	// PortsPerAddress is the most streams that one IP address can have.
+	// PortsPerAddress is enough streams for an office. Few ports make large batches.
 	PortsPerAddress = 16
 
-	phases         = 10
+	phases         = 5
 	tick           = PacketTime / phases
-	streamsPerLane = 800
+	streamsPerLane = 400
 	batchSize      = 64
 	maxPacketBytes = 512
 )
 
 // Config describes an engine.
 type Config struct {
-	Streams int     // Expected at once; it decides the number of lanes.
-	Loss    float64 // Simulated, each way.
-	Log     func(trace.Event)
+	Streams int // Expected at once; it decides the number of lanes.
+	// Ports is the most streams that one IP address can have, if it must be more than PortsPerAddress.
+	Ports int
+	Loss  float64 // Simulated, each way.
+	Log   func(trace.Event)
 }
 
 // Engine runs all the streams of one share.
 type Engine struct {
 	config    Config
 	threshold time.Duration
+	sockets   []*udp.Socket
 	ports     []*port
 	opened    int // Only Open uses it.
 	stop      context.CancelFunc
@@ -55,6 +58,7 @@ type Engine struct {
 // port is a shared socket.
 type port struct {
 	socket *udp.Socket
+	number uint16
 
 	mu      sync.Mutex // Also guards these streams.
 	streams map[[4]byte]*Stream
@@ -68,21 +72,32 @@ func Start(config Config) (*Engine, error) {
 	if config.Loss > 0 {
 		e.threshold += PacketTime // Or each simulated loss would be an event.
 	}
-	for range PortsPerAddress {
+	for range max(PortsPerAddress, config.Ports) {
 		socket, err := udp.Open(udp.AnyAddress)
 		if err != nil {
 			e.Close()
 			return nil, err
 		}
-		e.ports = append(e.ports, &port{socket: socket, streams: map[[4]byte]*Stream{}})
+		e.sockets = append(e.sockets, socket)
+		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[4]byte]*Stream{}})
 	}
 	lanes := 1
 	for lanes < PortsPerAddress && lanes*streamsPerLane < config.Streams {
 		lanes *= 2
 	}
 	for i := range lanes {
+		var ports []*port
+		var sockets []*udp.Socket
+		for j := i; j < len(e.ports); j += lanes { // In turn, as streams take them.
+			ports, sockets = append(ports, e.ports[j]), append(sockets, e.ports[j].socket)
+		}
+		poller, err := udp.NewPoller(sockets)
+		if err != nil {
+			e.Close()
+			return nil, err
+		}
 		l := &lane{
-			engine: e, ports: e.ports[i*PortsPerAddress/lanes : (i+1)*PortsPerAddress/lanes],
+			engine: e, ports: ports, poller: poller,
 			in: udp.NewBatch(batchSize, maxPacketBytes), out: udp.NewBatch(batchSize, maxPacketBytes),
 			packet: bytes.Repeat([]byte{pcmuSilence}, headerBytes+samples), scratch: make([]byte, maxPacketBytes),
 		}
@@ -91,12 +106,22 @@ func Start(config Config) (*Engine, error) {
 	return e, nil
 }
 
+// Offline returns an engine without sockets, whose streams have addresses but send and hear nothing.
+func Offline() *Engine {
+	const firstPort = 4000
+	e := &Engine{config: Config{Log: func(trace.Event) {}}, threshold: trace.GapThreshold, stop: func() {}}
+	for i := range uint16(PortsPerAddress) {
+		e.ports = append(e.ports, &port{number: firstPort + 2*i, streams: map[[4]byte]*Stream{}})
+	}
+	return e
+}
+
 // Close stops all streams.
 func (e *Engine) Close() {
 	e.stop()
 	e.lanes.Wait()
-	for _, p := range e.ports {
-		p.socket.Close()
+	for _, socket := range e.sockets {
+		socket.Close()
 	}
 }
 
@@ -104,12 +129,12 @@ func (e *Engine) Close() {
 func (e *Engine) Report(progress *trace.Progress) {
 	progress.Sent, progress.Received = e.sent.Load(), e.received.Load()
 	progress.AudioLate = time.Duration(e.late.Swap(0))
-	for _, p := range e.ports {
-		progress.Drops += p.socket.Drops()
+	for _, socket := range e.sockets {
+		progress.Drops += socket.Drops()
 	}
 }
 
-// ErrNoPort says that an address has PortsPerAddress streams already.
+// ErrNoPort says that an address has a stream on every port.
 var ErrNoPort = errors.New("no free audio port on this address")
 
 // Open starts a silent stream on the next free port of host.Address. It is called from one goroutine.
@@ -126,7 +151,7 @@ func (e *Engine) Open(host *Host, owner Owner) (*Stream, error) {
 		e.opened++
 		s := newStream(e, p, host.Address, owner)
 		s.phase = e.opened % phases
-		s.otherPort = e.ports[(index+1)%len(e.ports)].socket.Port()
+		s.otherPort = e.ports[(index+1)%len(e.ports)].number
 		p.streams[host.Address.As4()] = s
 		p.phases[s.phase] = append(p.phases[s.phase], s)
 		p.mu.Unlock()
@@ -148,6 +173,7 @@ func NewHost(address netip.Addr) *Host { return &Host{Address: address, next: in
 type lane struct {
 	engine          *Engine
 	ports           []*port
+	poller          *udp.Poller
 	in, out         *udp.Batch
 	packet, scratch []byte
 	header          rtp.Header
@@ -155,20 +181,26 @@ type lane struct {
 }
 
 func (l *lane) run(ctx context.Context) {
+	defer l.poller.Close()
 	due := time.Now().Add(rand.N(tick))
-	for phase := 0; ctx.Err() == nil; phase = (phase + 1) % phases {
+	for phase := 0; ctx.Err() == nil; {
 		time.Sleep(time.Until(due))
-		if late := int64(time.Since(due)); late > l.engine.late.Load() {
-			l.engine.late.Store(late)
+		late := time.Since(due)
+		if int64(late) > l.engine.late.Load() {
+			l.engine.late.Store(int64(late))
+		}
+		// A late lane takes several ticks at once, since larger batches are what lets it catch up.
+		ticks := min(phases, 1+int(late/tick))
+		for _, i := range l.poller.Ready(0) {
+			l.hear(l.ports[i])
 		}
 		for _, p := range l.ports {
-			l.hear(p)
-			l.speak(p, phase)
+			l.speak(p, phase, ticks)
 		}
 		l.engine.sent.Add(l.sent)
 		l.engine.received.Add(l.received)
 		l.sent, l.received = 0, 0
-		due = due.Add(tick)
+		due, phase = due.Add(time.Duration(ticks)*tick), (phase+ticks)%phases
 	}
 }
 
@@ -187,11 +219,16 @@ func (l *lane) hear(p *port) {
 	}
 }
 
-func (l *lane) speak(p *port, phase int) {
+func (l *lane) speak(p *port, phase, ticks int) {
+	var now trace.Time
 	p.mu.Lock()
-	now := trace.At(time.Now())
-	for _, s := range p.phases[phase] {
-		s.speak(l, now)
+	for i := range ticks {
+		for _, s := range p.phases[(phase+i)%phases] {
+			if now == 0 { // Most ports are idle where each stream has its own.
+				now = trace.At(time.Now())
+			}
+			s.speak(l, now)
+		}
 	}
 	p.mu.Unlock()
 	l.out.Flush(p.socket)

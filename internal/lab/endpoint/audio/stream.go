@@ -73,7 +73,7 @@ func newStream(e *Engine, p *port, address netip.Addr, owner Owner) *Stream {
 }
 
 // Local is the address that packets really come from.
-func (s *Stream) Local() netip.AddrPort { return netip.AddrPortFrom(s.address, s.port.socket.Port()) }
+func (s *Stream) Local() netip.AddrPort { return netip.AddrPortFrom(s.address, s.port.number) }
 
 // HiddenPort is the port that a phone behind NAT believes it has. It is one of the engine's own, so that a server
 // which trusts it reaches nobody else's socket.

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"stayline/internal/lab/endpoint/nat"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
@@ -25,7 +23,7 @@ const (
 
 	maxMessageBytes = 16 << 10
 	inputBacklog    = 1 << 16
-	pollMillis      = 50 // How soon the reader notices Close.
+	pollTimeout     = 50 * time.Millisecond // How soon the reader notices Close.
 )
 
 // Network is one share's access to the cluster.
@@ -58,7 +56,13 @@ func NewNetwork(l *loop.Real, loss float64) (*Network, error) {
 }
 
 // Start begins to receive. No port is added after it.
-func (n *Network) Start() { n.readers.Go(n.read) }
+func (n *Network) Start() error {
+	poller, err := udp.NewPoller(n.sockets)
+	if err == nil {
+		n.readers.Go(func() { n.read(poller) })
+	}
+	return err
+}
 
 // Close ends all sockets and connections. The loop has stopped by then.
 func (n *Network) Close() {
@@ -78,20 +82,12 @@ func (n *Network) Drops() uint64 {
 	return drops
 }
 
-func (n *Network) read() {
+func (n *Network) read(poller *udp.Poller) {
+	defer poller.Close()
 	in := udp.NewBatch(32, maxMessageBytes)
-	waits := make([]unix.PollFd, len(n.sockets))
-	for i, socket := range n.sockets {
-		waits[i] = socket.PollFD()
-	}
 	for n.ctx.Err() == nil {
-		if ready, _ := unix.Poll(waits, pollMillis); ready <= 0 {
-			continue
-		}
-		for i, socket := range n.sockets {
-			if waits[i].Revents == 0 {
-				continue
-			}
+		for _, i := range poller.Ready(pollTimeout) {
+			socket := n.sockets[i]
 			for _, packet := range in.Read(socket) {
 				if port := n.ports[netip.AddrPortFrom(packet.To, socket.Port())]; port != nil {
 					packet.Data = bytes.Clone(packet.Data)
@@ -136,7 +132,7 @@ func (n *Network) Shared(address netip.Addr, index int, conditions Conditions) *
 // SharedPort returns the number of a shared port. Indexes wrap round.
 func (n *Network) SharedPort(index int) uint16 { return n.sockets[index%PortsPerAddress].Port() }
 
-// Bind returns a port with a socket of its own, for an address that others know beforehand.
+// Bind returns a port with a socket of its own. Port 0 takes a free one.
 func (n *Network) Bind(address netip.AddrPort, conditions Conditions) (*Port, error) {
 	socket, err := udp.Open(address)
 	if err != nil {

@@ -2,6 +2,7 @@
 package phone
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net/netip"
 	"time"
@@ -16,9 +17,9 @@ import (
 // Site is where a phone is plugged in, and what it is told to connect to.
 type Site struct {
 	Network *link.Network
-	Host    *audio.Host // The public address, which an office's phones share.
-	Seat    int         // Its place in the office, below link.PortsPerAddress.
-	Hidden  netip.Addr  // Its own address, if it is behind NAT.
+	Host    *audio.Host    // The public address, which an office's phones share.
+	Port    *link.Port     // For a UDP phone.
+	Hidden  netip.AddrPort // What it believes its address to be, if NAT hides that. A connection has its own port.
 	Servers []netip.AddrPort
 	TLS     func(server netip.Addr) *tls.Config
 }
@@ -49,7 +50,7 @@ func New(world *ua.World, s *scenario.Scenario, who scenario.Phone, domain strin
 		Agent: &ua.Agent{
 			World: world, Quirks: who.Quirks, Habits: habits, User: who.Extension, Domain: domain, Password: who.Password,
 			Party:  trace.Party{Phone: who.Index, Trunk: -1, Transport: string(who.Transport), NAT: who.NAT, SRTP: who.SRTP},
-			Hidden: site.Hidden, AudioHost: func() *audio.Host { return site.Host },
+			Hidden: site.Hidden.Addr(), AudioHost: func() *audio.Host { return site.Host },
 		},
 		site: site, interval: s.RegisterInterval.Other.Duration(), keepalive: s.Keepalive.Duration(),
 	}
@@ -122,12 +123,8 @@ type datagrams struct {
 }
 
 func newDatagrams(p *Phone) *datagrams {
-	site := p.site
-	port := site.Network.Shared(site.Host.Address, site.Seat, link.Conditions{RTT: p.Habits.RTT, NATTimeout: p.Habits.NATTimeout})
-	d := &datagrams{phone: p, port: port, sentBy: port.Local()}
-	if site.Hidden.IsValid() {
-		d.sentBy = netip.AddrPortFrom(site.Hidden, site.Network.SharedPort(site.Seat+1))
-	}
+	port := p.site.Port
+	d := &datagrams{phone: p, port: port, sentBy: cmp.Or(p.site.Hidden, port.Local())}
 	port.Receive = func(data []byte, from netip.AddrPort) {
 		if p.on {
 			p.Receive(data, from, d)

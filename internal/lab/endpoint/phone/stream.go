@@ -42,7 +42,7 @@ func (s *stream) Up() bool                      { return s.up }
 func (s *stream) SentBy() netip.AddrPort {
 	site := s.phone.site
 	if site.Hidden.IsValid() {
-		return netip.AddrPortFrom(site.Hidden, s.port)
+		return netip.AddrPortFrom(site.Hidden.Addr(), s.port)
 	}
 	return netip.AddrPortFrom(site.Host.Address, s.port)
 }

@@ -33,6 +33,8 @@ type World struct {
 	Seed   uint64
 	// Provisioned are the addresses from which strict_source endpoints take SIP.
 	Provisioned map[netip.Addr]bool
+	// Virtual makes a run repeatable: times come from Loop, and tags and branches from Random.
+	Virtual bool
 
 	ids      uint32
 	farewell int
@@ -45,7 +47,12 @@ func (w *World) NextID() uint32 {
 }
 
 // Now is the time for events.
-func (w *World) Now() trace.Time { return trace.At(time.Now()) }
+func (w *World) Now() trace.Time {
+	if w.Virtual {
+		return trace.At(w.Loop.Now())
+	}
+	return trace.At(time.Now()) // The clock of the kernel's timestamps.
+}
 
 // Between draws a duration.
 func (w *World) Between(low, high time.Duration) time.Duration {
@@ -55,9 +62,13 @@ func (w *World) Between(low, high time.Duration) time.Duration {
 // Leaving says whether any BYE still waits for its answer.
 func (w *World) Leaving() bool { return w.farewell > 0 }
 
-// token returns a tag, branch or Call-ID. It is not seeded, so that a second run against one cluster repeats none.
+// token returns a tag, branch or Call-ID. A second real run against one cluster must repeat none.
 func (w *World) token() string {
-	return fmt.Sprintf("%02x%s", w.Share, strconv.FormatUint(rand.Uint64(), 36))
+	random := rand.Uint64
+	if w.Virtual {
+		random = w.Random.Uint64
+	}
+	return fmt.Sprintf("%02x%s", w.Share, strconv.FormatUint(random(), 36))
 }
 
 // ShareOf returns the share whose transaction or dialog a message belongs to, if it names one.
@@ -167,8 +178,8 @@ func otherStatus(method string) int {
 
 // FlowFailed ends the requests that wait on a broken connection, as if with 503 (RFC 3261 §8.1.3.1).
 func (a *Agent) FlowFailed(flow Flow) {
-	for _, c := range slices.Collect(maps.Values(a.clients)) { // A failure may start another request.
-		if c.request.flow == flow {
+	for _, key := range slices.Sorted(maps.Keys(a.clients)) { // A copy, since a failure may start another request.
+		if c := a.clients[key]; c != nil && c.request.flow == flow {
 			c.fail(sip.StatusServiceUnavailable)
 		}
 	}

@@ -45,9 +45,8 @@ func (*script) Ended()                        {}
 func (*script) Notified(int)                  {}
 func (*script) Prompted() bool                { return false }
 
-// offer names no port, so that the phone sends no audio.
 func offer(version int, address string) string {
-	return fmt.Sprintf("v=0\r\no=- 1 %d IN IP4 127.0.0.2\r\ns=-\r\nc=IN IP4 %s\r\nt=0 0\r\nm=audio 0 RTP/AVP 0\r\n", version, address)
+	return fmt.Sprintf("v=0\r\no=- 1 %d IN IP4 127.0.0.2\r\ns=-\r\nc=IN IP4 %s\r\nt=0 0\r\nm=audio 4000 RTP/AVP 0\r\n", version, address)
 }
 
 // request returns the status of the phone's last response, or 0 if it sent none.
@@ -81,13 +80,8 @@ func (s *script) count(method string) int {
 }
 
 func play(t *testing.T, quirks scenario.Quirks, steps func(*script)) {
-	engine, err := audio.Start(audio.Config{Log: func(trace.Event) {}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer engine.Close()
 	s := &script{T: t, loop: looptest.New()}
-	world := &World{Loop: s.loop, Random: rand.New(rand.NewPCG(1, 1)), Audio: engine, Provisioned: map[netip.Addr]bool{oldServer.Addr(): true}}
+	world := &World{Loop: s.loop, Random: rand.New(rand.NewPCG(1, 1)), Audio: audio.Offline(), Provisioned: map[netip.Addr]bool{oldServer.Addr(): true}}
 	world.Log = func(e trace.Event) {
 		if e.DialogError != nil {
 			s.errors = append(s.errors, e.DialogError.Kind)

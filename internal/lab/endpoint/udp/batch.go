@@ -35,6 +35,9 @@ type Packet struct {
 }
 
 // Batch is room for several packets, used either to read or to write.
+//
+// Its system calls never block, and are made raw: otherwise the Go runtime hands the processor to another thread
+// during each long one, which costs more than the call.
 type Batch struct {
 	headers []header
 	slots   []slot
@@ -67,7 +70,7 @@ func (b *Batch) Size() int { return len(b.slots) }
 
 // Read returns the packets that wait at the socket, without blocking.
 func (b *Batch) Read(socket *Socket) []Packet {
-	n, _, errno := unix.Syscall6(unix.SYS_RECVMMSG, uintptr(socket.fd),
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(socket.fd),
 		uintptr(unsafe.Pointer(&b.headers[0])), uintptr(len(b.headers)), 0, 0, 0)
 	if errno != 0 {
 		return nil
@@ -111,7 +114,7 @@ func (b *Batch) Add(socket *Socket, data []byte, from netip.Addr, to netip.AddrP
 // Flush sends the queued packets. One that the network refuses is lost, as it would be further along its way.
 func (b *Batch) Flush(socket *Socket) {
 	for sent := 0; sent < b.queued; {
-		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(socket.fd),
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(socket.fd),
 			uintptr(unsafe.Pointer(&b.headers[sent])), uintptr(b.queued-sent), 0, 0, 0)
 		switch errno {
 		case 0:

@@ -50,9 +50,6 @@ func Open(address netip.AddrPort) (*Socket, error) {
 // Port returns the bound port.
 func (s *Socket) Port() uint16 { return s.port }
 
-// PollFD returns the entry with which unix.Poll waits for input.
-func (s *Socket) PollFD() unix.PollFd { return unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN} }
-
 // Drops counts the packets lost because one of the socket's buffers was full.
 func (s *Socket) Drops() uint64 {
 	var info [unix.SK_MEMINFO_VARS]uint32

@@ -174,7 +174,7 @@ func (s *step) prepareInvites() {
 
 func (s *step) prepareInvite(l, waiting *leg) {
 	l.State, s.out.Save = ringing, true
-	l.Out = &outgoing{URI: l.Target, Fields: s.identify(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true}
+	l.Out = &outgoing{URI: l.Target, Fields: s.identify(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true, SentBy: s.advertised(l.Flow.Local)}
 	l.Out.Method, l.Out.Seq = sipgo.INVITE, l.Next()
 	codecs := waiting.Heard.Codecs
 	if waiting.State == up {

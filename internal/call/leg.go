@@ -148,7 +148,11 @@ func (s *step) origin(flow sip.Flow) dialog.Origin {
 }
 
 func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
-	s.out.Send = append(s.out.Send, sip.Packet{Flow: l.Flow, Data: d.Write(s.origin(l.Flow), r), Dial: l.Dial})
+	via := s.origin(l.Flow)
+	if l.Out.first() && r.Seq == l.Out.Seq {
+		via.Address = l.Out.SentBy
+	}
+	s.out.Send = append(s.out.Send, sip.Packet{Flow: l.Flow, Data: d.Write(via, r), Dial: l.Dial})
 }
 
 func (s *step) respond(server *txn.Server, content txn.Content) {

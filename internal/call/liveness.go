@@ -75,6 +75,16 @@ func (s *step) unanswered(l *leg) bool {
 // vanish clears an end that went without a BYE, as of its last sign of life.
 func (s *step) vanish(l *leg) { s.departed(l, vanished, l.Alive) }
 
+// disowned clears an end that no longer knows the dialog. One that was there a moment ago hung up, and its
+// BYE was lost.
+func (s *step) disowned(l *leg) {
+	if s.Now.Sub(l.Alive) < probeAfter {
+		s.departed(l, completed, l.Alive)
+	} else {
+		s.vanish(l)
+	}
+}
+
 // outage is the last time in which the call's ends could reach nobody.
 type outage struct{ from, to time.Time }
 

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -36,6 +37,10 @@ type outgoing struct {
 	Cancelled bool      `cbor:"11,keyasint,omitempty"`
 	// Elsewhere says that another leg answered, so that the phone shows no missed call (RFC 3326).
 	Elsewhere bool `cbor:"12,keyasint,omitempty"`
+	// SentBy is the address in its Via, which names the transaction even when we send from another.
+	SentBy netip.AddrPort `cbor:"13,keyasint,omitzero"`
+	// Deaf says that this address is gone, and with it the INVITE's responses.
+	Deaf bool `cbor:"14,keyasint,omitempty"`
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }

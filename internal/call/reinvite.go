@@ -65,6 +65,8 @@ func (s *step) settleOffer(l *leg) {
 	}
 	l.Out = &outgoing{Offer: s.reoffer(l)}
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
+	// If a fixed address dies, the end's 200 can never reach the heir, which must know the CSeq to ACK it unseen.
+	s.out.Save = s.out.Save || s.View.Addresses[l.Flow.Local.Addr()].Fixed
 	s.startInvite(l)
 }
 
@@ -86,7 +88,7 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 	switch status := res.StatusCode; {
 	case status == sipgo.StatusCallTransactionDoesNotExists && l.In == nil:
 		l.OwesBye = false
-		s.vanish(l)
+		s.disowned(l)
 	case dialogFailed(status) && l.In == nil:
 		s.reinviteTimedOut(l)
 	case l.Tries > maxTries:

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -224,6 +225,11 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 	case r.Method != sipgo.CANCEL && s.authorize(l, &r.Credentials, res, l.URI()):
 		r.Client = txn.Client{Method: r.Method}
 		return
+	case r.Method == sipgo.CANCEL && l.Out.Deaf:
+		// The end may have answered unheard. The CANCEL's response has its tag (RFC 3261 §9.2), which is enough for BYE.
+		l.RemoteTag = cmp.Or(l.RemoteTag, res.To().Params.GetOr("tag", ""))
+		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: r.Seq})
+		l.Out, l.OwesBye = nil, res.IsSuccess()
 	case r.Method == sipgo.CANCEL && !res.IsSuccess():
 		// The INVITE never arrived, or its final response is being repeated.
 		l.Out.Expires = s.Now.Add(txn.T2 + txn.T1)

@@ -52,7 +52,9 @@ func (s *step) adopted(e Adopted) {
 func (s *step) doubt(l *leg) {
 	l.Owed, l.OfferAt, l.Tries, l.Checked = false, time.Time{}, 0, true
 	if l.In != nil {
-		l.In.Doubtful = true
+		if l.In.Doubtful = true; l.In.First && !l.In.Final() {
+			l.In.Status = 0 // No provisional response need precede its refusal.
+		}
 	}
 	switch out := l.Out; {
 	case out == nil:
@@ -97,13 +99,16 @@ func (s *step) repair(l *leg, reinvite bool) {
 		s.leaveAddress(l)
 		reinvite = true
 		// The responses to an INVITE of ours would go to the address that is gone.
-		switch {
-		case l.State == ringing && l.calling():
-			b := s.Hunt.Branches[l.Branch]
-			b.Next, b.Flows = 0, nil
-			s.leave(l, s.Now)
-		case l.Out != nil && !l.Out.first():
-			l.Out, l.Ack = nil, ack{Seq: l.Out.Seq}
+		switch out := l.Out; {
+		case out == nil || out.Unsent:
+		case !out.first():
+			l.Out, l.Ack = nil, ack{Seq: out.Seq}
+		default:
+			if out.Deaf, out.Proceeding = true, true; l.calling() {
+				b := s.Hunt.Branches[l.Branch]
+				b.Next, b.Flows = 0, nil // The branch starts again.
+				s.leave(l, s.Now)
+			}
 		}
 	}
 	if in := l.In; in != nil && (reinvite || in.Doubtful) {

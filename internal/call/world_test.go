@@ -1,0 +1,539 @@
+package call_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/records"
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
+)
+
+const (
+	latency = 10 * time.Millisecond
+	gap     = 200 * time.Millisecond // From a crash until its calls are adopted.
+)
+
+// fault is what befalls the owner of every call at one step.
+type fault string
+
+const (
+	none          fault = ""
+	crashUnsaved  fault = "crash before the save"
+	crashSaved    fault = "crash after the save"
+	crashSent     fault = "crash after the sends"
+	crashTwice    fault = "crash of the heir too"
+	crashFixed    fault = "crash with fixed addresses"
+	handover      fault = "handover"
+	holderCrash   fault = "crash of the holders"
+	lostPackets   fault = "loss of what the step sends"
+	lostMessage   fault = "loss of the step's message"
+	doubleMessage fault = "the step's message twice"
+)
+
+var faults = []fault{crashUnsaved, crashSaved, crashSent, crashTwice, crashFixed, handover, holderCrash, lostPackets, lostMessage, doubleMessage}
+
+// world is a host, a store and a network on a virtual clock.
+type world struct {
+	t      testing.TB
+	now    time.Time
+	timers []timer
+	random *rand.Rand
+	dir    directory.Directory
+	view   *cluster.View
+	home   netip.AddrPort
+
+	ends    []*end
+	hosted  map[ident.CallID]*hosted
+	stored  map[ident.CallID]stored
+	gone    map[ident.CallID]bool
+	records []*records.Record
+	saves   int
+	port    uint16
+	// down is set between a crash and the adoption. What is sent to the cluster is then lost.
+	down    bool
+	crashed time.Time
+	// local are the addresses of the heir.
+	local []netip.Addr
+	// others are the uses of each scope by calls elsewhere.
+	others map[call.Scope]int
+
+	fault   fault
+	faultAt int
+	steps   int
+	log     strings.Builder
+}
+
+type timer struct {
+	at time.Time
+	f  func()
+}
+
+type end struct {
+	*calltest.Endpoint
+	caller auth.Caller
+	// flows are those under which a phone is registered.
+	flows []sip.Flow
+	// silent ends send no audio.
+	silent bool
+}
+
+type hosted struct {
+	id      ident.CallID
+	machine call.Machine
+	anchors []media.Spec
+	tickAt  time.Time
+	heard   map[netip.AddrPort]time.Time
+}
+
+type stored struct {
+	value []byte
+	epoch ident.Epoch
+	uses  []call.Scope
+}
+
+func address(server int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(server)}), 5060)
+}
+
+func newWorld(t testing.TB, f fault, at int) *world {
+	w := &world{
+		t: t, now: time.Date(2026, 1, 1, 9, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, uint64(at))), fault: f, faultAt: at,
+		hosted: map[ident.CallID]*hosted{}, stored: map[ident.CallID]stored{}, gone: map[ident.CallID]bool{}, home: address(1), port: 20000,
+		view: &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
+	}
+	for i := 1; i <= 3; i++ {
+		name, inc := ident.NodeName(fmt.Sprint("s", i)), ident.Incarnation(i)
+		w.view.Servers[inc] = cluster.Server{Incarnation: inc, Name: name, Endpoint: ident.Endpoint{AddrPort: netip.MustParseAddrPort(fmt.Sprintf("10.9.0.%d:7000", i))}}
+		w.view.Addresses[address(i).Addr()] = cluster.Address{IP: address(i).Addr(), Home: name, Holder: inc, Epoch: 1, Fixed: f == crashFixed}
+	}
+	w.provision(func(*directory.File) {})
+	w.report()
+	return w
+}
+
+func (w *world) provision(change func(*directory.File)) {
+	file := provisioning()
+	change(&file)
+	var err error
+	if w.dir, err = directory.Build(file); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) failf(format string, args ...any) {
+	w.t.Helper()
+	w.t.Fatalf("%s\nwith %q at step %d, after:\n%s", fmt.Sprintf(format, args...), w.fault, w.faultAt, w.log.String())
+}
+
+func (w *world) note(format string, args ...any) {
+	fmt.Fprintf(&w.log, "%s %s\n", w.now.Format("04:05.000"), fmt.Sprintf(format, args...))
+}
+
+func (w *world) after(d time.Duration, f func()) {
+	at := w.now.Add(d)
+	i, _ := slices.BinarySearchFunc(w.timers, at, func(t timer, at time.Time) int { return cmp.Or(t.at.Compare(at), -1) })
+	w.timers = slices.Insert(w.timers, i, timer{at, f})
+}
+
+// until runs the world until done, and reports whether that came within the limit.
+func (w *world) until(limit time.Duration, done func() bool) bool {
+	deadline := w.now.Add(limit)
+	for n := 0; w.down || !done(); n++ {
+		if n > 1e6 {
+			w.failf("the world does not come to rest")
+		}
+		next := w.timers[0]
+		if next.at.After(deadline) {
+			w.now = deadline
+			return false
+		}
+		w.timers, w.now = w.timers[1:], next.at
+		next.f()
+	}
+	return true
+}
+
+func (w *world) wait(d time.Duration) { w.until(d, func() bool { return false }) }
+
+func (w *world) addEnd(user, domain string, caller auth.Caller, server int) *end {
+	ip := netip.AddrFrom4([4]byte{198, 51, 100, byte(len(w.ends) + 1)})
+	e := &end{caller: caller, Endpoint: &calltest.Endpoint{
+		User: user, Domain: domain, Flow: sip.Flow{Local: address(server), Remote: netip.AddrPortFrom(ip, 5060)}, FollowsContact: true, After: w.after,
+	}}
+	e.Send = func(flow sip.Flow, data []byte) { w.after(latency, func() { w.arrive(e, flow, data) }) }
+	w.ends = append(w.ends, e)
+	return e
+}
+
+func (w *world) phone(extension string) *end {
+	e := w.addEnd(extension, "acme.test", auth.Caller{Tenant: "acme", Extension: extension}, 1+len(w.ends)%2)
+	e.flows = []sip.Flow{e.Flow}
+	return e
+}
+
+func (w *world) carrier(trunk string) *end {
+	return w.addEnd("+12125550100", trunk+".test", auth.Caller{Trunk: trunk}, 1)
+}
+
+func (w *world) Flows(trunk string) (flows []sip.Flow) {
+	for _, e := range w.ends {
+		if e.caller.Trunk == trunk {
+			flows = append(flows, sip.Flow{Transport: e.Flow.Transport, Local: w.home, Remote: e.Flow.Remote})
+		}
+	}
+	return flows
+}
+
+func (w *world) Pace(_ string, now time.Time) time.Time { return now.Add(5 * time.Millisecond) }
+
+func (w *world) env() *call.Env {
+	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: w.home, Trunks: w}
+}
+
+func summary(data []byte) string {
+	first, _, _ := strings.Cut(string(data), "\r\n")
+	_, rest, _ := strings.Cut(string(data), "CSeq: ")
+	cseq, _, _ := strings.Cut(rest, "\r\n")
+	return first + " (" + cseq + ")"
+}
+
+func (w *world) connected(flow sip.Flow) *end {
+	for _, e := range w.ends {
+		if e.Flow.Remote.Addr() == flow.Remote.Addr() && (flow.Transport == sip.UDP || flow == e.Flow || slices.Contains(e.flows, flow) && flow.Local != e.Flow.Local) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (w *world) arrive(e *end, flow sip.Flow, data []byte) {
+	// An end whose request to a dead fixed address goes unanswered tries the next server (RFC 3263 §4.3).
+	if !w.view.Reachable(flow.Local.Addr()) && w.now.Sub(w.crashed) > time.Second && !strings.HasPrefix(string(data), "SIP/") {
+		flow.Local = w.home
+	}
+	if w.down || !w.view.Reachable(flow.Local.Addr()) {
+		w.note("%s -x %s", e.User, summary(data))
+		return
+	}
+	w.note("%s -> %s", e.User, summary(data))
+	m, err := sip.Parse(data)
+	if err != nil {
+		w.failf("%v in %s", err, data)
+	}
+	id, _ := call.Identify([]byte("key"), m)
+	var event call.Event = call.Received{Message: m, Flow: flow, At: w.now}
+	h := w.hosted[id]
+	for _, other := range w.calls() {
+		if slices.Contains(other.machine.Absorbed(), id) && other.machine.Claims(m) {
+			h = other
+		}
+	}
+	req, _ := m.(*sipgo.Request)
+	switch first := req != nil && req.IsInvite() && !req.To().Params.Has("tag"); {
+	case h != nil:
+	case first && !w.gone[id]:
+		h, event = w.host(id, call.New(id)), call.Invited{Request: req, Flow: flow, Caller: e.caller}
+	case first:
+		return
+	default:
+		w.send(nil, call.Stray(w.view, m, flow))
+		return
+	}
+	switch {
+	case w.strikes(lostMessage):
+		w.steps++
+		if _, saved := w.stored[id]; !saved && h.id == id {
+			delete(w.hosted, id)
+		}
+	case w.strikes(doubleMessage):
+		w.after(30*time.Millisecond, func() { w.arrive(e, flow, data) })
+		fallthrough
+	default:
+		w.feed(h, event)
+	}
+}
+
+func (w *world) host(id ident.CallID, machine call.Machine) *hosted {
+	w.hosted[id] = &hosted{id: id, machine: machine, heard: map[netip.AddrPort]time.Time{}}
+	return w.hosted[id]
+}
+
+func (w *world) calls() []*hosted {
+	return slices.SortedFunc(maps.Values(w.hosted), func(a, b *hosted) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (w *world) strikes(kinds ...fault) bool {
+	return w.steps == w.faultAt && slices.Contains(kinds, w.fault)
+}
+
+func (w *world) feed(h *hosted, event call.Event) {
+	if w.hosted[h.id] == h {
+		w.apply([]*hosted{h}, h.machine.Step(w.env(), event))
+	}
+}
+
+// apply carries out one step of one call, or of the two that are joined.
+func (w *world) apply(calls []*hosted, effects ...call.Effects) {
+	struck := none
+	if w.strikes(w.fault) {
+		struck = w.fault
+	}
+	w.steps++
+	if struck == crashUnsaved {
+		w.crash(gap)
+		return
+	}
+	counted := make([]map[call.Scope]int, len(calls))
+	for i, h := range calls {
+		if _, saved := w.stored[h.id]; effects[i].Save || effects[i].Record != nil || effects[i].Done && saved {
+			counted[i] = w.save(h, effects[i])
+		} else if !saved && len(effects[i].Send) > 0 {
+			w.failf("a message was sent before the first save")
+		}
+	}
+	if struck == crashSaved {
+		w.crash(gap)
+		return
+	}
+	for i, h := range calls {
+		if struck == lostPackets {
+			effects[i].Send = nil
+		}
+		w.carryOut(h, effects[i])
+		if counted[i] != nil {
+			w.feed(h, call.Counted{Uses: counted[i]})
+		}
+	}
+	w.strike(struck)
+}
+
+func (w *world) strike(struck fault) {
+	switch struck {
+	case crashSent:
+		w.crash(gap)
+	case crashTwice:
+		w.crash(gap)
+		w.after(gap+latency+latency/2, func() { w.crash(gap) })
+	case crashFixed:
+		server := w.view.Servers[1]
+		server.Fenced, w.home = true, address(3)
+		w.view.Servers[1] = server
+		for _, e := range w.ends {
+			if e.Flow.Local == address(1) { // As it does at its next refresh, or over its second flow.
+				e.Flow.Local = w.home
+			}
+		}
+		w.crash(gap)
+	case handover:
+		w.handOver()
+	case holderCrash:
+		w.move(address(1).Addr())
+		w.move(address(2).Addr())
+	}
+}
+
+func (w *world) move(ip netip.Addr) {
+	moved := w.view.Addresses[ip]
+	moved.Epoch++
+	w.view.Addresses[ip] = moved
+	for _, h := range w.calls() {
+		w.feed(h, call.Moved{IP: ip})
+	}
+}
+
+func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]int) {
+	w.saves++
+	if effects.Record != nil {
+		w.note("record %s", effects.Record.Cause)
+		w.records = append(w.records, effects.Record)
+	}
+	before := w.stored[h.id]
+	if effects.Done {
+		delete(w.stored, h.id)
+		w.gone[h.id] = true
+		return nil
+	}
+	uses := h.machine.Uses()
+	w.stored[h.id] = stored{h.machine.Encode(), max(before.epoch, 1), uses}
+	count := func(list []call.Scope, scope call.Scope) int {
+		return len(list) - len(slices.DeleteFunc(slices.Clone(list), func(s call.Scope) bool { return s == scope }))
+	}
+	for _, scope := range uses {
+		if count(uses, scope) > count(before.uses, scope) {
+			if counted == nil {
+				counted = map[call.Scope]int{}
+			}
+			counted[scope] = w.others[scope]
+			for _, s := range w.stored {
+				counted[scope] += count(s.uses, scope)
+			}
+		}
+	}
+	return counted
+}
+
+func (w *world) send(h *hosted, packets []sip.Packet) {
+	for _, p := range packets {
+		switch e := w.connected(p.Flow); {
+		case !w.view.Reachable(p.Flow.Local.Addr()):
+			w.note("%s is gone: %s", p.Flow.Local, summary(p.Data))
+		case e != nil:
+			w.note("%s <- %s", e.User, summary(p.Data))
+			w.after(latency, func() { e.Receive(p.Flow, p.Data) })
+		case h != nil && p.Flow.Transport != sip.UDP:
+			w.after(time.Millisecond, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
+		}
+	}
+}
+
+func (w *world) carryOut(h *hosted, effects call.Effects) {
+	h.anchors = h.machine.Anchors()
+	w.send(h, effects.Send)
+	if effects.Done {
+		delete(w.hosted, h.id)
+		return
+	}
+	later := func(event call.Event) { w.after(time.Millisecond, func() { w.feed(h, event) }) }
+	for _, phone := range effects.Locate {
+		later(call.Located{Phone: phone, Contacts: w.contacts(phone)})
+	}
+	for _, host := range effects.Resolve {
+		resolved := call.Resolved{Host: host}
+		for _, flow := range w.Flows(strings.TrimSuffix(host, ".test")) {
+			resolved.Remotes = append(resolved.Remotes, flow.Remote)
+		}
+		later(resolved)
+	}
+	for _, allocation := range effects.Allocate {
+		if w.port += 2; !w.view.Reachable(allocation.Near) {
+			allocation.Near = w.home.Addr()
+		}
+		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(allocation.Near, w.port)})
+	}
+	if effects.Join != "" {
+		w.after(5*time.Millisecond, func() { w.join(h, w.hosted[effects.Join]) })
+	}
+	if effects.SaveSoon {
+		w.after(250*time.Millisecond, func() {
+			if _, saved := w.stored[h.id]; saved && w.hosted[h.id] == h {
+				w.save(h, call.Effects{})
+			}
+		})
+	}
+	if deadline := h.machine.Deadline(); !deadline.Equal(h.tickAt) {
+		if h.tickAt = deadline; !deadline.IsZero() {
+			w.after(max(deadline.Sub(w.now), 0), func() { w.tick(h, deadline) })
+		}
+	}
+}
+
+func (w *world) tick(h *hosted, deadline time.Time) {
+	if h.tickAt.Equal(deadline) && !w.down {
+		h.tickAt = time.Time{}
+		w.feed(h, call.Tick{})
+	}
+}
+
+func (w *world) join(h, other *hosted) {
+	if other == nil {
+		w.feed(h, call.JoinFailed{})
+	} else if w.hosted[h.id] == h {
+		own, others := h.machine.Join(w.env(), other.machine)
+		w.apply([]*hosted{other, h}, others, own)
+	}
+}
+
+func (w *world) contacts(phone call.Phone) (contacts []registrar.Contact) {
+	for _, e := range w.ends {
+		if e.caller.Tenant == phone.Tenant && e.caller.Extension == phone.Extension {
+			contacts = append(contacts, registrar.Contact{URI: e.Contact(), Device: e.Flow.Remote.Addr().String(), Flows: e.flows})
+		}
+	}
+	return contacts
+}
+
+// crash forgets all that was not saved, and has the calls adopted after the outage.
+func (w *world) crash(outage time.Duration) {
+	w.note("CRASH")
+	lastAlive := w.now
+	clear(w.hosted)
+	w.down, w.crashed = true, w.now
+	w.after(outage, func() {
+		w.down = false
+		w.adopt(call.Adopted{Local: w.local, LastAlive: lastAlive})
+	})
+}
+
+func (w *world) handOver() {
+	w.note("HANDOVER")
+	for _, h := range w.calls() {
+		if _, saved := w.stored[h.id]; saved { // The host waits for a call to be admitted.
+			w.save(h, call.Effects{})
+		}
+	}
+	w.adopt(call.Adopted{Planned: true, LastAlive: w.now})
+}
+
+func (w *world) adopt(event call.Adopted) {
+	ids := slices.Sorted(maps.Keys(w.stored))
+	for _, id := range ids {
+		s := w.stored[id]
+		s.epoch++
+		w.stored[id] = s
+		machine, err := call.Decode(s.value)
+		if err != nil {
+			w.failf("%v", err)
+		}
+		w.host(id, machine).anchors = machine.Anchors()
+	}
+	for _, id := range ids {
+		if h := w.hosted[id]; h != nil {
+			event.Epoch = w.stored[id].epoch
+			w.feed(h, event)
+		}
+	}
+}
+
+// report plays the anchors, which hear each end that is up, on and not silent. Reports are no steps of a sweep.
+func (w *world) report() {
+	w.after(media.ReportEvery, w.report)
+	at := w.faultAt
+	w.faultAt = -1
+	steps := w.steps
+	for _, h := range w.calls() {
+		for _, spec := range h.anchors {
+			r := media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt}
+			for _, e := range w.ends {
+				if !e.Off && !e.silent && slices.ContainsFunc(e.Calls, func(c *calltest.Call) bool {
+					return c.State == calltest.Up && c.Server.Anchor == spec.Anchor && !c.Held
+				}) {
+					h.heard[spec.Anchor], r.Packets, r.Lost, r.Jitter = w.now, 248, 2, 3*time.Millisecond
+				}
+			}
+			if heard, ok := h.heard[spec.Anchor]; ok {
+				r.Heard, r.Quiet = true, w.now.Sub(heard)
+			}
+			if !w.down {
+				w.feed(h, call.Reported{Report: r})
+			}
+		}
+	}
+	w.faultAt, w.steps = at, steps
+}

@@ -158,7 +158,7 @@ func (t *Traffic) burst(burst scenario.Burst) {
 	switch burst.Kind {
 	case scenario.PowerCycle:
 		for _, d := range t.desks {
-			if d.busy == 0 && !d.RegisteredUntil().IsZero() && t.chance(burst.Share) {
+			if t.idle(d) && !d.Leaving() && t.chance(burst.Share) {
 				d.PowerOff()
 				t.after(burst.Off.Duration()+t.World.Between(0, over), d.Boot)
 			}

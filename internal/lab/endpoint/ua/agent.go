@@ -185,6 +185,16 @@ func (a *Agent) FlowFailed(flow Flow) {
 	}
 }
 
+// Leaving says whether a BYE of this agent still waits for its answer.
+func (a *Agent) Leaving() bool {
+	for _, c := range a.clients {
+		if c.request.method == "BYE" {
+			return true
+		}
+	}
+	return false
+}
+
 // usable returns preferred, unless it is down and another flow is up.
 func (a *Agent) usable(preferred Flow) Flow {
 	for _, flow := range a.Flows {

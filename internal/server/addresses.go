@@ -167,6 +167,7 @@ func (s *Server) homeAddress() netip.Addr {
 	if home.IsValid() {
 		return home
 	}
+	home = s.cfg.Own[0].IP // If no address works just now, this one is about to.
 	for _, address := range s.view.SortedAddresses() {
 		if s.lasting(address.IP) {
 			return address.IP

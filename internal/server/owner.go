@@ -72,7 +72,9 @@ func (s *Server) host(c *hosted) *hosted {
 
 // drop forgets a call in silence. The messages that waited for it go to whoever owns it now.
 func (s *Server) drop(c *hosted) {
-	delete(s.calls, c.id)
+	if s.runs(c) { // Otherwise it was a repeated INVITE, and the call itself has since been adopted.
+		delete(s.calls, c.id)
+	}
 	callsOwned.Set(float64(len(s.calls)))
 	for _, t := range []*timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall} {
 		t.stop()

@@ -180,7 +180,7 @@ func (l *leg) body(fields txn.Fields, d *sdp.Description, version uint32) txn.Co
 // settleAnchors asks for the anchors that are missing. A phone's is at its own server, a carrier's at the owner.
 func (s *step) settleAnchors() {
 	for _, l := range s.Legs {
-		if s.expired(&l.allocateAt); l.Anchor.IsValid() || l.State == clearing || !l.allocateAt.IsZero() {
+		if s.expired(&l.allocateAt); l.Anchor.IsValid() && !s.needsOnward(l) || l.State == clearing || !l.allocateAt.IsZero() {
 			continue
 		}
 		allocation := Allocation{Leg: l.ID}
@@ -193,7 +193,11 @@ func (s *step) settleAnchors() {
 
 func (s *step) anchored(e Anchored) {
 	switch l := s.leg(e.Leg); {
-	case l == nil || l.Anchor.IsValid() || l.State == clearing:
+	case l == nil || l.State == clearing:
+	case l.Anchor.IsValid():
+		if e.Err == nil && s.needsOnward(l) && !s.View.Leaving(e.Anchor.Addr()) {
+			l.Onward, l.allocateAt = e.Anchor, time.Time{}
+		}
 	case e.Err == nil:
 		l.Anchor, l.allocateAt = e.Anchor, time.Time{}
 		if l.Key != "" { // A new address needs a new key (RFC 4568 §7.1.4).

@@ -119,6 +119,7 @@ func (s *step) settle() Effects {
 	}
 	for _, l := range s.Legs {
 		s.settleAck(l)
+		s.settleLeaving(l)
 		s.settleOffer(l)
 	}
 	s.releaseInvites()

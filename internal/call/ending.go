@@ -136,9 +136,7 @@ func (s *step) settleClearing(l *leg) {
 	case l.In != nil && l.In.First && l.In.Accepted() && (!l.In.Doubtful || !l.In.grace.IsZero()):
 		// BYE waits for the ACK (§15).
 	case l.OwesBye:
-		if l.Ack.Repeat && l.Ack.Seq != 0 {
-			s.sendAck(l, l.Ack.Seq)
-		}
+		s.repeatAcks(l)
 		l.OwesBye = false
 		l.enqueue(sipgo.BYE, txn.Content{})
 	case l.In != nil && l.In.Accepted() && len(l.Queue) == 0:

@@ -87,7 +87,8 @@ func (s *step) useFlow(l *leg, flow sip.Flow) {
 	} else if l.In != nil {
 		l.In.Flow = flow
 	}
-	l.Flow, l.search.at, s.out.SaveSoon = flow, time.Time{}, s.Admitted
+	s.out.SaveSoon = s.out.SaveSoon || s.Admitted && flow != l.Flow
+	l.Flow, l.search.at = flow, time.Time{}
 }
 
 // followPhone moves a phone to the flow of its latest request: it has reconnected, or its NAT has changed.

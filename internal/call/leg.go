@@ -81,6 +81,8 @@ type leg struct {
 	Quality quality   `cbor:"34,keyasint,omitzero"`
 	// Misaimed says that no audio may be sent to the address in Heard.
 	Misaimed bool `cbor:"35,keyasint,omitempty"`
+	// Onward is the anchor that replaces one on a leaving address, once the end accepts it.
+	Onward netip.AddrPort `cbor:"36,keyasint,omitzero"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.
@@ -163,7 +165,11 @@ const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, 
 
 // introduction returns the headers of a message that sets up or refreshes the dialog.
 func (s *step) introduction(l *leg) txn.Fields {
-	return txn.Fields("").With("Contact", s.origin(l.Flow).Contact()).With("Allow", allowed)
+	flow := l.Flow
+	if s.redirected(l) {
+		flow.Local = s.Home
+	}
+	return txn.Fields("").With("Contact", s.origin(flow).Contact()).With("Allow", allowed)
 }
 
 func header(m sipgo.Message, name string) string {

@@ -65,7 +65,8 @@ func (s *step) audible(l *leg) bool { return s.Now.Sub(l.audioAt) < audibleFor }
 
 // unanswered handles a request of ours that timed out, and reports whether the end stays in the call.
 func (s *step) unanswered(l *leg) bool {
-	stays := s.audible(l) || l.search.lost && l.isPhone() && s.Now.Sub(l.Alive) < reconnectTime
+	quiet := s.Now.Sub(l.Alive)
+	stays := quiet < audibleFor || l.search.lost && l.isPhone() && quiet < reconnectTime
 	if !stays {
 		s.vanish(l)
 	}

@@ -41,6 +41,8 @@ type outgoing struct {
 	SentBy netip.AddrPort `cbor:"13,keyasint,omitzero"`
 	// Deaf says that this address is gone, and with it the INVITE's responses.
 	Deaf bool `cbor:"14,keyasint,omitempty"`
+	// Missed says that the CANCEL found no INVITE, which may yet arrive.
+	Missed bool `cbor:"15,keyasint,omitempty"`
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }
@@ -53,6 +55,8 @@ type ack struct {
 	Waiting bool `cbor:"3,keyasint,omitempty"`
 	// Repeat says that it may have been lost with a server.
 	Repeat bool `cbor:"4,keyasint,omitempty"`
+	// Unseen is the CSeq of a later INVITE, whose response went to a server or an address that died.
+	Unseen uint32 `cbor:"5,keyasint,omitempty"`
 }
 
 // credentials answer a carrier's challenge to one request.
@@ -114,6 +118,17 @@ func (s *step) sendAck(l *leg, seq uint32) {
 	s.send(l, &l.Dialog, r)
 }
 
+// repeatAcks comes before a re-INVITE or BYE. An end that missed an ACK refuses a re-INVITE, or takes it and
+// hangs up 32 s later.
+func (s *step) repeatAcks(l *leg) {
+	for _, seq := range [...]uint32{l.Ack.Seq, l.Ack.Unseen} {
+		if seq != 0 && l.Ack.Repeat {
+			s.sendAck(l, seq)
+		}
+	}
+	l.Ack.Repeat = false
+}
+
 // settleAck answers the offer in a callee's 200, once the caller has answered ours or the leg has left.
 func (s *step) settleAck(l *leg) {
 	peer := s.peer(l)
@@ -152,6 +167,8 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // A second fork beyond a proxy answered.
 	case !pending:
 		s.sendAck(l, seq)
+	case res.IsProvisional() && out.Missed:
+		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...)
 	case res.IsProvisional():
 		s.proceeding(l, res)
 	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"net/netip"
 	"strconv"
 	"strings"
 	"time"
@@ -58,12 +59,9 @@ func (s *step) settleOffer(l *leg) {
 	if !l.Owed && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
 		return
 	}
-	if l.Ack.Repeat {
-		// An end that missed our last ACK refuses a re-INVITE, or takes it and hangs up 32 s later.
-		l.Ack.Repeat = false
-		s.sendAck(l, l.Ack.Seq)
-	}
+	s.repeatAcks(l)
 	l.Out = &outgoing{Offer: s.reoffer(l)}
+	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
 	// If a fixed address dies, the end's 200 can never reach the heir, which must know the CSeq to ACK it unseen.
 	s.out.Save = s.out.Save || s.View.Addresses[l.Flow.Local.Addr()].Fixed
@@ -85,6 +83,7 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 		return
 	}
 	l.Tries++
+	l.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
 	case status == sipgo.StatusCallTransactionDoesNotExists && l.In == nil:
 		l.OwesBye = false
@@ -117,6 +116,7 @@ func dialogFailed(status int) bool {
 func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	told, heard, target := l.Told, l.Heard, l.Target
 	l.Refresh(&res.MessageData)
+	s.moveOnward(l, out.Offer)
 	s.followDialog(l)
 	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(l, out.Offer, out.Version, answer) {
 		// An end that accepts with no usable answer goes on as before, at our new address.
@@ -147,7 +147,7 @@ func (s *step) reinviteRefused(l *leg) {
 		}
 		return
 	}
-	l.Owed, l.Tries, l.Stubborn = false, 0, true
+	l.Owed, l.Tries, l.Stubborn, l.Onward = false, 0, true, netip.AddrPort{}
 	l.Session.restart(s.Now)
 	s.checkCodecs(l)
 }

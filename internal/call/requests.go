@@ -60,8 +60,8 @@ func (s *step) received(e Received) {
 	}
 }
 
-// Stray returns what to send for a message of a dialog that is over: an ACK for a final response to an
-// INVITE, then BYE if that was a 2xx (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
+// Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
+// ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
 func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []sip.Packet {
 	s := step{Env: &Env{View: view}}
 	switch m := m.(type) {
@@ -74,12 +74,19 @@ func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []sip.Packet {
 			s.respond(&server, txn.Content{})
 		}
 	case *sipgo.Response:
-		if m.CSeq().MethodName != sipgo.INVITE || m.IsProvisional() {
+		if m.CSeq().MethodName != sipgo.INVITE {
 			break
 		}
 		l := &leg{Dialog: dialog.Answered(m), Flow: flow}
-		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: m.IsSuccess()})
-		if m.IsSuccess() {
+		if m.IsProvisional() {
+			invite := l.Dialog
+			invite.RemoteTag, invite.Routes = "", nil
+			s.send(l, &invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
+		} else {
+			s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: m.IsSuccess()})
+		}
+		// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
+		if m.StatusCode < 300 && l.RemoteTag != "" {
 			s.send(l, &l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: l.Next()})
 		}
 	}
@@ -231,8 +238,11 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: r.Seq})
 		l.Out, l.OwesBye = nil, res.IsSuccess()
 	case r.Method == sipgo.CANCEL && !res.IsSuccess():
-		// The INVITE never arrived, or its final response is being repeated.
-		l.Out.Expires = s.Now.Add(txn.T2 + txn.T1)
+		// The INVITE has not arrived, or its final response is being repeated.
+		l.Out.Missed, l.Out.Expires = true, s.Now.Add(txn.T2+txn.T1)
+	case res.StatusCode == sipgo.StatusInternalServerError && r.Seq < l.Seq:
+		r.Client = txn.Client{Method: r.Method} // A re-INVITE of ours overtook it.
+		return
 	case r.Method == sipgo.OPTIONS && dialogFailed(res.StatusCode):
 		l.Owed = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
 	}

@@ -50,7 +50,7 @@ func (s *step) adopted(e Adopted) {
 
 // doubt allows for all that the old owner may have done after its last save.
 func (s *step) doubt(l *leg) {
-	l.Owed, l.OfferAt, l.Tries, l.Checked = false, time.Time{}, 0, true
+	l.Owed, l.OfferAt, l.Tries, l.Checked, l.Ack.Repeat = false, time.Time{}, 0, true, true
 	if l.In != nil {
 		if l.In.Doubtful = true; l.In.First && !l.In.Final() {
 			l.In.Status = 0 // No provisional response need precede its refusal.
@@ -59,7 +59,7 @@ func (s *step) doubt(l *leg) {
 	switch out := l.Out; {
 	case out == nil:
 	case !out.first():
-		l.Out, l.Ack = nil, ack{Seq: out.Seq}
+		l.Out, l.Ack.Unseen = nil, out.Seq
 	case l.State == clearing || s.Record.AnsweredAt == nil:
 		// It may be ringing, so it is cancelled without the wait for a provisional response.
 		out.Unsent, out.Proceeding = false, true
@@ -91,6 +91,9 @@ func (s *step) noteOutage(since time.Time) {
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
 // repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
 func (s *step) repair(l *leg, reinvite bool) {
+	if !s.View.Reachable(l.Onward.Addr()) {
+		l.Onward = netip.AddrPort{}
+	}
 	if l.Anchor.IsValid() && !s.View.Reachable(l.Anchor.Addr()) {
 		s.dropAnchor(l)
 		reinvite = true
@@ -102,7 +105,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		switch out := l.Out; {
 		case out == nil || out.Unsent:
 		case !out.first():
-			l.Out, l.Ack = nil, ack{Seq: out.Seq}
+			l.Out, l.Ack.Unseen = nil, out.Seq
 		default:
 			if out.Deaf, out.Proceeding = true, true; l.calling() {
 				b := s.Hunt.Branches[l.Branch]
@@ -117,7 +120,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 	s.restartTimers(l)
 	s.resend(l)
 	if reinvite && l.State == up {
-		l.Ack.Repeat, l.Tries = l.Ack.Seq != 0, 0
+		l.Ack.Repeat, l.Tries = true, 0
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
 		if !l.Owed || l.OfferAt.IsZero() && l.Out == nil {
 			s.owe(l, 0)
@@ -135,7 +138,7 @@ func (s *step) heldAt(ip netip.Addr) addressEpoch {
 }
 
 func (s *step) dropAnchor(l *leg) {
-	l.Anchor, l.Learnt, l.allocateAt = netip.AddrPort{}, media.Learnt{}, time.Time{}
+	l.Anchor, l.Onward, l.Learnt, l.allocateAt = netip.AddrPort{}, netip.AddrPort{}, media.Learnt{}, time.Time{}
 }
 
 func (s *step) moved(e Moved) {

@@ -69,6 +69,8 @@ type world struct {
 	// down is set between a crash and the adoption. What is sent to the cluster is then lost.
 	down    bool
 	crashed time.Time
+	// delayed picks the server's messages that take a second to arrive.
+	delayed func(data []byte) bool
 	// local are the addresses of the heir.
 	local []netip.Addr
 	// others are the uses of each scope by calls elsewhere.
@@ -396,7 +398,11 @@ func (w *world) send(h *hosted, packets []sip.Packet) {
 			w.note("%s is gone: %s", p.Flow.Local, summary(p.Data))
 		case e != nil:
 			w.note("%s <- %s", e.User, summary(p.Data))
-			w.after(latency, func() { e.Receive(p.Flow, p.Data) })
+			delay := latency
+			if w.delayed != nil && w.delayed(p.Data) {
+				delay = time.Second
+			}
+			w.after(delay, func() { e.Receive(p.Flow, p.Data) })
 		case h != nil && p.Flow.Transport != sip.UDP:
 			w.after(time.Millisecond, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
 		}

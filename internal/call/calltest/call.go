@@ -396,6 +396,7 @@ func (c *Call) request(s *server) {
 		c.reinvited(s)
 		return
 	case sipgo.BYE:
+		c.Refuse(487, "")
 		c.State = Down
 	case sipgo.NOTIFY:
 		c.Notified = append(c.Notified, strings.Fields(string(req.Body()))[1])

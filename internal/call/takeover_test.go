@@ -1,0 +1,286 @@
+package call_test
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+	"stayline/internal/sip"
+)
+
+func TestLocalPhoneGetsNothingAndEveryOtherEndOneReinvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		local, remote, desk, carrier := w.phone("100"), w.phone("101"), w.phone("102"), w.carrier("first")
+		a, b := w.connect(local, "101", remote)
+		_, d := w.connect(desk, outside, carrier)
+		w.local = []netip.Addr{address(1).Addr()}
+		anchor, got, saves := b.Server.Anchor, len(local.Got), w.saves
+		w.crash(gap)
+		w.until(time.Second, func() bool { return true })
+		expect(w, "audio at the adoption", w.hears(a, b) && w.hears(b, a), true)
+		expect(w, "the saves before it", w.saves, saves)
+		w.wait(5 * time.Second)
+		expect(w, "the messages to the local phone", len(local.Got), got)
+		expect(w, "the re-INVITEs", [2]int{b.Reinvites, d.Reinvites}, [2]int{1, 1})
+		expect(w, "the anchor", b.Server.Anchor, anchor)
+		expect(w, "the CSeq", lastRequest(w, remote, sipgo.INVITE).CSeq().SeqNo, 2<<16+1)
+	})
+}
+
+func TestHandoverSendsNothing(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a, _ := w.connect(desk, outside, carrier)
+		got := len(desk.Got) + len(carrier.Got)
+		w.handOver()
+		w.wait(5 * time.Second)
+		expect(w, "the messages", len(desk.Got)+len(carrier.Got), got)
+		a.HangUp()
+		expect(w, "the takeovers", w.recordOf(a).Takeovers, 0)
+	})
+}
+
+func TestBothAddressesOfAnEndMovingGiveOneReinvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.Flow.Local = address(3)
+		a, b := w.connect(carrier, "+13125550200", w.phone("101"))
+		for _, server := range []int{1, 3} {
+			moved := w.view.Addresses[address(server).Addr()]
+			moved.Epoch++
+			w.view.Addresses[moved.IP] = moved
+		}
+		for _, server := range []int{1, 3} {
+			w.feed(w.calls()[0], call.Moved{IP: address(server).Addr()})
+			w.wait(time.Second)
+		}
+		expect(w, "the re-INVITEs", [2]int{a.Reinvites, b.Reinvites}, [2]int{1, 0})
+	})
+}
+
+func TestLostAnchorIsReplaced(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("110")
+		a, b := w.connect(w.phone("100"), "110", desk)
+		lost := b.Server.Anchor
+		w.feed(w.calls()[0], call.AnchorLost{Anchor: lost})
+		w.talks(a, b)
+		expect(w, "a new anchor", b.Server.Anchor != lost, true)
+	})
+}
+
+func TestRefusedReinviteLeavesTheCallUp(t *testing.T) {
+	for _, status := range []int{403, 408, 488, 501, 503} {
+		scripted(t, func(w *world) {
+			carrier := w.carrier("first")
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			w.wait(5 * time.Second)
+			carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+				if req.IsInvite() {
+					return status, ""
+				}
+				return 0, ""
+			}
+			w.takeOver()
+			w.wait(2 * time.Minute)
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestCarrierIsAskedAgainAfterRetryAfter(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		_, b := w.connect(w.phone("100"), outside, carrier)
+		carrier.OnRequest = func(*sipgo.Request) (int, string) { carrier.OnRequest = nil; return 503, "Retry-After: 3\r\n" }
+		w.takeOver()
+		expect(w, "the re-INVITEs within Retry-After", len(carrier.Requests(sipgo.INVITE)), 2)
+		w.await("the second try", func() bool { return b.Reinvites == 1 })
+	})
+}
+
+func TestHangUpDuringAnOutageIsBilledToItsStart(t *testing.T) {
+	for _, outage := range []time.Duration{10 * time.Second, 2 * time.Minute} {
+		for _, suspended := range []bool{false, true} {
+			scripted(t, func(w *world) {
+				a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+				c, d := w.connect(w.phone("101"), "102", w.phone("102"))
+				w.wait(20 * time.Second)
+				began := w.now
+				if w.after(time.Second, a.HangUp); suspended {
+					w.suspend(outage)
+				} else {
+					w.crash(outage)
+				}
+				w.wait(outage)
+				w.clears(b)
+				r := w.recordOf(a)
+				near(w, "the end's distance from the outage", r.EndedAt.Sub(began).Milliseconds(), 0)
+				w.talks(c, d)
+			})
+		}
+	}
+}
+
+func (w *world) suspend(outage time.Duration) {
+	since := w.now
+	w.down = true
+	w.after(outage, func() {
+		w.down = false
+		for _, h := range w.calls() {
+			h.tickAt = time.Time{}
+			w.feed(h, call.Resumed{Since: since})
+		}
+	})
+}
+
+func TestVanishedEndIsClearedAndBilledUntilItsLastPacket(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.wait(time.Minute - time.Duration(w.now.Second())*time.Second)
+		went := w.now
+		desk.Off = true
+		w.until(80*time.Second, func() bool { return b.State == calltest.Down })
+		r := w.recordOf(a)
+		expect(w, "the cause", r.Cause, "vanished")
+		near(w, "the end's distance from the last packet", r.EndedAt.Sub(went).Milliseconds(), 0)
+		near(w, "the carrier's leg", r.Legs[1].BillableMS, w.now.Sub(*r.AnsweredAt))
+	})
+}
+
+func TestHeldAndSilentEndsStay(t *testing.T) {
+	scripted(t, func(w *world) {
+		muted := w.phone("101")
+		a, b := w.connect(w.phone("100"), "101", muted)
+		muted.silent = true
+		a.Hold(true)
+		w.wait(20 * time.Minute)
+		w.holds(a, b)
+	})
+}
+
+func TestPhoneThatNeverReconnectsKeepsItsAudioAndGetsOneRecord(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a, b := w.connect(w.phone("100"), "101", desk)
+		disconnect(desk)
+		w.takeOver()
+		w.wait(5 * time.Minute)
+		w.talks(a, b)
+		a.HangUp()
+		near(w, "the billed time", w.recordOf(a).BillableMS, 304*time.Second)
+		desk.Off = true
+	})
+}
+
+func TestSecondFlowTakesTheReinviteAtOnce(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("100"))
+		second := sip.Flow{Transport: sip.TLS, Local: address(3), Remote: netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)}
+		desk.flows = append(desk.flows, second)
+		a, _ := w.connect(desk, "101", w.phone("101"))
+		desk.Flow, desk.flows = second, []sip.Flow{second}
+		w.crash(gap)
+		w.wait(gap + 5*latency)
+		expect(w, "the re-INVITEs", a.Reinvites, 1)
+	})
+}
+
+func TestAnotherDeviceIsNeverTakenForTheOneThatWentAway(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.overTLS(w.phone("100")), w.overTLS(w.phone("100"))
+		a, b := w.connect(desk, "101", w.phone("101"))
+		w.after(20*time.Second, disconnect(desk))
+		w.takeOver()
+		w.wait(30 * time.Second)
+		w.talks(a, b)
+		expect(w, "the messages to the other device", len(other.Got), 0)
+	})
+}
+
+func TestCallWaitsForAPhoneToReconnect(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		w.after(3*time.Second, disconnect(desk))
+		w.connect(w.phone("100"), "101", desk)
+	})
+}
+
+func TestPlainCallTakesFewSmallSaves(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, _ := w.connect(w.phone("100"), outside, w.carrier("first"))
+		for _, s := range w.stored {
+			t.Logf("a talking call is stored in %d bytes", len(s.value))
+			expect(w, "a value under 1,100 bytes", len(s.value) < 1100, true)
+		}
+		a.HangUp()
+		w.wait(time.Second)
+		expect(w, "the saves (admitted, answered, acknowledged, ended, removed)", w.saves, 5)
+	})
+}
+
+func TestStoredValueSurvivesDecoding(t *testing.T) {
+	scripted(t, func(w *world) {
+		kinds["SRTP to a plain carrier"](w)
+		machine := w.calls()[0].machine
+		restored, err := call.Decode(machine.Encode())
+		expect(w, "the error", err, nil)
+		expect(w, "the same anchors", slices.Equal(restored.Anchors(), machine.Anchors()), true)
+		expect(w, "the value", string(restored.Encode()), string(machine.Encode()))
+	})
+}
+
+func TestDrainWithFixedAddressesKeepsTheOldAnchorUntilTheEndHasMoved(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk, carrier := w.phone("110"), w.carrier("first")
+		desk.SRTP = true
+		a, b := w.connect(desk, outside, carrier)
+		server := w.view.Servers[1]
+		server.Draining, w.home = true, address(3)
+		w.view.Servers[1] = server
+		w.handOver()
+		w.wait(latency - time.Millisecond)
+		expect(w, "audio while the re-INVITEs travel", w.hears(a, b) && w.hears(b, a), true)
+		w.talks(a, b)
+		server.Fenced = true
+		w.view.Servers[1] = server
+		w.move(address(1).Addr())
+		w.talks(a, b)
+		expect(w, "the re-INVITEs", [2]int{a.Reinvites, b.Reinvites}, [2]int{1, 1})
+		expect(w, "the Contact", lastRequest(w, desk, sipgo.INVITE).Contact().Address.HostPort(), address(3).String())
+	})
+}
+
+func TestInviteThatOvertakesItsCancelIsCleared(t *testing.T) {
+	scripted(t, func(w *world) {
+		callee := w.phone("101")
+		w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INVITE") }
+		a := w.phone("100").Dial("101")
+		w.wait(100 * time.Millisecond)
+		w.takeOver()
+		w.refused(a, 503, "server_lost")
+		w.clears(callee.Calls[0])
+	})
+}
+
+func TestLateAnswerSurvivesTwoTakeovers(t *testing.T) {
+	scripted(t, func(w *world) {
+		callee := w.phone("101")
+		a := w.phone("100").DialWith("101", "")
+		b := w.rings(callee)
+		b.Answer()
+		callee.Off = true
+		w.wait(100 * time.Millisecond)
+		w.takeOver()
+		w.crash(gap)
+		w.after(gap, func() { callee.Off = false })
+		w.talks(a, b)
+	})
+}

@@ -42,6 +42,7 @@ type Config struct {
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
+	Members      Members
 	// Capture is what the server feeds with its calls' messages.
 	Capture *capture.Recorder
 	// Leader names the store's leader, or nobody.

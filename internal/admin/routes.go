@@ -36,6 +36,12 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.listRecords)
 	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.completeness)
 	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.recordsCSV)
+	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.restoreRecords)
+	handle(r, route{pattern: "GET /v1/identity", summary: "Get what tells this cluster from one with another secret"}, s.identity)
+
+	handle(r, route{pattern: "GET /v1/members", summary: "List the store's members"}, s.listMembers)
+	register(r, route{pattern: "PUT /v1/members/{name}", summary: "Let a member that was removed join again"}, s.admitMember)
+	register(r, route{pattern: "DELETE /v1/members/{name}", summary: "Start to remove a member; it has gone once it is not listed"}, s.retireMember)
 
 	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.change)
 	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.export(false))

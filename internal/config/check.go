@@ -41,6 +41,7 @@ func (n Node) mistakes() []mistake {
 	c.require(n.KernelGate == GateRequired || n.KernelGate == GateOptional, "kernel_gate", "write required or optional")
 	c.require(n.MaxCalls > 0, "max_calls", "write a number above 0")
 	c.members(n)
+	c.records(n)
 	if n.Server {
 		c.addresses(n)
 		c.ports(n)

@@ -25,6 +25,7 @@ type Node struct {
 	Addresses  Addresses     `yaml:"addresses,omitempty"`
 	SIP        SIP           `yaml:"sip,omitempty"`
 	Media      Media         `yaml:"media,omitempty"`
+	Records    Records       `yaml:"records,omitempty"`
 	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
 	MaxCalls int `yaml:"max_calls,omitempty"`
 	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.

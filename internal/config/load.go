@@ -34,7 +34,10 @@ func Load(path string) (Node, error) {
 	if len(located) > 0 {
 		return Node{}, errors.Join(located...)
 	}
-	for _, file := range []*string{&node.DataDir, &node.SecretFile, &node.SIP.TLSCert, &node.SIP.TLSKey, &node.SIP.TLSCA} {
+	for _, file := range []*string{
+		&node.DataDir, &node.SecretFile, &node.SIP.TLSCert, &node.SIP.TLSKey, &node.SIP.TLSCA,
+		&node.Records.PostgresURLFile, &node.Records.WebhookSecretFile,
+	} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}

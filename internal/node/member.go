@@ -8,12 +8,19 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/lease"
 	"stayline/internal/records/archive"
+	"stayline/internal/records/sink"
 	"stayline/internal/store/member"
 )
 
 // startMember starts the three things that a member is: a voter, a keeper of records and a grantor.
 func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
-	records, err := archive.Start(ctx, archive.Config{Store: n.store, DataDir: n.cfg.DataDir, Log: n.log})
+	sinks, err := sink.Open(n.cfg.Records)
+	if err != nil {
+		return nil, err
+	}
+	records, err := archive.Start(ctx, archive.Config{
+		Store: n.store, DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, Log: n.log,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -109,7 +109,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
-		Records: archive.NewReader(n.store), Capture: &n.capture, Leader: n.leader, Log: n.log,
+		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Log: n.log,
 	}
 	if n.cfg.Server {
 		api.Local = n

@@ -2,6 +2,8 @@
 package records
 
 import (
+	"errors"
+	"strings"
 	"time"
 
 	"stayline/internal/codec"
@@ -62,4 +64,15 @@ type Transfer struct {
 // Put returns the write that goes into the transaction which ends the call.
 func (r *Record) Put() store.Op {
 	return store.Op{Key: PendingPrefix + string(r.ID), Value: codec.Encode(r)}
+}
+
+// Check refuses a record from outside that could not be stored or found again.
+func (r *Record) Check() error {
+	switch {
+	case len(r.ID) != 24 || strings.Trim(string(r.ID), "0123456789abcdef") != "":
+		return errors.New("its id is not 24 hexadecimal digits")
+	case r.StartedAt.IsZero() || r.EndedAt.IsZero():
+		return errors.New("it lacks started_at or ended_at")
+	}
+	return store.Txn{Then: []store.Op{r.Put()}}.Check()
 }

@@ -81,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Archive, error) {
 		a.repeat(ctx, sink.Name(), exportEvery, (&exporter{Archive: a, sink: sink}).export)
 	}
 	if config.Retention > 0 {
-		a.repeat(ctx, "retention", min(expireEvery, config.Retention), a.expire)
+		a.repeat(ctx, "retention", expireEvery, a.expire)
 	}
 	return a, nil
 }

@@ -58,6 +58,8 @@ func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 	return s
 }
 
+func (s *site) operator() member.Operator { return member.Operator{Client: s.client} }
+
 func (s *site) write(count int) {
 	s.t.Helper()
 	var batch []records.Record
@@ -209,12 +211,12 @@ func TestEveryMemberIsReplaced(t *testing.T) {
 	s := newSite(t, nil)
 	s.write(5000)
 	roles := func() string {
-		states, _ := member.List(t.Context(), s.client) // An election may fail it.
+		states, _ := s.operator().List(t.Context()) // An election may fail it.
 		return fmt.Sprint(states)
 	}
 	for i := 1; i <= 3; i++ {
 		s.Up(i + 3)
-		storetest.Eventually(t, "the old member may go", func() bool { return member.Retire(t.Context(), s.client, s.Member(i).Name) == nil })
+		storetest.Eventually(t, "the old member may go", func() bool { return s.operator().Retire(t.Context(), s.Member(i).Name) == nil })
 		s.write(100)
 		storetest.Eventually(t, "the old member has gone", func() bool {
 			now := roles()

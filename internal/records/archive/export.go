@@ -18,7 +18,7 @@ const (
 	// exportNeglect is how long records may wait for the member that exports them, before another does.
 	exportNeglect = 5 * time.Second
 
-	expireEvery = time.Minute
+	expireEvery = 2 * time.Second
 	expireBatch = 2000
 )
 

@@ -1,7 +1,9 @@
 package member
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -114,8 +116,17 @@ func (b *boot) foundCluster(answers []report) (plan, error) {
 			return plan{}, fmt.Errorf("the disk is empty: waiting for the founder %s at %s", founder.Name, founder.Endpoint)
 		}
 	}
+	// The first founder draws a token and the others copy it, so that no disk of an earlier cluster
+	// at the same addresses can pass for one of this.
+	var token string
+	for _, answer := range answers {
+		token = max(token, answer.Founding)
+	}
+	if first := slices.MinFunc(founders, byName); token == "" && first != b.self {
+		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
+	}
 	path, err := freshDir(b.dir)
-	return plan{path: path, members: founders, founding: true}, err
+	return plan{path: path, members: founders, founding: cmp.Or(token, rand.Text())}, err
 }
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.

@@ -37,6 +37,8 @@ func newSite(t *testing.T, founders int) *site {
 	return s
 }
 
+func (s *site) operator() member.Operator { return member.Operator{Client: s.client} }
+
 func (s *site) write() {
 	s.t.Helper()
 	for range 10 {
@@ -57,7 +59,7 @@ func (s *site) expectAll() {
 func (s *site) awaitRoles(count int) {
 	s.t.Helper()
 	storetest.Eventually(s.t, fmt.Sprint(count, " members vote"), func() bool {
-		states, _ := member.List(s.t.Context(), s.client) // An election may fail it.
+		states, _ := s.operator().List(s.t.Context()) // An election may fail it.
 		all := fmt.Sprint(states)
 		return len(states) == count && strings.Count(all, "follower")+strings.Count(all, "leader") == count
 	})
@@ -178,6 +180,27 @@ func TestEmptyFoundersDoNotFoundAgain(t *testing.T) {
 	s.expectAll()
 }
 
+func TestADiskOfAnEarlierClusterDoesNotVote(t *testing.T) {
+	s := newSite(t, 3)
+	for range 5 {
+		s.write()
+	}
+	s.Stop(1, 2, 3)
+	restore := s.CopyDisk(t, 1)
+	s.client.Close()
+	for i := 1; i <= 3; i++ {
+		s.Wipe(t, i)
+	}
+	s.Up(1, 2, 3)
+	s.Stop(1)
+	restore()
+	earlier := s.raftDir(1)
+	s.Up(1)
+	if s.raftDir(1) == earlier {
+		t.Fatal("it votes with the other cluster's log")
+	}
+}
+
 func TestASoleFounderOfAGrownClusterRejoins(t *testing.T) {
 	s := newSite(t, 1)
 	s.Up(2, 3)
@@ -234,12 +257,12 @@ func TestMembersChangeOneAtATime(t *testing.T) {
 	s.Up(4, 5)
 	s.awaitRoles(5)
 	leader := s.Leader(t, s.client)
-	if err := member.Retire(t.Context(), s.client, s.Member(leader).Name); err != nil {
+	if err := s.operator().Retire(t.Context(), s.Member(leader).Name); err != nil {
 		t.Fatal(err)
 	}
 	s.awaitRoles(4)
 	s.expectWaiting("retired", leader)
-	if err := member.Readmit(t.Context(), s.client, s.Member(leader).Name); err != nil {
+	if err := s.operator().Readmit(t.Context(), s.Member(leader).Name); err != nil {
 		t.Fatal(err)
 	}
 	s.awaitRoles(5)
@@ -282,11 +305,11 @@ func TestRemovalThatWouldLoseTheMajorityIsRefused(t *testing.T) {
 	s.Stop(3)
 	storetest.Eventually(t, "the client misses the member", func() bool { return !s.client.Status()[2].Alive })
 	for _, i := range []int{1, 9} {
-		if err := member.Retire(t.Context(), s.client, s.Member(i).Name); !errors.Is(err, member.ErrRefused) {
+		if err := s.operator().Retire(t.Context(), s.Member(i).Name); !errors.Is(err, member.ErrRefused) {
 			t.Errorf("retiring node %d gave %v", i, err)
 		}
 	}
-	if err := member.Retire(t.Context(), s.client, s.Member(3).Name); err != nil {
+	if err := s.operator().Retire(t.Context(), s.Member(3).Name); err != nil {
 		t.Fatal(err)
 	}
 	s.awaitRoles(2)

@@ -24,6 +24,9 @@ import (
 	"stayline/internal/store/etcd"
 )
 
+// firstLeaderPatience is how long a new disk waits for a leader. It holds nothing yet, so it can start over.
+const firstLeaderPatience = 10 * time.Second
+
 // Config describes a member. Its name, endpoint and keys are those of Store.
 type Config struct {
 	Store *etcd.Client
@@ -185,6 +188,8 @@ func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
 			return errDiskFull
 		case server.Lead() == 0 && !server.alone.Load() && forced(m.dir):
 			return errors.New("the operator ordered a restart as the only member")
+		case server.Lead() == 0 && server.Term() <= foundingTerm && time.Since(led) > firstLeaderPatience:
+			return errors.New("no leader has made contact since the member took its seat")
 		case server.Lead() == 0:
 			if time.Since(led) > lastRound {
 				m.wait("no leader is elected")

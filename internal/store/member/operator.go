@@ -16,9 +16,12 @@ import (
 // ErrRefused marks a change of members that cannot be made as asked.
 var ErrRefused = errors.New("refused")
 
+// Operator changes the members, from any node.
+type Operator struct{ Client *etcd.Client }
+
 // Retire starts the removal of a member, dead or alive, and keeps its name from joining again.
-func Retire(ctx context.Context, client *etcd.Client, name ident.NodeName) error {
-	current, err := readRoster(ctx, client)
+func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
+	current, err := readRoster(ctx, o.Client)
 	if err != nil || current.retired[name] {
 		return err
 	}
@@ -27,7 +30,7 @@ func Retire(ctx context.Context, client *etcd.Client, name ident.NodeName) error
 	}
 	rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
 	alive := 0
-	for _, status := range client.Status() {
+	for _, status := range o.Client.Status() {
 		if status.Alive && slices.Contains(rest, status.Member) {
 			alive++
 		}
@@ -35,55 +38,66 @@ func Retire(ctx context.Context, client *etcd.Client, name ident.NodeName) error
 	if alive < store.Majority(len(rest)) {
 		return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
 	}
-	_, err = client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})
+	_, err = o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})
 	return err
 }
 
 // Readmit lets a retired name join again.
-func Readmit(ctx context.Context, client store.Client, name ident.NodeName) error {
-	_, err := client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name), Delete: true}}})
+func (o Operator) Readmit(ctx context.Context, name ident.NodeName) error {
+	_, err := o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name), Delete: true}}})
 	return err
 }
 
 // State is one member as an operator sees it.
 type State struct {
-	Name     ident.NodeName `json:"name"`
-	Endpoint ident.Endpoint `json:"endpoint"`
-	// Role is leader, follower, down, joining or leaving.
-	Role string `json:"role"`
+	Name     ident.NodeName
+	Endpoint ident.Endpoint
+	Role     Role
 }
 
+// Role is what a member does now.
+type Role string
+
+// The roles.
+const (
+	Leader   Role = "leader"
+	Follower Role = "follower"
+	Down     Role = "down"
+	Joining  Role = "joining"
+	Leaving  Role = "leaving"
+)
+
 // List returns every node that is in either list of members, in order of name.
-func List(ctx context.Context, client *etcd.Client) ([]State, error) {
-	current, err := readRoster(ctx, client)
+func (o Operator) List(ctx context.Context) ([]State, error) {
+	current, err := readRoster(ctx, o.Client)
 	if err != nil {
 		return nil, err
 	}
-	seats, err := listSeats(ctx, client)
+	seats, err := listSeats(ctx, o.Client)
 	if err != nil {
 		return nil, err
 	}
-	roles := map[cluster.Member]string{}
+	roles := map[cluster.Member]Role{}
 	for _, listed := range current.List {
-		roles[listed] = "down"
+		roles[listed] = Down
 	}
-	for _, status := range client.Status() {
+	for _, status := range o.Client.Status() {
 		if status.Alive && roles[status.Member] != "" {
-			roles[status.Member] = "follower"
+			roles[status.Member] = Follower
 		}
 		if status.Leader && roles[status.Member] != "" {
-			roles[status.Member] = "leader"
+			roles[status.Member] = Leader
 		}
 	}
 	for _, s := range seats {
 		if s.Learner || roles[s.Member] == "" {
-			roles[s.Member] = "joining"
+			roles[s.Member] = Joining
 		}
 	}
 	var states []State
 	for member, role := range roles {
 		if current.retired[member.Name] {
-			role = "leaving"
+			role = Leaving
 		}
 		states = append(states, State{member.Name, member.Endpoint, role})
 	}

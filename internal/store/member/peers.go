@@ -35,6 +35,8 @@ type report struct {
 	Sync      time.Duration `cbor:"8,keyasint,omitempty"`
 	// Damaged says that the member had data, which it cannot use.
 	Damaged bool `cbor:"9,keyasint,omitempty"`
+	// Founding is the token with which a running member founded the cluster.
+	Founding string `cbor:"10,keyasint,omitempty"`
 }
 
 const exchange probe.Method[report, report] = "/member/exchange"
@@ -82,7 +84,7 @@ func (p *peers) all() []hearing {
 func (m *Member) report() (report, error) {
 	own := report{Member: m.self, Sync: time.Duration(m.health.sync.Load())}
 	if r := m.raft.Load(); r != nil {
-		own.ID, own.Running = r.id(), true
+		own.ID, own.Running, own.Founding = r.id(), true, r.founding
 		// A learner names its last leader for ever.
 		leader, _ := r.leader()
 		if _, heard := m.peers.heardWithin(leader, recently); heard || r.leads() {

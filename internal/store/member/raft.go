@@ -58,8 +58,9 @@ func init() {
 type plan struct {
 	path string
 	// members is set for a new disk: the founders, or the cluster that has made room for this learner.
-	members  []cluster.Member
-	founding bool
+	members []cluster.Member
+	// founding is the token from which founders derive their IDs.
+	founding string
 	alone    bool
 }
 
@@ -67,6 +68,7 @@ type plan struct {
 // for every stream and whose TLS needs keys on disk.
 type raftServer struct {
 	*etcdserver.EtcdServer
+	founding string
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
 	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
@@ -79,7 +81,7 @@ type raftServer struct {
 }
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
-	r := &raftServer{failure: newFailure(), lost: make(chan raftID, 1)}
+	r := &raftServer{founding: plan.founding, failure: newFailure(), lost: make(chan raftID, 1)}
 	defer func() {
 		if err != nil {
 			r.closeFiles()
@@ -110,7 +112,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		return nil, err
 	}
 	r.alone.Store(plan.alone)
-	r.joining.Store(plan.members != nil && !plan.founding)
+	r.joining.Store(plan.members != nil && plan.founding == "")
 	r.startRev = store.Revision(r.KV().Rev())
 	r.Start()
 	r.peers = m.httpServer(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))
@@ -148,8 +150,8 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		PeerURLs:            urls(m.self.Endpoint, ident.StorePeer),
 		DataDir:             plan.path,
 		InitialPeerURLsMap:  initial,
-		InitialClusterToken: "stayline",
-		NewCluster:          plan.founding,
+		InitialClusterToken: plan.founding,
+		NewCluster:          plan.founding != "",
 		ForceNewCluster:     plan.alone,
 		MaxLearners:         maxMembers,
 

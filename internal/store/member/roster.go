@@ -71,9 +71,11 @@ func (r roster) without(name ident.NodeName) []cluster.Member {
 	return slices.DeleteFunc(slices.Clone(r.List), func(m cluster.Member) bool { return m.Name == name })
 }
 
+func byName(a, b cluster.Member) int { return cmp.Compare(a.Name, b.Name) }
+
 // replace writes the next version, unless another leader has.
 func (r roster) replace(ctx context.Context, client store.Client, list []cluster.Member, also ...store.Op) error {
-	slices.SortFunc(list, func(a, b cluster.Member) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(list, byName)
 	_, err := client.Do(ctx, store.Txn{
 		If:   []store.Cond{{Key: cluster.MembersKey, Rev: r.rev}},
 		Then: append(also, store.Op{Key: cluster.MembersKey, Value: codec.Encode(cluster.Members{Version: r.Version + 1, List: list})}),

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/records/backup"
+)
+
+func init() {
+	clusterCommand(root, &cobra.Command{Use: "backup FILE", Short: "Save the provisioning, with its secrets, and every call record", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			summary, err := backup.Save(cmd.Context(), client, args[0], recordProgress(cmd))
+			return printSummary(cmd, "saved", summary, err)
+		})
+
+	var recordsOnly bool
+	clusterCommand(root, &cobra.Command{Use: "restore FILE", Short: "Load a backup into a new, empty cluster", Args: cobra.ExactArgs(1)},
+		func(cmd *cobra.Command, client *api.Client, args []string) error {
+			cmd.PrintErrln("checking", args[0])
+			summary, err := backup.Restore(cmd.Context(), client, args[0], recordsOnly, recordProgress(cmd))
+			return printSummary(cmd, "restored", summary, err)
+		}).Flags().BoolVar(&recordsOnly, "records-only", false, "add only the call records that are missing, to any cluster")
+}
+
+func recordProgress(cmd *cobra.Command) func(int) {
+	return func(records int) { cmd.PrintErrf("%d records\n", records) }
+}
+
+func printSummary(cmd *cobra.Command, verb string, summary backup.Summary, err error) error {
+	if err == nil {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d tenants and %d records, complete for calls that ended before %s\n",
+			verb, summary.Tenants, summary.Records, summary.CompleteUntil.Format(time.RFC3339))
+	}
+	return err
+}

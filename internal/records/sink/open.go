@@ -1,0 +1,36 @@
+package sink
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"stayline/internal/config"
+	"stayline/internal/records/archive"
+)
+
+// Open returns the sinks that a node's configuration names.
+func Open(settings config.Records) ([]archive.Sink, error) {
+	var sinks []archive.Sink
+	for _, kind := range []struct {
+		file string
+		open func(secret string) (archive.Sink, error)
+	}{
+		{settings.PostgresURLFile, func(url string) (archive.Sink, error) { return NewPostgres(url) }},
+		{settings.WebhookSecretFile, func(secret string) (archive.Sink, error) { return NewWebhook(settings.WebhookURL, secret) }},
+	} {
+		if kind.file == "" {
+			continue
+		}
+		text, err := os.ReadFile(kind.file)
+		if err != nil {
+			return nil, err
+		}
+		sink, err := kind.open(strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", kind.file, err)
+		}
+		sinks = append(sinks, sink)
+	}
+	return sinks, nil
+}

@@ -1,0 +1,131 @@
+// Package sink delivers call records to an operator's systems. Each record is keyed by its call's id,
+// so one that is delivered again after a crash changes nothing.
+package sink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"stayline/internal/records"
+)
+
+const (
+	postgresPatience = 30 * time.Second
+
+	createTable = `
+CREATE TABLE IF NOT EXISTS stayline_records (
+	id          text PRIMARY KEY,
+	sip_call_id text NOT NULL,
+	tenant      text NOT NULL,
+	from_number text NOT NULL,
+	to_number   text NOT NULL,
+	started_at  timestamptz NOT NULL,
+	answered_at timestamptz,
+	ended_at    timestamptz NOT NULL,
+	billable_ms bigint NOT NULL,
+	direction   text NOT NULL,
+	cause       text NOT NULL,
+	takeovers   integer NOT NULL,
+	record      jsonb NOT NULL
+);
+CREATE INDEX IF NOT EXISTS stayline_records_by_tenant ON stayline_records (tenant, ended_at)`
+
+	insertRecords = `
+INSERT INTO stayline_records
+	(id, sip_call_id, tenant, from_number, to_number, started_at, answered_at, ended_at, billable_ms, direction, cause, takeovers, record)
+SELECT r->>'id', r->>'sip_call_id', r->>'tenant', r->>'from', r->>'to',
+	(r->>'started_at')::timestamptz, (r->>'answered_at')::timestamptz, (r->>'ended_at')::timestamptz,
+	(r->>'billable_ms')::bigint, r->>'direction', r->>'cause', (r->>'takeovers')::integer, r
+FROM jsonb_array_elements($1::jsonb) AS r
+ON CONFLICT DO NOTHING`
+)
+
+// withoutNUL mends the one character that JSON can hold and PostgreSQL cannot. One caller's name would otherwise
+// stop every later record. An escaped backslash is matched first, so that it does not start a false escape.
+var withoutNUL = strings.NewReplacer(`\\`, `\\`, `\u0000`, `\ufffd`)
+
+// Postgres inserts records into the table stayline_records, which it creates if need be.
+type Postgres struct {
+	config *pgx.ConnConfig
+	conn   *pgx.Conn // nil until the first delivery, and after a failure.
+}
+
+// NewPostgres takes a connection URL. It does not connect yet.
+func NewPostgres(url string) (*Postgres, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil || url == "" {
+		// The parser's own message may quote the password.
+		return nil, errors.New("not a PostgreSQL connection URL, such as postgres://USER:PASSWORD@HOST/DATABASE")
+	}
+	config.DefaultQueryExecMode = pgx.QueryExecModeExec // No prepared statements, which a pooler may lose.
+	return &Postgres{config: config}, nil
+}
+
+// Name implements archive.Sink. It names the database, so that a new one is sent every record.
+func (p *Postgres) Name() string {
+	return "postgres://" + net.JoinHostPort(p.config.Host, strconv.Itoa(int(p.config.Port))) + "/" + p.config.Database
+}
+
+// Deliver implements archive.Sink.
+func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, postgresPatience)
+	defer cancel()
+	err := p.insert(ctx, batch)
+	if err != nil {
+		p.Close()
+	}
+	return err
+}
+
+func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
+	text, err := json.Marshal(batch)
+	if err != nil {
+		return err
+	}
+	if p.conn == nil {
+		if err := p.connect(ctx); err != nil {
+			return err
+		}
+	}
+	return pgx.BeginFunc(ctx, p.conn, func(tx pgx.Tx) error {
+		// With synchronous_commit off, the server would confirm rows that its own crash then loses.
+		if _, err := tx.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, insertRecords, withoutNUL.Replace(string(text)))
+		return err
+	})
+}
+
+func (p *Postgres) connect(ctx context.Context) (err error) {
+	if p.conn, err = pgx.ConnectConfig(ctx, p.config); err != nil {
+		return err
+	}
+	// Asking first lets an operator make the table, and give this user no right but to insert.
+	var exists bool
+	if err := p.conn.QueryRow(ctx, `SELECT to_regclass('stayline_records') IS NOT NULL`).Scan(&exists); err != nil || exists {
+		return err
+	}
+	if _, err := p.conn.Exec(ctx, createTable); err != nil {
+		return fmt.Errorf("creating the table stayline_records: %w", err)
+	}
+	return nil
+}
+
+// Close implements archive.Sink.
+func (p *Postgres) Close() {
+	if p.conn != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = p.conn.Close(ctx) // The socket closes either way.
+		p.conn = nil
+	}
+}

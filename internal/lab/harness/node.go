@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/admin/api"
@@ -40,7 +41,19 @@ type process struct {
 	cmd     *exec.Cmd
 	started time.Time
 	exited  chan struct{}
+	peakMB  int
 	ended   atomic.Bool // The lab has ended it, or it has ended by itself.
+}
+
+// notePeak reads /proc, since the peak that wait reports includes the lab's own memory before the exec.
+func (p *process) notePeak() {
+	proc, err := procfs.NewProc(p.cmd.Process.Pid)
+	if err != nil {
+		return
+	}
+	if status, err := proc.NewStatus(); err == nil {
+		p.peakMB = int(status.VmHWM >> 20)
+	}
 }
 
 func (n *node) running() bool { return n.process != nil && !n.process.ended.Load() }
@@ -138,13 +151,19 @@ func (h *harness) stopNodes() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, n := range h.nodes {
+		if n.running() {
+			n.process.notePeak()
+		}
+	}
+	for _, n := range h.nodes {
 		n.kill()
 	}
 	for _, n := range h.nodes {
 		if n.process != nil {
 			<-n.process.exited
-			state := n.process.cmd.ProcessState
-			h.observed.Usage = append(h.observed.Usage, usage(string(n.Name), state))
+			used := usage(string(n.Name), n.process.cmd.ProcessState)
+			used.PeakMB = n.process.peakMB
+			h.observed.Usage = append(h.observed.Usage, used)
 		}
 		if n.disk != nil {
 			_ = n.disk.Unmount() // It also goes with the lab's mount namespace.

@@ -159,6 +159,5 @@ func (s *shares) wait() ([]trace.Event, error) {
 }
 
 func usage(name string, state *os.ProcessState) judge.Usage {
-	peakKB := state.SysUsage().(*syscall.Rusage).Maxrss
-	return judge.Usage{Process: name, CPU: (state.UserTime() + state.SystemTime()).Round(time.Millisecond).Seconds(), PeakMB: int(peakKB >> 10)}
+	return judge.Usage{Process: name, CPU: (state.UserTime() + state.SystemTime()).Round(time.Millisecond).Seconds()}
 }

@@ -120,13 +120,16 @@ func (j *judge) readCalls() {
 			c.owners = j.history.calls[c.records[0].ID]
 		}
 	}
+	// An attended transfer makes one call of two, but the ends keep the call that they began in.
+	joined := map[*call][]*call{}
 	for _, c := range j.calls {
-		owners := []tenures{c.owners}
 		if parent := calls[c.Parent]; c.Joined && parent != nil {
-			owners = append(owners, parent.owners)
+			joined[c], joined[parent] = append(joined[c], parent), append(joined[parent], c)
 		}
+	}
+	for _, c := range j.calls {
 		for _, f := range j.faults {
-			if j.touches(f, c, owners) {
+			if touches := func(c *call) bool { return j.touches(f, c) }; touches(c) || slices.ContainsFunc(joined[c], touches) {
 				c.faults = append(c.faults, f)
 			}
 		}
@@ -134,11 +137,9 @@ func (j *judge) readCalls() {
 }
 
 // touches reports whether a node that the fault stopped owned the call, or held an address that it used.
-func (j *judge) touches(f *fault, c *call, owners []tenures) bool {
-	for _, ts := range owners {
-		if ts.during(f.At, f.End.Add(historyLag)).anyOn(f.affected) {
-			return true
-		}
+func (j *judge) touches(f *fault, c *call) bool {
+	if c.owners.during(f.At, f.End.Add(historyLag)).anyOn(f.affected) {
+		return true
 	}
 	for _, e := range c.ends {
 		for i, path := range e.paths {

@@ -26,6 +26,7 @@ type judge struct {
 	unfired    []string
 	calls      []*call
 	signalLate time.Duration
+	trunkEnds  map[trunkSecond]int
 
 	measured map[scenario.Figure]float64
 	examples map[scenario.Figure][]example
@@ -45,7 +46,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.At, b.At) })
 	j := &judge{
 		scenario: s, population: scenario.Populate(s), observed: observed, events: events, runStart: observed.Start.Add(s.Warmup.Duration()),
-		measured: map[scenario.Figure]float64{}, examples: map[scenario.Figure][]example{},
+		measured: map[scenario.Figure]float64{}, examples: map[scenario.Figure][]example{}, trunkEnds: map[trunkSecond]int{},
 	}
 	j.readHistory()
 	j.readFaults()

@@ -52,7 +52,7 @@ type Fault struct {
 type Usage struct {
 	Process string  `json:"process"`
 	CPU     float64 `json:"cpu_s"`
-	PeakMB  int     `json:"peak_mb"`
+	PeakMB  int     `json:"peak_mb,omitempty"`
 }
 
 // Isolation is a stretch in which a server certainly could not renew its lease.

@@ -55,7 +55,8 @@ func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report
 	switch {
 	case !local(before, before):
 		// An end that was over, or had yet another owner, within the time for recovery may have missed its turn.
-		if len(invites) == 0 && e.talking(settled) && c.up(settled) && heir.to > settled {
+		due := settled.Add(j.pacing(e, heir.from))
+		if len(invites) == 0 && e.talking(due) && c.up(due) && heir.to > due {
 			j.count(scenario.MissingReinvites, "%v, %v on %v and %v: none from %s after %v", c, e, path.Signal, path.Anchor, heir.node, heir.from)
 		}
 	case e.Party.Phone >= 0 && len(unprompted) > 0:
@@ -65,3 +66,24 @@ func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report
 		}
 	}
 }
+
+// pacing is the time that the end's carrier needs to take a re-INVITE for each of its calls.
+func (j *judge) pacing(e *end, at trace.Time) time.Duration {
+	rate := j.scenario.TrunkReinvitesPerSecond
+	if e.Party.Trunk < 0 || rate == 0 {
+		return 0
+	}
+	key := trunkSecond{e.Party.Trunk, int(j.second(at))}
+	if _, counted := j.trunkEnds[key]; !counted {
+		for _, c := range j.calls {
+			for _, other := range c.ends {
+				if other.Party.Trunk == key.trunk && other.talking(at) {
+					j.trunkEnds[key]++
+				}
+			}
+		}
+	}
+	return time.Duration(j.trunkEnds[key]) * time.Second / time.Duration(rate)
+}
+
+type trunkSecond struct{ trunk, second int }

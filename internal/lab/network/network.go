@@ -94,6 +94,7 @@ func (n *Network) addGateway() error {
 	for name, value := range map[string]string{
 		"bridge/bridge-nf-call-iptables": "0", // Frames between hosts are none of the gateway's business.
 		"ipv4/conf/all/arp_announce":     "2", // Ask as the gateway, not as the phone whose packet is waiting.
+		"ipv4/udp_early_demux":           "0", // It finds only connected sockets, and the endpoints' are shared.
 		"ipv6/conf/default/disable_ipv6": "1",
 	} {
 		if err := sysctl(name, value); err != nil {
@@ -110,7 +111,7 @@ func (n *Network) addGateway() error {
 	if err != nil {
 		return err
 	}
-	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: bridgeName, HardwareAddr: gatewayMAC(), TxQLen: -1}}); err != nil {
+	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: bridgeName, HardwareAddr: gatewayMAC(), TxQLen: -1}, MulticastSnooping: new(false)}); err != nil {
 		return err
 	}
 	if n.bridge, err = linkUp(bridgeName); err != nil {

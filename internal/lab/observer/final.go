@@ -31,8 +31,8 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Problems = append(observed.Problems, fmt.Sprintf("%s could not be read: %v", what, err))
 		}
 	}
-	tenants := map[string]bool{}
-	for _, tenant := range scenario.Populate(s).Tenants {
+	population, tenants := scenario.Populate(s), map[string]bool{}
+	for _, tenant := range population.Tenants {
 		tenants[tenant.Name] = true
 	}
 	// The cluster may have other tenants, and records of an earlier run.
@@ -59,6 +59,19 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 		note("the records", err)
 		if ours(record.Tenant, record.StartedAt) {
 			observed.Records = append(observed.Records, record)
+		}
+	}
+	// A phone has one binding for each of its flows.
+	type device struct{ tenant, extension string }
+	flows := map[device]int{}
+	for _, phone := range population.Phones {
+		flows[device{population.Tenants[phone.Tenant].Name, phone.Extension}] = 1 + min(1, phone.SecondServer+1)
+	}
+	for binding, err := range api.List[api.Registration](ctx, client, "/v1/registrations", nil) {
+		note("the registrations", err)
+		key := device{binding.Tenant, binding.Extension}
+		if flows[key]--; flows[key] == -1 && tenants[binding.Tenant] {
+			observed.DoubleBindings = append(observed.DoubleBindings, binding.Contact)
 		}
 	}
 	observed.Takeovers, err = client.Takeovers(ctx)

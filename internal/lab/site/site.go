@@ -62,8 +62,8 @@ func Load(path string, s *scenario.Scenario) (*Layout, error) {
 		return nil, source.At("shares", "list a network for each share of the endpoints, such as 100.64.0.0/16")
 	}
 	for i, network := range layout.Shares {
-		if !network.Addr().Is4() || network.Bits() > 22 {
-			return nil, source.At(fmt.Sprint("shares.", i), "a share needs an IPv4 network of /22 or wider")
+		if !network.Addr().Is4() || network.Bits() > 22 && !network.IsSingleIP() {
+			return nil, source.At(fmt.Sprint("shares.", i), "a share needs an IPv4 network of /22 or wider, or one address as a /32")
 		}
 	}
 	return layout, nil

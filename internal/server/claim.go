@@ -80,6 +80,7 @@ func (s *Server) noteFences() {
 			for _, other := range s.lost {
 				other.resweep.stop()
 			}
+			s.replay(func(p passed) bool { return p.to == server.Incarnation })
 			s.cfg.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
 		}
 	}

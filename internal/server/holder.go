@@ -146,6 +146,9 @@ func (s *Server) tell(owner ident.Incarnation, message peer.ToOwner) {
 	if message.SIP != nil && message.SIP.Data == nil {
 		message.SIP.Data = []byte(message.SIP.Message.String())
 	}
+	if message.SIP != nil && message.Hops == 0 {
+		s.keepForReplay(message, owner)
+	}
 	message.Hops++
 	s.cfg.SendPeer(owner, peer.Message{ToOwner: &message})
 }

@@ -85,13 +85,14 @@ type Server struct {
 	view *cluster.View
 	plan *takeover.Plan
 
-	standing // fencing.go
-	holding  // addresses.go
-	relaying // holder.go
-	routing  // routes.go
-	adopting // claim.go
-	handing  // handover.go
-	reach    // reach.go
+	standing  // fencing.go
+	holding   // addresses.go
+	relaying  // holder.go
+	routing   // routes.go
+	replaying // replay.go
+	adopting  // claim.go
+	handing   // handover.go
+	reach     // reach.go
 
 	calls map[ident.CallID]*hosted
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.

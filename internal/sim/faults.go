@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/lease"
+	"stayline/internal/store"
+)
+
+// FaultKind is what goes wrong.
+type FaultKind string
+
+// The kinds of fault. The first seven strike one node.
+const (
+	Crash        FaultKind = "crash" // It restarts after For, or never if that is zero.
+	Freeze       FaultKind = "freeze"
+	Stall        FaultKind = "stall" // Only the server's loop stops; it keeps its lease.
+	Partition    FaultKind = "partition"
+	Deafness     FaultKind = "deafness"
+	Muteness     FaultKind = "muteness"
+	Drain        FaultKind = "drain" // It stops once drained, and restarts after For.
+	Election     FaultKind = "election"
+	MemberChange FaultKind = "member change" // Two in a row, as quickly as they are allowed.
+	NoMajority   FaultKind = "no majority"
+	Blackout     FaultKind = "blackout" // Every node freezes.
+)
+
+// Fault strikes the server that is about to take the given step, counted from 1 over all servers.
+// If Step is 0 it strikes any node, At after the calls begin.
+type Fault struct {
+	Kind FaultKind
+	Step int
+	At   time.Duration
+	For  time.Duration
+}
+
+// Draw returns the plan of a seed.
+func Draw(seed uint64) Plan {
+	r := rand.New(rand.NewPCG(seed, 0))
+	plan := Plan{
+		Seed: seed, Servers: 2 + r.IntN(3), Separate: r.IntN(3) == 0, Fixed: r.IntN(5) == 0, Rough: r.IntN(5) > 0,
+		Lease: pick(r, 60*time.Millisecond, lease.Default, lease.Default, 400*time.Millisecond, 400*time.Millisecond, 400*time.Millisecond),
+	}
+	for range 1 + r.IntN(tenants) {
+		plan.Calls = append(plan.Calls, pick(r, Stories()...))
+	}
+	step := 0
+	for range 1 + r.IntN(4) {
+		l := plan.Lease
+		fault := Fault{
+			Kind: pick(r, Crash, Crash, Crash, Freeze, Freeze, Freeze, Stall, Partition, Deafness, Muteness, Drain, Drain,
+				Election, MemberChange, MemberChange, NoMajority, Blackout),
+			For: pick(r, l/4, l*9/10, l, l*11/10, 2*l, time.Second, 2*time.Second, 2*time.Second),
+		}
+		if r.IntN(3) == 0 {
+			fault.At = time.Duration(r.Int64N(int64(4 * time.Second)))
+		} else { // Often soon after the last, which is in the middle of its takeover.
+			step += 1 + r.IntN(pick(r, 10, 40*len(plan.Calls)))
+			fault.Step = step
+		}
+		plan.Faults = append(plan.Faults, fault)
+	}
+	return plan
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// faults carries out the plan's faults.
+type faults struct {
+	world *world // Nil until the calls begin.
+	// struck counts the faults so far, and pending those that have not begun or not been repaired.
+	struck, pending int
+	lastAt          time.Duration // When a fault last began or ended.
+	versions        map[ident.NodeName]uint64
+}
+
+func (f *faults) begin(w *world) {
+	f.world = w
+	for _, fault := range w.plan.Faults {
+		if fault.Step == 0 {
+			f.repair(fault.At, func() { f.strike(fault, pick(w.rand, w.nodes...)) })
+		}
+	}
+}
+
+func (f *faults) step(n *node) {
+	if f.world == nil {
+		return
+	}
+	f.world.outcome.Steps++
+	for _, fault := range f.world.plan.Faults {
+		if fault.Step == f.world.outcome.Steps {
+			f.strike(fault, n)
+		}
+	}
+}
+
+func (f *faults) repair(after time.Duration, fix func()) {
+	f.pending++
+	f.world.after(after, func() {
+		f.pending--
+		f.lastAt = f.world.now
+		fix()
+	})
+}
+
+func (f *faults) strike(fault Fault, n *node) {
+	w := f.world
+	w.note("FAULT %s for %v at %s", fault.Kind, fault.For, n.name)
+	f.struck++
+	f.lastAt = w.now
+	switch fault.Kind {
+	case Crash:
+		if n.crash(); fault.For > 0 {
+			f.repair(fault.For, n.restart)
+		}
+	case Freeze:
+		f.freeze(fault.For, n.threads()...)
+	case Stall:
+		if n.current != nil {
+			f.freeze(fault.For, n.current.loop)
+		}
+	case Partition:
+		f.cut(n, fault.For, 1, 1)
+	case Deafness:
+		f.cut(n, fault.For, 1, 0)
+	case Muteness:
+		f.cut(n, fault.For, 0, 1)
+	case Drain:
+		f.drain(n, n.current, fault.For)
+	case Election:
+		w.store.elect()
+	case MemberChange:
+		f.changeMembers(2)
+	case NoMajority:
+		for _, member := range w.store.view.Members.List[1:] {
+			f.cut(w.nodeAt(member.Endpoint.Addr()), fault.For, 1, 1)
+		}
+	case Blackout:
+		for _, other := range w.nodes {
+			f.freeze(fault.For, other.threads()...)
+		}
+	}
+}
+
+func (f *faults) freeze(d time.Duration, threads ...*thread) {
+	for _, t := range threads {
+		t.freeze(d)
+	}
+	f.repair(d, func() {})
+}
+
+func (f *faults) cut(n *node, d time.Duration, deaf, mute int) {
+	if !n.cut() {
+		n.cutAt = f.world.now
+	}
+	n.deaf, n.mute = n.deaf+deaf, n.mute+mute
+	f.repair(d, func() { n.deaf, n.mute = n.deaf-deaf, n.mute-mute })
+}
+
+func (f *faults) drain(n *node, in *incarnation, downFor time.Duration) {
+	f.pending++
+	f.world.after(50*time.Millisecond, func() {
+		f.pending--
+		switch {
+		case in == nil || in.loop.ended:
+		case !in.loop.running() || !in.server.Drain():
+			f.drain(n, in, downFor)
+		default:
+			f.repair(500*time.Millisecond, func() {
+				if !in.loop.ended {
+					f.world.note("%s is drained and stops", in)
+					in.leave()
+					n.crash()
+					f.repair(downFor, n.restart)
+				}
+			})
+		}
+	})
+}
+
+func (f *faults) installed(name ident.NodeName, version uint64) {
+	if f.versions == nil {
+		f.versions = map[ident.NodeName]uint64{}
+	}
+	f.versions[name] = max(f.versions[name], version)
+}
+
+// changeMembers adds the spare grantor or removes a member, once a majority has installed the present list.
+func (f *faults) changeMembers(times int) {
+	w := f.world
+	members := w.store.view.Members
+	behind := slices.DeleteFunc(slices.Clone(members.List), func(m cluster.Member) bool { return f.versions[m.Name] >= members.Version })
+	if 2*len(behind) < len(members.List) && w.store.hasMajority() {
+		next := cluster.Members{Version: members.Version + 1}
+		leaver := w.rand.IntN(len(members.List))
+		for _, n := range w.nodes {
+			if n.grants && (len(members.List) == founders || n.name != members.List[leaver].Name) {
+				next.List = append(next.List, n.member())
+			}
+		}
+		w.note("members are now %v", next)
+		w.store.apply(store.Txn{Then: []store.Op{{Key: cluster.MembersKey, Value: codec.Encode(next)}}})
+		f.lastAt = w.now
+		times--
+	}
+	if times > 0 {
+		f.pending++
+		w.after(10*time.Millisecond, func() {
+			f.pending--
+			f.changeMembers(times)
+		})
+	}
+}

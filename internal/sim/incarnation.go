@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/call"
+	"stayline/internal/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/config"
+	"stayline/internal/ident"
+	"stayline/internal/keys"
+	"stayline/internal/lease"
+	"stayline/internal/peer"
+	"stayline/internal/registrar"
+	"stayline/internal/server"
+	"stayline/internal/sip"
+	"stayline/internal/trunk"
+)
+
+const (
+	sipPort     = 5060
+	steadyAfter = time.Second
+	// retransmit is how soon a connection between servers tries again.
+	retransmit = 200 * time.Millisecond
+)
+
+var secret keys.Secret
+
+// incarnation wires the real parts as package node does, with models for those that have sockets.
+type incarnation struct {
+	world *world
+	node  *node
+	self  cluster.Server
+
+	renewer *thread
+	holder  *lease.HolderCore
+	alarm   alarm
+	until   clock.Boot    // The gate's deadline.
+	longest time.Duration // The longest lease that it has asked for.
+
+	loop      *thread
+	view      *cluster.View
+	server    *server.Server
+	registrar *registrar.Registrar
+	trunks    *trunk.Manager
+	relay     *relay
+	held      map[netip.Addr]bool
+	links     map[ident.Incarnation]*link
+}
+
+func (in *incarnation) String() string {
+	return fmt.Sprintf("%s#%d", in.node.name, in.self.Incarnation)
+}
+
+func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
+	w := n.world
+	in := &incarnation{
+		world: w, node: n, self: self, renewer: w.newThread(), loop: w.newThread(), view: view,
+		holder: lease.NewHolderCore(self.Incarnation, lease.Run(w.rand.Uint64()|1), w.plan.Lease),
+		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{},
+	}
+	w.incarnations[self.Incarnation] = in
+	in.relay = newRelay(in)
+	log := slog.New(logHandler{w, in.String()})
+	store, guard := &session{incarnation: in}, auth.NewGuard(secret, self.Incarnation)
+	in.registrar = registrar.New(registrar.Config{
+		Loop: in.loop, Store: store, Directory: provisioned, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
+	})
+	in.trunks = trunk.New(trunk.Config{
+		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,
+		Rand: w.newRand(), Log: log,
+	})
+	in.server = server.New(server.Config{
+		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
+		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Directory: provisioned,
+		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
+		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
+		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
+			registrar.Lookup(store, phone.Tenant, phone.Extension, done)
+		},
+	}, view)
+	in.setView(view)
+	w.store.mirror(n, in.renewer, in.setView)
+	return in
+}
+
+func (in *incarnation) setView(view *cluster.View) {
+	if view.Fenced(in.self.Incarnation) {
+		in.end()
+		return
+	}
+	in.relay.SetView(view)
+	in.loop.Post(func() {
+		in.view = view
+		in.server.SetView(view)
+		in.trunks.Update(view, provisioned())
+	})
+	in.renew(in.holder.SetView(in.node.boot(), view))
+}
+
+// leave closes the gate for good and surrenders the lease.
+func (in *incarnation) leave() {
+	in.until, in.loop.ended, in.renewer.ended = 0, true, true
+	in.renew(in.holder.Surrender(in.node.boot()))
+}
+
+func (in *incarnation) end() {
+	if !in.renewer.ended {
+		in.world.note("%s learns that it is fenced", in)
+		in.leave()
+		in.node.main.later(rejoinPause, in.node.join)
+	}
+}
+
+func (in *incarnation) open() bool { return in.node.boot() < in.until }
+
+func (in *incarnation) renew(effects lease.HolderEffects) {
+	w, n := in.world, in.node
+	if effects.Extend != 0 {
+		in.until = effects.Extend
+		w.judge.extended(in)
+	}
+	from := netip.AddrPortFrom(n.endpoint.Addr(), uint16(in.self.Incarnation))
+	for _, renewal := range effects.Send {
+		in.longest = max(in.longest, renewal.Message.Lease)
+		to := w.nodeAt(renewal.To.Addr())
+		n.datagram(to, to.main, func() { to.grant(to.grantor.Receive(to.boot(), from, renewal.Message)) })
+	}
+	for _, verdict := range effects.Verdicts {
+		in.obey(verdict)
+	}
+	n.wake(&in.alarm, in.renewer, in.holder.Deadline(), func() { in.renew(in.holder.Tick(n.boot())) })
+}
+
+func (in *incarnation) obey(verdict lease.Verdict) {
+	in.world.note("%s: verdict %v %d", in, verdict.Kind, verdict.Incarnation)
+	switch verdict.Kind {
+	case lease.Fenced:
+		in.end()
+	case lease.Granted, lease.Resumed:
+		for _, ip := range slices.SortedFunc(maps.Keys(in.held), netip.Addr.Compare) {
+			in.announce(ip)
+		}
+		in.loop.Post(in.server.Granted)
+	case lease.Suspended:
+		in.loop.Post(in.server.Suspended)
+	case lease.Reported:
+		in.loop.Post(func() { in.server.Reported(verdict.Incarnation) })
+	case lease.Quiet:
+		in.world.judge.calledQuiet(verdict.Incarnation)
+		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
+	}
+}
+
+// act is the moment at which the server does something that others can see. A fault may strike just before it,
+// in the middle of a handler: then f and the handler's later acts wait for the thaw, or never happen.
+func (in *incarnation) act(forCall bool, f func()) {
+	if forCall && in.loop.running() {
+		in.world.faults.step(in.node)
+	}
+	in.loop.do(f)
+}
+
+// Hold implements server.Addresses.
+func (in *incarnation) Hold(address cluster.Address) {
+	if in.view.Reachable(address.IP) {
+		in.held[address.IP] = true
+		in.world.judge.extended(in)
+		in.announce(address.IP)
+	}
+	in.loop.Post(func() { in.registrar.Hold(address) })
+	in.trunks.Hold(address)
+}
+
+// Release implements server.Addresses.
+func (in *incarnation) Release(ip netip.Addr) {
+	in.trunks.Release(ip)
+	delete(in.held, ip)
+	in.relay.Release(ip)
+	in.loop.Post(func() { in.registrar.Release(ip) })
+}
+
+func (in *incarnation) announce(ip netip.Addr) {
+	in.renewer.later(in.world.delay(20*time.Millisecond), func() {
+		if in.held[ip] && in.open() {
+			in.world.routes[ip] = in
+		}
+	})
+}
+
+func (in *incarnation) send(packet sip.Packet) {
+	in.act(packet.Call != "", func() {
+		if in.held[packet.Flow.Local.Addr()] && in.open() {
+			in.world.judge.sent(in, packet)
+			in.world.street.carry(packet)
+		}
+	})
+}
+
+func (in *incarnation) receive(data []byte, flow sip.Flow) {
+	if !in.held[flow.Local.Addr()] {
+		return
+	}
+	message, err := sip.Parse(data)
+	if err != nil {
+		in.world.fail("an endpoint's message does not parse: %v", err)
+	} else if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {
+		in.registrar.Handle(request, flow)
+	} else {
+		in.server.Receive(message, flow)
+	}
+}
+
+// link is a connection between two servers. It keeps order, and the kernel goes on with what it has been
+// given for as long as the sender's gate lets it.
+type link struct {
+	from, to *incarnation
+	queue    [][]byte
+}
+
+func (in *incarnation) sendPeer(to ident.Incarnation, message peer.Message) {
+	data := codec.Encode(message)
+	in.act(message.ToOwner == nil || message.ToOwner.Report == nil, func() {
+		receiver := in.world.incarnations[to]
+		if receiver == nil || !in.open() {
+			return
+		}
+		in.world.judge.acted(in)
+		if in.links[to] == nil {
+			in.links[to] = &link{from: in, to: receiver}
+		}
+		l := in.links[to]
+		if l.queue = append(l.queue, data); len(l.queue) == 1 {
+			l.transmit()
+		}
+	})
+}
+
+func (l *link) transmit() {
+	w := l.from.world
+	switch {
+	case l.to.loop.ended || l.from.loop.ended && !l.from.open():
+	case !l.from.open() || !l.from.node.reaches(l.to.node):
+		w.after(retransmit, l.transmit)
+	default:
+		sent := len(l.queue)
+		w.after(w.delay(lateCommit), func() {
+			for _, data := range l.queue[:sent] {
+				message, err := codec.Decode[peer.Message](data)
+				if err != nil {
+					panic(err)
+				}
+				l.to.loop.Post(func() { l.to.server.FromPeer(l.from.self.Incarnation, message) })
+			}
+			if l.queue = l.queue[sent:]; len(l.queue) > 0 {
+				l.transmit()
+			}
+		})
+	}
+}

@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/records"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+const (
+	watchEvery = 100 * time.Millisecond
+	// billingError is allowed in a run with one fault and no loss. A lost message adds SIP's retransmission time.
+	billingError = time.Second
+)
+
+// judge checks the promises that do not depend on a story: who may act, what reaches the wire, and the records.
+type judge struct {
+	world *world
+	quiet map[ident.Incarnation]bool
+	heads map[ident.CallID]cluster.Head
+	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
+	dialogs map[string]*dialog
+	records []records.Record
+	// excusedAt is when the cluster last lacked a store majority or any working server.
+	excusedAt time.Duration
+	finished  bool
+}
+
+type dialog struct {
+	highest  uint32
+	branches map[uint32]string
+}
+
+func (j *judge) open(w *world) {
+	*j = judge{world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{}, dialogs: map[string]*dialog{}}
+	w.newThread().every(watchEvery, j.watch)
+}
+
+// disturbed says whether anything has happened that may cost a call which is not saved.
+func (w *world) disturbed() bool { return w.faults.struck > 0 || w.plan.Rough }
+
+func (j *judge) calledQuiet(inc ident.Incarnation) {
+	j.quiet[inc] = true
+	if in := j.world.incarnations[inc]; in != nil {
+		j.extended(in)
+	}
+}
+
+// extended checks an incarnation whose gate has opened or which has taken an address.
+func (j *judge) extended(in *incarnation) {
+	w := j.world
+	if !in.open() {
+		return
+	}
+	j.acted(in)
+	for _, n := range w.nodes {
+		if other := n.current; other != nil && other != in && other.open() {
+			for ip := range in.held {
+				if other.held[ip] {
+					w.fail("%v and %v both serve an address", in, other)
+				}
+			}
+		}
+	}
+}
+
+func (j *judge) acted(in *incarnation) {
+	w := j.world
+	if j.quiet[in.self.Incarnation] {
+		w.fail("%v acts after it was called quiet", in)
+	}
+	if in.node.cut() && w.now > in.node.cutAt+in.longest {
+		w.fail("%v acts more than a lease after it was cut off", in)
+	}
+}
+
+// sent checks that an end never gets a request of an earlier epoch after one of a later, nor one number twice.
+func (j *judge) sent(in *incarnation, packet sip.Packet) {
+	w := j.world
+	j.acted(in)
+	m, err := ua.Parse(packet.Data, packet.Flow.Local, nil)
+	if err != nil || m.Status != 0 || m.Method == "ACK" || m.Method == "CANCEL" || packet.Call == "" && m.Method != "REGISTER" {
+		return
+	}
+	key := m.SIPCallID + " " + m.FromTag
+	if m.Method == "REGISTER" {
+		key = m.SIPCallID
+	}
+	d := j.dialogs[key]
+	if d == nil {
+		d = &dialog{branches: map[uint32]string{}}
+		j.dialogs[key] = d
+	}
+	branch, repeated := d.branches[m.Sequence]
+	switch {
+	case repeated && branch != m.Branch:
+		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
+	case !repeated && m.Sequence>>16 < d.highest>>16:
+		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
+	}
+	d.branches[m.Sequence], d.highest = m.Branch, max(d.highest, m.Sequence)
+}
+
+func (j *judge) written(by *incarnation, ops []store.Op) {
+	w := j.world
+	if !w.store.advance(w.store.view).Live(by.self.Incarnation) {
+		w.fail("the store took a write from %v, which is fenced", by)
+	}
+	for _, op := range ops {
+		if id, is := strings.CutPrefix(op.Key, cluster.HeadPrefix); is && !op.Delete {
+			j.owned(by, ident.CallID(id), decode[cluster.Head](op.Value))
+		}
+		if id, is := strings.CutPrefix(op.Key, cluster.StateKey("")); is && j.heads[ident.CallID(id)].Owner != by.self.Incarnation {
+			w.fail("%v saves call %s, which is not its own", by, id)
+		}
+		if strings.HasPrefix(op.Key, records.PendingPrefix) {
+			record := decode[records.Record](op.Value)
+			if slices.ContainsFunc(j.records, func(r records.Record) bool { return r.ID == record.ID }) {
+				w.fail("call %s has two records", record.ID)
+			}
+			j.records = append(j.records, record)
+		}
+	}
+}
+
+func (j *judge) owned(by *incarnation, id ident.CallID, head cluster.Head) {
+	w, before := j.world, j.heads[id]
+	j.heads[id] = head
+	switch {
+	case before.Gone:
+		w.fail("%v revives call %s", by, id)
+	case head.Gone && (before.Epoch == 0 || before.Owner == head.Owner && before.Epoch == head.Epoch):
+	case head.Epoch != before.Epoch+1:
+		w.fail("%v takes call %s from epoch %d to %d", by, id, before.Epoch, head.Epoch)
+	case before.Epoch > 0 && j.quiet[before.Owner]:
+		w.outcome.Takeovers++
+	}
+}
+
+func decode[T any](data []byte) T {
+	value, err := codec.Decode[T](data)
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// watch ends the run once everything is cleared, or it is plain that something never will be.
+func (j *judge) watch() {
+	w := j.world
+	working := func(n *node) bool { return n.sound() && n.current != nil && n.current.loop.running() }
+	if !w.store.hasMajority() || !slices.ContainsFunc(w.nodes, working) {
+		j.excusedAt = w.now
+	}
+	w.store.core.Advance(watchEvery)
+	for _, s := range w.street.stages {
+		if s.over {
+			s.tidy()
+		}
+	}
+	switch left := j.leftover(); {
+	case left == "":
+		j.audit()
+		j.finished = true
+	case w.now > runLimit:
+		w.fail("never cleared: %s", left)
+	}
+}
+
+func (j *judge) leftover() string {
+	w := j.world
+	for _, e := range w.street.ends {
+		if !e.Over() {
+			return fmt.Sprintf("%v, Call-ID %s", e, e.SIPCallID)
+		}
+	}
+	if slices.ContainsFunc(w.street.stages, func(s *stage) bool { return !s.over }) || w.faults.pending > 0 {
+		return "a story or a fault"
+	}
+	for _, prefix := range []string{cluster.OwnedPrefix, cluster.StateKey(""), "use/"} {
+		if entries := w.store.core.List(prefix); len(entries) > 0 {
+			return entries[0].Key
+		}
+	}
+	for _, server := range w.store.view.SortedServers() {
+		if in := w.incarnations[server.Incarnation]; server.Fenced || in == nil || in.loop.ended {
+			return fmt.Sprintf("incarnation %d", server.Incarnation)
+		}
+	}
+	return ""
+}
+
+// audit compares the records with what the ends know.
+func (j *judge) audit() {
+	w := j.world
+	if len(j.records) < len(j.heads) {
+		w.fail("%d calls were admitted, and have %d records", len(j.heads), len(j.records))
+	}
+	for _, e := range w.street.ends {
+		var own []records.Record
+		var legs []records.Leg
+		for _, record := range j.records {
+			if record.SIPCallID == e.SIPCallID {
+				own = append(own, record)
+			}
+			for _, leg := range record.Legs {
+				if leg.SIPCallID == e.SIPCallID {
+					legs = append(legs, leg)
+				}
+			}
+		}
+		answered := e.Caller && e.Answered != 0
+		switch {
+		case len(own) > 1 || len(legs) > 1:
+			w.fail("the dialog of %v is in %d records, and %d times a leg", e, len(own), len(legs))
+		case answered && (len(own) == 0 || own[0].AnsweredAt == nil):
+			w.fail("the answered call of %v has no record, or one that says unanswered", e)
+		case !e.Caller && len(legs) == 0:
+			w.fail("%v was called, and is in no record", e)
+		case len(legs) == 1 && legs[0].Trunk != "" && e.Answered != 0 && e.anchor.IsValid():
+			j.checkBill(e, time.Duration(legs[0].BillableMS)*time.Millisecond)
+		}
+	}
+}
+
+func (j *judge) checkBill(e *end, billed time.Duration) {
+	w := j.world
+	allowed, lasted := billingError, e.End.Ended.Sub(e.Answered)
+	for _, fault := range w.plan.Faults {
+		allowed += fault.For
+	}
+	if !w.plan.Rough && len(w.plan.Faults) <= 1 && !w.plan.Fixed && (billed-lasted).Abs() > allowed {
+		w.fail("%v was billed %v for %v", e, billed, lasted)
+	}
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/media"
+)
+
+const (
+	// An address has few anchors, so that a new call often draws one that a call being taken over needs.
+	firstAnchor, anchorsPerAddress = 10000, 64
+	reservation                    = time.Minute
+	packetTime                     = 20 * time.Millisecond
+)
+
+// relay is a media.Relay that moves no packets. The world asks it where a packet would go.
+type relay struct {
+	in       *incarnation
+	view     *cluster.View
+	anchors  map[netip.AddrPort]*anchor
+	reserved map[netip.AddrPort]time.Duration // Until when.
+}
+
+type anchor struct {
+	media.Spec
+	heard    bool
+	heardAt  time.Duration
+	reportAt time.Duration
+	greeted  bool // The first packet under this epoch has been reported.
+}
+
+func newRelay(in *incarnation) *relay {
+	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}}
+	in.renewer.every(5*packetTime, r.listen)
+	return r
+}
+
+func (r *relay) SetView(view *cluster.View) { r.view = view }
+
+func (r *relay) Hold(netip.Addr) error { return nil }
+
+func (r *relay) Release(ip netip.Addr) {
+	maps.DeleteFunc(r.anchors, func(at netip.AddrPort, _ *anchor) bool { return at.Addr() == ip })
+}
+
+func (r *relay) Reserve(anchors []netip.AddrPort) {
+	for _, at := range anchors {
+		r.reserved[at] = r.in.world.now + reservation
+	}
+}
+
+func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
+	w := r.in.world
+	if !r.in.held[ip] {
+		return netip.AddrPort{}, media.ErrNotHeld
+	}
+	for _, i := range w.rand.Perm(anchorsPerAddress) {
+		if at := netip.AddrPortFrom(ip, uint16(firstAnchor+2*i)); r.anchors[at] == nil && r.reserved[at] <= w.now {
+			r.Reserve([]netip.AddrPort{at})
+			return at, nil
+		}
+	}
+	return netip.AddrPort{}, media.ErrFull
+}
+
+func (r *relay) Install(spec media.Spec) error {
+	r.in.act(true, func() {})
+	a := r.anchors[spec.Anchor]
+	switch {
+	case !r.in.held[spec.Anchor.Addr()]:
+		return media.ErrNotHeld
+	case a == nil:
+		a = &anchor{reportAt: r.in.world.now + media.ReportEvery}
+		r.anchors[spec.Anchor] = a
+	case a.Call != spec.Call:
+		return media.ErrTaken
+	case a.Epoch > spec.Epoch:
+		return media.ErrStale
+	}
+	r.in.world.note("%s installs %v -> %v for %v epoch %d mute=%v music=%v", r.in, spec.Anchor, spec.Peer, spec.Remote, spec.Epoch, spec.Mute, spec.Music.On)
+	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch
+	return nil
+}
+
+func (r *relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
+	if a := r.anchors[at]; a != nil && a.Call == call && a.Epoch <= epoch {
+		r.in.world.note("%s removes %v", r.in, at)
+		delete(r.anchors, at)
+		r.Reserve([]netip.AddrPort{at}) // A freed port rests.
+	}
+}
+
+// listen makes the reports that the ends' packets would cause.
+func (r *relay) listen() {
+	in, w := r.in, r.in.world
+	for _, at := range slices.SortedFunc(maps.Keys(r.anchors), netip.AddrPort.Compare) {
+		a := r.anchors[at]
+		source, sending := w.street.senderTo(at)
+		if sending = sending && w.routes[at.Addr()] == in; sending {
+			a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
+		}
+		if w.now < a.reportAt && (a.greeted || !sending) {
+			continue
+		}
+		a.greeted, a.reportAt = a.greeted || sending, w.now+media.ReportEvery
+		report := media.Report{Anchor: at, Call: a.Call, Owner: a.Owner, Learnt: a.Learnt, Heard: a.heard}
+		if a.heard {
+			report.Quiet = w.now - a.heardAt
+		}
+		in.loop.Post(func() { in.server.Report(report) })
+	}
+}
+
+// forwarding returns the anchor if its holder would pass a packet on now.
+func (in *incarnation) forwarding(at netip.AddrPort) *anchor {
+	if in == nil || !in.renewer.running() || !in.open() {
+		return nil
+	}
+	return in.relay.anchors[at]
+}
+
+// destination returns where audio that source sends to an anchor comes out, if anywhere.
+func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
+	entry := w.routes[at.Addr()]
+	near := entry.forwarding(at)
+	if near == nil || near.Remote.Addr() != source.Addr() {
+		return netip.AddrPort{}
+	}
+	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]
+	far := exit.forwarding(near.Peer)
+	if far == nil || !entry.node.reaches(exit.node) || exit.relay.view.Fenced(entry.self.Incarnation) ||
+		far.Peer != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
+		return netip.AddrPort{}
+	}
+	return far.Remote
+}

@@ -1,0 +1,151 @@
+// Package sim runs a whole cluster on a virtual clock. The leases, servers, calls, registrars and trunks are
+// the real code, and the phones are the lab's; the network, the store's replication, the gate and the relay
+// are models. A Plan decides everything, so a failure repeats exactly.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"hash"
+	"hash/fnv"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"runtime/debug"
+	"time"
+
+	"stayline/internal/ident"
+)
+
+// Plan is one run.
+type Plan struct {
+	Seed    uint64
+	Servers int
+	// Separate puts the store's members on nodes of their own.
+	Separate bool
+	Fixed    bool // Addresses do not move.
+	Lease    time.Duration
+	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
+	Rough bool
+	// Calls names the stories that are played, at the same time.
+	Calls  []string
+	Faults []Fault
+}
+
+// Outcome is what a run found.
+type Outcome struct {
+	// Broken is the first promise that was broken, or nil.
+	Broken error
+	// Steps is the number of things that servers did for calls: sends, writes and orders to a relay.
+	Steps int
+	// Takeovers counts the claims of a fenced server's calls.
+	Takeovers int
+	// Digest is the same for two runs only if they sent and wrote at the same times.
+	Digest uint64
+}
+
+// runLimit ends a run that is getting nowhere. Clearing an end that has vanished takes a few SIP timeouts.
+const runLimit = 5 * time.Minute
+
+type world struct {
+	scheduler
+	plan  Plan
+	rand  *rand.Rand
+	trace io.Writer // Nil for none.
+
+	nodes        []*node
+	incarnations map[ident.Incarnation]*incarnation
+	store        replicas
+	// routes gives the incarnation to which the network delivers each service address.
+	routes map[netip.Addr]*incarnation
+	street street
+	judge  judge
+	faults faults
+
+	digest  hash.Hash64
+	outcome Outcome
+}
+
+// Run plays a plan, and describes what happens to trace unless that is nil.
+func Run(plan Plan, trace io.Writer) (outcome Outcome) {
+	w := &world{
+		plan: plan, rand: rand.New(rand.NewPCG(plan.Seed, 1)), trace: trace, digest: fnv.New64a(),
+		incarnations: map[ident.Incarnation]*incarnation{}, routes: map[netip.Addr]*incarnation{},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail("panic: %v\n%s", cause, debug.Stack())
+		}
+		w.street.close()
+		outcome = w.outcome
+		outcome.Digest = w.digest.Sum64()
+	}()
+	w.judge.open(w)
+	w.found()
+	w.street.open(w)
+	for w.outcome.Broken == nil && !w.judge.finished {
+		w.step()
+	}
+	return w.outcome
+}
+
+func (w *world) fail(format string, args ...any) {
+	if w.outcome.Broken == nil {
+		w.outcome.Broken = fmt.Errorf("at %v: "+format, append([]any{w.now.Round(time.Millisecond)}, args...)...)
+		w.note("BROKEN %v", w.outcome.Broken)
+	}
+}
+
+func (w *world) note(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.4f "+format+"\n", append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+func (w *world) newThread() *thread { return &thread{scheduler: &w.scheduler} }
+
+func (w *world) newRand() *rand.Rand { return rand.New(rand.NewPCG(w.rand.Uint64(), 2)) }
+
+func (w *world) between(low, high time.Duration) time.Duration {
+	return low + time.Duration(w.rand.Int64N(int64(high-low)+1))
+}
+
+// mishap is true with the given probability in a rough run, and never otherwise.
+func (w *world) mishap(probability float64) bool {
+	return w.plan.Rough && w.rand.Float64() < probability
+}
+
+// delay draws the time of one hop between nodes. In a rough run a few take up to worst.
+func (w *world) delay(worst time.Duration) time.Duration {
+	if w.mishap(0.02) {
+		return w.between(time.Millisecond, worst)
+	}
+	return w.between(100*time.Microsecond, time.Millisecond)
+}
+
+// logHandler traces a server's log, and takes an error in it for a failure.
+type logHandler struct {
+	world *world
+	who   string
+}
+
+func (h logHandler) Enabled(_ context.Context, level slog.Level) bool {
+	return level >= slog.LevelError || h.world.trace != nil
+}
+
+func (h logHandler) Handle(_ context.Context, record slog.Record) error {
+	text := record.Message
+	record.Attrs(func(attr slog.Attr) bool {
+		text += " " + attr.String()
+		return true
+	})
+	h.world.note("%s: %s", h.who, text)
+	if record.Level >= slog.LevelError {
+		h.world.fail("%s logged an error: %s", h.who, text)
+	}
+	return nil
+}
+
+func (h logHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
+func (h logHandler) WithGroup(string) slog.Handler      { return h }

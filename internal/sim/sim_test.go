@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/lease"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seeds", 2000, "the number of seeds of TestSeeds")
+	traced    = flag.Bool("story", false, "print everything that happens; for one seed or one step")
+)
+
+func play(plan Plan) Outcome {
+	var trace io.Writer
+	if *traced {
+		trace = os.Stdout
+	}
+	return Run(plan, trace)
+}
+
+func TestSeeds(t *testing.T) {
+	var next, takeovers atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
+				plan := Draw(*firstSeed + n - 1)
+				outcome := play(plan)
+				takeovers.Add(uint64(outcome.Takeovers))
+				if outcome.Broken != nil {
+					t.Errorf("seed %d: %v\n%+v", plan.Seed, outcome.Broken, plan)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds, %d calls taken over", *seedCount, takeovers.Load())
+	if takeovers.Load() < *seedCount/10 {
+		t.Error("too few faults hit a call")
+	}
+}
+
+// TestEveryStep strikes whichever server is about to act, owner or holder, before each step of each story.
+func TestEveryStep(t *testing.T) {
+	for _, story := range Stories() {
+		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}} {
+			t.Run(story+"/"+string(fault.Kind), func(t *testing.T) {
+				t.Parallel()
+				plan := Plan{Servers: 3, Lease: lease.Default, Calls: []string{story}}
+				calm := Run(plan, nil)
+				if calm.Broken != nil || calm.Steps == 0 {
+					t.Fatalf("without a fault, in %d steps: %v", calm.Steps, play(plan).Broken)
+				}
+				for fault.Step = 1; fault.Step <= calm.Steps; fault.Step++ {
+					t.Run(fmt.Sprint(fault.Step), func(t *testing.T) {
+						plan.Faults = []Fault{fault}
+						if err := play(plan).Broken; err != nil {
+							t.Error(err)
+						}
+					})
+				}
+			})
+		}
+	}
+}
+
+func TestRunsRepeatExactly(t *testing.T) {
+	for seed := range uint64(40) {
+		if first, second := Run(Draw(seed), nil), Run(Draw(seed), nil); first.Digest != second.Digest {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}

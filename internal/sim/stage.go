@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"bytes"
+	"iter"
+	"time"
+
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/trace"
+)
+
+const (
+	// silenceLimit is the promise for a saved call, counted from the last fault.
+	silenceLimit = 5 * time.Second
+	// patience is how long a party waits for a call to ring, be answered or be transferred.
+	patience = 40 * time.Second
+	ringTime = 200 * time.Millisecond
+	talkTime = 600 * time.Millisecond
+)
+
+// stage is the parties of one story, and the verbs in which stories are written. A verb returns when it
+// is done. One that cannot be done ends the story, and breaks a promise unless a fault excuses it.
+type stage struct {
+	world                      *world
+	tenant                     int
+	carrier, alice, bob, carol *party
+
+	yield func(struct{}) bool
+	// stranded says that a party's INVITE or REFER went to a fixed address that was out of service. Nobody
+	// can answer that, and the party hangs up when it times out.
+	stranded bool
+	over     bool
+}
+
+// curtain unwinds a story.
+type curtain struct{}
+
+func (s *stage) script(story func(*stage)) iter.Seq[struct{}] {
+	return func(yield func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil && cause != (curtain{}) {
+				panic(cause)
+			}
+			s.over = true
+		}()
+		s.yield = yield
+		if s.world.plan.Rough {
+			s.pause(s.world.between(0, time.Second))
+		}
+		story(s)
+	}
+}
+
+func (s *stage) strand(data []byte) {
+	s.stranded = s.stranded || bytes.HasPrefix(data, []byte("INVITE")) || bytes.HasPrefix(data, []byte("REFER"))
+}
+
+func (s *stage) wait() {
+	if !s.yield(struct{}{}) {
+		panic(curtain{})
+	}
+}
+
+// await reports whether the condition came true in time.
+func (s *stage) await(limit time.Duration, holds func() bool) bool {
+	for until := s.world.now + limit; !holds(); s.wait() {
+		if s.world.now >= until {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *stage) pause(d time.Duration) { s.await(d, func() bool { return false }) }
+
+// broken ends the story with a broken promise.
+func (s *stage) broken(format string, args ...any) {
+	if !s.stranded {
+		s.world.fail(format, args...)
+	}
+	panic(curtain{})
+}
+
+// hope ends the story if something that a fault may prevent did not happen, such as the ringing of a call.
+func (s *stage) hope(happened bool, what string) {
+	if happened {
+		return
+	}
+	if !s.world.disturbed() {
+		s.broken("without a fault, this did not happen: %s", what)
+	}
+	s.world.note("story %d ends early, without: %s", s.tenant, what)
+	panic(curtain{})
+}
+
+func (s *stage) dial(from *party, number string) *end {
+	e, user := &end{party: from}, from.User
+	if from == s.carrier {
+		user, number = outside, numberOf(s.tenant, number)
+	}
+	var err error
+	if e.Leg, err = from.Dial(user, number, ua.Use{User: e}); err != nil {
+		panic(err)
+	}
+	s.world.street.ends = append(s.world.street.ends, e)
+	return e
+}
+
+// ring returns the party's next incoming call once it has rung for a moment, or nil if the caller gives up first.
+func (s *stage) ring(at *party, givenUp func() bool) *end {
+	s.await(patience, func() bool { return len(at.offered) > 0 || givenUp() })
+	if len(at.offered) == 0 {
+		return nil
+	}
+	e := at.offered[0]
+	at.offered = at.offered[1:]
+	s.pause(ringTime)
+	return e
+}
+
+func (s *stage) mustRing(caller *end, at *party) *end {
+	e := s.ring(at, caller.Over)
+	s.hope(e != nil && e.Ringing(), "the call rings")
+	return e
+}
+
+// connected waits for the caller to hear that the call is answered. From then on it is saved.
+func (s *stage) connected(caller *end) {
+	s.await(patience, func() bool { return caller.Answered != 0 || caller.Over() })
+	s.hope(caller.Answered != 0, "the call is answered")
+}
+
+// call sets up a call and lets its ends talk.
+func (s *stage) call(from *party, number string, to *party) (caller, callee *end) {
+	caller = s.dial(from, number)
+	callee = s.mustRing(caller, to)
+	callee.Answer()
+	s.connected(caller)
+	s.talk(caller, callee)
+	return caller, callee
+}
+
+func (s *stage) hears(listener, speaker *end) bool {
+	if !speaker.TwoWay() || !listener.TwoWay() {
+		return false
+	}
+	source := speaker.Stream.Local()
+	heardAt := s.world.destination(source, speaker.anchor)
+	if heardAt.IsValid() && heardAt.Addr().As4()[3]/10 != source.Addr().As4()[3]/10 {
+		s.world.fail("the audio of %v reaches another tenant at %v", speaker, heardAt)
+	}
+	return heardAt == listener.Stream.Local()
+}
+
+// keep runs until done, while the ends must stay up and, whenever silent says so, not be silent for too long.
+func (s *stage) keep(a, b *end, silent, done func() bool) {
+	w := s.world
+	for since := w.now; ; s.wait() {
+		for _, e := range []*end{a, b} {
+			if e.Over() {
+				s.broken("a saved call was lost: %v ended with %s", e, e.Cause)
+			}
+		}
+		if !silent() {
+			since = w.now
+		} else if w.now-max(since, w.judge.excusedAt, w.faults.lastAt) > silenceLimit {
+			s.broken("a saved call between %v and %v has been silent since %v", a, b, since)
+		}
+		if done() {
+			return
+		}
+	}
+}
+
+// talk returns once the two have heard each other for talkTime without a break.
+func (s *stage) talk(a, b *end) {
+	brokenAt := s.world.now
+	s.keep(a, b, func() bool {
+		silent := !s.hears(a, b) || !s.hears(b, a)
+		if silent {
+			brokenAt = s.world.now
+		}
+		return silent
+	}, func() bool { return s.world.now-brokenAt >= talkTime })
+}
+
+// reinvite has an end send a re-INVITE, which must be accepted in the end.
+func (s *stage) reinvite(by, other *end, send func(done func(status int))) {
+	for status, until := 0, s.world.now+patience; status != 200; {
+		answered := false
+		send(func(final int) { status, answered = final, true })
+		s.keep(by, other, func() bool { return false }, func() bool { return answered || s.world.now > until })
+		if s.world.now > until {
+			s.broken("the re-INVITE of %v was not accepted; its last answer was %d", by, status)
+		}
+		if status != 200 {
+			s.pause(time.Second)
+		}
+	}
+}
+
+func (s *stage) hold(by, other *end, hold bool) {
+	s.reinvite(by, other, func(done func(int)) { by.Hold(hold, done) })
+}
+
+// stayHeld checks that a hold lasts, through whatever happens meanwhile.
+func (s *stage) stayHeld(by, other *end) {
+	until := s.world.now + talkTime
+	s.keep(by, other, func() bool { return false }, func() bool {
+		if by.TwoWay() {
+			s.broken("%v was taken off hold", by)
+		}
+		return s.world.now > until
+	})
+}
+
+// hangUp ends a call, and the judge sees to it that the other end is cleared.
+func (s *stage) hangUp(e, other *end) {
+	e.HangUp(trace.HungUp)
+	s.await(runLimit, other.Over)
+}
+
+// tidy hangs up what an unfinished story has left of answered calls, as people would. A callee whose caller
+// never got the answer, and a phone that rings, are for the cluster to clear.
+func (s *stage) tidy() {
+	for _, e := range s.world.street.ends {
+		if e.party.stage != s {
+			continue
+		}
+		if e.Caller {
+			e.Cancel()
+		}
+		if e.Up() && (e.Caller || s.stranded) {
+			e.HangUp(trace.HungUp)
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+)
+
+const (
+	storeRetry = 50 * time.Millisecond
+	// lateCommit is the longest that a request or its answer is on the way. It is several leases.
+	lateCommit = 600 * time.Millisecond
+)
+
+// replicas is the store as its clients see it: one state, which serves while a majority of members can talk
+// and no election is under way.
+type replicas struct {
+	world   *world
+	core    memory.Core
+	view    *cluster.View // Always current.
+	leader  *node
+	stalled time.Duration // Until when an election lasts.
+	mirrors []*mirror
+}
+
+func (r *replicas) hasMajority() bool {
+	sound := 0
+	for _, member := range r.view.Members.List {
+		if r.world.nodeAt(member.Endpoint.Addr()).sound() {
+			sound++
+		}
+	}
+	return 2*sound > len(r.view.Members.List)
+}
+
+func (r *replicas) serves(client *node) bool {
+	w := r.world
+	if !r.hasMajority() {
+		return false
+	}
+	for r.leader == nil || !r.leader.sound() {
+		r.leader = w.nodeAt(r.view.Members.List[w.rand.IntN(len(r.view.Members.List))].Endpoint.Addr())
+		r.elect()
+	}
+	return w.now >= r.stalled && !client.cut()
+}
+
+func (r *replicas) elect() {
+	r.stalled = r.world.now + r.world.between(20*time.Millisecond, 300*time.Millisecond)
+}
+
+// when calls f once the store serves the client. A client that has died meanwhile has stopped retrying.
+func (r *replicas) when(client *node, caller *thread, f func()) {
+	if r.serves(client) {
+		f()
+		return
+	}
+	caller.later(storeRetry, func() { r.when(client, caller, f) })
+}
+
+// apply commits a write that no incarnation's fence applies to.
+func (r *replicas) apply(txn store.Txn) store.Result {
+	defer r.spread()
+	return r.core.Apply(txn)
+}
+
+func (r *replicas) spread() {
+	changes := r.core.Changes(cluster.Prefix, r.view.Rev)
+	if len(changes) == 0 {
+		return
+	}
+	r.view = r.advance(r.view)
+	r.mirrors = slices.DeleteFunc(r.mirrors, func(m *mirror) bool { return m.thread.ended })
+	for _, m := range r.mirrors {
+		m.refresh()
+	}
+}
+
+func (r *replicas) advance(view *cluster.View) *cluster.View {
+	next, err := view.With(r.core.Rev(), r.core.Changes(cluster.Prefix, view.Rev))
+	if err != nil {
+		panic(err)
+	}
+	return next
+}
+
+// mirror delivers views in order, late, and with some left out.
+type mirror struct {
+	*replicas
+	node    *node
+	thread  *thread
+	apply   func(*cluster.View)
+	fetched store.Revision
+	busy    bool
+}
+
+func (r *replicas) mirror(client *node, on *thread, apply func(*cluster.View)) {
+	m := &mirror{replicas: r, node: client, thread: on, apply: apply}
+	r.mirrors = append(r.mirrors, m)
+	m.refresh()
+}
+
+func (m *mirror) refresh() {
+	if m.busy || m.fetched == m.view.Rev {
+		return
+	}
+	m.busy = true
+	m.when(m.node, m.thread, func() {
+		view := m.view
+		m.thread.later(m.world.delay(m.world.plan.Lease), func() {
+			m.fetched, m.busy = view.Rev, false
+			m.apply(view)
+			m.refresh()
+		})
+	})
+}
+
+// session is a store.Session. Urgent writes, other writes and reads overtake one another freely.
+type session struct {
+	*incarnation
+	lanes [3]lane
+}
+
+type lane struct {
+	waiting []request
+	busy    bool
+}
+
+type request struct {
+	txn  store.Txn
+	done func(store.Result)
+}
+
+func (s *session) Submit(txn store.Txn, done func(store.Result)) {
+	l := &s.lanes[0]
+	if len(txn.Then) == 0 {
+		l = &s.lanes[1]
+	} else if txn.Urgent {
+		l = &s.lanes[2]
+	}
+	forCall := slices.ContainsFunc(txn.Then, func(op store.Op) bool { return strings.HasPrefix(op.Key, cluster.OwnedPrefix) })
+	s.act(forCall, func() {
+		l.waiting = append(l.waiting, request{txn, done})
+		s.flush(l)
+	})
+}
+
+// flush sends a batch, which commits even if its sender has died or frozen since.
+func (s *session) flush(l *lane) {
+	if l.busy || len(l.waiting) == 0 {
+		return
+	}
+	w, batch := s.world, l.waiting
+	l.waiting, l.busy = nil, true
+	w.after(w.delay(lateCommit), func() {
+		w.store.when(s.node, s.loop, func() {
+			results := make([]store.Result, len(batch))
+			for i, r := range batch {
+				results[i] = s.commit(r.txn)
+			}
+			w.store.spread()
+			s.loop.later(w.delay(lateCommit), func() {
+				for i, r := range batch {
+					r.done(results[i])
+				}
+				l.busy = false
+				s.flush(l)
+			})
+		})
+	})
+}
+
+func (s *session) commit(txn store.Txn) store.Result {
+	w := s.world
+	result := w.store.core.ApplyAs(s.self.Incarnation, txn)
+	if len(txn.Then) > 0 {
+		fmt.Fprint(w.digest, w.now, txn.Then[0].Key)
+		if !strings.HasPrefix(txn.Then[0].Key, "alive/") {
+			w.note("%s writes %s and %d more: ok=%v %v", s.incarnation, txn.Then[0].Key, len(txn.Then)-1, result.OK, result.Err)
+		}
+		if result.OK {
+			w.judge.written(s.incarnation, txn.Then)
+		}
+	}
+	return result
+}

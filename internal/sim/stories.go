@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"stayline/internal/lab/trace"
+)
+
+// Stories lists the kinds of call.
+func Stories() []string { return slices.Sorted(maps.Keys(stories)) }
+
+var stories = map[string]func(*stage){
+	"internal": func(s *stage) { s.hangUp(s.call(s.alice, bob, s.bob)) },
+	"inbound":  func(s *stage) { s.hangUp(s.call(s.carrier, alice, s.alice)) },
+	"outbound": func(s *stage) {
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		s.hangUp(callee, caller)
+	},
+	"forwarded": func(s *stage) { s.hangUp(s.call(s.carrier, away, s.carrier)) },
+	"late-offer": func(s *stage) {
+		s.alice.Quirks.LateOffer = true
+		s.hangUp(s.call(s.alice, bob, s.bob))
+	},
+	"encrypted": func(s *stage) {
+		s.alice.Party.SRTP = true
+		s.hangUp(s.call(s.alice, outside, s.carrier))
+	},
+	"both-hang-up": func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		callee.HangUp(trace.HungUp)
+		s.hangUp(caller, callee)
+	},
+	"cancelled": func(s *stage) {
+		caller := s.dial(s.alice, bob)
+		s.mustRing(caller, s.bob)
+		caller.Cancel()
+	},
+	"cancel-crosses-answer": func(s *stage) {
+		caller := s.dial(s.alice, bob)
+		s.mustRing(caller, s.bob).Answer()
+		caller.Cancel()
+	},
+	"busy": func(s *stage) {
+		caller := s.dial(s.carrier, alice)
+		s.mustRing(caller, s.alice).Reject(486)
+		s.hope(s.await(patience, caller.Over) && caller.Status == 486, "the caller hears busy")
+	},
+	"ring-group":        ringGroup,
+	"hunt-group":        huntGroup,
+	"hold":              hold,
+	"glare":             glare,
+	"blind-transfer":    func(s *stage) { blindTransfer(s, (*end).Answer) },
+	"failed-transfer":   func(s *stage) { blindTransfer(s, func(e *end) { e.Reject(486) }) },
+	"attended-transfer": attendedTransfer,
+}
+
+// ringGroup has two phones answer at once.
+func ringGroup(s *stage) {
+	caller := s.dial(s.carrier, group)
+	first, second := s.mustRing(caller, s.bob), s.mustRing(caller, s.carol)
+	s.hope(first.Ringing(), "both ring")
+	first.Answer()
+	second.Answer()
+	s.connected(caller)
+	if !s.await(patience, func() bool { return first.Over() || second.Over() }) {
+		s.broken("two phones of a group both kept the call")
+	}
+	if first.Over() {
+		first = second
+	}
+	s.talk(caller, first)
+	s.hangUp(first, caller)
+}
+
+func huntGroup(s *stage) {
+	caller := s.dial(s.alice, hunt)
+	callee := s.mustRing(caller, s.carol)
+	callee.Answer()
+	s.connected(caller)
+	s.talk(caller, callee)
+	s.hangUp(caller, callee)
+}
+
+func hold(s *stage) {
+	caller, callee := s.call(s.carrier, alice, s.alice)
+	s.hold(callee, caller, true)
+	s.stayHeld(callee, caller)
+	s.hold(callee, caller, false)
+	s.talk(caller, callee)
+	s.hangUp(callee, caller)
+}
+
+// glare has both ends send a re-INVITE at once.
+func glare(s *stage) {
+	caller, callee := s.call(s.alice, bob, s.bob)
+	callee.Refresh(func(int) {})
+	s.reinvite(caller, callee, caller.Refresh)
+	s.talk(caller, callee)
+	s.hangUp(caller, callee)
+}
+
+// blindTransfer must leave the customer with one of the two phones, whatever happens.
+func blindTransfer(s *stage, react func(*end)) {
+	customer, transferor := s.call(s.carrier, alice, s.alice)
+	transferor.Refer(bob, nil)
+	target := s.ring(s.bob, func() bool { return transferor.notified != 0 || transferor.Over() })
+	if target != nil && target.Ringing() {
+		react(target)
+	}
+	if target != nil && target.Answered != 0 && s.transferred(transferor) {
+		transferor.HangUp(trace.Transferred)
+		s.talk(customer, target)
+		s.hangUp(target, customer)
+		return
+	}
+	s.talk(customer, transferor)
+	s.hope(target != nil && target.Status == 486, "the transfer is made")
+	s.hangUp(transferor, customer)
+}
+
+// attendedTransfer starts from two calls that have different owners.
+func attendedTransfer(s *stage) {
+	customer, transferor := s.call(s.carol, alice, s.alice)
+	s.hold(transferor, customer, true)
+	consulting, target := s.call(s.alice, bob, s.bob)
+	transferor.Refer(bob, consulting.Leg)
+	if s.transferred(transferor) {
+		transferor.HangUp(trace.Transferred)
+		s.talk(customer, target)
+		s.hangUp(target, customer)
+		s.await(patience, consulting.Over)
+		if !consulting.Over() {
+			s.broken("the replaced dialog was not ended")
+		}
+		return
+	}
+	s.talk(consulting, target)
+	s.hangUp(consulting, target)
+	s.hold(transferor, customer, false)
+	s.talk(customer, transferor)
+	s.hope(false, "the transfer is made")
+}
+
+// transferred waits for the result of a REFER. A hang-up by the cluster says that it worked.
+func (s *stage) transferred(transferor *end) bool {
+	if !s.await(patience, func() bool { return transferor.notified != 0 || transferor.Over() }) {
+		s.broken("%v never learnt the result of its transfer", transferor)
+	}
+	return transferor.notified == 200 || transferor.notified == 0
+}

@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/lab/endpoint/audio"
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+	"stayline/internal/sip"
+)
+
+// Each story has a tenant of its own, with a carrier and these extensions.
+const (
+	tenants = 3
+
+	alice, bob, carol = "100", "101", "102"
+	group             = "200" // Rings bob and carol at once.
+	hunt              = "201" // Rings bob for a second, then carol.
+	away              = "202" // Is forwarded to outside.
+	outside           = "+12125550199"
+	password          = "simulated"
+)
+
+func numberOf(tenant int, extension string) string {
+	return fmt.Sprintf("+1415555%d%s", tenant, extension)
+}
+
+func hostOf(tenant, index int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(10*tenant + index + 10)}), sipPort)
+}
+
+var provisioned = sync.OnceValue(func() directory.Directory {
+	var file directory.File
+	for t := range tenants {
+		name := fmt.Sprint("t", t)
+		tenant := directory.Tenant{
+			Name: name, Domain: name + ".example", CallerID: numberOf(t, alice),
+			Phones: []directory.Phone{
+				{Extension: alice, Password: password}, {Extension: bob, Password: password}, {Extension: carol, Password: password},
+				{Extension: away, Password: password, Forward: &directory.Forward{Always: outside}},
+			},
+			Groups: []directory.Group{
+				{Extension: group, Members: []directory.Destination{bob, carol}},
+				{Extension: hunt, Members: []directory.Destination{bob, carol}, InOrder: true, RingSeconds: 1},
+			},
+		}
+		for _, extension := range []string{alice, group, away} {
+			tenant.Numbers = append(tenant.Numbers, directory.Number{Number: numberOf(t, extension), Destination: directory.Destination(extension)})
+		}
+		file.Tenants = append(file.Tenants, tenant)
+		file.Trunks = append(file.Trunks, directory.Trunk{Name: name, Host: hostOf(t, 0).String(), Register: t == 0, Username: name, Password: password})
+		file.Routes = append(file.Routes, directory.Route{Prefix: "+1", Tenant: name, Trunks: []string{name}})
+	}
+	dir, err := directory.Build(file)
+	if err != nil {
+		panic(err)
+	}
+	return dir
+})
+
+// street is everything outside the cluster: the endpoints, and the network that leads to them.
+type street struct {
+	world   *world
+	agents  ua.World
+	parties map[netip.AddrPort]*party
+	ends    []*end
+	stages  []*stage
+	stops   []func()
+	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
+	lost map[string]bool
+}
+
+// party is a phone or a carrier, and its one ua.Flow.
+type party struct {
+	ua.Agent
+	stage           *stage
+	address, server netip.AddrPort
+	registration    *ua.Registration // Nil for a carrier.
+	offered         []*end           // Incoming calls that the story has not taken up.
+	rtt             time.Duration
+}
+
+// end is one dialog of a party.
+type end struct {
+	*ua.Leg
+	party    *party
+	anchor   netip.AddrPort
+	notified int
+}
+
+func (*end) Changed()              {}
+func (*end) Ended()                {}
+func (*end) Prompted() bool        { return true }
+func (e *end) Notified(status int) { e.notified = status }
+
+func (e *end) String() string { return e.party.User + "@" + e.party.Domain }
+
+func (s *street) open(w *world) {
+	*s = street{world: w, parties: map[netip.AddrPort]*party{}, lost: map[string]bool{}}
+	s.agents = ua.World{Loop: w.newThread(), Random: w.newRand(), Audio: audio.Offline(), Log: s.log, Virtual: true}
+	for t := range tenants {
+		st := &stage{world: w, tenant: t}
+		st.carrier = s.newParty(st, 0, "carrier")
+		if t < len(w.plan.Calls) {
+			st.alice, st.bob, st.carol = s.newParty(st, 1, alice), s.newParty(st, 2, bob), s.newParty(st, 3, carol)
+			s.stages = append(s.stages, st)
+		}
+	}
+	s.play(s.prepare)
+}
+
+func (s *street) close() {
+	for _, stop := range s.stops {
+		stop()
+	}
+}
+
+func (s *street) newParty(st *stage, index int, user string) *party {
+	w := s.world
+	p := &party{stage: st, address: hostOf(st.tenant, index), rtt: w.between(2*time.Millisecond, 40*time.Millisecond)}
+	p.server = netip.AddrPortFrom(pick(w.rand, w.nodes[index%w.plan.Servers].own...).IP, sipPort)
+	if w.mishap(0.5) {
+		p.server = netip.AddrPortFrom(pick(w.rand, pick(w.rand, w.nodes[:w.plan.Servers]...).own...).IP, sipPort)
+	}
+	host := audio.NewHost(p.address.Addr())
+	p.Agent = ua.Agent{
+		World: &s.agents, Party: trace.Party{Trunk: -1}, User: user, Domain: fmt.Sprintf("t%d.example", st.tenant), Password: password,
+		Flows: []ua.Flow{p}, AudioHost: func() *audio.Host { return host },
+		Quirks: scenario.Quirks{
+			SlowReinvite: w.mishap(0.2), LateOffer: w.mishap(0.2), ObeysStaleCSeq: w.mishap(0.5),
+			OutboundProxyOnly: !w.plan.Fixed && w.mishap(0.3),
+		},
+		Incoming: func(leg *ua.Leg) {
+			e := &end{Leg: leg, party: p}
+			s.ends, p.offered = append(s.ends, e), append(p.offered, e)
+			leg.Accept(ua.Use{User: e}, index == 0) // A carrier sends early media.
+		},
+	}
+	if index == 0 {
+		p.Party.Trunk = st.tenant
+	} else {
+		p.registration = p.NewRegistration(0, time.Hour)
+	}
+	s.parties[p.address] = p
+	return p
+}
+
+// play runs a script, which yields whenever it has to wait.
+func (s *street) play(script iter.Seq[struct{}]) {
+	next, stop := iter.Pull(script)
+	s.stops = append(s.stops, stop)
+	var resume func()
+	resume = func() {
+		if _, more := next(); more {
+			s.world.after(packetTime, resume)
+		}
+	}
+	s.world.after(0, resume)
+}
+
+// prepare waits for the cluster, registers the phones, and starts the stories and the faults.
+func (s *street) prepare(yield func(struct{}) bool) {
+	w := s.world
+	await := func(ready func() bool) bool {
+		for !ready() {
+			if !yield(struct{}{}) {
+				return false
+			}
+		}
+		return true
+	}
+	if !await(w.ready) {
+		return
+	}
+	var phones []*party
+	for _, st := range s.stages {
+		phones = append(phones, st.alice, st.bob, st.carol)
+	}
+	for _, phone := range phones {
+		phone.registration.Register(trace.Retry)
+	}
+	if !await(func() bool {
+		return !slices.ContainsFunc(phones, func(p *party) bool { return p.registration.Until.IsZero() })
+	}) {
+		return
+	}
+	w.note("the calls begin")
+	w.faults.begin(w)
+	for i, st := range s.stages {
+		s.play(st.script(stories[w.plan.Calls[i]]))
+	}
+}
+
+// ready says that every address is served and every trunk is up.
+func (w *world) ready() bool {
+	for _, n := range w.nodes[:w.plan.Servers] {
+		if n.current == nil || slices.ContainsFunc(n.own, func(a cluster.Address) bool { return w.routes[a.IP] == nil }) {
+			return false
+		}
+		for _, trunk := range provisioned().Trunks() {
+			if len(n.current.trunks.Flows(trunk.Name)) == 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *street) log(event trace.Event) {
+	switch {
+	case event.Path != nil:
+		s.ends[slices.IndexFunc(s.ends, func(e *end) bool { return e.ID == event.Path.End })].anchor = event.Path.Anchor
+	case event.DialogError != nil && event.DialogError.Kind != "cseq": // The judge checks CSeq before the network reorders.
+		s.world.fail("an end saw a wrong %s: %s", event.DialogError.Kind, event.DialogError.Detail)
+	}
+}
+
+// senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.
+func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
+	for _, e := range s.ends {
+		if e.anchor == anchor && e.TwoWay() {
+			return e.Stream.Local(), true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+// cross takes a datagram between a party and the cluster, in either direction.
+func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) {
+	w := s.world
+	lost := w.mishap(0.04) && !s.lost[string(data)]
+	fmt.Fprint(w.digest, w.now, len(data))
+	if w.trace != nil {
+		w.note("%s@%s %s %v lost=%v %s", p.User, p.Domain, direction, at.Addr(), lost, summary(data))
+	}
+	if lost {
+		s.lost[string(data)] = true
+		return
+	}
+	w.after(p.rtt/2+w.delay(100*time.Millisecond), deliver)
+	if w.mishap(0.02) {
+		w.after(w.between(p.rtt, time.Second), deliver)
+	}
+}
+
+func summary(data []byte) (text string) {
+	for i, line := range bytes.Split(data, []byte("\r\n")) {
+		for _, start := range []string{"CSeq", "Call-ID", "o=", "c=", "m=", "a=sendonly", "a=recvonly", "SIP/2.0 "} {
+			if i == 0 || bytes.HasPrefix(line, []byte(start)) {
+				text += " | " + string(line)
+				break
+			}
+		}
+	}
+	return text
+}
+
+// carry takes a server's packet to its endpoint.
+func (s *street) carry(packet sip.Packet) {
+	p, from := s.parties[packet.Flow.Remote], packet.Flow.Local
+	if p == nil {
+		s.world.fail("a message went to %v, where nobody is", packet.Flow.Remote)
+		return
+	}
+	s.cross(p, packet.Data, "<-", from, func() {
+		message, err := ua.Parse(packet.Data, from, p)
+		switch {
+		case err != nil:
+			s.world.fail("a server's message does not parse: %v", err)
+		case message.Method == "REGISTER" && message.Status == 0:
+			p.server = from
+			p.Send(ua.Response(message, 200, "registrar", "", "Contact: "+message.Header("Contact")), from)
+		default:
+			p.Handle(message)
+		}
+	})
+}
+
+func (p *party) Send(data []byte, to netip.AddrPort) {
+	w := p.stage.world
+	w.street.cross(p, data, "->", to, func() {
+		in := w.routes[to.Addr()]
+		if w.plan.Fixed && (in == nil || !in.loop.running() || !in.open() || !in.held[to.Addr()]) {
+			p.stage.strand(data)
+		}
+		if in != nil {
+			in.loop.do(func() { in.receive(data, sip.Flow{Local: to, Remote: p.address}) })
+		}
+	})
+}
+
+func (*party) Transport() scenario.Transport { return scenario.UDP }
+func (p *party) SentBy() netip.AddrPort      { return p.address }
+func (p *party) Server() netip.AddrPort      { return p.server }
+func (*party) Up() bool                      { return true }

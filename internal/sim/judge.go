@@ -36,6 +36,7 @@ type judge struct {
 
 type dialog struct {
 	highest  uint32
+	ended    bool // By a BYE, after which a number harms nobody.
 	branches map[uint32]string
 }
 
@@ -101,12 +102,14 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	}
 	branch, repeated := d.branches[m.Sequence]
 	switch {
+	case d.ended:
 	case repeated && branch != m.Branch:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case !repeated && m.Sequence>>16 < d.highest>>16:
 		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
 	d.branches[m.Sequence], d.highest = m.Branch, max(d.highest, m.Sequence)
+	d.ended = d.ended || m.Method == "BYE"
 }
 
 func (j *judge) written(by *incarnation, ops []store.Op) {

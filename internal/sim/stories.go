@@ -23,7 +23,7 @@ var stories = map[string]func(*stage){
 		s.hangUp(s.call(s.alice, bob, s.bob))
 	},
 	"encrypted": func(s *stage) {
-		s.alice.Party.SRTP = true
+		s.alice.Party.SRTP, s.alice.Quirks.LateOffer = true, false
 		s.hangUp(s.call(s.alice, outside, s.carrier))
 	},
 	"both-hang-up": func(s *stage) {
@@ -63,14 +63,21 @@ func ringGroup(s *stage) {
 	first.Answer()
 	second.Answer()
 	s.connected(caller)
-	if !s.await(patience, func() bool { return first.Over() || second.Over() }) {
-		s.broken("two phones of a group both kept the call")
+	callee := s.survivor(first, second)
+	s.talk(caller, callee)
+	s.hangUp(callee, caller)
+}
+
+// survivor returns the one of several callees that keeps the call.
+func (s *stage) survivor(callees ...*end) *end {
+	s.await(patience, func() bool {
+		callees = slices.DeleteFunc(callees, (*end).Over)
+		return len(callees) <= 1
+	})
+	if len(callees) != 1 {
+		s.broken("a saved call was left with %d callees", len(callees))
 	}
-	if first.Over() {
-		first = second
-	}
-	s.talk(caller, first)
-	s.hangUp(first, caller)
+	return callees[0]
 }
 
 func huntGroup(s *stage) {
@@ -104,18 +111,22 @@ func glare(s *stage) {
 func blindTransfer(s *stage, react func(*end)) {
 	customer, transferor := s.call(s.carrier, alice, s.alice)
 	transferor.Refer(bob, nil)
-	target := s.ring(s.bob, func() bool { return transferor.notified != 0 || transferor.Over() })
-	if target != nil && target.Ringing() {
-		react(target)
+	concluded := func() bool { return transferor.notified != 0 || transferor.Over() }
+	var rung []*end // The target may ring again when a fixed address is lost.
+	for e := s.ring(s.bob, concluded); e != nil; e = s.ring(s.bob, concluded) {
+		if rung = append(rung, e); e.Ringing() {
+			react(e)
+		}
 	}
-	if target != nil && target.Answered != 0 && s.transferred(transferor) {
+	if s.transferred(transferor) {
+		target := s.survivor(rung...)
 		transferor.HangUp(trace.Transferred)
 		s.talk(customer, target)
 		s.hangUp(target, customer)
 		return
 	}
 	s.talk(customer, transferor)
-	s.hope(target != nil && target.Status == 486, "the transfer is made")
+	s.hope(slices.ContainsFunc(rung, func(e *end) bool { return e.Status == 486 }), "the transfer is made")
 	s.hangUp(transferor, customer)
 }
 

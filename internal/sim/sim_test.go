@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,11 @@ var (
 	seedCount = flag.Uint64("seeds", 2000, "the number of seeds of TestSeeds")
 	traced    = flag.Bool("story", false, "print everything that happens; for one seed or one step")
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(2000) // Little stays alive, so by default a third of the time goes to the collector.
+	m.Run()
+}
 
 func play(plan Plan) Outcome {
 	var trace io.Writer

@@ -15,9 +15,10 @@ import (
 // FaultKind is what goes wrong.
 type FaultKind string
 
-// The kinds of fault. The first seven strike one node.
+// The kinds of fault. The first eight strike one node.
 const (
-	Crash        FaultKind = "crash" // It restarts after For, or never if that is zero.
+	Crash        FaultKind = "crash"      // It restarts after For, or never if that is zero.
+	LateWords    FaultKind = "late words" // It crashes and restarts, and what it last sent to other servers arrives after For.
 	Freeze       FaultKind = "freeze"
 	Stall        FaultKind = "stall" // Only the server's loop stops; it keeps its lease.
 	Partition    FaultKind = "partition"
@@ -53,7 +54,7 @@ func Draw(seed uint64) Plan {
 	for range 1 + r.IntN(4) {
 		l := plan.Lease
 		fault := Fault{
-			Kind: pick(r, Crash, Crash, Crash, Freeze, Freeze, Freeze, Stall, Partition, Deafness, Muteness, Drain, Drain,
+			Kind: pick(r, Crash, Crash, Crash, LateWords, Freeze, Freeze, Freeze, Stall, Partition, Deafness, Muteness, Drain, Drain,
 				Election, MemberChange, MemberChange, NoMajority, Blackout),
 			For: pick(r, l/4, l*9/10, l, l*11/10, 2*l, time.Second, 2*time.Second, 2*time.Second),
 		}
@@ -119,6 +120,10 @@ func (f *faults) strike(fault Fault, n *node) {
 		if n.crash(); fault.For > 0 {
 			f.repair(fault.For, n.restart)
 		}
+	case LateWords:
+		n.crash()
+		n.lagUntil = w.now + fault.For
+		f.repair(fault.For, n.restart)
 	case Freeze:
 		f.freeze(fault.For, n.threads()...)
 	case Stall:

@@ -54,7 +54,9 @@ type incarnation struct {
 	trunks    *trunk.Manager
 	relay     *relay
 	held      map[netip.Addr]bool
-	links     map[ident.Incarnation]*link
+	// obeying is the owner whose order the loop is handling, if any.
+	obeying ident.Incarnation
+	links   map[ident.Incarnation]*link
 }
 
 func (in *incarnation) String() string {
@@ -198,6 +200,7 @@ func (in *incarnation) announce(ip netip.Addr) {
 }
 
 func (in *incarnation) send(packet sip.Packet) {
+	in.world.judge.obeyed(in)
 	in.act(packet.Call != "", func() {
 		if in.held[packet.Flow.Local.Addr()] && in.open() {
 			in.world.judge.sent(in, packet)
@@ -254,16 +257,24 @@ func (l *link) transmit() {
 	default:
 		sent := len(l.queue)
 		w.after(w.delay(lateCommit), func() {
-			for _, data := range l.queue[:sent] {
-				message, err := codec.Decode[peer.Message](data)
-				if err != nil {
-					panic(err)
-				}
-				l.to.loop.Post(func() { l.to.server.FromPeer(l.from.self.Incarnation, message) })
-			}
+			arrived := l.queue[:sent]
+			w.after(l.from.node.lagUntil-w.now, func() { l.deliver(arrived) })
 			if l.queue = l.queue[sent:]; len(l.queue) > 0 {
 				l.transmit()
 			}
+		})
+	}
+}
+
+func (l *link) deliver(messages [][]byte) {
+	for _, data := range messages {
+		message, to := decode[peer.Message](data), l.to
+		to.loop.Post(func() {
+			if message.ToHolder != nil {
+				to.obeying = message.ToHolder.Owner
+			}
+			to.server.FromPeer(l.from.self.Incarnation, message)
+			to.obeying = 0
 		})
 	}
 }

@@ -83,6 +83,13 @@ func (j *judge) acted(in *incarnation) {
 	}
 }
 
+// obeyed checks a holder that sends or installs something.
+func (j *judge) obeyed(in *incarnation) {
+	if in.obeying != 0 && in.view.Fenced(in.obeying) {
+		j.world.fail("%v obeys incarnation %d, which it knows to be fenced", in, in.obeying)
+	}
+}
+
 // sent checks that an end never gets a request of an earlier epoch after one of a later, nor one number twice.
 func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	w := j.world

@@ -38,6 +38,7 @@ type node struct {
 
 	deaf, mute int // The number of partitions in force, each way.
 	cutAt      time.Duration
+	lagUntil   time.Duration // Until when the network holds what it has sent to other servers.
 }
 
 // found makes the nodes, with one more grantor than there are members, and starts them.
@@ -99,9 +100,10 @@ func (n *node) start() {
 	}
 }
 
+// threads puts the server's loop first, so that after a freeze it runs before anything learns of a fence.
 func (n *node) threads() []*thread {
 	if in := n.current; in != nil {
-		return []*thread{n.main, in.renewer, in.loop}
+		return []*thread{in.loop, in.renewer, n.main}
 	}
 	return []*thread{n.main}
 }

@@ -69,6 +69,7 @@ func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 }
 
 func (r *relay) Install(spec media.Spec) error {
+	r.in.world.judge.obeyed(r.in)
 	r.in.act(true, func() {})
 	a := r.anchors[spec.Anchor]
 	switch {

@@ -59,7 +59,7 @@ func TestSeeds(t *testing.T) {
 // TestEveryStep strikes whichever server is about to act, owner or holder, before each step of each story.
 func TestEveryStep(t *testing.T) {
 	for _, story := range Stories() {
-		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}} {
+		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: LateWords, For: time.Second}, {Kind: Drain, For: time.Second}} {
 			t.Run(story+"/"+string(fault.Kind), func(t *testing.T) {
 				t.Parallel()
 				plan := Plan{Servers: 3, Lease: lease.Default, Calls: []string{story}}

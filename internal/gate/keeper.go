@@ -133,6 +133,18 @@ func (k *Keeper) Unguard(ip netip.Addr) error {
 // not even from a sender that has just seen the gate open; otherwise that is so only after the deadline.
 func (k *Keeper) Close() error { return k.close() }
 
+// Key names a gate to another process.
+type Key uint32
+
+// Key returns what Bar needs.
+func (k *Keeper) Key() Key { return Key(k.mark) }
+
+// Bar shuts another process's gate in the kernel, whatever that process does next, for longer than any lease.
+// It leaves its netlink socket open, since closing that waits for the kernel; it is for a process about to exit.
+func Bar(key Key) error {
+	return (&kernel{ruleset: newRuleset(), mark: markBytes(uint32(key))}).bar()
+}
+
 func (k *Keeper) shut() error {
 	k.closed.Store(true)
 	if k.kernel == nil {
@@ -140,7 +152,7 @@ func (k *Keeper) shut() error {
 	}
 	close(k.stop)
 	k.done.Wait()
-	return k.withKernel(k.kernel.revoke)
+	return k.withKernel(k.kernel.bar)
 }
 
 func (k *Keeper) withKernel(f func() error) error {

@@ -108,6 +108,18 @@ func TestKernelStopsASenderThatDoesNotAsk(t *testing.T) {
 	ours.expect(false, "the old incarnation beside the next")
 }
 
+func TestBarOutweighsTheOwnersExtensions(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	k, other := newKeeper(t), newKeeper(t)
+	nettest.Must(t, Bar(k.Key()))
+	openFor(k, long)
+	openFor(other, long)
+	marked(t, k).expect(false, "barred")
+	marked(t, other).expect(true, "another incarnation")
+}
+
 func TestRefreshesLoseNoPacket(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return

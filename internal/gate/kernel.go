@@ -20,7 +20,9 @@ const (
 	// slotLinger keeps a slot well past its time, since the kernel's ticks may lag; its timeout only clears it away.
 	slotLinger = time.Second
 	// furthest bounds how far ahead slots are added, which keeps them within one netlink attribute.
-	furthest      = 3 * time.Second
+	furthest = 3 * time.Second
+	// barredFor outlasts every grant that a barred incarnation may still have.
+	barredFor     = time.Minute
 	answerTimeout = 5 * time.Second
 )
 
@@ -139,8 +141,11 @@ func (k *kernel) allow(wall time.Duration, now clock.Boot, span time.Duration) e
 	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: k.mark, Timeout: max(span, shortestTimeout)}))
 }
 
-func (k *kernel) revoke() error {
-	return k.change(func() error { return k.remove(k.leased, nftables.SetElement{Key: k.mark}) })
+// bar outweighs any extension, even by a process that does not know of it.
+func (k *kernel) bar() error {
+	return k.commit(func() error {
+		return k.conn.SetAddElements(k.barred, []nftables.SetElement{{Key: k.mark, Timeout: barredFor}})
+	})
 }
 
 func (k *kernel) guard(ip netip.Addr, mark []byte) error {
@@ -156,7 +161,7 @@ func (k *kernel) unguard(ip netip.Addr) error {
 	return k.change(func() error { return k.forget(ip) })
 }
 
-// forget looks before it deletes: the entry may have another mark, and then cannot be added again as remove does.
+// forget looks before it deletes: the entry may have another mark, and then cannot be added first as replace does.
 func (k *kernel) forget(ip netip.Addr) error {
 	elements, err := k.conn.GetSetElements(k.addresses)
 	if err != nil || !slices.ContainsFunc(elements, func(e nftables.SetElement) bool { return slices.Equal(e.Key, ip.AsSlice()) }) {
@@ -165,18 +170,14 @@ func (k *kernel) forget(ip netip.Addr) error {
 	return k.conn.SetDeleteElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice()}})
 }
 
-// remove adds first, since deleting what is absent would fail the whole transaction.
-func (k *kernel) remove(set *nftables.Set, elements ...nftables.SetElement) error {
+// replace starts the elements' timeouts again, which adding alone does only since Linux 6.12.
+// It adds before it deletes, since deleting what is absent would fail the whole transaction.
+func (k *kernel) replace(set *nftables.Set, elements ...nftables.SetElement) error {
 	keys := make([]nftables.SetElement, len(elements))
 	for i, element := range elements {
 		keys[i].Key = element.Key
 	}
-	return errors.Join(k.conn.SetAddElements(set, elements), k.conn.SetDeleteElements(set, keys))
-}
-
-// replace starts the elements' timeouts again, which adding alone does only since Linux 6.12.
-func (k *kernel) replace(set *nftables.Set, elements ...nftables.SetElement) error {
-	return errors.Join(k.remove(set, elements...), k.conn.SetAddElements(set, elements))
+	return errors.Join(k.conn.SetAddElements(set, elements), k.conn.SetDeleteElements(set, keys), k.conn.SetAddElements(set, elements))
 }
 
 // change commits, and makes the table again if that fails: reloading a firewall often flushes every table.

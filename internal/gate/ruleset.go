@@ -16,7 +16,8 @@ import (
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
-//	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased, accept
+//	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
+//	                        and not in @barred, accept
 //	                      drop
 //
 // Two conditions are needed because each can fail alone. A slot is absolute, so a process that freezes just
@@ -42,19 +43,23 @@ const (
 
 // ruleset names the table's parts. The library writes to them, so each connection has its own.
 type ruleset struct {
-	table                    *nftables.Table
-	slots, leased, addresses *nftables.Set
+	table                            *nftables.Table
+	slots, leased, barred, addresses *nftables.Set
 }
 
 func newRuleset() ruleset {
 	table := &nftables.Table{Name: "stayline", Family: nftables.TableFamilyNetdev}
+	marks := func(name string) *nftables.Set {
+		return &nftables.Set{Table: table, Name: name, HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian}
+	}
 	return ruleset{
 		table: table,
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
 			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
 		},
-		leased:    &nftables.Set{Table: table, Name: "leased", HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian},
+		leased:    marks("leased"),
+		barred:    marks("barred"),
 		addresses: &nftables.Set{Table: table, Name: "addresses", IsMap: true, KeyType: nftables.TypeIPAddr, DataType: nftables.TypeMark},
 	}
 }
@@ -62,7 +67,7 @@ func newRuleset() ruleset {
 // install queues everything that makes the table. It leaves the elements of other nodes as they are.
 func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	conn.AddTable(r.table)
-	for _, set := range []*nftables.Set{r.slots, r.leased, r.addresses} {
+	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.addresses} {
 		if err := conn.AddSet(set, nil); err != nil {
 			return err
 		}
@@ -74,6 +79,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 		[]expr.Any{
 			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
 			&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},
+			&expr.Lookup{SourceRegister: register, SetName: r.barred.Name, SetID: r.barred.ID, Invert: true},
 			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
 			&expr.Meta{Key: metaTime, Register: nextRegister},
 			&expr.Bitwise{

@@ -145,7 +145,8 @@ func TestSurrenderSparesTheWait(t *testing.T) {
 	b := newBench(t, 4, 3, Default)
 	leaver := b.machines[3]
 	leaver.until = 0
-	leaver.held(leaver.holder.Surrender(b.now))
+	leaver.held(HolderEffects{Send: leaver.holder.Surrender()})
+	b.freeze(true, 3)
 	b.expectQuiet(overhead, 0, 3)
 }
 

@@ -95,7 +95,7 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 	}
 	var granted time.Duration
 	if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
-		if r.Sent <= g.last.Sent || g.last.Surrendered {
+		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
 			return GrantorEffects{}
 		}
 		g.hear(now, from, r)

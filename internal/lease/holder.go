@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,13 @@ type HolderConfig struct {
 	// CloseGate, if set, closes the gate for good when the holder stops. If it succeeds the holder surrenders
 	// the lease, and a takeover need not wait for it to run out.
 	CloseGate func() error
-	Log       *slog.Logger
+	// Bequeath, if set, is given the datagrams that surrender the lease, whenever they change.
+	Bequeath func(Will)
+	Log      *slog.Logger
 }
+
+// Will is a datagram for each grantor, which another process may send once it has closed the gate for good.
+type Will map[netip.AddrPort][]byte
 
 // Holder keeps one incarnation's lease. Its methods may be called from any goroutine.
 type Holder struct {
@@ -38,6 +44,7 @@ type Holder struct {
 	view       atomic.Pointer[cluster.View] // The newest that the core has not seen.
 	asked      atomic.Bool
 	extendedAt clock.Boot
+	bequeathed []Addressed[Renewal]
 	done       chan struct{}
 }
 
@@ -88,11 +95,25 @@ func (h *Holder) serve(ctx context.Context) {
 		now := clock.BootNow()
 		h.carryOut(core.Tick(now))
 		leaseLength.Set(core.Lease(now).Seconds())
+		h.bequeath(core)
 		h.socket.wait(core.Deadline())
 	}
 	if h.config.CloseGate != nil && h.config.CloseGate() == nil {
-		h.socket.send(core.Surrender(clock.BootNow()).Send)
+		h.socket.send(core.Surrender())
 	}
+}
+
+func (h *Holder) bequeath(core *HolderCore) {
+	surrender := core.Surrender()
+	if h.config.Bequeath == nil || slices.Equal(surrender, h.bequeathed) {
+		return
+	}
+	h.bequeathed = surrender
+	will := Will{}
+	for _, m := range surrender {
+		will[m.To] = h.socket.seal(m.Message)
+	}
+	h.config.Bequeath(will)
 }
 
 func (h *Holder) carryOut(effects HolderEffects) {

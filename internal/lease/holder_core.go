@@ -2,6 +2,7 @@ package lease
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -39,11 +40,10 @@ type HolderCore struct {
 	view     *cluster.View
 	grantors []grantorState // One for each member of the view.
 
-	state       Kind       // The last verdict about itself; zero before the first.
-	until       clock.Boot // The incarnation may act before this.
-	renewed     clock.Boot // When the newest renewal that a majority granted was sent.
-	renewAt     clock.Boot
-	surrendered bool
+	state   Kind       // The last verdict about itself; zero before the first.
+	until   clock.Boot // The incarnation may act before this.
+	renewed clock.Boot // When the newest renewal that a majority granted was sent.
+	renewAt clock.Boot
 
 	stretched      time.Duration // The lease to ask for before stretchedUntil.
 	stretchedUntil clock.Boot
@@ -143,10 +143,16 @@ func (c *HolderCore) Tick(now clock.Boot) HolderEffects {
 // AskReplacement asks, for the next AskFor, that a server without trouble of its own fence this one.
 func (c *HolderCore) AskReplacement(now clock.Boot) { c.askedAt = now }
 
-// Surrender tells the grantors not to wait for the lease to run out. The gate must be closed for good already.
-func (c *HolderCore) Surrender(now clock.Boot) HolderEffects {
-	c.surrendered, c.state, c.renewAt = true, Fenced, now
-	return c.Tick(now)
+// Surrender returns the messages that tell the grantors not to wait for the lease to run out. They may be
+// sent at any later time, by anyone, once the gate is closed for good.
+func (c *HolderCore) Surrender() []Addressed[Renewal] {
+	var messages []Addressed[Renewal]
+	for _, g := range c.grantors {
+		messages = append(messages, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: Renewal{
+			Incarnation: c.self, HolderRun: c.run, GrantorRun: g.last.GrantorRun, Sent: math.MaxInt64, Base: c.base, Surrendered: true,
+		}})
+	}
+	return messages
 }
 
 func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
@@ -169,15 +175,15 @@ func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
 }
 
 func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffects) {
-	if c.state == Fenced && !c.surrendered {
+	if c.state == Fenced {
 		return
 	}
 	r := Renewal{
 		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
 		Base: c.base, Lease: c.Lease(now),
-		Holding: c.holding(), Asking: c.askedWithin(now, AskFor), Surrendered: c.surrendered,
+		Holding: c.holding(), Asking: c.askedWithin(now, AskFor),
 	}
-	if g.unanswered < deafAfter || c.surrendered {
+	if g.unanswered < deafAfter {
 		r.GrantorRun = g.last.GrantorRun
 	}
 	g.unanswered++

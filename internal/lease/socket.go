@@ -82,11 +82,15 @@ func sockaddr(a netip.AddrPort) *unix.SockaddrInet4 {
 
 func newRun() Run { return Run(rand.Uint64() | 1) }
 
+func (s *socket[In, Out]) seal(message Out) []byte {
+	body := codec.Encode(message)
+	return append(body, sum(s.out, body)...)
+}
+
 // send treats a failure as a lost packet.
 func (s *socket[In, Out]) send(messages []Addressed[Out]) {
 	for _, m := range messages {
-		body := codec.Encode(m.Message)
-		if !m.To.Addr().Is4() || unix.Sendto(s.fd, append(body, sum(s.out, body)...), 0, sockaddr(m.To)) != nil {
+		if !m.To.Addr().Is4() || unix.Sendto(s.fd, s.seal(m.Message), 0, sockaddr(m.To)) != nil {
 			droppedPackets.WithLabelValues("unsent").Inc()
 		}
 	}

@@ -112,7 +112,7 @@ func (in *incarnation) setView(view *cluster.View) {
 // leave closes the gate for good and surrenders the lease.
 func (in *incarnation) leave() {
 	in.until, in.loop.ended, in.renewer.ended = 0, true, true
-	in.renew(in.holder.Surrender(in.node.boot()))
+	in.renew(lease.HolderEffects{Send: in.holder.Surrender()})
 }
 
 func (in *incarnation) end() {

@@ -1,0 +1,124 @@
+package warden
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/gate"
+	"stayline/internal/lease"
+	"stayline/internal/nettest"
+)
+
+const (
+	serverVariable = "STAYLINE_TEST_SERVER"
+	testLease      = 400 * time.Millisecond
+)
+
+var loopback = netip.MustParseAddr("127.0.0.1")
+
+func TestMain(m *testing.M) {
+	if to := os.Getenv(serverVariable); to != "" {
+		if err := stubbornServer(netip.MustParseAddrPort(to)); err != nil {
+			panic(err)
+		}
+	}
+	m.Run()
+}
+
+// stubbornServer extends its gate and sends audio for ever, whatever its warden says.
+func stubbornServer(to netip.AddrPort) error {
+	keeper := gate.New(gate.Config{Log: slog.Default()})
+	w, err := Start(Config{Gate: keeper.Key(), From: loopback, Lease: testLease, OnSurrender: func() { fmt.Println("told") }, Log: slog.Default()})
+	if err != nil {
+		return err
+	}
+	w.Bequeath(lease.Will{to: []byte("surrender")})
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = keeper.Mark(fd) })
+	}}
+	conn, err := dialer.Dial("udp4", to.String())
+	if err != nil {
+		return err
+	}
+	for ; ; time.Sleep(testLease / 10) {
+		keeper.Extend(clock.BootNow().Add(lease.Max))
+		_, _ = conn.Write([]byte("audio"))
+	}
+}
+
+type scene struct {
+	*testing.T
+	server *exec.Cmd
+	says   *bufio.Reader
+	conn   *net.UDPConn
+}
+
+// newScene returns once the server has run for several leases without a surrender.
+func newScene(t *testing.T) scene {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice()})
+	nettest.Must(t, err)
+	server := exec.CommandContext(t.Context(), os.Args[0])
+	server.Env, server.Stderr = append(os.Environ(), serverVariable+"="+conn.LocalAddr().String()), os.Stderr
+	says, err := server.StdoutPipe()
+	nettest.Must(t, err)
+	nettest.Must(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	s := scene{t, server, bufio.NewReader(says), conn}
+	for range 30 {
+		if got := s.next(time.Minute); got != "audio" {
+			t.Fatalf("from a healthy server: %q", got)
+		}
+	}
+	return s
+}
+
+func (s scene) next(limit time.Duration) string {
+	nettest.Must(s, s.conn.SetReadDeadline(time.Now().Add(limit)))
+	buffer := make([]byte, 64)
+	n, _ := s.conn.Read(buffer)
+	return string(buffer[:max(n, 0)])
+}
+
+func (s scene) expectSurrender() {
+	for got := ""; got != "surrender"; {
+		if got = s.next(20 * time.Second); got == "" {
+			s.Fatal("no surrender")
+		}
+	}
+}
+
+func TestDeadServersLeaseIsSurrendered(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	s := newScene(t)
+	nettest.Must(t, s.server.Process.Kill())
+	s.expectSurrender()
+}
+
+func TestFrozenServerSendsNothingAfterTheSurrender(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	s := newScene(t)
+	nettest.Must(t, s.server.Process.Signal(syscall.SIGSTOP))
+	s.expectSurrender()
+	nettest.Must(t, s.server.Process.Signal(syscall.SIGCONT))
+	if said, err := s.says.ReadString('\n'); said != "told\n" {
+		t.Fatalf("the server said %q, %v", said, err)
+	}
+	for got := s.next(time.Second); got != ""; got = s.next(time.Second) {
+		if got == "audio" {
+			t.Fatal("audio after the surrender")
+		}
+	}
+}

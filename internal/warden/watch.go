@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,9 +21,9 @@ import (
 const (
 	programName = "stayline-warden"
 	// A server renews ten times a lease, so one that uses no processor time for stillLooks looks has missed
-	// three renewals. Looks are counted rather than time, so that a stall of the whole machine counts once.
+	// two renewals. Looks are counted rather than time, so that a stall of the whole machine counts once.
 	looksPerLease = 16
-	stillLooks    = 5
+	stillLooks    = 4
 	repeats       = 3
 	line          = 0 // The descriptor that leads to the server.
 )
@@ -72,7 +73,7 @@ func serve(server int) error {
 func watch(server int) (last orders, err error) {
 	buffer := make([]byte, 1<<16)
 	var used time.Duration
-	for still := 0; still < stillLooks || runnable(server); {
+	for still := 0; (still < stillLooks || runnable(server)) && !exiting(server); {
 		var timeout *unix.Timespec
 		if last.Lease > 0 {
 			timeout = new(unix.NsecToTimespec(int64(last.Lease / looksPerLease)))
@@ -113,10 +114,25 @@ func processorTime(pid int) time.Duration {
 // frozen, and has its whole lease in which to recover.
 func runnable(pid int) bool {
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid)) // The pattern is well formed.
-	for _, file := range files {
-		if stat, err := os.ReadFile(file); err == nil && bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R")) {
-			return true
-		}
+	return slices.ContainsFunc(files, func(file string) bool {
+		state, _ := threadState(file)
+		return state == 'R'
+	})
+}
+
+// exiting is true well before a killed process's descriptors close, which waits for its memory and packet rings.
+func exiting(pid int) bool {
+	const pfExiting = 4
+	_, flags := threadState(fmt.Sprintf("/proc/%d/task/%[1]d/stat", pid))
+	return flags&pfExiting != 0
+}
+
+// threadState reads two fields of a stat file (proc_pid_stat(5)). They are zero if the thread is gone.
+func threadState(file string) (state rune, flags uint) {
+	if stat, err := os.ReadFile(file); err == nil {
+		var skipped int
+		afterName := stat[bytes.LastIndexByte(stat, ')')+1:]
+		_, _ = fmt.Sscanf(string(afterName), " %c %d %d %d %d %d %d", &state, &skipped, &skipped, &skipped, &skipped, &skipped, &flags)
 	}
-	return false
+	return state, flags
 }

@@ -29,6 +29,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/transport"
 	"stayline/internal/trunk"
+	"stayline/internal/warden"
 )
 
 // incarnation is everything that lives and dies with one lease. Nothing of it is reused by the next.
@@ -133,9 +134,19 @@ func (in *incarnation) open(closers *[]func()) error {
 	}
 	*closers = append(*closers, in.transport.Close)
 
+	var bequeath func(lease.Will)
+	if in.gate.Unavailable() == nil {
+		second, err := warden.Start(warden.Config{Gate: in.gate.Key(), From: cfg.Endpoint.Addr(), Lease: cfg.Lease, OnSurrender: in.end, Log: in.log})
+		if err != nil {
+			in.log.Warn("running without a warden: the takeover of a dead process will wait for its lease", "reason", err)
+		} else {
+			bequeath, *closers = second.Bequeath, append(*closers, second.Close)
+		}
+	}
+
 	holder, err := lease.StartHolder(in.ctx, lease.HolderConfig{
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Lease: cfg.Lease,
-		Extend: in.gate.Extend, CloseGate: in.gate.Close, OnVerdict: in.onVerdict, Log: in.log,
+		Extend: in.gate.Extend, CloseGate: in.gate.Close, Bequeath: bequeath, OnVerdict: in.onVerdict, Log: in.log,
 	})
 	if err != nil {
 		return err

@@ -27,8 +27,9 @@ type judge struct {
 	quiet map[ident.Incarnation]bool
 	heads map[ident.CallID]cluster.Head
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
-	dialogs map[string]*dialog
-	records []records.Record
+	dialogs   map[string]*dialog
+	cancelled map[string]bool // By Call-ID.
+	records   []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	finished  bool
@@ -41,7 +42,10 @@ type dialog struct {
 }
 
 func (j *judge) open(w *world) {
-	*j = judge{world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{}, dialogs: map[string]*dialog{}}
+	*j = judge{
+		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
+		dialogs: map[string]*dialog{}, cancelled: map[string]bool{},
+	}
 	w.newThread().every(watchEvery, j.watch)
 }
 
@@ -95,6 +99,9 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	w := j.world
 	j.acted(in)
 	m, err := ua.Parse(packet.Data, packet.Flow.Local, nil)
+	if err == nil && m.Status == 0 && m.Method == "CANCEL" {
+		j.cancelled[m.SIPCallID] = true
+	}
 	if err != nil || m.Status != 0 || m.Method == "ACK" || m.Method == "CANCEL" || packet.Call == "" && m.Method != "REGISTER" {
 		return
 	}

@@ -218,10 +218,16 @@ func (w *world) ready() bool {
 func (s *street) log(event trace.Event) {
 	switch {
 	case event.Path != nil:
-		s.ends[slices.IndexFunc(s.ends, func(e *end) bool { return e.ID == event.Path.End })].anchor = event.Path.Anchor
-	case event.DialogError != nil && event.DialogError.Kind != "cseq": // The judge checks CSeq before the network reorders.
+		s.end(event.Path.End).anchor = event.Path.Anchor
+	case event.DialogError == nil || event.DialogError.Kind == "cseq": // The judge checks CSeq before the network reorders.
+	case s.world.judge.cancelled[s.end(event.DialogError.End).SIPCallID]: // Its ACK need not answer a 200 that was never heard.
+	default:
 		s.world.fail("an end saw a wrong %s: %s", event.DialogError.Kind, event.DialogError.Detail)
 	}
+}
+
+func (s *street) end(id trace.EndID) *end {
+	return s.ends[slices.IndexFunc(s.ends, func(e *end) bool { return e.ID == id })]
 }
 
 // senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.

@@ -10,9 +10,12 @@ const (
 	theirNumber = "+12025550199"
 )
 
+// carrier is SIPp.
+type carrier struct{ *client }
+
 // newCarrier provisions a trunk that is pinned to a server, and a number that rings the extension.
-func (s *site) newCarrier(server network.Host, extension string) *client {
-	c := s.newClient("carrier")
+func (s *site) newCarrier(server network.Host, extension string) carrier {
+	c := carrier{s.newClient("carrier")}
 	s.apply(directory.File{
 		Tenants: []directory.Tenant{{Name: "acme", Numbers: []directory.Number{{Number: ourNumber, Destination: directory.Destination(extension)}}}},
 		Trunks:  []directory.Trunk{{Name: "sipp", Host: c.IP.String(), Address: server.ServiceAddress(0).String()}},
@@ -22,7 +25,7 @@ func (s *site) newCarrier(server network.Host, extension string) *client {
 }
 
 // sipp plays a carrier that echoes audio. It calls our number at the server, or answers if there is none.
-func (c *client) sipp(server ...network.Host) {
+func (c carrier) sipp(server ...network.Host) {
 	c.render("carrier.xml", "carrier.xml", map[string]any{"Calls": len(server) > 0, "From": theirNumber})
 	args := []string{
 		"-sf", "carrier.xml", "-i", c.IP.String(), "-mi", c.IP.String(), "-p", "5060", "-rtp_echo", "-aa", "-nostdin",
@@ -32,4 +35,22 @@ func (c *client) sipp(server ...network.Host) {
 		args = append(args, "-m", "1", "-s", ourNumber, server[0].ServiceAddress(0).String())
 	}
 	c.run("sipp", args...)
+}
+
+func (carrier) number() string { return theirNumber }
+
+func (c carrier) rings() func() {
+	c.t.Helper()
+	c.expect("carrier got an INVITE")
+	return func() {}
+}
+
+func (c carrier) talksWith(p *phone) {
+	c.t.Helper()
+	p.listen()(p.tone, "its echo")
+}
+
+func (c carrier) isHungUpOn() {
+	c.t.Helper()
+	c.expect("carrier got a BYE")
 }

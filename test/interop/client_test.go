@@ -101,14 +101,25 @@ func (c *client) log() []byte {
 }
 
 // expect waits for the program to print something that it has not printed before the last expected thing.
-func (c *client) expect(pattern string) {
+// It returns the pattern's last group.
+func (c *client) expect(pattern string) (group string) {
 	c.t.Helper()
 	wanted := regexp.MustCompile(pattern)
 	eventually(c.t, fmt.Sprintf("%s prints %q", filepath.Base(c.Dir), pattern), func() bool {
-		found := wanted.FindIndex(c.log()[c.read:])
+		text := c.log()[c.read:]
+		found := wanted.FindSubmatchIndex(text)
 		if found != nil {
-			c.read += found[1]
+			c.read, group = c.read+found[1], string(text[found[len(found)-2]:found[len(found)-1]])
 		}
 		return found != nil
 	})
+	return group
+}
+
+// printed checks that the program has printed the text at any time.
+func (c *client) printed(text string) {
+	c.t.Helper()
+	if !strings.Contains(string(c.log()), text) {
+		c.t.Fatalf("%s has not printed %q", filepath.Base(c.Dir), text)
+	}
 }

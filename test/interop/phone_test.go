@@ -14,14 +14,14 @@ import (
 )
 
 // tones tell the phones apart. They lie above the music on hold.
-var tones = [clients]float64{1300, 1700, 2100, 2500, 2900}
+var tones = [clients]float64{1300, 1700, 2100, 2500}
 
 // model is how one kind of softphone is started and worked.
 type model struct {
-	start                                         func(*phone)
-	dial, hangUp, hold, resume, transfer, consult string // Its commands.
-	connected, ended                              string // What it prints.
-	heard                                         string // The files that get what it hears.
+	start                                        func(*phone)
+	dial, answer, hangUp, hold, resume, transfer string // Its commands.
+	ringing, connected, ended                    string // What it prints.
+	heard                                        string // The files that get what it hears.
 }
 
 var baresip = &model{
@@ -30,8 +30,8 @@ var baresip = &model{
 		p.render("accounts", "baresip.accounts", p)
 		p.run("baresip", "-f", p.Dir)
 	},
-	dial: "/dial %s", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
-	connected: `Call established`, ended: `terminated \(duration`,
+	dial: "/dial %s", answer: "/accept", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
+	ringing: `Incoming call`, connected: `Call established`, ended: `terminated \(duration`,
 	heard: "dump-*-dec.wav",
 }
 
@@ -39,7 +39,7 @@ var linphone = &model{
 	start: func(p *phone) {
 		nettest.Must(p.t, os.MkdirAll(p.path(".local/share/linphone"), 0o700))
 		p.render("rc", "linphone.rc", p)
-		p.run("linphonec", "-c", p.path("rc"), "-a")
+		p.run("linphonec", "-c", p.path("rc"))
 		for _, step := range [][2]string{
 			{"soundcard use files", "Using wav files"}, {"play " + p.path("tone.wav"), "linphonec>"}, {"record " + p.path("heard.wav"), "linphonec>"},
 		} {
@@ -47,8 +47,8 @@ var linphone = &model{
 			p.expect(step[1])
 		}
 	},
-	dial: "call %s", hangUp: "terminate", hold: "pause", resume: "resume", transfer: "transfer %s", consult: "transfer %d --to-call %d",
-	connected: `Call \d+ with .* connected`, ended: `Call \d+ with .* ended`,
+	dial: "call %s", answer: "answer", hangUp: "terminate", hold: "pause", resume: "resume", transfer: "transfer %s",
+	ringing: `Receiving new incoming call`, connected: `Call (\d+) with .* connected`, ended: `Call \d+ with .* ended`,
 	heard: "heard.wav",
 }
 
@@ -104,13 +104,34 @@ func (p *phone) source() string {
 
 func uri(number string) string { return "sip:" + number + "@" + domain }
 
-// call dials another phone, and waits until each hears the other.
-func (p *phone) call(other *phone) {
+// party is the other end of a phone's call.
+type party interface {
+	number() string
+	// rings waits for a call, and returns the way to answer it.
+	rings() (pickUp func())
+	talksWith(*phone)
+	isHungUpOn()
+}
+
+// call dials, and waits until audio flows both ways. It returns the phone's own name for the call.
+func (p *phone) call(other party) string {
 	p.t.Helper()
-	p.say(p.dial, uri(other.Extension))
-	p.expect(p.connected)
-	other.expect(other.connected)
-	p.talksWith(other)
+	p.say(p.dial, uri(other.number()))
+	other.rings()()
+	id := p.expect(p.connected)
+	other.talksWith(p)
+	return id
+}
+
+func (p *phone) number() string { return p.Extension }
+
+func (p *phone) rings() func() {
+	p.t.Helper()
+	p.expect(p.ringing)
+	return func() {
+		p.say("%s", p.answer)
+		p.expect(p.connected)
+	}
 }
 
 func (p *phone) talksWith(other *phone) {
@@ -118,6 +139,11 @@ func (p *phone) talksWith(other *phone) {
 	first, second := p.listen(), other.listen()
 	first(other.tone, "the tone of "+other.Extension)
 	second(p.tone, "the tone of "+p.Extension)
+}
+
+func (p *phone) isHungUpOn() {
+	p.t.Helper()
+	p.expect(p.ended)
 }
 
 // listen returns a wait for one second of a sound, in what the phone records from now on.
@@ -153,10 +179,10 @@ func (p *phone) listen() func(wanted sound, what string) {
 	}
 }
 
-// hangUpOn ends the call, and waits until both phones have seen it end.
-func (p *phone) hangUpOn(other *phone) {
+// hangUpOn ends the call, and waits until both ends have seen it end.
+func (p *phone) hangUpOn(other party) {
 	p.t.Helper()
 	p.say("%s", p.hangUp)
 	p.expect(p.ended)
-	other.expect(other.ended)
+	other.isHungUpOn()
 }

@@ -1,7 +1,6 @@
 package interop
 
 import (
-	"context"
 	"fmt"
 	"net/netip"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/config"
@@ -25,9 +23,8 @@ import (
 )
 
 const (
-	// Five servers are all members, so that a test may lose two.
-	servers  = 5
-	clients  = 5
+	servers  = 3
+	clients  = 4
 	domain   = "acme.test"
 	password = "open-sesame"
 )
@@ -39,8 +36,9 @@ type site struct {
 	net      *network.Network
 	cluster  *localcluster.Cluster
 	api      *api.Client
-	nodes    []*exec.Cmd // By host.
+	nodes    [servers]*exec.Cmd // By host.
 	nextHost network.Host
+	repair   func() // Brings back the server that was last killed.
 }
 
 // isolated reports whether the test should go on in this process. Otherwise it has run in another.
@@ -56,7 +54,7 @@ func isolated(t *testing.T, programs ...string) bool {
 }
 
 func newSite(t *testing.T, mode config.AddressMode) *site {
-	s := &site{t: t, dir: t.ArtifactDir(), nextHost: servers}
+	s := &site{t: t, dir: t.ArtifactDir(), nextHost: servers, repair: func() {}}
 	var err error
 	s.net, err = network.New(t.Context(), network.Config{Sites: make([]int, servers+clients)})
 	nettest.Must(t, err)
@@ -71,28 +69,46 @@ func newSite(t *testing.T, mode config.AddressMode) *site {
 		node.Members[host].Endpoint = node.Endpoint
 		node.Addresses.Own, node.SIP.TLSCert, node.SIP.TLSKey = []netip.Addr{host.ServiceAddress(0)}, s.certificate(), filepath.Join(s.dir, "key.pem")
 		names = append(names, host.ServiceAddress(0).String())
-		if mode == config.ModeFixed {
-			nettest.Must(t, s.net.Boot(host, node.Addresses.Own))
-		} else {
+		if mode == config.ModeARP {
 			node.Addresses.Interface = network.Interface
-			nettest.Must(t, s.net.Boot(host, nil))
 		}
 	}
 	siptest.WriteCertificate(t, s.certificate(), nodes[0].SIP.TLSKey, names...)
 	s.cluster, err = localcluster.Create(filepath.Join(s.dir, "cluster"), nodes)
 	nettest.Must(t, err)
-	for host, node := range nodes {
-		cmd, err := s.cluster.Command(os.Getenv(binaryVariable), node.Name)
-		nettest.Must(t, err)
-		s.start(network.Host(host), cmd, s.cluster.LogFile(node.Name))
-		s.nodes = append(s.nodes, cmd)
+	for host := range network.Host(servers) {
+		s.boot(host)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	defer cancel()
-	nettest.Must(t, s.cluster.WaitReady(ctx))
 	s.api = s.cluster.Client()
 	t.Cleanup(s.api.Close)
+	s.whole()
 	return s
+}
+
+func (s *site) boot(host network.Host) {
+	node := s.cluster.Nodes[host]
+	var fixed []netip.Addr
+	if node.Addresses.Mode == config.ModeFixed {
+		fixed = node.Addresses.Own
+	}
+	nettest.Must(s.t, s.net.Boot(host, fixed))
+	var err error
+	s.nodes[host], err = s.cluster.Command(os.Getenv(binaryVariable), node.Name)
+	nettest.Must(s.t, err)
+	s.start(host, s.nodes[host], s.cluster.LogFile(node.Name))
+}
+
+// whole brings back a killed server, and waits until every server serves.
+func (s *site) whole() {
+	s.t.Helper()
+	s.repair()
+	s.repair = func() {}
+	eventually(s.t, "every server serves", func() bool {
+		status, err := s.api.Status(s.t.Context())
+		return err == nil && len(status.Nodes) == servers && !slices.ContainsFunc(s.cluster.Addresses(), func(address string) bool {
+			return s.api.At(address).Ready(s.t.Context()) != nil
+		})
+	})
 }
 
 func (s *site) certificate() string { return filepath.Join(s.dir, "certificate.pem") }
@@ -124,19 +140,6 @@ func (s *site) hostOf(name ident.NodeName) network.Host {
 	return network.Host(slices.IndexFunc(s.cluster.Nodes, func(node config.Node) bool { return node.Name == name }))
 }
 
-// holder waits until a live server holds the address.
-func (s *site) holder(ip netip.Addr) (host network.Host) {
-	eventually(s.t, fmt.Sprint(ip, " has a holder"), func() bool {
-		status, _ := s.api.Status(s.t.Context())
-		i := slices.IndexFunc(status.Nodes, func(node api.Node) bool { return node.Alive && slices.Contains(node.Addresses, ip) })
-		if i >= 0 {
-			host = s.hostOf(status.Nodes[i].Name)
-		}
-		return i >= 0
-	})
-	return host
-}
-
 // answered waits until there are just so many calls, all answered, and returns them.
 func (s *site) answered(count int) (calls []api.Call) {
 	s.t.Helper()
@@ -161,39 +164,4 @@ func (s *site) recorded(count int) (all []records.Record) {
 		s.t.Fatalf("%d records for %d calls: %+v", len(all), count, all)
 	}
 	return all
-}
-
-// fault happens to a server.
-type fault func(*site, network.Host)
-
-// lose takes the machine away without a reset or any other sign.
-func lose(s *site, host network.Host) {
-	_, err := s.net.Cut(network.Cut{Hosts: []network.Host{host}, Cluster: true, Endpoints: true, Incoming: true, Outgoing: true, Loss: 1})
-	nettest.Must(s.t, err)
-	nettest.Must(s.t, s.nodes[host].Process.Kill())
-}
-
-func freeze(s *site, host network.Host) {
-	nettest.Must(s.t, s.nodes[host].Process.Signal(syscall.SIGSTOP))
-	time.Sleep(2 * time.Second)
-	nettest.Must(s.t, s.nodes[host].Process.Signal(syscall.SIGCONT))
-}
-
-// partition leaves the server in reach of phones and carriers.
-func partition(s *site, host network.Host) {
-	heal, err := s.net.Cut(network.Cut{Hosts: []network.Host{host}, Cluster: true, Incoming: true, Outgoing: true, Loss: 1})
-	nettest.Must(s.t, err)
-	time.Sleep(4 * time.Second)
-	nettest.Must(s.t, heal())
-}
-
-// takeOver strikes the owner of the only call, and waits until another server has it.
-func (s *site) takeOver(strike fault) {
-	s.t.Helper()
-	before := s.answered(1)[0]
-	strike(s, s.hostOf(before.Owner))
-	eventually(s.t, "the call has a new owner", func() bool {
-		after := s.answered(1)[0]
-		return after.ID == before.ID && after.Epoch > before.Epoch
-	})
 }

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"strings"
 	"testing"
 
 	"stayline/internal/config"
@@ -12,7 +13,7 @@ func TestBaresipPhonesTalkThroughATakeover(t *testing.T) {
 		return
 	}
 	s := newSite(t, config.ModeARP)
-	ann, bob, cy := s.newPhone(baresip, setup{server: 0}), s.newPhone(baresip, setup{server: 0}), s.newPhone(baresip, setup{server: 4})
+	ann, bob, cy := s.newPhone(baresip, setup{server: 0}), s.newPhone(baresip, setup{server: 0}), s.newPhone(baresip, setup{server: 2})
 	ann.call(bob)
 	s.takeOver(lose)
 	ann.talksWith(bob)
@@ -41,20 +42,77 @@ func TestCarrierCallsSurviveATakeover(t *testing.T) {
 			carrier := s.newCarrier(0, ann.Extension)
 			if direction == "inbound" {
 				carrier.sipp(0)
+				ann.rings()()
+				carrier.talksWith(ann)
 			} else {
 				carrier.sipp()
-				ann.say(ann.dial, uri(theirNumber))
+				ann.call(carrier)
 			}
-			ann.expect(ann.connected)
-			ann.listen()(ann.tone, "its echo")
 			s.takeOver(lose)
 			carrier.expect("carrier got a re-INVITE")
-			ann.listen()(ann.tone, "its echo")
-			ann.say("%s", ann.hangUp)
-			carrier.expect("carrier got a BYE")
+			carrier.talksWith(ann)
+			ann.hangUpOn(carrier)
 			if record := s.recorded(1)[0]; record.Takeovers != 1 || record.Direction != direction {
 				t.Errorf("%+v", record)
 			}
+		})
+	}
+}
+
+// linphone obeys a BYE with a stale CSeq, so only our own fences protect its call.
+func TestLinphoneKeepsItsCallThroughAFreeze(t *testing.T) {
+	if !isolated(t, "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeARP)
+	ann, bob := s.newPhone(linphone, setup{server: 0}), s.newPhone(linphone, setup{server: 0})
+	ann.call(bob)
+	s.takeOver(freeze)
+	s.whole()
+	ann.talksWith(bob)
+	s.answered(1)
+	bob.hangUpOn(ann)
+	if record := s.recorded(1)[0]; record.Takeovers != 1 {
+		t.Errorf("%+v", record)
+	}
+}
+
+func TestWithFixedAddressesTheReinviteRestoresTheCall(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeFixed)
+	ann, bob := s.newPhone(baresip, setup{server: 0}), s.newPhone(linphone, setup{server: 0})
+	ann.call(bob)
+	s.takeOver(lose)
+	ann.talksWith(bob)
+	ann.hangUpOn(bob)
+	s.recorded(1)
+}
+
+func TestPhonesBehindNATTalkThroughAMachineLoss(t *testing.T) {
+	for _, transport := range []string{"udp", "tls"} {
+		t.Run(transport, func(t *testing.T) {
+			if !isolated(t, "baresip", "linphonec", "nft", "ip") {
+				return
+			}
+			s := newSite(t, config.ModeARP)
+			behind := setup{server: 0, nat: true, Transport: transport}
+			ann, bob := s.newPhone(baresip, behind), s.newPhone(linphone, behind)
+			if source := ann.source(); !strings.HasPrefix(source, "100.64.") {
+				t.Fatalf("registered from %s, not through the NAT", source)
+			}
+			ann.call(bob)
+			if transport == "tls" {
+				ann.printed("SRTP is Enabled")
+			}
+			s.takeOver(lose)
+			ann.talksWith(bob)
+			bob.hangUpOn(ann)
+			if record := s.recorded(1)[0]; record.Takeovers != 1 {
+				t.Errorf("%+v", record)
+			}
+			bob.call(ann)
 		})
 	}
 }

@@ -44,7 +44,7 @@
       Content-Length: 0
   ]]></send>
 {{else}}
-  <recv request="INVITE"/>
+  <recv request="INVITE"><action><log message="carrier got an INVITE"/></action></recv>
   <send><![CDATA[{{template "ok"}}
       [last_To:];tag=carrier{{template "sdp"}}
   ]]></send>

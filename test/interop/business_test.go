@@ -90,6 +90,8 @@ func (how transfer) test(s *site) {
 		calls++
 		at("before")
 		if how.attended {
+			receptionist.say("%s", receptionist.hold)
+			receptionist.expect("is now paused")
 			second := receptionist.call(target)
 			calls++
 			at("during")

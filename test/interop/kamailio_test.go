@@ -67,11 +67,11 @@ func TestKamailioNeverHoldsTwoContactsOrAStaleOne(t *testing.T) {
 func (s *site) registeredAt(carrier *client, after ident.Epoch) (trunk api.TrunkState) {
 	s.t.Helper()
 	eventually(s.t, fmt.Sprint("the trunk is registered under an epoch above ", after), func() bool {
-		trunks, err := s.api.TrunkStates(s.t.Context())
-		if err != nil || len(trunks) != 1 {
+		status, err := s.api.Status(s.t.Context())
+		if err != nil || len(status.Trunks) != 1 {
 			return false
 		}
-		trunk = trunks[0]
+		trunk = status.Trunks[0]
 		refreshes := 0
 		for _, r := range registers(carrier) {
 			if ident.Epoch(r.cseq>>16) == trunk.Epoch && r.source == trunk.Address.String() {

@@ -24,9 +24,8 @@ func WriteCertificate(t testing.TB, certFile, keyFile string, names ...string) {
 	for _, name := range names {
 		if ip, err := netip.ParseAddr(name); err == nil {
 			template.IPAddresses = append(template.IPAddresses, ip.AsSlice())
-		} else {
-			template.DNSNames = append(template.DNSNames, name)
 		}
+		template.DNSNames = append(template.DNSNames, name) // linphone looks for an IP address only among these.
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

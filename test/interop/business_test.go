@@ -1,10 +1,12 @@
 package interop
 
 import (
+	"strconv"
 	"testing"
 
 	"stayline/internal/config"
 	"stayline/internal/lab/network"
+	"stayline/internal/nettest"
 )
 
 func TestHold(t *testing.T) {
@@ -21,7 +23,13 @@ func TestHold(t *testing.T) {
 			}
 			resume := func() {
 				holder.say("%s", holder.resume)
-				holder.talksWith(held)
+				if holder.model == baresip {
+					// baresip 1.0 stops its dump for good when it holds a call, also without a server in between.
+					held.listen()(holder.tone, "the holder")
+					holder.receivesAudio()
+				} else {
+					holder.talksWith(held)
+				}
 			}
 			holder.call(held)
 			hold()
@@ -117,4 +125,17 @@ func (how transfer) test(s *site) {
 	if transfers != 3 {
 		s.t.Errorf("the records show %d transfers", transfers)
 	}
+}
+
+// receivesAudio waits until baresip's newest sequence number has gone up by a second's worth.
+func (p *phone) receivesAudio() {
+	p.t.Helper()
+	count := func() int {
+		p.say("/audio_debug")
+		sequence, err := strconv.Atoi(p.expect(`seq_put=(\d+)`))
+		nettest.Must(p.t, err)
+		return sequence
+	}
+	before := count()
+	eventually(p.t, p.Extension+" receives audio", func() bool { return uint16(count()-before) >= secondBytes/frameBytes })
 }

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"os"
@@ -57,6 +58,8 @@ type setup struct {
 	server    network.Host // Whose service address it uses.
 	nat       bool
 	Transport string // udp if empty; tls brings SRTP with it.
+	Outbound  bool   // baresip uses RFC 5626.
+	Interval  int    // Seconds between registrations: 600.
 }
 
 type phone struct {
@@ -75,6 +78,7 @@ func (s *site) newPhone(m *model, how setup) *phone {
 		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: domain, Password: password,
 		Certificate: s.certificate(), Server: netip.AddrPortFrom(how.server.ServiceAddress(0), 5060),
 	}
+	p.Interval = cmp.Or(how.Interval, 600)
 	switch how.Transport {
 	case "":
 		p.Transport = "udp"

@@ -24,10 +24,8 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/localcluster"
+	"stayline/internal/setup"
 )
-
-// installedConfig is where the Debian package's service looks.
-const installedConfig = "/etc/stayline/node.yaml"
 
 // clusterFlags gives a command the flags that name a cluster, and returns the way to reach it.
 func clusterFlags(cmd *cobra.Command) func() (*api.Client, error) {
@@ -35,7 +33,7 @@ func clusterFlags(cmd *cobra.Command) func() (*api.Client, error) {
 	dir := flags.String("dir", "", "the folder of a local cluster")
 	addresses := flags.String("admin", "", "nodes to ask, as HOST[:PORT],... (default $STAYLINE_ADMIN)")
 	tokenFile := flags.String("token-file", "", "a file that holds the token (default: the token in $STAYLINE_TOKEN)")
-	nodeFile := flags.String("config", installedConfig, "a node's configuration, used when neither --dir nor --admin is given")
+	nodeFile := flags.String("config", setup.InstalledConfig, "a node's configuration, used when neither --dir nor --admin is given")
 	cmd.MarkFlagsMutuallyExclusive("dir", "admin", "config")
 	return func() (client *api.Client, err error) {
 		switch remote := cmp.Or(*addresses, os.Getenv("STAYLINE_ADMIN")); {
@@ -51,7 +49,7 @@ func clusterFlags(cmd *cobra.Command) func() (*api.Client, error) {
 			if _, err := os.Stat(*nodeFile); errors.Is(err, fs.ErrNotExist) && !flags.Changed("config") {
 				return nil, badInput(errors.New("name a cluster with --dir, or with --admin and a token"))
 			}
-			client, err = nodeClient(*nodeFile)
+			_, _, client, err = openNode(*nodeFile)
 		}
 		return client, badInput(err)
 	}
@@ -84,16 +82,16 @@ func adminAddress(address string) string {
 	return address
 }
 
-func nodeClient(path string) (*api.Client, error) {
-	node, err := config.Load(path)
-	if err != nil {
-		return nil, err
+// openNode reads a node's files, and returns a client that may do everything.
+func openNode(path string) (node config.Node, secret keys.Secret, client *api.Client, err error) {
+	if node, err = config.Load(path); err != nil {
+		return node, secret, nil, err
 	}
-	secret, err := keys.Load(node.SecretFile)
-	if err != nil {
-		return nil, err
+	if secret, err = keys.Load(node.SecretFile); err != nil {
+		return node, secret, nil, err
 	}
-	return admin.NodeClient(node, secret)
+	client, err = admin.NodeClient(node, secret)
+	return node, secret, client, err
 }
 
 // clusterCommand adds a command that talks to a cluster.

@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"stayline/internal/version"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 var root = &cobra.Command{
 	Use:           "stayline",
 	Short:         "A clustered phone server that keeps calls alive when a server dies",
+	Version:       version.String(),
 	SilenceErrors: true,
 	SilenceUsage:  true,
 }
@@ -47,9 +49,6 @@ func main() {
 }
 
 func execute(ctx context.Context) int {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
-	}
 	started := false
 	noteStart(root, &started)
 	cmd, err := root.ExecuteContextC(ctx)

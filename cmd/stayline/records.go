@@ -20,6 +20,7 @@ func init() {
 	flags.StringVar(&selection.Until, "until", "", "calls that ended before this date or time")
 	flags.StringVar(&selection.Zone, "tz", "UTC", "the time zone of the period and of the output, such as America/New_York")
 	tenant, id := flags.String("tenant", "", "only this tenant's"), flags.String("id", "", "only this call's")
+	search := flags.String("search", "", "only those that contain this text")
 	asJSON, asCSV := flags.Bool("json", false, "print one JSON object a line"), flags.Bool("csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 
@@ -33,7 +34,7 @@ func init() {
 			return err
 		}
 		calls := api.List[records.Record](cmd.Context(), client, "/v1/records", url.Values{
-			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone}, "tenant": {*tenant}, "id": {*id},
+			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone}, "tenant": {*tenant}, "id": {*id}, "q": {*search},
 		})
 		switch out := cmd.OutOrStdout(); {
 		case *asJSON:

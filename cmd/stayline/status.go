@@ -19,7 +19,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			for _, warning := range status.Warnings() {
+			for _, warning := range status.Warnings {
 				defer cmd.PrintErrln(warning)
 			}
 			if asJSON {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/capture"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/config"
@@ -41,6 +42,7 @@ type testNode struct {
 	address      netip.Addr
 	provisioning *provision.Provisioning
 	stop         func()
+	capture      capture.Recorder
 	hungUp       chan ident.CallID
 }
 
@@ -91,7 +93,7 @@ func newHarness(t *testing.T) *harness {
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
 				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, View: h.view.Load, Records: h,
-				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Log: log,
+				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Log: log,
 			}); err != nil {
 				t.Error(err)
 			}

@@ -7,8 +7,8 @@ import (
 	"maps"
 	"net/http"
 	"net/netip"
-	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +19,7 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/registrar"
 	"stayline/internal/store"
+	"stayline/internal/version"
 )
 
 const (
@@ -68,12 +69,12 @@ type selfInput struct {
 
 func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
 	self := api.Self{
+		Build: version.String(), OpenFiles: files.Cur,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
 		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()),
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		self.Build = build.Main.Version
 	}
 	return self, err
 }
@@ -103,7 +104,11 @@ func roster(view *cluster.View) []api.Node {
 	for _, address := range view.SortedAddresses() {
 		update(address.Home, func(n *api.Node) { n.Server = true })
 		if holder, known := view.Servers[address.Holder]; known {
-			update(holder.Name, func(n *api.Node) { n.Addresses = append(n.Addresses, address.IP) })
+			update(holder.Name, func(n *api.Node) {
+				if n.Addresses = append(n.Addresses, address.IP); address.Home != holder.Name {
+					n.Inherited = append(n.Inherited, address.IP)
+				}
+			})
 		}
 	}
 	return slices.SortedFunc(maps.Values(nodes), func(a, b api.Node) int {
@@ -140,6 +145,7 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 			node.Registrations += held.registrations[ip]
 		}
 	}
+	status.Warnings = warningsOf(status)
 	return status, nil
 }
 
@@ -160,6 +166,23 @@ func (s *service) trunkStates(view *cluster.View) []api.TrunkState {
 		states = append(states, state)
 	}
 	return states
+}
+
+// warningsOf lists what an operator should know beyond the nodes' states.
+func warningsOf(s api.Status) (warnings []string) {
+	if !s.Majority {
+		warnings = append(warnings, "The store has no majority: no call flows, and the figures are missing or stale.")
+	}
+	var ungated []string
+	for _, node := range s.Nodes {
+		if node.Incarnation != 0 && !node.KernelGate {
+			ungated = append(ungated, string(node.Name))
+		}
+	}
+	if len(ungated) > 0 {
+		warnings = append(warnings, "No kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease.")
+	}
+	return warnings
 }
 
 func stateOf(node api.Node) string {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -14,11 +16,14 @@ import (
 	"stayline/internal/records"
 )
 
+var callID = regexp.MustCompile(`^[0-9a-f]{24}$`)
+
 // RecordFilter selects call records.
 type RecordFilter struct {
 	billing.Selection
 	ID          ident.CallID `query:"id"`
 	Tenant      string       `query:"tenant"`
+	Search      search       `query:"q" doc:"A call's id, or part of the SIP Call-ID, the tenant or either party."`
 	NewestFirst bool         `query:"newest_first"`
 }
 
@@ -42,15 +47,34 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 		return api.Page[records.Record]{}, err
 	}
 	query.Cursor, query.Limit = in.Cursor, in.Limit
-	found, err := s.Records.List(ctx, query)
-	if errors.Is(err, records.ErrBadCursor) {
-		err = errBadCursor
+	if callID.MatchString(string(in.Search)) && query.ID == "" {
+		query.ID = ident.CallID(in.Search)
 	}
-	page := api.Page[records.Record]{Items: make([]records.Record, len(found.Records)), Next: found.Next}
-	for i, record := range found.Records {
-		page.Items[i] = period.Localize(record)
+	page := api.Page[records.Record]{Items: []records.Record{}}
+	for scanned := 0; ; {
+		found, err := s.Records.List(ctx, query)
+		if errors.Is(err, records.ErrBadCursor) {
+			return page, errBadCursor
+		} else if err != nil {
+			return page, err
+		}
+		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
+			return !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To)
+		})
+		// Only a whole batch has a cursor, so one that does not fit is read again in halves.
+		if len(matches) > in.Limit {
+			query.Limit /= 2
+			continue
+		}
+		for _, record := range matches {
+			page.Items = append(page.Items, period.Localize(record))
+		}
+		if scanned += query.Limit; found.Next == "" || len(page.Items) > 0 || scanned >= maxScanned {
+			page.Next = found.Next
+			return page, nil
+		}
+		query.Cursor, query.Limit = found.Next, min(4*query.Limit, api.MaxPage)
 	}
-	return page, err
 }
 
 func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/admin/console"
 )
 
 // routes lists the whole API, and returns it with its description.
@@ -58,6 +59,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self)
 	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.hangUpHere)
 	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.messagesHere)
+	console.Mount(r.mux)
 	return r.mux, r.api.OpenAPI()
 }
 

@@ -127,7 +127,7 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// RoundTrip sends a request as it is to a node that is well, and makes the client an http.RoundTripper.
+// RoundTrip sends a request, with the token, to a node that is well, and makes the client an http.RoundTripper.
 func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	address, err := c.choose(request.Context(), nil)
 	if err != nil {
@@ -135,6 +135,7 @@ func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.URL.Scheme, request.URL.Host = "https", address
+	request.Header.Set("Authorization", "Bearer "+string(c.token))
 	return c.transport.RoundTrip(request)
 }
 

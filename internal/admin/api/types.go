@@ -21,23 +21,7 @@ type Status struct {
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
 	Majority bool           `json:"majority"`
 	Revision store.Revision `json:"revision"`
-}
-
-// Warnings lists what an operator should know beyond the nodes' states.
-func (s Status) Warnings() (warnings []string) {
-	if !s.Majority {
-		warnings = append(warnings, "the store has no majority: no call flows, and the figures are missing or stale")
-	}
-	var ungated []string
-	for _, node := range s.Nodes {
-		if node.Incarnation != 0 && !node.KernelGate {
-			ungated = append(ungated, string(node.Name))
-		}
-	}
-	if len(ungated) > 0 {
-		warnings = append(warnings, "no kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease")
-	}
-	return warnings
+	Warnings []string       `json:"warnings,omitempty"`
 }
 
 // Node is one process of the cluster.
@@ -54,6 +38,7 @@ type Node struct {
 	Member      bool              `json:"member"`
 	Admin       string            `json:"admin,omitempty" doc:"Where the node serves this API."`
 	Incarnation ident.Incarnation `json:"incarnation,omitempty" doc:"Missing unless the server is live."`
+	Inherited   []netip.Addr      `json:"inherited,omitempty" doc:"Those of its addresses that another server brought."`
 	Draining    bool              `json:"draining"`
 	Steady      bool              `json:"steady"`
 	KernelGate  bool              `json:"kernel_gate"`
@@ -67,6 +52,7 @@ type Self struct {
 	StartedAt    time.Time      `json:"started_at"`
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
 	LeaseMS      int64          `json:"lease_ms"`
+	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
 }
 

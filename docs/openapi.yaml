@@ -1,0 +1,3029 @@
+components:
+  schemas:
+    Call:
+      additionalProperties: false
+      properties:
+        answered:
+          type: boolean
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        from:
+          type: string
+        id:
+          type: string
+        owner:
+          type: string
+        sip_call_id:
+          type: string
+        started_at:
+          format: date-time
+          type: string
+        tenant:
+          type: string
+        to:
+          type: string
+      required:
+        - id
+        - tenant
+        - owner
+        - epoch
+        - from
+        - to
+        - sip_call_id
+        - started_at
+        - answered
+      type: object
+    Change:
+      additionalProperties: false
+      properties:
+        delete:
+          items:
+            $ref: "#/components/schemas/Ref"
+          type:
+            - array
+            - "null"
+        file:
+          $ref: "#/components/schemas/File"
+        numbers:
+          items:
+            $ref: "#/components/schemas/NumberRow"
+          type:
+            - array
+            - "null"
+        phones:
+          items:
+            $ref: "#/components/schemas/PhoneRow"
+          type:
+            - array
+            - "null"
+        prune:
+          type: boolean
+      type: object
+    Changed:
+      additionalProperties: false
+      properties:
+        added:
+          format: int64
+          type: integer
+        deleted:
+          format: int64
+          type: integer
+        items:
+          items:
+            $ref: "#/components/schemas/Difference"
+          type:
+            - array
+            - "null"
+        updated:
+          format: int64
+          type: integer
+        version:
+          format: int64
+          minimum: 0
+          type: integer
+      required:
+        - version
+        - added
+        - updated
+        - deleted
+        - items
+      type: object
+    Completeness:
+      additionalProperties: false
+      properties:
+        complete_until:
+          description: No more records can appear with an end before this. Ask before listing them.
+          format: date-time
+          type: string
+      required:
+        - complete_until
+      type: object
+    Difference:
+      additionalProperties: false
+      properties:
+        action:
+          type: string
+        fields:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        kind:
+          type: string
+        name:
+          type: string
+        tenant:
+          type: string
+      required:
+        - action
+        - kind
+        - name
+      type: object
+    Draining:
+      additionalProperties: false
+      properties:
+        addresses:
+          format: int64
+          type: integer
+        calls:
+          format: int64
+          type: integer
+      required:
+        - addresses
+        - calls
+      type: object
+    Emergency:
+      additionalProperties: false
+      properties:
+        number:
+          type: string
+        trunks:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - number
+        - trunks
+      type: object
+    ErrorDetail:
+      additionalProperties: false
+      properties:
+        location:
+          description: Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id'
+          type: string
+        message:
+          description: Error message text
+          type: string
+        value:
+          description: The value at the given location
+      type: object
+    ErrorModel:
+      additionalProperties: false
+      properties:
+        detail:
+          description: A human-readable explanation specific to this occurrence of the problem.
+          examples:
+            - Property foo is required but is missing.
+          type: string
+        errors:
+          description: Optional list of individual error details
+          items:
+            $ref: "#/components/schemas/ErrorDetail"
+          type:
+            - array
+            - "null"
+        instance:
+          description: A URI reference that identifies the specific occurrence of the problem.
+          examples:
+            - https://example.com/error-log/abc123
+          format: uri
+          type: string
+        status:
+          description: HTTP status code
+          examples:
+            - 400
+          format: int64
+          type: integer
+        title:
+          description: A short, human-readable summary of the problem type. This value should not change between occurrences of the error.
+          examples:
+            - Bad Request
+          type: string
+        type:
+          default: about:blank
+          description: A URI reference to human-readable documentation for the error.
+          examples:
+            - https://example.com/errors/example
+          format: uri
+          type: string
+      type: object
+    File:
+      additionalProperties: false
+      properties:
+        audio:
+          additionalProperties:
+            type: string
+          type: object
+        emergency:
+          items:
+            $ref: "#/components/schemas/Emergency"
+          type:
+            - array
+            - "null"
+        routes:
+          items:
+            $ref: "#/components/schemas/Route"
+          type:
+            - array
+            - "null"
+        tenants:
+          items:
+            $ref: "#/components/schemas/Tenant"
+          type:
+            - array
+            - "null"
+        trunks:
+          items:
+            $ref: "#/components/schemas/Trunk"
+          type:
+            - array
+            - "null"
+      type: object
+    Forward:
+      additionalProperties: false
+      properties:
+        always:
+          type: string
+        busy:
+          type: string
+        no_answer:
+          type: string
+        unreachable:
+          type: string
+      type: object
+    Grant:
+      additionalProperties: false
+      properties:
+        created_at:
+          format: date-time
+          readOnly: true
+          type: string
+        name:
+          type: string
+        read_only:
+          type: boolean
+        tenant:
+          description: The only tenant that it can see.
+          type: string
+      required:
+        - name
+      type: object
+    Group:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        in_order:
+          type: boolean
+        members:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        no_answer:
+          type: string
+        ring_s:
+          format: int64
+          type: integer
+      required:
+        - extension
+        - members
+      type: object
+    Issued:
+      additionalProperties: false
+      properties:
+        created_at:
+          format: date-time
+          readOnly: true
+          type: string
+        name:
+          type: string
+        read_only:
+          type: boolean
+        tenant:
+          description: The only tenant that it can see.
+          type: string
+        token:
+          type: string
+      required:
+        - token
+        - name
+      type: object
+    Leg:
+      additionalProperties: false
+      properties:
+        billable_ms:
+          format: int64
+          type: integer
+        jitter_ms:
+          format: double
+          type: number
+        lost_packets:
+          format: int64
+          minimum: 0
+          type: integer
+        packets:
+          format: int64
+          minimum: 0
+          type: integer
+        party:
+          type: string
+        sip_call_id:
+          type: string
+        trunk:
+          type: string
+      required:
+        - trunk
+        - sip_call_id
+        - billable_ms
+        - party
+        - packets
+        - lost_packets
+        - jitter_ms
+      type: object
+    Message:
+      additionalProperties: false
+      properties:
+        at:
+          format: date-time
+          type: string
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        local:
+          type: string
+        node:
+          type: string
+        remote:
+          type: string
+        sent:
+          type: boolean
+        text:
+          type: string
+        transport:
+          type: string
+      required:
+        - at
+        - node
+        - epoch
+        - sent
+        - transport
+        - local
+        - remote
+        - text
+      type: object
+    Node:
+      additionalProperties: false
+      properties:
+        addresses:
+          items:
+            format: ip
+            type: string
+          type:
+            - array
+            - "null"
+        admin:
+          description: Where the node serves this API.
+          type: string
+        alive:
+          type: boolean
+        calls:
+          format: int64
+          type: integer
+        draining:
+          type: boolean
+        incarnation:
+          description: Missing unless the server is live.
+          format: int64
+          minimum: 0
+          type: integer
+        inherited:
+          description: Those of its addresses that another server brought.
+          items:
+            format: ip
+            type: string
+          type:
+            - array
+            - "null"
+        kernel_gate:
+          type: boolean
+        member:
+          type: boolean
+        name:
+          type: string
+        registrations:
+          format: int64
+          type: integer
+        self:
+          $ref: "#/components/schemas/Self"
+          description: Missing if the node did not answer in time.
+        server:
+          type: boolean
+        state:
+          description: A waiting server has no lease; up is for a node that is only a member.
+          enum:
+            - serving
+            - waiting
+            - draining
+            - drained
+            - up
+            - down
+          type: string
+        steady:
+          type: boolean
+        store_leader:
+          type: boolean
+      required:
+        - name
+        - alive
+        - store_leader
+        - calls
+        - registrations
+        - addresses
+        - state
+        - server
+        - member
+        - draining
+        - steady
+        - kernel_gate
+      type: object
+    None:
+      additionalProperties: false
+      type: object
+    Number:
+      additionalProperties: false
+      properties:
+        destination:
+          type: string
+        number:
+          type: string
+      required:
+        - number
+        - destination
+      type: object
+    NumberRow:
+      additionalProperties: false
+      properties:
+        destination:
+          type: string
+        number:
+          type: string
+        tenant:
+          type: string
+      required:
+        - tenant
+        - number
+        - destination
+      type: object
+    Owner:
+      additionalProperties: false
+      properties:
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        node:
+          type: string
+        since:
+          format: date-time
+          type: string
+      required:
+        - node
+        - epoch
+        - since
+      type: object
+    PageCall:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Call"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageEmergency:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Emergency"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageGrant:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Grant"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageNumberRow:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/NumberRow"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageRecord:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Record"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageRegistration:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Registration"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageRoute:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Route"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTakeover:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Takeover"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTenant:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Tenant"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTenantGroup:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantGroup"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTenantPhone:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/TenantPhone"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageTrunk:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Trunk"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    Phone:
+      additionalProperties: false
+      properties:
+        auth_user:
+          type: string
+        caller_id:
+          type: string
+        do_not_disturb:
+          type: boolean
+        emergency_caller_id:
+          type: string
+        extension:
+          type: string
+        forward:
+          $ref: "#/components/schemas/Forward"
+        ha1:
+          type: string
+        ha1_sha256:
+          type: string
+        name:
+          type: string
+        password:
+          type: string
+        realm:
+          type: string
+        ring_s:
+          format: int64
+          type: integer
+        srtp:
+          type: boolean
+        withhold:
+          type: boolean
+      required:
+        - extension
+      type: object
+    PhoneRow:
+      additionalProperties: false
+      properties:
+        auth_user:
+          type: string
+        domain:
+          type: string
+        extension:
+          type: string
+        ha1:
+          type: string
+        name:
+          type: string
+        password:
+          type: string
+        realm:
+          type: string
+        tenant:
+          type: string
+      required:
+        - tenant
+        - domain
+        - extension
+      type: object
+    Record:
+      additionalProperties: false
+      properties:
+        answered_at:
+          format: date-time
+          type:
+            - string
+            - "null"
+        billable_ms:
+          format: int64
+          type: integer
+        cause:
+          type: string
+        direction:
+          type: string
+        ended_at:
+          format: date-time
+          type: string
+        from:
+          type: string
+        from_name:
+          type: string
+        id:
+          type: string
+        legs:
+          items:
+            $ref: "#/components/schemas/Leg"
+          type:
+            - array
+            - "null"
+        owners:
+          items:
+            $ref: "#/components/schemas/Owner"
+          type:
+            - array
+            - "null"
+        sip_call_id:
+          type: string
+        started_at:
+          format: date-time
+          type: string
+        takeovers:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+        to:
+          type: string
+        transfers:
+          items:
+            $ref: "#/components/schemas/Transfer"
+          type:
+            - array
+            - "null"
+      required:
+        - id
+        - sip_call_id
+        - tenant
+        - from
+        - from_name
+        - to
+        - started_at
+        - answered_at
+        - ended_at
+        - billable_ms
+        - direction
+        - cause
+        - takeovers
+        - legs
+        - owners
+      type: object
+    Ref:
+      additionalProperties: false
+      properties:
+        kind:
+          type: string
+        name:
+          type: string
+        tenant:
+          type: string
+      required:
+        - kind
+        - name
+      type: object
+    Registration:
+      additionalProperties: false
+      properties:
+        address:
+          description: The service address that it registered at.
+          format: ip
+          type: string
+        contact:
+          type: string
+        device:
+          description: The same for all flows of one device.
+          type: string
+        extension:
+          type: string
+        interval_s:
+          format: int64
+          type: integer
+        nat:
+          type: boolean
+        node:
+          description: That address's holder.
+          type: string
+        source:
+          description: The address and port that the phone's packets come from.
+          type: string
+        stored_at:
+          description: When it last changed. A plain refresh changes nothing.
+          format: date-time
+          type: string
+        tenant:
+          type: string
+        transport:
+          type: string
+        user_agent:
+          type: string
+      required:
+        - tenant
+        - extension
+        - contact
+        - device
+        - transport
+        - source
+        - address
+        - node
+        - nat
+        - interval_s
+        - user_agent
+        - stored_at
+      type: object
+    Route:
+      additionalProperties: false
+      properties:
+        prefix:
+          type: string
+        tenant:
+          type: string
+        trunks:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - prefix
+        - trunks
+      type: object
+    Self:
+      additionalProperties: false
+      properties:
+        build:
+          type: string
+        lease_ms:
+          format: int64
+          type: integer
+        name:
+          type: string
+        open_files_limit:
+          format: int64
+          minimum: 0
+          type: integer
+        provisioning:
+          description: The version that it uses.
+          format: int64
+          minimum: 0
+          type: integer
+        serving:
+          description: It holds a lease and serves its addresses.
+          type: boolean
+        started_at:
+          format: date-time
+          type: string
+      required:
+        - name
+        - build
+        - started_at
+        - serving
+        - lease_ms
+        - open_files_limit
+        - provisioning
+      type: object
+    Status:
+      additionalProperties: false
+      properties:
+        majority:
+          type: boolean
+        nodes:
+          items:
+            $ref: "#/components/schemas/Node"
+          type:
+            - array
+            - "null"
+        revision:
+          format: int64
+          type: integer
+        trunks:
+          items:
+            $ref: "#/components/schemas/TrunkState"
+          type:
+            - array
+            - "null"
+        warnings:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - nodes
+        - trunks
+        - majority
+        - revision
+      type: object
+    Takeover:
+      additionalProperties: false
+      properties:
+        addresses:
+          format: int64
+          type: integer
+        addresses_at:
+          format: date-time
+          type: string
+        calls:
+          format: int64
+          type: integer
+        claimed_at:
+          format: date-time
+          type: string
+        fenced_at:
+          format: date-time
+          type: string
+        lease_ns:
+          format: int64
+          type: integer
+        listed_at:
+          format: date-time
+          type: string
+        lost:
+          format: int64
+          minimum: 0
+          type: integer
+        lost_name:
+          type: string
+        quiet_at:
+          format: date-time
+          type: string
+        reported_at:
+          format: date-time
+          type: string
+        survivor:
+          format: int64
+          minimum: 0
+          type: integer
+        survivor_name:
+          type: string
+      required:
+        - lost
+        - lost_name
+        - survivor
+        - survivor_name
+        - reported_at
+        - fenced_at
+        - quiet_at
+        - addresses_at
+        - listed_at
+        - claimed_at
+        - addresses
+        - calls
+        - lease_ns
+      type: object
+    Tenant:
+      additionalProperties: false
+      properties:
+        allow:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        caller_id:
+          type: string
+        country_code:
+          type: string
+        domain:
+          type: string
+        groups:
+          items:
+            $ref: "#/components/schemas/Group"
+          type:
+            - array
+            - "null"
+        international_prefix:
+          type: string
+        max_call_s:
+          format: int64
+          type: integer
+        max_calls:
+          format: int64
+          type: integer
+        music:
+          type: string
+        name:
+          type: string
+        national_prefix:
+          type: string
+        numbers:
+          items:
+            $ref: "#/components/schemas/Number"
+          type:
+            - array
+            - "null"
+        phones:
+          items:
+            $ref: "#/components/schemas/Phone"
+          type:
+            - array
+            - "null"
+      required:
+        - name
+      type: object
+    TenantGroup:
+      additionalProperties: false
+      properties:
+        extension:
+          type: string
+        in_order:
+          type: boolean
+        members:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        no_answer:
+          type: string
+        ring_s:
+          format: int64
+          type: integer
+        tenant:
+          type: string
+      required:
+        - tenant
+        - extension
+        - members
+      type: object
+    TenantPhone:
+      additionalProperties: false
+      properties:
+        auth_user:
+          type: string
+        caller_id:
+          type: string
+        do_not_disturb:
+          type: boolean
+        emergency_caller_id:
+          type: string
+        extension:
+          type: string
+        forward:
+          $ref: "#/components/schemas/Forward"
+        ha1:
+          type: string
+        ha1_sha256:
+          type: string
+        name:
+          type: string
+        password:
+          type: string
+        realm:
+          type: string
+        ring_s:
+          format: int64
+          type: integer
+        srtp:
+          type: boolean
+        tenant:
+          type: string
+        withhold:
+          type: boolean
+      required:
+        - tenant
+        - extension
+      type: object
+    Trace:
+      additionalProperties: false
+      properties:
+        call:
+          $ref: "#/components/schemas/Call"
+        messages:
+          description: In order of epoch, then time. Credentials, keys and keypad digits are masked.
+          items:
+            $ref: "#/components/schemas/Message"
+          type:
+            - array
+            - "null"
+        record:
+          $ref: "#/components/schemas/Record"
+        unreachable:
+          description: Servers that did not answer.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - messages
+      type: object
+    Transfer:
+      additionalProperties: false
+      properties:
+        at:
+          format: date-time
+          type: string
+        by:
+          type: string
+        consultation:
+          type: string
+        to:
+          type: string
+      required:
+        - at
+        - by
+        - to
+      type: object
+    Trunk:
+      additionalProperties: false
+      properties:
+        address:
+          type: string
+        country_code:
+          type: string
+        domain:
+          type: string
+        host:
+          type: string
+        max_calls:
+          format: int64
+          type: integer
+        name:
+          type: string
+        number_format:
+          type: string
+        password:
+          type: string
+        register:
+          type: boolean
+        register_s:
+          format: int64
+          type: integer
+        reinvites_per_s:
+          format: int64
+          type: integer
+        sources:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        srtp:
+          type: boolean
+        transport:
+          type: string
+        username:
+          type: string
+      required:
+        - name
+        - host
+      type: object
+    TrunkState:
+      additionalProperties: false
+      properties:
+        address:
+          description: The service address that it is pinned to.
+          format: ip
+          type: string
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        host:
+          type: string
+        name:
+          type: string
+        owner:
+          type: string
+        problem:
+          type: string
+        state:
+          enum:
+            - registered
+            - up
+            - down
+          type: string
+      required:
+        - name
+        - host
+        - state
+        - epoch
+      type: object
+  securitySchemes:
+    token:
+      scheme: bearer
+      type: http
+info:
+  title: Stayline
+  version: "1"
+openapi: 3.1.0
+paths:
+  /healthz:
+    get:
+      description: Needs no token.
+      operationId: get-healthz
+      parameters:
+        - description: Also check that the node reaches a majority of the store.
+          explode: false
+          in: query
+          name: store
+          schema:
+            description: Also check that the node reaches a majority of the store.
+            type: boolean
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      summary: Check that the process answers
+  /metrics:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-metrics
+      responses:
+        "200":
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get the node's metrics in Prometheus format
+  /readyz:
+    get:
+      description: Needs no token.
+      operationId: get-readyz
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      summary: Check that the node reaches the store and, if a server, takes calls
+  /v1/calls:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-calls
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: The owner.
+          explode: false
+          in: query
+          name: node
+          schema:
+            description: The owner.
+            type: string
+        - description: Part of the id, the SIP Call-ID, the tenant or either party.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the id, the SIP Call-ID, the tenant or either party.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageCall"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List live calls
+  /v1/calls/{id}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-calls-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Hang up a call
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-calls-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Call"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a live call
+  /v1/calls/{id}/trace:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-calls-by-id-trace
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Trace"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a live or ended call's owners and SIP messages
+  /v1/changes:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-changes
+      parameters:
+        - description: Check the change and show the difference, but change nothing.
+          explode: false
+          in: query
+          name: dry_run
+          schema:
+            description: Check the change and show the difference, but change nothing.
+            type: boolean
+        - description: Send 102 responses with a Stayline-Progress header meanwhile.
+          explode: false
+          in: query
+          name: progress
+          schema:
+            description: Send 102 responses with a Stayline-Progress header meanwhile.
+            type: boolean
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Change"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change any amount of provisioning at once
+  /v1/emergency:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-emergency
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageEmergency"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List emergency
+  /v1/emergency/{name}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-emergency-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one emergency
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-emergency-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Emergency"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one emergency
+    put:
+      description: Not for a tenant's token.
+      operationId: put-v1-emergency-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Emergency"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one emergency
+  /v1/export:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-export
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/File"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get the provisioning, without secrets or music
+  /v1/export/complete:
+    get:
+      description: Needs a token that may do everything.
+      operationId: get-v1-export-complete
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/File"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get the provisioning with hashes, trunks' passwords and music
+  /v1/groups:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-groups
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantGroup"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List groups
+  /v1/history:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-history
+      parameters:
+        - description: The first revision wanted; 0 starts with the present state.
+          explode: false
+          in: query
+          name: from
+          schema:
+            description: The first revision wanted; 0 starts with the present state.
+            format: int64
+            minimum: 0
+            type: integer
+      responses:
+        "200":
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Follow every change of ownership, one JSON object a line
+  /v1/nodes/{name}/drain:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-nodes-by-name-drain
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Draining"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Drain a node and get what it still holds; repeat until that is nothing
+  /v1/numbers:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-numbers
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageNumberRow"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List numbers
+  /v1/numbers/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-numbers-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one number
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-numbers-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NumberRow"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one number
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-numbers-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NumberRow"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one number
+  /v1/openapi.json:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-openapi-json
+      responses:
+        "200":
+          content:
+            application/json:
+              schema: {}
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get this description
+  /v1/phones:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-phones
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenantPhone"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List phones
+  /v1/records:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-records
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - description: Calls that ended in this month, such as 2027-01.
+          explode: false
+          in: query
+          name: month
+          schema:
+            description: Calls that ended in this month, such as 2027-01.
+            type: string
+        - description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+          explode: false
+          in: query
+          name: since
+          schema:
+            description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+            type: string
+        - description: Calls that ended before this date or time.
+          explode: false
+          in: query
+          name: until
+          schema:
+            description: Calls that ended before this date or time.
+            type: string
+        - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+            type: string
+        - explode: false
+          in: query
+          name: id
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+            type: string
+        - explode: false
+          in: query
+          name: newest_first
+          schema:
+            type: boolean
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageRecord"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List call records in order of end time
+  /v1/records.csv:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-records-csv
+      parameters:
+        - description: Calls that ended in this month, such as 2027-01.
+          explode: false
+          in: query
+          name: month
+          schema:
+            description: Calls that ended in this month, such as 2027-01.
+            type: string
+        - description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+          explode: false
+          in: query
+          name: since
+          schema:
+            description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+            type: string
+        - description: Calls that ended before this date or time.
+          explode: false
+          in: query
+          name: until
+          schema:
+            description: Calls that ended before this date or time.
+            type: string
+        - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+            type: string
+        - explode: false
+          in: query
+          name: id
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+            type: string
+        - explode: false
+          in: query
+          name: newest_first
+          schema:
+            type: boolean
+      responses:
+        "200":
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get call records as one CSV file
+  /v1/records/complete:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-records-complete
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Completeness"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get the time up to which the records are complete
+  /v1/registrations:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-registrations
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Needs a tenant.
+          explode: false
+          in: query
+          name: extension
+          schema:
+            description: Needs a tenant.
+            type: string
+        - description: The service address.
+          explode: false
+          in: query
+          name: address
+          schema:
+            description: The service address.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageRegistration"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List registrations
+  /v1/routes:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-routes
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageRoute"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List routes
+  /v1/routes/{name}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-routes-by-name
+      parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one route
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-routes-by-name
+      parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Route"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one route
+    put:
+      description: Not for a tenant's token.
+      operationId: put-v1-routes-by-name
+      parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Route"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one route
+  /v1/self:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-self
+      parameters:
+        - description: Answer only once the node uses this version of the provisioning.
+          explode: false
+          in: query
+          name: provisioning
+          schema:
+            description: Answer only once the node uses this version of the provisioning.
+            format: int64
+            minimum: 0
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Self"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Describe the node that answers
+  /v1/self/calls/{id}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-self-calls-by-id
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Hang up a call that the answering node owns
+  /v1/self/calls/{id}/messages:
+    get:
+      description: Not for a tenant's token.
+      operationId: list-v1-self-calls-by-id-messages
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Message"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a call's SIP messages at the answering node
+  /v1/status:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-status
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Status"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the nodes and what they hold
+  /v1/takeovers:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-takeovers
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTakeover"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List recent takeovers
+  /v1/tenants:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTenant"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List tenants
+  /v1/tenants/{name}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-tenants-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one tenant
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Tenant"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one tenant
+    put:
+      description: Not for a tenant's token.
+      operationId: put-v1-tenants-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Tenant"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one tenant
+  /v1/tenants/{tenant}/groups/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-groups-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one group
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-groups-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantGroup"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one group
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-groups-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantGroup"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one group
+  /v1/tenants/{tenant}/phones/{name}:
+    delete:
+      description: A tenant's token sees only that tenant.
+      operationId: delete-v1-tenants-by-tenant-phones-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one phone
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-tenants-by-tenant-phones-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TenantPhone"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one phone
+    put:
+      description: A tenant's token sees only that tenant.
+      operationId: put-v1-tenants-by-tenant-phones-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TenantPhone"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one phone
+  /v1/token:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-token
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Grant"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get what the caller's token may do
+  /v1/tokens:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-tokens
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageGrant"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List issued tokens
+    post:
+      description: Needs a token that may do everything.
+      operationId: post-v1-tokens
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Grant"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Issued"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Issue a token
+  /v1/tokens/{name}:
+    delete:
+      description: Needs a token that may do everything.
+      operationId: delete-v1-tokens-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Revoke a token
+  /v1/trunks:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-trunks
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - description: Part of the name, extension or number.
+          explode: false
+          in: query
+          name: q
+          schema:
+            description: Part of the name, extension or number.
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageTrunk"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List trunks
+  /v1/trunks/{name}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-trunks-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Delete one trunk
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-trunks-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Trunk"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get one trunk
+    put:
+      description: Not for a tenant's token.
+      operationId: put-v1-trunks-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Trunk"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add or replace one trunk

@@ -1,0 +1,102 @@
+// @ts-check
+import { request } from "./api.js";
+import { button, confirmed, dateTime, element, fillTable, find, pill } from "./dom.js";
+
+/**
+ * @typedef {{id: string, tenant: string, from: string, to: string}} Parties
+ * @typedef {Parties & {owner: string, epoch: number, answered: boolean, started_at: string}} Call
+ * @typedef {Parties & {from_name: string, ended_at: string, billable_ms: number, cause: string, takeovers: number}} CallRecord
+ * @typedef {{at: string, node: string, epoch: number, sent: boolean, remote: string, text: string}} Message
+ * @typedef {import("./api.js").Session} Session
+ */
+
+const query = /** @type {HTMLInputElement} */ (find("#query"));
+const which = /** @type {HTMLSelectElement} */ (find("#which"));
+
+let cursor = "";
+let next = "";
+let latest = 0; // Only the newest search may fill the table.
+
+/** @param {Session} session */
+export function watchSearch(session) {
+  const search = (/** @type {string} */ from) => {
+    cursor = from;
+    session.act(() => showCalls(session));
+  };
+  find("#search").oninput = () => search("");
+  find("#search").onsubmit = (event) => {
+    event.preventDefault();
+    search("");
+  };
+  find("#more").onclick = () => search(next);
+}
+
+/** A search costs the cluster more than a first page, so it is not repeated every second. */
+export const searching = () => query.value !== "" || cursor !== "";
+
+/** @param {Session} session */
+export async function showCalls(session) {
+  const turn = ++latest;
+  const live = which.value === "live";
+  const filter = { q: query.value.trim(), limit: "50", cursor };
+  const page = await (live ? request("calls", filter) : request("records", { ...filter, newest_first: "true" }));
+  if (turn !== latest) return;
+  next = page.next ?? "";
+  find("#more").hidden = next === "";
+  const nothing = next ? "Nothing so far." : filter.q ? "No call matches." : "No calls.";
+  if (live) {
+    fillTable(find("#calls"), ["Call", "Tenant", "From", "To", "State", "Length", "Owner", "Epoch", ""], page.items.map((/** @type {Call} */ call) => [
+      idOf(call, session), call.tenant, call.from, call.to, pill(call.answered ? "answered" : "ringing"),
+      minutes(Date.now() - Date.parse(call.started_at)), call.owner, String(call.epoch),
+      session.grant.read_only ? "" : button("Hang up", () => hangUp(call, session)),
+    ]), nothing);
+  } else {
+    fillTable(find("#calls"), ["Call", "Tenant", "From", "To", "Ended", "Billable", "Takeovers", "Cause"], page.items.map((/** @type {CallRecord} */ call) => [
+      idOf(call, session), call.tenant, element("span", "", `${call.from} `, element("bdi", "faint", call.from_name)), call.to,
+      dateTime(call.ended_at), minutes(call.billable_ms), String(call.takeovers), call.cause,
+    ]), nothing);
+  }
+}
+
+/** @param {number} ms */
+function minutes(ms) {
+  const seconds = Math.max(0, Math.round(ms / 1000));
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+/**
+ * @param {Parties} call
+ * @param {Session} session
+ */
+function idOf(call, session) {
+  return session.grant.tenant ? element("span", "mono", call.id) : button(call.id, () => session.act(() => showTrace(call.id)), "link mono");
+}
+
+/**
+ * @param {Call} call
+ * @param {Session} session
+ */
+async function hangUp(call, session) {
+  if (await confirmed("Hang up", `This ends the call from ${call.from} to ${call.to}.`)) {
+    await session.act(async () => {
+      await request(`calls/${encodeURIComponent(call.id)}`, {}, "DELETE");
+      await showCalls(session);
+    });
+  }
+}
+
+/** @param {string} id */
+async function showTrace(id) {
+  /** @type {{messages: Message[], unreachable?: string[]}} */
+  const trace = await request(`calls/${encodeURIComponent(id)}/trace`);
+  const parts = [...Map.groupBy(trace.messages, (message) => message.epoch)].flatMap(([epoch, messages]) => [
+    element("h3", "", `Epoch ${epoch}, owned by ${messages[0].node}`),
+    ...messages.map((message) => element("details", "",
+      element("summary", "mono", `${new Date(message.at).toISOString().slice(11)} ${message.sent ? "→" : "←"} ${message.remote} ${message.text.split("\r\n")[0]}`),
+      element("pre", "", message.text))),
+  ]);
+  const missing = trace.unreachable ? ` No answer came from ${trace.unreachable.join(", ")}.` : "";
+  find("#trace h2").textContent = `Call ${id}`;
+  find("#trace div").replaceChildren(...parts, element("p", "faint", `Each server keeps only its recent messages, in memory.${missing}`));
+  /** @type {HTMLDialogElement} */ (find("#trace")).showModal();
+}

@@ -1,0 +1,92 @@
+// @ts-check
+import { Refusal, request } from "./api.js";
+import { searching, showCalls, watchSearch } from "./calls.js";
+import { showCluster, showHealth } from "./cluster.js";
+import { element, find, update } from "./dom.js";
+import { showTakeovers } from "./takeovers.js";
+
+/** @typedef {import("./api.js").Session} Session */
+
+const refreshMS = 1000;
+
+/** @type {{action: string, refresh: string, warnings: string[]}} */
+const notices = { action: "", refresh: "", warnings: [] };
+
+function showNotices() {
+  const failures = [notices.action, notices.refresh].filter(Boolean).map((text) => element("p", "bad", text));
+  update(find("#notices"), [...failures, ...notices.warnings.map((text) => element("p", "warn", text))]);
+}
+
+/** @param {unknown} error */
+const reason = (error) => (error instanceof Refusal ? error.message : "the node does not answer");
+
+function signOut() {
+  sessionStorage.clear();
+  location.reload();
+}
+
+/** @param {Session} session */
+async function refresh(session) {
+  if (!session.grant.tenant) {
+    /** @type {import("./cluster.js").Status} */
+    const status = await request("status");
+    showCluster(status, session);
+    notices.warnings = status.warnings ?? [];
+    if (!status.majority) return;
+    showTakeovers((await request("takeovers", { limit: "5000" })).items);
+  }
+  if (!searching()) await showCalls(session);
+}
+
+/** @param {import("./api.js").Grant} grant */
+async function run(grant) {
+  /** @type {Session} */
+  const session = {
+    grant,
+    async act(action) {
+      notices.action = await action().then(() => "", (error) => `That failed: ${reason(error)}.`);
+      showNotices();
+      if (notices.action) find("#notices").scrollIntoView();
+    },
+  };
+  find("#who").textContent = [grant.name, grant.tenant, grant.read_only && "read-only"].filter(Boolean).join(" · ");
+  find("#sign-in").hidden = true;
+  find("main").hidden = find("#sign-out").hidden = false;
+  if (grant.tenant) document.querySelectorAll(".cluster").forEach((part) => part.remove());
+  watchSearch(session);
+  for (;;) {
+    try {
+      if (!document.hidden) await refresh(session);
+      notices.refresh = "";
+    } catch (error) {
+      if (error instanceof Refusal && error.status === 401) return signOut();
+      notices.refresh = `What you see is out of date: ${reason(error)}.`;
+      showHealth("bad", "No answer");
+    }
+    showNotices();
+    await new Promise((resolve) => setTimeout(resolve, refreshMS));
+  }
+}
+
+/** @param {string | null} token */
+async function signIn(token) {
+  try {
+    if (token) {
+      sessionStorage.setItem("token", token);
+      return run(await request("token"));
+    }
+  } catch (error) {
+    find("#sign-in-error").textContent = `Cannot sign in: ${reason(error)}.`;
+  }
+  find("#sign-in").hidden = false;
+}
+
+find("#sign-out").onclick = signOut;
+find("#sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  signIn(/** @type {HTMLInputElement} */ (find("#token")).value.trim());
+};
+window.onhashchange = () => location.reload();
+const given = location.hash.slice(1);
+history.replaceState(null, "", location.pathname);
+signIn(given || sessionStorage.getItem("token"));

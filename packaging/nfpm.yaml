@@ -1,0 +1,25 @@
+name: stayline
+arch: ${ARCH}
+version: ${VERSION}
+version_schema: none
+section: comm
+priority: optional
+maintainer: Stayline project
+description: |
+  Clustered phone server that keeps calls alive when a server dies
+  Registers SIP phones, connects calls, relays their audio and writes one record for each.
+license: Apache-2.0
+depends: [adduser]
+recommends: [ca-certificates]
+umask: 0o022
+contents:
+  - {src: dist/stayline, dst: /usr/bin/stayline}
+  - {src: packaging/stayline.service, dst: /lib/systemd/system/stayline.service}
+  - {src: packaging/alerts.yaml, dst: /usr/share/doc/stayline/alerts.yaml}
+  - {src: docs/, dst: /usr/share/doc/stayline, type: tree}
+  - {src: LICENSE, dst: /usr/share/doc/stayline/copyright}
+  - {dst: /etc/stayline, type: dir}
+scripts:
+  postinstall: packaging/postinst
+  preremove: packaging/prerm
+  postremove: packaging/postrm

@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"strconv"
+	"strings"
 
 	"stayline/internal/records"
 	"stayline/internal/sheet"
@@ -18,7 +19,8 @@ var heading = []string{
 	"billable_ms", "direction", "cause", "takeovers", "legs", "from_name",
 }
 
-// WriteCSV writes a row for each call, with its legs as JSON in one cell.
+// WriteCSV writes a row for each call, with its legs as JSON in one cell. Its semicolons are escaped, so
+// that a spreadsheet which splits on them finds no formula inside.
 func WriteCSV(out io.Writer, calls iter.Seq2[records.Record, error]) error {
 	rows := csv.NewWriter(out)
 	if err := rows.Write(heading); err != nil {
@@ -39,7 +41,7 @@ func WriteCSV(out io.Writer, calls iter.Seq2[records.Record, error]) error {
 		if err := rows.Write([]string{
 			string(r.ID), sheet.Text(r.SIPCallID), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
 			r.StartedAt.Format(timeLayout), answered, r.EndedAt.Format(timeLayout), strconv.FormatInt(r.BillableMS, 10),
-			r.Direction, sheet.Text(r.Cause), strconv.Itoa(r.Takeovers), string(legs), sheet.Text(r.FromName),
+			r.Direction, sheet.Text(r.Cause), strconv.Itoa(r.Takeovers), strings.ReplaceAll(string(legs), ";", `\u003b`), sheet.Text(r.FromName),
 		}); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func Read(path string, columns []Column) (*Table, error) {
 		return nil, t.mistake(0, "%v", errors.Unwrap(err))
 	}
 	if bytes.HasPrefix(raw, []byte("PK\x03\x04")) || bytes.HasPrefix(raw, []byte("\xd0\xcf\x11\xe0")) {
-		return nil, t.mistake(0, "this is a workbook or an archive; save the sheet as CSV UTF-8")
+		return nil, t.mistake(0, "this is a workbook or an archive; save it as CSV UTF-8")
 	}
 	decoded, _, err := transform.Bytes(encoding.BOMOverride(encoding.UTF8.NewDecoder()), raw)
 	if err != nil {
@@ -60,6 +60,9 @@ func Read(path string, columns []Column) (*Table, error) {
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded))
 	if bad := strings.IndexAny(text, "\x00\uFFFD"); bad >= 0 {
 		return nil, t.mistake(1+strings.Count(text[:bad], "\n"), "the text is not UTF-8; save the file as CSV UTF-8")
+	}
+	if strings.Contains(text, `="`) {
+		text = bareFormula.ReplaceAllString(text, `$1"=""$2"""`)
 	}
 	h, err := t.findHeader(text, columns)
 	if err != nil {
@@ -162,6 +165,8 @@ func (t *Table) readRows(h header, columns []Column) error {
 	for trim(h.cells[width-1]) == "" {
 		width--
 	}
+	// Where the names stand behind ", ", so do the values.
+	h.reader.TrimLeadingSpace = h.reader.Comma != '\t' && !slices.ContainsFunc(h.cells[1:width], func(cell string) bool { return !strings.HasPrefix(cell, " ") })
 	for {
 		cells, err := h.reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -173,7 +178,7 @@ func (t *Table) readRows(h header, columns []Column) error {
 			return err
 		}
 		line, _ := h.reader.FieldPos(0)
-		if blank(cells) || slices.Equal(cells, h.cells) {
+		if blank(cells) || slices.EqualFunc(cells, h.cells, func(a, b string) bool { return trim(a) == trim(b) }) {
 			continue
 		}
 		if len(cells) > width && !blank(cells[width:]) {
@@ -194,6 +199,8 @@ func (t *Table) readRows(h header, columns []Column) error {
 var (
 	// keptAsText is how users stop a spreadsheet from dropping leading zeros: ="0100" or '0100.
 	keptAsText = regexp.MustCompile(`^(?:="([^"]*)"|'([+\d][\d ()-]*))$`)
+	// bareFormula is that as programs write it for Excel, without the quoting that CSV asks for.
+	bareFormula = regexp.MustCompile(`(?m)(^|[,;\t|])="([+\d][\d ()-]*)"`)
 	// mangled is what a spreadsheet makes of digits that it takes for a quantity.
 	mangled    = regexp.MustCompile(`^\+?(?:\d(?:[.,]\d+)?[Ee]\+\d+|\d+[.,]0+|\d{1,3}(?:[,'’]\d{3})+)$`)
 	scientific = regexp.MustCompile(`^\d(?:[.,]\d+)?E\+\d\d$`)

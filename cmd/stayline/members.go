@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/admin/api"
 	"stayline/internal/config"
+	"stayline/internal/setup"
 	"stayline/internal/store"
 	"stayline/internal/store/member"
 )
@@ -93,7 +94,7 @@ func forceCommand() *cobra.Command {
 		Long: "Make this machine's member the only one, when it waits for others that are lost for good.\n" +
 			"Stop every other node first. Writes that this member does not hold are lost.",
 	}
-	path := cmd.Flags().String("config", installedConfig, "the member's configuration")
+	path := cmd.Flags().String("config", setup.InstalledConfig, "the member's configuration")
 	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that writes which only other members held may be lost")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := config.Load(*path)

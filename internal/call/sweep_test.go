@@ -280,6 +280,10 @@ var kinds = map[string]func(*world){
 	"attended transfer while the target rings": func(w *world) {
 		colleague := w.phone("101")
 		customer, held, consultation, _ := consult(w, "101", colleague)
+		if w.fault == lostPackets && consultation.Status != 180 {
+			colleague.Calls[0].Progress(false) // Replaces needs an early dialog, and a lost 180 is not repeated.
+			w.wait(time.Second)
+		}
 		held.TransferTo(consultation)
 		w.clears(consultation)
 		target := w.rings(colleague)

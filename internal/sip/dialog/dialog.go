@@ -99,6 +99,9 @@ func (d *Dialog) NextHop(transport sip.Transport) (netip.AddrPort, bool) {
 		hop = d.Routes[0]
 	}
 	uri := parseURI(hop)
+	if uri.Port == 0 {
+		return transport.Literal(uri.Host)
+	}
 	return transport.Literal(uri.HostPort())
 }
 

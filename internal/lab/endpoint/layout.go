@@ -165,7 +165,7 @@ func (l *layout) audio() audio.Config {
 	const probes = 500
 	s := l.Scenario
 	calls := float64(s.ConcurrentCalls) * l.callWeight
-	config := audio.Config{Streams: int(2 * calls), Loss: s.Network.EndpointLoss}
+	config := audio.Config{Streams: int(2 * calls), Interface: l.Interface, Loss: s.Network.EndpointLoss}
 	if l.only != nil {
 		calls = calls*3/2 + probes // The half is for ringing and transfers.
 		for _, burst := range s.Bursts {

@@ -34,6 +34,9 @@ type Config struct {
 	// shares must reach each other's. Addresses hidden behind NAT come from there too. A network may be
 	// a single address.
 	Nets []netip.Prefix
+	// Interface, if set, is a link on which all the cluster's addresses are neighbours. Audio is then sent as whole
+	// frames, which costs less and needs CAP_NET_RAW.
+	Interface string
 	// Start is when the warm-up begins.
 	Start time.Time
 	// Roots and ServerName verify the servers' certificates. Without a name, the service address is checked.

@@ -9,13 +9,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/pion/rtp"
 
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
@@ -27,7 +24,7 @@ const (
 
 	phases         = 5
 	tick           = PacketTime / phases
-	streamsPerLane = 400
+	streamsPerLane = 600
 	batchSize      = 64
 	maxPacketBytes = 512
 )
@@ -37,8 +34,10 @@ type Config struct {
 	Streams int // Expected at once; it decides the number of lanes.
 	// Ports is the most streams that one IP address can have, if it must be more than PortsPerAddress.
 	Ports int
-	Loss  float64 // Simulated, each way.
-	Log   func(trace.Event)
+	// Interface, if set, is the link on which the cluster's addresses are. Audio is then sent as whole frames.
+	Interface string
+	Loss      float64 // Simulated, each way.
+	Log       func(trace.Event)
 }
 
 // Engine runs all the streams of one share.
@@ -46,6 +45,7 @@ type Engine struct {
 	config    Config
 	threshold time.Duration
 	sockets   []*udp.Socket
+	links     []*udp.Ethernet
 	ports     []*port
 	opened    int // Only Open uses it.
 	stop      context.CancelFunc
@@ -91,13 +91,18 @@ func Start(config Config) (*Engine, error) {
 		for j := i; j < len(e.ports); j += lanes { // In turn, as streams take them.
 			ports, sockets = append(ports, e.ports[j]), append(sockets, e.ports[j].socket)
 		}
+		link, err := e.openLink()
+		if err != nil {
+			e.Close()
+			return nil, err
+		}
 		poller, err := udp.NewPoller(sockets)
 		if err != nil {
 			e.Close()
 			return nil, err
 		}
 		l := &lane{
-			engine: e, ports: ports, poller: poller,
+			engine: e, ports: ports, poller: poller, link: link,
 			in: udp.NewBatch(batchSize, maxPacketBytes), out: udp.NewBatch(batchSize, maxPacketBytes),
 			packet: bytes.Repeat([]byte{pcmuSilence}, headerBytes+samples), scratch: make([]byte, maxPacketBytes),
 		}
@@ -106,9 +111,20 @@ func Start(config Config) (*Engine, error) {
 	return e, nil
 }
 
+func (e *Engine) openLink() (*udp.Ethernet, error) {
+	if e.config.Interface == "" {
+		return nil, nil
+	}
+	link, err := udp.OpenEthernet(e.config.Interface, batchSize, maxPacketBytes)
+	if err == nil {
+		e.links = append(e.links, link)
+	}
+	return link, err
+}
+
 // Offline returns an engine without sockets, whose streams have addresses but send and hear nothing.
 func Offline() *Engine {
-	const firstPort = 4000
+	const firstPort = 6000
 	e := &Engine{config: Config{Log: func(trace.Event) {}}, threshold: trace.GapThreshold, stop: func() {}}
 	for i := range uint16(PortsPerAddress) {
 		e.ports = append(e.ports, &port{number: firstPort + 2*i, streams: map[[4]byte]*Stream{}})
@@ -123,6 +139,9 @@ func (e *Engine) Close() {
 	for _, socket := range e.sockets {
 		socket.Close()
 	}
+	for _, link := range e.links {
+		link.Close()
+	}
 }
 
 // Report adds the engine's figures, and starts a new period for its lateness.
@@ -131,6 +150,9 @@ func (e *Engine) Report(progress *trace.Progress) {
 	progress.AudioLate = time.Duration(e.late.Swap(0))
 	for _, socket := range e.sockets {
 		progress.Drops += socket.Drops()
+	}
+	for _, link := range e.links {
+		progress.Drops += link.Drops()
 	}
 }
 
@@ -168,70 +190,3 @@ type Host struct {
 
 // NewHost returns a host whose first port differs from its neighbour's.
 func NewHost(address netip.Addr) *Host { return &Host{Address: address, next: int(address.As4()[3])} }
-
-// lane holds the buffers of one goroutine.
-type lane struct {
-	engine          *Engine
-	ports           []*port
-	poller          *udp.Poller
-	in, out         *udp.Batch
-	packet, scratch []byte
-	header          rtp.Header
-	sent, received  uint64
-}
-
-func (l *lane) run(ctx context.Context) {
-	defer l.poller.Close()
-	due := time.Now().Add(rand.N(tick))
-	for phase := 0; ctx.Err() == nil; {
-		time.Sleep(time.Until(due))
-		late := time.Since(due)
-		if int64(late) > l.engine.late.Load() {
-			l.engine.late.Store(int64(late))
-		}
-		// A late lane takes several ticks at once, since larger batches are what lets it catch up.
-		ticks := min(phases, 1+int(late/tick))
-		for _, i := range l.poller.Ready(0) {
-			l.hear(l.ports[i])
-		}
-		for _, p := range l.ports {
-			l.speak(p, phase, ticks)
-		}
-		l.engine.sent.Add(l.sent)
-		l.engine.received.Add(l.received)
-		l.sent, l.received = 0, 0
-		due, phase = due.Add(time.Duration(ticks)*tick), (phase+ticks)%phases
-	}
-}
-
-func (l *lane) hear(p *port) {
-	for more := true; more; {
-		packets := l.in.Read(p.socket)
-		p.mu.Lock()
-		for i := range packets {
-			if s := p.streams[packets[i].To.As4()]; s != nil && !l.loses() {
-				s.receive(l, &packets[i])
-			}
-		}
-		p.mu.Unlock()
-		l.received += uint64(len(packets))
-		more = len(packets) == batchSize
-	}
-}
-
-func (l *lane) speak(p *port, phase, ticks int) {
-	var now trace.Time
-	p.mu.Lock()
-	for i := range ticks {
-		for _, s := range p.phases[(phase+i)%phases] {
-			if now == 0 { // Most ports are idle where each stream has its own.
-				now = trace.At(time.Now())
-			}
-			s.speak(l, now)
-		}
-	}
-	p.mu.Unlock()
-	l.out.Flush(p.socket)
-}
-
-func (l *lane) loses() bool { return l.engine.config.Loss > 0 && rand.Float64() < l.engine.config.Loss }

@@ -147,7 +147,7 @@ func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, ti
 	// The NAT is beside the phone, so it opens to a new address before the cluster sees a packet there.
 	s.filter.Sent(v.decided.to, now)
 	l.sent++
-	if !l.loses() {
+	if !l.loses() && (l.link == nil || !l.link.Add(packet, s.Local(), v.onWire.to)) {
 		l.out.Add(s.port.socket, packet, s.address, v.onWire.to)
 	}
 }

@@ -106,6 +106,10 @@ func (b *Batch) Add(socket *Socket, data []byte, from netip.Addr, to netip.AddrP
 	message.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
 	*(*unix.Inet4Pktinfo)(unsafe.Add(unsafe.Pointer(message), unix.CmsgLen(0))) = unix.Inet4Pktinfo{Spec_dst: from.As4()}
 	b.headers[b.queued].SetControllen(unix.CmsgSpace(unix.SizeofInet4Pktinfo))
+	b.queue(socket)
+}
+
+func (b *Batch) queue(socket *Socket) {
 	if b.queued++; b.queued == len(b.slots) {
 		b.Flush(socket)
 	}

@@ -140,15 +140,13 @@ func (s *site) hostOf(name ident.NodeName) network.Host {
 	return network.Host(slices.IndexFunc(s.cluster.Nodes, func(node config.Node) bool { return node.Name == name }))
 }
 
-// answered waits until there are just so many calls, all answered, and returns them.
-func (s *site) answered(count int) (calls []api.Call) {
+// answered waits until there are just so many calls, all answered.
+func (s *site) answered(count int) {
 	s.t.Helper()
 	eventually(s.t, fmt.Sprint(count, " calls are answered"), func() bool {
-		var err error
-		calls, err = s.api.Calls(s.t.Context())
+		calls, err := s.api.Calls(s.t.Context())
 		return err == nil && len(calls) == count && !slices.ContainsFunc(calls, func(call api.Call) bool { return !call.Answered })
 	})
-	return calls
 }
 
 // recorded waits until no call is left, and checks that there are just so many records. They come in order of end.

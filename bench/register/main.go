@@ -1,0 +1,159 @@
+// Command register measures the registrar of a real cluster on loopback: a cold start of all phones at once,
+// and then their refreshes. The store's three members run apart from the servers.
+//
+//	go build -o stayline ./cmd/stayline && go run ./bench/register -binary ./stayline -cpus 0,1
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strconv"
+	"time"
+
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/localcluster"
+)
+
+var (
+	binary  = flag.String("binary", "stayline", "the program that the nodes run")
+	phones  = flag.Int("phones", 60000, "how many phones")
+	servers = flag.Int("servers", 1, "how many servers")
+	cpus    = flag.String("cpus", "", "the cores that the servers share, as taskset lists them; all if empty")
+	period  = flag.Duration("for", 5*time.Second, "how long each kind of refresh is measured")
+	subnet  = flag.String("net", "127.79.0.0/16", "the loopback network to use")
+)
+
+const (
+	perTenant = 150
+	password  = "bench"
+	// bootTime is the time within which all phones send their first REGISTER.
+	bootTime = time.Second
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	network, err := netip.ParsePrefix(*subnet)
+	if err != nil || !network.Addr().IsLoopback() {
+		return fmt.Errorf("-net %s is not a loopback network", *subnet)
+	}
+	cluster, stop, err := startCluster(ctx, network)
+	defer stop()
+	if err != nil {
+		return err
+	}
+	client := cluster.Client()
+	defer client.Close()
+	var change directory.Change
+	for i := range *phones {
+		extension, domain := account(i)
+		change.Phones = append(change.Phones, directory.PhoneRow{Tenant: domain, Domain: domain, Extension: extension, Password: password})
+	}
+	if _, err := client.Change(ctx, change); err != nil {
+		return err
+	}
+	var addresses []netip.AddrPort
+	for _, node := range cluster.Nodes {
+		for _, ip := range node.Addresses.Own {
+			addresses = append(addresses, netip.AddrPortFrom(ip, node.SIP.Port))
+		}
+	}
+	offices, err := openOffices(network, addresses)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		measure(ctx, client, "cold start", offices, func(o *office) tally { return o.boot(ctx) }),
+		measure(ctx, client, "refresh, nonce reused", offices, func(o *office) tally { return o.refresh(ctx, false) }),
+		measure(ctx, client, "refresh, challenged", offices, func(o *office) tally { return o.refresh(ctx, true) }),
+	)
+}
+
+func account(phone int) (extension, domain string) {
+	return strconv.Itoa(100 + phone%perTenant), fmt.Sprintf("t%d.test", phone/perTenant)
+}
+
+// startCluster returns a stop function even when it fails.
+func startCluster(ctx context.Context, network netip.Prefix) (*localcluster.Cluster, func(), error) {
+	var running []*exec.Cmd
+	dir, dirErr := os.MkdirTemp("", "register")
+	stop := func() {
+		for _, cmd := range running {
+			_, _ = cmd.Process.Kill(), cmd.Wait()
+		}
+		_ = os.RemoveAll(dir)
+	}
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: *servers, Separate: true, Net: network})
+	if err = errors.Join(dirErr, err); err != nil {
+		return nil, stop, err
+	}
+	cluster, err := localcluster.Create(dir, nodes)
+	if err != nil {
+		return nil, stop, err
+	}
+	for _, node := range nodes {
+		cmd, err := cluster.Command(*binary, node.Name)
+		if err == nil && node.Server && *cpus != "" {
+			cmd.Args = append([]string{"taskset", "-c", *cpus}, cmd.Args...)
+			cmd.Path, err = exec.LookPath("taskset")
+		}
+		if err == nil {
+			err = cmd.Start()
+		}
+		if err != nil {
+			return nil, stop, err
+		}
+		running = append(running, cmd)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return cluster, stop, cluster.WaitReady(ctx)
+}
+
+// measure runs all offices at once, and checks the store's count of registrations afterwards.
+func measure(ctx context.Context, client *api.Client, name string, offices []*office, work func(*office) tally) error {
+	before, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	start, results := time.Now(), make(chan tally)
+	for _, o := range offices {
+		go func() { results <- work(o) }()
+	}
+	var sum tally
+	for range offices {
+		one := <-results
+		sum = tally{sum.granted + one.granted, sum.refused + one.refused, sum.resent + one.resent}
+	}
+	took := time.Since(start)
+	after, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	stored := 0
+	for _, node := range after.Nodes {
+		stored += node.Registrations
+	}
+	fmt.Printf("%-22s %7d granted in %5.2f s = %6.0f/s; %d refused, %d sent again, %d stored, %d store revisions\n", name+":",
+		sum.granted, took.Seconds(), float64(sum.granted)/took.Seconds(), sum.refused, sum.resent, stored, after.Revision-before.Revision)
+	if sum.refused > 0 || stored != *phones {
+		return fmt.Errorf("%s: not every phone is registered", name)
+	}
+	return nil
+}

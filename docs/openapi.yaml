@@ -285,6 +285,15 @@ components:
         - extension
         - members
       type: object
+    Identity:
+      additionalProperties: false
+      properties:
+        id:
+          description: The same for all nodes that share a secret.
+          type: string
+      required:
+        - id
+      type: object
     Issued:
       additionalProperties: false
       properties:
@@ -336,6 +345,26 @@ components:
         - packets
         - lost_packets
         - jitter_ms
+      type: object
+    Member:
+      additionalProperties: false
+      properties:
+        endpoint:
+          type: string
+        name:
+          type: string
+        role:
+          enum:
+            - leader
+            - follower
+            - down
+            - joining
+            - leaving
+          type: string
+      required:
+        - name
+        - endpoint
+        - role
       type: object
     Message:
       additionalProperties: false
@@ -417,7 +446,7 @@ components:
         server:
           type: boolean
         state:
-          description: A waiting server has no lease; up is for a node that is only a member.
+          description: A waiting node has no lease, or no vote; up is for a node that is only a member.
           enum:
             - serving
             - waiting
@@ -525,6 +554,21 @@ components:
         items:
           items:
             $ref: "#/components/schemas/Grant"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
+    PageMember:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Member"
           type:
             - array
             - "null"
@@ -902,6 +946,9 @@ components:
           type: boolean
         started_at:
           format: date-time
+          type: string
+        waiting:
+          description: Why its member does not vote.
           type: string
       required:
         - name
@@ -1719,6 +1766,89 @@ paths:
       security:
         - token: []
       summary: Follow every change of ownership, one JSON object a line
+  /v1/identity:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-identity
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Identity"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get what tells this cluster from one with another secret
+  /v1/members:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-members
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageMember"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the store's members
+  /v1/members/{name}:
+    delete:
+      description: Not for a tenant's token.
+      operationId: delete-v1-members-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Start to remove a member; it has gone once it is not listed
+    put:
+      description: Not for a tenant's token.
+      operationId: put-v1-members-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Let a member that was removed join again
   /v1/nodes/{name}/drain:
     post:
       description: Not for a tenant's token.
@@ -2031,6 +2161,31 @@ paths:
       security:
         - token: []
       summary: List call records in order of end time
+    post:
+      description: Needs a token that may do everything.
+      operationId: post-v1-records
+      requestBody:
+        content:
+          application/json:
+            schema:
+              items:
+                $ref: "#/components/schemas/Record"
+              type:
+                - array
+                - "null"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Add call records from a backup
   /v1/records.csv:
     get:
       description: A tenant's token sees only that tenant.

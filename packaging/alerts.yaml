@@ -1,0 +1,65 @@
+# Example Prometheus rules. They assume that the nodes are scraped as the job "stayline".
+groups:
+  - name: stayline
+    rules:
+      - alert: StaylineNoMajority
+        expr: max(stayline_store_reachable) == 0
+        labels: {severity: page}
+        annotations: {summary: "No node reaches a majority of the store, so no call flows"}
+      - alert: StaylineNodeDown
+        expr: up{job="stayline"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: StaylineMemberNotVoting
+        expr: stayline_member_voting == 0 and on (instance) stayline_member_disk_free_bytes > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not vote; `stayline status` says why"}
+      - alert: StaylineTrunkDown
+        expr: max by (trunk) (stayline_trunk_up) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Trunk {{ $labels.trunk }} is down"}
+      - alert: StaylineCallsRefused
+        expr: sum(rate(stayline_calls_refused_total[5m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "New calls are refused because the servers or the store are full"}
+      - alert: StaylineServerIdle
+        expr: stayline_serving == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is drained or has no lease"}
+      - alert: StaylineLeaseLapsed
+        expr: increase(stayline_lease_verdicts_total{kind=~"suspended|fenced"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lost its lease while running; check its load and its network"}
+      - alert: StaylineNoKernelGate
+        expr: stayline_kernel_gate == 0 or increase(stayline_gate_refresh_failures_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The kernel does not enforce the lease of {{ $labels.instance }}"}
+      - alert: StaylineAddressNotMoving
+        expr: increase(stayline_address_failures_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} failed to move a service address"}
+      - alert: StaylineStoreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(stayline_store_write_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Store writes take over 50 ms, which delays calls and takeovers"}
+      - alert: StaylineDiskFilling
+        expr: stayline_member_disk_free_bytes > 0 and predict_linear(stayline_member_disk_free_bytes[6h], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within a week"}
+      - alert: StaylineRecordsStuck
+        expr: stayline_records_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Call records are held up at {{ $labels.task }} on {{ $labels.instance }}"}
+      - alert: StaylinePasswordGuessing
+        expr: sum(rate(stayline_auth_refusals_total{reason="throttled"}[10m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Many SIP passwords are wrong"}

@@ -183,7 +183,7 @@ func TestBadInputExitsWithTwo(t *testing.T) {
 	o := newOperator(t)
 	o.write("node.yaml", "name: s1\nleese: 1s\n")
 	for line, has := range map[string]string{
-		"frobnicate": "unknown command", "cluster": "subcommand", "import pets x": "unknown", "status --frob": "unknown flag",
+		"frobnicate": "unknown command", "import": "subcommand", "import pets x": "unknown", "status --frob": "unknown flag",
 		"drain --dir c": "1 arg", "status --dir c": "no cluster lives there", "cluster up": "required", "join --config x.yaml": "not an invitation",
 		"cluster up --dir c --store both": "shared or separate", "cluster up --dir c --net 10.0.0.0/16": "127.0.0.0/8",
 		"serve --config node.yaml": "node.yaml:2: unknown field", "status --admin 127.0.0.1": "STAYLINE_TOKEN", "records --json --csv": "none of the others",

@@ -47,6 +47,8 @@ type Config struct {
 	Capture *capture.Recorder
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName
+	// Waiting, if set, says why the node's member does not vote; "" while it does.
+	Waiting func() string
 	// Local is nil on a node that is not a server.
 	Local Local
 	Log   *slog.Logger

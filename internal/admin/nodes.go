@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -76,6 +77,9 @@ func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
 		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()),
 	}
+	if s.Waiting != nil {
+		self.Waiting = s.Waiting()
+	}
 	return self, err
 }
 
@@ -118,6 +122,13 @@ func roster(view *cluster.View) []api.Node {
 
 func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 	view := s.View()
+	if len(view.Members.List) == 0 {
+		// The node has not reached the store since it started, so it knows only its configuration.
+		view = new(cluster.View)
+		for _, founder := range s.Node.Members {
+			view.Members.List = append(view.Members.List, cluster.Member(founder))
+		}
+	}
 	status := api.Status{Nodes: roster(view), Trunks: s.trunkStates(view)}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
@@ -178,6 +189,9 @@ func warningsOf(s api.Status) (warnings []string) {
 		if node.Incarnation != 0 && !node.KernelGate {
 			ungated = append(ungated, string(node.Name))
 		}
+		if node.Self != nil && node.Self.Waiting != "" {
+			warnings = append(warnings, fmt.Sprintf("%s does not vote: %s.", node.Name, node.Self.Waiting))
+		}
 	}
 	if len(ungated) > 0 {
 		warnings = append(warnings, "No kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease.")
@@ -189,6 +203,8 @@ func stateOf(node api.Node) string {
 	switch {
 	case !node.Alive:
 		return "down"
+	case !node.Server && node.Self.Waiting != "":
+		return "waiting"
 	case !node.Server:
 		return "up"
 	case node.Draining && node.Calls == 0 && len(node.Addresses) == 0:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/admin/console"
@@ -17,7 +16,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	r := newRouter(s)
 	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.health)
 	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store and, if a server, takes calls", access: anyone}, s.ready)
-	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(promhttp.Handler()))
+	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(s.metrics()))
 	handle(r, route{pattern: "GET /v1/openapi.json", summary: "Get this description", access: tenants}, func(context.Context, *none) (any, error) {
 		return r.api.OpenAPI(), nil
 	})

@@ -21,8 +21,7 @@ func controlSocket(folder *os.File) string {
 	return fmt.Sprintf("/proc/self/fd/%d/control.sock", folder.Fd())
 }
 
-// restartPatience is how long a restart waits for its node. Without a majority no node gets ready, and the
-// operator must be free to restart the next one.
+// restartPatience is how long a restart waits for its node to get ready.
 const restartPatience = 10 * time.Second
 
 // serveControl lets Restart ask for a node, which is then a child of the process that will stop it.
@@ -54,6 +53,9 @@ func (s *supervisor) restart(ctx context.Context, name ident.NodeName) error {
 	client, nodes := s.Client(), []config.Node{node}
 	defer client.Close()
 	return s.start(ctx, nodes, func(ctx context.Context) error {
+		if s.needsMoreMembers(node) {
+			return nil
+		}
 		ctx, cancel := context.WithTimeout(ctx, restartPatience)
 		defer cancel()
 		if err := s.waitFor(ctx, client, nodes); err != nil {
@@ -61,6 +63,25 @@ func (s *supervisor) restart(ctx context.Context, name ident.NodeName) error {
 		}
 		return nil
 	})
+}
+
+// needsMoreMembers reports whether a node cannot get ready until another is restarted too: a member rejoins
+// either beside a majority of others, or together with all of them.
+func (s *supervisor) needsMoreMembers(restarted config.Node) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	running, dead := 0, 0
+	for _, member := range restarted.Members {
+		select {
+		case <-s.processes[member.Name].exited:
+			dead++
+		default:
+			if member.Name != restarted.Name {
+				running++
+			}
+		}
+	}
+	return dead > 0 && running <= len(restarted.Members)/2
 }
 
 // Restart asks the running cluster to start a dead node again.

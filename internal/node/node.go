@@ -111,6 +111,9 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
 		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Log: n.log,
 	}
+	if voter := n.member.Load(); voter != nil {
+		api.Waiting = voter.Waiting
+	}
 	if n.cfg.Server {
 		api.Local = n
 	}

@@ -25,11 +25,11 @@ var versionGauge = promauto.NewGauge(prometheus.GaugeOpts{
 // chunksPerRequest keeps a request small enough not to delay the store's other work.
 const chunksPerRequest = 8
 
-// Config is what Follow needs.
+// Config is what New needs.
 type Config struct {
 	Store  store.Client
 	Secret keys.Secret
-	// Changed, if set, is called with each version that the node loads, the first included. It must not block.
+	// Changed, if set, is called with each version that the node loads, once Current returns it. It must not block.
 	Changed func(directory.Directory)
 	Log     *slog.Logger
 }
@@ -50,15 +50,23 @@ type loaded struct {
 	replaced chan struct{}
 }
 
-// Follow returns once it has loaded the provisioning, and keeps it current until ctx ends.
+// New returns a copy that is empty until Follow has loaded it.
+func New(config Config) *Provisioning {
+	p := &Provisioning{config: config, sealer: newSealer(config.Secret), writing: make(chan struct{}, 1)}
+	p.current.Store(&loaded{snapshot: directory.Open(nil), replaced: make(chan struct{})})
+	return p
+}
+
+// Follow is New and its Follow.
 func Follow(ctx context.Context, config Config) (*Provisioning, error) {
-	sealer, err := newSealer(config.Secret)
-	if err != nil {
-		return nil, err
-	}
-	p := &Provisioning{config: config, sealer: sealer, writing: make(chan struct{}, 1)}
+	p := New(config)
+	return p, p.Follow(ctx)
+}
+
+// Follow returns once it has loaded the provisioning, and keeps it current until ctx ends.
+func (p *Provisioning) Follow(ctx context.Context) error {
 	if _, err := p.refresh(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	changed := make(chan struct{}, 1)
 	notify := func() {
@@ -67,7 +75,7 @@ func Follow(ctx context.Context, config Config) (*Provisioning, error) {
 		default:
 		}
 	}
-	go config.Store.Mirror(ctx, manifestKey, func(store.Revision, []store.Entry) { notify() })
+	go p.config.Store.Mirror(ctx, manifestKey, func(store.Revision, []store.Entry) { notify() })
 	go func() {
 		for {
 			select {
@@ -76,12 +84,12 @@ func Follow(ctx context.Context, config Config) (*Provisioning, error) {
 			case <-changed:
 			}
 			if _, err := p.refresh(ctx); err != nil && ctx.Err() == nil {
-				config.Log.Error("cannot load the provisioning; keeping the last version", "error", err)
+				p.config.Log.Error("cannot load the provisioning; keeping the last version", "error", err)
 				time.AfterFunc(time.Second, notify)
 			}
 		}
 	}()
-	return p, nil
+	return nil
 }
 
 // Current returns the newest version that the node has loaded.
@@ -128,13 +136,12 @@ func (p *Provisioning) refresh(ctx context.Context) (*loaded, error) {
 		if err != nil {
 			return nil, err
 		}
-		if current := p.current.Load(); current != nil {
-			if current.Version >= m.Version {
-				return current, nil
-			}
-			for i, id := range current.Chunks {
-				fetched[id] = current.snapshot.Table()[i]
-			}
+		current := p.current.Load()
+		if current.Version >= m.Version {
+			return current, nil
+		}
+		for i, id := range current.Chunks {
+			fetched[id] = current.snapshot.Table()[i]
 		}
 		chunks, err := p.fetch(ctx, m.Chunks, fetched)
 		if errors.Is(err, errChunkGone) && m.Version != incomplete {
@@ -179,17 +186,15 @@ func (p *Provisioning) install(m manifest, snapshot *directory.Snapshot) *loaded
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	previous := p.current.Load()
-	if previous != nil && previous.Version >= m.Version {
+	if previous.Version >= m.Version {
 		return previous
 	}
 	next := &loaded{m, snapshot, make(chan struct{})}
+	p.current.Store(next)
+	versionGauge.Set(float64(m.Version))
 	if p.config.Changed != nil {
 		p.config.Changed(snapshot)
 	}
-	p.current.Store(next)
-	versionGauge.Set(float64(m.Version))
-	if previous != nil {
-		close(previous.replaced)
-	}
+	close(previous.replaced)
 	return next
 }

@@ -60,13 +60,11 @@ type litter struct {
 
 type sealer struct{ aead cipher.AEAD }
 
-func newSealer(secret keys.Secret) (sealer, error) {
-	block, err := aes.NewCipher(secret.Derive("provisioning"))
-	if err != nil {
-		return sealer{}, err
-	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return sealer{aead}, err
+func newSealer(secret keys.Secret) sealer {
+	// These fail only for a key of the wrong length, and for a cipher other than AES.
+	block, _ := aes.NewCipher(secret.Derive("provisioning"))
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return sealer{aead}
 }
 
 func (s sealer) seal(id chunkID, chunk *table.Chunk) []byte {

@@ -33,7 +33,7 @@ type Node struct {
 	Registrations int            `json:"registrations"`
 	Addresses     []netip.Addr   `json:"addresses"`
 
-	State       string            `json:"state" enum:"serving,waiting,draining,drained,up,down" doc:"A waiting server has no lease; up is for a node that is only a member."`
+	State       string            `json:"state" enum:"serving,waiting,draining,drained,up,down" doc:"A waiting node has no lease, or no vote; up is for a node that is only a member."`
 	Server      bool              `json:"server"`
 	Member      bool              `json:"member"`
 	Admin       string            `json:"admin,omitempty" doc:"Where the node serves this API."`
@@ -51,6 +51,7 @@ type Self struct {
 	Build        string         `json:"build"`
 	StartedAt    time.Time      `json:"started_at"`
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
+	Waiting      string         `json:"waiting,omitempty" doc:"Why its member does not vote."`
 	LeaseMS      int64          `json:"lease_ms"`
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`

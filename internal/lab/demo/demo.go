@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/admin/console"
 	"stayline/internal/lab/harness"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
@@ -36,27 +37,34 @@ func Run(ctx context.Context, self, dir string, progress io.Writer) (*judge.Repo
 	fmt.Fprintf(progress, "Starting %d servers on this machine...\n", s.Servers)
 	// A network of its own, clear of `cluster up` and most likely of another demo.
 	loopback := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, byte(128 + 2*rand.IntN(63))}), 15)
-	return harness.Run(ctx, harness.Options{Scenario: s, Dir: dir, Binary: self, Self: self, Loopback: loopback, Watcher: narrator{progress, s}})
+	telling := &narrator{out: progress, scenario: s, closePage: func() {}}
+	defer func() { telling.closePage() }()
+	return harness.Run(ctx, harness.Options{Scenario: s, Dir: dir, Binary: self, Self: self, Loopback: loopback, Watcher: telling})
 }
 
 type narrator struct {
-	out      io.Writer
-	scenario *scenario.Scenario
+	out       io.Writer
+	scenario  *scenario.Scenario
+	closePage func()
 }
 
-func (n narrator) Ready(cluster *localcluster.Cluster) {
-	// The last server has the fewest calls, so it outlives the demo's victim.
-	fmt.Fprintf(n.out, "Watch it while it runs: https://%s/\n", cluster.Addresses()[len(cluster.Nodes)-1])
+func (n *narrator) Ready(cluster *localcluster.Cluster) {
+	if address, closePage, err := console.Open(cluster.Client(), 0); err != nil {
+		fmt.Fprintln(n.out, "The web page cannot be served:", err)
+	} else {
+		n.closePage = closePage
+		fmt.Fprintln(n.out, "Watch it while it runs:", address)
+	}
 	fmt.Fprintf(n.out, "Registering %d phones and placing %d calls with audio.\n", n.scenario.Phones, n.scenario.ConcurrentCalls)
 }
 
-func (n narrator) Fault(_ scenario.Fault, fault judge.Fault, ended bool) {
+func (n *narrator) Fault(_ scenario.Fault, fault judge.Fault, ended bool) {
 	if !ended {
 		fmt.Fprintf(n.out, ">>> Freezing %s, the busiest server, for good. It tells nobody.\n", fault.Nodes[0])
 	}
 }
 
-func (n narrator) Second(at time.Duration, now trace.Progress) {
+func (n *narrator) Second(at time.Duration, now trace.Progress) {
 	if at == n.scenario.Run.Duration() {
 		fmt.Fprintln(n.out, "Hanging up, and reading the call records.")
 	}

@@ -89,6 +89,7 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 		return nil, err
 	}
 	h.stopNodes()
+	h.noteLengthenedLeases()
 	observed, err := json.Marshal(h.observed)
 	if err != nil {
 		return nil, err

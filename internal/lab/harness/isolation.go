@@ -1,14 +1,18 @@
 package harness
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"net/netip"
+	"os"
 	"slices"
 	"time"
 
 	"stayline/internal/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 )
 
@@ -82,4 +86,32 @@ func (h *harness) watchLink(ctx context.Context, n *node) {
 	<-ctx.Done()
 	stop()
 	h.record(func(o *judge.Observed) { o.Emissions = append(o.Emissions, emissions...) })
+}
+
+// lengthenedFor is how long a server keeps asking for a longer lease after it has logged that it does.
+const lengthenedFor = 6 * time.Second
+
+// noteLengthenedLeases reads the servers' logs, since the lab cannot read their renewals.
+func (h *harness) noteLengthenedLeases() {
+	type entry struct {
+		Time    time.Time       `json:"time"`
+		Message string          `json:"msg"`
+		Lease   scenario.Millis `json:"lease_ms"`
+	}
+	for _, n := range h.cluster.Nodes {
+		log, _ := os.ReadFile(h.cluster.LogFile(n.Name)) // Without it, the configured lease is the limit.
+		for line := range bytes.Lines(log) {
+			var e entry
+			if json.Unmarshal(line, &e) != nil || e.Message != "lease lengthened" {
+				continue
+			}
+			for i := range h.observed.Isolations {
+				isolation := &h.observed.Isolations[i]
+				// The line is written a moment after the renewal that asked.
+				if age := isolation.From.Sub(trace.At(e.Time)); isolation.Node == n.Name && age < lengthenedFor && age > -h.Scenario.Lease.Duration() {
+					isolation.Lengthened = max(isolation.Lengthened, e.Lease.Duration())
+				}
+			}
+		}
+	}
 }

@@ -87,13 +87,11 @@ func (j *judge) leaseless(emission Emission) (since trace.Time, why string) {
 	return 0, ""
 }
 
-// lease is the scenario's, or the longer one that the server had been granted when it was cut off.
+// longestLease is how many times its configured length a server under stress may ask for.
+const longestLease = 4
+
+// lease is the scenario's, or the longer one that the server had asked for when it was cut off.
 func (j *judge) lease(isolation Isolation) time.Duration {
-	lease := j.scenario.Lease.Duration()
-	for _, takeover := range j.observed.Takeovers {
-		if fenced := j.history.fenced[takeover.Lost]; takeover.LostName == isolation.Node && fenced >= isolation.From && fenced <= isolation.To.Add(recovery) {
-			lease = max(lease, takeover.Lease)
-		}
-	}
-	return lease
+	base := j.scenario.Lease.Duration()
+	return min(max(base, isolation.Lengthened), longestLease*base)
 }

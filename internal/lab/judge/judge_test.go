@@ -69,6 +69,10 @@ var broken = []doctored{
 		y.log(12, trace.Event{TrunkBinding: &trace.TrunkBinding{CSeq: 1<<16 + 9, Status: 200}})
 	}},
 	{"packet a millisecond past the lease", scenario.ActionsAfterLease, func(y *story) { y.observed.Emissions[0].To = at(10.161) }},
+	{"packet past any lease that may be asked for", scenario.ActionsAfterLease, func(y *story) {
+		y.observed.Isolations[0].Lengthened = time.Minute
+		y.observed.Emissions[0] = judge.Emission{Node: "s1", Source: ip(9), From: at(10.65), To: at(10.65), Packets: 1}
+	}},
 	{"packet from a lost address after the repair", scenario.ActionsAfterLease, func(y *story) {
 		y.observed.Emissions[0].From, y.observed.Emissions[0].To = at(20.01), at(20.02)
 	}},
@@ -164,6 +168,9 @@ func TestVerdicts(t *testing.T) {
 			y.scenario.Faults[1].Expect = scenario.SurviveCalls
 			y.observed.Faults[1] = judge.Fault{ID: "drain", Nodes: []ident.NodeName{"s2"}, At: at(14), End: at(14)}
 			y.gap(movedEnd, 10.3, 18)
+		}},
+		{"packet within a lengthened lease", judge.Pass, func(y *story) {
+			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
 		{"victim's phone reconnects", judge.Pass, func(y *story) {
 			y.log(25, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(25)}})

@@ -4,6 +4,7 @@ package judge
 
 import (
 	"net/netip"
+	"time"
 
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
@@ -60,6 +61,8 @@ type Isolation struct {
 	Node ident.NodeName `json:"node"`
 	From trace.Time     `json:"from"`
 	To   trace.Time     `json:"to"`
+	// Lengthened is the longer lease that the server had logged asking for just before, if any.
+	Lengthened time.Duration `json:"lengthened,omitempty"`
 }
 
 // Emission is a close run of packets that only a server with a lease may send: anything from a service

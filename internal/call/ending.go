@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"stayline/internal/records"
 	"stayline/internal/routing"
+	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
 )
 
@@ -118,6 +120,27 @@ func (s *step) departed(l *leg, why routing.Failure, at time.Time) {
 	}
 	s.leave(l, at)
 	s.out.Save = true
+}
+
+// cancelAnswered gives the INVITE's final response a last chance to come. It may have been sent already, to a
+// server or on a connection that died.
+func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
+	wait := txn.T2 + txn.T1
+	if l.Out.Deaf {
+		wait = 0
+	}
+	l.Out.Missed, l.Out.Expires = !res.IsSuccess(), s.Now.Add(wait)
+	if res.IsSuccess() { // It has the tag of the INVITE's responses (RFC 3261 §9.2).
+		l.RemoteTag = cmp.Or(l.RemoteTag, res.To().Params.GetOr("tag", ""))
+	}
+}
+
+// clearUnheard ends the dialog of a cancelled INVITE whose final response never came, in case that was a 200.
+func (s *step) clearUnheard(l *leg) {
+	if l.dropQueued(sipgo.CANCEL); l.RemoteTag != "" {
+		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Out.Seq})
+		l.OwesBye = true
+	}
 }
 
 // settleClearing tells an end that has left the call, as soon as SIP allows.

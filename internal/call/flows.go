@@ -134,8 +134,10 @@ func (s *step) takeTrunkFlow(l *leg) bool {
 
 func (s *step) flowFailed(flow sip.Flow) {
 	for _, l := range s.Legs {
-		switch {
-		case l.Flow != flow:
+		if l.Flow != flow {
+			continue
+		}
+		switch s.doubtAck(l); {
 		case l.Out.first() && !l.isPhone() && !l.Out.Proceeding:
 			if l.calling() {
 				s.noResponse(l)
@@ -157,7 +159,7 @@ func (s *step) lose(l *leg) {
 }
 
 func (s *step) tickSearch(l *leg) {
-	if !s.expired(&l.search.at) || l.In == nil && l.Out == nil && len(l.Queue) == 0 {
+	if !s.expired(&l.search.at) || l.In == nil && l.Out == nil && len(l.Queue) == 0 && !s.ackAwaited(l) {
 		return
 	}
 	if l.isPhone() {
@@ -181,18 +183,15 @@ func (s *step) resend(l *leg) {
 }
 
 func (s *step) resendRequests(l *leg) {
-	repeat := func(c *txn.Client) {
-		fresh := txn.Start(s.Now, c.Method, c.Seq, l.Flow.Transport)
-		if !c.Expires.IsZero() {
-			c.Next, c.Interval = fresh.Next, fresh.Interval
-		}
+	if s.ackAwaited(l) {
+		s.sendAck(l, l.Ack.Seq)
 	}
 	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
-		repeat(&out.Client)
+		out.Insist(s.Now, l.Flow.Transport)
 		s.sendInvite(l)
 	}
 	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
-		repeat(&l.Queue[0].Client)
+		l.Queue[0].Insist(s.Now, l.Flow.Transport)
 		s.sendRequest(l)
 	}
 }

@@ -130,6 +130,9 @@ func (l *leg) deadline() time.Time {
 }
 
 func (s *step) runTimers(l *leg) {
+	if s.stranded(l) {
+		s.repair(l, false)
+	}
 	s.tickIncoming(l)
 	s.tickOutgoing(l)
 	s.tickQueue(l)
@@ -155,6 +158,12 @@ func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
 		via.Address = l.Out.SentBy
 	}
 	s.out.Send = append(s.out.Send, sip.Packet{Flow: l.Flow, Data: d.Write(via, r), Dial: l.Dial})
+}
+
+func (s *step) begin(l *leg, method sipgo.RequestMethod, seq uint32) txn.Client {
+	client := txn.Start(s.Now, method, seq, l.Flow.Transport)
+	client.Insist(s.Now, l.Flow.Transport)
+	return client
 }
 
 func (s *step) respond(server *txn.Server, content txn.Content) {

@@ -57,6 +57,10 @@ type ack struct {
 	Repeat bool `cbor:"4,keyasint,omitempty"`
 	// Unseen is the CSeq of a later INVITE, whose response went to a server or an address that died.
 	Unseen uint32 `cbor:"5,keyasint,omitempty"`
+	// At is when it was sent over a connection. Nothing draws it again if that dies: the end's repeated 200
+	// dies too. So once it may be Lost it is sent on each new connection, for as long as the end waits for it.
+	At   time.Time `cbor:"6,keyasint,omitzero"`
+	Lost bool      `cbor:"7,keyasint,omitempty"`
 }
 
 // credentials answer a carrier's challenge to one request.
@@ -94,7 +98,7 @@ func (l *leg) inviteDialog() *dialog.Dialog {
 }
 
 func (s *step) startInvite(l *leg) {
-	l.Out.Client = txn.Start(s.Now, sipgo.INVITE, l.Out.Seq, l.Flow.Transport)
+	l.Out.Client = s.begin(l, sipgo.INVITE, l.Out.Seq)
 	s.sendInvite(l)
 }
 
@@ -115,8 +119,23 @@ func (s *step) sendAck(l *leg, seq uint32) {
 	if seq == l.Ack.Seq && l.Ack.Answers {
 		r.Content = l.body("", &l.Told, l.Origin.Version)
 	}
+	if seq == l.Ack.Seq && l.Flow.Transport != sip.UDP && l.Ack.At.IsZero() {
+		l.Ack.At = s.Now
+	}
 	s.send(l, &l.Dialog, r)
 }
+
+// doubtAck notes that the leg's connection, or the way to it, has failed.
+func (s *step) doubtAck(l *leg) {
+	const justBefore = 2 * time.Second
+	since := s.Now
+	if s.Now.Equal(s.outage.to) {
+		since = s.outage.from
+	}
+	l.Ack.Lost = l.Ack.Lost || !l.Ack.At.IsZero() && since.Sub(l.Ack.At) < justBefore
+}
+
+func (s *step) ackAwaited(l *leg) bool { return l.Ack.Lost && s.Now.Sub(l.Ack.At) < txn.Timeout }
 
 // repeatAcks comes before a re-INVITE or BYE. An end that missed an ACK refuses a re-INVITE, or takes it and
 // hangs up 32 s later.
@@ -290,10 +309,11 @@ func (s *step) tickOutgoing(l *leg) {
 	case txn.Resend:
 		s.sendInvite(l)
 	case txn.TimedOut:
+		if out.first() {
+			s.clearUnheard(l)
+		}
 		if l.Out = nil; l.State == up {
 			s.reinviteTimedOut(l)
-		} else {
-			l.dropQueued(sipgo.CANCEL)
 		}
 	}
 }

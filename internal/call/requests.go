@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -203,7 +202,7 @@ func (s *step) settleQueue(l *leg) {
 
 func (s *step) startRequest(l *leg) {
 	r := l.Queue[0]
-	r.Client = txn.Start(s.Now, r.Method, r.Seq, l.Flow.Transport)
+	r.Client = s.begin(l, r.Method, r.Seq)
 	s.sendRequest(l)
 }
 
@@ -232,14 +231,8 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 	case r.Method != sipgo.CANCEL && s.authorize(l, &r.Credentials, res, l.URI()):
 		r.Client = txn.Client{Method: r.Method}
 		return
-	case r.Method == sipgo.CANCEL && l.Out.Deaf:
-		// The end may have answered unheard. The CANCEL's response has its tag (RFC 3261 §9.2), which is enough for BYE.
-		l.RemoteTag = cmp.Or(l.RemoteTag, res.To().Params.GetOr("tag", ""))
-		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: r.Seq})
-		l.Out, l.OwesBye = nil, res.IsSuccess()
-	case r.Method == sipgo.CANCEL && !res.IsSuccess():
-		// The INVITE has not arrived, or its final response is being repeated.
-		l.Out.Missed, l.Out.Expires = true, s.Now.Add(txn.T2+txn.T1)
+	case r.Method == sipgo.CANCEL:
+		s.cancelAnswered(l, res)
 	case res.StatusCode == sipgo.StatusInternalServerError && r.Seq < l.Seq:
 		r.Client = txn.Client{Method: r.Method} // A re-INVITE of ours overtook it.
 		return

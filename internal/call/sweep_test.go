@@ -92,6 +92,13 @@ var kinds = map[string]func(*world){
 		b.ReinviteWith("")
 		w.talks(a, b)
 	},
+	"over TLS": func(w *world) {
+		a, b := w.connect(w.overTLS(w.phone("100")), "101", w.overTLS(w.phone("101")))
+		b.Hold(true)
+		w.holds(b, a)
+		a.HangUp()
+		w.clears(b)
+	},
 	"cancelled": func(w *world) {
 		desk, other := w.phone("100"), w.phone("101")
 		a := desk.Dial("101")

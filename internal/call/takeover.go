@@ -65,7 +65,7 @@ func (s *step) doubt(l *leg) {
 		out.Unsent, out.Proceeding = false, true
 	default:
 		// A transfer's target goes on ringing. Repeating the INVITE brings its last response again.
-		out.Unsent, out.Client = false, txn.Start(s.Now, sipgo.INVITE, out.Seq, l.Flow.Transport)
+		out.Unsent, out.Client = false, s.begin(l, sipgo.INVITE, out.Seq)
 		if !out.GiveUp.IsZero() {
 			out.GiveUp = s.Now.Add(phonePatience)
 		}
@@ -118,7 +118,11 @@ func (s *step) repair(l *leg, reinvite bool) {
 		in.Doubtful, in.grace = true, s.Now.Add(ackGrace)
 	}
 	s.restartTimers(l)
+	s.doubtAck(l)
 	s.resend(l)
+	if reinvite && l.calling() && s.Transfer != nil {
+		l.Owed = true // It may have answered already.
+	}
 	if reinvite && l.State == up {
 		l.Ack.Repeat, l.Tries = true, 0
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
@@ -126,6 +130,13 @@ func (s *step) repair(l *leg, reinvite bool) {
 			s.owe(l, 0)
 		}
 	}
+}
+
+// stranded reports whether the leg is on a fixed address that is gone. No Moved tells of one that died before
+// the leg was saved on it, or while the leg was changing calls.
+func (s *step) stranded(l *leg) bool {
+	gone := func(ip netip.Addr) bool { return s.View.Addresses[ip].Fixed && !s.View.Reachable(ip) }
+	return gone(l.Anchor.Addr()) && l.State != clearing || gone(l.Flow.Local.Addr()) && !l.search.lost
 }
 
 // heldAt returns an address with the epoch under which it works, or will once its heir has it.

@@ -284,3 +284,47 @@ func TestLateAnswerSurvivesTwoTakeovers(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a := w.phone("100").DialWith("101", "")
+		b := w.rings(desk)
+		b.Answer()
+		w.wait(2 * latency)
+		w.after(3*time.Second, disconnect(desk))
+		desk.Send = func(sip.Flow, []byte) {} // Its repeated 200 goes to the dead connection.
+		w.talks(a, b)
+		desk.Off = true
+	})
+}
+
+func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.Contains(string(data), "m=audio") {
+				send(flow, data)
+			}
+		}
+		w.phone("100").Dial("101")
+		b := w.rings(desk)
+		b.Answer()
+		w.takeOver()
+		w.clears(b)
+	})
+}
+
+func TestLegThatChangesCallsAsItsFixedAddressDiesIsRepaired(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		colleague := w.phone("101")
+		colleague.Flow.Local, colleague.flows[0].Local = address(3), address(3)
+		customer, held, consultation, target := consult(w, "101", colleague)
+		target.Answer()
+		w.talks(consultation, target)
+		delete(w.view.Servers, 3)
+		held.TransferTo(consultation)
+		w.talks(customer, target)
+	})
+}

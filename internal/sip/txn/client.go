@@ -86,6 +86,15 @@ func Start(now time.Time, method sipgo.RequestMethod, seq uint32, transport sip.
 	return Client{Method: method, Seq: seq, Timer: startTimer(now, transport == sip.UDP)}
 }
 
+// Insist repeats the request even over a reliable transport, though less eagerly than over UDP. It is for a
+// request that reaches its connection through another server, which may die with it.
+func (c *Client) Insist(now time.Time, transport sip.Transport) {
+	if c.Interval = T1; transport != sip.UDP {
+		c.Interval = 2 * T1
+	}
+	c.Next = now.Add(c.Interval)
+}
+
 // Matches reports whether a response, already known to have the request's Call-ID and From tag, answers it.
 func (c *Client) Matches(res *sipgo.Response) bool {
 	return res.CSeq().SeqNo == c.Seq && res.CSeq().MethodName == c.Method

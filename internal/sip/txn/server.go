@@ -45,11 +45,9 @@ func (s *Server) Final() bool { return s.Status >= sipgo.StatusOK }
 // Accepted reports whether the final response was a 2xx.
 func (s *Server) Accepted() bool { return s.Status/100 == 2 }
 
-// AwaitAck repeats an INVITE's response until the user has its ACK or PRACK. Only a refusal is left to a
-// reliable transport (§17.2.1, §13.3.1.4, RFC 3262 §3).
-func (s *Server) AwaitAck(now time.Time) {
-	s.Timer = startTimer(now, s.Flow.Transport == sip.UDP || s.Status < 300)
-}
+// AwaitAck repeats an INVITE's response until the user has its ACK or PRACK (§13.3.1.4, RFC 3262 §3). Unlike
+// §17.2.1 it repeats a refusal over a reliable transport too, for the reason given at Insist.
+func (s *Server) AwaitAck(now time.Time) { s.Timer = startTimer(now, true) }
 
 // Tick says what is due.
 func (s *Server) Tick(now time.Time) Action { return s.tick(now, T2) }

@@ -45,11 +45,14 @@ func TestTimers(t *testing.T) {
 			t.Errorf("%s: %v", name, got)
 		}
 	}
-	for status, want := range map[int][]float64{200: capped, 486: {32}} {
-		server := Server{Flow: sip.Flow{Transport: sip.TLS}, Status: status}
-		server.AwaitAck(start)
-		if got := schedule(t, &server.Timer, server.Tick); !slices.Equal(got, want) {
-			t.Errorf("%d over TLS: %v", status, got)
-		}
+	server := Server{Flow: sip.Flow{Transport: sip.TLS}}
+	server.AwaitAck(start)
+	if got := schedule(t, &server.Timer, server.Tick); !slices.Equal(got, capped) {
+		t.Errorf("a response over TLS: %v", got)
+	}
+	client := Start(start, sipgo.INVITE, 1, sip.TLS)
+	client.Insist(start, sip.TLS)
+	if got := schedule(t, &client.Timer, client.Tick); !slices.Equal(got, []float64{1, 3, 7, 15, 31, 32}) {
+		t.Errorf("an insistent INVITE over TLS: %v", got)
 	}
 }

@@ -155,7 +155,7 @@ func TestRefusals(t *testing.T) {
 		"phones.0.domain: tenant acme has the domain":            rows(PhoneRow{Tenant: "acme", Domain: "x.example", Extension: "1", Password: "x"}),
 		"phones.0.extension: extension 101 looks like":           rows(PhoneRow{Tenant: "acme", Extension: "101", Password: "x"}),
 		"phones.1: phone 1 of acme was given earlier":            rows(PhoneRow{Tenant: "acme", Extension: "1", Password: "x"}, PhoneRow{Tenant: "acme", Extension: "1", Password: "y"}),
-		"numbers.0.tenant: there is no tenant nobody":            {Numbers: []NumberRow{{"nobody", "+12025550111", "+12025550112"}}},
+		`numbers.0.tenant: there is no tenant "nobody"`:          {Numbers: []NumberRow{{"nobody", "+12025550111", "+12025550112"}}},
 		"numbers.0.number: number 2025550111 has no plus":        {Numbers: []NumberRow{{"acme", "2025550111", "100"}}},
 		"sources.0: source 0.0.0.0/0":                            {File: File{Trunks: []Trunk{{Name: "t", Host: "h", Sources: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}}}}},
 		"group 200 of acme still needs trunk main":               {Delete: []Ref{{Kind: KindTrunk, Name: "main"}}},

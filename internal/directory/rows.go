@@ -51,9 +51,16 @@ func (e *edit) checkLostZeros(rows []PhoneRow) {
 var northAmerican = regexp.MustCompile(`^1[2-9]\d{9}$`)
 
 func (e *edit) numberRow(at place, row NumberRow) {
-	e.needs(at, "tenant", Ref{Kind: KindTenant, Name: row.Tenant})
+	tenant, named := e.tenants[row.Tenant]
+	if !named {
+		var exists bool
+		if tenant, exists = e.base.Tenant(row.Tenant); !exists {
+			e.fail(at, "tenant", "there is no tenant %.80q; import its phones first, or correct the name", row.Tenant)
+			return
+		}
+	}
 	if !strings.HasPrefix(row.Number, "+") && dialled.fits(row.Number) {
-		if tenant, _ := e.base.Tenant(row.Tenant); cmp.Or(tenant.CountryCode, "1") != "1" || !northAmerican.MatchString(row.Number) {
+		if cmp.Or(tenant.CountryCode, "1") != "1" || !northAmerican.MatchString(row.Number) {
 			e.fail(at, "number", "number %s has no plus, which spreadsheets drop; format the column as text, and write the plus and the country code", row.Number)
 			return
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/agnivade/levenshtein"
 	encoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"stayline/internal/yamlfile"
 )
@@ -225,5 +226,8 @@ func tidy(cell string, column Column) (string, error) {
 	case !column.Exact && mangled.MatchString(tidied):
 		return "", fmt.Errorf("a spreadsheet has turned %s into the quantity %s; %s", column.Name, tidied, fix)
 	}
-	return tidied, nil
+	if column.Exact {
+		return tidied, nil
+	}
+	return norm.NFC.String(tidied), nil // Some systems save é as e and an accent.
 }

@@ -37,6 +37,7 @@ func TestSpreadsheetsGiveWhatACleanFileGives(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":            clean,
 		"mark and CRLF":    "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"split accent":     strings.Replace(clean, "é", "e\u0301", 1),
 		"old Mac":          strings.ReplaceAll(clean, "\n", "\r"),
 		"UTF-16":           utf16,
 		"semicolons":       semicolons,

@@ -88,7 +88,10 @@ func newHarness(t *testing.T) *harness {
 		h.write(append(join.Then, holding(node.address, node, node), store.Op{Key: cluster.MembersKey, Value: codec.Encode(members)})...)
 		h.eventually("the view has the server", func() bool { return h.view.Load().Live(node.Incarnation) })
 		ctx, cancel := context.WithCancel(t.Context())
-		node.provisioning = must(provision.Follow(ctx, provision.Config{Store: h.store, Secret: secret, Log: log}))
+		node.provisioning = provision.New(provision.Config{Store: h.store, Secret: secret, Log: log})
+		if err := node.provisioning.Follow(ctx); err != nil {
+			t.Fatal(err)
+		}
 		var serving sync.WaitGroup
 		serving.Go(func() {
 			if err := Serve(ctx, Config{

@@ -99,14 +99,11 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	group.Go(func() error { return n.mirror(ctx) })
 
-	n.provisioning, err = provision.Follow(ctx, provision.Config{Store: n.store, Secret: n.secret, Log: n.log, Changed: func(directory.Directory) {
+	n.provisioning = provision.New(provision.Config{Store: n.store, Secret: n.secret, Log: n.log, Changed: func(directory.Directory) {
 		if running := n.running.Load(); running != nil {
 			running.loop.Post(running.updateTrunks)
 		}
 	}})
-	if err != nil {
-		return err
-	}
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
 		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Log: n.log,
@@ -118,6 +115,9 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		api.Local = n
 	}
 	group.Go(func() error { return admin.Serve(ctx, api) })
+	if err := n.provisioning.Follow(ctx); err != nil {
+		return err
+	}
 	if n.cfg.Server {
 		return n.serve(ctx)
 	}

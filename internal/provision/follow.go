@@ -57,12 +57,6 @@ func New(config Config) *Provisioning {
 	return p
 }
 
-// Follow is New and its Follow.
-func Follow(ctx context.Context, config Config) (*Provisioning, error) {
-	p := New(config)
-	return p, p.Follow(ctx)
-}
-
 // Follow returns once it has loaded the provisioning, and keeps it current until ctx ends.
 func (p *Provisioning) Follow(ctx context.Context) error {
 	if _, err := p.refresh(ctx); err != nil {

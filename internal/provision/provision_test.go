@@ -21,8 +21,8 @@ var secret = keys.NewSecret()
 
 func follow(t *testing.T, client store.Client, changed func(directory.Directory)) *Provisioning {
 	t.Helper()
-	p, err := Follow(t.Context(), Config{Store: client, Secret: secret, Changed: changed, Log: slog.New(slog.DiscardHandler)})
-	if err != nil {
+	p := New(Config{Store: client, Secret: secret, Changed: changed, Log: slog.New(slog.DiscardHandler)})
+	if err := p.Follow(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	return p
@@ -158,7 +158,7 @@ func TestTheStoreHoldsNoSecretInTheClear(t *testing.T) {
 	if trunk, _ := follow(t, client, nil).Current().Trunk("t"); trunk.Password != "carrier-secret" {
 		t.Errorf("another node reads %+v", trunk)
 	}
-	if _, err := Follow(t.Context(), Config{Store: client, Secret: keys.NewSecret()}); err == nil {
+	if New(Config{Store: client, Secret: keys.NewSecret()}).Follow(t.Context()) == nil {
 		t.Error("another secret opens the provisioning")
 	}
 }

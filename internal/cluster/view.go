@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -36,8 +37,10 @@ type Server struct {
 	Steady     bool `cbor:"6,keyasint,omitempty"`
 	KernelGate bool `cbor:"7,keyasint,omitempty"`
 	// CutOff asks to be replaced, by a server that can still reach phones.
-	CutOff bool           `cbor:"8,keyasint,omitempty"`
-	Rev    store.Revision `cbor:"-"`
+	CutOff bool `cbor:"8,keyasint,omitempty"`
+	// Lease is the configured one. It bounds what grantors give, and so what a restarted one must assume.
+	Lease time.Duration  `cbor:"9,keyasint,omitempty"`
+	Rev   store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

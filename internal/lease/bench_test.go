@@ -55,7 +55,7 @@ func newBench(t *testing.T, servers, members int, lease time.Duration) *bench {
 		m.holder = NewHolderCore(ident.Incarnation(i+1), 1, lease)
 		b.machines = append(b.machines, m)
 		b.view.Last++
-		b.view.Servers[b.view.Last] = cluster.Server{Incarnation: b.view.Last, Name: m.name()}
+		b.view.Servers[b.view.Last] = cluster.Server{Incarnation: b.view.Last, Name: m.name(), Lease: lease}
 		if i < members {
 			m.grantor = NewGrantorCore(m.name(), 1, b.now)
 			b.view.Members.List = append(b.view.Members.List, cluster.Member{Name: m.name(), Endpoint: m.endpoint()})
@@ -85,7 +85,9 @@ func (b *bench) run(d time.Duration) {
 		b.now = b.now.Add(step)
 		for _, inc := range b.fences {
 			b.change(func(v *cluster.View) {
-				v.Servers[inc] = cluster.Server{Incarnation: inc, Name: v.Servers[inc].Name, Fenced: true}
+				server := v.Servers[inc]
+				server.Fenced = true
+				v.Servers[inc] = server
 			})
 		}
 		b.fences = nil

@@ -103,7 +103,7 @@ func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
 		m.grantor = NewGrantorCore(m.name(), 2, b.now)
 	}
 	b.fences = append(b.fences, 4)
-	b.expectQuiet(Max+overhead, 0, 3)
+	b.expectQuiet(longest(Default)+overhead, 0, 3)
 	b.expectServing(3)
 }
 

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -71,7 +72,7 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 		if g == nil {
 			g = &grant{excusedUntil: now.Add(firstRenewal)}
 			if c.view == nil { // An earlier run cannot have known an incarnation that joined after the first view.
-				g.assumed = c.started.Add(Max)
+				g.assumed = c.started.Add(longestOf(server))
 			}
 		}
 		g.server = server
@@ -99,9 +100,8 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 			return GrantorEffects{}
 		}
 		g.hear(now, from, r)
-		g.assumed = min(g.assumed, c.started.Add(longest(r.Base)))
 		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version {
-			granted = min(r.Lease, longest(r.Base))
+			granted = min(r.Lease, longestOf(g.server))
 			g.until = max(g.until, now.Add(granted))
 			if r.Holding {
 				c.witness(now, r.Base/2)
@@ -223,6 +223,9 @@ func (g *grant) suspectAt(from clock.Boot) clock.Boot {
 func (f Findings) equal(other Findings) bool {
 	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet)
 }
+
+// longestOf is the most that the server is ever granted.
+func longestOf(server cluster.Server) time.Duration { return longest(cmp.Or(server.Lease, Max)) }
 
 func find(grants []*grant, inc ident.Incarnation) *grant {
 	if i := slices.IndexFunc(grants, func(g *grant) bool { return g.server.Incarnation == inc }); i >= 0 {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 	"stayline/internal/keys"
 	"stayline/internal/priority"
 )
+
+// relogEvery repeats the log of a lease that stays lengthened.
+const relogEvery = 4 * time.Second
 
 // HolderConfig configures an incarnation's holder. Its functions run on the holder's thread and must not block.
 type HolderConfig struct {
@@ -45,7 +49,11 @@ type Holder struct {
 	asked      atomic.Bool
 	extendedAt clock.Boot
 	bequeathed []Addressed[Renewal]
-	done       chan struct{}
+	notedAt    clock.Boot
+	noted      time.Duration
+	// lengthened takes leases to the log, which may block. It drops them when full.
+	lengthened chan time.Duration
+	done       sync.WaitGroup
 }
 
 // StartHolder renews the lease from the first SetView until ctx ends.
@@ -58,8 +66,13 @@ func StartHolder(ctx context.Context, config HolderConfig) (*Holder, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Holder{config: config, socket: socket, done: make(chan struct{})}
-	go h.serve(ctx)
+	h := &Holder{config: config, socket: socket, lengthened: make(chan time.Duration, 16)}
+	h.done.Go(func() { h.serve(ctx) })
+	h.done.Go(func() {
+		for lease := range h.lengthened {
+			config.Log.Info("lease lengthened", "lease_ms", (lease + time.Millisecond - 1).Milliseconds())
+		}
+	})
 	return h, nil
 }
 
@@ -74,10 +87,10 @@ func (h *Holder) SetView(view *cluster.View) {
 func (h *Holder) AskReplacement() { h.asked.Store(true) }
 
 // Wait returns once the holder has stopped.
-func (h *Holder) Wait() { <-h.done }
+func (h *Holder) Wait() { h.done.Wait() }
 
 func (h *Holder) serve(ctx context.Context) {
-	defer close(h.done)
+	defer close(h.lengthened)
 	defer h.socket.close()
 	defer context.AfterFunc(ctx, h.socket.wake)()
 	if !priority.Raise() {
@@ -94,13 +107,25 @@ func (h *Holder) serve(ctx context.Context) {
 		h.socket.receive(func(_ netip.AddrPort, s Status) { h.carryOut(core.Receive(clock.BootNow(), s)) })
 		now := clock.BootNow()
 		h.carryOut(core.Tick(now))
-		leaseLength.Set(core.Lease(now).Seconds())
+		h.noteLength(now, core.Lease(now))
 		h.bequeath(core)
 		h.socket.wait(core.Deadline())
 	}
 	if h.config.CloseGate != nil && h.config.CloseGate() == nil {
 		h.socket.send(core.Surrender())
 	}
+}
+
+func (h *Holder) noteLength(now clock.Boot, lease time.Duration) {
+	leaseLength.Set(lease.Seconds())
+	if lease > h.config.Lease && (lease > h.noted || now.Sub(h.notedAt) >= relogEvery) {
+		h.notedAt = now
+		select {
+		case h.lengthened <- lease:
+		default:
+		}
+	}
+	h.noted = lease
 }
 
 func (h *Holder) bequeath(core *HolderCore) {

@@ -21,7 +21,7 @@ import (
 const (
 	Default = 160 * time.Millisecond
 	Min     = 20 * time.Millisecond //nolint:revive // The least, not minutes.
-	// Max is the longest lease that is ever granted, and so what a restarted grantor assumes to be outstanding.
+	// Max is the longest lease that is ever granted.
 	Max = 3 * time.Second
 )
 

@@ -84,7 +84,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	}
 	closers = append(closers, in.mover.Close)
 	in.self, err = n.join(ctx, cluster.Server{
-		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
+		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Lease: n.cfg.Lease, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
 	})
 	if err != nil {
 		return nil, err

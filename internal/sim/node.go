@@ -126,7 +126,7 @@ func (n *node) join() {
 	w, main := n.world, n.main
 	main.later(w.delay(lateCommit), func() {
 		w.store.when(n, main, func() {
-			self, txn := w.store.view.Join(cluster.Server{Name: n.name, Endpoint: n.endpoint})
+			self, txn := w.store.view.Join(cluster.Server{Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease})
 			w.store.apply(txn)
 			view := w.store.view
 			main.later(w.delay(lateCommit), func() { n.current = n.incarnate(self, view) })

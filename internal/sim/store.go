@@ -64,9 +64,9 @@ func (r *replicas) when(client *node, caller *thread, f func()) {
 }
 
 // apply commits a write that no incarnation's fence applies to.
-func (r *replicas) apply(txn store.Txn) store.Result {
-	defer r.spread()
-	return r.core.Apply(txn)
+func (r *replicas) apply(txn store.Txn) {
+	r.core.Apply(txn)
+	r.spread()
 }
 
 func (r *replicas) spread() {

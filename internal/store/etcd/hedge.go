@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,13 @@ import (
 const (
 	usualPatience  = 50 * time.Millisecond
 	urgentPatience = 15 * time.Millisecond
-	maxPatience    = 2 * time.Second
-	maxRetryPause  = 50 * time.Millisecond
+	// A request may also wait behind those of other servers that do the same, as in a takeover.
+	patiencePerOp    = 100 * time.Microsecond
+	patiencePerByte  = 50 * time.Nanosecond
+	patienceForLists = 30 * time.Millisecond
+
+	maxPatience   = 2 * time.Second
+	maxRetryPause = 50 * time.Millisecond
 )
 
 // latency is a moving average of how long a member takes to answer.
@@ -32,15 +38,18 @@ func (l *latency) observe(took time.Duration) {
 // patience is how long to wait for one member before asking another as well. It grows with slow disks and
 // large requests, since a needless copy adds to the load that made the first one slow.
 func (l *latency) patience(txns []store.Txn) time.Duration {
-	least, work := usualPatience, time.Duration(0)
+	least, work, lists := usualPatience, time.Duration(0), time.Duration(0)
 	for _, txn := range txns {
 		if txn.Urgent {
 			least = urgentPatience
 		}
 		ops, bytes := txn.Size()
-		work += time.Duration(ops)*20*time.Microsecond + time.Duration(bytes)*50*time.Nanosecond
+		work += time.Duration(ops)*patiencePerOp + time.Duration(bytes)*patiencePerByte
+		if slices.ContainsFunc(txn.Reads, func(q store.Query) bool { return q.Prefix }) {
+			lists = patienceForLists
+		}
 	}
-	return min(max(least, 4*time.Duration(l.average.Load())), maxPatience) + work
+	return min(max(least, 4*time.Duration(l.average.Load())), maxPatience) + work + lists
 }
 
 type response interface{ GetHeader() *pb.ResponseHeader }

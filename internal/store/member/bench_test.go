@@ -25,7 +25,7 @@ func report(b *testing.B, name string, times []time.Duration) {
 func BenchmarkLeaderLoss(b *testing.B) {
 	for _, how := range []string{"reported", "unreported"} {
 		b.Run(how, func(b *testing.B) {
-			p := storetest.NewProcesses(b, 3)
+			p := storetest.NewSite(b, 3).Processes(b)
 			client := p.Client(b)
 			background := newSession(b, client, 1)
 			go func() {
@@ -66,51 +66,70 @@ func callSave(owner, id int, rev store.Revision) store.Txn {
 	}
 }
 
-// BenchmarkTakeover times one survivor's listing and claiming of 700 calls.
+// BenchmarkTakeover times the listing of a dead server's 700 calls by every survivor, and the claiming of all.
 func BenchmarkTakeover(b *testing.B) {
 	const calls = 700
-	client := storetest.NewProcesses(b, 3).Client(b)
-	session := newSession(b, client, 1)
-	var lists, claims []time.Duration
-	for dead := 100; b.Loop(); dead += 2 {
-		var waiting sync.WaitGroup
-		waiting.Add(calls)
-		for id := range calls {
-			session.Submit(callSave(dead, dead*calls+id, 0), func(store.Result) { waiting.Done() })
-		}
-		waiting.Wait()
-		time.Sleep(200 * time.Millisecond)
-		start := time.Now()
-		listed := await(session, store.Txn{Reads: []store.Query{{Key: fmt.Sprintf("owned/%016x/", dead), Prefix: true}}, Urgent: true})
-		lists, start = append(lists, time.Since(start)), time.Now()
-		waiting.Add(calls)
-		for _, entry := range listed.Pages[0].Entries {
-			id := entry.Key[len(entry.Key)-24:]
-			session.Submit(store.Txn{
-				If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}},
-				Then: []store.Op{
-					{Key: entry.Key, Delete: true}, {Key: fmt.Sprintf("owned/%016x/%s", dead+1, id), Value: entry.Value},
-					{Key: "head/" + id, Value: make([]byte, 8)},
-				},
-				Reads:  []store.Query{{Key: "call/" + id}},
-				Urgent: true,
-			}, func(store.Result) { waiting.Done() })
-		}
-		waiting.Wait()
-		claims = append(claims, time.Since(start))
+	for _, survivors := range []int{1, 11} {
+		b.Run(fmt.Sprint("survivors=", survivors), func(b *testing.B) {
+			sessions := newSessions(b, survivors)
+			var lists, claims []time.Duration
+			for dead := 100; b.Loop(); dead += 2 {
+				var waiting sync.WaitGroup
+				done := func(store.Result) { waiting.Done() }
+				waiting.Add(calls)
+				for id := range calls {
+					sessions[0].Submit(callSave(dead, dead*calls+id, 0), done)
+				}
+				waiting.Wait()
+				time.Sleep(200 * time.Millisecond)
+
+				start, listed := time.Now(), make([][]store.Entry, survivors)
+				for i, session := range sessions {
+					waiting.Go(func() {
+						query := store.Query{Key: fmt.Sprintf("owned/%016x/", dead), Prefix: true}
+						listed[i] = await(session, store.Txn{Reads: []store.Query{query}, Urgent: true}).Pages[0].Entries
+					})
+				}
+				waiting.Wait()
+				lists, start = append(lists, time.Since(start)), time.Now()
+				waiting.Add(calls)
+				for i, entry := range listed[0] {
+					sessions[i%survivors].Submit(claim(entry, dead+1), done)
+				}
+				waiting.Wait()
+				claims = append(claims, time.Since(start))
+			}
+			report(b, "list", lists)
+			report(b, "claim", claims)
+		})
 	}
-	report(b, "list", lists)
-	report(b, "claim", claims)
+}
+
+func claim(owned store.Entry, heir int) store.Txn {
+	id := owned.Key[len(owned.Key)-24:]
+	return store.Txn{
+		If: []store.Cond{{Key: owned.Key, Rev: owned.Rev}},
+		Then: []store.Op{
+			{Key: owned.Key, Delete: true}, {Key: fmt.Sprintf("owned/%016x/%s", heir, id), Value: owned.Value},
+			{Key: "head/" + id, Value: make([]byte, 8)},
+		},
+		Reads:  []store.Query{{Key: "call/" + id}},
+		Urgent: true,
+	}
+}
+
+func newSessions(b *testing.B, count int) (sessions []store.Session) {
+	p := storetest.NewSite(b, 3).Processes(b)
+	for i := range count {
+		sessions = append(sessions, newSession(b, p.Client(b), ident.Incarnation(i+1)))
+	}
+	return sessions
 }
 
 // BenchmarkCalls makes the 18 operations of whole calls, in four transactions each, through 12 sessions.
 func BenchmarkCalls(b *testing.B) {
 	const servers, inFlight = 12, 480
-	client := storetest.NewProcesses(b, 3).Client(b)
-	var sessions []store.Session
-	for i := range servers {
-		sessions = append(sessions, newSession(b, client, ident.Incarnation(i+1)))
-	}
+	sessions := newSessions(b, servers)
 	var (
 		next    atomic.Int64
 		working sync.WaitGroup

@@ -93,7 +93,7 @@ func awaitHealthy(t testing.TB, client *etcd.Client) {
 func TestLinearizableUnderKillsAndFreezes(t *testing.T) {
 	t.Parallel()
 	const workers, keys = 12, 6
-	p := storetest.NewProcesses(t, 3)
+	p := storetest.NewSite(t, 3).Processes(t)
 	client := p.Client(t)
 	sessions := []store.Session{newSession(t, client, 1), newSession(t, client, 2)}
 	var (
@@ -201,7 +201,7 @@ func inflict(t *testing.T, p *storetest.Processes, kind, victim int) {
 
 func TestAMirrorOutlivesEachMembersFreeze(t *testing.T) {
 	t.Parallel()
-	p := storetest.NewProcesses(t, 3)
+	p := storetest.NewSite(t, 3).Processes(t)
 	client := p.Client(t)
 	var latest atomic.Int64
 	ctx, cancel := context.WithCancel(t.Context())

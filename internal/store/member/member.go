@@ -6,6 +6,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,7 +36,9 @@ type Config struct {
 	Founders []cluster.Member
 	DataDir  string
 	Archive  Archive // Optional.
-	Log      *slog.Logger
+	// History is how long the store keeps past changes: five minutes if 0.
+	History time.Duration
+	Log     *slog.Logger
 }
 
 // Archive is the member's copy of the call records.
@@ -169,7 +172,7 @@ func (m *Member) run(ctx context.Context, plan plan) error {
 	m.disk.Store(nil)
 	m.raft.Store(nil)
 	server.close(&duties)
-	return errors.Join(context.Cause(ctx), server.failure.err())
+	return cmp.Or(server.failure.err(), context.Cause(ctx))
 }
 
 // watchFitness returns when the server must stop.

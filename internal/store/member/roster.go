@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -132,8 +134,9 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 		case s.Learner:
 			// Its own word is needed too: Raft's test of having caught up is a share of the whole log's length.
 			if heard, alive := m.peers.heardWithin(s, recently); alive && name != "" && heard.Last.Index+maxLag > r.AppliedIndex() {
-				_, err := r.PromoteMember(ctx, uint64(s.ID))
-				waits = append(waits, err)
+				if _, err := r.PromoteMember(ctx, uint64(s.ID)); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+					waits = append(waits, err)
+				}
 			}
 		case !current.lists(name) && current.installed && name != "":
 			m.log.Info("adding a member of the store", "member", name)

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,14 +12,13 @@ import (
 )
 
 const (
-	tidyEvery = 500 * time.Millisecond
-	// The store keeps its history for keepHistory, or for only keepAtLeast once it has grown past crowded.
-	keepHistory  = 5 * time.Minute
-	keepAtLeast  = 20 * time.Second
-	compactEvery = 10 * time.Second
-	crowded      = 512 << 20
+	tidyEvery      = 500 * time.Millisecond
+	defaultHistory = 5 * time.Minute
+	// History is dropped in this many slices. A store that has grown past crowded keeps only the last two.
+	historySlices = 30
+	crowded       = 512 << 20
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much.
-	minWaste = 128 << 20
+	minWaste = 64 << 20
 	// A leader resigns when its disk is this slow, and several times slower than a follower's.
 	slowSync  = 15 * time.Millisecond
 	slowRatio = 4
@@ -33,12 +33,13 @@ type checkpoint struct {
 // tidy keeps the store small, and its leadership on a quick disk.
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	var checkpoints []checkpoint
+	history := cmp.Or(m.config.History, defaultHistory)
 	for last := time.Now(); store.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		err := m.resignIfSlow(step, r)
-		if time.Since(last) >= compactEvery && err == nil {
+		if time.Since(last) >= history/historySlices && err == nil {
 			last = time.Now()
-			checkpoints, err = compact(step, r, append(checkpoints, checkpoint{last, r.KV().Rev()}))
+			checkpoints, err = compact(step, r, history, append(checkpoints, checkpoint{last, r.KV().Rev()}))
 			err = errors.Join(err, m.defragment(step, r))
 		}
 		cancel()
@@ -62,10 +63,9 @@ func (m *Member) resignIfSlow(ctx context.Context, r *raftServer) error {
 
 // compact drops old history, and returns the checkpoints that are still to come. Followers keep theirs too,
 // so that elections do not put compaction off.
-func compact(ctx context.Context, r *raftServer, checkpoints []checkpoint) ([]checkpoint, error) {
-	keep := keepHistory
+func compact(ctx context.Context, r *raftServer, keep time.Duration, checkpoints []checkpoint) ([]checkpoint, error) {
 	if r.Backend().SizeInUse() > crowded {
-		keep = keepAtLeast
+		keep = 2 * keep / historySlices
 	}
 	var rev int64
 	for len(checkpoints) > 0 && time.Since(checkpoints[0].at) > keep {

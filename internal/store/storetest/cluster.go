@@ -30,6 +30,7 @@ type Site struct {
 	Secret   string
 	Network  [2]byte
 	Founders int
+	History  time.Duration
 }
 
 // NewSite picks a folder, a secret and a network.
@@ -85,7 +86,7 @@ func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive mem
 			}
 		}
 	})
-	return member.Start(ctx, member.Config{Store: client, Founders: s.founders(), DataDir: s.DataDir(i), Archive: archive, Log: log})
+	return member.Start(ctx, member.Config{Store: client, Founders: s.founders(), DataDir: s.DataDir(i), Archive: archive, History: s.History, Log: log})
 }
 
 // Node is a member in the test's own process.

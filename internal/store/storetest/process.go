@@ -65,15 +65,15 @@ type Processes struct {
 	running map[int]*exec.Cmd
 }
 
-// NewProcesses starts the founders, and kills what still runs when the test ends.
-func NewProcesses(t testing.TB, founders int) *Processes {
-	p := &Processes{Site: NewSite(t, founders), t: t, running: map[int]*exec.Cmd{}}
+// Processes starts the founders, and kills what still runs when the test ends.
+func (s Site) Processes(t testing.TB) *Processes {
+	p := &Processes{Site: s, t: t, running: map[int]*exec.Cmd{}}
 	t.Cleanup(func() {
 		for i := range p.running {
 			p.Kill(i)
 		}
 	})
-	for i := range founders {
+	for i := range s.Founders {
 		p.Launch(i + 1)
 	}
 	return p

@@ -1,0 +1,102 @@
+package etcd_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+	"time"
+
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/member"
+	"stayline/internal/store/storetest"
+)
+
+func newCluster(t *testing.T) (*storetest.Cluster, *etcd.Client) {
+	t.Parallel()
+	c := storetest.New(t, 3)
+	c.Up(1, 2, 3)
+	return c, c.Client(t)
+}
+
+func TestACopyOfABatchGivesItsOutcomeAndChangesNothing(t *testing.T) {
+	_, client := newCluster(t)
+	storetest.Do(t, client, storetest.Put(store.WriterKey(1), ""))
+	create := func(key string) store.Txn {
+		txn := storetest.Put(key, "created")
+		txn.If, txn.Reads = []store.Cond{{Key: key}}, []store.Query{{Key: key}}
+		return txn
+	}
+	storetest.Do(t, client, storetest.Put("a", "taken"))
+	client.SendCopy(t.Context(), 1, 1, create("a"), create("b")) // It leaves a mark on the first place.
+	batch := []store.Txn{create("c"), create("a")}
+	original := client.SendCopy(t.Context(), 1, 2, batch...)
+	if !original[0].OK || original[1].OK {
+		t.Fatalf("%+v", original)
+	}
+	// Now the first would create its key again, and the second would succeed.
+	storetest.Do(t, client, store.Txn{Then: []store.Op{{Key: "a", Delete: true}, {Key: "c", Delete: true}}})
+	for _, when := range []string{"later", "after the fence"} {
+		if again := client.SendCopy(t.Context(), 1, 2, batch...); !reflect.DeepEqual(again, original) {
+			t.Errorf("%s, a copy gave %+v, but the batch gave %+v", when, again, original)
+		}
+		client.SendCopy(t.Context(), 1, 1, create("a"), create("b"))
+		if storetest.Get(t, client, "a").Rev != 0 || storetest.Get(t, client, "c").Rev != 0 {
+			t.Fatalf("%s, a copy brought a key back", when)
+		}
+		storetest.Do(t, client, store.Txn{Then: []store.Op{{Key: store.WriterKey(1), Delete: true}}})
+	}
+}
+
+func TestAMirrorReportsTheDifferenceAfterAGap(t *testing.T) {
+	c, writer := newCluster(t)
+	storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/changed"}, {Key: "k/deleted"}, {Key: "k/kept"}}})
+	reader := c.Client(t)
+	calls := make(chan []store.Entry, 8)
+	go reader.Mirror(t.Context(), "k/", func(_ store.Revision, changes []store.Entry) { calls <- changes })
+	<-calls
+	storetest.Eventually(t, "the reader has settled on its members", func() bool {
+		_, err := os.Stat(filepath.Join(c.DataDir(200), "members"))
+		return err == nil
+	})
+	reconnect := reader.Disconnect()
+	time.Sleep(200 * time.Millisecond) // Its streams end.
+	from := storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/changed"}, {Key: "k/deleted", Delete: true}, {Key: "k/brief"}}}).Rev
+	storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/brief", Delete: true}}})
+	if err := writer.Compact(t.Context(), storetest.Do(t, writer, storetest.Put("other", "")).Rev); err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range c.Nodes {
+		storetest.Eventually(t, "the history is gone", func() bool {
+			return errors.Is(node.Client.History(t.Context(), "k/", from, func(store.Entry) error { return context.Canceled }), etcd.ErrCompacted)
+		})
+	}
+	time.Sleep(200 * time.Millisecond) // Every member has applied the compaction.
+	reconnect()
+	var got string
+	for _, change := range <-calls {
+		got += fmt.Sprint(change.Key, ":", change.Deleted, " ")
+	}
+	if got != "k/changed:false k/deleted:true " {
+		t.Fatal(got)
+	}
+}
+
+func TestAClientRemembersMembersThatItsConfigurationLacks(t *testing.T) {
+	t.Parallel()
+	c := storetest.New(t, 1)
+	c.Up(1, 2)
+	client := c.Client(t)
+	operator := member.Operator{Client: client}
+	storetest.Eventually(t, "the founder may go", func() bool { return len(client.Members()) == 2 && operator.Retire(t.Context(), "m1") == nil })
+	storetest.Eventually(t, "the founder has gone", func() bool { states, _ := operator.List(t.Context()); return len(states) == 1 })
+	c.Stop(1)
+	client.Close()
+	if !storetest.Do(t, c.Client(t), storetest.Put("key", "")).OK {
+		t.Fatal("the write failed")
+	}
+}

@@ -1,0 +1,70 @@
+package etcd
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+)
+
+// Batching must not change any outcome: a batch, whose conditions are all checked first, gives what its
+// transactions give one by one in the order submitted.
+func TestBatchesEqualSubmissionOrder(t *testing.T) {
+	key := rapid.SampledFrom([]string{"a", "b", "c", "d", "e", "f"})
+	rapid.Check(t, func(t *rapid.T) {
+		var (
+			q              = newQueue()
+			serial, merged memory.Core
+			want, got      []bool
+		)
+		for i := range rapid.IntRange(1, 30).Draw(t, "count") {
+			txn := store.Txn{
+				If:   []store.Cond{{Key: key.Draw(t, "absent")}},
+				Then: []store.Op{{Key: key.Draw(t, "written"), Value: []byte(strconv.Itoa(i)), Delete: rapid.Bool().Draw(t, "delete")}},
+			}
+			want, got = append(want, serial.Apply(txn).OK), append(got, false)
+			if err := q.push(submission{txn, func(result store.Result) { got[i] = result.OK }}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for batch := q.take(); len(batch) > 0; batch = q.take() {
+			var all store.Txn
+			for _, s := range batch {
+				result := merged.Apply(store.Txn{If: s.txn.If})
+				if s.done(result); result.OK {
+					all.Then = append(all.Then, s.txn.Then...)
+				}
+			}
+			if err := merged.Apply(all).Err; err != nil {
+				t.Fatal(err)
+			}
+		}
+		same := func(a, b store.Entry) bool { return a.Key == b.Key && string(a.Value) == string(b.Value) }
+		if !slices.Equal(got, want) || !slices.EqualFunc(merged.List(""), serial.List(""), same) {
+			t.Fatalf("batched %v %v, serial %v %v", got, merged.List(""), want, serial.List(""))
+		}
+	})
+}
+
+func TestUrgentWorkPassesAFullQueue(t *testing.T) {
+	q := newQueue()
+	for range maxWaiting {
+		if err := q.push(submission{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := q.push(submission{}); !errors.Is(err, store.ErrBusy) {
+		t.Fatalf("a full queue gave %v", err)
+	}
+	if err := q.push(submission{txn: store.Txn{Urgent: true}}); err != nil {
+		t.Fatal(err)
+	}
+	if batch := q.take(); len(batch) != 1 || !batch[0].txn.Urgent {
+		t.Fatalf("the first batch has %d transactions", len(batch))
+	}
+}

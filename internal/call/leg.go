@@ -153,6 +153,9 @@ func (s *step) origin(flow sip.Flow) dialog.Origin {
 }
 
 func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
+	if l.search.lost && !s.View.Reachable(l.Flow.Local.Addr()) {
+		s.lose(l) // No FlowFailed comes from an address that is gone.
+	}
 	via := s.origin(l.Flow)
 	if l.Out.first() && r.Seq == l.Out.Seq {
 		via.Address = l.Out.SentBy

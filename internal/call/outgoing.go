@@ -25,6 +25,8 @@ type outgoing struct {
 	Offer       sdp.Description `cbor:"2,keyasint,omitzero"`
 	Version     uint32          `cbor:"3,keyasint,omitempty"`
 	Credentials credentials     `cbor:"4,keyasint,omitzero"`
+	// Early says that it was sent before the end's first ACK, so that a 481 may mean only that our 200 is late.
+	Early bool `cbor:"16,keyasint,omitempty"`
 
 	// The rest is for a first INVITE, which is one with a URI.
 	URI    string     `cbor:"5,keyasint,omitempty"`
@@ -205,6 +207,9 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 
 func (s *step) proceeding(l *leg, res *sipgo.Response) {
 	out := l.Out
+	if out.first() && res.StatusCode != sipgo.StatusTrying {
+		s.establish(l, res)
+	}
 	expires := out.Expires
 	if out.Provisional(); !out.first() || out.Cancelled {
 		out.Expires = expires // Only a ringing phone may take its time.
@@ -214,7 +219,6 @@ func (s *step) proceeding(l *leg, res *sipgo.Response) {
 	if res.StatusCode == sipgo.StatusTrying || l.State == clearing {
 		return
 	}
-	s.establish(l, res)
 	reliable := sip.HasOption(res, "Require", "100rel")
 	if reliable {
 		rseq, err := strconv.ParseUint(header(res, "RSeq"), 10, 32)

@@ -60,7 +60,7 @@ func (s *step) settleOffer(l *leg) {
 		return
 	}
 	s.repeatAcks(l)
-	l.Out = &outgoing{Offer: s.reoffer(l)}
+	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.In != nil && l.In.First}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
 	// If a fixed address dies, the end's 200 can never reach the heir, which must know the CSeq to ACK it unseen.
@@ -85,10 +85,10 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 	l.Tries++
 	l.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
-	case status == sipgo.StatusCallTransactionDoesNotExists && l.In == nil:
+	case status == sipgo.StatusCallTransactionDoesNotExists && !out.Early:
 		l.OwesBye = false
 		s.disowned(l)
-	case dialogFailed(status) && l.In == nil:
+	case dialogFailed(status) && !out.Early:
 		s.reinviteTimedOut(l)
 	case l.Tries > maxTries:
 		s.reinviteRefused(l)
@@ -97,7 +97,6 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 	case status == statusIntervalTooSmall && l.Session.raise(res):
 		s.owe(l, 0)
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
-		// With the 200 of the end's own INVITE unacknowledged, it may not yet know the dialog.
 		s.owe(l, s.retryWait(res))
 	default:
 		s.reinviteRefused(l)

@@ -62,7 +62,7 @@ func (s *step) doubt(l *leg) {
 		l.Out, l.Ack.Unseen = nil, out.Seq
 	case l.State == clearing || s.Record.AnsweredAt == nil:
 		// It may be ringing, so it is cancelled without the wait for a provisional response.
-		out.Unsent, out.Proceeding = false, true
+		out.Unsent, out.Proceeding, out.Next = false, true, time.Time{}
 	default:
 		// A transfer's target goes on ringing. Repeating the INVITE brings its last response again.
 		out.Unsent, out.Client = false, s.begin(l, sipgo.INVITE, out.Seq)

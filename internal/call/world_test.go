@@ -339,7 +339,9 @@ func (w *world) strike(struck fault) {
 		w.view.Servers[1] = server
 		for _, e := range w.ends {
 			if e.Flow.Local == address(1) { // As it does at its next refresh, or over its second flow.
-				e.Flow.Local = w.home
+				if e.Flow.Local = w.home; e.Flow.Transport != sip.UDP {
+					e.flows = []sip.Flow{e.Flow}
+				}
 			}
 		}
 		w.crash(gap)

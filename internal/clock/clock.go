@@ -3,6 +3,7 @@ package clock
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,8 @@ type Boot time.Duration
 // BootNow reads CLOCK_BOOTTIME, which keeps counting while the machine is suspended.
 func BootNow() Boot {
 	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts) // Fails only for an unknown clock.
+	// It fails only for an unknown clock. unix.ClockGettime would wake the runtime's monitor, for every packet.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0)
 	return Boot(ts.Nano())
 }
 

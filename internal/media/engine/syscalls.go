@@ -26,13 +26,43 @@ func NetworkOrder(n uint16) uint16 {
 	return binary.NativeEndian.Uint16(bytes[:])
 }
 
-// ReceiveFrom reads one datagram. Its size is the whole datagram's, even if the buffer is shorter.
-func ReceiveFrom(fd int, buffer []byte) (size int, from netip.AddrPort, ok bool) {
-	var raw unix.RawSockaddrInet4
-	length := uint32(unix.SizeofSockaddrInet4)
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)),
-		unix.MSG_DONTWAIT|unix.MSG_TRUNC, uintptr(unsafe.Pointer(&raw)), uintptr(unsafe.Pointer(&length)))
-	return int(n), addrPort(&raw), errno == 0
+// Message is the kernel's mmsghdr.
+type Message struct {
+	Header unix.Msghdr
+	Length uint32
+}
+
+// Inbox has slots for a batch of datagrams. It must not be copied.
+type Inbox struct {
+	messages [BatchSize]Message
+	vectors  [BatchSize]unix.Iovec
+	sources  [BatchSize]unix.RawSockaddrInet4
+	buffers  [BatchSize][MaxPayload]byte
+}
+
+// Read fills up to count slots from the first on, and returns how many.
+func (in *Inbox) Read(fd, first, count int) int {
+	if in.vectors[0].Base == nil {
+		for i := range in.messages {
+			in.vectors[i] = unix.Iovec{Base: &in.buffers[i][0], Len: MaxPayload}
+			in.messages[i].Header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&in.sources[i])), Namelen: unix.SizeofSockaddrInet4, Iov: &in.vectors[i], Iovlen: 1}
+		}
+	}
+	slots := in.messages[first : first+count]
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&slots[0])), uintptr(count), unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// Datagram returns what Read put in a slot, or nil if it did not fit.
+func (in *Inbox) Datagram(slot int) (data []byte, from netip.AddrPort) {
+	if in.messages[slot].Header.Flags&unix.MSG_TRUNC != 0 {
+		Oversize.Inc()
+		return nil, from
+	}
+	return in.buffers[slot][:in.messages[slot].Length], addrPort(&in.sources[slot])
 }
 
 // SendTo sends one datagram, and counts it if the kernel refuses.

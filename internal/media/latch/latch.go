@@ -26,17 +26,17 @@ const (
 
 // Latch is one end's source. Times are monotonic. The zero Latch admits nothing.
 type Latch struct {
-	signal             netip.Addr
-	remote, remoteRTCP netip.AddrPort
+	// The fields that every packet needs come first.
+	source    netip.AddrPort
+	heard     time.Duration
+	stream    stream // The source's.
+	otherSSRC uint8  // Packets in a row from the source that were not of its stream.
+	final     bool
 
-	source, sourceRTCP netip.AddrPort
-	heard              time.Duration
-	stream             stream // The source's.
-	former             stream // That of the last final source, which may always come back.
-	otherSSRC          int    // Packets in a row from the source that were not of its stream.
-
-	final   bool
-	changed time.Duration // When the source last stopped being final.
+	changed                        time.Duration // When the source last stopped being final.
+	former                         stream        // That of the last final source, which may always come back.
+	signal                         netip.Addr
+	remote, remoteRTCP, sourceRTCP netip.AddrPort
 }
 
 type stream struct {
@@ -55,7 +55,7 @@ func (s stream) continuedBy(p packet.RTP) bool {
 func (l *Latch) Expect(spec *media.Spec) {
 	moved := l.remote.IsValid() && spec.Remote != l.remote
 	l.signal, l.remote, l.remoteRTCP = spec.SignalIP, spec.Remote, spec.RemoteRTCP
-	if moved || !l.Considers(l.source) {
+	if moved || !l.fitsSignalling(l.source) {
 		*l = Latch{signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
 	}
 }
@@ -78,6 +78,10 @@ func (l *Latch) Loosen(now time.Duration) {
 
 // Considers reports whether the address could be the end's.
 func (l *Latch) Considers(from netip.AddrPort) bool {
+	return from == l.source && from.IsValid() || l.fitsSignalling(from)
+}
+
+func (l *Latch) fitsSignalling(from netip.AddrPort) bool {
 	ip := from.Addr()
 	return from.Port() != 0 && (ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr())
 }

@@ -25,13 +25,16 @@ var (
 	fencedSender = Refused.WithLabelValues("fenced")
 )
 
+// bundlesAtOnce hold one or two of an engine's batches.
+const bundlesAtOnce = 16
+
 // Receiver reads the link, from one goroutine at a time.
 type Receiver struct {
 	link    *Link
 	fenced  func(ident.Incarnation) bool
 	origins map[ident.Incarnation]*origin // Only those that have proved themselves.
 	entries []Entry
-	buffers [engine.BatchSize][engine.MaxPayload]byte
+	inbox   engine.Inbox
 }
 
 // origin is a sending incarnation.
@@ -52,14 +55,12 @@ func (r *Receiver) FD() int { return r.link.fd }
 // Receive is engine.Lane's Receive for the entries of bundles.
 func (r *Receiver) Receive() (entries []Entry, drained bool) {
 	r.entries = r.entries[:0]
-	for i := 0; i < len(r.buffers) && len(r.entries) < engine.BatchSize; i++ {
-		size, _, ok := engine.ReceiveFrom(r.link.fd, r.buffers[i][:])
-		if !ok {
-			return r.entries, true
-		}
-		r.entries = appendEntries(r.entries, r.unseal(r.buffers[i][:min(size, engine.MaxPayload)]))
+	count := r.inbox.Read(r.link.fd, 0, bundlesAtOnce)
+	for slot := range count {
+		data, _ := r.inbox.Datagram(slot)
+		r.entries = appendEntries(r.entries, r.unseal(data))
 	}
-	return r.entries, false
+	return r.entries, count < bundlesAtOnce
 }
 
 // unseal returns a bundle's entries, or nil if it is refused.

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/media"
@@ -27,25 +28,26 @@ const (
 // anchor is one end's meeting point with the cluster. No goroutine holds two anchors' locks.
 type anchor struct {
 	at netip.AddrPort
+	// partner is the anchor here, if any, to which its audio last went. It is only a hint for warm.
+	partner atomic.Pointer[anchor]
 
 	mu sync.Mutex
 	// State and spec change under both Relay.mu and mu, so either is enough to read them.
-	state state
-	call  uint32 // A digest of spec.Call.
-	spec  media.Spec
-
-	srtp    *keying // Nil for plain RTP.
-	player  *music.Player
-	latch   latch.Latch
-	quality packet.Quality
-	heard   time.Duration // When the end's last packet came; 0 for never.
+	state    state
+	announce bool // The end's next packet is news.
+	hasNews  bool
+	call     uint32  // A digest of spec.Call.
+	srtp     *keying // Nil for plain RTP.
+	quality  packet.Quality
+	heard    time.Duration // When the end's last packet came; 0 for never.
 	// The end's address as last checked against the cluster's own ports, and the routes used for that.
 	cleared   netip.AddrPort
 	clearedBy *routes
+	latch     latch.Latch
+	spec      media.Spec
+	learnt    media.Learnt
 
-	announce bool // The end's next packet is news.
-	hasNews  bool
-	learnt   media.Learnt
+	player   *music.Player
 	reportAt time.Duration
 
 	// Under Relay.mu.

@@ -186,6 +186,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 		openAnchors.Dec()
 	}
 	delete(r.playing, a)
+	a.partner.Store(nil)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.state, a.expires = next, r.now()+keep

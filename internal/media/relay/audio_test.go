@@ -147,3 +147,17 @@ func TestRTCPSocketsGiveWayWhenDescriptorsRunOut(t *testing.T) {
 	listen(t, s.ip(103)) // The rest of the process can still open files.
 	a.reaches(b)
 }
+
+func TestFloodOnOnePortSparesTheOthers(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	target, _ := s.call(x, x)
+	noisy, junk := listen(t, s.ip(103)), make([]byte, 100)
+	for range 20 {
+		for range 500 {
+			noisy.send(junk, target.spec.Anchor)
+		}
+		a.reaches(b)
+	}
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,21 +12,11 @@ import (
 	"stayline/internal/ident"
 )
 
-const (
-	// tick is how long packets gather. Waking once for many costs far less than waking for each.
-	tick = time.Millisecond
-	// idleWait bounds a wait for packets, well under staleAfter, so that idleness is not taken for a freeze.
-	idleWait = 10 * time.Millisecond
+// idleWait bounds a wait for packets, well under staleAfter, so that idleness is not taken for a freeze.
+const idleWait = 20 * time.Millisecond
 
-	// The threads double when one is busy for more than growAbove of a window, and halve when the first
-	// has been busy for less than shrinkBelow of each window for calmTime.
-	window      = 20 * time.Millisecond
-	growAbove   = 0.7
-	shrinkBelow = 0.25
-	calmTime    = 500 * time.Millisecond
-)
-
-// crew shares the lanes among as few threads as keep up, since each costs a wake-up a tick.
+// crew shares the lanes among as few threads as keep up, since each costs a wake-up a tick, and
+// sends bundles of its own.
 type crew struct {
 	relay   *Relay
 	lanes   []*lane
@@ -35,11 +26,10 @@ type crew struct {
 
 type thread struct {
 	*worker
+	pace   pace
 	number int
 	wake   chan struct{}
 	polled []unix.PollFd
-
-	windowStart, busy, lastBusy time.Duration
 }
 
 func newCrew(r *Relay) *crew {
@@ -58,23 +48,27 @@ func newCrew(r *Relay) *crew {
 }
 
 func (c *crew) run(ctx context.Context) {
+	defer addProcessors(len(c.threads))()
 	var group sync.WaitGroup
 	for _, t := range c.threads {
-		group.Go(func() {
-			for ctx.Err() == nil {
-				if active := int(c.active.Load()); t.number < active {
-					c.turn(t, active)
-					continue
-				}
-				select {
-				case <-ctx.Done():
-				case <-t.wake:
-					t.windowStart, t.busy = c.relay.now(), 0
-				}
-			}
-		})
+		group.Go(func() { c.work(ctx, t) })
 	}
 	group.Wait()
+}
+
+func (c *crew) work(ctx context.Context, t *thread) {
+	runtime.LockOSThread() // The thread's CPU time is then this work's, and the work stays near its cache.
+	defer runtime.UnlockOSThread()
+	for ctx.Err() == nil {
+		t.pace = newPace(c.relay.now(), threadTime())
+		for active := int(c.active.Load()); t.number < active && ctx.Err() == nil; active = int(c.active.Load()) {
+			c.turn(t, active)
+		}
+		select {
+		case <-ctx.Done():
+		case <-t.wake:
+		}
+	}
 }
 
 // turn makes one pass over the thread's lanes, and waits until the next is due.
@@ -89,19 +83,22 @@ func (c *crew) turn(t *thread, active int) {
 	}
 	t.finish()
 	now := c.relay.now()
-	c.balance(t, active, now)
-	// An interrupted wait only makes the next pass early.
-	switch rest := t.began + tick - now; {
+	rest := t.pace.passed(t.began, now)
+	if t.pace.windowEnded(now) {
+		c.resize(t, active, t.pace.review(now, threadTime()))
+	}
+	switch {
 	case behind || rest <= 0:
 	case count > 1 || parked:
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(rest))), nil)
+		wait(nil, rest)
+		t.pace.woke(c.relay.now() - now - rest)
 	default:
 		t.awaitPackets()
 	}
 }
 
 func (t *thread) awaitPackets() {
-	_, _ = unix.Poll(t.polled, int(idleWait.Milliseconds()))
+	wait(t.polled, idleWait)
 	for _, polled := range t.polled {
 		if polled.Revents&unix.POLLERR != 0 {
 			// A packet socket whose interface went down polls ready until its error is read.
@@ -110,21 +107,14 @@ func (t *thread) awaitPackets() {
 	}
 }
 
-func (c *crew) balance(t *thread, active int, now time.Duration) {
-	t.busy += now - t.began
-	if now-t.windowStart < window {
-		return
-	}
-	load := float64(t.busy) / float64(now-t.windowStart)
-	t.windowStart, t.busy = now, 0
-	if load >= shrinkBelow {
-		t.lastBusy = now
-	}
+// resize doubles the threads when any one needs help, and halves them when the first has long had room.
+func (c *crew) resize(t *thread, active int, load load) {
 	next := active
-	if load > growAbove {
+	switch {
+	case load == heavy:
 		next = min(2*active, len(c.threads))
-	} else if t.number == 0 && now-t.lastBusy > calmTime {
-		next, t.lastBusy = (active+1)/2, now
+	case load == light && t.number == 0:
+		next = (active + 1) / 2
 	}
 	if next == active || !c.active.CompareAndSwap(int32(active), int32(next)) {
 		return

@@ -9,6 +9,7 @@ import (
 // step is the one place that chooses where a packet goes. It returns false when the packet has nowhere
 // to go yet, with e as far as it has come.
 func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
+	var from *anchor
 	for {
 		place := w.routes.place(e.To.Addr())
 		switch {
@@ -19,7 +20,10 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case !place.held:
 			return w.passOn(e, place)
 		}
-		a := w.relay.anchors.Get(netip.AddrPortFrom(e.To.Addr(), e.To.Port()&^1))
+		a := w.relay.anchorFor(e)
+		if from != nil && from.partner.Load() != a {
+			from.partner.Store(a)
+		}
 		if a == nil {
 			// Anyone can send to a port. Only one on an address that has just come is likely to be reopened.
 			if e.Kind == link.Arrival && w.now-place.since > lingerTime {
@@ -31,6 +35,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		switch w.visit(a, e) {
 		case accepted:
 			e.FromEpoch, e.ToEpoch = place.epoch, 0
+			from = a
 		case delivered:
 			w.send()
 			return true
@@ -40,6 +45,10 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			return true
 		}
 	}
+}
+
+func (r *Relay) anchorFor(e *link.Entry) *anchor {
+	return r.anchors.Get(netip.AddrPortFrom(e.To.Addr(), e.To.Port()&^1))
 }
 
 // passOn sends a packet to the server that holds its address. It does so only on newer knowledge than the

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,7 +94,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 	if r.link, err = link.Open(link.Peer{Incarnation: c.Incarnation, Port: c.Endpoint.For(ident.MediaLink)}, c.Secret, c.Gate.Mark); err != nil {
 		return nil, err
 	}
-	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, runtime.GOMAXPROCS(0))); err != nil {
+	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, processors)); err != nil {
 		r.link.Close()
 		return nil, err
 	}

@@ -54,6 +54,7 @@ type worker struct {
 	routes  *routes
 	out     engine.Packet
 	sent    int
+	touched byte // Keeps warm's reads from being compiled away.
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
 	plain, sealed [engine.MaxPayload]byte
 }
@@ -105,6 +106,7 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		if w.now-l.drained > staleAfter {
 			stale.Add(float64(len(entries)))
 		} else {
+			w.warm(entries)
 			for i := range entries {
 				w.route(&entries[i], &l.lot)
 			}

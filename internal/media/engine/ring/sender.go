@@ -22,14 +22,8 @@ type sender struct {
 	flows    [engine.BatchSize]flow
 	next     [engine.BatchSize]*hop
 	vectors  [engine.BatchSize]unix.Iovec
-	messages [engine.BatchSize]message
+	messages [engine.BatchSize]engine.Message
 	frames   [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
-}
-
-// message is the kernel's mmsghdr.
-type message struct {
-	header unix.Msghdr
-	_      uint32
 }
 
 func newSender(e *Engine, fd int, allowed func() bool) *sender {
@@ -38,7 +32,7 @@ func newSender(e *Engine, fd int, allowed func() bool) *sender {
 		copy(s.frames[i][6:], e.link.HardwareAddr)
 		binary.BigEndian.PutUint16(s.frames[i][12:], unix.ETH_P_IP)
 		s.vectors[i].Base = &s.frames[i][0]
-		s.messages[i].header.SetIovlen(1)
+		s.messages[i].Header.SetIovlen(1)
 	}
 	return s
 }
@@ -63,7 +57,7 @@ func (s *sender) Flush() {
 	queued := 0
 	for i := range s.count {
 		if s.next[i].address(s.frames[i][:]) {
-			s.messages[queued].header.Iov = &s.vectors[i]
+			s.messages[queued].Header.Iov = &s.vectors[i]
 			queued++
 			continue
 		}
@@ -75,7 +69,7 @@ func (s *sender) Flush() {
 	s.count = 0
 }
 
-func (s *sender) sendFrames(messages []message) {
+func (s *sender) sendFrames(messages []engine.Message) {
 	for len(messages) > 0 {
 		if !s.allowed() {
 			engine.Withheld.Add(float64(len(messages)))

@@ -10,14 +10,20 @@ import (
 	"stayline/internal/media/engine"
 )
 
-// lane is one epoll set. It is level-triggered and reads one packet from each ready socket, so no read
-// is spent on learning that a socket is empty, and a flooded port cannot starve the others.
+// perSocket is the most that one port may have waiting: a third of a second of audio. More is a flood.
+const perSocket = 16
+
+var flooded = engine.Dropped.WithLabelValues("flood")
+
+// lane is one edge-triggered epoll set.
 type lane struct {
 	epoll   int
 	sockets *engine.Table[socket]
 	events  [engine.BatchSize]unix.EpollEvent
+	ready   []*socket // Those of the last events that are still to be read.
+	found   [engine.BatchSize]*socket
+	inbox   engine.Inbox
 	packets [engine.BatchSize]engine.Packet
-	buffers [engine.BatchSize][engine.MaxPayload]byte
 }
 
 func newLane(sockets *engine.Table[socket]) (*lane, error) {
@@ -31,7 +37,7 @@ func newLane(sockets *engine.Table[socket]) (*lane, error) {
 // watch keeps the socket's address in the event's 64 bits of user data.
 func (l *lane) watch(fd int, local netip.AddrPort) error {
 	ip := local.Addr().As4()
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(binary.BigEndian.Uint32(ip[:])), Pad: int32(local.Port())}
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(binary.BigEndian.Uint32(ip[:])), Pad: int32(local.Port())}
 	return unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, fd, &event)
 }
 
@@ -43,27 +49,54 @@ func watched(event unix.EpollEvent) netip.AddrPort {
 
 func (l *lane) FD() int { return l.epoll }
 
-func (l *lane) Receive() ([]engine.Packet, bool) {
-	ready, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events)), engine.BatchSize, 0, 0, 0)
+func (l *lane) Receive() (packets []engine.Packet, drained bool) {
+	if len(l.ready) == 0 {
+		drained = l.poll()
+	}
+	packets = l.packets[:0]
+	used := 0
+	for ; len(l.ready) > 0 && used+perSocket <= engine.BatchSize; l.ready = l.ready[1:] {
+		s := l.ready[0]
+		for count := l.read(s, used); count > 0; count, used = count-1, used+1 {
+			if data, from := l.inbox.Datagram(used); data != nil {
+				packets = append(packets, engine.Packet{Local: s.local, Remote: from, Data: data})
+			}
+		}
+	}
+	return packets, drained && len(l.ready) == 0
+}
+
+// poll finds sockets to read, and reports whether those are all.
+func (l *lane) poll() bool {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.epoll), uintptr(unsafe.Pointer(&l.events)), engine.BatchSize, 0, 0, 0)
 	if errno != 0 {
-		return nil, false
+		return false
 	}
-	packets := l.packets[:0]
-	for i, event := range l.events[:ready] {
-		s := l.sockets.Get(watched(event))
-		if s == nil {
-			continue
-		}
-		s.mu.RLock()
-		size, from, ok := engine.ReceiveFrom(s.fd, l.buffers[i][:])
-		s.mu.RUnlock()
-		switch {
-		case !ok:
-		case size > engine.MaxPayload:
-			engine.Oversize.Inc()
-		default:
-			packets = append(packets, engine.Packet{Local: s.local, Remote: from, Data: l.buffers[i][:size]})
+	l.ready = l.found[:0]
+	for _, event := range l.events[:count] {
+		if s := l.sockets.Get(watched(event)); s != nil {
+			l.ready = append(l.ready, s)
 		}
 	}
-	return packets, ready == 0
+	return count < engine.BatchSize
+}
+
+// read empties a socket into the inbox from a slot on, and returns how many datagrams it kept.
+func (l *lane) read(s *socket, slot int) int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	count := l.inbox.Read(s.fd, slot, perSocket)
+	// A flood costs its own port's audio, and a bounded share of the lane's time. The newest are kept.
+	for range perSocket {
+		if count < perSocket {
+			break
+		}
+		more := l.inbox.Read(s.fd, slot, perSocket)
+		if more == 0 {
+			break
+		}
+		flooded.Add(perSocket)
+		count = more
+	}
+	return count
 }

@@ -136,6 +136,8 @@ func (e *Engine) open(local netip.AddrPort) error {
 		return fmt.Errorf("%w: the limit on open files allows %d audio sockets", media.ErrFull, e.budget)
 	}
 	fd, err := engine.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0, e.mark, engine.Expedited,
+		// Unfragmented packets need no id, which is costly to choose, and ICMP then cannot shrink the path.
+		engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_MTU_DISCOVER, Value: unix.IP_PMTUDISC_PROBE},
 		// The address may reach the interface later.
 		engine.Option{Level: unix.IPPROTO_IP, Name: unix.IP_FREEBIND, Value: 1},
 		// On loopback a frozen predecessor still has the port. The newest socket gets the packets.
@@ -146,16 +148,16 @@ func (e *Engine) open(local netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	s := &socket{local: local, fd: fd}
+	e.sockets.Set(local, s) // Before its first event, which comes only once.
+	e.count++
 	if err = engine.Bind(fd, local); err == nil {
 		err = e.lanes[int(local.Port()/2)%len(e.lanes)].watch(fd, local)
 	}
 	if err != nil {
-		unix.Close(fd)
-		return err
+		e.shut(s)
 	}
-	e.sockets.Set(local, &socket{local: local, fd: fd})
-	e.count++
-	return nil
+	return err
 }
 
 // Shut implements engine.Engine.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,7 +95,10 @@ func TestMembersCommands(t *testing.T) {
 	o.run("members force --config c/s1/node.yaml --accept-loss", 0, "s1 becomes the only member")
 	for _, name := range []string{"s1", "s2", "s3"} {
 		o.run("cluster restart "+name+" --dir c", 0, "")
-		o.run("members add "+name+" --dir c", 0, "")
+		o.await(name+" votes", func() bool { return o.command("members add "+name+" --dir c").Run() == nil })
 	}
 	o.run("list phones --dir c", 0, "acme")
+	o.await("every server holds addresses again", func() bool {
+		return !slices.ContainsFunc(o.status().Nodes, func(node api.Node) bool { return len(node.Addresses) == 0 })
+	})
 }

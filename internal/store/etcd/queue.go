@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"slices"
 	"sync"
 
 	"stayline/internal/store"
@@ -69,7 +70,7 @@ func (q *queue) take() []submission {
 // close fails what waits and what comes later.
 func (q *queue) close(err error) {
 	q.mu.Lock()
-	waiting := append(q.urgent, q.usual...)
+	waiting := slices.Concat(q.urgent, q.usual)
 	q.urgent, q.usual, q.closed = nil, nil, err
 	q.mu.Unlock()
 	for _, s := range waiting {

@@ -58,5 +58,6 @@ func (s *step) moveOnward(l *leg, offer sdp.Description) {
 	}
 	if s.redirected(l) {
 		s.useFlow(l, sip.Flow{Local: s.Home, Remote: l.Flow.Remote})
+		l.Rehomed = l.isPhone()
 	}
 }

@@ -83,6 +83,9 @@ type leg struct {
 	Misaimed bool `cbor:"35,keyasint,omitempty"`
 	// Onward is the anchor that replaces one on a leaving address, once the end accepts it.
 	Onward netip.AddrPort `cbor:"36,keyasint,omitzero"`
+	// Rehomed says that the end's address went away. A phone that sends everything to its outbound proxy,
+	// whatever our Contact, cannot reach us with its BYE.
+	Rehomed bool `cbor:"37,keyasint,omitempty"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.

@@ -13,6 +13,9 @@ const (
 	// probeAfter is how long an end may give no sign before it is asked. Silence alone never ends a call,
 	// since many phones send nothing while they hold or are muted.
 	probeAfter = 30 * time.Second
+	// The first probe comes sooner when audio has just stopped, and sooner still if the BYE would be lost.
+	probeStopped = 10 * time.Second
+	probeRehomed = 2 * time.Second
 	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
 	probesPerReinvite = 10
 	// audibleFor covers the time between reports and a pause in speech.
@@ -48,17 +51,30 @@ func (s *step) reported(r media.Report) {
 		l.audioAt = s.Now.Add(-r.Quiet)
 		l.Alive = latest(l.Alive, l.audioAt)
 	}
-	switch {
-	case s.audible(l):
+	if r.Packets > 0 {
 		l.probes = 0
-	case l.State != up || s.Now.Sub(l.Alive) < probeAfter || l.Out != nil || l.Owed || len(l.Queue) > 0:
-	default:
-		if l.probes++; l.probes%probesPerReinvite == 0 {
-			l.Owed = true
-		} else {
-			l.enqueue(sipgo.OPTIONS, txn.Content{})
-		}
 	}
+	if l.State != up || s.Now.Sub(l.Alive) < l.probeWait() || l.Out != nil || l.Owed || len(l.Queue) > 0 {
+		return
+	}
+	if l.probes++; l.probes%probesPerReinvite == 0 {
+		l.Owed = true
+	} else {
+		l.enqueue(sipgo.OPTIONS, txn.Content{})
+	}
+}
+
+// probeWait returns how long the end may give no sign before it is asked.
+func (l *leg) probeWait() time.Duration {
+	switch {
+	case l.probes > 0 || l.Holding:
+		return probeAfter
+	case l.Rehomed:
+		return probeRehomed
+	case l.audioAt.IsZero():
+		return probeAfter
+	}
+	return probeStopped
 }
 
 func (s *step) audible(l *leg) bool { return s.Now.Sub(l.audioAt) < audibleFor }

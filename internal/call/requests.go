@@ -116,6 +116,7 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		s.sendReply(l, server, reply{Status: sipgo.StatusInternalServerError})
 	default:
 		l.NextRemote = server.Seq + 1
+		l.Rehomed = false
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e.At)
 	}

@@ -100,7 +100,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 	}
 	if !s.View.Reachable(l.Flow.Local.Addr()) {
 		s.leaveAddress(l)
-		reinvite = true
+		l.Rehomed, reinvite = l.isPhone(), true
 		// The responses to an INVITE of ours would go to the address that is gone.
 		switch out := l.Out; {
 		case out == nil || out.Unsent:

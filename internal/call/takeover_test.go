@@ -328,3 +328,23 @@ func TestLegThatChangesCallsAsItsFixedAddressDiesIsRepaired(t *testing.T) {
 		w.talks(customer, target)
 	})
 }
+
+func TestByeSentToADeadFixedAddressIsSoonMissed(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.strike(crashFixed)
+		w.wait(time.Minute - time.Duration(w.now.Second())*time.Second)
+		send, went := desk.Send, w.now
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.HasPrefix(string(data), "BYE") {
+				send(flow, data)
+			}
+		}
+		a.HangUp()
+		w.clears(b)
+		r := w.recordOf(a)
+		expect(w, "the cause", r.Cause, "completed")
+		near(w, "the end's distance from the last packet", r.EndedAt.Sub(went).Milliseconds(), 0)
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
-	"fmt"
 	"net/netip"
 	"strings"
 	"sync"
@@ -107,11 +106,11 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	}
 
 	credentials := credentialsFor(request, offer.realm)
-	if credentials == nil {
+	if credentials.nonce == "" {
 		return challenge(false)
 	}
 	// The nonce comes first. It proves the source, so a forged one can neither guess nor get another throttled.
-	nonce, fresh := g.nonces.open(now, credentials.Nonce, request, flow)
+	nonce, fresh := g.nonces.open(now, credentials.nonce, request, flow)
 	if !fresh {
 		return challenge(true)
 	}
@@ -120,12 +119,12 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 		refusals.WithLabelValues("throttled").Inc()
 		return refuse(sipgo.StatusForbidden, "Too Many Wrong Passwords", sipgo.NewHeader("Retry-After", "60"))
 	}
-	if !claimed.proves(credentials, request) {
+	if !claimed.proves(&credentials, request) {
 		refusals.WithLabelValues("wrong").Inc()
 		g.throttle.failed(now, attempt)
 		return refuse(sipgo.StatusForbidden, "Forbidden")
 	}
-	if !g.nonces.spend(now, nonce, credentials, request, flow) {
+	if !g.nonces.spend(now, nonce, &credentials, request, flow) {
 		refusals.WithLabelValues("replayed").Inc()
 		return challenge(true)
 	}
@@ -155,30 +154,30 @@ func (g *Guard) schemeFor(claimed *account) scheme {
 }
 
 // credentialsFor takes either header, as phones that reuse a registration's nonce for a call mix them up.
-func credentialsFor(request *sipgo.Request, realm string) *digest.Credentials {
+func credentialsFor(request *sipgo.Request, realm string) credentials {
 	for _, name := range []string{asProxy.response, asRegistrar.response} {
 		for _, value := range sip.Values(request, name) {
-			if credentials, err := digest.ParseCredentials(value); err == nil && credentials.Realm == realm && credentials.Nonce != "" {
-				return credentials
+			if c := parseCredentials(value); c.realm == realm {
+				return c
 			}
 		}
 	}
-	return nil
+	return credentials{}
 }
 
 // proves checks the response of RFC 7616 §3.4.1. It does the same work for an account that does not exist.
-func (a *account) proves(c *digest.Credentials, request *sipgo.Request) bool {
+func (a *account) proves(c *credentials, request *sipgo.Request) bool {
 	hash, secret := md5Hex, a.phone.HA1
-	if strings.EqualFold(c.Algorithm, algorithmSHA256) {
+	if strings.EqualFold(c.algorithm, algorithmSHA256) {
 		hash, secret = sha256Hex, a.phone.HA1SHA256
 	}
-	middle := c.Nonce
-	if c.QOP != "" {
-		middle = fmt.Sprintf("%s:%08x:%s:%s", c.Nonce, c.Nc, c.Cnonce, c.QOP)
+	middle := c.nonce
+	if c.qop != "" {
+		middle = c.nonce + ":" + c.count + ":" + c.cnonce + ":" + c.qop
 	}
-	want := hash(secret + ":" + middle + ":" + hash(string(request.Method)+":"+c.URI))
-	return subtle.ConstantTimeCompare([]byte(want), []byte(strings.ToLower(c.Response))) == 1 &&
-		secret != "" && c.Username == cmp.Or(a.phone.AuthUser, a.phone.Extension) && coversTarget(c.URI, request)
+	want := hash(secret + ":" + middle + ":" + hash(string(request.Method)+":"+c.uri))
+	return subtle.ConstantTimeCompare([]byte(want), []byte(strings.ToLower(c.response))) == 1 &&
+		secret != "" && c.username == cmp.Or(a.phone.AuthUser, a.phone.Extension) && coversTarget(c.uri, request)
 }
 
 // coversTarget keeps credentials for one number from being used for another. Hosts may differ: proxies

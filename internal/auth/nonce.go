@@ -10,7 +10,6 @@ import (
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
-	"github.com/icholy/digest"
 
 	"stayline/internal/ident"
 	"stayline/internal/sip"
@@ -42,7 +41,7 @@ type nonceID struct{ issuer, serial uint32 }
 
 // use is the last request that a nonce authenticated.
 type use struct {
-	count   int
+	count   uint64
 	request uint64
 	at      int64 // Unix milliseconds.
 }
@@ -99,10 +98,10 @@ func (n *nonces) open(now time.Time, text string, request *sipgo.Request, flow s
 }
 
 // spend reports whether the credentials are new, or belong to a retransmission of the request that used them.
-func (n *nonces) spend(now time.Time, id nonceID, credentials *digest.Credentials, request *sipgo.Request, flow sip.Flow) bool {
+func (n *nonces) spend(now time.Time, id nonceID, c *credentials, request *sipgo.Request, flow sip.Flow) bool {
 	this := use{request: fingerprint(request, flow), at: now.UnixMilli()}
-	if credentials.QOP != "" { // Without qop the count is not signed, and the nonce is good once.
-		this.count = credentials.Nc
+	if c.qop != "" { // Without qop the count is not signed, and the nonce is good once.
+		this.count, _ = strconv.ParseUint(c.count, 16, 32)
 	}
 	if last, used := n.spent.Get(id); used && this.count <= last.count {
 		return this.count == last.count && this.request == last.request && this.at-last.at < transactionLife.Milliseconds()

@@ -55,6 +55,8 @@ type incarnation struct {
 	// The registrar has a loop of its own, so that a crowd of phones delays no call.
 	registrarLoop *loop.Real
 	registrar     *registrar.Registrar
+	// What each source has waiting on the two loops.
+	registering, calling transport.Backlog
 
 	workers  sync.WaitGroup
 	serving  atomic.Bool

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/peer"
 	"stayline/internal/sip"
+	"stayline/internal/sip/transport"
 )
 
 // How much may already wait on a loop when each kind of input is dropped. New calls go first, so that an
@@ -20,7 +21,7 @@ const (
 	newCallBacklog  = 2000
 	reportBacklog   = 20000
 	messageBacklog  = 100000
-	registerBacklog = 100000
+	registerBacklog = 30000
 )
 
 var shed = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -31,6 +32,18 @@ func offer(to *loop.Real, kind string, backlog int, f func()) {
 	if !to.Offer(f, backlog) {
 		shed.WithLabelValues(kind).Inc()
 	}
+}
+
+// offerFairly is offer for requests from anyone, of which no one source may have more than share waiting.
+func offerFairly(to *loop.Real, kind string, backlog int, sources *transport.Backlog, share int, flow sip.Flow, f func()) {
+	source := flow.Remote.Addr()
+	if sources.Enter(source, share) {
+		if to.Offer(func() { sources.Leave(source); f() }, backlog) {
+			return
+		}
+		sources.Leave(source)
+	}
+	shed.WithLabelValues(kind).Inc()
 }
 
 // setView is called under the node's lock.
@@ -84,9 +97,9 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 	request, _ := message.(*sipgo.Request)
 	switch {
 	case request != nil && request.Method == sipgo.REGISTER:
-		offer(in.registrarLoop, "register", registerBacklog, func() { in.registrar.Handle(request, flow) })
+		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
-		offer(in.loop, "new", newCallBacklog, func() { in.server.Receive(message, flow) })
+		offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow) })
 	default:
 		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow) })
 	}

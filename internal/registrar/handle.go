@@ -27,8 +27,11 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 		return
 	}
 	now, dir := r.cfg.Loop.Now(), r.cfg.Directory()
-	_, challenge := r.cfg.Guard.Check(now, dir, message, flow)
-	req, fault := readRequest(now, message, flow, auth.Claimed(dir, message))
+	who, challenge := r.cfg.Guard.Check(now, dir, message, flow)
+	if challenge != nil {
+		who = auth.Claimed(dir, message)
+	}
+	req, fault := readRequest(now, message, flow, who)
 	p := r.phones[req.path]
 	if challenge != nil {
 		p.noteChallenge(req)

@@ -124,12 +124,16 @@ func (m *Manager) reconcile() {
 }
 
 // Flows lead from the trunk's address to its hosts, best first. There are none while the trunk is down.
+// A failed refresh alone does not stop calls, since the registration outlasts it.
 func (m *Manager) Flows(name string) []sip.Flow {
 	record := m.view.Trunks[name]
 	if !m.view.Reachable(record.IP) {
 		return nil
 	}
 	spec, _ := m.dir.Trunk(name)
+	if spec.Register && !record.Registered && record.Problem == "" {
+		return nil // A carrier refuses calls from an address whose first REGISTER is still on its way.
+	}
 	var flows []sip.Flow
 	for _, host := range bestFirst(record.Hosts) {
 		if host.Health != cluster.HostDown {

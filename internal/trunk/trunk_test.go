@@ -37,6 +37,12 @@ func TestALostFixedAddressChangesTheContact(t *testing.T) {
 		w.countFirst = countFirst
 		before := w.wantRegistered(1)
 		w.killOwner()
+		for range 100 {
+			w.Advance(delay)
+			if flows := w.managers[servers-1].Flows("main"); len(flows) > 0 && flows[0] != w.last {
+				t.Fatalf("calls would leave from %v while the carrier knows %v", flows[0].Local, w.last.Local)
+			}
+		}
 		if after := w.wantRegistered(30); after.IP == before.IP {
 			t.Errorf("still at %v", after.IP)
 		}

@@ -11,7 +11,6 @@ import (
 	"stayline/internal/admin/api"
 	"stayline/internal/directory"
 	"stayline/internal/provision/source"
-	"stayline/internal/yamlfile"
 )
 
 func init() {
@@ -40,11 +39,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			text, err := yamlfile.Marshal(file)
-			if err == nil {
-				_, err = cmd.OutOrStdout().Write(text)
-			}
-			return err
+			return source.WriteYAML(cmd.OutOrStdout(), file)
 		}).Flags().BoolVar(&complete, "with-secrets", false, "include phones' hashes, trunks' passwords and music, for an empty cluster")
 }
 

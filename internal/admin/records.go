@@ -93,7 +93,7 @@ func (s *service) recordsCSV(ctx context.Context, in *RecordFilter) (*huma.Strea
 	if err != nil {
 		return nil, err
 	}
-	all := api.Items(func(cursor string) (api.Page[records.Record], error) {
+	all := api.Items(ctx, func(ctx context.Context, cursor string) (api.Page[records.Record], error) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		return s.listRecords(ctx, &recordsInput{Paging{cursor, api.MaxPage}, *in})

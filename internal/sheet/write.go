@@ -1,6 +1,9 @@
 package sheet
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 var (
 	// phoneNumber may start with a plus, since digits alone cannot make a formula that does anything.
@@ -11,7 +14,7 @@ var (
 
 // Text keeps a spreadsheet from running a cell as a formula, by putting an apostrophe before it.
 func Text(cell string) string {
-	if phoneNumber.MatchString(cell) {
+	if !strings.ContainsAny(cell, "=+-@＝＋－＠") || phoneNumber.MatchString(cell) {
 		return cell
 	}
 	return formulaStart.ReplaceAllString(cell, "$1'$2")

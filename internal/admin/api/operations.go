@@ -12,6 +12,7 @@ import (
 	"net/textproto"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	"stayline/internal/cluster"
@@ -36,28 +37,37 @@ func Fetch[T any](ctx context.Context, c *Client, request Request) (T, error) {
 
 // List yields every item of a paged list, and stops after an error.
 func List[T any](ctx context.Context, c *Client, path string, filter url.Values) iter.Seq2[T, error] {
-	return Items(func(cursor string) (Page[T], error) {
+	return Items(ctx, func(ctx context.Context, cursor string) (Page[T], error) {
 		query := url.Values{"limit": {strconv.Itoa(MaxPage)}, "cursor": {cursor}}
 		maps.Copy(query, filter)
 		return Fetch[Page[T]](ctx, c, Request{Path: path, Query: query})
 	})
 }
 
-// Items yields the items of one page after another, and stops after an error.
-func Items[T any](fetch func(cursor string) (Page[T], error)) iter.Seq2[T, error] {
+// Items yields the items of one page after another, and stops after an error. It fetches a page while the one
+// before is being used.
+func Items[T any](ctx context.Context, fetch func(ctx context.Context, cursor string) (Page[T], error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
-		for cursor := ""; ; {
-			page, err := fetch(cursor)
+		var fetching sync.WaitGroup
+		defer fetching.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		page, err := fetch(ctx, "")
+		for ; ; fetching.Wait() {
 			if err != nil {
 				yield(*new(T), err)
 				return
 			}
-			for _, item := range page.Items {
+			current := page
+			if current.Next != "" {
+				fetching.Go(func() { page, err = fetch(ctx, current.Next) })
+			}
+			for _, item := range current.Items {
 				if !yield(item, nil) {
 					return
 				}
 			}
-			if cursor = page.Next; cursor == "" {
+			if current.Next == "" {
 				return
 			}
 		}

@@ -140,7 +140,15 @@ func FuzzFiles(f *testing.F) {
 				continue
 			}
 			if built, _, err := directory.Open(nil).With(source.Change); err == nil {
-				if _, diff, err := built.With(directory.Change{File: built.Export(false), Prune: true}); err != nil || len(diff.Items) > 0 {
+				var exported strings.Builder
+				if err := WriteYAML(&exported, built.Export(false)); err != nil {
+					t.Fatal(err)
+				}
+				again, err := YAML(saved(t, "again", exported.String()))
+				if err != nil {
+					t.Fatal(err)
+				}
+				if _, diff, err := built.With(directory.Change{File: again.Change.File, Prune: true}); err != nil || len(diff.Items) > 0 {
 					t.Errorf("%+v, %v", diff, err)
 				}
 			}

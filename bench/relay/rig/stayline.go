@@ -9,7 +9,10 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
@@ -23,8 +26,14 @@ import (
 
 // Stayline's relay, with each of its engines.
 var (
-	Ring    = stayline(config.EngineRing)
-	Sockets = stayline(config.EngineSockets)
+	Ring = stayline(config.EngineRing, OpenGate)
+	// Sockets is a server without privileges, which has no kernel gate either.
+	Sockets = stayline(config.EngineSockets, func() (*gate.Keeper, error) {
+		runtime.LockOSThread() // For good: its capabilities are gone.
+		var none [2]unix.CapUserData
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
+		return renewedGate(), err
+	})
 )
 
 // Job is what one server's process is to carry.
@@ -70,20 +79,26 @@ func serve(c Contender) error {
 	select {} // Until it is killed.
 }
 
-// OpenGate returns the kernel's gate, moved on as often as a server's renewals would, for the life of the process.
+// OpenGate returns a gate that the kernel enforces.
 func OpenGate() (*gate.Keeper, error) {
+	keeper := renewedGate()
+	return keeper, keeper.Unavailable()
+}
+
+// renewedGate is moved on as often as a server's renewals would, for the life of the process.
+func renewedGate() *gate.Keeper {
 	keeper := gate.New(gate.Config{Interface: Interface, Log: slog.Default()})
 	go func() {
 		for ; ; time.Sleep(lease.Default / 10) {
 			keeper.Extend(clock.BootNow().Add(lease.Default))
 		}
 	}()
-	return keeper, keeper.Unavailable()
+	return keeper
 }
 
-func stayline(engine string) Contender {
+func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 	return Contender{Name: engine, Start: (*Run).Spawn, Serve: func(job Job) error {
-		keeper, err := OpenGate()
+		keeper, err := openGate()
 		if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/ident"
+	"stayline/internal/priority"
 )
 
 // idleWait bounds a wait for packets, well under staleAfter, so that idleness is not taken for a freeze.
@@ -48,7 +49,7 @@ func newCrew(r *Relay) *crew {
 }
 
 func (c *crew) run(ctx context.Context) {
-	defer addProcessors(len(c.threads))()
+	defer priority.AddProcessors(len(c.threads))()
 	var group sync.WaitGroup
 	for _, t := range c.threads {
 		group.Go(func() { c.work(ctx, t) })
@@ -90,7 +91,7 @@ func (c *crew) turn(t *thread, active int) {
 	switch {
 	case behind || rest <= 0:
 	case count > 1 || parked:
-		wait(nil, rest)
+		priority.Wait(nil, rest)
 		t.pace.woke(c.relay.now() - now - rest)
 	default:
 		t.awaitPackets()
@@ -98,7 +99,7 @@ func (c *crew) turn(t *thread, active int) {
 }
 
 func (t *thread) awaitPackets() {
-	wait(t.polled, idleWait)
+	priority.Wait(t.polled, idleWait)
 	for _, polled := range t.polled {
 		if polled.Revents&unix.POLLERR != 0 {
 			// A packet socket whose interface went down polls ready until its error is read.
@@ -137,4 +138,11 @@ func (c *crew) awaitPasses() {
 func (w *worker) awaitPass() {
 	w.passing.Lock()
 	defer w.passing.Unlock()
+}
+
+// threadTime returns the CPU time of the calling thread. Getrusage would be as coarse as the kernel's tick.
+func threadTime() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // It fails only for an unknown clock.
+	return time.Duration(ts.Nano())
 }

@@ -20,6 +20,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
+	"stayline/internal/priority"
 )
 
 // Config is what one incarnation's relay needs.
@@ -94,7 +95,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 	if r.link, err = link.Open(link.Peer{Incarnation: c.Incarnation, Port: c.Endpoint.For(ident.MediaLink)}, c.Secret, c.Gate.Mark); err != nil {
 		return nil, err
 	}
-	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, processors)); err != nil {
+	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, priority.Cores)); err != nil {
 		r.link.Close()
 		return nil, err
 	}

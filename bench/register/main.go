@@ -11,14 +11,12 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"os/exec"
 	"os/signal"
 	"strconv"
 	"time"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/directory"
-	"stayline/internal/localcluster"
 )
 
 var (
@@ -53,9 +51,9 @@ func run(ctx context.Context) error {
 	if err != nil || !network.Addr().IsLoopback() {
 		return fmt.Errorf("-net %s is not a loopback network", *subnet)
 	}
-	cluster, stop, err := startCluster(ctx, network)
-	defer stop()
-	if err != nil {
+	var cluster cluster
+	defer cluster.stop()
+	if err := cluster.start(ctx, network); err != nil {
 		return err
 	}
 	client := cluster.Client()
@@ -79,9 +77,9 @@ func run(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(
-		measure(ctx, client, "cold start", offices, func(o *office) tally { return o.boot(ctx) }),
-		measure(ctx, client, "refresh, nonce reused", offices, func(o *office) tally { return o.refresh(ctx, false) }),
-		measure(ctx, client, "refresh, challenged", offices, func(o *office) tally { return o.refresh(ctx, true) }),
+		cluster.measure(ctx, client, "cold start", offices, func(o *office) tally { return o.boot(ctx) }),
+		cluster.measure(ctx, client, "refresh, nonce reused", offices, func(o *office) tally { return o.refresh(ctx, false) }),
+		cluster.measure(ctx, client, "refresh, challenged", offices, func(o *office) tally { return o.refresh(ctx, true) }),
 	)
 }
 
@@ -89,49 +87,13 @@ func account(phone int) (extension, domain string) {
 	return strconv.Itoa(100 + phone%perTenant), fmt.Sprintf("t%d.test", phone/perTenant)
 }
 
-// startCluster returns a stop function even when it fails.
-func startCluster(ctx context.Context, network netip.Prefix) (*localcluster.Cluster, func(), error) {
-	var running []*exec.Cmd
-	dir, dirErr := os.MkdirTemp("", "register")
-	stop := func() {
-		for _, cmd := range running {
-			_, _ = cmd.Process.Kill(), cmd.Wait()
-		}
-		_ = os.RemoveAll(dir)
-	}
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: *servers, Separate: true, Net: network})
-	if err = errors.Join(dirErr, err); err != nil {
-		return nil, stop, err
-	}
-	cluster, err := localcluster.Create(dir, nodes)
-	if err != nil {
-		return nil, stop, err
-	}
-	for _, node := range nodes {
-		cmd, err := cluster.Command(*binary, node.Name)
-		if err == nil && node.Server && *cpus != "" {
-			cmd.Args = append([]string{"taskset", "-c", *cpus}, cmd.Args...)
-			cmd.Path, err = exec.LookPath("taskset")
-		}
-		if err == nil {
-			err = cmd.Start()
-		}
-		if err != nil {
-			return nil, stop, err
-		}
-		running = append(running, cmd)
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	return cluster, stop, cluster.WaitReady(ctx)
-}
-
 // measure runs all offices at once, and checks the store's count of registrations afterwards.
-func measure(ctx context.Context, client *api.Client, name string, offices []*office, work func(*office) tally) error {
+func (c *cluster) measure(ctx context.Context, client *api.Client, name string, offices []*office, work func(*office) tally) error {
 	before, err := client.Status(ctx)
 	if err != nil {
 		return err
 	}
+	cpuBefore := c.serverCPU()
 	start, results := time.Now(), make(chan tally)
 	for _, o := range offices {
 		go func() { results <- work(o) }()
@@ -141,7 +103,7 @@ func measure(ctx context.Context, client *api.Client, name string, offices []*of
 		one := <-results
 		sum = tally{sum.granted + one.granted, sum.refused + one.refused, sum.resent + one.resent}
 	}
-	took := time.Since(start)
+	took, cpu := time.Since(start), c.serverCPU()-cpuBefore
 	after, err := client.Status(ctx)
 	if err != nil {
 		return err
@@ -150,8 +112,9 @@ func measure(ctx context.Context, client *api.Client, name string, offices []*of
 	for _, node := range after.Nodes {
 		stored += node.Registrations
 	}
-	fmt.Printf("%-22s %7d granted in %5.2f s = %6.0f/s; %d refused, %d sent again, %d stored, %d store revisions\n", name+":",
-		sum.granted, took.Seconds(), float64(sum.granted)/took.Seconds(), sum.refused, sum.resent, stored, after.Revision-before.Revision)
+	fmt.Printf("%-22s %7d granted in %5.2f s = %6.0f/s, %v of server CPU each; %d refused, %d sent again, %d stored, %d store revisions\n", name+":",
+		sum.granted, took.Seconds(), float64(sum.granted)/took.Seconds(), (cpu / time.Duration(max(sum.granted, 1))).Round(time.Microsecond),
+		sum.refused, sum.resent, stored, after.Revision-before.Revision)
 	if sum.refused > 0 || stored != *phones {
 		return fmt.Errorf("%s: not every phone is registered", name)
 	}

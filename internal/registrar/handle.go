@@ -22,6 +22,7 @@ const (
 // Handle serves a REGISTER. It never answers 503, after which some phones stay away for minutes: what cannot
 // be stored is left unanswered, and the phone sends it again.
 func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
+	r.collect()
 	held := r.holding(flow.Local.Addr())
 	if held == nil {
 		return

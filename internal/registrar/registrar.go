@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,6 +32,7 @@ var (
 
 // Flows keeps the ways to the phones usable. The transport implements it.
 type Flows interface {
+	Connected(flow sip.Flow) bool
 	Sequence(flow sip.Flow) sip.Sequence
 	Inherit(flow sip.Flow, at sip.Sequence)
 	Forget(flow sip.Flow)
@@ -65,6 +67,9 @@ type Registrar struct {
 	ready   []*phone // Phones whose first job waits for its turn at the store.
 	running int
 	jobs    int
+
+	mu       sync.Mutex
+	answered []func() // At most one for each transaction in flight.
 }
 
 // holding is one spell of holding an address.
@@ -215,5 +220,22 @@ func (r *Registrar) follow(p *phone, stored []Binding) {
 
 // submit calls done on the loop.
 func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
-	r.cfg.Store.Submit(txn, func(result store.Result) { r.cfg.Loop.Post(func() { done(result) }) })
+	r.cfg.Store.Submit(txn, func(result store.Result) {
+		r.mu.Lock()
+		r.answered = append(r.answered, func() { done(result) })
+		r.mu.Unlock()
+		r.cfg.Loop.Post(r.collect)
+	})
+}
+
+// collect takes the store's answers. Handle calls it too: in a stampede the loop's queue is thousands of
+// requests long, and if each round of writes waited behind it, retransmissions would keep it so.
+func (r *Registrar) collect() {
+	r.mu.Lock()
+	answered := r.answered
+	r.answered = nil
+	r.mu.Unlock()
+	for _, f := range answered {
+		f()
+	}
 }

@@ -50,6 +50,7 @@ type world struct {
 	reads, writes int
 	busy          bool
 	sequence      sip.Sequence
+	closed        sip.Flow
 	resets        map[sip.Flow]sip.Sequence
 	keptAlive     map[string]int
 }
@@ -102,6 +103,7 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 	})
 }
 
+func (w *world) Connected(flow sip.Flow) bool           { return flow != w.closed }
 func (w *world) Sequence(sip.Flow) sip.Sequence         { return w.sequence }
 func (w *world) Inherit(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
 func (w *world) Forget(flow sip.Flow)                   { delete(w.resets, flow) }
@@ -388,4 +390,20 @@ func TestOnlyPhonesBehindNATAreKeptAlive(t *testing.T) {
 	if w.Advance(50 * time.Second); len(w.keptAlive) != 1 || w.keptAlive["sip:100@10.0.0.9"] != 3 {
 		t.Error(w.keptAlive)
 	}
+}
+
+func TestARestartedPhonesOldBindingGoesOnceItsConnectionHas(t *testing.T) {
+	w, before, after := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+	before.Flow.Transport, after.Flow.Transport = sip.TCP, sip.TCP
+	w.register(200, before, "Contact: <sip:100@10.0.0.9:4000>")
+	w.closed = before.Flow
+	w.Advance(time.Minute)
+	w.wantFlows(before.Flow)
+	w.closed = sip.Flow{}
+	w.register(200, after, "Contact: <sip:100@10.0.0.9:4001>")
+	w.Advance(time.Minute)
+	w.wantFlows(after.Flow, before.Flow)
+	w.closed = before.Flow
+	w.Advance(4 * time.Second)
+	w.wantFlows(after.Flow)
 }

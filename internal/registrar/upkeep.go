@@ -20,8 +20,9 @@ const (
 	sweepTick  = 250 * time.Millisecond
 	sweepParts = 4
 	// upkeepSpread scatters the first keep-alives of the bindings that an heir takes on together.
-	upkeepSpread = 3 * time.Second
-	driftCheck   = 2 * time.Second
+	upkeepSpread  = 3 * time.Second
+	driftCheck    = 2 * time.Second
+	leftoverCheck = 15 * time.Second
 )
 
 // inherit reads an address's bindings, a page at a time. One that has gone in the meantime does no harm: an
@@ -83,17 +84,33 @@ func (r *Registrar) sweep() {
 
 // tend looks after an entry's flow, and returns when to do so again.
 func (r *Registrar) tend(e *entry) time.Duration {
-	if e.Flow.Transport == sip.UDP {
-		if e.NAT {
-			return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
+	switch {
+	case e.Flow.Transport == sip.UDP && e.NAT:
+		return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
+	case e.Flow.Transport == sip.UDP:
+	case e.sure && !r.cfg.Flows.Connected(e.Flow):
+		r.amend(e, withoutLeftover)
+		return leftoverCheck
+	default:
+		if at := r.cfg.Flows.Sequence(e.Flow); drifted(e.Sequence, at) {
+			r.amend(e, func(stored []Binding, i int) []Binding {
+				stored[i].Sequence = at
+				return stored
+			})
 		}
-	} else if at := r.cfg.Flows.Sequence(e.Flow); drifted(e.Sequence, at) {
-		r.amend(e, func(stored []Binding, i int) []Binding {
-			stored[i].Sequence = at
-			return stored
-		})
 	}
 	return driftCheck
+}
+
+// withoutLeftover removes a binding whose connection has closed, if a newer one came from the same IP address.
+// That is most likely the same phone after a restart, which nothing in its REGISTER need show.
+func withoutLeftover(stored []Binding, i int) []Binding {
+	if slices.ContainsFunc(stored[:i], func(newer Binding) bool {
+		return newer.Flow.Remote.Addr() == stored[i].Flow.Remote.Addr() && newer.RegID == stored[i].RegID
+	}) {
+		return slices.Delete(stored, i, i+1)
+	}
+	return stored
 }
 
 // amend lets edit change a copy of the stored bindings, if the entry's is still among them at index i.

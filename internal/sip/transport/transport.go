@@ -188,6 +188,9 @@ func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
 	return c.sequence()
 }
 
+// Connected reports whether the flow has a connection.
+func (t *Transport) Connected(flow sip.Flow) bool { return t.streamOf(flow) != nil }
+
 // Inherit queues a reset of a connection that an earlier holder of the address had.
 func (t *Transport) Inherit(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, at) }
 

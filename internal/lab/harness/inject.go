@@ -37,8 +37,7 @@ func (h *harness) inject(plan scenario.Fault, nodes []*node) (injection, error) 
 	case scenario.ProcessKill, scenario.Restart:
 		return h.crash(plan, nodes), nil
 	case scenario.Pause:
-		freeze(nodes)
-		return injection{undo: func() error { thaw(nodes); return nil }}, nil
+		return freeze(nodes, plan.WholeMachine), nil
 	case scenario.Partition, scenario.OneWayPartition, scenario.PacketLoss:
 		heal, err := h.cut(plan, nodes)
 		return injection{undo: heal}, err

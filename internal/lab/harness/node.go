@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/config"
@@ -124,25 +123,6 @@ func (n *node) kill() {
 	if n.process != nil {
 		n.process.ended.Store(true)
 		_ = n.process.cmd.Process.Kill() // Fails only if it is gone already.
-	}
-}
-
-// freeze returns once every thread has stopped.
-func freeze(nodes []*node) {
-	for _, n := range nodes {
-		n.pauses++
-		_ = n.process.cmd.Process.Signal(unix.SIGSTOP)
-	}
-	for _, n := range nodes {
-		_ = unix.Waitid(unix.P_PID, n.process.cmd.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
-	}
-}
-
-func thaw(nodes []*node) {
-	for _, n := range nodes {
-		if n.pauses = max(0, n.pauses-1); n.pauses == 0 {
-			_ = n.process.cmd.Process.Signal(unix.SIGCONT)
-		}
 	}
 }
 

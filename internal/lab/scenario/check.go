@@ -201,6 +201,7 @@ func (s *Scenario) checkFault(c *checker, i int) {
 		c.require(uses || !given, at+field, "is for %v, not for %s", kinds, fault.Kind)
 		return uses
 	}
+	only("whole_machine", fault.WholeMachine, Pause)
 	if only("peer", fault.Peer != "", Partition, OneWayPartition, PacketLoss) && fault.Peer != "" {
 		oneOf(c, at+"peer", fault.Peer, Cluster, Endpoints)
 	}

@@ -15,13 +15,15 @@ type Fault struct {
 	Expect    Expect    `yaml:"expect"`
 	For       Seconds   `yaml:"for_s,omitempty"`
 	ForLeases float64   `yaml:"for_leases,omitempty"`
-	WaitFor   string    `yaml:"wait_for,omitempty"`
-	Peer      Peer      `yaml:"peer,omitempty"`
-	Drop      Drop      `yaml:"drop,omitempty"`
-	Loss      float64   `yaml:"loss,omitempty"`
-	Sync      Millis    `yaml:"sync_ms,omitempty"`
-	Step      Seconds   `yaml:"step_s,omitempty"`
-	Disk      Disk      `yaml:"disk,omitempty"`
+	// WholeMachine makes a pause freeze the node's child processes too, so that nothing there can speak for it.
+	WholeMachine bool    `yaml:"whole_machine,omitempty"`
+	WaitFor      string  `yaml:"wait_for,omitempty"`
+	Peer         Peer    `yaml:"peer,omitempty"`
+	Drop         Drop    `yaml:"drop,omitempty"`
+	Loss         float64 `yaml:"loss,omitempty"`
+	Sync         Millis  `yaml:"sync_ms,omitempty"`
+	Step         Seconds `yaml:"step_s,omitempty"`
+	Disk         Disk    `yaml:"disk,omitempty"`
 }
 
 // Length is how long the fault lasts; zero if it is never ended.

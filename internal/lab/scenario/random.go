@@ -48,6 +48,7 @@ func (s *Scenario) AddRandomFaults(count int) {
 	for len(s.Faults) < count {
 		fault := randomKinds[random.IntN(len(randomKinds))]
 		fault.Target, fault.Expect = targets[random.IntN(len(targets))], SurviveCalls
+		fault.WholeMachine = fault.Kind == Pause && random.IntN(3) > 0
 		gap, cascade := faultGap, false
 		switch roll := random.Float64(); {
 		case len(s.Faults) == 0:

@@ -37,7 +37,7 @@ type judge struct {
 
 type dialog struct {
 	highest  uint32
-	ended    bool // By a BYE, after which a number harms nobody.
+	ended    bool // By our BYE. After that, or the end's own, a number harms nobody.
 	branches map[uint32]string
 }
 
@@ -116,7 +116,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	}
 	branch, repeated := d.branches[m.Sequence]
 	switch {
-	case d.ended:
+	case d.ended || slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.SIPCallID == m.SIPCallID && e.Over() }):
 	case repeated && branch != m.Branch:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case !repeated && m.Sequence>>16 < d.highest>>16:

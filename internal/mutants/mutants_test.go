@@ -65,7 +65,7 @@ var mutants = []struct {
 	},
 	{
 		"CSeq ignores the epoch", []cut{{"call/takeover.go", `l.Seq = .*raised.*`, ""}},
-		"sim", "EveryStep/internal/crash", "for a second request",
+		"sim", "EveryStep/transfer/crash", "for a second request",
 	},
 	{
 		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0
@@ -103,7 +103,7 @@ func TestEachMutantIsCaught(t *testing.T) {
 			if !strings.Contains(string(output), "--- FAIL") || reason == nil {
 				t.Fatalf("not caught as expected:\n%.4000s", output)
 			}
-			t.Logf("%s", reason)
+			t.Logf("%.150q", reason)
 		})
 	}
 }

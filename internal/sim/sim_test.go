@@ -35,13 +35,15 @@ func play(plan Plan) Outcome {
 }
 
 func TestSeeds(t *testing.T) {
-	var next, takeovers atomic.Uint64
+	var next, stories, told, takeovers atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
 				plan := Draw(*firstSeed + n - 1)
 				outcome := play(plan)
+				stories.Add(uint64(len(plan.Calls)))
+				told.Add(uint64(outcome.Told))
 				takeovers.Add(uint64(outcome.Takeovers))
 				if outcome.Broken != nil {
 					t.Errorf("seed %d: %v\n%+v", plan.Seed, outcome.Broken, plan)
@@ -50,9 +52,9 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d calls taken over", *seedCount, takeovers.Load())
-	if takeovers.Load() < *seedCount/10 {
-		t.Error("too few faults hit a call")
+	t.Logf("%d seeds, %d stories, %d told to their end, %d calls taken over", *seedCount, stories.Load(), told.Load(), takeovers.Load())
+	if takeovers.Load() < *seedCount/10 || *seedCount > 100 && told.Load() < stories.Load()/2 {
+		t.Error("too few faults hit a call, or too few calls were made")
 	}
 }
 

@@ -48,6 +48,7 @@ func (s *stage) script(story func(*stage)) iter.Seq[struct{}] {
 			s.pause(s.world.between(0, time.Second))
 		}
 		story(s)
+		s.world.outcome.Told++
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *service) change(ctx context.Context, in *changeInput) (api.Changed, err
 		}
 	}
 	// Without a majority, say so now rather than at the end of the long timeout.
-	if _, err := s.health(ctx, &healthInput{Store: true}); err != nil {
+	if _, err := s.latest(ctx); err != nil {
 		return api.Changed{}, err
 	}
 	return s.apply(ctx, in.Body, provision.Options{DryRun: in.DryRun, Progress: progress})

@@ -1,0 +1,87 @@
+name: upgrade
+catches: Three servers are upgraded in turn and then rolled back, under load.
+
+size: one_machine
+cores: 6
+wall_limit_s: 180
+seed: 1
+warmup_s: 15
+run_s: 85
+settle_s: 35
+
+servers: 3
+server_skew: {top_share: 0.34, zipf: 0.1}
+store_members: 3
+store_placement: shared
+addresses: floating
+network: {sites: 1, cluster_rtt_ms: 0, endpoint_rtt_ms: [10, 60], endpoint_loss: 0.0, address_move_ms: 0}
+
+tenants: 40
+tenant_skew: {top_share: 0.12, zipf: 1.0}
+tenant_call_skew: {top_share: 0.15, zipf: 1.0}
+numbers: 2000
+number_skew: {top_share: 0.05, zipf: 0.9}
+
+phones: 6000
+register_interval_s: {nat_udp: 60, other: 600}
+nat_share: 0.9
+nat_timeout_s: 90
+keepalive_s: 30
+transports: {udp: 0.55, tcp: 0.15, tls: 0.3}
+second_flow_share: 0.3
+srtp_share: 0.2
+
+trunks: 4
+trunk_skew: {top_share: 0.25, zipf: 1.0}
+single_registration_trunks: 3
+trunk_register_interval_s: 60
+trunk_second_register: replace
+trunk_reinvites_per_s: 1000
+
+concurrent_calls: 600
+answer_ratio: 0.67
+ring_s: [2, 15]
+call_length: {distribution: lognormal, median_s: 110, sigma: 1.1, max_s: 7200}
+patience_s: [6, 15]
+call_mix: {inbound: 0.3, outbound: 0.33, internal: 0.27, ring_group: 0.07, forwarded: 0.03}
+actions_per_call_minute: {hold: 0.2, blind_transfer: 0.03, attended_transfer: 0.02, dtmf: 0.3, refresh: 0.1}
+quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3}
+
+faults:
+  - {id: d1, at_s: 3, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r1, at_s: 13.2, kind: restart, target: "same_as:d1", expect: drain}
+  - {id: d2, at_s: 16, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r2, at_s: 26.2, kind: restart, target: "same_as:d2", expect: drain}
+  - {id: d3, at_s: 29, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r3, at_s: 39.2, kind: restart, target: "same_as:d3", expect: drain}
+  - {id: d4, at_s: 42, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r4, at_s: 52.2, kind: restart, target: "same_as:d4", expect: drain}
+  - {id: d5, at_s: 55, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r5, at_s: 65.2, kind: restart, target: "same_as:d5", expect: drain}
+  - {id: d6, at_s: 68, kind: drain, target: oldest_server, for_s: 10, expect: drain}
+  - {id: r6, at_s: 78.2, kind: restart, target: "same_as:d6", expect: drain}
+
+pass:
+  min_calls_hit: 100
+  silence_ms_max: 5000
+  drain_gap_ms_under: 200
+  lost_saved_calls: 0
+  double_owners: 0
+  stale_actions_accepted: 0
+  actions_after_lease: 0
+  dialog_errors: 0
+  stuck_calls: 0
+  unreachable_registrations: 0
+  double_registrations: 0
+  bystander_reregisters: 0
+  missing_records: 0
+  duplicate_records: 0
+  wrong_refusals: 0
+
+goal:
+  silence_p99_ms: 230
+  silence_worst_ms: 250
+  bystander_gap_ms: 60
+  setup_p99_ms: 250
+  refused_share: 0.001
+  record_error_ms: 1000

@@ -11,28 +11,26 @@ import (
 	"syscall"
 
 	"github.com/vishvananda/netns"
+
+	"stayline/internal/lab/network"
 )
 
 const insideVariable = "STAYLINE_BENCH_SANDBOX"
 
-// Enter runs the command again in new user, network, mount and process namespaces, and exits with its
+// Enter runs the command again in new network, mount and process namespaces, and exits with its
 // status. It returns nil only in that process, all of whose children end with it.
 func Enter() error {
 	if os.Getenv(insideVariable) != "" {
-		if err := syscall.Mount("proc", "/proc", "proc", 0, ""); err != nil {
-			return fmt.Errorf("mount /proc: %w", err)
+		if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""); err != nil {
+			return fmt.Errorf("make the mounts private: %w", err)
 		}
-		return IP("link set lo up")
+		return syscall.Mount("proc", "/proc", "proc", 0, "")
 	}
 	runtime.LockOSThread() // The child's death signal is tied to this thread.
 	command := exec.Command("/proc/self/exe", os.Args[1:]...)
 	command.Stdout, command.Stderr, command.Env = os.Stdout, os.Stderr, append(os.Environ(), insideVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | syscall.CLONE_NEWPID,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
-		Pdeathsig:   syscall.SIGKILL,
-	}
+	network.Isolate(command)
+	command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWPID
 	err := command.Run()
 	if command.ProcessState == nil {
 		return fmt.Errorf("this user may not make namespaces: %w", err)

@@ -100,6 +100,7 @@ func (r *Run) wire(servers int) error {
 		}
 	}
 	return sandbox.IP(
+		"link set lo up",
 		"link set "+phonesInterface+" address "+RouterMAC,
 		"address add "+router+"/24 dev "+phonesInterface,
 		"route replace local "+phonesNet+" dev lo",

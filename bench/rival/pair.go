@@ -1,0 +1,186 @@
+package main
+
+import (
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
+)
+
+//go:embed peer
+var templates embed.FS
+
+// profile is keepalived's settings. Its name also selects the lines of the templates that begin "#name ".
+type profile struct {
+	name, advert string
+	priorities   [2]string
+}
+
+var profiles = map[string]profile{
+	"default": {"default", "1", [2]string{"150", "100"}},
+	"tuned":   {"tuned", "0.1", [2]string{"254", "253"}},
+}
+
+const active, standby network.Host = 0, 1
+
+var floating = active.ServiceAddress(0)
+
+// pair is two servers, each with the four programs in its own namespace.
+type pair struct {
+	lan      *network.Network
+	dir      string
+	programs [2]map[string]*exec.Cmd
+	mend     func() error // Undoes a cut that lasts to the end of the run.
+}
+
+// startPair returns a pair to stop even if it fails.
+func startPair(lan *network.Network, settings profile, population *scenario.Population) (p *pair, err error) {
+	p = &pair{lan: lan, programs: [2]map[string]*exec.Cmd{{}, {}}}
+	if p.dir, err = os.MkdirTemp("", "stayline-rival-"); err != nil {
+		return p, err
+	}
+	steps := []func(network.Host) error{
+		func(h network.Host) error { return p.boot(h, settings, population) },
+		func(h network.Host) error {
+			return errors.Join(p.start(h, "redis-server", "redis.conf"), p.awaitPort(h, h.IP().String()+":6379"))
+		},
+		func(h network.Host) error {
+			return errors.Join(p.start(h, "rtpengine", "--config-file=rtpengine.conf"), p.awaitPort(h, "127.0.0.1:2224"))
+		},
+		func(h network.Host) error {
+			return p.start(h, "kamailio", "-DD", "-E", "-m", "512", "-M", "16", "-f", "kamailio.cfg", "-Y", p.path(h), "-w", p.path(h))
+		},
+		func(h network.Host) error {
+			err := p.start(h, "keepalived", "-n", "-l", "-G", "-P", "-f", p.path(h, "keepalived.conf"), "-p", p.path(h, "keepalived.pid"), "-r", p.path(h, "vrrp.pid"))
+			if err != nil || h != active {
+				return err
+			}
+			return p.await(h, "the floating address", holdsFloating)
+		},
+	}
+	for _, step := range steps {
+		for _, h := range []network.Host{active, standby} {
+			if err := step(h); err != nil {
+				return p, err
+			}
+		}
+	}
+	return p, nil
+}
+
+func (p *pair) path(h network.Host, names ...string) string {
+	return filepath.Join(append([]string{p.dir, fmt.Sprint("server", h)}, names...)...)
+}
+
+func (p *pair) boot(h network.Host, settings profile, population *scenario.Population) error {
+	if err := p.lan.Boot(h, nil); err != nil {
+		return err
+	}
+	subscribers := []string{"id(int,auto) username(string) domain(string) password(string)"}
+	for i, phone := range population.Phones {
+		subscribers = append(subscribers, fmt.Sprintf("%d:%s:%s:%s", i+1, phone.Extension, population.Tenants[phone.Tenant].Domain, phone.Password))
+	}
+	errs := []error{
+		p.lan.Within(h, func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_nonlocal_bind", []byte("1"), 0) }),
+		os.MkdirAll(p.path(h, "db"), 0o700),
+		os.WriteFile(p.path(h, "db", "version"), []byte("table_name(string) table_version(int)\nsubscriber:7\n"), 0o600),
+		os.WriteFile(p.path(h, "db", "subscriber"), []byte(strings.Join(subscribers, "\n")+"\n"), 0o600),
+	}
+	fill := strings.NewReplacer(
+		"@VIP@", floating.String(), "@SELF@", h.IP().String(), "@PEER@", (1 - h).IP().String(), "@DIR@", p.path(h),
+		"@SELF_DB@", fmt.Sprint(1+h), "@PEER_DB@", fmt.Sprint(2-h), "@SECRET@", filepath.Base(p.dir),
+		"@ADVERT@", settings.advert, "@PRIORITY@", settings.priorities[h], "#"+settings.name+" ", "")
+	names, err := fs.Glob(templates, "peer/*")
+	for _, name := range names {
+		text, err := templates.ReadFile(name)
+		errs = append(errs, err, os.WriteFile(p.path(h, filepath.Base(name)), []byte(fill.Replace(string(text))), 0o600))
+	}
+	return errors.Join(append(errs, err, os.Chmod(p.path(h, "rtpengine-cli"), 0o700))...)
+}
+
+func (p *pair) start(h network.Host, name string, args ...string) error {
+	log, err := os.Create(p.path(h, name+".log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(name, args...)
+	command.Dir, command.Stdout, command.Stderr = p.path(h), log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := p.lan.Start(h, command); err != nil {
+		return err
+	}
+	p.programs[h][name] = command
+	return nil
+}
+
+func (p *pair) await(h network.Host, what string, ready func() error) error {
+	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		err := p.lan.Within(h, ready)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("waiting for %s on server %d (-keep keeps its logs): %w", what, h, err)
+		}
+	}
+}
+
+func (p *pair) awaitPort(h network.Host, address string) error {
+	return p.await(h, address, func() error {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}
+
+func holdsFloating() error {
+	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V4)
+	if err == nil && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(floating.AsSlice()) }) {
+		return errors.New("it is not on the interface")
+	}
+	return err
+}
+
+// signal reaches every process of a server.
+func (p *pair) signal(h network.Host, signal syscall.Signal) {
+	for _, command := range p.programs[h] {
+		_ = syscall.Kill(-command.Process.Pid, signal) // It may have ended.
+	}
+}
+
+func (p *pair) stop() {
+	for h, programs := range p.programs {
+		p.signal(network.Host(h), syscall.SIGKILL)
+		for _, command := range programs {
+			_ = command.Wait() // It reports the kill.
+		}
+	}
+	var err error
+	if p.mend != nil {
+		err = p.mend()
+	}
+	if *keep {
+		fmt.Fprintln(os.Stderr, "kept", p.dir)
+	} else {
+		err = errors.Join(err, os.RemoveAll(p.dir))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -21,6 +22,8 @@ type certificates struct {
 	log    *slog.Logger
 	server *tls.Config    // Nil without a certificate.
 	roots  *x509.CertPool // Nil for the system's.
+	// cores has a place for each handshake that may compute at once.
+	cores chan struct{}
 
 	mu      sync.Mutex
 	current *tls.Certificate
@@ -29,7 +32,7 @@ type certificates struct {
 }
 
 func loadCertificates(files config.SIP, log *slog.Logger) (*certificates, error) {
-	c := &certificates{files: files, log: log}
+	c := &certificates{files: files, log: log, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
 	if files.TLSCA != "" {
 		pem, err := os.ReadFile(files.TLSCA)
 		if err != nil {
@@ -85,4 +88,33 @@ func (c *certificates) client(name string) *tls.Config {
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.latest(), nil }
 	}
 	return config
+}
+
+// accept does a server's handshake. Thousands come together when phones boot, and Go would run them all
+// ahead of calls and audio that became ready later. So they take turns on a few cores.
+func (c *certificates) accept(conn net.Conn) (*tls.Conn, error) {
+	turn := &turnTaker{Conn: conn, cores: c.cores}
+	secure := tls.Server(turn, c.server)
+	c.cores <- struct{}{}
+	err := secure.Handshake()
+	<-c.cores
+	turn.cores = nil
+	return secure, err
+}
+
+// turnTaker gives up its place while it waits for the network, so that a slow peer holds up nobody.
+type turnTaker struct {
+	net.Conn
+	cores chan struct{} // Nil after the handshake.
+}
+
+func (t *turnTaker) Read(p []byte) (int, error)  { return t.aside(t.Conn.Read, p) }
+func (t *turnTaker) Write(p []byte) (int, error) { return t.aside(t.Conn.Write, p) }
+
+func (t *turnTaker) aside(transfer func([]byte) (int, error), p []byte) (int, error) {
+	if t.cores != nil {
+		<-t.cores
+		defer func() { t.cores <- struct{}{} }()
+	}
+	return transfer(p)
 }

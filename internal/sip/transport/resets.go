@@ -47,7 +47,7 @@ type resets struct {
 	mu     sync.Mutex
 	socket int // -1 without CAP_NET_RAW, and after the end.
 	known  map[sip.Flow]*reset
-	idle   []*reset
+	idle   [resetTries][]*reset // A queue for each try, so that no first try waits behind a later one.
 	urgent []*reset
 	// wanted are flows that a message needed before their bindings had been read.
 	wanted *recent.Map[sip.Flow, struct{}]
@@ -77,7 +77,7 @@ func (r *resets) add(flow sip.Flow, at sip.Sequence) {
 		return
 	}
 	entry := &reset{flow: flow, at: at, due: time.Now().Add(idleDelay), tries: resetTries}
-	r.known[flow], r.idle = entry, append(r.idle, entry)
+	r.known[flow], r.idle[0] = entry, append(r.idle[0], entry)
 	if _, wanted := r.wanted.Get(flow); wanted {
 		r.promote(entry)
 	}
@@ -135,17 +135,21 @@ func (r *resets) step(now time.Time) {
 		entry.urgent = entry.tries > 0
 		return !entry.urgent
 	})
-	for budget := idlePerTick; budget > 0 && len(r.idle) > 0; {
-		entry := r.idle[0]
-		waiting := entry.tries > 0 && !entry.urgent
-		if waiting && now.Before(entry.due) {
-			return
-		}
-		r.idle = r.idle[1:]
-		if waiting {
-			r.provoke(entry, now)
-			r.idle = append(r.idle, entry)
-			budget--
+	budget := idlePerTick
+	for try := range r.idle {
+		for budget > 0 && len(r.idle[try]) > 0 {
+			entry := r.idle[try][0]
+			waiting := entry.tries > 0 && !entry.urgent
+			if waiting && now.Before(entry.due) {
+				break
+			}
+			if r.idle[try] = r.idle[try][1:]; waiting {
+				r.provoke(entry, now)
+				budget--
+			}
+			if waiting && try+1 < resetTries {
+				r.idle[try+1] = append(r.idle[try+1], entry)
+			}
 		}
 	}
 }

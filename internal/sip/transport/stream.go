@@ -27,12 +27,16 @@ const (
 	maxQueuedStranger = 64 << 10
 )
 
+var statusLine = []byte("SIP/2.0 ")
+
 // stream is one TCP or TLS connection. It has a goroutine that reads, and one that writes while there is a queue.
 type stream struct {
 	site   *site
 	flow   sip.Flow
 	stored atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
-	kept   atomic.Bool // It belongs to a phone or a carrier, and is not shed.
+	// registering says that a REGISTER is unanswered. The phone will not repeat it unless it is reset.
+	registering atomic.Bool
+	kept        atomic.Bool // It belongs to a phone or a carrier, and is not shed.
 
 	// Under quota's lock:
 	counted  bool
@@ -62,12 +66,12 @@ func (c *stream) attach(conn *net.TCPConn) bool {
 
 func (c *stream) serveAccepted() {
 	defer c.close()
-	var conn net.Conn = c.wire
-	if c.flow.Transport == sip.TLS {
-		conn = tls.Server(conn, c.site.t.tls.server)
+	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
+	if c.flow.Transport != sip.TLS {
+		c.serve(c.wire)
+	} else if conn, err := c.site.t.tls.accept(c.wire); err == nil {
+		c.serve(conn)
 	}
-	_ = conn.SetDeadline(time.Now().Add(messageTimeout))
-	c.serve(conn)
 }
 
 // serveDialled connects from the flow's address but not its port, which the listener has. The connection
@@ -118,6 +122,7 @@ func (c *stream) serve(conn net.Conn) {
 		if err != nil {
 			return
 		}
+		c.registering.Store(bytes.HasPrefix(data, []byte("REGISTER ")))
 		c.site.t.receive(data, c.flow)
 		_ = conn.SetReadDeadline(time.Time{})
 	}
@@ -188,7 +193,7 @@ func (c *stream) enqueue(packet sip.Packet) bool {
 
 // servesCall tells a request or a provisional response, which only a phone or a carrier is ever sent.
 func servesCall(data []byte) bool {
-	status, isResponse := bytes.CutPrefix(data, []byte("SIP/2.0 "))
+	status, isResponse := bytes.CutPrefix(data, statusLine)
 	return !isResponse && !bytes.Equal(data, pong) || bytes.HasPrefix(status, []byte("1"))
 }
 
@@ -215,6 +220,8 @@ func (c *stream) write() {
 		if _, err := c.conn.Write(packet.Data); err != nil {
 			c.fail(packet)
 			c.close()
+		} else if bytes.HasPrefix(packet.Data, statusLine) {
+			c.registering.Store(false)
 		}
 	}
 }
@@ -237,7 +244,7 @@ func (c *stream) close() {
 	}
 	c.site.forget(c)
 	if wire != nil {
-		handedOver := c.site.ctx.Err() != nil && c.site.t.cfg.Floating && c.stored.Load()
+		handedOver := c.site.ctx.Err() != nil && c.site.t.cfg.Floating && c.stored.Load() && !c.registering.Load()
 		wire.abort(handedOver)
 	}
 	for _, packet := range queue {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"net"
 	"net/netip"
 	"os"
 	"strings"
@@ -189,10 +190,15 @@ func TestStrangersGiveWayAtTheLimit(t *testing.T) {
 func TestACertificateIsReloadedAndABrokenOneIsNot(t *testing.T) {
 	cfg := withCertificate(t, "first.test")
 	r := newRig(t, someIP(), cfg)
+	for range cap(r.tls.cores) { // Handshakes that never go on must not hold up the others.
+		conn, err := net.Dial("tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort).String())
+		nettest.Must(t, err)
+		newClient(t, conn).send([]byte{0x16})
+	}
 	wantName := func(want string) {
 		t.Helper()
 		time.Sleep(reloadEvery)
-		conn, err := tls.Dial("tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort).String(), &tls.Config{InsecureSkipVerify: true})
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: messageTimeout / 2}, "tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort).String(), &tls.Config{InsecureSkipVerify: true})
 		nettest.Must(t, err)
 		c := newClient(t, conn)
 		r.Send(r.greet(c))

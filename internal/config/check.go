@@ -13,7 +13,7 @@ import (
 
 const (
 	minLease = 20 * time.Millisecond
-	maxLease = 10 * time.Second
+	maxLease = 3 * time.Second
 )
 
 var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -89,6 +89,7 @@ func (c *checker) addresses(n Node) {
 }
 
 func (c *checker) ports(n Node) {
+	c.require(slices.Contains([]string{"", EngineRing, EngineSockets}, n.Media.Engine), "media.engine", "write ring or sockets, or leave it out")
 	c.require(n.SIP.Port != n.SIP.TLSPort, "sip.tls_port", "choose another port than sip.port")
 	c.require((n.SIP.TLSCert == "") == (n.SIP.TLSKey == ""), "sip.tls_cert", "give both tls_cert and tls_key, or neither")
 	c.require(n.Media.FirstPort < n.Media.LastPort, "media.last_port", "choose a port above media.first_port, %d", n.Media.FirstPort)

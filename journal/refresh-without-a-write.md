@@ -1,0 +1,33 @@
+# A refresh without the store, and the phone that went away and came back
+
+## Problem
+
+Refreshes are nearly all of a registrar's work, and must not cost a write. But a contact has one binding. If a phone registers at address X, then Y, then
+X again, X's memory says "unchanged" while the store says Y. When Y's binding expires, the phone is unreachable for as long as it keeps refreshing at X.
+
+## Options
+
+Only the last was built. The others were set aside by argument.
+
+- **Watch the bindings.** Every server would hear every write.
+- **Read the binding at each refresh.** Exact, but 20,000 linearizable reads a second at 600,000 phones, and refreshes would stall in an election.
+- **Let all waiting refreshes share one read** of a counter for the address. Cheap only if they wait for each other, which adds that wait to each.
+- **Keep a binding for each address**, and merge them when a call looks. Nothing goes stale, but a phone that moves is registered twice until expiry.
+- **Use CSeq, with a notice as the net** (chosen). A visit to Y uses up a CSeq. So X answers from memory only when the Call-ID is the same and no number
+  is missing, counting those that its own challenges used. Otherwise it reads, and writes if the store differs.
+
+CSeq alone does not cover a phone that keeps a Call-ID for each server. So Y's write also leaves a notice under X's address, and every server polls its own
+notices once a second. If X has answered that phone from memory since the notice, it stores its binding again. For up to a second such a phone is called over Y,
+which it used a moment before.
+
+## Layout
+
+One key holds all of an extension's bindings, so that a call needs one read and two addresses cannot both add the same contact. Each binding is copied under
+its address, for the heir to list. A first registration guesses that the key does not exist, and takes one round trip.
+
+## What went wrong
+
+- The sweep that expires bindings went forwards through a slice from which expired entries are swapped out, a quarter of its current length at each tick.
+  A test with 3,000 bindings found 39 still there several seconds late. It now goes backwards, by a stride fixed for the round.
+- The lab's rebooted TCP phones come back with a new Call-ID and port, and so look like second devices. Replacing by IP address and Contact host at once
+  would stop one of two real devices behind a NAT from ringing. The old binding goes only once its connection is known to be closed.

@@ -74,6 +74,7 @@ func (h *harness) plan() ([]config.Node, error) {
 		h.layout.Shares = []netip.Prefix{netip.PrefixFrom(netip.AddrFrom4([4]byte{base[0], base[1] + 1}), 16)}
 	} else {
 		placeOnHosts(nodes)
+		h.layout.Interface = network.Bridge
 		for share := range shareCount(s) {
 			h.layout.Shares = append(h.layout.Shares, network.EndpointNet(share))
 		}

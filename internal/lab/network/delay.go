@@ -81,7 +81,7 @@ func framesFor(tap *os.File, mac net.HardwareAddr) func() ([]byte, error) {
 // delayMoves pins each address that a host announces in the gateway's neighbour table, where ARP no longer
 // changes it, and follows later announcements only after the delay.
 func (n *Network) delayMoves(ctx context.Context) error {
-	bridge, err := net.InterfaceByName(bridgeName)
+	bridge, err := net.InterfaceByName(Bridge)
 	if err != nil {
 		return err
 	}

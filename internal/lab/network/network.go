@@ -111,10 +111,10 @@ func (n *Network) addGateway() error {
 	if err != nil {
 		return err
 	}
-	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: bridgeName, HardwareAddr: gatewayMAC(), TxQLen: -1}, MulticastSnooping: new(false)}); err != nil {
+	if err := netlink.LinkAdd(&netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: Bridge, HardwareAddr: gatewayMAC(), TxQLen: -1}, MulticastSnooping: new(false)}); err != nil {
 		return err
 	}
-	if n.bridge, err = linkUp(bridgeName); err != nil {
+	if n.bridge, err = linkUp(Bridge); err != nil {
 		return err
 	}
 	return netlink.AddrAdd(n.bridge, &netlink.Addr{IPNet: ipNet(gateway)})

@@ -16,9 +16,10 @@ const (
 	// Interface is the name of each host's only link.
 	Interface = "eth0"
 	// MaxShares is the number of ranges that EndpointNet has.
-	MaxShares  = 64
-	bridgeName = "lab"
-	tapPrefix  = "far"
+	MaxShares = 64
+	// Bridge is the link on which the lab's namespace reaches every host.
+	Bridge    = "lab"
+	tapPrefix = "far"
 	// farByte is the byte of a MAC address that sends a frame through its host's delay line.
 	farByte = 4
 )

@@ -61,16 +61,21 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Records = append(observed.Records, record)
 		}
 	}
-	// A phone has one binding for each of its flows.
-	type device struct{ tenant, extension string }
-	flows := map[device]int{}
+	// A phone that reboots is a new contact, and its old binding may stay for a while. One contact has one
+	// binding for each of its flows.
+	type line struct{ tenant, extension string }
+	secondFlow := map[line]bool{}
 	for _, phone := range population.Phones {
-		flows[device{population.Tenants[phone.Tenant].Name, phone.Extension}] = 1 + min(1, phone.SecondServer+1)
+		secondFlow[line{population.Tenants[phone.Tenant].Name, phone.Extension}] = phone.SecondServer >= 0
 	}
+	devices := map[[3]string]int{}
 	for binding, err := range api.List[api.Registration](ctx, client, "/v1/registrations", nil) {
 		note("the registrations", err)
-		key := device{binding.Tenant, binding.Extension}
-		if flows[key]--; flows[key] == -1 && tenants[binding.Tenant] {
+		device, flows := [3]string{binding.Tenant, binding.Extension, binding.Device}, 1
+		if secondFlow[line{binding.Tenant, binding.Extension}] {
+			flows = 2
+		}
+		if devices[device]++; devices[device] == flows+1 && tenants[binding.Tenant] {
 			observed.DoubleBindings = append(observed.DoubleBindings, binding.Contact)
 		}
 	}

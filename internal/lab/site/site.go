@@ -23,6 +23,9 @@ type Layout struct {
 	Servers []Server `yaml:"servers"`
 	// Shares has a network for each share of the endpoints, in which its machine can bind every address.
 	Shares []netip.Prefix `yaml:"shares"`
+	// Interface, if set, is a link of each share's machine on which all servers are neighbours. Audio is then sent
+	// as whole frames, which costs less.
+	Interface string `yaml:"interface,omitempty"`
 	// TLSCA is a file with the roots of the servers' SIP certificate, which is for TLSName.
 	TLSCA   string `yaml:"tls_ca,omitempty"`
 	TLSName string `yaml:"tls_name,omitempty"`
@@ -79,7 +82,7 @@ func (l *Layout) Directory(s *scenario.Scenario) directory.File {
 func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, start time.Time, log io.Writer, orders <-chan endpoint.Order) error {
 	config := endpoint.Config{
 		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Addresses(), Nets: l.Shares,
-		Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
+		Interface: l.Interface, Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
 	}
 	if l.TLSCA != "" {
 		roots, err := os.ReadFile(l.TLSCA)

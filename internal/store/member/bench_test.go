@@ -16,12 +16,13 @@ import (
 
 func report(b *testing.B, name string, times []time.Duration) {
 	slices.Sort(times)
+	b.ReportMetric(times[0].Seconds()*1000, name+"-best-ms")
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, name+"-median-ms")
 	b.ReportMetric(times[len(times)-1].Seconds()*1000, name+"-worst-ms")
 }
 
-// BenchmarkLeaderLoss freezes the leader under a light load, and times an urgent write. With "reported" it is
-// sent when the members are told of a lapsed lease, 80 ms on; with "unreported" it is sent at once.
+// BenchmarkLeaderLoss freezes the leader under a light load, and times from then until an urgent write is done.
+// With "reported", the write is sent 80 ms on, when the members are also told that the leader's lease is lapsing.
 func BenchmarkLeaderLoss(b *testing.B) {
 	for _, how := range []string{"reported", "unreported"} {
 		b.Run(how, func(b *testing.B) {
@@ -38,6 +39,7 @@ func BenchmarkLeaderLoss(b *testing.B) {
 				time.Sleep(time.Second)
 				awaitHealthy(b, client)
 				leader := p.Leader(b, client)
+				start := time.Now()
 				p.Signal(leader, syscall.SIGSTOP)
 				if how == "reported" {
 					time.Sleep(80 * time.Millisecond)
@@ -47,7 +49,6 @@ func BenchmarkLeaderLoss(b *testing.B) {
 				}
 				fence := storetest.Put("fence", "")
 				fence.Urgent = true
-				start := time.Now()
 				storetest.Do(b, client, fence)
 				stalls = append(stalls, time.Since(start))
 				p.Signal(leader, syscall.SIGCONT)
@@ -55,6 +56,22 @@ func BenchmarkLeaderLoss(b *testing.B) {
 			report(b, "write", stalls)
 		})
 	}
+}
+
+// BenchmarkFalseAlarm tells one follower that a healthy leader is lost, and counts how often that deposes it.
+func BenchmarkFalseAlarm(b *testing.B) {
+	p := storetest.NewSite(b, 3).Processes(b)
+	client, deposed := p.Client(b), 0
+	for b.Loop() {
+		awaitHealthy(b, client)
+		leader := p.Leader(b, client)
+		p.Signal(leader%3+1, syscall.SIGUSR1)
+		time.Sleep(1200 * time.Millisecond) // Until every client has polled again.
+		if p.Leader(b, client) != leader {
+			deposed++
+		}
+	}
+	b.ReportMetric(float64(deposed), "deposed")
 }
 
 // callSave is a write as a call makes it: its small ownership record and its 2 KB value.

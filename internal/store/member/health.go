@@ -22,7 +22,7 @@ const (
 	resumeFree = 2 * minFree
 
 	healthEvery = 200 * time.Millisecond
-	syncSamples = 4
+	syncSamples = 3
 )
 
 var errDiskFull = fmt.Errorf("the disk is full: the member needs %d MiB free", resumeFree>>20)
@@ -40,13 +40,19 @@ func (h *health) watch(ctx context.Context, dir string) {
 		h.free.Store(store.FreeSpace(dir))
 		freeBytes.Set(float64(h.free.Load()))
 		start := time.Now()
+		samples[i%syncSamples] = 0
 		if err := writeSynced(filepath.Join(dir, "pulse"), make([]byte, 512)); err == nil {
 			samples[i%syncSamples] = time.Since(start)
 		}
 		quickest := slices.Min(samples[:])
 		h.sync.Store(int64(quickest))
 		syncSeconds.Set(quickest.Seconds())
-		if !store.Pause(ctx, healthEvery) {
+		// A slow write is repeated at once, so that a disk which has turned slow is soon known to be.
+		pause := healthEvery
+		if samples[i%syncSamples] > max(slowSync, slowRatio*quickest) {
+			pause = 0
+		}
+		if !store.Pause(ctx, pause) {
 			return
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	tidyEvery      = 500 * time.Millisecond
+	tidyEvery      = 100 * time.Millisecond
 	defaultHistory = 5 * time.Minute
 	// History is dropped in this many slices. A store that has grown past crowded keeps only the last two.
 	historySlices = 30

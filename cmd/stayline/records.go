@@ -29,9 +29,11 @@ func init() {
 		if err != nil {
 			return badInput(err)
 		}
-		complete, err := api.Fetch[api.Completeness](cmd.Context(), client, api.Request{Path: "/v1/records/complete"})
-		if err != nil {
-			return err
+		var complete api.Completeness
+		if *id == "" {
+			if err := client.Do(cmd.Context(), api.Request{Path: "/v1/records/complete"}, &complete); err != nil {
+				return err
+			}
 		}
 		calls := api.List[records.Record](cmd.Context(), client, "/v1/records", url.Values{
 			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone}, "tenant": {*tenant}, "id": {*id}, "q": {*search},

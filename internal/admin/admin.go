@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -66,6 +67,7 @@ type service struct {
 	Config
 	startedAt time.Time
 	tokens    *tokens
+	census    atomic.Pointer[census]
 	nodes     *api.Client // Reaches the other nodes, through At.
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -15,10 +16,13 @@ import (
 
 	"stayline/internal/admin/api"
 	"stayline/internal/cluster"
+	"stayline/internal/codec"
 	"stayline/internal/directory"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/records"
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 
@@ -118,10 +122,14 @@ func TestPagesCoverAListOnce(t *testing.T) {
 		change.Phones = append(change.Phones, directory.PhoneRow{Tenant: "acme", Extension: fmt.Sprint(200 + i), Password: "x"})
 		change.Numbers = append(change.Numbers, directory.NumberRow{Tenant: "acme", Number: fmt.Sprint("+1202555", 1000+i), Destination: "100"})
 		h.addCall(ident.CallID(fmt.Sprint("c", i)), []string{"acme", "beta"}[i%2], h.nodes[i%3])
+		binding := registrar.Binding{Tenant: "acme", Extension: fmt.Sprint(200 + i), Flow: sip.Flow{Local: netip.AddrPortFrom(h.nodes[2*(i%2)].address, 5060)}}
+		h.write(store.Op{Key: registrar.Prefix + "acme/" + binding.Extension, Value: codec.Encode([]registrar.Binding{binding})},
+			store.Op{Key: fmt.Sprintf("bound/%s/acme/%s/1", binding.Flow.Local.Addr(), binding.Extension), Value: codec.Encode(binding)})
 	}
 	must(h.client.Change(t.Context(), change))
 	for target, want := range map[string]int{
 		"/v1/phones?": 22, "/v1/phones?tenant=acme": 21, "/v1/phones?q=21": 10, "/v1/numbers?": 22, "/v1/numbers?tenant=acme": 21,
+		"/v1/registrations?": 20, "/v1/registrations?tenant=acme": 20, "/v1/registrations?address=" + h.nodes[2].address.String(): 10,
 		"/v1/tenants?tenant=beta": 1, "/v1/calls?": 20, "/v1/calls?tenant=beta": 10, "/v1/calls?node=s3": 6, "/v1/calls?q=C1": 11,
 	} {
 		path, query, _ := strings.Cut(target, "?")

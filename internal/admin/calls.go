@@ -35,10 +35,19 @@ func (s *service) listCalls(ctx context.Context, in *callsInput) (api.Page[api.C
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
-	view := s.View()
-	return scanStore(ctx, s, cluster.OwnedPrefix, in.Paging, func(owned cluster.Owned) (api.Call, bool) {
+	view, err := s.freshView(ctx)
+	if err != nil {
+		return api.Page[api.Call]{}, err
+	}
+	var owners []string
+	for _, server := range view.SortedServers() {
+		if in.Node == "" || string(server.Name) == in.Node {
+			owners = append(owners, cluster.OwnedBy(server.Incarnation))
+		}
+	}
+	return scanStore(ctx, s, owners, in.Paging, func(owned cluster.Owned) (api.Call, bool) {
 		call := callOf(view, owned)
-		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
+		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) &&
 			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
 	})
 }

@@ -18,7 +18,7 @@ import (
 )
 
 func (s *service) takeovers(ctx context.Context, in *Paging) (api.Page[cluster.Takeover], error) {
-	return scanStore(ctx, s, cluster.TakeoverPrefix, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
+	return scanStore(ctx, s, []string{cluster.TakeoverPrefix}, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
 }
 
 type historyInput struct {

@@ -18,7 +18,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/provision"
-	"stayline/internal/registrar"
 	"stayline/internal/store"
 	"stayline/internal/version"
 )
@@ -255,7 +254,7 @@ func (s *service) count(ctx context.Context, view *cluster.View) (holdings, erro
 	for i, server := range servers {
 		held.calls[server.Name] += result.Pages[1+i].Count
 	}
-	held.registrations, err = registrar.Count(ctx, s.Store, slices.Collect(maps.Keys(view.Addresses)))
+	held.registrations, err = s.countRegistrations(ctx, view)
 	return held, err
 }
 

@@ -42,17 +42,26 @@ func (q search) in(fields ...string) bool {
 // A filtered page ends after this many entries, however few matched, so that no request ties up the store.
 const maxScanned = 20_000
 
-// scanStore returns a page of the values under a prefix that pick accepts.
-func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+// scanStore returns a page of the values that pick accepts, under some prefixes in order. A read costs the store
+// time for every key up to the end of its prefix, whatever its limit, so several small prefixes beat one large one.
+func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
 	page := api.Page[Item]{Items: []Item{}}
 	after, err := p.after()
 	if err != nil {
 		return page, err
 	}
-	for scanned, batch := 0, p.Limit; ; batch = api.MaxPage {
-		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: max(after, prefix), Limit: batch})
+	for scanned := 0; len(prefixes) > 0; {
+		prefix := prefixes[0]
+		if after > prefix && !strings.HasPrefix(after, prefix) {
+			prefixes = prefixes[1:]
+			continue
+		}
+		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: max(after, prefix), Limit: min(p.Limit+4*scanned, api.MaxPage)})
 		if err != nil {
 			return page, err
+		}
+		if !pages[0].More {
+			prefixes = prefixes[1:]
 		}
 		for i, entry := range pages[0].Entries {
 			stored, err := codec.Decode[Stored](entry.Value)
@@ -63,13 +72,11 @@ func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string,
 				page.Items = append(page.Items, item)
 			}
 			after, scanned = entry.Key, scanned+1
-			if more := pages[0].More || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
+			if more := len(prefixes) > 0 || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
 				page.Next = cursorAfter(after)
 				return page, nil
 			}
 		}
-		if !pages[0].More {
-			return page, nil
-		}
 	}
+	return page, nil
 }

@@ -80,7 +80,8 @@ type Difference struct {
 
 // With returns the snapshot after the change. Its error is Problems.
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
-	e := &edit{base: s, writes: map[string][]byte{}, named: map[string]struct{}{}, tenants: map[string]Tenant{}}
+	rows := len(change.Phones) + len(change.Numbers)
+	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}}
 	e.file(change.File, change.Prune)
 	for i, row := range change.Phones {
 		e.phoneRow(place{list: "phones", index: i}, row)

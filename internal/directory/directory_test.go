@@ -129,6 +129,18 @@ func TestDeletingLeavesNothingBehind(t *testing.T) {
 	}
 }
 
+func TestAForwardOfAnyLengthProtectsItsTarget(t *testing.T) {
+	for length := 1; length < 40; length++ {
+		target := strings.Repeat("a", length)
+		s, _ := with(t, built(t), tenantChange(Tenant{Name: "beta", Phones: []Phone{
+			{Extension: target, Password: "x"}, {Extension: "1", HA1: strings.Repeat("0", 32), Forward: &Forward{Busy: Destination(target)}},
+		}}))
+		if _, _, err := s.With(Change{Delete: []Ref{{KindPhone, "beta", target}}}); err == nil {
+			t.Errorf("%s was deleted", target)
+		}
+	}
+}
+
 func TestANumberMovesBetweenTenants(t *testing.T) {
 	next, _ := with(t, built(t), Change{Numbers: []NumberRow{{"beta", "12025550100", "100"}}})
 	for tenant, want := range map[string]int{"acme": 0, "beta": 1, "": 1} {

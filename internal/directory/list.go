@@ -71,9 +71,9 @@ func (s *Snapshot) Refs(kind Kind, tenant, cursor string) iter.Seq[Ref] {
 	}
 }
 
-func (s *Snapshot) things(kind Kind, tenant, cursor string) iter.Seq2[Ref, any] {
+func (s *Snapshot) things(kind Kind, tenant string) iter.Seq2[Ref, any] {
 	return func(yield func(Ref, any) bool) {
-		for ref := range s.Refs(kind, tenant, cursor) {
+		for ref := range s.Refs(kind, tenant, "") {
 			if !yield(ref, s.thing(ref)) {
 				return
 			}
@@ -102,7 +102,7 @@ func (s *Snapshot) thing(ref Ref) (thing any) {
 }
 
 func collect[T any](s *Snapshot, kind Kind, tenant string) (all []T) {
-	for _, thing := range s.things(kind, tenant, "") {
+	for _, thing := range s.things(kind, tenant) {
 		all = append(all, thing.(T))
 	}
 	return all

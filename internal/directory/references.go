@@ -97,13 +97,29 @@ func (e *edit) checkReferences(next *Snapshot) {
 // references yields each thing of a tenant, or of all, with what it needs.
 func (s *Snapshot) references(tenant string) iter.Seq2[Ref, Ref] {
 	return func(yield func(Ref, Ref) bool) {
-		for _, kind := range []Kind{KindPhone, KindGroup, KindNumber, KindRoute, KindEmergency} {
-			for ref, thing := range s.things(kind, tenant, "") {
+		for _, things := range []iter.Seq2[Ref, any]{
+			s.phonesWithSettings(tenant), s.things(KindGroup, tenant), s.things(KindNumber, tenant), s.things(KindRoute, tenant), s.things(KindEmergency, tenant),
+		} {
+			for ref, thing := range things {
 				for _, target := range needsOf(ref.Tenant, thing) {
 					if !yield(ref, target) {
 						return
 					}
 				}
+			}
+		}
+	}
+}
+
+// phonesWithSettings passes over the usual phone without decoding it.
+func (s *Snapshot) phonesWithSettings(tenant string) iter.Seq2[Ref, any] {
+	return func(yield func(Ref, any) bool) {
+		for key, value := range s.table.Scan(prefix(KindPhone, tenant), "") {
+			if isBarePhone(value) {
+				continue
+			}
+			if ref := refOf(key); !yield(ref, s.thing(ref)) {
+				return
 			}
 		}
 	}

@@ -39,7 +39,10 @@ func (e *edit) checkLostZeros(rows []PhoneRow) {
 		}
 		for _, zeros := range []string{"0", "00", "000"} {
 			padded := Ref{KindPhone, row.Tenant, zeros + row.Extension}.key()
-			if _, named := e.named[padded]; !named && e.base.table.Get(padded) != nil {
+			if e.base.table.Get(padded) == nil {
+				continue
+			}
+			if _, named := e.named[padded]; !named {
 				e.fail(place{"phones", i}, "extension", "extension %s looks like the existing %s without its leading zeros, which spreadsheets drop; "+
 					"format the column as text, or list both if they are two phones", row.Extension, zeros+row.Extension)
 			}

@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -83,6 +86,15 @@ type storedPhone struct {
 	MD5      []byte `cbor:"1,keyasint,omitempty"`
 	SHA256   []byte `cbor:"2,keyasint,omitempty"`
 	Settings *Phone `cbor:"3,keyasint,omitempty"`
+}
+
+var barePhone = codec.Encode(storedPhone{MD5: make([]byte, md5.Size), SHA256: make([]byte, sha256.Size)})
+
+// isBarePhone reports whether a stored phone is its two hashes and nothing else. The second hash is last in
+// barePhone, and a phone that had settings in its place would differ in the three bytes before it.
+func isBarePhone(value []byte) bool {
+	end := len(barePhone) - sha256.Size
+	return len(value) == len(barePhone) && bytes.Equal(value[:3], barePhone[:3]) && bytes.Equal(value[end-3:end], barePhone[end-3:end])
 }
 
 func encodePhone(phone Phone) []byte {

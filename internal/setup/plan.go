@@ -51,6 +51,12 @@ type Roster struct {
 // Extend plans further nodes, with the settings that must be the same as an existing node's.
 func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.Node, error) {
 	template := config.Node{Member: member || o.MembersOnly, Members: roster.Members, Lease: like.Lease, SIP: like.SIP, Media: like.Media, HEP: like.HEP}
+	if template.Member {
+		if !like.Member {
+			return nil, errors.New("invite a member from a member, whose settings for records it needs")
+		}
+		template.Records = like.Records
+	}
 	if o.Hook == "" && !o.Fixed && !o.MembersOnly {
 		template.Addresses.Hook = like.Addresses.Hook
 		o.Fixed = like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/cluster"
@@ -58,27 +60,29 @@ func noSuchCall(id ident.CallID) error {
 
 // owned finds a live call that the caller's token may see.
 func (s *service) owned(ctx context.Context, id ident.CallID) (cluster.Owned, error) {
-	owned := cluster.Owned{ID: id}
+	var owner ident.Incarnation
 	for {
-		pages, err := s.read(ctx, store.Query{Key: cluster.HeadKey(id)}, store.Query{Key: owned.Key()})
+		pages, err := s.read(ctx, store.Query{Key: cluster.HeadKey(id)}, store.Query{Key: cluster.OwnedBy(owner), Prefix: true})
 		if err != nil {
-			return owned, err
+			return cluster.Owned{}, err
 		}
 		if len(pages[0].Entries) == 0 {
-			return owned, noSuchCall(id)
+			return cluster.Owned{}, noSuchCall(id)
 		}
 		head, err := codec.Decode[cluster.Head](pages[0].Entries[0].Value)
 		if err != nil {
-			return owned, err
+			return cluster.Owned{}, err
 		}
-		if head.Owner != owned.Owner {
-			owned.Owner = head.Owner
+		if head.Owner != owner {
+			owner = head.Owner
 			continue
 		}
-		if len(pages[1].Entries) == 0 {
-			return owned, noSuchCall(id)
+		i := slices.IndexFunc(pages[1].Entries, func(entry store.Entry) bool { return strings.HasSuffix(entry.Key, "/"+string(id)) })
+		if i < 0 {
+			return cluster.Owned{}, noSuchCall(id)
 		}
-		if owned, err = codec.Decode[cluster.Owned](pages[1].Entries[0].Value); err != nil {
+		owned, err := codec.Decode[cluster.Owned](pages[1].Entries[i].Value)
+		if err != nil {
 			return owned, err
 		}
 		if bound := grantOf(ctx).Tenant; owned.Summary.Ended || bound != "" && bound != owned.Summary.Tenant {

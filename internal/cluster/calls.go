@@ -30,18 +30,25 @@ func HeadKey(id ident.CallID) string { return HeadPrefix + string(id) }
 // StateKey returns the key of a call's stored value.
 func StateKey(id ident.CallID) string { return "call/" + string(id) }
 
-// Owned is a call's ownership record: small, so that every survivor can list a dead server's calls and
-// plan alike. Every write of the call rewrites it and is conditional on its revision.
+// Owned is a call's ownership record: small, so that it is quick to list. Every write of the call rewrites it and is conditional on its revision.
 type Owned struct {
 	ID      ident.CallID      `cbor:"1,keyasint"`
 	Owner   ident.Incarnation `cbor:"2,keyasint"`
 	Epoch   ident.Epoch       `cbor:"3,keyasint"`
 	Summary CallSummary       `cbor:"4,keyasint"`
-	Rev     store.Revision    `cbor:"-"`
+	// Via is the service address whose holder takes the call if its owner is lost. It is part of the key,
+	// so that each survivor lists only its own share.
+	Via netip.Addr     `cbor:"5,keyasint"`
+	Rev store.Revision `cbor:"-"`
 }
 
 // Key returns the record's key.
-func (o Owned) Key() string { return OwnedBy(o.Owner) + string(o.ID) }
+func (o Owned) Key() string { return OwnedVia(o.Owner, o.Via) + string(o.ID) }
+
+// OwnedVia returns the prefix of an incarnation's calls that go to the holder of an address.
+func OwnedVia(owner ident.Incarnation, via netip.Addr) string {
+	return fmt.Sprintf("%s%x/", OwnedBy(owner), via.AsSlice())
+}
 
 // OwnedBy returns the prefix of one incarnation's calls.
 func OwnedBy(owner ident.Incarnation) string {

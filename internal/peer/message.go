@@ -64,6 +64,8 @@ type SIP struct {
 	Flow    sip.Flow      `cbor:"2,keyasint"`
 	// Caller is set on an authenticated first INVITE, which the receiver is to admit.
 	Caller *auth.Caller `cbor:"3,keyasint,omitempty"`
+	// Near, with Caller, is the service address of the phone that makes the call or will most likely take it.
+	Near netip.Addr `cbor:"5,keyasint"`
 	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
 	Rerouted bool      `cbor:"4,keyasint,omitempty"`
 	At       time.Time `cbor:"-"` // When it reached this server.

@@ -112,7 +112,10 @@ func (s *Server) removeAnchor(id ident.CallID, epoch ident.Epoch, at netip.AddrP
 // requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
 func (s *Server) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	ip := wanted.Near
-	if !s.view.Reachable(ip) || s.view.Leaving(ip) {
+	if !s.lasting(ip) && s.holds(c.near) {
+		ip = c.near // Both anchors then go to one heir.
+	}
+	if !s.lasting(ip) {
 		ip = s.homeAddress()
 	}
 	s.tickets++

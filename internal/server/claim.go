@@ -17,6 +17,8 @@ import (
 const (
 	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
 	sweepEvery = 100 * time.Millisecond
+	// What is left after strayTime may be filed under an address that is in nobody's share, so all of it is listed.
+	strayTime = 2 * time.Second
 	// keptAccounts bounds the accounts of past takeovers in the store.
 	keptAccounts = 1000
 )
@@ -113,7 +115,14 @@ func (s *Server) sweepLosses() {
 // sweep lists a lost server's calls and claims this server's share.
 func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 	l.sweeping = true
-	list := store.Txn{Reads: []store.Query{{Key: cluster.OwnedBy(inc), Prefix: true}, {Key: aliveKey(inc)}}, Urgent: true}
+	list := store.Txn{Reads: []store.Query{{Key: cluster.OwnedBy(inc), Prefix: true, CountOnly: true}, {Key: aliveKey(inc)}}, Urgent: true}
+	if s.now().Sub(l.account.QuietAt) > strayTime {
+		list.Reads = append(list.Reads, store.Query{Key: cluster.OwnedBy(inc), Prefix: true})
+	} else {
+		for _, via := range s.plan.Share(s.self) {
+			list.Reads = append(list.Reads, store.Query{Key: cluster.OwnedVia(inc, via), Prefix: true})
+		}
+	}
 	s.submit(list, func(result store.Result) {
 		pending := 1
 		settle := func() {
@@ -127,11 +136,11 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 			return
 		}
 		l.account.ListedAt = cmp.Or(l.account.ListedAt, s.now())
-		if len(result.Pages[0].Entries) == 0 {
+		if result.Pages[0].Count == 0 {
 			s.bury(inc, l)
 		}
 		lastAlive := lastAliveIn(result.Pages[1])
-		for _, owned := range s.decodeOwned(result.Pages[0]) {
+		for _, owned := range s.decodeOwned(result.Pages[2:]) {
 			s.reserve(owned)
 			if s.plan.Adopter(owned) != s.self {
 				continue
@@ -155,9 +164,12 @@ func lastAliveIn(page store.Page) (at time.Time) {
 	return at
 }
 
-func (s *Server) decodeOwned(page store.Page) []cluster.Owned {
-	calls := make([]cluster.Owned, 0, len(page.Entries))
-	for _, entry := range page.Entries {
+func (s *Server) decodeOwned(pages []store.Page) (calls []cluster.Owned) {
+	var entries []store.Entry
+	for _, page := range pages {
+		entries = append(entries, page.Entries...)
+	}
+	for _, entry := range entries {
 		owned, err := codec.Decode[cluster.Owned](entry.Value)
 		if err != nil {
 			s.cfg.Log.Error("an ownership record is unreadable", "key", entry.Key, "error", err)
@@ -189,7 +201,8 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 	owned := was
 	owned.Owner, owned.Epoch = s.self, was.Epoch+1
 	adopted.Epoch, adopted.Local = owned.Epoch, s.plan.Local(was, s.self)
-	c := &hosted{id: owned.ID, epoch: owned.Epoch, planned: adopted.Planned}
+	owned.Via = s.plan.Via(owned)
+	c := &hosted{id: owned.ID, key: owned.Key(), epoch: owned.Epoch, planned: adopted.Planned}
 	s.watchAddresses(c, owned.Summary, true)
 	txn := store.Txn{
 		If: []store.Cond{{Key: was.Key(), Rev: was.Rev}},
@@ -200,7 +213,7 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 		Reads:  []store.Query{{Key: cluster.StateKey(owned.ID)}},
 		Urgent: true,
 	}
-	if was.Owner != s.self {
+	if was.Key() != c.key {
 		txn.Then = append(txn.Then, store.Op{Key: was.Key(), Delete: true})
 	}
 	s.submit(txn, func(result store.Result) {

@@ -55,6 +55,7 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 	invite.SIP.Caller = &caller
 	s.NoteEnd(invite.SIP.Flow)
 	if caller.Trunk == "" {
+		invite.SIP.Near = invite.SIP.Flow.Local.Addr()
 		s.place(invite, s.self)
 		return
 	}
@@ -67,7 +68,8 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 		s.cfg.Loop.Post(func() {
 			near := s.self
 			if len(contacts) > 0 && len(contacts[0].Flows) > 0 {
-				near = s.view.Addresses[contacts[0].Flows[0].Local.Addr()].Holder
+				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
+				near = s.view.Addresses[invite.SIP.Near].Holder
 			}
 			s.place(invite, near)
 		})
@@ -108,7 +110,7 @@ func (s *Server) admit(invite peer.ToOwner) {
 		s.refuse(request, invite.SIP.Flow)
 		return
 	}
-	c := s.host(&hosted{id: invite.Call, machine: call.New(invite.Call), invite: invite.SIP})
+	c := s.host(&hosted{id: invite.Call, machine: call.New(invite.Call), invite: invite.SIP, near: invite.SIP.Near})
 	s.trace(c, invite.SIP)
 	s.feed(c, call.Invited{Request: request, Flow: invite.SIP.Flow, Caller: *invite.SIP.Caller})
 	s.endLookup(c.id, s.toOwner)

@@ -59,7 +59,7 @@ func (s *Server) drain() {
 	calls := s.sortedCalls()
 	for _, c := range calls[:min(len(calls), drainBatch)] {
 		if c.rev != 0 {
-			s.yield(c, s.plan.Adopter(c.owned(s.self)))
+			s.yield(c, s.plan.Adopter(s.owned(c)))
 		}
 	}
 	if len(calls)+s.offers > 0 || s.emptySince.IsZero() {

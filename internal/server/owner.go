@@ -24,12 +24,14 @@ const (
 type hosted struct {
 	id      ident.CallID
 	machine call.Machine
-	// epoch and rev are those of the call's ownership record; both are 0 until it is admitted.
+	// key, epoch and rev are those of the call's ownership record; they are unset until it is admitted.
+	key     string
 	epoch   ident.Epoch
 	rev     store.Revision
-	invite  *peer.SIP // Kept until the call is admitted.
-	planned bool      // This epoch came by handover.
-	uses    []string  // The keys of the uses last saved.
+	invite  *peer.SIP  // Kept until the call is admitted.
+	near    netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
+	planned bool       // This epoch came by handover.
+	uses    []string   // The keys of the uses last saved.
 
 	queue []call.Event
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.

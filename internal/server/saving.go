@@ -97,19 +97,25 @@ func (s *Server) commit(steps []step, done func(saved)) {
 	attempt()
 }
 
-func (c *hosted) owned(owner ident.Incarnation) cluster.Owned {
-	return cluster.Owned{ID: c.id, Owner: owner, Epoch: max(c.epoch, 1), Summary: c.machine.Summary(), Rev: c.rev}
+// owned returns the ownership record that the call's next save writes.
+func (s *Server) owned(c *hosted) cluster.Owned {
+	owned := cluster.Owned{ID: c.id, Owner: s.self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary()}
+	owned.Via = s.plan.Via(owned)
+	return owned
 }
 
 func (s *Server) prepare(txn *store.Txn, st step) saved {
 	c := st.call
-	part := saved{step: st, owned: c.owned(s.self)}
+	part := saved{step: st, owned: s.owned(c)}
 	head := cluster.Head{Owner: s.self, Epoch: part.owned.Epoch, Gone: st.effects.Done}
 
 	if c.rev == 0 {
 		txn.If = append(txn.If, store.Cond{Key: cluster.HeadKey(c.id)})
 	} else {
-		txn.If = append(txn.If, store.Cond{Key: part.owned.Key(), Rev: c.rev})
+		txn.If = append(txn.If, store.Cond{Key: c.key, Rev: c.rev})
+		if head.Gone || c.key != part.owned.Key() {
+			txn.Then = append(txn.Then, store.Op{Key: c.key, Delete: true})
+		}
 	}
 	if c.rev == 0 || head.Gone {
 		txn.Then = append(txn.Then, store.Op{Key: cluster.HeadKey(c.id), Value: codec.Encode(head), Fleeting: head.Gone})
@@ -118,7 +124,7 @@ func (s *Server) prepare(txn *store.Txn, st step) saved {
 		txn.Then = append(txn.Then, st.effects.Record.Put())
 	}
 	if head.Gone {
-		txn.Then = append(txn.Then, store.Op{Key: part.owned.Key(), Delete: true}, store.Op{Key: cluster.StateKey(c.id), Delete: true})
+		txn.Then = append(txn.Then, store.Op{Key: cluster.StateKey(c.id), Delete: true})
 	} else {
 		txn.Then = append(txn.Then,
 			store.Op{Key: part.owned.Key(), Value: codec.Encode(part.owned)},
@@ -152,7 +158,7 @@ func (part *saved) addUses(txn *store.Txn) {
 
 func (s *Server) committed(part saved, result store.Result) {
 	c := part.call
-	c.epoch, c.rev, c.uses, c.invite = part.owned.Epoch, result.Rev, part.uses, nil
+	c.epoch, c.key, c.rev, c.uses, c.invite = part.owned.Epoch, part.owned.Key(), result.Rev, part.uses, nil
 	s.learnOwner(c.id, s.self, c.epoch)
 	s.watchAddresses(c, part.owned.Summary, false)
 	if len(part.counted) > 0 {

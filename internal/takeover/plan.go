@@ -18,6 +18,7 @@ type Plan struct {
 	// candidates may be given work, oldest first. It is empty only when no server is live.
 	candidates []cluster.Server
 	byName     map[ident.NodeName]cluster.Server // The servers that are neither fenced nor draining.
+	spare      []cluster.Address                 // The candidates' own addresses.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
 }
@@ -45,6 +46,8 @@ func NewPlan(view *cluster.View) *Plan {
 		}
 		if !plan.staying(address.Holder) {
 			plan.heirs[address.IP] = heir
+		} else if goesHome && heir == address.Holder && view.Servers[heir].Steady == plan.candidates[0].Steady {
+			plan.spare = append(plan.spare, address)
 		}
 	}
 	return plan
@@ -91,21 +94,50 @@ func (p *Plan) Holder(ip netip.Addr) ident.Incarnation {
 	return cmp.Or(p.heirs[ip], p.view.Addresses[ip].Holder)
 }
 
-// Adopter returns who takes the call: a server to which one end is local, else the heir of an anchor,
-// else any.
-func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
-	for _, end := range call.Summary.Ends {
+// Via is an owner's choice, at each save, of the address whose holder would take the call: that of an end
+// which is local to another server, else that of an anchor, else any other server's.
+func (p *Plan) Via(call cluster.Owned) netip.Addr {
+	ends := call.Summary.Ends
+	for _, end := range ends {
 		holder := p.view.Addresses[end.Signal].Holder
-		if p.staying(holder) && p.heldBefore(call, end.Signal, holder) && p.heldBefore(call, end.Anchor.Addr(), holder) {
-			return holder
+		if holder != call.Owner && p.staying(holder) && p.view.Reachable(end.Signal) && p.view.Addresses[end.Anchor.Addr()].Holder == holder {
+			return end.Signal
 		}
 	}
-	for _, end := range call.Summary.Ends {
-		if address, known := p.view.Addresses[end.Anchor.Addr()]; known && !address.Fixed && p.Holder(address.IP) != call.Owner {
-			return p.Holder(address.IP)
+	for _, end := range ends {
+		if address, known := p.view.Addresses[end.Anchor.Addr()]; known && !address.Fixed {
+			return address.IP
 		}
+	}
+	for i := range p.spare {
+		if address := p.spare[(hash(call.ID)+i)%len(p.spare)]; address.Holder != call.Owner {
+			return address.IP
+		}
+	}
+	if len(ends) == 0 {
+		return netip.Addr{}
+	}
+	return ends[0].Signal
+}
+
+// Adopter returns who takes the call. Should its address have been retired, any server does.
+func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
+	if holder := p.Holder(call.Via); holder != 0 && holder != call.Owner {
+		return holder
 	}
 	return p.Any(call.ID)
+}
+
+// Share lists the addresses by which calls come to the server.
+func (p *Plan) Share(server ident.Incarnation) []netip.Addr {
+	var ips []netip.Addr
+	for ip := range p.view.Addresses {
+		if p.Holder(ip) == server {
+			ips = append(ips, ip)
+		}
+	}
+	slices.SortFunc(ips, netip.Addr.Compare)
+	return ips
 }
 
 // Local lists the call's addresses that the server held before the fault.
@@ -125,7 +157,11 @@ func (p *Plan) Any(id ident.CallID) ident.Incarnation {
 	if len(p.candidates) == 0 {
 		return 0
 	}
-	hash := fnv.New32a()
-	hash.Write([]byte(id))
-	return p.candidates[hash.Sum32()%uint32(len(p.candidates))].Incarnation
+	return p.candidates[hash(id)%len(p.candidates)].Incarnation
+}
+
+func hash(id ident.CallID) int {
+	sum := fnv.New32a()
+	sum.Write([]byte(id))
+	return int(sum.Sum32() >> 1)
 }

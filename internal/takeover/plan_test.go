@@ -50,7 +50,9 @@ func inherit(view *cluster.View, at netip.Addr, heir ident.Incarnation) {
 }
 
 func callOf(owner ident.Incarnation, ends ...cluster.End) cluster.Owned {
-	return cluster.Owned{ID: "call", Owner: owner, Rev: savedAt, Summary: cluster.CallSummary{Ends: ends}}
+	call := cluster.Owned{ID: "call", Owner: owner, Rev: savedAt, Summary: cluster.CallSummary{Ends: ends}}
+	call.Via = takeover.NewPlan(steadyCluster(5)).Via(call)
+	return call
 }
 
 func end(signal, anchor netip.Addr) cluster.End {
@@ -130,6 +132,28 @@ func TestACallGoesWhereOneEndIsLocal(t *testing.T) {
 			t.Errorf("%s: adopter %d with local %v, want %d with %v", name, adopter, local, test.adopter, test.local)
 		}
 	}
+}
+
+func TestEveryCallIsInItsAdoptersShare(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		view, fixed := steadyCluster(5), rapid.Bool().Draw(t, "fixed")
+		for at, address := range view.Addresses {
+			address.Fixed = fixed
+			view.Addresses[at] = address
+		}
+		anywhere := rapid.Custom(func(t *rapid.T) netip.Addr {
+			return ip(rapid.IntRange(1, 5).Draw(t, "server"), rapid.IntRange(1, perServer).Draw(t, "n"))
+		})
+		call := callOf(1, end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")), end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")))
+		call.Via = takeover.NewPlan(view).Via(call)
+		for lost := range rapid.IntRange(1, 4).Draw(t, "lost") {
+			change(view, ident.Incarnation(lost+1), fence)
+		}
+		plan := takeover.NewPlan(view)
+		if adopter := plan.Adopter(call); !view.Live(adopter) || !slices.Contains(plan.Share(adopter), call.Via) {
+			t.Fatalf("the call is filed under %v, and its adopter %d lists %v", call.Via, adopter, plan.Share(adopter))
+		}
+	})
 }
 
 func TestOnlyAFixedAddressGoesHomeBeforeItsServerIsSteady(t *testing.T) {

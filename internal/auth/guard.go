@@ -7,12 +7,12 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"net/netip"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
-	"github.com/icholy/digest"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -59,11 +59,6 @@ type account struct {
 	phone  directory.Phone
 }
 
-// Claimed returns whom a request says that it comes from, unproven. The Tenant is empty for an unknown domain.
-func Claimed(dir directory.Directory, request *sipgo.Request) Caller {
-	return claimedAccount(dir, request).Caller
-}
-
 func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
 	uri := request.From().Address
 	if request.Method == sipgo.REGISTER {
@@ -99,10 +94,12 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 		return Caller{}, &packet
 	}
 	challenge := func(stale bool) (Caller, *sip.Packet) {
-		value := digest.Challenge{
-			Realm: offer.realm, Nonce: g.nonces.issue(now, request, flow), Algorithm: offer.algorithm, QOP: []string{"auth"}, Stale: stale,
+		value := "Digest realm=" + strconv.Quote(offer.realm) + `, nonce="` + g.nonces.issue(now, request, flow) +
+			`", algorithm=` + offer.algorithm + `, qop="auth"`
+		if stale {
+			value += ", stale=true"
 		}
-		return refuse(names.code, names.reason, sipgo.NewHeader(names.challenge, value.String()))
+		return refuse(names.code, names.reason, sipgo.NewHeader(names.challenge, value))
 	}
 
 	credentials := credentialsFor(request, offer.realm)

@@ -6,7 +6,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
 	"stayline/internal/sip"
 )
 
@@ -27,18 +26,15 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 	if held == nil {
 		return
 	}
-	now, dir := r.cfg.Loop.Now(), r.cfg.Directory()
-	who, challenge := r.cfg.Guard.Check(now, dir, message, flow)
+	now := r.cfg.Loop.Now()
+	who, challenge := r.cfg.Guard.Check(now, r.cfg.Directory(), message, flow)
 	if challenge != nil {
-		who = auth.Claimed(dir, message)
-	}
-	req, fault := readRequest(now, message, flow, who)
-	p := r.phones[req.path]
-	if challenge != nil {
-		p.noteChallenge(req)
+		r.noteChallenge(message, flow)
 		r.cfg.Send(*challenge)
 		return
 	}
+	req, fault := readRequest(now, message, flow, who)
+	p := r.phones[req.path]
 	req.Replier = sip.NewReplier(message, flow)
 	if fault != nil {
 		r.refuse(req, fault)
@@ -77,10 +73,9 @@ func (p *phone) unchanged(req *request) bool {
 }
 
 // noteChallenge accounts for the CSeq that a challenge uses up.
-func (p *phone) noteChallenge(req *request) {
-	if p.unchanged(req) {
-		e := p.find(&req.contacts[0].Binding)
-		e.seen = max(e.seen, req.cseq)
+func (r *Registrar) noteChallenge(message *sipgo.Request, flow sip.Flow) {
+	if e := r.byCallID[message.CallID().Value()]; e != nil && e.Flow == flow && message.CSeq().SeqNo == e.seen+1 {
+		e.seen++
 	}
 }
 
@@ -172,6 +167,8 @@ func (r *Registrar) grant(p *phone, req *request) {
 			e.expires = expires
 		}
 		if !repeated {
+			r.unindex(e)
+			r.byCallID[req.callID] = e
 			e.callID, e.granted, e.seen, e.sure = req.callID, req.cseq, req.cseq, true
 		}
 		r.forgetFlow(e.Flow)

@@ -56,6 +56,7 @@ type Registrar struct {
 	cfg       Config
 	addresses []*holding
 	phones    map[string]*phone // By path. A phone is here while it has an entry or a job.
+	byCallID  map[string]*entry // The entry that was last granted under each Call-ID.
 
 	entries []*entry // The sweep has come down to cursor, by stride at each tick.
 	cursor  int
@@ -102,7 +103,9 @@ type entry struct {
 }
 
 // New returns a registrar that holds no address yet.
-func New(cfg Config) *Registrar { return &Registrar{cfg: cfg, phones: map[string]*phone{}} }
+func New(cfg Config) *Registrar {
+	return &Registrar{cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}}
+}
 
 // Hold starts to serve an address at once, and reads its bindings in the background. For an address that is
 // held already it only notes the revision, on which every write is conditional.
@@ -182,8 +185,15 @@ func (r *Registrar) drop(e *entry) {
 	r.entries[e.index], r.entries[last].index = r.entries[last], e.index
 	r.entries = slices.Delete(r.entries, last, last+1)
 	e.phone.entries = slices.DeleteFunc(e.phone.entries, func(other *entry) bool { return other == e })
+	r.unindex(e)
 	r.forgetFlow(e.Flow)
 	r.tidy(e.phone)
+}
+
+func (r *Registrar) unindex(e *entry) {
+	if r.byCallID[e.callID] == e {
+		delete(r.byCallID, e.callID)
+	}
 }
 
 func (r *Registrar) forgetFlow(flow sip.Flow) {

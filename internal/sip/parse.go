@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -75,7 +76,7 @@ func Parse(data []byte) (sipgo.Message, error) {
 // parseStartLine returns no message if the line is not SIP at all.
 func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
 	first, rest, _ := strings.Cut(string(line), " ")
-	if bytes.ContainsAny(line, "\r\n") {
+	if hasLineEnd(line) {
 		return nil, badRequest("Bad Line Ending")
 	}
 	if strings.EqualFold(first, "SIP/2.0") {
@@ -106,21 +107,21 @@ func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
 		count  int
 		parsed []sipgo.Header
 		line   = make([]byte, 0, 256)
-		once   = map[string]bool{}
+		once   = make([]string, 0, 8)
 	)
 	for field := range unfold(fields) {
 		name, value, found := bytes.Cut(field, []byte(":"))
 		kind := kindOf(bytes.TrimRight(name, " \t"))
-		if !found || !isToken(kind.name) || bytes.ContainsAny(value, "\r\n") {
+		if !found || !isToken(kind.name) || hasLineEnd(value) {
 			fault = firstOf(fault, badRequest("Bad Header Line"))
 			continue
 		}
 		if kind.single {
-			if once[kind.name] {
+			if slices.Contains(once, kind.name) {
 				fault = firstOf(fault, badRequest("Repeated "+kind.name))
 				continue
 			}
-			once[kind.name] = true
+			once = append(once, kind.name)
 		}
 		for item := range kind.items(bytes.TrimSpace(value)) {
 			if count++; count > MaxHeaders {
@@ -136,6 +137,10 @@ func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
 		}
 	}
 	return fault
+}
+
+func hasLineEnd(text []byte) bool {
+	return bytes.IndexByte(text, '\r') >= 0 || bytes.IndexByte(text, '\n') >= 0
 }
 
 func firstOf(earlier, later *Malformed) *Malformed {

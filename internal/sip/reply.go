@@ -69,16 +69,21 @@ func Vias(request *sipgo.Request, flow Flow) []string {
 			continue
 		}
 		if values == nil {
-			via = via.Clone()
-			source := flow.Remote.Addr().String()
-			if via.Params.Has("rport") {
-				via.Params.Add("rport", strconv.Itoa(int(flow.Remote.Port())))
-			}
-			if via.Params.Has("rport") || via.Host != source {
-				via.Params.Add("received", source)
-			}
+			via = stamped(*via, flow)
 		}
 		values = append(values, via.Value())
 	}
 	return values
+}
+
+func stamped(via sipgo.ViaHeader, flow Flow) *sipgo.ViaHeader {
+	via.Params = append(make(sipgo.HeaderParams, 0, len(via.Params)+1), via.Params...)
+	source := flow.Remote.Addr().String()
+	if via.Params.Has("rport") {
+		via.Params.Add("rport", strconv.Itoa(int(flow.Remote.Port())))
+	}
+	if via.Params.Has("rport") || via.Host != source {
+		via.Params.Add("received", source)
+	}
+	return &via
 }

@@ -73,7 +73,8 @@ type raftServer struct {
 	startRev store.Revision
 	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
 	failure  *failure
-	lost     chan raftID // Leaders reported dead.
+	lost     chan raftID          // Leaders reported dead.
+	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
 	clients  *grpc.Server
 	peers    *http.Server
 	files    []io.Closer
@@ -81,7 +82,7 @@ type raftServer struct {
 }
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
-	r := &raftServer{founding: plan.founding, failure: newFailure(), lost: make(chan raftID, 1)}
+	r := &raftServer{founding: plan.founding, failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan raftID, 1)}
 	defer func() {
 		if err != nil {
 			r.closeFiles()
@@ -161,7 +162,7 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		BootstrapTimeout: 10 * time.Millisecond, // The founders have been asked already.
 
 		SnapshotCount:          5000,
-		SnapshotCatchUpEntries: 2000,
+		SnapshotCatchUpEntries: 5000,
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      quota,

@@ -23,7 +23,10 @@ import (
 
 const (
 	retiredPrefix  = "member/retired/"
-	reconcileEvery = 250 * time.Millisecond
+	reconcileEvery = 100 * time.Millisecond
+	// maxLag is how many entries a learner may be behind, by a report that is itself a little old, and be promoted.
+	maxLag          = 1000
+	learnerPatience = time.Minute
 )
 
 func retiredKey(name ident.NodeName) string { return retiredPrefix + string(name) }
@@ -132,12 +135,7 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 			waits = append(waits, m.unseat(ctx, r, s))
 		case current.retired[name]:
 		case s.Learner:
-			// Its own word is needed too: Raft's test of having caught up is a share of the whole log's length.
-			if heard, alive := m.peers.heardWithin(s, recently); alive && name != "" && heard.Last.Index+maxLag > r.AppliedIndex() {
-				if _, err := r.PromoteMember(ctx, uint64(s.ID)); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
-					waits = append(waits, err)
-				}
-			}
+			waits = append(waits, m.tendLearner(ctx, r, s))
 		case !current.lists(name) && current.installed && name != "":
 			m.log.Info("adding a member of the store", "member", name)
 			return current.replace(ctx, client, append(current.List, s.Member))
@@ -151,8 +149,23 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 	return errors.Join(waits...)
 }
 
-// maxLag is how many entries a learner may be behind, by a report that is itself a little old, and be promoted.
-const maxLag = 1000
+// tendLearner promotes a learner that has caught up, and frees the seat of one that has gone.
+func (m *Member) tendLearner(ctx context.Context, r *raftServer, s seat) error {
+	heard, alive := m.peers.heardWithin(s, recently)
+	if _, known := r.learners[s.ID]; alive || !known {
+		r.learners[s.ID] = time.Now()
+	}
+	switch {
+	case time.Since(r.learners[s.ID]) > learnerPatience:
+		return m.unseat(ctx, r, s)
+	// Its own word is needed too: Raft's test of having caught up is a share of the whole log's length.
+	case alive && s.Member.Name != "" && heard.Last.Index+maxLag > r.AppliedIndex():
+		if _, err := r.PromoteMember(ctx, uint64(s.ID)); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+			return err
+		}
+	}
+	return nil
+}
 
 func (m *Member) delist(ctx context.Context, r *raftServer, current roster, name ident.NodeName) error {
 	rest, alive := current.without(name), 0

@@ -77,6 +77,7 @@ func Start(ctx context.Context, config Config) (*Archive, error) {
 	a := &Archive{config: config, client: config.Store, db: db, turn: make(chan struct{}, 1)}
 	ctx, a.cancel = context.WithCancel(ctx)
 	a.repeat(ctx, "archive", collectEvery, (&trimmer{Archive: a}).collectAndTrim)
+	a.repeat(ctx, "orphans", adoptEvery, a.adoptOrphans)
 	for _, sink := range config.Sinks {
 		a.repeat(ctx, sink.Name(), exportEvery, (&exporter{Archive: a, sink: sink}).export)
 	}

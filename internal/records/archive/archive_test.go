@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -118,6 +120,16 @@ func (s *site) expectAll() {
 	}
 }
 
+// awaitAllAt waits until one member's own archive has every record.
+func (s *site) awaitAllAt(i int) {
+	s.t.Helper()
+	storetest.Eventually(s.t, fmt.Sprint("node ", i, " has every record"), func() bool {
+		// It fails while the member catches up.
+		page, _ := archive.AskList.Call(s.t.Context(), s.client.Probe(), s.Member(i).Endpoint, records.Query{Limit: records.MaxLimit})
+		return len(page.Records) == s.written
+	})
+}
+
 func TestQueries(t *testing.T) {
 	s := newSite(t, nil)
 	s.write(12)
@@ -202,9 +214,8 @@ func TestEveryDiskIsLostInTurn(t *testing.T) {
 		lose()
 		s.Up(i)
 		s.expectAll()
+		s.awaitAllAt(i)
 	}
-	s.Stop(1)
-	s.expectAll()
 }
 
 func TestEveryMemberIsReplaced(t *testing.T) {
@@ -248,6 +259,26 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	s.write(10)
 	s.awaitTrim()
 	s.Up(2)
-	storetest.Eventually(t, "the records of the lost history are back", func() bool { return len(s.list(records.Query{})) >= s.written })
+	s.awaitAllAt(1)
+	s.awaitAllAt(2)
+	s.expectAll()
+}
+
+func TestArchivesOutliveTheLossOfTheWholeStore(t *testing.T) {
+	s := newSite(t, nil)
+	s.write(5000)
+	s.awaitTrim()
+	s.client.Close()
+	s.Stop(1, 2, 3)
+	s.Wipe(t, 3)
+	for i := 1; i <= 2; i++ {
+		if err := os.RemoveAll(filepath.Join(s.DataDir(i), "store")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Up(1, 2, 3)
+	s.client = s.Client(t)
+	s.write(10)
+	s.awaitAllAt(3)
 	s.expectAll()
 }

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/records"
 	"stayline/internal/store"
@@ -151,35 +149,4 @@ func (a *Archive) alive(members []cluster.Member) []cluster.Member {
 		}
 	}
 	return members
-}
-
-// rewind joins the archive to a new history of the store. The records that it took from revisions which that
-// history does not share are submitted again, and so reach every member.
-func (a *Archive) rewind(ctx context.Context, now ledger) error {
-	held, shared := *a.held.Load(), store.Revision(0)
-	if i := slices.IndexFunc(now.forks, func(fork store.Entry) bool { return fork.Key == held.Fork }); i >= 0 {
-		var err error
-		if shared, err = codec.Decode[store.Revision](now.forks[i+1].Value); err != nil {
-			return err
-		}
-	}
-	for {
-		rows, err := a.db.after(ctx, endOf(shared), math.MaxInt64, submitBatch)
-		if err != nil {
-			return err
-		}
-		if len(rows) == 0 {
-			return a.add(ctx, nil, holding{now.fork(), min(held.Rev, shared)})
-		}
-		again, err := decode(rows)
-		if err == nil {
-			err = submit(ctx, a.client, again)
-		}
-		if err == nil {
-			err = a.db.drop(ctx, endOf(shared), rows[len(rows)-1].Place)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -7,12 +7,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math"
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"time"
 
 	_ "modernc.org/sqlite" // The driver.
@@ -145,7 +142,12 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
 		if err := tx.QueryRowContext(ctx, `SELECT body FROM records WHERE id = ?`, record.ID).Scan(&body); err != nil {
 			return err
 		}
-		if earlier, err := codec.Decode[records.Record](body); err != nil || earlier.StartedAt.Equal(record.StartedAt) {
+		earlier, err := codec.Decode[records.Record](body)
+		if err != nil {
+			return err
+		}
+		if earlier.StartedAt.Equal(record.StartedAt) {
+			_, err := tx.ExecContext(ctx, `UPDATE records SET rev = ? WHERE id = ? AND rev = ?`, r.Place.Rev, record.ID, orphanRev)
 			return err
 		}
 		// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
@@ -189,88 +191,21 @@ func decode(rows []row) ([]records.Record, error) {
 	return all, nil
 }
 
-// bound is a position in the order of end times.
-type bound struct {
-	ended int64
-	id    ident.CallID
-}
-
-func parseCursor(cursor string) (bound, error) {
-	ended, id, found := strings.Cut(cursor, "_")
-	micros, err := strconv.ParseInt(ended, 10, 64)
-	if !found || err != nil {
-		return bound{}, records.ErrBadCursor
-	}
-	return bound{micros, ident.CallID(id)}, nil
-}
-
-// selection turns a query into one range of one index, whatever its filters and however deep its page.
-func selection(query records.Query) (clauses string, args []any, err error) {
-	low, high, order := bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}, "ended, id"
-	if !query.Since.IsZero() {
-		low.ended = query.Since.UnixMicro()
-	}
-	if !query.Until.IsZero() {
-		high.ended = query.Until.UnixMicro()
-	}
-	if query.NewestFirst {
-		order = "ended DESC, id DESC"
-	}
-	if query.Cursor != "" {
-		cursor, err := parseCursor(query.Cursor)
-		switch {
-		case err != nil:
-			return "", nil, err
-		case query.NewestFirst && cursor.ended < high.ended:
-			high = cursor
-		case !query.NewestFirst && cursor.ended >= low.ended:
-			low = cursor
-		}
-	}
-	index, filters := "INDEXED BY by_end", ""
-	args = []any{low.ended, low.id, high.ended, high.id}
-	if query.Tenant != "" {
-		index, filters, args = "INDEXED BY by_tenant", " AND tenant = ?", append(args, query.Tenant)
-	}
-	if query.ID != "" {
-		index, filters, args = "", filters+" AND id = ?", append(args, query.ID)
-	}
-	return index + " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)" + filters + " ORDER BY " + order, args, nil
-}
-
-func (d *database) list(ctx context.Context, query records.Query) (page records.Page, err error) {
-	limit := records.DefaultLimit
-	if query.Limit > 0 {
-		limit = min(query.Limit, records.MaxLimit)
-	}
-	clauses, args, err := selection(query)
-	if err != nil {
-		return page, err
-	}
-	rows, err := d.query(ctx, clauses+" LIMIT ?", append(args, limit+1)...)
-	if err != nil {
-		return page, err
-	}
-	if page.Records, err = decode(rows[:min(limit, len(rows))]); err == nil && len(rows) > limit {
-		last := page.Records[limit-1]
-		page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
-	}
-	return page, err
-}
-
 // expire deletes some of the records that ended before a time and came before a revision, and says how many.
 func (d *database) expire(ctx context.Context, before time.Time, below store.Revision, limit int) (int64, error) {
-	result, err := d.writer.ExecContext(ctx,
-		`DELETE FROM records WHERE rowid IN (SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev < ? LIMIT ?)`,
-		before.UnixMicro(), below, limit)
+	return d.change(ctx, `DELETE FROM records WHERE rowid IN
+		(SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev > ? AND rev < ? LIMIT ?)`, before.UnixMicro(), orphanRev, below, limit)
+}
+
+// orphan makes orphans of some of the records after a revision, and says how many.
+func (d *database) orphan(ctx context.Context, after store.Revision, limit int) (int64, error) {
+	return d.change(ctx, `UPDATE records SET rev = ? WHERE rowid IN (SELECT rowid FROM records WHERE rev > ? LIMIT ?)`, orphanRev, after, limit)
+}
+
+func (d *database) change(ctx context.Context, statement string, args ...any) (int64, error) {
+	result, err := d.writer.ExecContext(ctx, statement, args...)
 	if err != nil {
 		return 0, err
 	}
 	return result.RowsAffected()
-}
-
-// drop deletes the rows after one place, up to and including another.
-func (d *database) drop(ctx context.Context, from, to place) error {
-	_, err := d.writer.ExecContext(ctx, `DELETE FROM records WHERE (rev, id) > (?, ?) AND (rev, id) <= (?, ?)`, from.Rev, from.ID, to.Rev, to.ID)
-	return err
 }

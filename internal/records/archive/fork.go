@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"stayline/internal/codec"
+	"stayline/internal/store"
+)
+
+// When the store's history begins anew, an archive may hold records from revisions that the new history does
+// not share. They become orphans, which can be read here but have no place in the order. Each is submitted
+// again, and so reaches every member, this one included, at a new revision.
+const (
+	orphanRev   store.Revision = -1
+	orphanBatch                = 4 * submitBatch
+	adoptEvery                 = time.Second
+)
+
+// rewind joins the archive to the store's present history.
+func (a *Archive) rewind(ctx context.Context, now ledger) (err error) {
+	held, shared := *a.held.Load(), store.Revision(0)
+	if i := slices.IndexFunc(now.forks, func(fork store.Entry) bool { return fork.Key == held.Fork }); i >= 0 {
+		if shared, err = codec.Decode[store.Revision](now.forks[i+1].Value); err != nil {
+			return err
+		}
+	}
+	for changed := int64(orphanBatch); changed == orphanBatch; {
+		if changed, err = a.db.orphan(ctx, shared, orphanBatch); err != nil {
+			return err
+		}
+	}
+	return a.add(ctx, nil, holding{now.fork(), min(held.Rev, shared)})
+}
+
+func (a *Archive) adoptOrphans(ctx context.Context) error {
+	for a.held.Load() != nil {
+		rows, err := a.db.after(ctx, place{Rev: orphanRev}, orphanRev, orphanBatch)
+		if len(rows) == 0 {
+			return err
+		}
+		orphans, err := decode(rows)
+		if err != nil {
+			return err
+		}
+		if err := Restore(ctx, a.client, orphans); err != nil {
+			return err
+		}
+		if _, err := a.collect(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -22,7 +22,7 @@ recovery code, but for asking again for the other call of an attended transfer. 
 
 ## What the tests found
 
-The sweep in `internal/call` (ten faults at every step of every kind of call) found nothing wrong with floating addresses on its first run, and two faults with fixed ones. Both came from one wrong
+The sweep in `internal/call` (ten faults at every step of every kind of call) found one small fault with floating addresses (a hang-up during the gap was recorded as `vanished`), and two with fixed ones. Both of those came from one wrong
 guess: that an end's retransmitted 200 always reaches the heir. With fixed addresses it goes to the dead address for ever.
 
 - An heir could not ACK its predecessor's re-INVITE, so the end refused every new one with 500. A re-INVITE on a fixed address is now saved before it is sent.

@@ -137,6 +137,9 @@ func (s *step) flowFailed(flow sip.Flow) {
 		if l.Flow != flow {
 			continue
 		}
+		if l.In != nil && l.State == ringing {
+			l.In.Severed = true
+		}
 		switch s.doubtAck(l); {
 		case l.Out.first() && !l.isPhone() && !l.Out.Proceeding:
 			if l.calling() {

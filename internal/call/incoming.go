@@ -13,6 +13,9 @@ import (
 	"stayline/internal/sip/txn"
 )
 
+// severedPatience is how long a callee is left with a caller who may be gone.
+const severedPatience = 5 * time.Second
+
 // incoming is an INVITE from the end, until its final response is acknowledged.
 type incoming struct {
 	txn.Server `cbor:"1,keyasint"`
@@ -31,6 +34,8 @@ type incoming struct {
 	// Doubtful says that the ACK may have gone to a server that died, so that its absence proves nothing.
 	// Our own re-INVITE then waits for it only until grace.
 	Doubtful bool `cbor:"10,keyasint,omitempty"`
+	// Severed says that the connection failed while the call rang, which makes many phones give the INVITE up.
+	Severed bool `cbor:"11,keyasint,omitempty"`
 
 	grace time.Time
 }
@@ -146,7 +151,9 @@ func (s *step) answerCall(l *leg) {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
 	}
 	l.Session.restart(s.Now)
-	s.finish(l, sipgo.StatusOK)
+	if s.finish(l, sipgo.StatusOK); l.In.Severed {
+		l.In.Expires = s.Now.Add(severedPatience)
+	}
 }
 
 // reinvited takes an end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
@@ -308,7 +315,7 @@ func (s *step) tickIncoming(l *leg) {
 		}
 		l.In = nil
 		// RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows has evidently had the response.
-		if in.Accepted() && l.State == up && (!l.Heard.Known() || !in.Doubtful && !s.audible(l)) {
+		if in.Accepted() && l.State == up && (!l.Heard.Known() || (in.Severed || !in.Doubtful) && !s.audible(l)) {
 			s.vanish(l)
 		}
 	}

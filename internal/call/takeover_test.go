@@ -348,3 +348,16 @@ func TestByeSentToADeadFixedAddressIsSoonMissed(t *testing.T) {
 		near(w, "the end's distance from the last packet", r.EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }
+
+func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.overTLS(w.phone("100")), w.phone("101")
+		desk.Dial("101")
+		b := w.rings(other)
+		disconnect(desk)
+		desk.Off = true
+		w.move(desk.Flow.Local.Addr())
+		b.Answer()
+		w.clears(b)
+	})
+}

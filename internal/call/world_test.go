@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -71,6 +72,8 @@ type world struct {
 	crashed time.Time
 	// delayed picks the server's messages that take a second to arrive.
 	delayed func(data []byte) bool
+	// garble changes or, by returning nothing, loses the ends' messages.
+	garble func(data []byte) []byte
 	// local are the addresses of the heir.
 	local []netip.Addr
 	// others are the uses of each scope by calls elsewhere.
@@ -235,8 +238,13 @@ func (w *world) arrive(e *end, flow sip.Flow, data []byte) {
 		return
 	}
 	w.note("%s -> %s", e.User, summary(data))
+	if w.garble != nil {
+		data = w.garble(data)
+	}
 	m, err := sip.Parse(data)
-	if err != nil {
+	if err != nil && w.garble != nil {
+		return
+	} else if err != nil {
 		w.failf("%v in %s", err, data)
 	}
 	id, _ := call.Identify([]byte("key"), m)
@@ -522,9 +530,8 @@ func (w *world) adopt(event call.Adopted) {
 // report plays the anchors, which hear each end that is up, on and not silent. Reports are no steps of a sweep.
 func (w *world) report() {
 	w.after(media.ReportEvery, w.report)
-	at := w.faultAt
-	w.faultAt = -1
 	steps := w.steps
+	w.steps = math.MinInt
 	for _, h := range w.calls() {
 		for _, spec := range h.anchors {
 			r := media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt}
@@ -543,5 +550,5 @@ func (w *world) report() {
 			}
 		}
 	}
-	w.faultAt, w.steps = at, steps
+	w.steps = steps
 }

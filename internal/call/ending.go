@@ -109,7 +109,7 @@ func (s *step) hungUp(l *leg, at time.Time) {
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil
 	}
-	l.OwesBye, l.Queue, l.Ack.Waiting = false, nil, false
+	l.OwesBye, l.Queue = false, nil
 }
 
 // departed handles the loss of an end that was talking. Only a transferor may go without ending the call.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,16 +27,10 @@ func pick[T any](random *rand.Rand, list ...T) T { return list[random.IntN(len(l
 func TestRandomWalks(t *testing.T) {
 	t.Parallel()
 	for seed := range *walks {
-		w := newWorld(t, pick(rand.New(rand.NewPCG(uint64(seed), 0)), none, none, crashFixed), -1-seed)
-		func() {
-			defer func() {
-				if r := recover(); r != nil {
-					t.Logf("walk %d:\n%s", seed, w.log.String())
-					panic(r)
-				}
-			}()
-			w.walk(seed%2 == 1)
-		}()
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			t.Parallel()
+			newWorld(t, []fault{none, none, crashFixed}[seed/2%3], -1-seed).walk(seed%2 == 1)
+		})
 	}
 }
 
@@ -71,8 +67,10 @@ func (w *world) walk(garbled bool) {
 		w.failf("%d calls are left, and %d went with %d records", len(w.stored), len(w.gone), len(w.records))
 	}
 	for _, e := range w.ends {
-		if !garbled && w.fault == none && len(e.Faults) > 0 {
-			w.failf("%s", e.Faults)
+		// A request can cross the end of its call, and rightly get 481.
+		faults := slices.DeleteFunc(e.Faults, func(fault string) bool { return strings.Contains(fault, ": 481 for ") })
+		if !garbled && w.fault == none && len(faults) > 0 {
+			w.failf("%s", faults)
 		}
 	}
 }

@@ -231,7 +231,13 @@ func (e *Endpoint) ack(req *sipgo.Request) {
 		return
 	}
 	if s.status >= 300 && branchOf(req) != branchOf(s.request) {
-		e.fault("the ACK of a %d has its own branch", s.status)
+		// It does not match the transaction. An heir may send it on a guess, but must then answer a repeat.
+		e.After(2*t2, func() {
+			if !s.acked && s.flow.Local == e.Flow.Local {
+				e.fault("the ACK of a %d has its own branch", s.status)
+			}
+		})
+		return
 	}
 	s.acked, e.Got = true, append(e.Got, req)
 	for _, c := range e.Calls {

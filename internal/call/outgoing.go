@@ -183,6 +183,8 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		s.send(l, d, dialog.Request{Method: sipgo.ACK, Seq: seq})
 	}
 	switch {
+	case !pending && res.IsProvisional() && l.Ours && l.AnsweredAt.IsZero() && out == nil:
+		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // The INVITE arrived after its CANCEL.
 	case !pending && !res.IsSuccess():
 	case !pending && (tag != l.RemoteTag || l.AnsweredAt.IsZero()):
 		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // A second fork beyond a proxy answered.

@@ -16,6 +16,8 @@ import (
 const (
 	// moveEvery paces addresses that go home: each makes its TCP phones reconnect.
 	moveEvery = 2 * time.Second
+	// An address is silent until the write that moves it commits, so it goes home only just after a quick write.
+	quickWrite = 80 * time.Millisecond
 	// settleTime keeps new calls off an inherited address until its old anchors have been reopened.
 	settleTime = 2 * time.Second
 )
@@ -26,6 +28,7 @@ type holding struct {
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given   map[netip.Addr]ident.Epoch
 	writing map[string]bool
+	movedAt time.Time
 }
 
 type heldAddress struct {
@@ -85,6 +88,7 @@ func (s *Server) release(ip netip.Addr) {
 	if held, holds := s.held[ip]; holds {
 		s.given[ip] = held.epoch
 		delete(s.held, ip)
+		delete(s.wantedSince, ip)
 		s.cfg.Addresses.Release(ip)
 		s.cfg.Log.Info("address released", "address", ip, "epoch", held.epoch)
 	}
@@ -108,13 +112,14 @@ func (s *Server) holdAddresses() {
 
 // moveAddress sends one inherited address home.
 func (s *Server) moveAddress() {
-	if s.leaseSince.IsZero() || len(s.lost) > 0 {
+	if s.leaseSince.IsZero() || len(s.lost) > 0 || s.now().Sub(s.movedAt) < moveEvery {
 		return
 	}
 	for _, ip := range s.heldAddresses() {
 		address := s.view.Addresses[ip]
-		if home, fit := s.plan.Home(address); fit && home != s.self {
+		if home, fit := s.plan.Home(address); fit && home != s.self && s.lull(ip) {
 			s.giveAddress(address, home)
+			s.movedAt = s.now()
 			return
 		}
 	}

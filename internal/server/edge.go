@@ -24,6 +24,7 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 	case known && request != nil && isFirstInvite(request):
 		s.screen(request, received)
 	case known:
+		s.noteReceived(id, flow, message)
 		s.toOwner(received)
 	case request == nil || request.IsAck():
 	case request.To().Params.Has("tag"):
@@ -54,6 +55,7 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 	}
 	invite.SIP.Caller = &caller
 	s.NoteEnd(invite.SIP.Flow)
+	s.noteInvite(invite.Call, invite.SIP.Flow, true)
 	if caller.Trunk == "" {
 		invite.SIP.Near = invite.SIP.Flow.Local.Addr()
 		s.place(invite, s.self)
@@ -107,7 +109,7 @@ func (s *Server) admit(invite peer.ToOwner) {
 		return
 	}
 	if full {
-		s.refuse(request, invite.SIP.Flow)
+		s.refuse(invite.Call, request, invite.SIP.Flow)
 		return
 	}
 	c := s.host(&hosted{id: invite.Call, machine: call.New(invite.Call), invite: invite.SIP, near: invite.SIP.Near})
@@ -117,7 +119,9 @@ func (s *Server) admit(invite peer.ToOwner) {
 }
 
 // refuse sends no Retry-After, which would ask a carrier to send nothing at all (RFC 3261 §21.5.4).
-func (s *Server) refuse(request *sipgo.Request, flow sip.Flow) {
+func (s *Server) refuse(id ident.CallID, request *sipgo.Request, flow sip.Flow) {
 	callsRefused.Inc()
-	s.reply(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
+	refusal := sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable")
+	refusal.Call = id
+	s.reply(refusal)
 }

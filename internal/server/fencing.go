@@ -26,6 +26,7 @@ type standing struct {
 	reported    map[ident.Incarnation]time.Time
 
 	beatSent time.Time // Zero unless a heartbeat is in flight.
+	askedFor time.Time // The heartbeat for which the server last asked to be replaced.
 }
 
 // Granted says that the lease holds, for the first time or again.
@@ -64,7 +65,11 @@ func (s *Server) heartbeat() {
 	}
 	s.beatSent = s.now()
 	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.beatSent)}}, Urgent: true}, func(store.Result) {
+		quick := s.now().Sub(s.beatSent) < quickWrite
 		s.beatSent = time.Time{}
+		if quick {
+			s.moveAddress()
+		}
 	})
 	if self := s.view.Servers[s.self]; s.view.Live(s.self) && !self.Steady && s.now().Sub(s.leaseSince) >= s.cfg.SteadyAfter {
 		self.Steady = true
@@ -76,6 +81,10 @@ func (s *Server) heartbeat() {
 // askIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
 func (s *Server) askIfStalled() {
 	if !s.beatSent.IsZero() && !s.leaseSince.IsZero() && min(s.now().Sub(s.beatSent), s.now().Sub(s.leaseSince)) > stallAfter {
+		if s.askedFor != s.beatSent {
+			s.askedFor = s.beatSent
+			s.cfg.Log.Warn("the store takes no writes from this server; asking to be replaced")
+		}
 		s.cfg.AskReplacement()
 	}
 }

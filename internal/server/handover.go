@@ -67,7 +67,7 @@ func (s *Server) drain() {
 		return
 	}
 	for _, ip := range s.heldAddresses() {
-		if !s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime {
+		if s.lull(ip) && (!s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime) {
 			s.giveAddress(s.view.Addresses[ip], s.plan.Holder(ip))
 			return
 		}

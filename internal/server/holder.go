@@ -74,6 +74,7 @@ func (s *Server) obey(order peer.ToHolder) {
 	}
 	switch {
 	case order.Send != nil:
+		s.noteSent(*order.Send)
 		s.cfg.SendSIP(*order.Send)
 	case order.Remove != nil:
 		s.cfg.Relay.Remove(*order.Remove, order.Call, order.Epoch)

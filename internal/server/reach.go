@@ -58,6 +58,7 @@ func (s *Server) probe() {
 	}
 	if self := s.view.Servers[s.self]; s.view.Live(s.self) && self.CutOff != s.cutOff() {
 		self.CutOff = !self.CutOff
+		s.cfg.Log.Warn("whether the server reaches its ends has changed", "cut_off", self.CutOff)
 		s.write(cluster.Update(self))
 	}
 	if len(s.witnesses) == 0 || s.now().Sub(s.witnesses[0].askedAt) < probeRest {
@@ -87,6 +88,7 @@ func (s *Server) probeAnswered(response *sipgo.Response) bool {
 	if i >= 0 {
 		s.witnesses[i].missed, s.witnesses[i].answers = 0, true
 		s.unanswered, s.answeredAt = nil, s.now()
+		s.replaceCutOff()
 	}
 	return i >= 0
 }
@@ -96,11 +98,9 @@ func (s *Server) cutOff() bool {
 	return len(s.unanswered) >= cutOffProbes && len(hosts) >= cutOffHosts
 }
 
-// replaceCutOff fences the servers that ask for it, if this one reaches its ends. When all are cut off, none is fenced.
+// replaceCutOff fences the servers that ask for it. It is called only just as an end has answered, so when
+// all servers are cut off, none is fenced.
 func (s *Server) replaceCutOff() {
-	if len(s.unanswered) >= cutOffHosts || s.now().Sub(s.answeredAt) > probeRest {
-		return
-	}
 	for _, server := range s.view.SortedServers() {
 		if server.CutOff && !server.Fenced && server.Incarnation != s.self {
 			s.write(cluster.Fence(server))

@@ -180,7 +180,7 @@ func (s *Server) refused(c *hosted, err error) {
 		s.cfg.Log.Warn("the store refused a call's write", "call", c.id, "epoch", c.epoch, "error", err)
 	case err != nil:
 		if request, ok := c.invite.Message.(*sipgo.Request); ok {
-			s.refuse(request, c.invite.Flow)
+			s.refuse(c.id, request, c.invite.Flow)
 		}
 	default: // The INVITE was a retransmission, and the call's owner repeats its last response.
 		c.queue = append(c.queue, call.Received{Message: c.invite.Message, Flow: c.invite.Flow, At: c.invite.At})

@@ -93,6 +93,7 @@ type Server struct {
 	adopting  // claim.go
 	handing   // handover.go
 	reach     // reach.go
+	ringing   // ringing.go
 
 	calls map[ident.CallID]*hosted
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
@@ -108,13 +109,14 @@ func New(cfg Config, view *cluster.View) *Server {
 		holding:  holding{held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, writing: map[string]bool{}},
 		routing:  routing{routes: map[ident.CallID]*route{}, lookups: map[ident.CallID]*lookup{}},
 		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}},
+		ringing:  ringing{invites: map[connectedCall]time.Time{}, wantedSince: map[netip.Addr]time.Time{}},
 		calls:    map[ident.CallID]*hosted{},
 		joins:    map[ident.CallID]*hosted{},
 	}
 	s.noteFences()
 	s.every(heartbeatEvery, s.heartbeat)
 	s.every(routeLifetime, s.forgetRoutes)
-	s.every(moveEvery, s.moveAddress)
+	s.every(patienceStep, s.forgetInvites)
 	s.every(drainEvery, s.drain)
 	s.every(probeEvery, s.probe)
 	s.every(probeEvery, s.askIfStalled)
@@ -135,7 +137,6 @@ func (s *Server) reconcile() {
 	if !s.granted || !s.view.Live(s.self) {
 		return
 	}
-	s.replaceCutOff()
 	s.claimAddresses()
 	s.sweepLosses()
 	s.holdAddresses()

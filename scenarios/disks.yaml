@@ -2,7 +2,7 @@ name: disks
 catches: Members come back with an old disk and an empty one, and the leader has a slow one.
 
 size: medium
-cores: 6
+cores: 8
 wall_limit_s: 120
 seed: 1
 warmup_s: 12

@@ -2,7 +2,7 @@ name: false-death
 catches: Servers that are frozen, cut off, deaf or mute come back and must keep quiet about what they lost.
 
 size: medium
-cores: 6
+cores: 8
 wall_limit_s: 120
 seed: 1
 warmup_s: 12

@@ -2,7 +2,7 @@ name: majority-loss
 catches: Most members freeze, are cut off, and lose power. Each time everything stops within the lease, and comes back with right records.
 
 size: medium
-cores: 6
+cores: 8
 wall_limit_s: 130
 seed: 1
 warmup_s: 12

@@ -2,7 +2,7 @@ name: random-faults
 catches: The load for a series of random faults; run it with --random-faults 200.
 
 size: medium
-cores: 6
+cores: 8
 wall_limit_s: 1300
 seed: 1
 warmup_s: 12

@@ -2,7 +2,7 @@ name: site-loss
 catches: Three sites 10 ms apart, with addresses that take 300 ms to move, lose the site that leads the store.
 
 size: medium
-cores: 6
+cores: 8
 wall_limit_s: 90
 seed: 1
 warmup_s: 12

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/localcluster"
+)
+
+// labSlots gives each small run four cores, or the whole of a smaller machine.
+var labSlots = make(chan struct{}, (runtime.NumCPU()+3)/4)
+
+func newLabOperator(t *testing.T) *operator {
+	t.Parallel()
+	labSlots <- struct{}{}
+	t.Cleanup(func() { <-labSlots })
+	return newOperator(t)
+}
+
+func (o *operator) save(name, text string) {
+	o.Helper()
+	if err := os.WriteFile(filepath.Join(o.folder, name), []byte(text), 0o600); err != nil {
+		o.Fatal(err)
+	}
+}
+
+// saveScenario copies a shipped scenario to s.yaml, with pairs of old and new text replaced.
+func (o *operator) saveScenario(name string, replacements ...string) {
+	o.Helper()
+	text, err := os.ReadFile("../../scenarios/" + name + ".yaml")
+	if err != nil {
+		o.Fatal(err)
+	}
+	o.save("s.yaml", strings.NewReplacer(replacements...).Replace(string(text)))
+}
+
+// judged runs a command that writes r.json, and checks that only a pass exits with 0.
+func (o *operator) judged(line string) *judge.Report {
+	o.Helper()
+	output, runErr := o.command(line + " --report r.json").CombinedOutput()
+	o.Logf("%s", output)
+	text, err := os.ReadFile(filepath.Join(o.folder, "r.json"))
+	report := &judge.Report{}
+	if err != nil || json.Unmarshal(text, report) != nil || (runErr == nil) != (report.Verdict == judge.Pass) {
+		o.Fatalf("the command ended with %v, and its report (%v) says %q", runErr, err, report.Verdict)
+	}
+	if report.Lab.Shares == 0 && slices.ContainsFunc(report.NotRun, func(why string) bool { return strings.Contains(why, "namespaces") || strings.Contains(why, "network") }) {
+		o.Skip(report.NotRun)
+	}
+	return report
+}
+
+// expect checks a verdict. A machine so busy that the lab was starved can show no timing, but still must
+// show no second owner and no second record.
+func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
+	o.Helper()
+	if !slices.ContainsFunc(report.Void, func(why string) bool { return strings.Contains(why, " late,") }) {
+		if report.Verdict != verdict {
+			o.Errorf("the verdict is %s, not %s", report.Verdict, verdict)
+		}
+		return
+	}
+	for _, figure := range []scenario.Figure{scenario.DoubleOwners, scenario.ActionsAfterLease, scenario.DuplicateRecords} {
+		if !report.Pass[figure].OK || len(report.Problems) > 0 {
+			o.Errorf("%s is %v in a starved run, with the problems %v", figure, report.Pass[figure].Measured, report.Problems)
+		}
+	}
+}
+
+func TestLabSmallScenariosPass(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"small-server-loss", "small-leader-loss", "small-fixed-addresses", "small-business"} {
+		t.Run(name, func(t *testing.T) {
+			o := newLabOperator(t)
+			o.saveScenario(name)
+			report := o.judged("lab run s.yaml")
+			o.expect(report, judge.Pass)
+			if len(report.Faults) == 0 || report.Faults[0].CallsTakenOver == 0 {
+				t.Error("no call was taken over")
+			}
+		})
+	}
+}
+
+// A lease of 3 s breaks the limit on silence for real, and a step of the clock cannot be run on one machine.
+func TestLabFailsASlowClusterAndNamesWhatItCannotRun(t *testing.T) {
+	o := newLabOperator(t)
+	o.saveScenario("small-server-loss", "addresses:", "lease_ms: 3000\naddresses:",
+		"faults:", "faults:\n  - {id: step, at_s: 4, kind: clock_step, target: busiest_server, step_s: 60, expect: survive}")
+	report := o.judged("lab run s.yaml")
+	o.expect(report, judge.Fail)
+	if report.Pass[scenario.SilenceMax].OK || len(report.NotRun) != 1 || !strings.HasPrefix(report.NotRun[0], "fault step:") {
+		t.Errorf("the silence is %v, and not run: %v", report.Pass[scenario.SilenceMax].Measured, report.NotRun)
+	}
+}
+
+func TestLabRefusesBadInput(t *testing.T) {
+	o := newOperator(t)
+	o.saveScenario("small-server-loss", "seed:", "sead:")
+	o.run("lab run s.yaml --report r.json", exitBadInput, "s.yaml:7: ")
+	o.saveScenario("small-server-loss")
+	o.run("lab run s.yaml --binary ./none", exitBadInput, "--binary")
+	o.run("lab run s.yaml --report none/r.json", exitBadInput, "none/r.json")
+	o.run("lab run s.yaml --keep .", exitBadInput, "not empty")
+	o.save("layout.yaml", "servers: []\nshares: [127.1.0.0/16]\n")
+	o.run("lab provision s.yaml --layout layout.yaml", exitBadInput, "layout.yaml:1: 0 servers are listed")
+}
+
+func TestLabSharesAgainstARunningCluster(t *testing.T) {
+	o := newLabOperator(t)
+	net := 2 + 3*rand.IntN(20)
+	background := func(line string) (wait func() string) {
+		cmd, output := o.command(line), &strings.Builder{}
+		cmd.Stdout, cmd.Stderr = output, t.Output()
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = cmd.Process.Signal(syscall.SIGTERM); _ = cmd.Wait() })
+		return func() string {
+			if err := cmd.Wait(); err != nil {
+				t.Fatalf("%s: %v", line, err)
+			}
+			return output.String()
+		}
+	}
+	background(fmt.Sprintf("cluster up --dir c --net 127.%d.0.0/16", net))
+	var state localcluster.State
+	for deadline := time.Now().Add(time.Minute); len(state.Nodes) == 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		text, _ := os.ReadFile(filepath.Join(o.folder, "c/cluster.json"))
+		_ = json.Unmarshal(text, &state)
+	}
+	layout := fmt.Sprintf("shares: [127.%d.0.0/16, 127.%d.0.0/16]\nservers:\n", net+1, net+2)
+	for _, node := range state.Nodes {
+		layout += fmt.Sprintf("  - {name: %s, addresses: [%s, %s]}\n", node.Name, node.SIP[0].Addr(), node.SIP[1].Addr())
+	}
+	o.save("layout.yaml", layout)
+	o.saveScenario("small-server-loss", "machine_loss", "process_kill")
+	o.save("directory.yaml", o.run("lab provision s.yaml --layout layout.yaml", 0, "tenant1"))
+	o.run("apply directory.yaml --dir c", 0, "")
+
+	start := time.Now().Add(3 * time.Second)
+	startFlag := " --start " + start.Format(time.RFC3339Nano)
+	observed := background("lab observe s.yaml --dir c" + startFlag)
+	var shares []func() string
+	for share := range 2 {
+		shares = append(shares, background(fmt.Sprintf("lab share s.yaml --layout layout.yaml --fault f1=s1 --share %d --log %[1]d.log", share)+startFlag))
+	}
+	time.Sleep(time.Until(start.Add(9 * time.Second)))
+	if err := syscall.Kill(state.Nodes[0].PID, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	for _, wait := range shares {
+		wait()
+	}
+	o.save("observed.json", observed())
+	const judging = "lab judge s.yaml --layout layout.yaml --observed observed.json --fault f1=s1 0.log"
+	o.expect(o.judged(judging+" 1.log"), judge.Pass)
+	if report := o.judged(judging); report.Verdict != judge.Void {
+		t.Errorf("the verdict without one share's log is %s", report.Verdict)
+	}
+}
+
+func TestDemo(t *testing.T) {
+	output, err := newLabOperator(t).command("demo").CombinedOutput()
+	starved := strings.Contains(string(output), " late,")
+	for _, want := range []string{"http://127.0.0.1:", "Freezing s", "calls went through it", "0 too many"} {
+		if !strings.Contains(string(output), want) || err != nil && !starved {
+			t.Fatalf("%v, and want %q in:\n%s", err, want, output)
+		}
+	}
+}

@@ -52,11 +52,17 @@ func (j *judge) judgeEnd(c *call, e *end, heir tenure, before trace.Time, report
 	} else if local(before, before) {
 		report.EndsLeftAlone++
 	}
+	// A server may work on for a while after its fault began. What was handed to the heir meanwhile is not inherited.
+	fenced := j.history.fenced[heir.takenFrom]
+	owns := func(ip netip.Addr) bool {
+		held := j.history.addresses[ip].during(fenced, fenced)
+		return held.allOf(heir.owner) && (held[0].from <= before || held[0].takenFrom == 0)
+	}
 	switch {
-	case !local(before, before):
+	case !owns(path.Signal.Addr()) || !owns(path.Anchor.Addr()):
 		// An end that was over, or had yet another owner, within the time for recovery may have missed its turn.
 		due := settled.Add(j.pacing(e, heir.from))
-		if len(invites) == 0 && e.talking(due) && c.up(due) && heir.to > due {
+		if len(invites) == 0 && e.talking(due) && c.up(due) && heir.to > due && !local(before, before) {
 			j.count(scenario.MissingReinvites, "%v, %v on %v and %v: none from %s after %v", c, e, path.Signal, path.Anchor, heir.node, heir.from)
 		}
 	case e.Party.Phone >= 0 && len(unprompted) > 0:

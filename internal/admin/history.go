@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -33,7 +34,7 @@ func (s *service) history(ctx context.Context, in *historyInput) (*huma.StreamRe
 		if err != nil {
 			return nil, err
 		}
-		present, in.From = append(result.Pages[0].Entries, result.Pages[1].Entries...), result.Rev+1
+		present, in.From = slices.Concat(result.Pages[0].Entries, result.Pages[1].Entries), result.Rev+1
 	}
 	return &huma.StreamResponse{Body: func(call huma.Context) {
 		_, writer := humago.Unwrap(call)

@@ -42,7 +42,7 @@ func (i Invitation) Text() string {
 func ParseInvitation(text string) (Invitation, error) {
 	encoded, prefixed := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
 	if !prefixed {
-		return Invitation{}, errors.New("that is not an invitation; `stayline init` and `stayline invite` print one, which starts with " + invitationPrefix)
+		return Invitation{}, errors.New("that is not an invitation; `stayline init` and `stayline invite` print one")
 	}
 	damaged := errors.New("the invitation is cut short or changed; copy the whole line")
 	unpacker, err := zlib.NewReader(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(encoded)))

@@ -1379,6 +1379,13 @@ paths:
           schema:
             description: The owner.
             type: string
+        - description: Answer with one page that shows one moment, so that a call which changes owner is neither missed nor repeated.
+          explode: false
+          in: query
+          name: all
+          schema:
+            description: Answer with one page that shows one moment, so that a call which changes owner is neither missed nor repeated.
+            type: boolean
         - description: Part of the id, the SIP Call-ID, the tenant or either party.
           explode: false
           in: query

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ var filters = map[string]struct{ flag, usage string }{
 }
 
 func init() {
-	listCommand(root, "calls", "List live calls", "/v1/calls", []string{"tenant", "node", "q"},
+	listCommand(root, "calls", "List live calls", "/v1/calls?all=true", []string{"tenant", "node", "q"},
 		"ID TENANT FROM TO STATE AGE OWNER EPOCH", func(c api.Call) []any {
 			state := "ringing"
 			if c.Answered {
@@ -55,7 +56,7 @@ func init() {
 		"PREFIX TENANT TRUNKS", func(r directory.Route) []any { return []any{r.Prefix, r.Tenant, r.Trunks} })
 }
 
-func listCommand[T any](parent *cobra.Command, use, short, path string, parameters []string, heading string, row func(T) []any) {
+func listCommand[T any](parent *cobra.Command, use, short, target string, parameters []string, heading string, row func(T) []any) {
 	cmd := &cobra.Command{Use: use, Short: short}
 	asJSON := cmd.Flags().Bool("json", false, "print one JSON object a line")
 	values := map[string]*string{}
@@ -63,7 +64,11 @@ func listCommand[T any](parent *cobra.Command, use, short, path string, paramete
 		values[name] = cmd.Flags().String(filters[name].flag, "", filters[name].usage)
 	}
 	clusterCommand(parent, cmd, func(cmd *cobra.Command, client *api.Client, _ []string) error {
-		query := url.Values{}
+		path, fixed, _ := strings.Cut(target, "?")
+		query, err := url.ParseQuery(fixed)
+		if err != nil {
+			return err
+		}
 		for name, value := range values {
 			query.Set(name, *value)
 		}

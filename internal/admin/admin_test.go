@@ -130,7 +130,7 @@ func TestPagesCoverAListOnce(t *testing.T) {
 	for target, want := range map[string]int{
 		"/v1/phones?": 22, "/v1/phones?tenant=acme": 21, "/v1/phones?q=21": 10, "/v1/numbers?": 22, "/v1/numbers?tenant=acme": 21,
 		"/v1/registrations?": 20, "/v1/registrations?tenant=acme": 20, "/v1/registrations?address=" + h.nodes[2].address.String(): 10,
-		"/v1/tenants?tenant=beta": 1, "/v1/calls?": 20, "/v1/calls?tenant=beta": 10, "/v1/calls?node=s3": 6, "/v1/calls?q=C1": 11,
+		"/v1/tenants?tenant=beta": 1, "/v1/calls?": 20, "/v1/calls?all=true&node=s1": 7, "/v1/calls?tenant=beta": 10, "/v1/calls?node=s3": 6, "/v1/calls?q=C1": 11,
 	} {
 		path, query, _ := strings.Cut(target, "?")
 		var items []string

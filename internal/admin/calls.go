@@ -17,6 +17,7 @@ type callsInput struct {
 	Paging
 	Tenant string `query:"tenant"`
 	Node   string `query:"node" doc:"The owner."`
+	All    bool   `query:"all" doc:"Answer with one page that shows one moment, so that a call which changes owner is neither missed nor repeated."`
 	Search search `query:"q" doc:"Part of the id, the SIP Call-ID, the tenant or either party."`
 }
 
@@ -41,17 +42,21 @@ func (s *service) listCalls(ctx context.Context, in *callsInput) (api.Page[api.C
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
+	pick := func(owned cluster.Owned) (api.Call, bool) {
+		call := callOf(view, owned)
+		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
+			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
+	}
+	if in.All {
+		return readAll(ctx, s, cluster.OwnedPrefix, pick)
+	}
 	var owners []string
 	for _, server := range view.SortedServers() {
 		if in.Node == "" || string(server.Name) == in.Node {
 			owners = append(owners, cluster.OwnedBy(server.Incarnation))
 		}
 	}
-	return scanStore(ctx, s, owners, in.Paging, func(owned cluster.Owned) (api.Call, bool) {
-		call := callOf(view, owned)
-		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) &&
-			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
-	})
+	return scanStore(ctx, s, owners, in.Paging, pick)
 }
 
 func noSuchCall(id ident.CallID) error {

@@ -64,12 +64,8 @@ func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []str
 			prefixes = prefixes[1:]
 		}
 		for i, entry := range pages[0].Entries {
-			stored, err := codec.Decode[Stored](entry.Value)
-			if err != nil {
-				return page, fmt.Errorf("%s: %w", entry.Key, err)
-			}
-			if item, wanted := pick(stored); wanted {
-				page.Items = append(page.Items, item)
+			if err := addPicked(&page, entry, pick); err != nil {
+				return page, err
 			}
 			after, scanned = entry.Key, scanned+1
 			if more := len(prefixes) > 0 || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
@@ -79,4 +75,30 @@ func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []str
 		}
 	}
 	return page, nil
+}
+
+// readAll is scanStore in one read, and so at one revision.
+func readAll[Stored, Item any](ctx context.Context, s *service, prefix string, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+	page := api.Page[Item]{Items: []Item{}}
+	pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true})
+	if err != nil {
+		return page, err
+	}
+	for _, entry := range pages[0].Entries {
+		if err := addPicked(&page, entry, pick); err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+func addPicked[Stored, Item any](page *api.Page[Item], entry store.Entry, pick func(Stored) (Item, bool)) error {
+	stored, err := codec.Decode[Stored](entry.Value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", entry.Key, err)
+	}
+	if item, wanted := pick(stored); wanted {
+		page.Items = append(page.Items, item)
+	}
+	return nil
 }

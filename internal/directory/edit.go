@@ -32,7 +32,7 @@ func (e *edit) file(file File, prune bool) {
 	}
 	for i, trunk := range file.Trunks {
 		at := place{"file.trunks", i}
-		if old, exists := e.base.Trunk(trunk.Name); exists && trunk.Username != "" {
+		if old, exists := e.base.Trunk(trunk.Name); exists {
 			trunk.Password = cmp.Or(trunk.Password, old.Password)
 		}
 		trunk.Transport = strings.ToLower(trunk.Transport)

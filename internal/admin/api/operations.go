@@ -110,9 +110,9 @@ func (c *Client) ChangeWith(ctx context.Context, change directory.Change, dryRun
 	return Fetch[Changed](ctx, c, Request{Method: http.MethodPost, Path: "/v1/changes", Query: query, Body: change})
 }
 
-// Calls returns the live calls.
+// Calls returns the live calls at one moment.
 func (c *Client) Calls(ctx context.Context) ([]Call, error) {
-	return collect(List[Call](ctx, c, "/v1/calls", nil))
+	return collect(List[Call](ctx, c, "/v1/calls", url.Values{"all": {"true"}}))
 }
 
 // Registrations returns every registration.

@@ -4,7 +4,7 @@ import { bar, button, confirmed, count, element, fillTable, find, pill, update }
 
 /**
  * @typedef {{name: string, state: string, alive: boolean, server: boolean, member: boolean, store_leader: boolean,
- *   incarnation?: number, kernel_gate: boolean, calls: number, registrations: number, addresses: string[],
+ *   incarnation?: number, steady: boolean, calls: number, registrations: number, addresses: string[],
  *   inherited?: string[], self?: {lease_ms: number, build: string}}} ClusterNode
  * @typedef {{name: string, host: string, state: string, problem?: string, address?: string, owner?: string, epoch: number}} Trunk
  * @typedef {{nodes: ClusterNode[], trunks: Trunk[], majority: boolean, warnings?: string[]}} Status
@@ -39,7 +39,9 @@ export function showCluster(status, session) {
     lease(node),
     node.server ? element("div", "load", element("div", "track", bar("fill", node.calls / most)), element("span", "", count(node.calls))) : "",
     node.server ? count(node.registrations) : "",
-    element("div", "chips", ...node.addresses.map((ip) => address(ip, node.inherited?.includes(ip)))),
+    node.state === "serving" && !node.steady && node.addresses.length === 0
+      ? element("span", "faint", "takes work once it has been steady")
+      : element("div", "chips", ...node.addresses.map((ip) => address(ip, node.inherited?.includes(ip)))),
     node.state === "serving" && !session.grant.read_only ? button("Drain", () => drain(node.name, session)) : "",
   ]), "No node is known yet.");
 

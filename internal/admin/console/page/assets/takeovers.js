@@ -26,7 +26,7 @@ export function showTakeovers(accounts) {
       element("div", "track", ...loss.phases.map((phase) => bar(`phase-${phase.kind}`, phase.ms / longest))),
       element("div", "legend faint", ...loss.phases.map((phase) => element("span", "", element("i", `phase-${phase.kind}`), `${phase.label} ${phase.ms} ms`)))),
     element("div", "silence", ...(loss.calls > 0
-      ? [element("strong", "", `${length(loss.phases)} ms`), element("span", "faint", "of silence")]
+      ? [element("strong", "", `≈ ${length(loss.phases)} ms`), element("span", "faint", "of silence")]
       : [element("span", "faint", "no call was hit")]))));
   update(find("#takeovers"), rows.length > 0 ? rows : [element("p", "faint", "No server has been lost lately.")]);
 }

@@ -58,12 +58,14 @@ type Registrar struct {
 	phones    map[string]*phone // By path. A phone is here while it has an entry or a job.
 	byCallID  map[string]*entry // The entry that was last granted under each Call-ID.
 
-	entries []*entry // The sweep has come down to cursor, by stride at each tick.
-	cursor  int
-	stride  int
-	ticking bool
-	polling bool
-	polled  time.Time // When the last successful poll for notices was sent.
+	entries    []*entry // The sweep has come down to cursor, by stride at each tick.
+	cursor     int
+	stride     int
+	ticking    bool
+	dir        directory.Directory // As the sweep last saw it. dirVersion counts its changes.
+	dirVersion int
+	polling    bool
+	polled     time.Time // When the last successful poll for notices was sent.
 
 	ready   []*phone // Phones whose first job waits for its turn at the store.
 	running int
@@ -100,6 +102,9 @@ type entry struct {
 	sure bool
 	// unchecked is the time of the last refresh that was answered from memory.
 	unchecked time.Time
+	// missing is since when the directory, as of dirVersion, has lacked the extension.
+	missing    time.Time
+	dirVersion int
 }
 
 // New returns a registrar that holds no address yet.

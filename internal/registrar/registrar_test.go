@@ -407,3 +407,18 @@ func TestARestartedPhonesOldBindingGoesOnceItsConnectionHas(t *testing.T) {
 	w.Advance(4 * time.Second)
 	w.wantFlows(after.Flow)
 }
+
+func TestADeletedExtensionLosesItsBindings(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.register(200, p, contact)
+	full := w.dir
+	empty, _ := directory.Build(directory.File{})
+	w.dir = empty
+	w.Advance(2 * time.Second)
+	w.dir = full
+	w.Advance(10 * time.Second)
+	w.wantFlows(p.Flow)
+	w.dir = empty
+	w.Advance(5 * time.Second)
+	w.wantFlows()
+}

@@ -23,6 +23,8 @@ const (
 	upkeepSpread  = 3 * time.Second
 	driftCheck    = 2 * time.Second
 	leftoverCheck = 15 * time.Second
+	// directoryLag allows for an heir whose directory does not have a new extension yet.
+	directoryLag = 3 * time.Second
 )
 
 // inherit reads an address's bindings, a page at a time. One that has gone in the meantime does no harm: an
@@ -66,6 +68,9 @@ func (r *Registrar) sweep() {
 	r.cfg.Loop.After(sweepTick, r.sweep)
 	r.pollNotices()
 	now := r.cfg.Loop.Now()
+	if dir := r.cfg.Directory(); dir != r.dir {
+		r.dir, r.dirVersion = dir, r.dirVersion+1
+	}
 	// It goes backwards, so that an entry which drop moves into a gap is never skipped.
 	if r.cursor = min(r.cursor, len(r.entries)); r.cursor == 0 {
 		r.cursor, r.stride = len(r.entries), len(r.entries)/sweepParts+1
@@ -74,12 +79,26 @@ func (r *Registrar) sweep() {
 		r.cursor--
 		switch e := r.entries[r.cursor]; {
 		case len(e.phone.jobs) > 0:
-		case now.After(e.expires):
+		case now.After(e.expires) || r.deprovisioned(e, now):
 			r.amend(e, func(stored []Binding, i int) []Binding { return slices.Delete(stored, i, i+1) })
 		case now.After(e.upkeep) && r.cfg.Flows != nil:
 			e.upkeep = now.Add(r.tend(e))
 		}
 	}
+}
+
+// deprovisioned reports whether the entry's extension has been deleted. Its phone must not ring for whoever
+// gets that extension next.
+func (r *Registrar) deprovisioned(e *entry, now time.Time) bool {
+	if e.dirVersion != r.dirVersion {
+		e.dirVersion = r.dirVersion
+		if _, exists := r.dir.Phone(e.Tenant, e.Extension); exists {
+			e.missing = time.Time{}
+		} else if e.missing.IsZero() {
+			e.missing = now
+		}
+	}
+	return !e.missing.IsZero() && now.Sub(e.missing) >= directoryLag
 }
 
 // tend looks after an entry's flow, and returns when to do so again.

@@ -1,46 +1,47 @@
 package interop
 
 import (
-	"strconv"
 	"testing"
 
 	"stayline/internal/config"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
 )
 
+// newParty starts a phone or, without a model, the carrier.
+func (s *site) newParty(m *model, server network.Host, colleague *phone) party {
+	if m != nil {
+		return s.newPhone(m, setup{server: server})
+	}
+	c := s.newCarrier(server, colleague.Extension)
+	c.sipp()
+	return c
+}
+
+// Each case holds and resumes three times: before a takeover, across it and after it.
 func TestHold(t *testing.T) {
-	for name, models := range map[string][2]*model{"baresip": {baresip, linphone}, "linphone": {linphone, baresip}} {
+	for name, models := range map[string][2]*model{
+		"by_baresip": {baresip, linphone}, "by_baresip_of_carrier": {baresip, nil},
+		"by_linphone": {linphone, baresip}, "by_linphone_of_carrier": {linphone, nil},
+	} {
 		t.Run(name, func(t *testing.T) {
-			if !isolated(t, "baresip", "linphonec") {
+			if !isolated(t, "baresip", "linphonec", "sipp") {
 				return
 			}
 			s := newSite(t, config.ModeARP)
-			holder, held := s.newPhone(models[0], setup{server: 0}), s.newPhone(models[1], setup{server: 0})
-			hold := func() {
-				holder.say("%s", holder.hold)
-				held.listen()(music, "music")
-			}
-			resume := func() {
-				holder.say("%s", holder.resume)
-				if holder.model == baresip {
-					// baresip 1.0 stops its dump for good when it holds a call, also without a server in between.
-					held.listen()(holder.tone, "the holder")
-					holder.receivesAudio()
-				} else {
-					holder.talksWith(held)
-				}
-			}
+			holder := s.newPhone(models[0], setup{server: 0})
+			held := s.newParty(models[1], 0, holder)
 			holder.call(held)
-			hold()
-			resume()
-			hold()
-			s.takeOver(lose)
-			held.listen()(music, "music")
-			resume()
-			hold()
-			resume()
-			held.hangUpOn(holder)
+			for round := range 3 {
+				holder.holds()
+				held.hearsMusic()
+				if round == 1 {
+					s.takeOver(lose)
+					held.hearsMusic()
+				}
+				holder.say("%s", holder.resume)
+				held.talksWith(holder)
+			}
+			holder.hangUpOn(held)
 			s.recorded(1)
 		})
 	}
@@ -71,15 +72,7 @@ func TestTransfer(t *testing.T) {
 // test makes three transfers, with a takeover before the first, during the second and after the third.
 func (how transfer) test(s *site) {
 	receptionist := s.newPhone(how.receptionist, setup{server: 0})
-	newParty := func(m *model, server network.Host) party {
-		if m != nil {
-			return s.newPhone(m, setup{server: server})
-		}
-		c := s.newCarrier(server, receptionist.Extension)
-		c.sipp()
-		return c
-	}
-	passed, target := newParty(how.passed, 0), newParty(how.target, 1)
+	passed, target := s.newParty(how.passed, 0, receptionist), s.newParty(how.target, 1, receptionist)
 	// One of the two is a phone, which checks the audio and hangs up.
 	listener, isPhone := target.(*phone)
 	other := passed
@@ -98,8 +91,7 @@ func (how transfer) test(s *site) {
 		calls++
 		at("before")
 		if how.attended {
-			receptionist.say("%s", receptionist.hold)
-			receptionist.expect("is now paused")
+			receptionist.holds()
 			second := receptionist.call(target)
 			calls++
 			at("during")
@@ -125,17 +117,4 @@ func (how transfer) test(s *site) {
 	if transfers != 3 {
 		s.t.Errorf("the records show %d transfers", transfers)
 	}
-}
-
-// receivesAudio waits until baresip's newest sequence number has gone up by a second's worth.
-func (p *phone) receivesAudio() {
-	p.t.Helper()
-	count := func() int {
-		p.say("/audio_debug")
-		sequence, err := strconv.Atoi(p.expect(`seq_put=(\d+)`))
-		nettest.Must(p.t, err)
-		return sequence
-	}
-	before := count()
-	eventually(p.t, p.Extension+" receives audio", func() bool { return uint16(count()-before) >= secondBytes/frameBytes })
 }

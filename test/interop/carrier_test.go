@@ -1,8 +1,11 @@
 package interop
 
 import (
+	"github.com/vishvananda/netlink"
+
 	"stayline/internal/directory"
 	"stayline/internal/lab/network"
+	"stayline/internal/nettest"
 )
 
 const (
@@ -53,4 +56,21 @@ func (c carrier) talksWith(p *phone) {
 func (c carrier) isHungUpOn() {
 	c.t.Helper()
 	c.expect("carrier got a BYE")
+}
+
+// hearsMusic only counts a second of packets, since SIPp keeps no recording.
+func (c carrier) hearsMusic() {
+	c.t.Helper()
+	arrived := func() (packets uint64) {
+		nettest.Must(c.t, c.site.net.Within(c.host, func() error {
+			link, err := netlink.LinkByName(network.Interface)
+			if err == nil {
+				packets = link.Attrs().Statistics.RxPackets
+			}
+			return err
+		}))
+		return packets
+	}
+	before := arrived()
+	eventually(c.t, "the carrier gets music", func() bool { return arrived() >= before+secondBytes/frameBytes })
 }

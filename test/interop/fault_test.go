@@ -63,3 +63,7 @@ func (s *site) takeOver(strike fault) {
 		return slices.ContainsFunc(calls, func(after api.Call) bool { return after.ID == before.ID && after.Epoch > before.Epoch })
 	})
 }
+
+func drain(s *site, host network.Host) {
+	nettest.Must(s.t, s.api.Drain(s.t.Context(), s.cluster.Nodes[host].Name, nil))
+}

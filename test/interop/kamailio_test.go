@@ -33,18 +33,21 @@ func registers(kamailio *client) (all []register) {
 }
 
 func TestKamailioNeverHoldsTwoContactsOrAStaleOne(t *testing.T) {
-	for _, mode := range []config.AddressMode{config.ModeARP, config.ModeFixed} {
-		t.Run(string(mode), func(t *testing.T) {
+	for _, c := range []struct {
+		mode      config.AddressMode
+		transport string
+	}{{config.ModeARP, "udp"}, {config.ModeFixed, "udp"}, {config.ModeARP, "tcp"}} {
+		t.Run(string(c.mode)+"_"+c.transport, func(t *testing.T) {
 			if !isolated(t, "kamailio") {
 				return
 			}
-			s := newSite(t, mode)
+			s := newSite(t, c.mode)
 			carrier := s.newClient("kamailio")
 			carrier.render("kamailio.cfg", "kamailio.cfg", map[string]any{"IP": carrier.IP, "Password": password})
 			carrier.run("kamailio", "-f", carrier.path("kamailio.cfg"), "-DD", "-E", "-Y", carrier.Dir, "-w", carrier.Dir)
 			// A refresh each second gives a stale owner every chance to send one.
 			s.apply(directory.File{Trunks: []directory.Trunk{
-				{Name: "one", Host: carrier.IP.String(), Register: true, RegisterSeconds: 2, Username: "acme", Password: password},
+				{Name: "one", Host: carrier.IP.String(), Transport: c.transport, Register: true, RegisterSeconds: 2, Username: "acme", Password: password},
 			}})
 			trunk := s.registeredAt(carrier, 0)
 			for _, strike := range []fault{freeze, partition, kill, lose} {

@@ -21,7 +21,7 @@ var tones = [clients]float64{1300, 1700, 2100, 2500}
 type model struct {
 	start                                        func(*phone)
 	dial, answer, hangUp, hold, resume, transfer string // Its commands.
-	ringing, connected, ended                    string // What it prints.
+	ringing, connected, held, ended              string // What it prints.
 	heard                                        string // The files that get what it hears.
 }
 
@@ -32,7 +32,7 @@ var baresip = &model{
 		p.run("baresip", "-f", p.Dir)
 	},
 	dial: "/dial %s", answer: "/accept", hangUp: "/hangup", hold: "/hold", resume: "/resume", transfer: "/transfer %s",
-	ringing: `Incoming call`, connected: `Call established`, ended: `terminated \(duration`,
+	ringing: `Incoming call`, held: `call: hold`, connected: `Call established`, ended: `terminated \(duration`,
 	heard: "dump-*-dec.wav",
 }
 
@@ -49,7 +49,7 @@ var linphone = &model{
 		}
 	},
 	dial: "call %s", answer: "answer", hangUp: "terminate", hold: "pause", resume: "resume", transfer: "transfer %s",
-	ringing: `Receiving new incoming call`, connected: `Call (\d+) with .* connected`, ended: `Call \d+ with .* ended`,
+	ringing: `Receiving new incoming call`, held: `is now paused`, connected: `Call (\d+) with .* connected`, ended: `Call \d+ with .* ended`,
 	heard: "heard.wav",
 }
 
@@ -69,6 +69,8 @@ type phone struct {
 	Extension, Domain, Password, Certificate string
 	Server                                   netip.AddrPort
 	tone                                     sound
+	// dumpEnded says that baresip 1.0 has held the call, after which it records no more, with or without a server.
+	dumpEnded bool
 }
 
 // newPhone provisions an extension, starts a softphone and waits until it has registered.
@@ -114,6 +116,7 @@ type party interface {
 	// rings waits for a call, and returns the way to answer it.
 	rings() (pickUp func())
 	talksWith(*phone)
+	hearsMusic()
 	isHungUpOn()
 }
 
@@ -152,6 +155,9 @@ func (p *phone) isHungUpOn() {
 
 // listen returns a wait for one second of a sound, in what the phone records from now on.
 func (p *phone) listen() func(wanted sound, what string) {
+	if p.dumpEnded {
+		return func(sound, string) { p.receivesAudio() }
+	}
 	passed := map[string]int{}
 	each := func(use func(fresh []byte)) {
 		files, _ := filepath.Glob(p.path(p.heard))
@@ -189,4 +195,29 @@ func (p *phone) hangUpOn(other party) {
 	p.say("%s", p.hangUp)
 	p.expect(p.ended)
 	other.isHungUpOn()
+}
+
+func (p *phone) holds() {
+	p.t.Helper()
+	p.say("%s", p.hold)
+	p.expect(p.held)
+	p.dumpEnded = p.model == baresip
+}
+
+func (p *phone) hearsMusic() {
+	p.t.Helper()
+	p.listen()(music, "music")
+}
+
+// receivesAudio waits until baresip's newest sequence number has gone up by a second's worth.
+func (p *phone) receivesAudio() {
+	p.t.Helper()
+	count := func() int {
+		p.say("/audio_debug")
+		sequence, err := strconv.Atoi(p.expect(`seq_put=(\d+)`))
+		nettest.Must(p.t, err)
+		return sequence
+	}
+	before := count()
+	eventually(p.t, p.Extension+" receives audio", func() bool { return uint16(count()-before) >= secondBytes/frameBytes })
 }

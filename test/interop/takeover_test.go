@@ -128,3 +128,17 @@ func TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss(t *testing.T) {
 	t.Logf("linphone registered again %v after the loss", ann.reconnectsAfterLoss(patience))
 	bob.call(ann)
 }
+
+func TestPhonesBehindNATTalkThroughADrain(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec", "nft", "ip") {
+		return
+	}
+	s := newSite(t, config.ModeARP)
+	ann, bob := s.newPhone(baresip, setup{server: 0, nat: true}), s.newPhone(linphone, setup{server: 0, nat: true, Transport: "tls"})
+	ann.call(bob)
+	s.takeOver(drain)
+	ann.talksWith(bob)
+	ann.hangUpOn(bob)
+	s.recorded(1)
+	ann.call(bob)
+}

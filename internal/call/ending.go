@@ -126,8 +126,11 @@ func (s *step) departed(l *leg, why routing.Failure, at time.Time) {
 // server or on a connection that died.
 func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 	wait := txn.T2 + txn.T1
-	if l.Out.Deaf {
+	switch {
+	case l.Out.Deaf && res.IsSuccess():
 		wait = 0
+	case l.Out.Deaf:
+		s.sendInvite(l) // If the first copy is merely late, only another's response can tell us that it rings.
 	}
 	l.Out.Missed, l.Out.Expires = !res.IsSuccess(), s.Now.Add(wait)
 	if res.IsSuccess() { // It has the tag of the INVITE's responses (RFC 3261 §9.2).

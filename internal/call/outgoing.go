@@ -57,9 +57,9 @@ type ack struct {
 	Waiting bool `cbor:"3,keyasint,omitempty"`
 	// Repeat says that it may have been lost with a server.
 	Repeat bool `cbor:"4,keyasint,omitempty"`
-	// Unseen is the CSeq of a later INVITE, whose response went to a server or an address that died.
-	Unseen uint32 `cbor:"5,keyasint,omitempty"`
-	// At is when it was sent over a connection. Nothing draws it again if that dies: the end's repeated 200
+	// Unseen holds the CSeqs of later INVITEs, whose responses went to a server or an address that died.
+	Unseen []uint32 `cbor:"8,keyasint,omitempty"`
+	// At is when it was first sent. Nothing draws it again if its connection dies: the end's repeated 200
 	// dies too. So once it may be Lost it is sent on each new connection, for as long as the end waits for it.
 	At   time.Time `cbor:"6,keyasint,omitzero"`
 	Lost bool      `cbor:"7,keyasint,omitempty"`
@@ -121,7 +121,7 @@ func (s *step) sendAck(l *leg, seq uint32) {
 	if seq == l.Ack.Seq && l.Ack.Answers {
 		r.Content = l.body("", &l.Told, l.Origin.Version)
 	}
-	if seq == l.Ack.Seq && l.Flow.Transport != sip.UDP && l.Ack.At.IsZero() {
+	if seq == l.Ack.Seq && l.Ack.At.IsZero() {
 		l.Ack.At = s.Now
 	}
 	s.send(l, &l.Dialog, r)
@@ -129,20 +129,31 @@ func (s *step) sendAck(l *leg, seq uint32) {
 
 // doubtAck notes that the leg's connection, or the way to it, has failed.
 func (s *step) doubtAck(l *leg) {
-	const justBefore = 2 * time.Second
 	since := s.Now
 	if s.Now.Equal(s.outage.to) {
 		since = s.outage.from
 	}
-	l.Ack.Lost = l.Ack.Lost || !l.Ack.At.IsZero() && since.Sub(l.Ack.At) < justBefore
+	l.Ack.Lost = l.Ack.Lost || l.Flow.Transport != sip.UDP && l.Ack.sentNear(since)
 }
 
+// sentNear reports whether the ACK was sent just before a fault began, or later.
+func (a *ack) sentNear(fault time.Time) bool { return fault.Sub(a.At) < 2*time.Second }
+
 func (s *step) ackAwaited(l *leg) bool { return l.Ack.Lost && s.Now.Sub(l.Ack.At) < txn.Timeout }
+
+// forgetReinvite gives up a re-INVITE whose response cannot come. The end may have accepted it.
+func (l *leg) forgetReinvite() {
+	const maxUnseen = 8
+	if len(l.Ack.Unseen) < maxUnseen {
+		l.Ack.Unseen = append(l.Ack.Unseen, l.Out.Seq)
+	}
+	l.Out = nil
+}
 
 // repeatAcks comes before a re-INVITE or BYE. An end that missed an ACK refuses a re-INVITE, or takes it and
 // hangs up 32 s later.
 func (s *step) repeatAcks(l *leg) {
-	for _, seq := range [...]uint32{l.Ack.Seq, l.Ack.Unseen} {
+	for _, seq := range append([]uint32{l.Ack.Seq}, l.Ack.Unseen...) {
 		if seq != 0 && l.Ack.Repeat {
 			s.sendAck(l, seq)
 		}

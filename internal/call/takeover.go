@@ -59,7 +59,7 @@ func (s *step) doubt(l *leg) {
 	switch out := l.Out; {
 	case out == nil:
 	case !out.first():
-		l.Out, l.Ack.Unseen = nil, out.Seq
+		l.forgetReinvite()
 	case l.State == clearing || s.Record.AnsweredAt == nil:
 		// It may be ringing, so it is cancelled without the wait for a provisional response.
 		out.Unsent, out.Proceeding, out.Next = false, true, time.Time{}
@@ -105,9 +105,9 @@ func (s *step) repair(l *leg, reinvite bool) {
 		switch out := l.Out; {
 		case out == nil || out.Unsent:
 		case !out.first():
-			l.Out, l.Ack.Unseen = nil, out.Seq
+			l.forgetReinvite()
 		default:
-			if out.Deaf, out.Proceeding = true, true; l.calling() {
+			if out.Deaf, out.Proceeding, out.Next = true, true, (time.Time{}); l.calling() {
 				b := s.Hunt.Branches[l.Branch]
 				b.Next, b.Flows = 0, nil // The branch starts again.
 				s.leave(l, s.Now)
@@ -183,6 +183,9 @@ func (s *step) resumed(since time.Time) {
 		}
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
+		}
+		if l.Ack.sentNear(since) {
+			s.sendAck(l, l.Ack.Seq)
 		}
 		s.restartTimers(l)
 		s.resend(l)

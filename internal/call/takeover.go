@@ -78,10 +78,12 @@ func (s *step) doubt(l *leg) {
 }
 
 // noteOutage takes the ends that were last known to be there as alive until the outage began.
-func (s *step) noteOutage(since time.Time) {
-	if since.IsZero() {
+// The old owner died within a second of lastAlive, and the middle of that second halves the error.
+func (s *step) noteOutage(lastAlive time.Time) {
+	if lastAlive.IsZero() {
 		return
 	}
+	since := txn.Earliest(lastAlive.Add(time.Second/2), s.Now)
 	s.outage = outage{since, s.Now}
 	for _, l := range s.Legs {
 		l.Alive = latest(l.Alive, since)

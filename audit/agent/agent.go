@@ -1,0 +1,227 @@
+// Package agent is a SIP phone or carrier that writes all it sends and receives to a log. It judges nothing.
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/icholy/digest"
+
+	"stayline/audit/history"
+	"stayline/audit/message"
+)
+
+// Timers of RFC 3261 §17.
+const (
+	t1      = 500 * time.Millisecond
+	t2      = 4 * time.Second
+	timeout = 64 * t1
+)
+
+// Config describes a party.
+type Config struct {
+	Name                   string // in the log
+	User, Domain, Password string
+	Carrier                bool
+	Local                  netip.Addr
+	// Servers are the cluster's addresses; the party sends nowhere else. It uses the first, and the next if Fixed and that is silent.
+	Servers []netip.AddrPort
+	Fixed   bool
+	// NAT makes the party name an address that does not exist, and admit SIP only from its server.
+	NAT bool
+	Log *history.Log
+}
+
+// Agent is one party, on UDP.
+type Agent struct {
+	Config
+	ctx  context.Context
+	conn *net.UDPConn
+
+	mu       sync.Mutex // also guards the agent's legs
+	server   netip.AddrPort
+	waiting  map[string]chan *message.Message // by transaction
+	replies  map[string]*message.Message      // the last response of each transaction
+	legs     map[string]*Leg                  // by Call-ID
+	expected map[string]*expectation
+	binding  binding
+}
+
+// New opens the party's socket, until ctx ends.
+func New(ctx context.Context, config Config) (*Agent, error) {
+	conn, err := listen(config.Local)
+	if err != nil {
+		return nil, err
+	}
+	a := &Agent{
+		Config: config, ctx: ctx, conn: conn, server: config.Servers[0],
+		waiting: map[string]chan *message.Message{}, replies: map[string]*message.Message{},
+		legs: map[string]*Leg{}, expected: map[string]*expectation{},
+		binding: binding{callID: rand.Text()},
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	go a.read()
+	return a, nil
+}
+
+func listen(address netip.Addr) (*net.UDPConn, error) {
+	return net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+}
+
+// Address is where the party listens.
+func (a *Agent) Address() netip.AddrPort { return a.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+// advertised is the address that the party gives for a socket of its own.
+func (a *Agent) advertised(conn *net.UDPConn) netip.AddrPort {
+	address := conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	if a.NAT {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, address.Addr().As4()[3]}), address.Port())
+	}
+	return address
+}
+
+func (a *Agent) contact() string { return fmt.Sprintf("<sip:%s@%s>", a.User, a.advertised(a.conn)) }
+
+func (a *Agent) via() string {
+	return fmt.Sprintf("SIP/2.0/UDP %s;rport;branch=z9hG4bK%s", a.advertised(a.conn), rand.Text())
+}
+
+func (a *Agent) isServer(address netip.AddrPort) bool {
+	return slices.ContainsFunc(a.Servers, func(s netip.AddrPort) bool { return s.Addr() == address.Addr() })
+}
+
+func (a *Agent) currentServer() netip.AddrPort {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.server
+}
+
+func (a *Agent) send(m *message.Message, to netip.AddrPort) {
+	text := m.String()
+	a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Sent: true, Remote: to.String(), Text: text}}})
+	if a.isServer(to) {
+		_, _ = a.conn.WriteToUDPAddrPort([]byte(text), to) // a failure is a lost packet
+	}
+}
+
+// reply answers a request, and remembers the answer for its retransmissions. The caller holds mu.
+func (a *Agent) reply(response *message.Message, to netip.AddrPort) {
+	a.replies[response.Transaction()] = response
+	a.send(response, to)
+}
+
+func (a *Agent) read() {
+	buffer := make([]byte, 8192)
+	for {
+		n, from, err := a.conn.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		if !a.isServer(from) || a.NAT && from != a.currentServer() {
+			continue
+		}
+		text := string(buffer[:n])
+		a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Remote: from.String(), Text: text}}})
+		if m, err := message.Parse(text); err == nil {
+			a.mu.Lock()
+			a.receive(m, from)
+			a.mu.Unlock()
+		}
+	}
+}
+
+func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
+	leg := a.legs[m.Get("Call-ID")]
+	switch {
+	case m.Status != 0:
+		if leg != nil {
+			leg.response(m, from)
+		}
+		select {
+		case a.waiting[m.Transaction()] <- m:
+		default: // nobody waits any more
+		}
+	case a.replies[m.Transaction()] != nil:
+		a.send(a.replies[m.Transaction()], from)
+	case leg != nil:
+		leg.request(m, from)
+	case m.Method == "ACK":
+	case m.Method == "CANCEL" || message.Param(m.Get("To"), "tag") != "":
+		a.send(m.Reply(481), from)
+	case m.Method == "INVITE":
+		a.ring(m, from)
+	case m.Method == "REGISTER":
+		a.acceptRegistration(m, from)
+	default:
+		a.send(m.Reply(200), from)
+	}
+}
+
+// transact sends a request until it has a final response, which has the status 0 if none came within patience.
+func (a *Agent) transact(request *message.Message, to netip.AddrPort, patience time.Duration) *message.Message {
+	responses := make(chan *message.Message, 16)
+	a.mu.Lock()
+	a.waiting[request.Transaction()] = responses
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.waiting, request.Transaction())
+	}()
+	again, deadline := time.After(0), time.After(patience)
+	for wait := t1; ; {
+		select {
+		case <-again:
+			a.send(request, to)
+			again = time.After(wait)
+			if wait *= 2; request.Method != "INVITE" {
+				wait = min(wait, t2)
+			}
+		case response := <-responses:
+			if response.Status >= 200 {
+				return response
+			}
+			if request.Method == "INVITE" {
+				again, deadline = nil, time.After(2*timeout)
+			}
+		case <-deadline:
+			return &message.Message{}
+		case <-a.ctx.Done():
+			return &message.Message{}
+		}
+	}
+}
+
+// authenticate runs the request that build makes, and again for each challenge that a password can meet.
+func (a *Agent) authenticate(build func() *message.Message, to netip.AddrPort, patience time.Duration) *message.Message {
+	request := build()
+	for tries := 0; ; tries++ {
+		response := a.transact(request, to, patience)
+		challenge, err := digest.ParseChallenge(response.Get("WWW-Authenticate") + response.Get("Proxy-Authenticate"))
+		if err != nil || tries > 0 && !challenge.Stale || tries > 3 {
+			return response
+		}
+		request = build()
+		credentials, err := digest.Digest(challenge, digest.Options{Method: request.Method, URI: request.URI, Username: a.User, Password: a.Password})
+		if err != nil {
+			return response
+		}
+		request.Set(map[int]string{401: "Authorization", 407: "Proxy-Authorization"}[response.Status], credentials.String())
+	}
+}
+
+// Sleep waits, and reports whether ctx outlasted the wait.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"stayline/audit/history"
+)
+
+// A payload is 20 ms of PCMU that starts with a mark:
+//
+//	"MARK" | speaker (4 bytes) | packets sent before (4) | time of sending (8)
+const (
+	mark        = "MARK"
+	payloadSize = 160
+	frame       = 20 * time.Millisecond
+	// runPause is the longest pause within one history.Audio.
+	runPause history.Time = 0.06
+)
+
+// openAudio gives the leg a new socket for audio. The caller holds mu.
+func (l *Leg) openAudio() error {
+	conn, err := listen(l.agent.Local)
+	if err != nil {
+		return err
+	}
+	l.sockets = append(l.sockets, conn)
+	l.sdpVersion++
+	l.running.Go(func() { l.hear(conn) })
+	return nil
+}
+
+// speak sends marked audio until the leg ends.
+func (l *Leg) speak() {
+	packet := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: uint16(rand.Uint32())}}
+	ticker := time.NewTicker(frame)
+	defer ticker.Stop()
+	for count := uint32(0); ; {
+		select {
+		case <-l.ended:
+			return
+		case <-ticker.C:
+		}
+		packet.Timestamp += payloadSize
+		l.agent.mu.Lock()
+		conn, to, holding := l.sockets[l.speaking], l.anchor, l.holding
+		l.agent.mu.Unlock()
+		if holding || !l.agent.isServer(to) {
+			continue
+		}
+		packet.Payload = make([]byte, payloadSize)
+		copy(packet.Payload, mark)
+		binary.BigEndian.PutUint32(packet.Payload[4:], uint32(l.ID))
+		binary.BigEndian.PutUint32(packet.Payload[8:], count)
+		binary.BigEndian.PutUint64(packet.Payload[12:], math.Float64bits(float64(history.Now())))
+		data, _ := packet.Marshal()              // it has no extension that could be wrong
+		_, _ = conn.WriteToUDPAddrPort(data, to) // a failure is a lost packet
+		packet.SequenceNumber++
+		count++
+	}
+}
+
+// hear logs what arrives on a socket, as runs, until it is closed.
+func (l *Leg) hear(conn *net.UDPConn) {
+	var run history.Audio
+	flush := func() {
+		if run.Packets > 0 {
+			l.agent.Log.Add(history.History{Audio: []history.Audio{run}})
+		}
+	}
+	defer flush()
+	buffer := make([]byte, 1500)
+	for {
+		n, from, err := conn.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		var packet rtp.Packet
+		if !l.agent.isServer(from) || packet.Unmarshal(buffer[:n]) != nil || packet.PayloadType != 0 {
+			continue
+		}
+		now := history.Now()
+		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1}
+		if p := packet.Payload; len(p) == payloadSize && string(p[:4]) == mark {
+			next.Speaker = history.LegID(binary.BigEndian.Uint32(p[4:]))
+			next.Count = binary.BigEndian.Uint32(p[8:])
+			next.Delay = now - history.Time(math.Float64frombits(binary.BigEndian.Uint64(p[12:])))
+		}
+		if continues(run, next) {
+			run.To, run.Packets, run.Delay = now, run.Packets+1, max(run.Delay, next.Delay)
+			continue
+		}
+		flush()
+		run = next
+	}
+}
+
+func continues(run, next history.Audio) bool {
+	return next.From-run.To < runPause && next.Speaker == run.Speaker && next.Source == run.Source && next.SSRC == run.SSRC &&
+		next.Seq == run.Seq+uint16(run.Packets) && (next.Speaker == 0 || next.Count == run.Count+run.Packets)
+}

@@ -1,0 +1,170 @@
+package agent
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"stayline/audit/history"
+	"stayline/audit/message"
+)
+
+var lastLeg atomic.Uint32
+
+// Leg is one dialog with its audio. Its agent's mutex guards it.
+type Leg struct {
+	ID    history.LegID
+	agent *Agent
+	seen  history.Leg
+
+	local, remote string // From and To of our requests
+	target        string
+	peer          netip.AddrPort // where the first INVITE went or came from
+	cseq, theirs  int
+	invite        *message.Message            // the first INVITE, in its last version
+	invites       map[string]*message.Message // all of ours, by transaction
+	offering      bool                        // a re-INVITE of ours is pending
+	unacked       int                         // the CSeq of a 200 of ours that has no ACK yet
+
+	sockets    []*net.UDPConn // the last is the one that we offer
+	speaking   int            // the socket that we send from
+	anchor     netip.AddrPort
+	sdpVersion int
+	holding    bool
+
+	transferred chan int // the final status in a NOTIFY
+	ended       chan struct{}
+	running     sync.WaitGroup
+}
+
+// newLeg is called with mu held.
+func (a *Agent) newLeg(call int, callID string, peer netip.AddrPort) (*Leg, error) {
+	id := history.LegID(lastLeg.Add(1))
+	l := &Leg{
+		ID: id, agent: a, peer: peer,
+		seen:    history.Leg{Span: history.Span{From: history.Now()}, ID: id, Call: call, Party: a.Name, Carrier: a.Carrier, CallID: callID},
+		invites: map[string]*message.Message{}, transferred: make(chan int, 1), ended: make(chan struct{}),
+	}
+	if err := l.openAudio(); err != nil {
+		return nil, err
+	}
+	a.legs[callID] = l
+	return l, nil
+}
+
+// Seen is the leg's story so far.
+func (l *Leg) Seen() history.Leg {
+	l.agent.mu.Lock()
+	defer l.agent.mu.Unlock()
+	return l.seen
+}
+
+// Ended is closed when the leg is over.
+func (l *Leg) Ended() <-chan struct{} { return l.ended }
+
+// end reports whether the leg was still going. The caller holds mu.
+func (l *Leg) end(why history.Ending) bool {
+	if l.seen.Ending != "" {
+		return false
+	}
+	l.seen.To, l.seen.Ending = history.Now(), why
+	l.agent.Log.Add(history.History{Legs: []history.Leg{l.seen}})
+	close(l.ended)
+	for _, socket := range l.sockets {
+		socket.Close()
+	}
+	return true
+}
+
+// Close abandons every leg that is left, and returns once their audio is in the log.
+func (a *Agent) Close() {
+	a.mu.Lock()
+	var legs []*Leg
+	for _, l := range a.legs {
+		l.end(history.Abandoned)
+		legs = append(legs, l)
+	}
+	a.mu.Unlock()
+	for _, l := range legs {
+		l.running.Wait()
+	}
+}
+
+// Idle reports whether all of the party's legs have ended.
+func (a *Agent) Idle() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, l := range a.legs {
+		if l.seen.Ending == "" {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Leg) sdp() string {
+	address, direction := l.agent.advertised(l.sockets[len(l.sockets)-1]), "sendrecv"
+	if l.holding {
+		direction = "sendonly"
+	}
+	return fmt.Sprintf("v=0\r\no=- %d %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[3]s\r\nt=0 0\r\nm=audio %d RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\na=%s\r\n",
+		l.ID, l.sdpVersion, address.Addr(), address.Port(), direction)
+}
+
+// adopt takes the target and the anchor from an INVITE or its 200.
+func (l *Leg) adopt(m *message.Message) {
+	l.target = message.URI(m.Get("Contact"))
+	if anchor := message.Audio(m.Body); anchor.IsValid() {
+		l.anchor = anchor
+	}
+}
+
+// nextHop is the outbound proxy of a phone behind NAT, and else the remote target.
+func (l *Leg) nextHop() netip.AddrPort {
+	if host := message.Host(l.target); host.IsValid() && !l.agent.NAT {
+		return host
+	}
+	return l.peer
+}
+
+func (l *Leg) build(method string, cseq int) *message.Message {
+	return (&message.Message{Method: method, URI: l.target}).
+		Set("Via", l.agent.via()).Set("Max-Forwards", "70").Set("From", l.local).Set("To", l.remote).
+		Set("Call-ID", l.seen.CallID).Set("CSeq", fmt.Sprint(cseq, " ", method)).Set("Contact", l.agent.contact())
+}
+
+// ask runs a new request of the dialog; fill may add to it, under mu.
+func (l *Leg) ask(method string, fill func(*message.Message)) int {
+	a := l.agent
+	a.mu.Lock()
+	to := l.nextHop()
+	a.mu.Unlock()
+	return a.authenticate(func() *message.Message {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		l.cseq++
+		request := l.build(method, l.cseq)
+		if method == "INVITE" {
+			l.invites[request.Transaction()] = request.WithSDP(l.sdp())
+		}
+		if fill != nil {
+			fill(request)
+		}
+		return request
+	}, to, timeout).Status
+}
+
+// sibling is an ACK or CANCEL in an INVITE's own transaction (RFC 3261 §9.1, §17.1.1.3).
+func sibling(invite *message.Message, method string) *message.Message {
+	cseq, _ := invite.CSeq()
+	m := invite.Reply(0).Set("CSeq", fmt.Sprint(cseq, " ", method)).Set("Max-Forwards", "70")
+	m.Method, m.URI = method, invite.URI
+	return m
+}
+
+func tagged(user, host string) string {
+	return fmt.Sprintf("<sip:%s@%s>;tag=%s", user, host, rand.Text())
+}

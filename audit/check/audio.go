@@ -1,0 +1,166 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"stayline/audit/history"
+)
+
+const (
+	// staleAfter is the age at which a packet is a leftover of a pause: the longest lease is four times the default.
+	staleAfter history.Time = 1
+	// calmSilence is too long for a call that meets no fault; it shows a loss in a talk too short for crashSilence.
+	calmSilence history.Time = 2
+	// handOver is how long a drained address may pass on audio that was on its way.
+	handOver history.Time = 0.3
+	// longestLease is how far slow renewals may stretch a lease.
+	longestLease = 4
+)
+
+// gaps returns the spans of a talk in which the listener did not hear the speaker.
+func (c *checker) gaps(talk history.Span, listener, speaker history.LegID) []history.Span {
+	var gaps []history.Span
+	since := talk.From
+	for _, run := range c.heard[listener] {
+		if run.Speaker == speaker && run.Overlap(talk) >= 0 {
+			gaps = append(gaps, history.Span{From: since, To: max(since, run.From)})
+			since = max(since, run.To)
+		}
+	}
+	return append(gaps, history.Span{From: since, To: max(since, talk.To)})
+}
+
+// silence checks P1 and P2 in each direction of each talk.
+func (c *checker) silence() {
+	worst := map[string]history.Time{}
+	for _, call := range c.Calls {
+		for _, talk := range call.Talks {
+			for i, listener := range talk.Legs {
+				for _, gap := range c.gaps(talk.Span, listener, talk.Legs[1-i]) {
+					if gap.To-gap.From > 0.04 {
+						kind, length := c.judgeGap(gap, listener)
+						worst[kind] = max(worst[kind], length)
+					}
+				}
+			}
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(worst)) {
+		c.note("  worst silence, %s: %.0f ms", kind, float64(worst[kind]*1000))
+	}
+}
+
+func (c *checker) judgeGap(gap history.Span, listener history.LegID) (kind string, length history.Time) {
+	faults := c.faultsIn(gap)
+	rule, limit, kind := "P1: audio flows without a fault", calmSilence, "no fault"
+	for _, f := range faults {
+		rule, limit, kind = "P1: audio is back within 5 s", crashSilence, f.Kind
+		if f.Outage {
+			gap.From = max(gap.From, min(f.To, gap.To))
+		}
+	}
+	if len(faults) == 1 && kind == history.Drain && gap.From < faults[0].To+handOver {
+		rule, limit = "P2: a drain leaves a gap under 200 ms", drainSilence
+	}
+	if length = gap.To - gap.From - c.stalled(gap); length >= limit {
+		c.broken(rule, gap.From, "%s heard nothing for %.3f s", c.describe(listener), float64(length))
+	}
+	return kind, length
+}
+
+// streams checks what each leg did hear.
+func (c *checker) streams() {
+	partners := map[[2]history.LegID]bool{}
+	for _, call := range c.Calls {
+		for _, talk := range call.Talks {
+			partners[talk.Legs], partners[[2]history.LegID{talk.Legs[1], talk.Legs[0]}] = true, true
+		}
+	}
+	for id, runs := range c.heard {
+		for i, run := range runs {
+			if run.Speaker == 0 {
+				continue
+			}
+			if !partners[[2]history.LegID{id, run.Speaker}] && !c.related(id, run.Speaker) {
+				c.broken("isolation: a leg hears only its own call", run.From, "%s heard %s", c.describe(id), c.describe(run.Speaker))
+			}
+			age := history.Span{From: run.From - run.Delay, To: run.To}
+			if run.Delay-c.stalled(age) > staleAfter {
+				c.broken("P8: no stale audio", run.From, "%s got audio %.3f s old from %s", c.describe(id), float64(run.Delay), run.Source)
+			}
+			c.order(run, runs[:i])
+		}
+	}
+}
+
+// related reports whether two legs are in one call, or in a call and its consultation, which share a party.
+func (c *checker) related(a, b history.LegID) bool {
+	joins := func(call, consultation int) bool {
+		return slices.ContainsFunc(c.legsOf[call], func(leg history.Leg) bool {
+			return !leg.Caller && leg.Party == c.callers[consultation].Party && leg.Overlap(c.callers[consultation].Span) > 0
+		}) && slices.ContainsFunc(c.Calls, func(x history.Call) bool { return x.ID == call && x.Script == "attended" })
+	}
+	x, y := c.legs[a].Call, c.legs[b].Call
+	return x == y || joins(x, y) || joins(y, x)
+}
+
+// order holds a run against the leg's earlier ones. The network may swap packets, but nothing may double or renumber them.
+func (c *checker) order(run history.Audio, earlier []history.Audio) {
+	for _, old := range earlier {
+		if old.Speaker == run.Speaker && run.Count < old.Count+old.Packets && old.Count < run.Count+run.Packets {
+			c.broken("P3: no packet is relayed twice", run.From, "%s got packet %d from %s and from %s", c.describe(run.Leg), max(run.Count, old.Count), old.Source, run.Source)
+			return
+		}
+	}
+	if len(earlier) == 0 {
+		return
+	}
+	last := earlier[len(earlier)-1]
+	step := int16(run.Seq - (last.Seq + uint16(last.Packets-1)))
+	swapped := last.Speaker == run.Speaker && run.Count < last.Count
+	if last.SSRC == run.SSRC && step <= 0 && !swapped {
+		c.broken("P7: RTP sequence numbers rise", run.From, "%s saw a step of %d", c.describe(run.Leg), step)
+	}
+}
+
+// senders checks from the wire that one node at a time sends from an address, and none after its lease.
+func (c *checker) senders() {
+	byAddress := map[string][]history.Burst{}
+	for _, burst := range slices.SortedStableFunc(slices.Values(c.Bursts), func(a, b history.Burst) int { return cmp.Compare(a.From, b.From) }) {
+		byAddress[burst.Address] = append(byAddress[burst.Address], burst)
+		for _, f := range c.Faults {
+			forbidden := history.Span{From: f.From + longestLease*c.Setup.Lease, To: f.To}
+			if f.Kind == history.Cut && slices.Contains(f.Nodes, burst.Node) && burst.Overlap(forbidden) >= 0 {
+				c.broken("P4: a server that is cut off stops within its lease", burst.To, "%s sent from %s", burst.Node, burst.Address)
+			}
+		}
+	}
+	for _, bursts := range byAddress {
+		lost := map[string]history.Time{} // when another node began to send in place of each
+		for i := 1; i < len(bursts); i++ {
+			before, burst := bursts[i-1], bursts[i]
+			if before.Node == burst.Node {
+				continue
+			}
+			if at, ok := lost[burst.Node]; ok && c.tooSoonBack(burst, at) {
+				c.broken("P3, P8: one node at a time sends from an address", burst.From, "%s sent from %s %.3f s after another had taken over", burst.Node, burst.Address, float64(burst.From-at))
+			}
+			lost[before.Node] = burst.From
+		}
+	}
+}
+
+// tooSoonBack reports whether a node sends from an address before it can have got it back: it must hold a lease for 10 s first,
+// unless the heir is lost as well, which shows as a pause.
+func (c *checker) tooSoonBack(burst history.Burst, lost history.Time) bool {
+	const steady = 10
+	followed := slices.ContainsFunc(c.Bursts, func(other history.Burst) bool {
+		return other.Address == burst.Address && other.Node != burst.Node && other.To > burst.From-c.Setup.Lease/8 && other.From <= burst.From
+	})
+	planned := slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+		return f.Kind != history.Freeze && f.Kind != history.Cut && f.From > lost && f.From < burst.From
+	})
+	return burst.From-lost < steady && followed && !planned
+}

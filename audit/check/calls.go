@@ -1,0 +1,126 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"stayline/audit/history"
+)
+
+// outcomes holds what came of each dialling against what had to.
+func (c *checker) outcomes() {
+	statuses := map[int]int{}
+	for _, leg := range c.legsOf[0] {
+		c.broken("isolation: only the dialled party rings", leg.From, "%s", c.describe(leg.ID))
+	}
+	for _, call := range c.Calls {
+		caller := c.callers[call.ID]
+		statuses[caller.Status]++
+		rung := map[string]int{}
+		for _, leg := range c.legsOf[call.ID] {
+			if rung[leg.Party]++; rung[leg.Party] == 2 {
+				c.broken("P6: one INVITE makes one call", leg.From, "%s is its second", c.describe(leg.ID))
+			}
+		}
+		switch {
+		case call.Expect == history.Refusal && (caller.Answered != 0 || len(c.legsOf[call.ID]) > 1):
+			c.broken("routing: a forbidden call is refused", caller.From, "%s went through", c.describe(caller.ID))
+		case caller.Status == 0 && !c.mayGoUnanswered(caller):
+			c.broken("calls: an INVITE gets a final response", caller.From, "%s got none", c.describe(caller.ID))
+		case call.Expect == history.Answer && caller.Status != 200,
+			call.Expect == history.MayShed && !slices.Contains([]int{0, 200, 503}, caller.Status) && !c.outageIn(caller.Span):
+			c.broken("P5: a registered phone rings, or the call gets 503", caller.From, "%s to %s got %d", c.describe(caller.ID), call.Callee, caller.Status)
+		}
+		if call.Trouble != "" && !c.excused(call) {
+			c.broken("calls: holds and transfers survive", call.Over, "%s: %s", c.describe(caller.ID), call.Trouble)
+		}
+	}
+	var counts []string
+	for _, status := range slices.Sorted(maps.Keys(statuses)) {
+		counts = append(counts, fmt.Sprintf("%d: %d", status, statuses[status]))
+	}
+	c.note("  calls by final status: %v", counts)
+}
+
+// mayGoUnanswered reports whether the INVITE can have gone to an address that nobody held for as long as it was repeated.
+func (c *checker) mayGoUnanswered(caller history.Leg) bool {
+	return c.outageIn(caller.Span) || c.Setup.Fixed && len(c.faultsIn(caller.Span)) > 0
+}
+
+// excused reports whether a failed step falls under the documented limit of fixed addresses.
+func (c *checker) excused(call history.Call) bool {
+	return c.Setup.Fixed && len(c.faultsIn(history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over})) > 0
+}
+
+// endings checks that the cluster hangs up no call that goes on, and clears every end of one that does not.
+func (c *checker) endings() {
+	for _, leg := range c.Legs {
+		if leg.Ending == history.Abandoned || leg.Ending == history.TimedOut && leg.Answered != 0 {
+			c.broken("calls: every end is cleared", leg.From, "%s was %s at %v", c.describe(leg.ID), leg.Ending, leg.To)
+		}
+	}
+	for _, call := range c.Calls {
+		if len(call.Talks) == 0 {
+			continue
+		}
+		last := call.Talks[len(call.Talks)-1]
+		for _, id := range last.Legs {
+			// After its last talk, a leg may have been transferred away or given up.
+			if leg := c.legs[id]; leg.Ending == history.GotBye && leg.To < last.To {
+				c.broken("P1, P8: no saved call is hung up", leg.To, "%s got BYE %.3f s early", c.describe(id), float64(last.To-leg.To))
+			}
+		}
+	}
+}
+
+// limits checks that no tenant ever had more answered legs to carriers than it may.
+func (c *checker) limits() {
+	spans := map[string][]history.Span{}
+	for _, call := range c.Calls {
+		for _, leg := range c.legsOf[call.ID] {
+			if caller := c.callers[call.ID]; leg.Carrier && !leg.Caller && caller.Answered != 0 {
+				spans[call.Tenant] = append(spans[call.Tenant], history.Span{From: caller.Answered, To: min(call.Over, leg.To)})
+			}
+		}
+	}
+	for tenant, all := range spans {
+		for _, span := range all {
+			count := 0
+			for _, other := range all {
+				if other.From <= span.From && span.From < other.To {
+					count++
+				}
+			}
+			if count > c.Setup.Limits[tenant] {
+				c.broken("limits: max_calls holds in the whole cluster", span.From, "%s had %d calls", tenant, count)
+			}
+		}
+	}
+}
+
+// registrations checks the answers to REGISTER, and that no fault bunches them.
+func (c *checker) registrations() {
+	perSecond := map[int64]int{}
+	first := c.Finished
+	for _, f := range c.Faults {
+		first = min(first, f.From)
+	}
+	for _, r := range c.Registrations {
+		switch {
+		case r.Status == 0 && (c.Setup.Fixed || c.outageIn(r.Span)):
+		case r.Wrong && r.Status != 403:
+			c.broken("provisioning: a replaced password is refused", r.From, "%s got %d", r.Party, r.Status)
+		case !r.Wrong && r.Status != 200:
+			c.broken("P5, P9: a provisioned phone can register", r.From, "%s got %d after %.3f s", r.Party, r.Status, float64(r.To-r.From))
+		}
+		if r.From > first && r.Status == 200 {
+			perSecond[int64(r.From)]++
+		}
+	}
+	for second, count := range perSecond {
+		if count > max(20, c.Setup.Phones/3) {
+			c.broken("P9: phones do not all register at once", history.Time(second), "%d of %d did in one second", count, c.Setup.Phones)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package check
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"stayline/audit/history"
+)
+
+// billingError is how far a record may be off: a BYE that is lost twice comes 1.5 s late.
+const billingError history.Time = 2
+
+type record struct {
+	ID, Tenant, Cause string
+	CallID            string     `json:"sip_call_id"`
+	Answered          *time.Time `json:"answered_at"`
+	Ended             time.Time  `json:"ended_at"`
+	Billable          int        `json:"billable_ms"`
+	Legs              []struct {
+		CallID   string `json:"sip_call_id"`
+		Billable int    `json:"billable_ms"`
+	}
+}
+
+// records checks P6 on the last listing, and that it agrees with every earlier one.
+func (c *checker) records() {
+	listings := replies[record](c, "records")
+	if len(listings) == 0 || !listings[len(listings)-1].Final {
+		c.broken("run: complete", c.Finished, "the records could not be read at the end")
+		return
+	}
+	final := listings[len(listings)-1].items
+	byID, byCaller, byLeg := map[string]record{}, map[string][]record{}, map[string][]int{}
+	for _, r := range final {
+		byID[r.ID], byCaller[r.CallID] = r, append(byCaller[r.CallID], r)
+		for _, leg := range r.Legs {
+			byLeg[leg.CallID] = append(byLeg[leg.CallID], leg.Billable)
+		}
+	}
+	for _, listing := range listings {
+		for _, r := range listing.items {
+			if !reflect.DeepEqual(r, byID[r.ID]) {
+				c.broken("P10: a record once shown stays as it is", listing.To, "%+v became %+v", r, byID[r.ID])
+			}
+		}
+		if listing.Final && len(listing.items) != len(final) {
+			c.broken("P10: every node shows every record", listing.To, "%s shows %d, not %d", listing.Via, len(listing.items), len(final))
+		}
+	}
+	for _, call := range c.Calls {
+		caller := c.callers[call.ID]
+		c.recordOf(call, caller, byCaller[caller.CallID])
+		delete(byCaller, caller.CallID)
+		for _, leg := range c.legsOf[call.ID] {
+			if leg.Carrier && caller.Answered != 0 && leg.Answered != 0 {
+				c.carrierLeg(call, leg, byLeg[leg.CallID])
+			}
+		}
+	}
+	for callID, records := range byCaller {
+		c.broken("P6: one record for each call", history.At(records[0].Ended), "nobody made the call %s of record %s", callID, records[0].ID)
+	}
+}
+
+func (c *checker) recordOf(call history.Call, caller history.Leg, records []record) {
+	admitted := caller.Admitted || len(c.legsOf[call.ID]) > 1 || !slices.Contains([]int{0, 503}, caller.Status)
+	if len(records) > 1 || len(records) == 0 && admitted {
+		c.broken("P6: one record for each call", caller.From, "%s, with status %d, has %d", c.describe(caller.ID), caller.Status, len(records))
+	}
+	if len(records) != 1 {
+		return
+	}
+	r := records[0]
+	if r.Tenant != call.Tenant {
+		c.broken("isolation: a record names the call's tenant", caller.From, "%s is billed to %s", c.describe(caller.ID), r.Tenant)
+	}
+	switch {
+	case caller.Answered == 0 && caller.Status != 0 && r.Billable > 0:
+		c.broken("P6: a record has the call's length", caller.From, "%s got %d and is billed %d ms", c.describe(caller.ID), caller.Status, r.Billable)
+	case caller.Answered != 0:
+		end := history.Span{From: call.Over, To: call.Over}
+		if call.Trouble != "" { // it ended somewhere in the step that failed
+			end.From = call.Talks[len(call.Talks)-1].To
+		}
+		if r.Answered == nil || !c.lasted(r.Billable, c.answering(call, caller), end) {
+			c.broken("P6: a record has the call's length", call.Over, "%s lasted %.3f s; record %s (%s) has %d ms",
+				c.describe(caller.ID), float64(call.Over-caller.Answered), r.ID, r.Cause, r.Billable)
+		}
+	}
+}
+
+// answering lasts from the callee's 200 to its arrival at the caller.
+func (c *checker) answering(call history.Call, caller history.Leg) history.Span {
+	span := history.Span{From: caller.Answered, To: caller.Answered}
+	for _, leg := range c.legsOf[call.ID] {
+		if leg.Answered != 0 {
+			span.From = min(span.From, leg.Answered)
+		}
+	}
+	return span
+}
+
+// carrierLeg checks that a carrier's dialog is in one record, for as long as the call or as the carrier saw it.
+func (c *checker) carrierLeg(call history.Call, leg history.Leg, billed []int) {
+	end := history.Span{From: min(call.Over, leg.To), To: leg.To}
+	if len(billed) != 1 || !c.lasted(billed[0], c.answering(call, c.callers[call.ID]), end) {
+		c.broken("P6: a carrier's leg is billed once, for its length", leg.To, "%s lasted %.3f s and is billed %v ms", c.describe(leg.ID), float64(leg.To-leg.Answered), billed)
+	}
+}
+
+// lasted reports whether a length fits a start and an end that each lie within a span. A hang-up that nobody could receive counts from the fault's start.
+func (c *checker) lasted(ms int, start, end history.Span) bool {
+	for _, f := range c.faultsIn(end) {
+		if f.Outage || c.Setup.Fixed || f.Kind == "no-phones" {
+			end.From = min(end.From, f.From)
+		}
+	}
+	length, slack := history.Time(ms)/1000, billingError+c.stalled(history.Span{From: end.From, To: end.To + billingError})
+	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// owners checks the listings of live calls.
+func (c *checker) owners() {
+	type live struct {
+		ID, Owner string
+		Epoch     int
+	}
+	last := map[string]live{}
+	for _, listing := range replies[live](c, "calls") {
+		listed := map[string]bool{}
+		for _, call := range listing.items {
+			old := last[call.ID]
+			if listed[call.ID] || call.Epoch < old.Epoch || call.Epoch == old.Epoch && call.Owner != old.Owner && old.Owner != "" && call.Owner != "" {
+				c.broken("P3: a call has one owner in each epoch", listing.To, "%+v, then %+v", old, call)
+			}
+			listed[call.ID], last[call.ID] = true, call
+			if listing.Final {
+				c.broken("calls: none outlives its ends", listing.To, "%+v is still listed", call)
+			}
+		}
+	}
+}
+
+// provisioning checks that the quiet cluster answers, and has kept each phone whose import it confirmed.
+func (c *checker) provisioning() {
+	for _, command := range c.Commands {
+		if command.Final && command.Error != "" {
+			c.broken("commands: a whole cluster answers", command.From, "%v through %s: %s", command.Args, command.Via, command.Error)
+		}
+	}
+	type phone struct{ Tenant, Extension string }
+	for _, listing := range replies[phone](c, "list") {
+		for _, imported := range replies[any](c, "import") {
+			row := strings.Split(strings.Split(imported.Input, "\n")[1], ",")
+			if !slices.Contains(listing.items, phone{row[0], row[2]}) {
+				c.broken("P10: a confirmed import is kept", imported.To, "%s lacks %s@%s", listing.Via, row[2], row[0])
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+// Package history is the record of a run: all that the recorder writes, and all that the checker may know.
+package history
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// Time is Unix time in seconds, so that a shell script can write it. Durations have the same type.
+type Time float64
+
+// At converts a time.
+func At(t time.Time) Time { return Time(t.UnixMicro()) / 1e6 }
+
+// Now is the present.
+func Now() Time { return At(time.Now()) }
+
+// String shows a time of day in UTC, as the nodes' logs do.
+func (t Time) String() string { return time.UnixMicro(int64(t * 1e6)).UTC().Format("15:04:05.000") }
+
+// Span is a stretch of time.
+type Span struct {
+	From Time `json:"from"`
+	To   Time `json:"to"`
+}
+
+// Overlap is how long both spans last together; it is negative if they are apart.
+func (s Span) Overlap(other Span) Time { return min(s.To, other.To) - max(s.From, other.From) }
+
+// LegID numbers the dialogs from 1. A leg's audio is marked with it.
+type LegID uint32
+
+// History is a whole run. Each line of a log is a History too, usually with one entry.
+type History struct {
+	Setup         *Setup         `json:"setup,omitempty"`
+	Faults        []Fault        `json:"faults,omitempty"`
+	Stalls        []Span         `json:"stalls,omitempty"` // the recorder itself did not run
+	Packets       []Packet       `json:"packets,omitempty"`
+	Audio         []Audio        `json:"audio,omitempty"`
+	Bursts        []Burst        `json:"bursts,omitempty"`
+	Legs          []Leg          `json:"legs,omitempty"`
+	Calls         []Call         `json:"calls,omitempty"`
+	Registrations []Registration `json:"registrations,omitempty"`
+	Commands      []Command      `json:"commands,omitempty"`
+	Finished      Time           `json:"finished,omitempty"`
+}
+
+// Setup is what the checker must know about the cluster and its provisioning.
+type Setup struct {
+	Seed   uint64         `json:"seed"`
+	Fixed  bool           `json:"fixed"` // addresses do not move
+	Lease  Time           `json:"lease"`
+	Phones int            `json:"phones"`
+	Limits map[string]int `json:"limits"` // max_calls by tenant
+}
+
+// Kinds of fault that have promises of their own. Any other kind is judged as a crash.
+const (
+	Drain  = "drain"
+	Freeze = "freeze"
+	Cut    = "cut" // from the other nodes, but not from the phones
+)
+
+// Fault lasts from its cause until the node is started, woken or connected again; a drain until its command returns.
+type Fault struct {
+	Span
+	Kind   string   `json:"kind"`
+	Nodes  []string `json:"nodes"`
+	Outage bool     `json:"outage,omitempty"` // no majority; it lasts until the cluster reports one again
+	Error  string   `json:"error,omitempty"`  // the drain failed, or the cluster did not recover
+}
+
+// Packet is a SIP message that a party sent or received.
+type Packet struct {
+	At     Time   `json:"at"`
+	Party  string `json:"party"`
+	Sent   bool   `json:"sent,omitempty"`
+	Remote string `json:"remote"`
+	Text   string `json:"text"`
+}
+
+// Audio is a run of packets that a leg received in order and without a pause.
+type Audio struct {
+	Span
+	Leg     LegID  `json:"leg"`
+	Speaker LegID  `json:"speaker"` // 0 for audio without a mark, such as music
+	Source  string `json:"source"`
+	SSRC    uint32 `json:"ssrc"`
+	Seq     uint16 `json:"seq"`   // of the first packet
+	Count   uint32 `json:"count"` // how many the speaker had sent before the first
+	Packets uint32 `json:"packets"`
+	Delay   Time   `json:"delay"` // the longest
+}
+
+// Burst is a run of frames from one service address that all left one node, as seen on the wire.
+type Burst struct {
+	Span
+	Address string `json:"address"`
+	Node    string `json:"node"`
+}
+
+// Ending says why a leg ended.
+type Ending string
+
+// The endings.
+const (
+	HungUp    Ending = "hung up"   // by the party itself
+	GotBye    Ending = "got BYE"   // from the cluster
+	Refused   Ending = "refused"   // a failure response, sent or received
+	Cancelled Ending = "cancelled" // CANCEL from the cluster
+	TimedOut  Ending = "timed out" // no final response, or no ACK
+	Abandoned Ending = "abandoned" // the party gave up waiting to be cleared
+)
+
+// Leg is one dialog, or attempt at one, as its party saw it.
+type Leg struct {
+	Span
+	ID       LegID  `json:"id"`
+	Call     int    `json:"call"` // 0 if nobody had dialled this party
+	Party    string `json:"party"`
+	Carrier  bool   `json:"carrier,omitempty"`
+	Caller   bool   `json:"caller,omitempty"`
+	CallID   string `json:"call_id"`
+	Admitted bool   `json:"admitted,omitempty"` // the caller got a provisional response
+	Status   int    `json:"status"`             // the final response to the first INVITE
+	Answered Time   `json:"answered,omitempty"`
+	Ending   Ending `json:"ending"`
+}
+
+// Expectation is what must come of dialling.
+type Expectation string
+
+// The expectations.
+const (
+	MayShed  Expectation = "answer or 503"
+	Answer   Expectation = "answer"
+	Refusal  Expectation = "refusal"
+	Anything Expectation = "anything"
+)
+
+// Call is what a caller tried.
+type Call struct {
+	ID      int         `json:"id"`
+	Script  string      `json:"script"`
+	Tenant  string      `json:"tenant"`
+	Callee  string      `json:"callee"`
+	Expect  Expectation `json:"expect"`
+	Talks   []Talk      `json:"talks,omitempty"`
+	Over    Time        `json:"over,omitempty"`    // when the parties ended the answered call
+	Trouble string      `json:"trouble,omitempty"` // a hold or transfer that failed
+}
+
+// Talk is a span in which two legs must hear each other.
+type Talk struct {
+	Span
+	Legs [2]LegID `json:"legs"`
+}
+
+// Registration is one REGISTER with its challenge, from sending to the final response.
+type Registration struct {
+	Span
+	Party   string `json:"party"`
+	Status  int    `json:"status"` // 0 for none
+	Granted Time   `json:"granted"`
+	Wrong   bool   `json:"wrong,omitempty"` // with a password that has been replaced
+}
+
+// Command is one run of the command line.
+type Command struct {
+	Span
+	Args   []string          `json:"args"`
+	Input  string            `json:"input,omitempty"` // the file that it was given
+	Via    string            `json:"via,omitempty"`
+	Final  bool              `json:"final,omitempty"` // run once all calls had ended
+	Error  string            `json:"error,omitempty"`
+	Output []json.RawMessage `json:"output,omitempty"`
+}

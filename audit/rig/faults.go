@@ -1,0 +1,242 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"stayline/audit/agent"
+	"stayline/audit/history"
+)
+
+// warning is how long before a fault the parties are told of it.
+const warning = 4 * time.Second
+
+// strike is one fault in the making.
+type strike struct {
+	*Rig
+	ctx    context.Context
+	random *rand.Rand
+	lease  time.Duration
+	victim *node
+	fault  history.Fault
+}
+
+// faults cause a fault and undo it.
+var faults = map[string]func(*strike) error{
+	"kill":         func(s *strike) error { s.victim.kill(); s.wait(0, 4*time.Second); return s.victim.start() },
+	"quick-kill":   func(s *strike) error { s.victim.kill(); return s.victim.start() },
+	"power-off":    (*strike).powerOff,
+	"empty-disk":   (*strike).emptyDisk,
+	"old-disk":     (*strike).oldDisk,
+	"short-freeze": func(s *strike) error { return s.freeze(s.lease/2, 2*s.lease, s.random.IntN(4) > 0) },
+	"long-freeze":  func(s *strike) error { return s.freeze(2*time.Second, 3*time.Second, s.random.IntN(4) > 0) },
+	"cut":          func(s *strike) error { return s.cut(history.Cut, fromNodes, 2*time.Second, 8*time.Second) },
+	"short-cut":    func(s *strike) error { return s.cut(history.Cut, fromNodes, s.lease/2, 2*s.lease) },
+	"deaf":         func(s *strike) error { return s.cut(history.Cut, deafToNodes, 2*time.Second, 8*time.Second) },
+	"blip":         func(s *strike) error { return s.cut("blip", fromAll, 2*time.Second, 2100*time.Millisecond) },
+	"no-phones":    func(s *strike) error { return s.cut("no-phones", fromPhones, 6*time.Second, 8*time.Second) },
+	"drain":        (*strike).drain,
+	"broken-drain": (*strike).brokenDrain,
+	"kill-all":     (*strike).killAll,
+	"amnesia":      (*strike).amnesia,
+}
+
+// Faults are the names of all faults.
+func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// Plan says how to break a cluster.
+type Plan struct {
+	Seed     uint64
+	Kinds    []string // each is used once before any is used again
+	Length   time.Duration
+	Lease    time.Duration
+	Announce func(time.Time)
+}
+
+// Break causes one fault after another, until the plan's time is up or the cluster does not recover.
+func (r *Rig) Break(ctx context.Context, plan Plan) error {
+	random := rand.New(rand.NewPCG(plan.Seed, 3))
+	var deck []string
+	for end := time.Now().Add(plan.Length); time.Now().Before(end) && ctx.Err() == nil; deck = deck[1:] {
+		if len(deck) == 0 {
+			deck = slices.Clone(plan.Kinds)
+			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		s := &strike{Rig: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 4)), lease: plan.Lease}
+		s.wait(0, 6*time.Second)
+		s.choose()
+		plan.Announce(time.Now().Add(warning))
+		agent.Sleep(ctx, warning)
+		s.fault = history.Fault{Span: history.Span{From: history.Now()}, Kind: deck[0], Nodes: []string{s.victim.name}}
+		slog.Info("fault", "kind", deck[0], "node", s.victim.name)
+		if err := faults[deck[0]](s); err != nil {
+			return fmt.Errorf("%s: %w", deck[0], err)
+		}
+		if s.fault.To == 0 {
+			s.fault.To = history.Now()
+		}
+		err := r.awaitWhole(ctx)
+		if err != nil {
+			s.fault.Error = err.Error()
+		}
+		s.log(s.fault)
+		if err != nil {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *strike) log(fault history.Fault) {
+	s.client.Log.Add(history.History{Faults: []history.Fault{fault}})
+}
+
+func (s *strike) wait(least, most time.Duration) {
+	agent.Sleep(s.ctx, least+time.Duration(s.random.Int64N(int64(most-least))))
+}
+
+// choose picks the busiest server, the store's leader or any node.
+func (s *strike) choose() {
+	s.victim = s.nodes[s.random.IntN(len(s.nodes))]
+	rule, most := s.random.IntN(4), 0
+	for _, n := range s.status(s.ctx).Nodes {
+		if rule < 2 && n.Calls > most || rule == 2 && n.Leader {
+			s.victim, most = s.nodes[slices.IndexFunc(s.nodes, func(own *node) bool { return own.name == n.Name })], n.Calls
+		}
+	}
+}
+
+func (s *strike) powerOff() error {
+	err := s.victim.powerOff()
+	s.wait(time.Second, 7*time.Second)
+	return errors.Join(err, s.victim.boot(), s.victim.start())
+}
+
+func (n *node) disk() string { return filepath.Join(n.dir, "data") }
+
+func (s *strike) emptyDisk() error {
+	s.victim.kill()
+	s.wait(0, 2*time.Second)
+	return errors.Join(os.RemoveAll(s.victim.disk()), s.victim.start())
+}
+
+// keepDisk restarts a node, and copies its disk while it is down.
+func (s *strike) keepDisk(n *node) error {
+	from := history.Now()
+	n.kill()
+	err := errors.Join(shell("cp -a '%s' '%[1]s.old'", n.disk()), n.start())
+	s.log(history.Fault{Span: history.Span{From: from, To: history.Now()}, Kind: "kill", Nodes: []string{n.name}})
+	if whole := s.awaitWhole(s.ctx); whole != nil {
+		s.fault.Error = whole.Error()
+	}
+	s.wait(3*time.Second, 6*time.Second)
+	s.fault.From = history.Now()
+	return err
+}
+
+func (n *node) restoreDisk() error {
+	return errors.Join(os.RemoveAll(n.disk()), os.Rename(n.disk()+".old", n.disk()))
+}
+
+func (s *strike) oldDisk() error {
+	if err := s.keepDisk(s.victim); err != nil {
+		return err
+	}
+	s.victim.kill()
+	return errors.Join(s.victim.restoreDisk(), s.victim.start())
+}
+
+func (s *strike) freeze(least, most time.Duration, everything bool) error {
+	s.fault.Kind = history.Freeze
+	err := s.victim.signal(syscall.SIGSTOP, everything)
+	s.wait(least, most)
+	return errors.Join(err, s.victim.signal(syscall.SIGCONT, everything))
+}
+
+// cut logs the span in which the rules certainly stood.
+func (s *strike) cut(kind string, rules []string, least, most time.Duration) error {
+	err := s.victim.cut(rules)
+	s.fault.Kind, s.fault.From = kind, history.Now()
+	s.wait(least, most)
+	s.fault.To = history.Now()
+	return errors.Join(err, heal())
+}
+
+// drain is an upgrade: drain, stop in good order, start.
+func (s *strike) drain() error {
+	command := s.client.Run(s.ctx, history.Command{Args: []string{"drain", s.victim.name}})
+	s.fault.To, s.fault.Error = command.To, command.Error
+	s.wait(0, 2*time.Second)
+	err := s.victim.signal(syscall.SIGTERM, false)
+	_ = s.victim.process.Wait() // the log tells how it ended
+	return errors.Join(err, s.victim.start())
+}
+
+// brokenDrain kills a node in the middle of handing over.
+func (s *strike) brokenDrain() error {
+	err := s.victim.signal(syscall.SIGTERM, false)
+	s.wait(0, 150*time.Millisecond)
+	s.victim.kill()
+	s.wait(0, 2*time.Second)
+	return errors.Join(err, s.victim.start())
+}
+
+// outage kills every node, and ends when the cluster serves again after restart.
+func (s *strike) outage(restart func() error) error {
+	s.fault.Outage, s.fault.Nodes = true, nil
+	for _, n := range s.nodes {
+		_ = n.process.Process.Kill() // one may be dead already
+		s.fault.Nodes = append(s.fault.Nodes, n.name)
+	}
+	for _, n := range s.nodes {
+		n.kill()
+	}
+	s.wait(0, 3*time.Second)
+	if err := restart(); err != nil {
+		return err
+	}
+	if err := s.await(s.ctx, "serving", func(now status) bool { return serving(now) > 0 }); err != nil {
+		s.fault.Error = err.Error()
+	}
+	return nil
+}
+
+func startAll(nodes []*node) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.start())
+	}
+	return err
+}
+
+func (s *strike) killAll() error { return s.outage(func() error { return startAll(s.nodes) }) }
+
+// amnesia leaves the newest writes on one member only, and starts the other two first: one has missed them, and one has forgotten them.
+func (s *strike) amnesia() error {
+	order := s.random.Perm(members)
+	behind, forgetful, keeper := s.nodes[order[0]], s.nodes[order[1]], s.nodes[order[2]]
+	forget := func() error { return os.RemoveAll(forgetful.disk()) }
+	if s.random.IntN(2) == 0 {
+		if err := s.keepDisk(forgetful); err != nil {
+			return err
+		}
+		forget = forgetful.restoreDisk
+	}
+	behind.kill()
+	s.wait(3*time.Second, 4*time.Second)
+	s.log(history.Fault{Span: history.Span{From: s.fault.From, To: history.Now()}, Kind: "kill", Nodes: []string{behind.name}})
+	s.fault.From = history.Now()
+	return s.outage(func() error {
+		err := errors.Join(forget(), behind.start(), forgetful.start())
+		s.wait(4*time.Second, 5*time.Second)
+		return errors.Join(err, keeper.start(), startAll(s.nodes[members:]))
+	})
+}

@@ -1,0 +1,188 @@
+package rig
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"stayline/audit/agent"
+	"stayline/audit/history"
+	"stayline/audit/traffic"
+)
+
+const members = 3
+
+// Rig is a running cluster.
+type Rig struct {
+	nodes    []*node
+	client   traffic.Client
+	tap      *os.File
+	watching sync.WaitGroup
+}
+
+type node struct {
+	name, dir, binary string
+	mac               net.HardwareAddr
+	endpoint          netip.Addr
+	machine, process  *exec.Cmd
+}
+
+// Start runs that many servers, the first three of them members, with their files in dir. It completes the options with their addresses.
+func Start(ctx context.Context, dir string, servers int, options *traffic.Options) (*Rig, error) {
+	for host := range 7 {
+		options.Locals = append(options.Locals, address(200+host))
+	}
+	secret := make([]byte, 32)
+	rand.Read(secret)
+	if err := errors.Join(makeSwitch(options.Locals), os.WriteFile(filepath.Join(dir, "secret"), []byte(hex.EncodeToString(secret)+"\n"), 0o600)); err != nil {
+		return nil, err
+	}
+	r := &Rig{}
+	for i := 1; i <= servers; i++ {
+		name := fmt.Sprint("s", i)
+		n := &node{name: name, dir: filepath.Join(dir, name), binary: options.Client.Binary, mac: net.HardwareAddr{2, 0, 0, 0, 0, byte(i)}, endpoint: address(i)}
+		r.nodes = append(r.nodes, n)
+		if err := errors.Join(n.configure(i, options), n.boot(), n.start()); err != nil {
+			return nil, err
+		}
+	}
+	r.client = options.Client
+	var err error
+	if r.tap, err = openTap(); err != nil {
+		return nil, err
+	}
+	r.watching.Go(r.watchWire)
+	return r, r.awaitWhole(ctx)
+}
+
+// Stop ends the nodes and the capture.
+func (r *Rig) Stop() {
+	r.tap.Close()
+	r.watching.Wait()
+	for _, n := range r.nodes {
+		n.kill()
+	}
+}
+
+func (n *node) config() string { return filepath.Join(n.dir, "node.yaml") }
+
+func (n *node) configure(i int, options *traffic.Options) error {
+	own, mode := []netip.Addr{address(100 + 2*i), address(101 + 2*i)}, "arp, interface: eth0"
+	if options.Fixed {
+		own, mode = []netip.Addr{n.endpoint}, "fixed"
+	}
+	var list []string
+	for _, a := range own {
+		list = append(list, a.String())
+		options.Servers = append(options.Servers, netip.AddrPortFrom(a, 5060))
+	}
+	text := fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: ../secret\nendpoint: %s:7400\nserver: true\nmember: %t\nlease: %v\naddresses: {mode: %s, own: [%s]}\nmembers:\n",
+		n.name, n.endpoint, i <= members, options.Lease, mode, strings.Join(list, ", "))
+	for m := 1; m <= members; m++ {
+		text += fmt.Sprintf("  - {name: s%d, endpoint: \"%s:7400\"}\n", m, address(m))
+	}
+	options.Client.Configs = append(options.Client.Configs, n.config())
+	return errors.Join(os.Mkdir(n.dir, 0o700), os.WriteFile(n.config(), []byte(text), 0o600))
+}
+
+func (n *node) start() error {
+	log, err := os.OpenFile(filepath.Join(n.dir, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	n.process = exec.Command("nsenter", "-t", strconv.Itoa(n.machine.Process.Pid), "-n", n.binary, "serve", "--config", n.config())
+	n.process.Stdout, n.process.Stderr = log, log
+	return n.process.Start()
+}
+
+// kill ends the node's process, unless that is over already.
+func (n *node) kill() {
+	_ = n.process.Process.Kill()
+	_ = n.process.Wait()
+}
+
+// signal reaches the node's process, and with everything its children too, as when the whole machine stands still.
+func (n *node) signal(signal syscall.Signal, everything bool) error {
+	pids := []int{n.process.Process.Pid}
+	if everything {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[0]))
+		for _, list := range lists {
+			children, _ := os.ReadFile(list) // a thread may have ended
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ := strconv.Atoi(child)
+				pids = append(pids, pid)
+			}
+		}
+	}
+	var err error
+	for _, pid := range pids {
+		err = errors.Join(err, syscall.Kill(pid, signal))
+	}
+	return err
+}
+
+type status struct {
+	Majority bool
+	Nodes    []struct {
+		Name, State string
+		Alive       bool
+		Calls       int
+		Leader      bool `json:"store_leader"`
+	}
+}
+
+func (r *Rig) status(ctx context.Context) (s status) {
+	if command := r.client.Run(ctx, history.Command{Args: []string{"status", "--json"}}); len(command.Output) == 1 {
+		_ = json.Unmarshal(command.Output[0], &s) // what cannot be read shows no majority
+	}
+	return s
+}
+
+// await asks for the status until it is as wanted.
+func (r *Rig) await(ctx context.Context, what string, wanted func(status) bool) error {
+	const patience = 90 * time.Second
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && ctx.Err() == nil; agent.Sleep(ctx, 200*time.Millisecond) {
+		if s := r.status(ctx); s.Majority && wanted(s) {
+			return nil
+		}
+	}
+	return fmt.Errorf("still not %s after %v", what, patience)
+}
+
+func serving(s status) int {
+	count := 0
+	for _, n := range s.Nodes {
+		if n.Alive && n.State == "serving" {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitWhole waits until every node serves and every member votes, so that the next fault is a single one.
+func (r *Rig) awaitWhole(ctx context.Context) error {
+	return r.await(ctx, "whole", func(s status) bool {
+		voters := 0
+		for _, line := range r.client.Run(ctx, history.Command{Args: []string{"members", "list", "--json"}}).Output {
+			var member struct{ Role string }
+			if json.Unmarshal(line, &member) == nil && (member.Role == "leader" || member.Role == "follower") {
+				voters++
+			}
+		}
+		return serving(s) == len(r.nodes) && voters == members
+	})
+}

@@ -1,0 +1,111 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"stayline/audit/agent"
+	"stayline/audit/history"
+)
+
+const (
+	tenantCount = 5
+	// limitedCalls is max_calls of the last tenant, which tries for more.
+	limitedCalls = 3
+	// registerSeconds is short, so that refreshes meet every fault.
+	registerSeconds = 40
+	firstExtension  = 1000
+)
+
+// tenant has the same extensions as every other, so that a call in the wrong tenant rings somewhere.
+type tenant struct {
+	name   string
+	index  int
+	phones []*agent.Agent
+}
+
+func (t *tenant) domain() string { return t.name + ".example" }
+
+func (t *tenant) uri(user string) string { return "sip:" + user + "@" + t.domain() }
+
+// number is the public number of an extension.
+func (t *tenant) number(extension string) string {
+	return fmt.Sprintf("+1303%d55%s", t.index+2, extension)
+}
+
+// carrierPrefixes are routed to the carriers of the same index. The first carrier is registered with.
+var carrierPrefixes = []string{"+1212", "+1312"}
+
+// newAgent starts a party at the nth local and the nth service address.
+func (r *Recorder) newAgent(n int, config agent.Config) (*agent.Agent, error) {
+	first := n % len(r.Servers)
+	config.Servers = slices.Concat(r.Servers[first:], r.Servers[:first])
+	config.Local, config.Fixed, config.Log = r.Locals[n%len(r.Locals)], r.Fixed, r.Client.Log
+	config.NAT = r.NAT && !config.Carrier && n%5 != 0
+	a, err := agent.New(r.life, config)
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.agents = append(r.agents, a)
+	}
+	return a, err
+}
+
+func (r *Recorder) newPhone(n int, t *tenant, extension, password string) (*agent.Agent, error) {
+	return r.newAgent(n, agent.Config{Name: extension + "@" + t.name, User: extension, Domain: t.domain(), Password: password})
+}
+
+// provision creates the parties and tells the cluster of them. Each tenant is half as large as the one before.
+func (r *Recorder) provision(ctx context.Context) error {
+	var file strings.Builder
+	file.WriteString("tenants:\n")
+	setup := history.Setup{Seed: r.Seed, Fixed: r.Fixed, Lease: history.Time(r.Lease.Seconds()), Limits: map[string]int{}}
+	for i := range tenantCount {
+		t := &tenant{name: fmt.Sprint("audit", i), index: i}
+		r.tenants = append(r.tenants, t)
+		setup.Limits[t.name] = 10000
+		if i == tenantCount-1 {
+			setup.Limits[t.name] = limitedCalls
+		}
+		var phones, numbers strings.Builder
+		for n := range max(10, r.Phones>>(i+1)) {
+			extension := fmt.Sprint(firstExtension + n)
+			// The modulus puts more phones at the first addresses.
+			phone, err := r.newPhone(n%(2*len(r.Servers)+2), t, extension, "secret-"+t.name+extension)
+			if err != nil {
+				return err
+			}
+			t.phones = append(t.phones, phone)
+			setup.Phones++
+			fmt.Fprintf(&phones, "      - {extension: %q, password: %q}\n", extension, phone.Password)
+			fmt.Fprintf(&numbers, "      - {number: %q, destination: %q}\n", t.number(extension), extension)
+		}
+		fmt.Fprintf(&file, "  - name: %s\n    domain: %s\n    caller_id: %q\n    max_calls: %d\n    phones:\n%s    numbers:\n%s",
+			t.name, t.domain(), t.number("1000"), setup.Limits[t.name], &phones, &numbers)
+	}
+	var routes strings.Builder
+	file.WriteString("trunks:\n")
+	for i, prefix := range carrierPrefixes {
+		name := fmt.Sprint("carrier", i)
+		carrier, err := r.newAgent(i, agent.Config{Name: name, User: name, Domain: name + ".example", Carrier: true})
+		if err != nil {
+			return err
+		}
+		r.carriers = append(r.carriers, carrier)
+		account := ""
+		if i == 0 {
+			account = ", register: true, register_s: 60, username: audit, password: audit-secret"
+		}
+		fmt.Fprintf(&file, "  - {name: %s, host: %q, max_calls: 10000%s}\n", name, carrier.Address(), account)
+		fmt.Fprintf(&routes, "  - {prefix: %q, trunks: [%s]}\n", prefix, name)
+	}
+	fmt.Fprintf(&file, "routes:\n%s  - {prefix: \"+44\", trunks: [carrier1]}\n", &routes)
+	r.Client.Log.Add(history.History{Setup: &setup})
+	if applied := r.Client.Run(ctx, history.Command{Args: []string{"apply"}, Input: file.String()}); applied.Error != "" {
+		return errors.New(applied.Error)
+	}
+	return nil
+}

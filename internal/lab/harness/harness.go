@@ -84,8 +84,7 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 		return nil, err
 	}
 	h.Watcher.Ready(h.cluster)
-	events, err := h.play(ctx)
-	if err != nil {
+	if err := h.play(ctx); err != nil {
 		return nil, err
 	}
 	h.stopNodes()
@@ -97,34 +96,38 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	if err := os.WriteFile(filepath.Join(h.Dir, "observed.json"), observed, 0o644); err != nil {
 		return nil, err
 	}
+	events, err := judge.LoadLogs(h.shares.logs)
+	if err != nil {
+		return nil, err
+	}
 	report := judge.Judge(s, &h.observed, events)
 	report.Wall = time.Since(began).Round(time.Second).Seconds()
 	return report, nil
 }
 
-// play runs the endpoints and the faults, and returns the endpoints' events.
-func (h *harness) play(ctx context.Context) (events []trace.Event, err error) {
+// play runs the endpoints and the faults.
+func (h *harness) play(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h.source = h.chooseSource(nil)
 	if h.observer, err = observer.Start(ctx, h.ask()); err != nil {
-		return nil, err
+		return err
 	}
 	start := time.Now().Add(shareStartup(h.Scenario))
 	h.runStart = start.Add(h.Scenario.Warmup.Duration())
 	h.observed.Start, h.observed.Shares = trace.At(start), len(h.layout.Shares)
 	if h.shares, err = h.startShares(ctx, start); err != nil {
-		return nil, err
+		return err
 	}
 	playing, over := context.WithCancel(ctx)
 	h.background.Go(func() { h.showProgress(playing) })
 	h.background.Go(func() { h.copyDisks(playing) })
 	h.scheduleFaults(ctx, playing)
-	events, err = h.shares.wait()
+	err = h.shares.group.Wait()
 	over()
 	h.background.Wait()
 	if err != nil || ctx.Err() != nil {
-		return nil, cmp.Or(ctx.Err(), err)
+		return cmp.Or(ctx.Err(), err)
 	}
 	h.restoreMajority(ctx)
 	final := judge.Observed{Start: h.observed.Start}
@@ -133,7 +136,7 @@ func (h *harness) play(ctx context.Context) (events []trace.Event, err error) {
 		o.History, o.Records, o.LiveCalls, o.Takeovers = final.History, final.Records, final.LiveCalls, final.Takeovers
 		o.DoubleBindings, o.Problems = final.DoubleBindings, append(o.Problems, final.Problems...)
 	})
-	return events, ctx.Err()
+	return ctx.Err()
 }
 
 func (h *harness) record(change func(*judge.Observed)) {

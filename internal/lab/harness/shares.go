@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -9,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -29,8 +29,9 @@ const (
 	callsPerShare = 1000
 	// connectionsPerShare leaves room under a limit of 20,000 open files for tenants of uneven size.
 	connectionsPerShare = 8000
-	// shareNiceness puts the endpoints behind the nodes, whose leases must not suffer from the lab's own load.
-	shareNiceness = 3
+	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
+	// do not slow down with a busy server, and a run in which they do is void.
+	shareNiceness = -8
 	// overtime is how long after settling a share may take to end.
 	overtime = 30 * time.Second
 )
@@ -48,8 +49,8 @@ func shareStartup(s *scenario.Scenario) time.Duration {
 
 // shares are the processes that play the endpoints.
 type shares struct {
-	group  *errgroup.Group
-	events [][]trace.Event
+	group *errgroup.Group
+	logs  []string
 
 	mu     sync.Mutex
 	orders []*json.Encoder
@@ -66,7 +67,10 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 		return nil, err
 	}
 	count := len(h.layout.Shares)
-	s := &shares{events: make([][]trace.Event, count), latest: make([]trace.Progress, count)}
+	s := &shares{latest: make([]trace.Progress, count)}
+	for share := range count {
+		s.logs = append(s.logs, filepath.Join(h.Dir, fmt.Sprintf("share%d.log", share)))
+	}
 	s.group, ctx = errgroup.WithContext(ctx)
 	for share := range count {
 		cmd := exec.CommandContext(ctx, h.Self, "lab", "share", scenarioFile, "--layout", layoutFile,
@@ -88,7 +92,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 }
 
 func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Time) error {
-	log, err := os.Create(filepath.Join(h.Dir, fmt.Sprintf("share%d.log", share)))
+	log, err := os.Create(s.logs[share])
 	if err != nil {
 		return err
 	}
@@ -103,11 +107,11 @@ func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Ti
 		return err
 	}
 	defer time.AfterFunc(time.Until(deadline), func() { _ = cmd.Process.Signal(unix.SIGQUIT) }).Stop()
-	// The system call gives 20 less the niceness. Lowering a priority is always allowed.
+	// The system call gives 20 less the niceness. Without the privilege the share stays level with the nodes.
 	if own, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
 		_ = unix.Setpriority(unix.PRIO_PGRP, cmd.Process.Pid, 20-own+shareNiceness)
 	}
-	readErr := s.read(share, io.TeeReader(output, log))
+	readErr := s.follow(share, io.TeeReader(output, log))
 	_ = output.Close()
 	if err := cmd.Wait(); err != nil {
 		return fmt.Errorf("%w: %.4000s", err, complaints.Bytes())
@@ -118,19 +122,19 @@ func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Ti
 	return readErr
 }
 
-func (s *shares) read(share int, log io.Reader) error {
-	for event, err := range trace.Read(log) {
-		if err != nil {
-			return err
-		}
-		s.events[share] = append(s.events[share], event)
-		if event.Progress != nil {
+// follow decodes only the progress. The rest waits until the run no longer needs the machine.
+func (s *shares) follow(share int, log io.Reader) error {
+	lines := bufio.NewScanner(log)
+	lines.Buffer(make([]byte, 1<<16), 1<<20)
+	for lines.Scan() {
+		var event trace.Event
+		if bytes.Contains(lines.Bytes(), []byte(`"progress":`)) && json.Unmarshal(lines.Bytes(), &event) == nil && event.Progress != nil {
 			s.mu.Lock()
 			s.latest[share] = *event.Progress
 			s.mu.Unlock()
 		}
 	}
-	return nil
+	return lines.Err()
 }
 
 func (s *shares) order(share int, order endpoint.Order) {
@@ -151,11 +155,6 @@ func (s *shares) progress() (sum trace.Progress) {
 		}
 	}
 	return sum
-}
-
-func (s *shares) wait() ([]trace.Event, error) {
-	err := s.group.Wait()
-	return slices.Concat(s.events...), err
 }
 
 func usage(name string, state *os.ProcessState) judge.Usage {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"stayline/internal/directory"
@@ -78,6 +79,9 @@ func (l *Layout) Directory(s *scenario.Scenario) directory.File {
 	return population.Directory(endpoint.TrunkHosts(population, l.Shares), l.Addresses())
 }
 
+// gcPercent spends memory so that the collector seldom makes a share late.
+const gcPercent = 400
+
 // Play runs one share of the endpoints from start, the beginning of the warm-up, until they have settled.
 func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, start time.Time, log io.Writer, orders <-chan endpoint.Order) error {
 	config := endpoint.Config{
@@ -93,5 +97,6 @@ func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, star
 			return fmt.Errorf("%s holds no certificate in PEM", l.TLSCA)
 		}
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	return endpoint.Run(ctx, config)
 }

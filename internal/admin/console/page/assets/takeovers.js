@@ -4,7 +4,7 @@ import { bar, dateTime, element, find, plural, update } from "./dom.js";
 /**
  * One survivor's account, with times on that survivor's clock.
  * @typedef {{lost: number, lost_name: string, survivor_name: string, reported_at: string, fenced_at: string, quiet_at: string,
- *   addresses_at: string, claimed_at: string, addresses: number, calls: number, lease_ns: number}} Account
+ *   addresses_at: string, claimed_at: string, addresses: number, calls: number, lease_ns: number, unheard_ns?: number}} Account
  * @typedef {{kind: string, label: string, ms: number}} Phase
  */
 
@@ -65,7 +65,7 @@ function phasesOf(account) {
     return reached - before;
   };
   return [
-    { kind: "lease", label: "lease runs out", ms: Math.round(account.lease_ns / 1e6) },
+    { kind: "lease", label: "detection", ms: Math.round((account.unheard_ns || account.lease_ns) / 1e6) },
     { kind: "fence", label: "fence", ms: until(account.fenced_at) },
     { kind: "quiet", label: "grantors confirm", ms: until(account.quiet_at) },
     { kind: "addresses", label: "addresses", ms: until(account.addresses_at) },

@@ -65,7 +65,7 @@ var mutants = []struct {
 	},
 	{
 		"CSeq ignores the epoch", []cut{{"call/takeover.go", `l.Seq = .*raised.*`, ""}},
-		"sim", "EveryStep/transfer/crash", "for a second request",
+		"sim", "Seeds", "for a second request",
 	},
 	{
 		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0

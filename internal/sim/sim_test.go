@@ -89,3 +89,24 @@ func TestRunsRepeatExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for fault, seeds := range map[string][]uint64{
+		"a CANCEL overtook its INVITE, and the phone rang for ever":           {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
+		"the same, with the INVITE's responses going to a lost fixed address": {4299, 81300, 87839, 119198},
+		"a second heir forgot the ACK that carried a late answer":             {1174},
+		"that ACK was sent behind a shut gate, and not repeated":              {63452},
+		"a re-INVITE overtook the caller's 200, and its 481 ended the call":   {776, 2621, 5892, 8107, 10387, 17682},
+		"a re-INVITE overtook a transfer's last NOTIFY":                       {3273},
+		"an earlier owner's unsaved re-INVITE was never acknowledged":         {114991},
+		"a refused admission dropped the claimed call of the same id":         {2848},
+		"an end was moved to no address while none was reachable":             {438},
+		"restarted grantors held a takeover up for three seconds":             {7031},
+	} {
+		for _, seed := range seeds {
+			if err := play(Draw(seed)).Broken; err != nil {
+				t.Errorf("seed %d, in which %s: %v", seed, fault, err)
+			}
+		}
+	}
+}

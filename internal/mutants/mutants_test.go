@@ -65,7 +65,7 @@ var mutants = []struct {
 	},
 	{
 		"CSeq ignores the epoch", []cut{{"call/takeover.go", `l.Seq = .*raised.*`, ""}},
-		"sim", "Seeds", "for a second request",
+		"sim", "Seeds$", "for a second request",
 	},
 	{
 		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0
@@ -80,11 +80,11 @@ var mutants = []struct {
 	},
 	{
 		"heir does not wait for the old grant", []cut{{"lease/grantor_core.go", `c.reached\(now, g.end\(\)\)`, "true"}},
-		"sim", "Seeds", "acts after it was called quiet",
+		"sim", "Seeds$", "acts after it was called quiet",
 	},
 	{
 		"lease has no margin for clock rate", []cut{{"lease/lease.go", `lease - lease/10`, "lease"}},
-		"sim", "Seeds", "acts after it was called quiet|more than a lease after",
+		"sim", "Seeds$", "acts after it was called quiet|more than a lease after",
 	},
 }
 

@@ -26,6 +26,12 @@ type bench struct {
 	cut func(from, to int) bool
 }
 
+// about is a verdict without its details.
+type about struct {
+	kind Kind
+	inc  ident.Incarnation
+}
+
 type machine struct {
 	*bench
 	index   int
@@ -35,9 +41,10 @@ type machine struct {
 	inbox   []func()
 
 	until     clock.Boot
-	verdicts  map[Verdict]clock.Boot // When each first came.
+	verdicts  map[about]clock.Boot // When each first came.
 	silent    map[ident.NodeName]clock.Boot
 	installed uint64
+	unheard   time.Duration // The longest that a verdict gave.
 }
 
 func (m *machine) name() ident.NodeName { return ident.NodeName(fmt.Sprint("n", m.index)) }
@@ -51,7 +58,7 @@ func newBench(t *testing.T, servers, members int, lease time.Duration) *bench {
 	b := &bench{t: t, now: clock.Boot(time.Hour), cut: func(int, int) bool { return false }}
 	b.view = &cluster.View{Members: cluster.Members{Version: 1}, Servers: map[ident.Incarnation]cluster.Server{}}
 	for i := range servers {
-		m := &machine{bench: b, index: i, verdicts: map[Verdict]clock.Boot{}, silent: map[ident.NodeName]clock.Boot{}}
+		m := &machine{bench: b, index: i, verdicts: map[about]clock.Boot{}, silent: map[ident.NodeName]clock.Boot{}}
 		m.holder = NewHolderCore(ident.Incarnation(i+1), 1, lease)
 		b.machines = append(b.machines, m)
 		b.view.Last++
@@ -128,15 +135,16 @@ func (m *machine) held(effects HolderEffects) {
 		m.send(r.To, func(to *machine) { to.granted(to.grantor.Receive(m.now, m.endpoint().AddrPort, r.Message)) })
 	}
 	for _, v := range effects.Verdicts {
-		if m.verdicts[v] == 0 {
-			m.verdicts[v] = m.now
+		if m.verdicts[about{v.Kind, v.Incarnation}] == 0 {
+			m.verdicts[about{v.Kind, v.Incarnation}] = m.now
 		}
+		m.unheard = max(m.unheard, v.Unheard)
 		if v.Kind == Reported && !slices.Contains(m.fences, v.Incarnation) {
 			m.fences = append(m.fences, v.Incarnation)
 		}
 	}
 	for _, other := range m.machines {
-		if m.verdicts[Verdict{Quiet, other.holder.self}] != 0 && other.until > m.now {
+		if m.verdicts[about{Quiet, other.holder.self}] != 0 && other.until > m.now {
 			m.t.Fatalf("%s is called quiet %v before its deadline", other.name(), other.until.Sub(m.now))
 		}
 	}
@@ -165,7 +173,7 @@ func (b *bench) expectQuiet(limit time.Duration, judge int, victims ...int) {
 	b.t.Helper()
 	b.run(limit)
 	for _, victim := range victims {
-		if b.machines[judge].verdicts[Verdict{Quiet, ident.Incarnation(victim + 1)}] == 0 {
+		if b.machines[judge].verdicts[about{Quiet, ident.Incarnation(victim + 1)}] == 0 {
 			b.t.Fatalf("machine %d is not quiet after %v", victim, limit)
 		}
 	}

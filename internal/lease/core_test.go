@@ -21,9 +21,12 @@ func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
 		if warned := b.machines[1].silent["n0"].Sub(died); warned < lease/3 || warned > lease/2+overhead {
 			t.Errorf("lease %v: warned of the silence after %v", lease, warned)
 		}
+		if unheard := b.machines[3].unheard; unheard < lease || unheard > lease+overhead {
+			t.Errorf("lease %v: reported as unheard for %v", lease, unheard)
+		}
 		b.freeze(false, 0)
 		b.expectServing(0)
-		if b.machines[0].verdicts[Verdict{Fenced, 1}] == 0 || b.machines[0].until > died.Add(lease) {
+		if b.machines[0].verdicts[about{Fenced, 1}] == 0 || b.machines[0].until > died.Add(lease) {
 			t.Errorf("lease %v: the old holder missed its fence, or got a lease", lease)
 		}
 	}
@@ -61,13 +64,13 @@ func TestLossOfTheMajorityIsASuspension(t *testing.T) {
 		fault(b, true)
 		b.run(Default)
 		last := b.machines[4]
-		if last.until > b.now || last.verdicts[Verdict{Suspended, 5}] == 0 {
+		if last.until > b.now || last.verdicts[about{Suspended, 5}] == 0 {
 			t.Fatalf("%s: not suspended within the lease", name)
 		}
 		b.run(time.Second)
 		fault(b, false)
 		b.expectServing()
-		if last.verdicts[Verdict{Resumed, 5}] == 0 {
+		if last.verdicts[about{Resumed, 5}] == 0 {
 			t.Fatalf("%s: not resumed", name)
 		}
 	}
@@ -159,7 +162,7 @@ func TestNewListCountsAsInstalledOnlyWhenOldGrantsAreOver(t *testing.T) {
 	if b.run(Default / 2); b.machines[0].installed != 2 {
 		t.Fatalf("installed version is still %d", b.machines[0].installed)
 	}
-	if b.machines[3].verdicts[Verdict{Suspended, 4}] != 0 {
+	if b.machines[3].verdicts[about{Suspended, 4}] != 0 {
 		t.Fatal("the change cost a lease")
 	}
 }

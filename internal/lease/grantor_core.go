@@ -52,6 +52,7 @@ type grant struct {
 	lackingSince   clock.Boot // Since when every renewal has said that it holds no lease; else zero.
 	last           Renewal    // The newest that was not a probe.
 	from           netip.AddrPort
+	heardAt        clock.Boot // When the last renewal came; a surrender is none.
 	warned         clock.Boot // The value of until for which Silent has been said.
 }
 
@@ -109,7 +110,7 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 		}
 	}
 	effects := c.Tick(now)
-	answer := c.status(from, r)
+	answer := c.status(now, from, r)
 	answer.Message.Granted = granted
 	effects.Send = append(effects.Send, answer)
 	return effects
@@ -145,12 +146,12 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 		}
 	}
 	if !found.equal(c.findings) {
-		c.publish(found, &effects)
+		c.publish(now, found, &effects)
 	}
 	return effects
 }
 
-func (c *GrantorCore) publish(found Findings, effects *GrantorEffects) {
+func (c *GrantorCore) publish(now clock.Boot, found Findings, effects *GrantorEffects) {
 	before := c.findings
 	c.findings = found
 	for _, g := range c.grants {
@@ -159,7 +160,7 @@ func (c *GrantorCore) publish(found Findings, effects *GrantorEffects) {
 			effects.Silent = append(effects.Silent, g.server.Name)
 		}
 		if g.from.IsValid() && !g.last.Surrendered {
-			effects.Send = append(effects.Send, c.status(g.from, g.last))
+			effects.Send = append(effects.Send, c.status(now, g.from, g.last))
 		}
 	}
 }
@@ -177,19 +178,31 @@ func (c *GrantorCore) witness(now clock.Boot, span time.Duration) {
 	c.witnessedUntil = max(c.witnessedUntil, now.Add(span))
 }
 
-func (c *GrantorCore) status(to netip.AddrPort, r Renewal) Addressed[Status] {
+func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addressed[Status] {
+	var unheard map[ident.Incarnation]time.Duration
+	for _, inc := range c.findings.Lapsed {
+		if heardAt := find(c.grants, inc).heardAt; heardAt != 0 {
+			if unheard == nil {
+				unheard = map[ident.Incarnation]time.Duration{}
+			}
+			unheard[inc] = now.Sub(heardAt)
+		}
+	}
 	c.serial++
 	return Addressed[Status]{To: to, Message: Status{
 		Grantor: c.name, GrantorRun: c.run, Serial: c.serial,
 		HolderRun: r.HolderRun, Echo: r.Sent,
 		Version:  c.view.Members.Version,
 		Fenced:   c.view.Fenced(r.Incarnation),
-		Findings: c.findings,
+		Findings: c.findings, Unheard: unheard,
 	}}
 }
 
 func (g *grant) hear(now clock.Boot, from netip.AddrPort, r Renewal) {
 	g.last, g.from = r, from
+	if !r.Surrendered {
+		g.heardAt = now
+	}
 	if r.Holding {
 		g.excusedUntil, g.lackingSince = 0, 0
 	} else if g.lackingSince == 0 {

@@ -250,15 +250,24 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 	for _, inc := range c.agreed(reported) {
 		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {
 			c.reportedAt[inc] = now
-			effects.Verdicts = append(effects.Verdicts, Verdict{Reported, inc})
+			effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Reported, Incarnation: inc, Unheard: c.unheard(inc)})
 		}
 	}
 	for _, inc := range c.agreed(quiet) {
 		if c.view.Servers[inc].Fenced && !c.quiet[inc] {
 			c.quiet[inc] = true
-			effects.Verdicts = append(effects.Verdicts, Verdict{Quiet, inc})
+			effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Quiet, Incarnation: inc})
 		}
 	}
+}
+
+func (c *HolderCore) unheard(inc ident.Incarnation) (least time.Duration) {
+	for i := range c.grantors {
+		if d, said := c.grantors[i].last.Unheard[inc]; said && (least == 0 || d < least) {
+			least = d
+		}
+	}
+	return least
 }
 
 // agreed returns the other incarnations that have a majority of the votes.
@@ -276,7 +285,7 @@ func (c *HolderCore) agreed(votes []ident.Incarnation) []ident.Incarnation {
 func (c *HolderCore) become(state Kind, effects *HolderEffects) {
 	if c.state != Fenced {
 		c.state = state
-		effects.Verdicts = append(effects.Verdicts, Verdict{state, c.self})
+		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: state, Incarnation: c.self})
 	}
 }
 

@@ -66,6 +66,8 @@ type Status struct {
 	Granted    time.Duration  `cbor:"7,keyasint,omitempty"` // The lease granted for that renewal, if any.
 	Fenced     bool           `cbor:"8,keyasint,omitempty"`
 	Findings   Findings       `cbor:"9,keyasint"`
+	// Unheard is the time since the last renewal of each lapsed incarnation that has sent one.
+	Unheard map[ident.Incarnation]time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
 // Findings are what one grantor holds against incarnations at one moment. Each list is sorted.
@@ -112,6 +114,9 @@ func (k Kind) String() string {
 type Verdict struct {
 	Kind        Kind
 	Incarnation ident.Incarnation
+	// Unheard, with Reported, is how long ago a reporting grantor last had its renewal; zero if none says.
+	// It is for operators.
+	Unheard time.Duration
 }
 
 // soonest returns the earliest of the times that lie after now, or zero if none does.

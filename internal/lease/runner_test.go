@@ -65,11 +65,11 @@ func TestTakeoverOverSockets(t *testing.T) {
 	}
 
 	verdicts := make(chan Verdict, 1000)
-	expect := func(want Verdict) {
+	expect := func(want about) {
 		for {
 			select {
 			case got := <-verdicts:
-				if got == want {
+				if (about{got.Kind, got.Incarnation}) == want {
 					return
 				}
 			case <-ctx.Done():
@@ -87,7 +87,7 @@ func TestTakeoverOverSockets(t *testing.T) {
 		nettest.Must(t, err)
 		running.Go(holder.Wait)
 		holder.SetView(current())
-		expect(Verdict{Granted, server.Incarnation})
+		expect(about{Granted, server.Incarnation})
 		return holder
 	}
 	var deadline clock.Boot
@@ -96,10 +96,10 @@ func TestTakeoverOverSockets(t *testing.T) {
 	heir := start(ctx, "heir", func(clock.Boot) {})
 	kill()
 	victim.Wait()
-	expect(Verdict{Reported, 1})
+	expect(about{Reported, 1})
 	do(cluster.Fence(current().Servers[1]))
 	heir.SetView(current())
-	expect(Verdict{Quiet, 1})
+	expect(about{Quiet, 1})
 	if now := clock.BootNow(); now < deadline {
 		t.Fatalf("quiet %v before the victim's deadline", deadline.Sub(now))
 	}

@@ -24,9 +24,12 @@ func report(b *testing.B, name string, times []time.Duration) {
 // BenchmarkLeaderLoss freezes the leader under a light load, and times from then until an urgent write is done.
 // With "reported", the write is sent 80 ms on, when the members are also told that the leader's lease is lapsing.
 func BenchmarkLeaderLoss(b *testing.B) {
-	for _, how := range []string{"reported", "unreported"} {
-		b.Run(how, func(b *testing.B) {
-			p := storetest.NewSite(b, 3).Processes(b)
+	for _, c := range []struct {
+		members int
+		how     string
+	}{{3, "reported"}, {3, "unreported"}, {5, "reported"}} {
+		b.Run(fmt.Sprint(c.how, "/members=", c.members), func(b *testing.B) {
+			p := storetest.NewSite(b, c.members).Processes(b)
 			client := p.Client(b)
 			background := newSession(b, client, 1)
 			go func() {
@@ -41,10 +44,11 @@ func BenchmarkLeaderLoss(b *testing.B) {
 				leader := p.Leader(b, client)
 				start := time.Now()
 				p.Signal(leader, syscall.SIGSTOP)
-				if how == "reported" {
+				if c.how == "reported" {
 					time.Sleep(80 * time.Millisecond)
-					p.Signal(leader%3+1, syscall.SIGUSR1)
-					p.Signal((leader+1)%3+1, syscall.SIGUSR1)
+					for i := range c.members - 1 {
+						p.Signal((leader+i)%c.members+1, syscall.SIGUSR1)
+					}
 					client.Avoid(p.Member(leader).Name)
 				}
 				fence := storetest.Put("fence", "")

@@ -21,7 +21,7 @@ const (
 	retryEvery    = 25 * time.Millisecond
 	storePatience = 3 * time.Second
 	// soleFounderWait gives the members of a cluster that has grown from one founder the time to greet it.
-	soleFounderWait = 2*greetPatience + greetEvery
+	soleFounderWait = 1500 * time.Millisecond
 	// settleWait is how long a member hopes to keep its disk while some voter is unaccounted for.
 	settleWait = 2 * time.Second
 )
@@ -60,7 +60,8 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	answers := b.greet(ctx, b.acquaintances()...)
+	// A dead member costs every try this wait, so it starts short.
+	answers := b.greet(ctx, min(greetEvery+time.Since(b.began)/2, greetPatience), b.acquaintances()...)
 	if slices.ContainsFunc(answers, func(r report) bool { return r.Leader != 0 }) {
 		ctx, cancel := context.WithTimeout(ctx, storePatience)
 		defer cancel()

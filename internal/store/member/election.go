@@ -16,11 +16,12 @@ import (
 const (
 	// leaderSilence is how long a follower bears with a leader whose lease nobody reports.
 	leaderSilence = 125 * time.Millisecond
+	// False alarms raise that patience, and it falls again by a second in this many.
+	patienceRecovery = 50
 	// Members campaign in order of rank, a turn apart. The first waits a moment for the others to forget the leader.
-	firstTurn  = time.Millisecond
-	turn       = 3 * time.Millisecond
-	firstRound = 20 * time.Millisecond
-	lastRound  = 500 * time.Millisecond
+	firstTurn = time.Millisecond
+	leastTurn = 6 * time.Millisecond
+	lastRound = 500 * time.Millisecond
 	// recently is how long a peer counts as alive after its last report.
 	recently = 3 * greetEvery
 )
@@ -49,11 +50,15 @@ func (r *raftServer) leader() (seat, bool) {
 	return seatOf(leader), true
 }
 
-// watchLeader calls an election when the leader is reported lost, is silent, or is missing.
+// watchLeader calls an election when the leader is reported lost, is silent, has stepped down or is missing.
 func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 	ticker := time.NewTicker(greetLeaderEvery / 2)
 	defer ticker.Stop()
-	current, since := raftID(0), time.Now()
+	var (
+		current        raftID
+		since, checked = time.Now(), time.Now()
+		patience       = leaderSilence
+	)
 	for {
 		var reported raftID
 		select {
@@ -63,36 +68,47 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		case <-ticker.C:
 		}
 		leader, known := r.leader()
-		if leader.ID != current {
+		// Time in which this process did not run is no evidence against the leader.
+		if leader.ID != current || time.Since(checked) > leaderSilence/2 {
 			current, since = leader.ID, time.Now()
 		}
-		_, heard := m.peers.heardWithin(leader, leaderSilence)
-		silent := !heard && time.Since(since) > leaderSilence
-		if r.leads() || !silent && (!known || reported != leader.ID) || !r.votes() {
+		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
+		heard, alive := m.peers.heardWithin(leader, patience)
+		silent := !alive && time.Since(since) > patience
+		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
+		deposed := alive && heard.Leader != leader.ID && time.Since(since) > 2*greetLeaderEvery
+		if lost := silent || deposed || known && reported == leader.ID; !lost || r.leads() || !r.votes() {
 			continue
 		}
 		if known {
 			m.config.Store.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		r.replaceLeader(ctx, leader.ID)
-		if next, elected := r.leader(); known && elected && next.ID != leader.ID {
+		r.replaceLeader(ctx, leader.ID, time.Duration(m.health.sync.Load()))
+		switch next, elected := r.leader(); {
+		case !known || !elected:
+		case next.ID != leader.ID:
 			m.log.Info("store leader replaced", "lost", leader.Member.Name, "leader", next.Member.Name, "took", time.Since(start))
+		case silent:
+			// The leader was only slow. On overloaded machines, alarms would otherwise keep the store from working.
+			patience = min(2*patience, electionTicks*heartbeat)
 		}
-		since = time.Now()
+		since, checked = time.Now(), time.Now()
 	}
 }
 
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func (r *raftServer) replaceLeader(ctx context.Context, lost raftID) {
+func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.Duration) {
 	elected := r.LeaderChangedNotify()
 	r.step(ctx, raftpb.MsgForgetLeader)
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
-	// Rounds lengthen, so that an election on slow disks is at last left to finish.
-	for pause, round := firstTurn+rank*turn, firstRound; pause < lastRound; pause, round = round+rank*round/4, round*3/2 {
+	// A turn should outlast an election, which is a few syncs in a row. Each round's turns are longer,
+	// so that even a slow one is at last left to finish.
+	turn := min(leastTurn+4*sync, lastRound/maxMembers)
+	for pause := firstTurn + rank*turn; pause < lastRound; pause, turn = time.Duration(len(candidates))*turn+rank*turn/2, turn*3/2 {
 		select {
 		case <-ctx.Done():
 			return
@@ -132,14 +148,16 @@ func (m *Member) Resign(ctx context.Context) error {
 	return nil
 }
 
-// liveFollowers returns the reports of the other voters that run, quickest disk first.
-func (m *Member) liveFollowers(r *raftServer) []report {
-	var live []report
+// liveFollowers returns the reports of the other voters that run: the silent last, else the quickest disk first.
+func (m *Member) liveFollowers(r *raftServer) []hearing {
+	var live []hearing
 	for _, s := range voters(r.seats()) {
-		if heard, alive := m.peers.heardWithin(s, leaderSilence); alive && s.ID != r.id() {
+		if heard, alive := m.peers.heardWithin(s, recently); alive && s.ID != r.id() {
 			live = append(live, heard)
 		}
 	}
-	slices.SortFunc(live, func(a, b report) int { return cmp.Compare(a.Sync, b.Sync) })
+	slices.SortFunc(live, func(a, b hearing) int {
+		return cmp.Or(cmp.Compare(time.Since(a.at)/leaderSilence, time.Since(b.at)/leaderSilence), cmp.Compare(a.Sync, b.Sync))
+	})
 	return live
 }

@@ -18,7 +18,7 @@ const (
 	// Followers greet the leader often, which is how they notice its silence, and each other seldom.
 	greetLeaderEvery = 20 * time.Millisecond
 	greetEvery       = 200 * time.Millisecond
-	greetPatience    = 500 * time.Millisecond
+	greetPatience    = 2 * time.Second
 )
 
 // report is what members tell each other, in both directions of an exchange.
@@ -67,11 +67,11 @@ func (p *peers) note(heard report) (witnessed uint64) {
 }
 
 // heardWithin returns the latest report of a seat's member, if it is recent and the member runs.
-func (p *peers) heardWithin(s seat, age time.Duration) (report, bool) {
+func (p *peers) heardWithin(s seat, age time.Duration) (hearing, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	heard := p.latest[s.Member.Endpoint]
-	return heard.report, heard.Running && heard.ID == s.ID && time.Since(heard.at) < age
+	return heard, heard.Running && heard.ID == s.ID && time.Since(heard.at) < age
 }
 
 func (p *peers) all() []hearing {
@@ -108,12 +108,12 @@ func (m *Member) answer(_ context.Context, asker report) (report, error) {
 }
 
 // greet exchanges reports with several members.
-func (m *Member) greet(ctx context.Context, members ...cluster.Member) []report {
+func (m *Member) greet(ctx context.Context, patience time.Duration, members ...cluster.Member) []report {
 	own, err := m.report()
 	if err != nil {
 		return nil
 	}
-	answers := slices.Collect(maps.Values(exchange.Gather(ctx, m.config.Store.Probe(), members, greetPatience, own)))
+	answers := slices.Collect(maps.Values(exchange.Gather(ctx, m.config.Store.Probe(), members, patience, own)))
 	for _, answer := range answers {
 		m.peers.note(answer)
 	}
@@ -141,7 +141,7 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
 	for !r.IsIDRemoved(uint64(s.ID)) && ctx.Err() == nil {
 		elected := r.LeaderChangedNotify()
-		m.greet(ctx, s.Member)
+		m.greet(ctx, greetPatience, s.Member)
 		pause := greetEvery
 		if raftID(r.Lead()) == s.ID {
 			pause = greetLeaderEvery

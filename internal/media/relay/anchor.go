@@ -36,8 +36,10 @@ type anchor struct {
 	state    state
 	announce bool // The end's next packet is news.
 	hasNews  bool
-	call     uint32  // A digest of spec.Call.
-	srtp     *keying // Nil for plain RTP.
+	call     uint32        // A digest of spec.Call.
+	opened   uint64        // The count of Relay.changes from which it relays.
+	until    time.Duration // When it stops, if its address is being handed over; else 0.
+	srtp     *keying       // Nil for plain RTP.
 	quality  packet.Quality
 	heard    time.Duration // When the end's last packet came; 0 for never.
 	// The end's address as last checked against the cluster's own ports, and the routes used for that.
@@ -60,7 +62,7 @@ type keying struct {
 	out secure.Sender
 }
 
-func (a *anchor) install(spec *media.Spec, now time.Duration) error {
+func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.setKeys(spec.SRTP); err != nil {
@@ -79,13 +81,19 @@ func (a *anchor) install(spec *media.Spec, now time.Duration) error {
 		a.srtp.out.Interrupt()
 	}
 	if a.state != installed {
-		a.reportAt = now + media.ReportEvery
+		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch
 	a.state, a.spec, a.call = installed, *spec, crc32.ChecksumIEEE([]byte(spec.Call))
 	a.expires = now + reserveTime
 	a.learn()
 	return nil
+}
+
+// relays reports whether the anchor works in the worker's pass. One that opens in mid-pass waits for the
+// next, in which the packets that its last holder passed on come before those that arrived here.
+func (a *anchor) relays(w *worker) bool {
+	return a.state == installed && a.opened <= w.changes && (a.until == 0 || w.now < a.until)
 }
 
 // setKeys changes nothing if it fails.

@@ -65,7 +65,7 @@ func (r *Relay) reserve(at netip.AddrPort) *anchor {
 
 // openSoon has a reserved anchor's port opened while its call is still being claimed.
 func (r *Relay) openSoon(a *anchor) {
-	if r.tenures[a.at.Addr()].held {
+	if r.tenures[a.at.Addr()].serves() {
 		r.unopened = append(r.unopened, a)
 		select {
 		case r.reserved <- struct{}{}:
@@ -105,7 +105,7 @@ func (r *Relay) openNextReserved() bool {
 func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.tenures[ip].held {
+	if !r.tenures[ip].serves() {
 		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
 	}
 	count := anchorsIn(r.config.Media)
@@ -135,7 +135,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.tenures[spec.Anchor.Addr()].held {
+	if !r.tenures[spec.Anchor.Addr()].serves() {
 		return fmt.Errorf("%s: %w", spec.Anchor, media.ErrNotHeld)
 	}
 	a := r.anchors.Get(spec.Anchor)
@@ -152,7 +152,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		return err
 	}
 	opens, music := a.state != installed, a.spec.Music.Name
-	if err := a.install(&spec, r.now()); err != nil {
+	if err := a.install(&spec, r.now(), r.changes.Load()+1); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
 	if opens {

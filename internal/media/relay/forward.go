@@ -78,10 +78,10 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	hadNews := a.hasNews
 	result := dropped
 	switch {
-	case a.state == reserved || a.state == released:
-		result = early
 	case a.state == resting:
 		noAnchor.Inc()
+	case !a.relays(w):
+		result = early
 	case e.Kind == link.Arrival:
 		if a.accept(e, w) {
 			result = accepted

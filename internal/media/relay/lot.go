@@ -59,20 +59,20 @@ func (w *worker) route(e *link.Entry, l *lot) {
 }
 
 // retry drops the packets that have waited too long and, if anything has changed, tries the rest again.
-func (w *worker) retry(l *lot, changes uint64) {
+func (w *worker) retry(l *lot) {
 	for len(l.parked) > 0 && w.now-l.parked[0].since > parkTime {
 		l.waiting[destination{l.parked[0].entry.To, l.parked[0].entry.Kind}]--
 		l.parked = l.parked[1:]
 		unclaimed.Inc()
 	}
 	if len(l.parked) == 0 {
-		*l = lot{changes: changes}
+		*l = lot{changes: w.changes}
 	}
-	if l.changes == changes {
+	if l.changes == w.changes {
 		return
 	}
 	queue := l.parked
-	l.parked, l.spare, l.changes = l.spare[:0], queue, changes
+	l.parked, l.spare, l.changes = l.spare[:0], queue, w.changes
 	clear(l.waiting)
 	for i := range queue {
 		if !w.step(&queue[i].entry, l) {

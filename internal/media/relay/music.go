@@ -65,7 +65,7 @@ func (r *Relay) playMusic(ctx context.Context) {
 func (a *anchor) play(frame int64, w *worker) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.state != installed || !a.spec.Music.On || a.spec.Mute || a.player == nil {
+	if !a.relays(w) || !a.spec.Music.On || a.spec.Mute || a.player == nil {
 		return false
 	}
 	p := a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType)

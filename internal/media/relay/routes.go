@@ -2,18 +2,11 @@ package relay
 
 import (
 	"net/netip"
-	"time"
 
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/media/link"
 )
-
-// tenure is this relay's time with an address.
-type tenure struct {
-	held  bool
-	since time.Duration // Of the Hold, or of the Release.
-}
 
 // place is where a service address is.
 type place struct {

@@ -51,6 +51,7 @@ type worker struct {
 	passing sync.Mutex
 	began   time.Duration
 	now     time.Duration
+	changes uint64
 	routes  *routes
 	out     engine.Packet
 	sent    int
@@ -72,7 +73,7 @@ func (w *worker) maySend() bool {
 
 func (w *worker) begin() {
 	w.passing.Lock()
-	w.began = w.relay.now()
+	w.began, w.changes = w.relay.now(), w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
 	w.now, w.routes = w.began, w.relay.routes.Load()
 }
 
@@ -100,9 +101,8 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 	for range maxBatches {
 		asked := w.relay.now()
 		entries, drained := l.receive()
-		changes := w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
 		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
-		w.retry(&l.lot, changes)
+		w.retry(&l.lot)
 		if w.now-l.drained > staleAfter {
 			stale.Add(float64(len(entries)))
 		} else {

@@ -9,6 +9,7 @@ package latch
 import (
 	"net/netip"
 	"time"
+	"unsafe"
 
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -38,6 +39,9 @@ type Latch struct {
 	signal                         netip.Addr
 	remote, remoteRTCP, sourceRTCP netip.AddrPort
 }
+
+// PerPacket is the size of the fields that every packet needs.
+const PerPacket = unsafe.Offsetof(Latch{}.changed)
 
 type stream struct {
 	known, counted bool // An inherited stream has an SSRC, but no sequence number yet.
@@ -141,15 +145,15 @@ func (l *Latch) Source() (netip.AddrPort, uint32) { return l.source, l.stream.ss
 
 // Target returns where to send RTP or RTCP; unset if nowhere.
 func (l *Latch) Target(kind packet.Kind) netip.AddrPort {
-	source, asked := l.source, l.remote
+	source, asked := &l.source, &l.remote
 	if kind == packet.IsRTCP {
-		source, asked = l.sourceRTCP, l.remoteRTCP
+		source, asked = &l.sourceRTCP, &l.remoteRTCP
 	}
 	switch {
 	case source.IsValid():
-		return source
+		return *source
 	case asked.Port() != 0 && plausible(asked.Addr(), l.signal):
-		return asked
+		return *asked
 	}
 	return netip.AddrPort{}
 }

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/latch"
-	"stayline/internal/media/link"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
 	"stayline/internal/media/secure"
@@ -26,6 +26,7 @@ const (
 )
 
 // anchor is one end's meeting point with the cluster. No goroutine holds two anchors' locks.
+// The fields that every packet needs come first, and end within latch.
 type anchor struct {
 	at netip.AddrPort
 	// partner is the anchor here, if any, to which its audio last went. It is only a hint for warm.
@@ -36,7 +37,7 @@ type anchor struct {
 	state    state
 	announce bool // The end's next packet is news.
 	hasNews  bool
-	call     uint32        // A digest of spec.Call.
+	orders   orders
 	opened   uint64        // The count of Relay.changes from which it relays.
 	until    time.Duration // When it stops, if its address is being handed over; else 0.
 	srtp     *keying       // Nil for plain RTP.
@@ -46,15 +47,34 @@ type anchor struct {
 	cleared   netip.AddrPort
 	clearedBy *routes
 	latch     latch.Latch
-	spec      media.Spec
-	learnt    media.Learnt
 
+	spec     media.Spec
+	learnt   media.Learnt
 	player   *music.Player
 	reportAt time.Duration
 
 	// Under Relay.mu.
 	expires   time.Duration
 	allocated bool // Its end has never sent to it at another holder.
+}
+
+// orders are what packets need of a Spec, which is spread over eight cache lines.
+type orders struct {
+	peer      netip.AddrPort
+	call      uint32 // A digest of the id.
+	epoch     ident.Epoch
+	clockRate uint32
+	renumber  [len(media.Spec{}.Renumber)]media.Renumbering
+	planned   bool
+	deaf      bool // The end gets none of its peer's RTP.
+	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
+}
+
+func ordersOf(spec *media.Spec) orders {
+	return orders{
+		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, renumber: spec.Renumber,
+		planned: spec.Planned, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
+	}
 }
 
 type keying struct {
@@ -84,7 +104,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch
-	a.state, a.spec, a.call = installed, *spec, crc32.ChecksumIEEE([]byte(spec.Call))
+	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)
 	a.expires = now + reserveTime
 	a.learn()
 	return nil
@@ -137,120 +157,4 @@ func (a *anchor) learn() {
 		a.learnt.Received, a.learnt.Sent = received, sent
 		a.hasNews = true
 	}
-}
-
-// accept turns an Arrival from the end into Audio for its peer. It reports whether there is any.
-func (a *anchor) accept(e *link.Entry, w *worker) bool {
-	var plain []byte
-	switch kind, onControlPort := packet.Classify(e.Data), e.To != a.at; {
-	case !a.latch.Considers(e.From):
-		strangers.Inc()
-	case kind == packet.IsRTP && !onControlPort:
-		plain = a.acceptRTP(e.From, e.Data, w)
-	case kind == packet.IsRTCP && onControlPort == a.hasControlPort():
-		plain = a.acceptRTCP(e.From, e.Data, w)
-	default:
-		notAudio.Inc()
-	}
-	if plain == nil {
-		return false
-	}
-	a.heard, a.hasNews, a.announce = w.now, a.hasNews || a.announce, false
-	a.learn()
-	e.Kind, e.From, e.To, e.Call, e.Epoch, e.Data = link.Audio, a.at, a.spec.Peer, a.call, a.spec.Epoch, plain
-	return e.To.IsValid()
-}
-
-func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
-	proven := false
-	if a.srtp != nil {
-		if p, proven = a.srtp.in.RTP(w.plain[:], p); p == nil {
-			forged.Inc()
-			return nil
-		}
-	}
-	if !a.latch.AdmitRTP(from, p, proven, w.now) {
-		strangers.Inc()
-		return nil
-	}
-	a.quality.Add(p, w.now, a.spec.ClockRate)
-	return p
-}
-
-func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packet.RTCP {
-	if a.srtp != nil {
-		if p = a.srtp.in.RTCP(w.plain[:], p); p == nil {
-			forged.Inc()
-			return nil
-		}
-		a.srtp.out.Restore(p)
-	}
-	if !a.latch.AdmitRTCP(from, p) {
-		strangers.Inc()
-		return nil
-	}
-	return p
-}
-
-// hasControlPort is false for an end that takes RTCP on its RTP port (RFC 5761).
-func (a *anchor) hasControlPort() bool {
-	return !a.spec.Remote.IsValid() || a.spec.RemoteRTCP != a.spec.Remote
-}
-
-// outdates reports whether Audio was accepted under an epoch of the call that is over.
-func (a *anchor) outdates(e *link.Entry) bool {
-	return e.Call == a.call && older(e.Epoch, a.spec.Epoch, a.spec.Planned)
-}
-
-// deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
-func (a *anchor) deliver(e *link.Entry, w *worker) bool {
-	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && (a.spec.Mute || a.spec.Music.On):
-		return false
-	case kind == packet.IsRTP:
-		a.renumber(e.Data)
-	}
-	return a.prepare(e.Data, e.From, w)
-}
-
-func (a *anchor) renumber(p packet.RTP) {
-	for _, r := range a.spec.Renumber {
-		if r.From != r.To && r.From == p.PayloadType() {
-			p.SetPayloadType(r.To)
-			return
-		}
-	}
-}
-
-// fromMusic stands for the peer of a packet that the anchor made itself.
-var fromMusic netip.AddrPort
-
-// prepare addresses and encrypts a packet for the end, as w.out. It returns false if it cannot be sent.
-func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
-	kind := packet.Classify(data)
-	from, to := a.at, a.latch.Target(kind)
-	if kind == packet.IsRTCP && a.hasControlPort() {
-		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
-	}
-	if !to.IsValid() {
-		return false
-	}
-	if to != a.cleared || w.routes != a.clearedBy {
-		if w.routes.isOurs(to) {
-			ownPorts.Inc()
-			return false
-		}
-		a.cleared, a.clearedBy = to, w.routes
-	}
-	if a.srtp != nil {
-		origin := secure.Origin{Anchor: a.at, Peer: peer, Epoch: w.routes.ownEpoch(a.at.Addr())}
-		if kind == packet.IsRTP {
-			data = a.srtp.out.RTP(w.sealed[:], data, origin)
-		} else {
-			data = a.srtp.out.RTCP(w.sealed[:], data, origin)
-		}
-		a.learn()
-	}
-	w.out.Local, w.out.Remote, w.out.Data = from, to, data
-	return data != nil
 }

@@ -86,7 +86,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		if a.accept(e, w) {
 			result = accepted
 		}
-	case e.From != a.spec.Peer:
+	case e.From != a.orders.peer:
 		notPeer.Inc()
 	case a.outdates(e) || w.leftBehind(e):
 		olderEpoch.Inc()

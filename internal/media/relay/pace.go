@@ -6,7 +6,7 @@ const (
 	// Packets gather between passes, since waking once for many costs far less than waking for each. From one
 	// pass to the next is at least a tick, and longer while the pass is short enough to fit delayBudget.
 	tick        = time.Millisecond
-	delayBudget = 1600 * time.Microsecond
+	delayBudget = 1500 * time.Microsecond
 	// A thread that is kept from a core for starvedAbove of a window is late anyway. It then waits up to
 	// maxStretch longer, which leaves the machine fewer wake-ups and fuller bundles to deal with.
 	starvedAbove = 0.1

@@ -12,7 +12,7 @@ func TestPace(t *testing.T) {
 		period          time.Duration
 		load            load
 	}{
-		"quiet":            {100 * us, 100 * us, 60 * us, 1500 * us, light},
+		"quiet":            {100 * us, 100 * us, 60 * us, 1400 * us, light},
 		"busy":             {600 * us, 600 * us, 60 * us, tick, fair},
 		"nearly full":      {900 * us, 900 * us, 60 * us, tick, heavy},
 		"woken late":       {2000 * us, 2000 * us, 1500 * us, tick + maxStretch, fair},

@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"stayline/internal/media/engine"
+	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
 )
 
@@ -15,8 +16,10 @@ func (w *worker) warm(entries []link.Entry) {
 	var anchors [engine.BatchSize]*anchor
 	entries = entries[:min(len(entries), len(anchors))]
 	for i := range entries {
-		anchors[i] = w.relay.anchorFor(&entries[i])
 		w.touch(entries[i].Data)
+	}
+	for i := range entries {
+		anchors[i] = w.relay.anchorFor(&entries[i])
 	}
 	for i, a := range anchors[:len(entries)] {
 		if a != nil {
@@ -33,7 +36,7 @@ func (w *worker) warm(entries []link.Entry) {
 
 // perPacket returns the memory of the fields that packets use.
 func (a *anchor) perPacket() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(a)), unsafe.Offsetof(a.player))
+	return unsafe.Slice((*byte)(unsafe.Pointer(a)), unsafe.Offsetof(a.latch)+latch.PerPacket)
 }
 
 // touch may race with writers, but nothing depends on what it reads.
@@ -43,6 +46,9 @@ func (w *worker) touch(memory []byte) {
 	var sum byte
 	for i := 0; i < len(memory); i += cacheLine {
 		sum += memory[i]
+	}
+	if len(memory) > 0 {
+		sum += memory[len(memory)-1] // The memory need not start on a line.
 	}
 	w.touched += sum
 }

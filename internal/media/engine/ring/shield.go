@@ -18,6 +18,9 @@ import (
 	"stayline/internal/media/engine"
 )
 
+// maxAddresses is far more than one server holds, even twice over while its set is refilled.
+const maxAddresses = 4096
+
 // shield drops audio at the interface's ingress hook, just after the rings have copied it. Otherwise the
 // kernel would look for a socket, and answer with ICMP. It is:
 //
@@ -37,7 +40,9 @@ func newShield(c Config) (*shield, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &shield{conn: conn, log: c.Log, nudged: make(chan struct{}, 1), held: &nftables.Set{Table: table, Name: "held", KeyType: nftables.TypeIPAddr}}
+	s := &shield{conn: conn, log: c.Log, nudged: make(chan struct{}, 1)}
+	// A set of known size is a plain hash table, which is quicker.
+	s.held = &nftables.Set{Table: table, Name: "held", KeyType: nftables.TypeIPAddr, Size: maxAddresses}
 	chain := conn.AddChain(&nftables.Chain{
 		Table: table, Name: "shield", Type: nftables.ChainTypeFilter, Device: c.Interface,
 		Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityRaw,

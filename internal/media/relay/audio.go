@@ -1,0 +1,125 @@
+package relay
+
+import (
+	"net/netip"
+
+	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
+	"stayline/internal/media/secure"
+)
+
+// What an anchor does to packets. All of it runs under the anchor's lock.
+
+// accept turns an Arrival from the end into Audio for its peer. It reports whether there is any.
+func (a *anchor) accept(e *link.Entry, w *worker) bool {
+	var plain []byte
+	switch kind, onControlPort := packet.Classify(e.Data), e.To != a.at; {
+	case !a.latch.Considers(e.From):
+		strangers.Inc()
+	case kind == packet.IsRTP && !onControlPort:
+		plain = a.acceptRTP(e.From, e.Data, w)
+	case kind == packet.IsRTCP && onControlPort != a.orders.muxed:
+		plain = a.acceptRTCP(e.From, e.Data, w)
+	default:
+		notAudio.Inc()
+	}
+	if plain == nil {
+		return false
+	}
+	a.heard, a.hasNews, a.announce = w.now, a.hasNews || a.announce, false
+	e.Kind, e.From, e.To, e.Call, e.Epoch, e.Data = link.Audio, a.at, a.orders.peer, a.orders.call, a.orders.epoch, plain
+	return e.To.IsValid()
+}
+
+func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
+	proven := false
+	if a.srtp != nil {
+		if p, proven = a.srtp.in.RTP(w.plain[:], p); p == nil {
+			forged.Inc()
+			return nil
+		}
+	}
+	source, ssrc := a.latch.Source()
+	if !a.latch.AdmitRTP(from, p, proven, w.now) {
+		strangers.Inc()
+		return nil
+	}
+	if from != source || p.SSRC() != ssrc || a.srtp != nil {
+		a.learn()
+	}
+	a.quality.Add(p, w.now, a.orders.clockRate)
+	return p
+}
+
+func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packet.RTCP {
+	if a.srtp != nil {
+		if p = a.srtp.in.RTCP(w.plain[:], p); p == nil {
+			forged.Inc()
+			return nil
+		}
+		a.srtp.out.Restore(p)
+	}
+	if !a.latch.AdmitRTCP(from, p) {
+		strangers.Inc()
+		return nil
+	}
+	return p
+}
+
+// outdates reports whether Audio was accepted under an epoch of the call that is over.
+func (a *anchor) outdates(e *link.Entry) bool {
+	return e.Call == a.orders.call && older(e.Epoch, a.orders.epoch, a.orders.planned)
+}
+
+// deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
+func (a *anchor) deliver(e *link.Entry, w *worker) bool {
+	switch kind := packet.Classify(e.Data); {
+	case kind == packet.Other, kind == packet.IsRTP && a.orders.deaf:
+		return false
+	case kind == packet.IsRTP:
+		a.renumber(e.Data)
+	}
+	return a.prepare(e.Data, e.From, w)
+}
+
+func (a *anchor) renumber(p packet.RTP) {
+	for _, r := range a.orders.renumber {
+		if r.From != r.To && r.From == p.PayloadType() {
+			p.SetPayloadType(r.To)
+			return
+		}
+	}
+}
+
+// fromMusic stands for the peer of a packet that the anchor made itself.
+var fromMusic netip.AddrPort
+
+// prepare addresses and encrypts a packet for the end, as w.out. It returns false if it cannot be sent.
+func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
+	kind := packet.Classify(data)
+	from, to := a.at, a.latch.Target(kind)
+	if kind == packet.IsRTCP && !a.orders.muxed {
+		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
+	}
+	if !to.IsValid() {
+		return false
+	}
+	if to != a.cleared || w.routes != a.clearedBy {
+		if w.routes.isOurs(to) {
+			ownPorts.Inc()
+			return false
+		}
+		a.cleared, a.clearedBy = to, w.routes
+	}
+	if a.srtp != nil {
+		origin := secure.Origin{Anchor: a.at, Peer: peer, Epoch: w.routes.ownEpoch(a.at.Addr())}
+		if kind == packet.IsRTP {
+			data = a.srtp.out.RTP(w.sealed[:], data, origin)
+		} else {
+			data = a.srtp.out.RTCP(w.sealed[:], data, origin)
+		}
+		a.learn()
+	}
+	w.out.Local, w.out.Remote, w.out.Data = from, to, data
+	return data != nil
+}

@@ -38,8 +38,10 @@ type Owned struct {
 	Summary CallSummary       `cbor:"4,keyasint"`
 	// Via is the service address whose holder takes the call if its owner is lost. It is part of the key,
 	// so that each survivor lists only its own share.
-	Via netip.Addr     `cbor:"5,keyasint"`
-	Rev store.Revision `cbor:"-"`
+	Via netip.Addr `cbor:"5,keyasint"`
+	// Audio is an answered call's encoded list of media.Spec, so that its audio need not wait for the claim.
+	Audio []byte         `cbor:"6,keyasint,omitempty"`
+	Rev   store.Revision `cbor:"-"`
 }
 
 // Key returns the record's key.

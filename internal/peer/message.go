@@ -38,7 +38,7 @@ type ToHolder struct {
 	Install  *media.Spec     `cbor:"7,keyasint,omitempty"`
 	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
 	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
-	// Ticket comes back in the answer to Install or Allocate.
+	// Ticket comes back in the answer to Install or Allocate. An Install without one gets no answer.
 	Ticket uint64 `cbor:"10,keyasint,omitempty"`
 }
 

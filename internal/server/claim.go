@@ -11,6 +11,8 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
+	"stayline/internal/media"
+	"stayline/internal/peer"
 	"stayline/internal/store"
 )
 
@@ -140,11 +142,11 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 			s.bury(inc, l)
 		}
 		lastAlive := lastAliveIn(result.Pages[1])
-		for _, owned := range s.decodeOwned(result.Pages[2:]) {
-			s.reserve(owned)
-			if s.plan.Adopter(owned) != s.self {
-				continue
-			}
+		share := slices.DeleteFunc(s.decodeOwned(result.Pages[2:]), func(owned cluster.Owned) bool { return s.plan.Adopter(owned) != s.self })
+		for _, owned := range share {
+			s.reopen(owned)
+		}
+		for _, owned := range share {
 			pending++
 			s.claim(owned, call.Adopted{LastAlive: cmp.Or(lastAlive, owned.Summary.StartedAt)}, func(won bool) {
 				if won {
@@ -181,11 +183,20 @@ func (s *Server) decodeOwned(pages []store.Page) (calls []cluster.Owned) {
 	return calls
 }
 
-// reserve keeps new calls from the anchors that this server is about to be asked to reopen.
-func (s *Server) reserve(owned cluster.Owned) {
+// reopen starts a lost server's call's audio again before the call is claimed, exactly as last saved and under
+// the epoch that it was saved with. Its owner is quiet and can save nothing more, and whoever claims the call
+// installs a newer epoch, after which holders refuse this one.
+func (s *Server) reopen(owned cluster.Owned) {
 	for _, end := range owned.Summary.Ends {
 		if ip := end.Anchor.Addr(); s.plan.Holder(ip) == s.self && s.view.Reachable(ip) {
 			s.cfg.Relay.Reserve([]netip.AddrPort{end.Anchor})
+		}
+	}
+	specs, _ := codec.Decode[[]media.Spec](owned.Audio) // None for a call that still rings.
+	for _, spec := range specs {
+		if address := s.view.Addresses[spec.Anchor.Addr()]; s.view.Reachable(address.IP) && (address.Rev > owned.Rev || !s.view.Live(address.Holder)) {
+			spec.Call, spec.Epoch, spec.Owner = owned.ID, owned.Epoch, s.self
+			s.toHolder(peer.ToHolder{Call: owned.ID, Owner: s.self, Epoch: owned.Epoch, IP: address.IP, Install: &spec})
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *Server) obey(order peer.ToHolder) {
 		s.cfg.Relay.Remove(*order.Remove, order.Call, order.Epoch)
 	case order.Install != nil:
 		err := s.cfg.Relay.Install(*order.Install)
-		if !errors.Is(err, media.ErrStale) {
+		if order.Ticket != 0 && !errors.Is(err, media.ErrStale) {
 			s.answer(order, order.Install.Anchor, err)
 		}
 	case order.Allocate != nil:

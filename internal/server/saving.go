@@ -101,6 +101,9 @@ func (s *Server) commit(steps []step, done func(saved)) {
 func (s *Server) owned(c *hosted) cluster.Owned {
 	owned := cluster.Owned{ID: c.id, Owner: s.self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary()}
 	owned.Via = s.plan.Via(owned)
+	if owned.Summary.Answered && !owned.Summary.Ended {
+		owned.Audio = codec.Encode(c.machine.Anchors())
+	}
 	return owned
 }
 

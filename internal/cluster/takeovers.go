@@ -25,6 +25,8 @@ type Takeover struct {
 	Addresses    int               `json:"addresses" cbor:"11,keyasint"`
 	Calls        int               `json:"calls" cbor:"12,keyasint"`
 	Lease        time.Duration     `json:"lease_ns" cbor:"13,keyasint"`
+	// Unheard is how long the grantors had heard no renewal when they reported it.
+	Unheard time.Duration `json:"unheard_ns" cbor:"14,keyasint"`
 }
 
 // Key returns the account's key.

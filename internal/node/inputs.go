@@ -87,7 +87,7 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		})
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
-		in.loop.Post(func() { in.server.Reported(verdict.Incarnation) })
+		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
 	case lease.Quiet:
 		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
 	}

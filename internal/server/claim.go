@@ -74,7 +74,8 @@ func (s *Server) noteFences() {
 		}
 		if l := s.lossOf(server.Incarnation); l.account.FencedAt.IsZero() {
 			l.account.LostName, l.account.FencedAt = server.Name, s.now()
-			l.account.ReportedAt = cmp.Or(s.reported[server.Incarnation], s.now())
+			report := s.reported[server.Incarnation]
+			l.account.ReportedAt, l.account.Unheard = cmp.Or(report.at, s.now()), report.unheard
 			for _, address := range s.view.SortedAddresses() {
 				if address.Holder == server.Incarnation {
 					l.addresses = append(l.addresses, address.IP)
@@ -88,7 +89,7 @@ func (s *Server) noteFences() {
 			s.cfg.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
 		}
 	}
-	maps.DeleteFunc(s.reported, func(inc ident.Incarnation, _ time.Time) bool { return s.view.Fenced(inc) })
+	maps.DeleteFunc(s.reported, func(inc ident.Incarnation, _ report) bool { return s.view.Fenced(inc) })
 	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
 		if _, listed := s.view.Servers[inc]; !listed && inc <= s.view.Last {
 			s.writeAccount(s.lost[inc])

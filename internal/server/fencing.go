@@ -23,10 +23,15 @@ type standing struct {
 	granted     bool      // The lease has held at least once.
 	leaseSince  time.Time // Zero while suspended.
 	suspendedAt time.Time
-	reported    map[ident.Incarnation]time.Time
+	reported    map[ident.Incarnation]report
 
 	beatSent time.Time // Zero unless a heartbeat is in flight.
 	askedFor time.Time // The heartbeat for which the server last asked to be replaced.
+}
+
+type report struct {
+	at      time.Time
+	unheard time.Duration
 }
 
 // Granted says that the lease holds, for the first time or again.
@@ -48,12 +53,12 @@ func (s *Server) Suspended() {
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
-func (s *Server) Reported(inc ident.Incarnation) {
+func (s *Server) Reported(inc ident.Incarnation, unheard time.Duration) {
 	if inc == s.self || !s.view.Live(inc) {
 		return
 	}
-	if s.now().Sub(s.reported[inc]) > stallAfter {
-		s.reported[inc] = s.now()
+	if s.now().Sub(s.reported[inc].at) > stallAfter {
+		s.reported[inc] = report{s.now(), unheard}
 	}
 	s.write(cluster.Fence(s.view.Servers[inc]))
 }

@@ -131,7 +131,13 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 	case c.machine.Claims(received.Message):
 		feed()
 	case !received.Rerouted:
-		s.reroute(message, feed)
+		s.reroute(message, func() {
+			if s.runs(c) {
+				feed()
+			} else { // The call ended or moved during the read.
+				s.toOwner(message)
+			}
+		})
 	}
 }
 

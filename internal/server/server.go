@@ -105,7 +105,7 @@ type Server struct {
 func New(cfg Config, view *cluster.View) *Server {
 	s := &Server{
 		cfg: cfg, self: cfg.Self.Incarnation, view: view, plan: takeover.NewPlan(view),
-		standing: standing{reported: map[ident.Incarnation]time.Time{}},
+		standing: standing{reported: map[ident.Incarnation]report{}},
 		holding:  holding{held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, writing: map[string]bool{}},
 		routing:  routing{routes: map[ident.CallID]*route{}, lookups: map[ident.CallID]*lookup{}},
 		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}},

@@ -156,7 +156,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 	case lease.Suspended:
 		in.loop.Post(in.server.Suspended)
 	case lease.Reported:
-		in.loop.Post(func() { in.server.Reported(verdict.Incarnation) })
+		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
 		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })

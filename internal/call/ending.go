@@ -130,7 +130,9 @@ func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 	case l.Out.Deaf && res.IsSuccess():
 		wait = 0
 	case l.Out.Deaf:
-		s.sendInvite(l) // If the first copy is merely late, only another's response can tell us that it rings.
+		// If the first copy is merely late, only the response to another can tell us that it rings.
+		wait = txn.Timeout
+		s.startInvite(l)
 	}
 	l.Out.Missed, l.Out.Expires = !res.IsSuccess(), s.Now.Add(wait)
 	if res.IsSuccess() { // It has the tag of the INVITE's responses (RFC 3261 §9.2).

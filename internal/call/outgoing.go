@@ -202,7 +202,11 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 	case !pending:
 		s.sendAck(l, seq)
 	case res.IsProvisional() && out.Missed:
-		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...)
+		// The end would only repeat its refusal of the CANCEL, so its early dialog gets BYE (RFC 3261 §15).
+		if tag != "" {
+			l.Establish(res)
+			out.Expires = s.Now
+		}
 	case res.IsProvisional():
 		s.proceeding(l, res)
 	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:

@@ -1033,6 +1033,9 @@ components:
           type: integer
         survivor_name:
           type: string
+        unheard_ns:
+          format: int64
+          type: integer
       required:
         - lost
         - lost_name
@@ -1047,6 +1050,7 @@ components:
         - addresses
         - calls
         - lease_ns
+        - unheard_ns
       type: object
     Tenant:
       additionalProperties: false

@@ -27,6 +27,10 @@ type Layout struct {
 	// Interface, if set, is a link of each share's machine on which all servers are neighbours. Audio is then sent
 	// as whole frames, which costs less.
 	Interface string `yaml:"interface,omitempty"`
+	// AudioOn, if set, limits audio to calls with a party that begins on one of the first AudioOn servers, and to
+	// the share AudioSample of the other calls. It is for a cluster that is larger than its network.
+	AudioOn     int     `yaml:"audio_on,omitempty"`
+	AudioSample float64 `yaml:"audio_sample,omitempty"`
 	// TLSCA is a file with the roots of the servers' SIP certificate, which is for TLSName.
 	TLSCA   string `yaml:"tls_ca,omitempty"`
 	TLSName string `yaml:"tls_name,omitempty"`
@@ -87,6 +91,10 @@ func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, star
 	config := endpoint.Config{
 		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Addresses(), Nets: l.Shares,
 		Interface: l.Interface, Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
+	}
+	config.AudioSample = l.AudioSample
+	for server := range l.AudioOn {
+		config.AudioOn = append(config.AudioOn, server)
 	}
 	if l.TLSCA != "" {
 		roots, err := os.ReadFile(l.TLSCA)

@@ -35,8 +35,8 @@ type thread struct {
 
 func newCrew(r *Relay) *crew {
 	c := &crew{relay: r}
-	bundles := r.link.NewReceiver(func(sender ident.Incarnation) bool { return r.routes.Load().view.Fenced(sender) })
-	c.lanes = append(c.lanes, &lane{fd: bundles.FD(), receive: bundles.Receive})
+	fenced := func(sender ident.Incarnation) bool { return r.routes.Load().view.Fenced(sender) }
+	c.lanes = append(c.lanes, bundles(r.link.NewReceiver(fenced)))
 	for i, l := range r.engine.Lanes() {
 		c.lanes = append(c.lanes, arrivals(l))
 		c.threads = append(c.threads, &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)})

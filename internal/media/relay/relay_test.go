@@ -80,6 +80,14 @@ func TestFreezeFlushesNothing(t *testing.T) {
 	s := newSite(t)
 	x := s.server()
 	a, b := s.call(x, x)
+	survivesFreeze(a, b, x)
+	a, b = s.call(s.server(), x)
+	survivesFreeze(a, b, x)
+}
+
+// survivesFreeze stops a server's lanes while an end speaks.
+func survivesFreeze(a, b *end, x *server) {
+	a.t.Helper()
 	a.reaches(b)
 	for _, l := range x.crew.lanes {
 		l.mu.Lock()
@@ -87,7 +95,7 @@ func TestFreezeFlushesNothing(t *testing.T) {
 	for range 5 {
 		a.speak()
 	}
-	time.Sleep(staleAfter + tick)
+	time.Sleep(2 * staleAfter)
 	for _, l := range x.crew.lanes {
 		l.mu.Unlock()
 	}

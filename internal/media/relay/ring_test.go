@@ -139,6 +139,8 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 		})
 	}
 
+	survivesFreeze(a, b, w.server)
+
 	t.Log("a port without an anchor draws no ICMP")
 	before := w.kernelCount(t, "Icmp", "OutDestUnreachs")
 	a.send(a.next(), must(w.Allocate(w.ip)))

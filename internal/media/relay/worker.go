@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -13,12 +14,15 @@ const (
 	staleAfter = 100 * time.Millisecond
 	// maxBatches bounds one lane's turn, so that a flood on it delays the others little.
 	maxBatches = 16
+	// maxHeld is how long a pass may keep packets in order to send them together.
+	maxHeld = 4 * time.Millisecond
 )
 
 // lane is a queue of packets, from ends or from other servers, with those of them that are parked.
 type lane struct {
-	fd      int
-	receive func() (entries []link.Entry, drained bool)
+	fd int
+	// When it is late, receive leaves out all that it does not know to be fresh.
+	receive func(late bool) (entries []link.Entry, drained bool)
 
 	mu sync.Mutex // Held by the worker that serves it.
 	// drained is when the queue was last known to be empty. Nothing in it is older.
@@ -29,15 +33,32 @@ type lane struct {
 // arrivals presents what an engine receives as entries.
 func arrivals(from engine.Lane) *lane {
 	entries := make([]link.Entry, engine.BatchSize)
-	return &lane{fd: from.FD(), receive: func() ([]link.Entry, bool) {
+	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
 		packets, drained := from.Receive()
 		if len(packets) > 0 && packets[0].Arrived != 0 {
 			waits.Observe(time.Since(time.Unix(0, packets[0].Arrived)).Seconds())
+		}
+		if late {
+			count := len(packets)
+			packets = slices.DeleteFunc(packets, func(p engine.Packet) bool { return time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter })
+			stale.Add(float64(count - len(packets)))
 		}
 		for i, p := range packets {
 			entries[i] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
 		}
 		return entries[:len(packets)], drained
+	}}
+}
+
+// bundles presents what the link receives.
+func bundles(from *link.Receiver) *lane {
+	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
+		entries, drained := from.Receive()
+		if late {
+			stale.Add(float64(len(entries)))
+			return nil, drained
+		}
+		return entries, drained
 	}}
 }
 
@@ -50,6 +71,7 @@ type worker struct {
 	// passing is held from begin to finish, while packets may leave under the routes of that time.
 	passing sync.Mutex
 	began   time.Duration
+	flushed time.Duration // The senders hold nothing from before it.
 	now     time.Duration
 	changes uint64
 	routes  *routes
@@ -68,13 +90,13 @@ func newWorker(r *Relay) *worker {
 
 // maySend also refuses after a freeze in mid-pass, even if the lease has been renewed since.
 func (w *worker) maySend() bool {
-	return w.relay.now()-w.began < staleAfter && w.relay.config.Gate.Open()
+	return w.relay.now()-w.flushed < staleAfter && w.relay.config.Gate.Open()
 }
 
 func (w *worker) begin() {
 	w.passing.Lock()
 	w.began, w.changes = w.relay.now(), w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
-	w.now, w.routes = w.began, w.relay.routes.Load()
+	w.flushed, w.now, w.routes = w.began, w.began, w.relay.routes.Load()
 }
 
 // send hands w.out to the engine.
@@ -83,9 +105,13 @@ func (w *worker) send() {
 	w.sent++
 }
 
-func (w *worker) finish() {
+func (w *worker) flush() {
 	w.servers.Flush()
 	w.ends.Flush()
+}
+
+func (w *worker) finish() {
+	w.flush()
 	w.passing.Unlock()
 	relayed.Add(float64(w.sent))
 	w.sent = 0
@@ -100,16 +126,20 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 	defer l.mu.Unlock()
 	for range maxBatches {
 		asked := w.relay.now()
-		entries, drained := l.receive()
+		if asked-w.flushed > maxHeld {
+			w.flush()
+			w.flushed = asked
+		}
+		entries, drained := l.receive(asked-l.drained > staleAfter)
 		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
 		w.retry(&l.lot)
-		if w.now-l.drained > staleAfter {
+		if w.now-asked > staleAfter { // A freeze in between, after which not even parking is safe.
 			stale.Add(float64(len(entries)))
-		} else {
-			w.warm(entries)
-			for i := range entries {
-				w.route(&entries[i], &l.lot)
-			}
+			entries = nil
+		}
+		w.warm(entries)
+		for i := range entries {
+			w.route(&entries[i], &l.lot)
 		}
 		count += len(entries)
 		if behind = !drained; drained {

@@ -193,6 +193,9 @@ func (s *step) settleQueue(l *leg) {
 	if len(l.Queue) == 0 || l.Queue[0].Seq != 0 {
 		return
 	}
+	if l.Out != nil && !l.Out.first() && !l.Out.Proceeding {
+		return // It would overtake a re-INVITE whose first copy was lost, which the end would then refuse.
+	}
 	if r := l.Queue[0]; r.Method == sipgo.CANCEL {
 		r.Seq = l.Out.Seq
 	} else {

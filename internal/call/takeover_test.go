@@ -361,3 +361,16 @@ func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {
 		w.clears(b)
 	})
 }
+
+func TestNotifyDoesNotOvertakeAReinvite(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), "101", w.phone("101"))
+		w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INVITE") }
+		w.strike(holderCrash)
+		w.delayed = nil
+		b.Transfer("999")
+		w.notified(b, "404")
+		w.talks(a, b)
+		expect(w, "the INVITEs", len(w.ends[1].Requests(sipgo.INVITE)), 2)
+	})
+}

@@ -160,7 +160,7 @@ func (r *Registrar) grant(p *phone, req *request) {
 		if e == nil {
 			continue
 		}
-		granted = r.shorten(e.Interval, e.sure)
+		granted = r.shorten(e.Interval)
 		// The phone may have got the answer to an earlier copy of the request, and not this one.
 		repeated := e.sure && e.callID == req.callID && e.granted == req.cseq
 		if expires := now.Add(granted + grace); !repeated || expires.After(e.expires) {
@@ -183,13 +183,10 @@ func (r *Registrar) grant(p *phone, req *request) {
 	r.cfg.Send(req.Reply(sipgo.StatusOK, "OK", headers...))
 }
 
-// shorten disperses a crowd: a first grant is cut by up to a half, and later ones by up to a fifth.
-func (r *Registrar) shorten(interval time.Duration, refresh bool) time.Duration {
-	most := interval / 2
-	if refresh {
-		most = interval / 5
-	}
-	most = max(0, min(most, interval-shortestGrant))
+// shorten cuts every grant by up to a half, which disperses a crowd. A crowd cannot be told from refreshes:
+// a phone that has just restarted may well ask for the very binding that it had.
+func (r *Registrar) shorten(interval time.Duration) time.Duration {
+	most := max(0, min(interval/2, interval-shortestGrant))
 	return interval - time.Duration(r.cfg.Rand.Int64N(int64(most/time.Second)+1))*time.Second
 }
 

@@ -321,24 +321,30 @@ func TestTwoAddressesWriteOneExtensionAtOnce(t *testing.T) {
 	w.wantFlows(b.Flow, a.Flow)
 }
 
-func TestAStampedeIsStoredListedAndDispersed(t *testing.T) {
-	w := newWorld(t)
+// boot registers every phone at once, and checks that their refreshes will be spread out.
+func (w *world) boot(callID string) {
 	for i := range uint16(phones) {
 		p := phoneAt(x, i)
-		p.Extension = strconv.Itoa(100 + int(i))
+		p.Extension, p.CallID = strconv.Itoa(100+int(i)), p.CallID+callID
 		w.ask(p, contact)
 	}
 	w.Advance(time.Second)
 	perSecond := map[uint32]int{}
 	for _, packet := range w.sent {
-		response := siptest.Parse[*sipgo.Response](t, packet.Data)
+		response := siptest.Parse[*sipgo.Response](w.t, packet.Data)
 		perSecond[sip.Expires(response, response.Contact(), 0)]++
 	}
 	for granted, count := range perSecond {
 		if granted < 30 || granted > 60 || count > 3*phones/60 {
-			t.Errorf("%d phones were granted %d s", count, granted)
+			w.t.Errorf("at the %s boot, %d phones were granted %d s", callID, count, granted)
 		}
 	}
+}
+
+func TestAStampedeIsStoredListedAndDispersed(t *testing.T) {
+	w := newWorld(t)
+	w.boot("first")
+	w.boot("second")
 	for filter, want := range map[registrar.Filter]int{
 		{}: phones, {Tenant: "acme"}: phones, {Tenant: "acm"}: 0, {Address: x}: phones, {Address: y}: 0,
 		{Tenant: "acme", Extension: "100"}: 1, {Tenant: "acme", Extension: "100", Address: x}: 1,

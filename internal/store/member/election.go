@@ -76,15 +76,16 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		heard, alive := m.peers.heardWithin(leader, patience)
 		silent := !alive && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
-		deposed := alive && heard.Leader != leader.ID && time.Since(since) > 2*greetLeaderEvery
-		if lost := silent || deposed || known && reported == leader.ID; !lost || r.leads() || !r.votes() {
+		vacant := alive && heard.Leader != leader.ID || !known && r.Term() > foundingTerm
+		sync := time.Duration(m.health.sync.Load())
+		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.ID; !lost || r.leads() || !r.votes() {
 			continue
 		}
 		if known {
 			m.config.Store.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		r.replaceLeader(ctx, leader.ID, time.Duration(m.health.sync.Load()))
+		r.replaceLeader(ctx, leader.ID, sync)
 		switch next, elected := r.leader(); {
 		case !known || !elected:
 		case next.ID != leader.ID:
@@ -105,9 +106,8 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 	r.step(ctx, raftpb.MsgForgetLeader)
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
-	// A turn should outlast an election, which is a few syncs in a row. Each round's turns are longer,
-	// so that even a slow one is at last left to finish.
-	turn := min(leastTurn+4*sync, lastRound/maxMembers)
+	// Each round's turns are longer, so that even a slow election is at last left to finish.
+	turn := min(electionTime(sync), lastRound/maxMembers)
 	for pause := firstTurn + rank*turn; pause < lastRound; pause, turn = time.Duration(len(candidates))*turn+rank*turn/2, turn*3/2 {
 		select {
 		case <-ctx.Done():
@@ -119,6 +119,9 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 		}
 	}
 }
+
+// electionTime is a generous guess: an election is a few round trips and syncs in a row.
+func electionTime(sync time.Duration) time.Duration { return leastTurn + 4*sync }
 
 // step hands Raft a message as from the member itself, which is the only sender whose MsgHup it takes.
 func (r *raftServer) step(ctx context.Context, kind raftpb.MessageType) {

@@ -117,6 +117,8 @@ type Verdict struct {
 	// Unheard, with Reported, is how long ago a reporting grantor last had its renewal; zero if none says.
 	// It is for operators.
 	Unheard time.Duration
+	// Late, with Suspended, is how long ago the lease ran out. After a freeze that is most of the freeze.
+	Late time.Duration
 }
 
 // soonest returns the earliest of the times that lie after now, or zero if none does.

@@ -81,9 +81,10 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 			in.noteServing()
 		})
 	case lease.Suspended:
+		at := in.loop.Now().Add(-verdict.Late)
 		in.loop.Post(func() {
 			in.log.Warn("lease lapsed")
-			in.server.Suspended()
+			in.server.Suspended(at)
 		})
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)

@@ -47,9 +47,9 @@ func (s *Server) Granted() {
 	s.reconcile()
 }
 
-// Suspended says that the lease has lapsed. The server keeps its state, in case nobody fences it.
-func (s *Server) Suspended() {
-	s.leaseSince, s.suspendedAt = time.Time{}, s.now()
+// Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
+func (s *Server) Suspended(at time.Time) {
+	s.leaseSince, s.suspendedAt = time.Time{}, at
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.

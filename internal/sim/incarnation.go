@@ -154,7 +154,8 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		}
 		in.loop.Post(in.server.Granted)
 	case lease.Suspended:
-		in.loop.Post(in.server.Suspended)
+		at := in.loop.Now().Add(-verdict.Late)
+		in.loop.Post(func() { in.server.Suspended(at) })
 	case lease.Reported:
 		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
 	case lease.Quiet:

@@ -96,6 +96,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"the same, with the INVITE's responses going to a lost fixed address": {4299, 81300, 87839, 119198},
 		"a second heir forgot the ACK that carried a late answer":             {1174},
 		"that ACK was sent behind a shut gate, and not repeated":              {63452},
+		"after a freeze, a suspension was dated from the thaw":                {165982},
+		"a repeated INVITE made a phone ring, and nothing cleared it":         {133444, 154243, 168395, 169807},
 		"a re-INVITE overtook the caller's 200, and its 481 ended the call":   {776, 2621, 5892, 8107, 10387, 17682},
 		"a re-INVITE overtook a transfer's last NOTIFY":                       {3273},
 		"an earlier owner's unsaved re-INVITE was never acknowledged":         {114991},

@@ -1,0 +1,80 @@
+name: separate-machines
+catches: On machines of their own, with addresses that cannot move, servers lose power, have their clocks set, are cut off and freeze.
+
+size: separate_machines
+cores: 32
+wall_limit_s: 240
+seed: 1
+warmup_s: 40
+run_s: 110
+settle_s: 45
+
+servers: 12
+server_skew: {top_share: 0.1, zipf: 0.1}
+store_members: 5
+store_placement: shared
+addresses: fixed
+network: {sites: 1, cluster_rtt_ms: 0, endpoint_rtt_ms: [10, 60], endpoint_loss: 0.0, address_move_ms: 0}
+
+tenants: 400
+tenant_skew: {top_share: 0.12, zipf: 1.0}
+tenant_call_skew: {top_share: 0.15, zipf: 1.0}
+numbers: 20000
+number_skew: {top_share: 0.05, zipf: 0.9}
+
+phones: 60000
+register_interval_s: {nat_udp: 60, other: 600}
+nat_share: 0
+nat_timeout_s: 90
+keepalive_s: 30
+transports: {udp: 1, tcp: 0, tls: 0}
+second_flow_share: 0
+srtp_share: 0
+
+trunks: 40
+trunk_skew: {top_share: 0.25, zipf: 1.0}
+single_registration_trunks: 34
+trunk_register_interval_s: 60
+trunk_second_register: replace
+trunk_reinvites_per_s: 1000
+
+concurrent_calls: 8000
+answer_ratio: 0.67
+ring_s: [2, 15]
+call_length: {distribution: lognormal, median_s: 110, sigma: 1.1, max_s: 7200}
+patience_s: [6, 15]
+call_mix: {inbound: 0.35, outbound: 0.35, internal: 0.3}
+actions_per_call_minute: {refresh: 0.1}
+quirks: {strict_source: 0.5, follows_any_source: 0.15, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25}
+
+faults:
+  - {id: power, at_s: 10, kind: machine_loss, target: busiest_server, expect: survive}
+  - {id: ahead, at_s: 25, kind: clock_step, target: busiest_server, step_s: 3600, expect: survive_calls}
+  - {id: back, at_s: 35, kind: clock_step, target: store_follower, step_s: -3600, expect: survive_calls}
+  - {id: cut, at_s: 50, kind: partition, target: busiest_server, peer: cluster, for_s: 10, expect: survive_calls}
+  - {id: freeze, at_s: 75, kind: pause, target: busiest_server, for_s: 2, expect: survive_calls}
+  - {id: return, at_s: 90, kind: restart, target: "same_as:power", disk: kept, expect: survive_calls}
+
+pass:
+  min_calls_hit: 700
+  silence_ms_max: 5000
+  lost_saved_calls: 0
+  double_owners: 0
+  stale_actions_accepted: 0
+  actions_after_lease: 0
+  dialog_errors: 0
+  stuck_calls: 0
+  unreachable_registrations: 0
+  double_registrations: 0
+  bystander_reregisters: 0
+  missing_records: 0
+  duplicate_records: 0
+  wrong_refusals: 0
+
+goal:
+  silence_p99_ms: 230
+  silence_worst_ms: 250
+  bystander_gap_ms: 60
+  setup_p99_ms: 250
+  refused_share: 0.001
+  record_error_ms: 1000

@@ -36,3 +36,6 @@ its address, for the heir to list. A first registration guesses that the key doe
   took 10.1 to 11.7 s in four runs. The queue's bound was cut and the credentials' parser replaced between the two measurements, and the machine's load
   differed, so that gain is not this change's alone. What remains is CPU: each phone's two requests and nearly four retransmissions, at about 260 µs a phone.
   The profile is flat: sending 18%, checking credentials 19%, parsing 16%, the collector 13% (under refreshes that are each challenged).
+- Grants were first cut by up to a half for a new binding and a fifth for a refresh, to save traffic. But a restarted phone on UDP asks for the very binding
+  that it had. In `scenarios/boot-storm.yaml` scaled down to 8,000 phones and 5 servers, the busiest second of refreshes was 6.4 times the mean. With every
+  grant cut by up to a half it was 2.8 times (one run each; the second was void for the lab's own lateness on an overloaded machine).

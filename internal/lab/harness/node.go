@@ -76,6 +76,7 @@ func (h *harness) start(n *node) error {
 		return err
 	}
 	defer cmd.Stderr.(io.Closer).Close()
+	cmd.Env = withCores(nodeCores(h.Scenario))
 	if h.network == nil {
 		err = cmd.Start()
 	} else {

@@ -31,7 +31,7 @@ const (
 	connectionsPerShare = 8000
 	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
 	// do not slow down with a busy server, and a run in which they do is void.
-	shareNiceness = -8
+	shareNiceness = -4
 	// overtime is how long after settling a share may take to end.
 	overtime = 30 * time.Second
 )
@@ -75,6 +75,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 	for share := range count {
 		cmd := exec.CommandContext(ctx, h.Self, "lab", "share", scenarioFile, "--layout", layoutFile,
 			"--share", strconv.Itoa(share), "--start", start.Format(time.RFC3339Nano), "--log", "-", "--orders")
+		cmd.Env = withCores(leastCores)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 		orders, err := cmd.StdinPipe()
 		if err != nil {

@@ -7,9 +7,9 @@ import (
 
 const (
 	// faultGap is the time from the end of one random fault to the next, in which its victim rejoins.
-	faultGap Seconds = 3
+	faultGap Seconds = 2
 	// probeGap is added where the victim's phones are called, 5 s after the fault.
-	probeGap Seconds = 3
+	probeGap Seconds = 4
 	// outageGap lets the limits on service hold again, 10 s after a loss of the majority.
 	outageGap   Seconds = 10
 	outageEvery         = 50

@@ -109,7 +109,7 @@ func forceCommand() *cobra.Command {
 		if err := member.Force(node.DataDir); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s becomes the only member as soon as it runs and finds no leader; restart it, then start the other nodes\n", node.Name)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s becomes the only member if it finds no leader when it next runs; start it, and then the other nodes\n", node.Name)
 		return err
 	}
 	return cmd

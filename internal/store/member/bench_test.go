@@ -78,6 +78,27 @@ func BenchmarkFalseAlarm(b *testing.B) {
 	b.ReportMetric(float64(deposed), "deposed")
 }
 
+// BenchmarkMirror times a write until a mirror reports it, while a follower is frozen.
+func BenchmarkMirror(b *testing.B) {
+	p := storetest.NewSite(b, 3).Processes(b)
+	client := p.Client(b)
+	awaitHealthy(b, client)
+	reported := make(chan time.Time, 1)
+	go client.Mirror(b.Context(), "key", func(store.Revision, []store.Entry) { reported <- time.Now() })
+	<-reported
+	p.Signal(p.Leader(b, client)%3+1, syscall.SIGSTOP)
+	var writes, mirrors []time.Duration
+	for b.Loop() {
+		time.Sleep(10 * time.Millisecond)
+		start := time.Now()
+		storetest.Do(b, client, storetest.Put("key", ""))
+		writes = append(writes, time.Since(start))
+		mirrors = append(mirrors, (<-reported).Sub(start))
+	}
+	report(b, "write", writes)
+	report(b, "mirror", mirrors)
+}
+
 // callSave is a write as a call makes it: its small ownership record and its 2 KB value.
 func callSave(owner, id int, rev store.Revision) store.Txn {
 	owned := fmt.Sprintf("owned/%016x/%024x", owner, id)

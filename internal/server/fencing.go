@@ -69,7 +69,7 @@ func (s *Server) heartbeat() {
 		return
 	}
 	s.beatSent = s.now()
-	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.beatSent)}}, Urgent: true}, func(store.Result) {
+	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.lastInTouch())}}, Urgent: true}, func(store.Result) {
 		quick := s.now().Sub(s.beatSent) < quickWrite
 		s.beatSent = time.Time{}
 		if quick {

@@ -93,6 +93,14 @@ func (s *Server) probeAnswered(response *sipgo.Response) bool {
 	return i >= 0
 }
 
+// lastInTouch is now, unless the ends have stopped answering: then a BYE may have gone unheard since.
+func (s *Server) lastInTouch() time.Time {
+	if len(s.unanswered) >= cutOffHosts {
+		return s.answeredAt
+	}
+	return s.now()
+}
+
 func (s *Server) cutOff() bool {
 	hosts := slices.Compact(slices.SortedFunc(slices.Values(s.unanswered), netip.Addr.Compare))
 	return len(s.unanswered) >= cutOffProbes && len(hosts) >= cutOffHosts

@@ -46,6 +46,9 @@ func main() {
 }
 
 func run() (err error) {
+	if err := sandbox.IP("link set lo up"); err != nil {
+		return err
+	}
 	if *binary, err = filepath.Abs(*binary); err != nil {
 		return err
 	}

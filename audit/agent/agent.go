@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/icholy/digest"
@@ -35,14 +36,18 @@ type Config struct {
 	Fixed   bool
 	// NAT makes the party name an address that does not exist, and admit SIP only from its server.
 	NAT bool
+	TCP bool
 	Log *history.Log
 }
 
-// Agent is one party, on UDP.
+// Agent is one party.
 type Agent struct {
 	Config
 	ctx  context.Context
 	conn *net.UDPConn
+	// stream is the last connection of a party on TCP, and else nil.
+	stream      atomic.Pointer[net.TCPConn]
+	reconnected chan struct{}
 
 	mu       sync.Mutex // also guards the agent's legs
 	server   netip.AddrPort
@@ -63,10 +68,14 @@ func New(ctx context.Context, config Config) (*Agent, error) {
 		Config: config, ctx: ctx, conn: conn, server: config.Servers[0],
 		waiting: map[string]chan *message.Message{}, replies: map[string]*message.Message{},
 		legs: map[string]*Leg{}, expected: map[string]*expectation{},
-		binding: binding{callID: rand.Text()},
+		binding: binding{callID: rand.Text()}, reconnected: make(chan struct{}, 1),
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	go a.read()
+	if a.TCP {
+		go a.stayConnected()
+	} else {
+		go a.read()
+	}
 	return a, nil
 }
 
@@ -86,10 +95,19 @@ func (a *Agent) advertised(conn *net.UDPConn) netip.AddrPort {
 	return address
 }
 
-func (a *Agent) contact() string { return fmt.Sprintf("<sip:%s@%s>", a.User, a.advertised(a.conn)) }
+func (a *Agent) transport() string {
+	if a.TCP {
+		return "TCP"
+	}
+	return "UDP"
+}
+
+func (a *Agent) contact() string {
+	return fmt.Sprintf("<sip:%s@%s;transport=%s>", a.User, a.advertised(a.conn), a.transport())
+}
 
 func (a *Agent) via() string {
-	return fmt.Sprintf("SIP/2.0/UDP %s;rport;branch=z9hG4bK%s", a.advertised(a.conn), rand.Text())
+	return fmt.Sprintf("SIP/2.0/%s %s;rport;branch=z9hG4bK%s", a.transport(), a.advertised(a.conn), rand.Text())
 }
 
 func (a *Agent) isServer(address netip.AddrPort) bool {
@@ -105,8 +123,11 @@ func (a *Agent) currentServer() netip.AddrPort {
 func (a *Agent) send(m *message.Message, to netip.AddrPort) {
 	text := m.String()
 	a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Sent: true, Remote: to.String(), Text: text}}})
-	if a.isServer(to) {
-		_, _ = a.conn.WriteToUDPAddrPort([]byte(text), to) // a failure is a lost packet
+	// A failure is a lost packet.
+	if stream := a.stream.Load(); stream != nil {
+		_, _ = stream.Write([]byte(text))
+	} else if !a.TCP && a.isServer(to) {
+		_, _ = a.conn.WriteToUDPAddrPort([]byte(text), to)
 	}
 }
 
@@ -123,16 +144,18 @@ func (a *Agent) read() {
 		if err != nil {
 			return
 		}
-		if !a.isServer(from) || a.NAT && from != a.currentServer() {
-			continue
+		if a.isServer(from) && (!a.NAT || from == a.currentServer()) {
+			a.deliver(string(buffer[:n]), from)
 		}
-		text := string(buffer[:n])
-		a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Remote: from.String(), Text: text}}})
-		if m, err := message.Parse(text); err == nil {
-			a.mu.Lock()
-			a.receive(m, from)
-			a.mu.Unlock()
-		}
+	}
+}
+
+func (a *Agent) deliver(text string, from netip.AddrPort) {
+	a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Remote: from.String(), Text: text}}})
+	if m, err := message.Parse(text); err == nil {
+		a.mu.Lock()
+		a.receive(m, from)
+		a.mu.Unlock()
 	}
 }
 
@@ -175,12 +198,19 @@ func (a *Agent) transact(request *message.Message, to netip.AddrPort, patience t
 		delete(a.waiting, request.Transaction())
 	}()
 	again, deadline := time.After(0), time.After(patience)
+	var sentOn *net.TCPConn
 	for wait := t1; ; {
 		select {
 		case <-again:
-			a.send(request, to)
+			// Over TCP a request is repeated only on a new connection.
+			if stream := a.stream.Load(); !a.TCP || stream != sentOn {
+				sentOn = stream
+				a.send(request, to)
+			}
 			again = time.After(wait)
-			if wait *= 2; request.Method != "INVITE" {
+			if wait *= 2; a.TCP {
+				wait = t1
+			} else if request.Method != "INVITE" {
 				wait = min(wait, t2)
 			}
 		case response := <-responses:

@@ -61,7 +61,10 @@ func (a *Agent) StayRegistered(ctx context.Context, seconds int) {
 			return
 		}
 		a.Log.Add(history.History{Registrations: []history.Registration{result}})
-		if !Sleep(ctx, max(time.Second, time.Duration(result.Granted*0.9*1e9))) {
+		select {
+		case <-time.After(max(time.Second, time.Duration(result.Granted*0.9*1e9))):
+		case <-a.reconnected:
+		case <-ctx.Done():
 			return
 		}
 	}

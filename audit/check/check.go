@@ -1,4 +1,4 @@
-// Package check holds a history against the project's promises. docs/audit.md lists the rules.
+// Package check holds a history against the project's promises. audit/README.md lists the rules.
 package check
 
 import (

@@ -84,12 +84,9 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 		if s.fault.To == 0 {
 			s.fault.To = history.Now()
 		}
-		err := r.awaitWhole(ctx)
-		if err != nil {
-			s.fault.Error = err.Error()
-		}
+		whole := s.check(r.awaitWhole(ctx))
 		s.log(s.fault)
-		if err != nil {
+		if !whole {
 			break
 		}
 	}
@@ -98,6 +95,14 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 
 func (s *strike) log(fault history.Fault) {
 	s.client.Log.Add(history.History{Faults: []history.Fault{fault}})
+}
+
+// check notes a failure of the cluster's for the checker, and reports whether there was none.
+func (s *strike) check(err error) bool {
+	if err != nil {
+		s.fault.Error = err.Error()
+	}
+	return err == nil
 }
 
 func (s *strike) wait(least, most time.Duration) {
@@ -135,9 +140,7 @@ func (s *strike) keepDisk(n *node) error {
 	n.kill()
 	err := errors.Join(shell("cp -a '%s' '%[1]s.old'", n.disk()), n.start())
 	s.log(history.Fault{Span: history.Span{From: from, To: history.Now()}, Kind: "kill", Nodes: []string{n.name}})
-	if whole := s.awaitWhole(s.ctx); whole != nil {
-		s.fault.Error = whole.Error()
-	}
+	s.check(s.awaitWhole(s.ctx))
 	s.wait(3*time.Second, 6*time.Second)
 	s.fault.From = history.Now()
 	return err
@@ -204,9 +207,7 @@ func (s *strike) outage(restart func() error) error {
 	if err := restart(); err != nil {
 		return err
 	}
-	if err := s.await(s.ctx, "serving", func(now status) bool { return serving(now) > 0 }); err != nil {
-		s.fault.Error = err.Error()
-	}
+	s.check(s.await(s.ctx, "serving", func(now status) bool { return serving(now) > 0 }))
 	return nil
 }
 

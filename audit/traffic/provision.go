@@ -31,6 +31,10 @@ func (t *tenant) domain() string { return t.name + ".example" }
 
 func (t *tenant) uri(user string) string { return "sip:" + user + "@" + t.domain() }
 
+func (t *tenant) phone(extension, password string) agent.Config {
+	return agent.Config{Name: extension + "@" + t.name, User: extension, Domain: t.domain(), Password: password}
+}
+
 // number is the public number of an extension.
 func (t *tenant) number(extension string) string {
 	return fmt.Sprintf("+1303%d55%s", t.index+2, extension)
@@ -54,10 +58,6 @@ func (r *Recorder) newAgent(n int, config agent.Config) (*agent.Agent, error) {
 	return a, err
 }
 
-func (r *Recorder) newPhone(n int, t *tenant, extension, password string) (*agent.Agent, error) {
-	return r.newAgent(n, agent.Config{Name: extension + "@" + t.name, User: extension, Domain: t.domain(), Password: password})
-}
-
 // provision creates the parties and tells the cluster of them. Each tenant is half as large as the one before.
 func (r *Recorder) provision(ctx context.Context) error {
 	var file strings.Builder
@@ -73,8 +73,12 @@ func (r *Recorder) provision(ctx context.Context) error {
 		var phones, numbers strings.Builder
 		for n := range max(10, r.Phones>>(i+1)) {
 			extension := fmt.Sprint(firstExtension + n)
+			config := t.phone(extension, "secret-"+t.name+extension)
+			if config.TCP = r.TCP && n%5 == 3; config.TCP {
+				config.Name += "/tcp"
+			}
 			// The modulus puts more phones at the first addresses.
-			phone, err := r.newPhone(n%(2*len(r.Servers)+2), t, extension, "secret-"+t.name+extension)
+			phone, err := r.newAgent(n%(2*len(r.Servers)+2), config)
 			if err != nil {
 				return err
 			}

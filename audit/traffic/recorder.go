@@ -20,7 +20,8 @@ type Options struct {
 	Servers []netip.AddrPort
 	Locals  []netip.Addr // this machine's addresses, dealt out to the parties
 	Fixed   bool
-	NAT     bool
+	NAT     bool // most phones are behind NAT
+	TCP     bool // a fifth of the phones use TCP
 	Lease   time.Duration
 	Seed    uint64
 	Phones  int

@@ -217,7 +217,7 @@ func (p *play) newcomer() {
 	t := p.anyTenant()
 	extension := fmt.Sprint(100000 + p.lastCall.Add(1))
 	phone := func(password string) *agent.Agent {
-		a, err := p.newPhone(p.random.IntN(1000), t, extension, password)
+		a, err := p.newAgent(p.random.IntN(1000), t.phone(extension, password))
 		p.failed(err)
 		return a
 	}

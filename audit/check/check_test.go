@@ -1,0 +1,155 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"stayline/audit/history"
+)
+
+type change func(*history.History)
+
+func receive(packets ...history.Packet) change {
+	return func(h *history.History) { h.Packets = append(h.Packets, packets...) }
+}
+
+func endWith(place int, name string, lines ...string) change {
+	return func(h *history.History) { h.Commands[place] = command(name, 45, place >= finalCalls, lines...) }
+}
+
+func records(lines ...string) change {
+	return func(h *history.History) {
+		endWith(earlyRecords, "records")(h)
+		endWith(finalRecords, "records", lines...)(h)
+	}
+}
+
+func refused(status int) change {
+	return func(h *history.History) { h.Legs[0].Status, h.Legs[0].Answered = status, 0 }
+}
+
+func response(p history.Packet) history.Packet {
+	p.Sent = false
+	return p
+}
+
+var good = callRecord("r1", "in", "t", 30000, 30000)
+
+// breaches has, for each rule, the ways to break it.
+var breaches = map[string][]change{
+	"run: complete": {
+		func(h *history.History) { h.Finished = 0 },
+		func(h *history.History) { h.Calls[0].Talks = nil },
+		func(h *history.History) { h.Commands[finalRecords].Error = "no" },
+	},
+	"P1: audio is back within 5 s": {
+		func(h *history.History) { h.Audio[1].From = 25.1 },
+		func(h *history.History) { h.Audio = h.Audio[:3] },
+		func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 30.1 },
+	},
+	"P1: audio flows without a fault":       {func(h *history.History) { h.Audio[1].To = 37 }},
+	"P1, P8: no saved call is hung up":      {func(h *history.History) { h.Legs[1].To = 39 }},
+	"P2: a drain leaves a gap under 200 ms": {func(h *history.History) { h.Faults[0].Kind = history.Drain }},
+	"P3: no packet is relayed twice":        {func(h *history.History) { h.Audio[1].Count = 499 }},
+	"P3: a call has one owner in each epoch": {
+		endWith(lateCalls, "calls", `{"id":"r1","owner":"s2","epoch":1}`),
+		endWith(lateCalls, "calls", `{"id":"r1","owner":"s1","epoch":0}`),
+	},
+	"P3, P8: one node at a time sends from an address": {func(h *history.History) {
+		h.Bursts[1].To = 26
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(26.001, 26.001), Address: "a", Node: "s1"})
+	}},
+	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
+	"P3, P6: a trunk has one registration": {
+		receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@b>;expires=60")),
+		receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>", "Expires: 0")),
+		receive(sip(21, "carrier", "other", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=60")),
+		func(h *history.History) { h.Finished = 62 },
+		func(h *history.History) { h.Packets = h.Packets[1:] },
+	},
+	"P4: a server that is cut off stops within its lease": {func(h *history.History) { h.Bursts[0].To = 20.7 }},
+	"P5: a registered phone rings, or the call gets 503": {
+		refused(480),
+		func(h *history.History) { refused(503)(h); h.Calls[0].Expect = history.Answer },
+	},
+	"P5, P9: a provisioned phone can register": {
+		func(h *history.History) { h.Registrations[0].Status = 503 },
+		func(h *history.History) { h.Registrations[0].Status = 0 },
+	},
+	"P6: one record for each call": {
+		records(), records(good, callRecord("r2", "in", "t", 30000, 0)), records(good, callRecord("r2", "ghost", "t", 1, 0)),
+	},
+	"P6: a record has the call's length": {
+		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
+	},
+	"P6: a carrier's leg is billed once, for its length": {
+		records(callRecord("r1", "in", "t", 30000, 20000)), records(good, callRecord("r2", "other", "t", 0, 30000)),
+	},
+	"P6: one INVITE makes one call": {func(h *history.History) {
+		h.Legs = append(h.Legs, history.Leg{ID: 3, Call: 1, Party: "carrier"})
+	}},
+	"P6: a refused call stays refused": {
+		receive(response(sip(9, "phone", "in", "2 INVITE", 503, "")), response(sip(10, "phone", "in", "2 INVITE", 200, ""))),
+	},
+	"P7: RTP sequence numbers rise": {func(h *history.History) { h.Audio[1].Seq = 400 }},
+	"P7: SDP versions rise": {
+		receive(sip(22, "carrier", "out", "65538 INVITE", 0, sdp(2))),
+		receive(sip(22, "carrier", "out", "65538 INVITE", 0, sdp(65537)+"a=sendonly\r\n")),
+	},
+	"P7: one re-INVITE for each takeover": {receive(sip(22, "carrier", "out", "65538 INVITE", 200, ""))},
+	"P8: no stale audio":                  {func(h *history.History) { h.Audio[1].Delay = 2 }},
+	"P9: phones do not all register at once": {func(h *history.History) {
+		h.Registrations = slices.Repeat([]history.Registration{{Span: span(21, 21), Status: 200}}, 30)
+	}},
+	"P10: nodes recover and drains finish":    {func(h *history.History) { h.Faults[0].Error = "stuck" }},
+	"P10: a record once shown stays as it is": {endWith(finalRecords, "records"), endWith(finalRecords, "records", callRecord("r1", "in", "t", 30001, 30000))},
+	"P10: every node shows every record":      {endWith(finalCalls, "records")},
+	"P10: a confirmed import is kept":         {endWith(finalPhones, "list")},
+	"isolation: a leg hears only its own call": {func(h *history.History) {
+		h.Legs = append(h.Legs, history.Leg{ID: 3, Call: 2})
+		h.Audio[0].Speaker = 3
+	}},
+	"isolation: only the dialled party rings":      {func(h *history.History) { h.Legs = append(h.Legs, history.Leg{ID: 3}) }},
+	"isolation: a record names the call's tenant":  {records(callRecord("r1", "in", "other", 30000, 30000))},
+	"routing: a forbidden call is refused":         {func(h *history.History) { h.Calls[0].Expect = history.Refusal }},
+	"limits: max_calls holds in the whole cluster": {func(h *history.History) { h.Setup.Limits["t"] = 0 }},
+	"calls: an INVITE gets a final response":       {refused(0)},
+	"calls: holds and transfers survive":           {func(h *history.History) { h.Calls[0].Trouble = "488" }},
+	"calls: every end is cleared":                  {func(h *history.History) { h.Legs[1].Ending = history.Abandoned }},
+	"calls: none outlives its ends":                {endWith(finalCalls, "calls", `{"id":"r1","owner":"s2","epoch":2}`)},
+	"provisioning: a replaced password is refused": {func(h *history.History) { h.Registrations[1].Status = 200 }},
+	"SIP: messages are well formed":                {func(h *history.History) { h.Packets[1].Text += "more" }},
+	"commands: output has its documented form":     {endWith(lateCalls, "calls", `{"epoch":"two"}`)},
+	"commands: a whole cluster answers":            {func(h *history.History) { h.Commands[finalCalls].Error = "no" }},
+}
+
+func TestEachBreachIsFound(t *testing.T) {
+	for rule, changes := range breaches {
+		for i, change := range changes {
+			h := sample()
+			change(h)
+			if report := Check(h); !slices.ContainsFunc(report.Findings, func(f Finding) bool { return f.Rule == rule }) {
+				t.Errorf("breach %d of %q was missed:\n%v", i, rule, report)
+			}
+		}
+	}
+}
+
+func TestWhatIsAllowedPasses(t *testing.T) {
+	for name, change := range map[string]change{
+		"the sample":             func(*history.History) {},
+		"silence just under 5 s": func(h *history.History) { h.Audio[1].From = 24.9 },
+		"silence in an outage":   func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 29.9 },
+		"a drain while the recorder stalls": func(h *history.History) {
+			h.Faults[0].Kind, h.Stalls = history.Drain, []history.Span{span(20, 20.2)}
+		},
+		"a retransmission":   func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
+		"a trunk that moves": receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
+	} {
+		h := sample()
+		change(h)
+		if report := Check(h); len(report.Findings) > 0 {
+			t.Errorf("%s:\n%v", name, report)
+		}
+	}
+}

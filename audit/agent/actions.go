@@ -140,7 +140,8 @@ func (l *Leg) Refer(uri string, replaces *Leg) error {
 		}
 		m.Set("Refer-To", "<"+uri+">")
 	})
-	if status/100 == 2 {
+	// The NOTIFY may overtake the response (RFC 6665 §4.1.2.4).
+	if status/100 == 2 || len(l.transferred) > 0 {
 		select {
 		case status = <-l.transferred:
 		case <-time.After(2 * timeout):

@@ -17,9 +17,10 @@ func (c *checker) outcomes() {
 	for _, call := range c.Calls {
 		caller := c.callers[call.ID]
 		statuses[caller.Status]++
-		rung := map[string]int{}
 		for _, leg := range c.legsOf[call.ID] {
-			if rung[leg.Party]++; rung[leg.Party] == 2 {
+			if slices.ContainsFunc(c.legsOf[call.ID], func(first history.Leg) bool {
+				return first.Party == leg.Party && first.ID < leg.ID && !c.rungAnew(first, leg, call)
+			}) {
 				c.broken("P6: one INVITE makes one call", leg.From, "%s is its second", c.describe(leg.ID))
 			}
 		}
@@ -41,6 +42,12 @@ func (c *checker) outcomes() {
 		counts = append(counts, fmt.Sprintf("%d: %d", status, statuses[status]))
 	}
 	c.note("  calls by final status: %v", counts)
+}
+
+// rungAnew reports whether a callee whose fixed address was lost while it rang was cleared, and rung again in the same call.
+func (c *checker) rungAnew(first, second history.Leg, call history.Call) bool {
+	talked := slices.ContainsFunc(call.Talks, func(talk history.Talk) bool { return slices.Contains(talk.Legs[:], first.ID) })
+	return c.Setup.Fixed && !talked && (first.Ending == history.Cancelled || first.Ending == history.GotBye) && first.To < second.From+crashSilence
 }
 
 // mayGoUnanswered reports whether the INVITE can have gone to an address that nobody held for as long as it was repeated.

@@ -87,6 +87,8 @@ var breaches = map[string][]change{
 	},
 	"P6: one INVITE makes one call": {func(h *history.History) {
 		h.Legs = append(h.Legs, history.Leg{ID: 3, Call: 1, Party: "carrier"})
+	}, func(h *history.History) {
+		h.Setup.Fixed, h.Legs = true, append(h.Legs, history.Leg{Span: span(41, 42), ID: 3, Call: 1, Party: "carrier"})
 	}},
 	"P6: a refused call stays refused": {
 		receive(response(sip(9, "phone", "in", "2 INVITE", 503, "")), response(sip(10, "phone", "in", "2 INVITE", 200, ""))),

@@ -84,7 +84,7 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		if call.Trouble != "" { // it ended somewhere in the step that failed
 			end.From = call.Talks[len(call.Talks)-1].To
 		}
-		if r.Answered == nil || !c.lasted(r.Billable, c.answering(call, caller), end) {
+		if r.Answered == nil || !c.lasted(call, r.Billable, end) {
 			c.broken("P6: a record has the call's length", call.Over, "%s lasted %.3f s; record %s (%s) has %d ms",
 				c.describe(caller.ID), float64(call.Over-caller.Answered), r.ID, r.Cause, r.Billable)
 		}
@@ -92,7 +92,8 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 }
 
 // answering lasts from the callee's 200 to its arrival at the caller.
-func (c *checker) answering(call history.Call, caller history.Leg) history.Span {
+func (c *checker) answering(call history.Call) history.Span {
+	caller := c.callers[call.ID]
 	span := history.Span{From: caller.Answered, To: caller.Answered}
 	for _, leg := range c.legsOf[call.ID] {
 		if leg.Answered != 0 {
@@ -105,20 +106,32 @@ func (c *checker) answering(call history.Call, caller history.Leg) history.Span 
 // carrierLeg checks that a carrier's dialog is in one record, for as long as the call or as the carrier saw it.
 func (c *checker) carrierLeg(call history.Call, leg history.Leg, billed []int) {
 	end := history.Span{From: min(call.Over, leg.To), To: leg.To}
-	if len(billed) != 1 || !c.lasted(billed[0], c.answering(call, c.callers[call.ID]), end) {
+	if len(billed) != 1 || !c.lasted(call, billed[0], end) {
 		c.broken("P6: a carrier's leg is billed once, for its length", leg.To, "%s lasted %.3f s and is billed %v ms", c.describe(leg.ID), float64(leg.To-leg.Answered), billed)
 	}
 }
 
-// lasted reports whether a length fits a start and an end that each lie within a span. A hang-up that nobody could receive counts from the fault's start.
-func (c *checker) lasted(ms int, start, end history.Span) bool {
+// lasted reports whether a length fits the call's answer and an end within a span. A hang-up that nobody could receive counts from the fault's start.
+func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
+	start, length := c.answering(call), history.Time(ms)/1000
 	for _, f := range c.faultsIn(end) {
-		if f.Outage || c.Setup.Fixed || f.Kind == "no-phones" {
+		if f.Outage || c.Setup.Fixed || f.Kind == history.NoPhones {
 			end.From = min(end.From, f.From)
 		}
+		if f.Kind == history.NoPhones && c.byeArrived(call, history.Span{From: start.From + length, To: start.To + length}) {
+			return true // no server was lost; the network held the BYE back
+		}
 	}
-	length, slack := history.Time(ms)/1000, billingError+c.stalled(history.Span{From: end.From, To: end.To + billingError})
+	slack := billingError + c.stalled(history.Span{From: end.From, To: end.To + billingError})
 	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// byeArrived reports whether the cluster confirmed a BYE of the call just then.
+func (c *checker) byeArrived(call history.Call, when history.Span) bool {
+	return slices.ContainsFunc(c.packets, func(p packet) bool {
+		return !p.Sent && p.Status == 200 && when.Overlap(history.Span{From: p.At - 0.1, To: p.At}) >= 0 && strings.HasSuffix(p.Get("CSeq"), "BYE") &&
+			slices.ContainsFunc(c.legsOf[call.ID], func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") })
+	})
 }
 
 // owners checks the listings of live calls.

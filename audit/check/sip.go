@@ -37,7 +37,10 @@ type dialog struct {
 
 // dialogs checks the numbers in what each end received.
 func (c *checker) dialogs() {
-	dialogs := map[string]*dialog{}
+	dialogs, ended := map[string]*dialog{}, map[string]history.Time{}
+	for _, leg := range c.Legs {
+		ended[leg.Party+" "+leg.CallID] = leg.To
+	}
 	for _, p := range c.packets {
 		if p.Sent {
 			continue
@@ -59,7 +62,8 @@ func (c *checker) dialogs() {
 			continue
 		}
 		d.transactions[identity] = true
-		if p.Status == 0 {
+		// A dialog that is over has no sequence left to keep, and its end answers 481 to any number.
+		if over, known := ended[key]; p.Status == 0 && (!known || p.At <= over) {
 			if cseq <= d.cseq || cseq >= 1<<31 {
 				c.broken("P3, P7: CSeq rises", p.At, "%s got %s %d after %d", key, p.Method, cseq, d.cseq)
 			}

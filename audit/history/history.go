@@ -56,9 +56,10 @@ type Setup struct {
 
 // Kinds of fault that have promises of their own. Any other kind is judged as a crash.
 const (
-	Drain  = "drain"
-	Freeze = "freeze"
-	Cut    = "cut" // from the other nodes, but not from the phones
+	Drain    = "drain"
+	Freeze   = "freeze"
+	Cut      = "cut"       // from the other nodes, but not from the phones
+	NoPhones = "no-phones" // cut off from the phones, but not from the other nodes
 )
 
 // Fault lasts from its cause until the node is started, woken or connected again; a drain until its command returns.

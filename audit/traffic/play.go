@@ -128,9 +128,20 @@ func (p *play) connect(c *call, ringing time.Duration) bool {
 		return false
 	}
 	p.pause(ringing)
-	c.b.Answer()
-	<-c.settled
+	answer(c, c.rings, c.settled)
 	return c.a.Seen().Answered != 0
+}
+
+// answer picks up, and again if the callee is cleared and rung anew from another address, until there is an outcome.
+func answer[T any](c *call, rings <-chan *agent.Leg, outcome <-chan T) T {
+	for {
+		c.b.Answer()
+		select {
+		case result := <-outcome:
+			return result
+		case c.b = <-rings:
+		}
+	}
 }
 
 // talk is a stretch in which both ends must hear each other.

@@ -107,8 +107,7 @@ func (p *play) blind() {
 	case c.b = <-rings:
 	}
 	p.pause(ringing)
-	c.b.Answer()
-	if c.did(<-outcome) {
+	if c.did(answer(c, rings, outcome)) {
 		p.talk(c, p.Talk)
 		p.awaitEnd(transferor)
 	}

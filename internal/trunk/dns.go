@@ -79,6 +79,12 @@ func (d *DNS) resolve(ctx context.Context, host string, transport sip.Transport)
 	return remotes, nil
 }
 
+// unknown reports whether DNS failed to say if a record exists, as by a timeout, SERVFAIL or REFUSED.
+func unknown(err error) bool {
+	failure, ok := errors.AsType[*net.DNSError](err)
+	return err != nil && (!ok || !failure.IsNotFound)
+}
+
 // targets come in a steady order, by priority and then weight. Drawing by weight would rewrite the trunk's
 // record, on every server, at each lookup.
 func (d *DNS) targets(ctx context.Context, host string, transport sip.Transport) ([]*net.SRV, error) {
@@ -94,7 +100,7 @@ func (d *DNS) targets(ctx context.Context, host string, transport sip.Transport)
 		service, proto = "sips", "tcp"
 	}
 	_, targets, err := d.records.LookupSRV(ctx, service, proto, host)
-	if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsTimeout {
+	if len(targets) == 0 && unknown(err) {
 		return nil, err // The records may exist, and the name's own address be another machine.
 	}
 	if len(targets) == 0 {

@@ -181,6 +181,8 @@ func (zone) LookupSRV(_ context.Context, service, proto, name string) (string, [
 		return "", []*net.SRV{{Target: "b.test", Port: 2, Priority: 2}, {Target: "gone.test", Priority: 1}, {Target: "a.test", Port: 1, Priority: 1}}, nil
 	case "sips.tcp.carrier.test":
 		return "", []*net.SRV{{Target: "b.test", Port: 3}}, nil
+	case "sips.tcp.a.test":
+		return "", nil, &net.DNSError{Err: "server misbehaving", IsTemporary: true}
 	case "sip.tcp.a.test":
 		return "", nil, &net.DNSError{IsTimeout: true}
 	}
@@ -207,6 +209,7 @@ func TestDNS(t *testing.T) {
 		{"b.test:9", sip.UDP, "[192.0.2.3:9] true"},
 		{"192.0.2.9", sip.TCP, "[192.0.2.9:5060] true"},
 		{"a.test", sip.TCP, "[] false"},
+		{"a.test", sip.TLS, "[] false"},
 		{"gone.test", sip.UDP, "[] false"},
 	} {
 		got := make(chan string, 1)

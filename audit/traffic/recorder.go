@@ -81,9 +81,11 @@ func (r *Recorder) untilFault() time.Duration {
 
 // Run starts calls until load ends. It then lets them finish, probes the quiet cluster, and stops the parties.
 func (r *Recorder) Run(load context.Context) error {
+	var watchers sync.WaitGroup
+	watching, stopWatching := context.WithCancel(r.life)
 	for command, every := range map[string]time.Duration{"status": time.Second, "calls": 2 * time.Second, "records": 20 * time.Second} {
-		r.scripts.Go(func() {
-			for agent.Sleep(load, every) {
+		watchers.Go(func() {
+			for agent.Sleep(watching, every) {
 				r.Client.Run(r.life, history.Command{Args: []string{command, "--json"}})
 			}
 		})
@@ -97,6 +99,9 @@ func (r *Recorder) Run(load context.Context) error {
 	r.settle()
 	r.sweep(random)
 	r.settle()
+	agent.Sleep(r.life, 2*time.Second) // for the status to show a server that was replaced just now
+	stopWatching()
+	watchers.Wait()
 	r.readBack()
 	r.stop()
 	r.background.Wait()
@@ -133,7 +138,6 @@ func (r *Recorder) sweep(random *rand.Rand) {
 
 // readBack asks each node for all that it should have kept.
 func (r *Recorder) readBack() {
-	agent.Sleep(r.life, 2*time.Second) // records may take a moment to reach every archive
 	vias := r.Client.Configs
 	if len(vias) == 0 {
 		vias = []string{""}

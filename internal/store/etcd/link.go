@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"net"
 	"sync/atomic"
@@ -19,9 +20,10 @@ import (
 )
 
 const (
-	pollEvery     = 500 * time.Millisecond
-	pollEveryDown = 50 * time.Millisecond
-	pollPatience  = 1500 * time.Millisecond
+	pollEvery       = 500 * time.Millisecond
+	pollEveryDown   = 50 * time.Millisecond
+	logSilenceAfter = 3 * time.Second
+	pollPatience    = 1500 * time.Millisecond
 )
 
 // Window is the flow-control window of connections to members: a takeover's batch fits without a round trip.
@@ -70,15 +72,22 @@ func (c *Client) connect(member cluster.Member) (*link, error) {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
-	c.tasks.Go(l.keepWarm)
+	c.tasks.Go(func() { l.keepWarm(c.config.Log) })
 	return l, nil
 }
 
-func (l *link) keepWarm() {
+func (l *link) keepWarm(log *slog.Logger) {
 	defer func() { _ = l.conn.Close() }()
-	for l.ctx.Err() == nil {
+	for answered, logged := time.Now(), false; l.ctx.Err() == nil; {
+		settled, err := l.poll()
+		if err == nil {
+			answered, logged = time.Now(), false
+		} else if !logged && time.Since(answered) > logSilenceAfter && l.ctx.Err() == nil {
+			logged = true
+			log.Warn("a member of the store does not answer", "member", l.member.Name, "err", err)
+		}
 		pause := pollEveryDown
-		if l.poll() {
+		if settled {
 			pause = pollEvery
 		}
 		select {
@@ -89,8 +98,8 @@ func (l *link) keepWarm() {
 	}
 }
 
-// poll reports whether the member works and knows a leader.
-func (l *link) poll() bool {
+// poll reports whether the member votes and knows a leader.
+func (l *link) poll() (settled bool, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, pollPatience)
 	defer cancel()
 	doubted, socket := l.doubted.Load(), l.socket.Load()
@@ -100,13 +109,13 @@ func (l *link) poll() bool {
 		if !l.heard.Swap(&hearing{}).alive && socket != nil && status.Code(err) == codes.DeadlineExceeded {
 			_ = (*socket).Close()
 		}
-		return false
+		return false, err
 	}
 	l.heard.Store(&hearing{alive: !answer.IsLearner, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm})
 	if doubted {
 		l.doubted.Store(false)
 	}
-	return !answer.IsLearner && answer.Leader != 0
+	return !answer.IsLearner && answer.Leader != 0, nil
 }
 
 // doubt reports whether the doubt is new.

@@ -260,3 +260,29 @@ func TestExpiredSessionIsCleared(t *testing.T) {
 		w.clears(a, b)
 	})
 }
+
+func TestAckCarriesItsInvitesCredentials(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.OnRequest = challenge
+		_, b := w.connect(w.phone("100"), outside, carrier)
+		expect(w, "the credentials", calltest.Header(lastRequest(w, carrier, sipgo.ACK), "Proxy-Authorization"), calltest.Header(b.Invite, "Proxy-Authorization"))
+	})
+}
+
+func TestIntervalThatIsTooSmallIsRaised(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.Headers = "Session-Expires: 90;refresher=uac\r\n"
+		_, b := w.connect(w.phone("100"), outside, carrier)
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() && calltest.Header(req, "Min-SE") != "600" {
+				return 422, "Min-SE: 600\r\n"
+			}
+			return 0, ""
+		}
+		w.takeOver()
+		expect(w, "the re-INVITEs", b.Reinvites, 1)
+		expect(w, "the interval", calltest.Header(lastRequest(w, carrier, sipgo.INVITE), "Session-Expires"), "600;refresher=uac")
+	})
+}

@@ -186,8 +186,10 @@ func (s *step) resend(l *leg) {
 }
 
 func (s *step) resendRequests(l *leg) {
-	if s.ackAwaited(l) {
-		s.sendAck(l, l.Ack.Seq)
+	// The ACKs that went before a re-INVITE died with it.
+	if s.ackAwaited(l) || l.Flow.Transport != sip.UDP && l.Out != nil && !l.Out.first() {
+		l.Ack.Repeat = true
+		s.repeatAcks(l)
 	}
 	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
 		out.Insist(s.Now, l.Flow.Transport)

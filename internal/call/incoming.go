@@ -35,7 +35,9 @@ type incoming struct {
 	// Our own re-INVITE then waits for it only until grace.
 	Doubtful bool `cbor:"10,keyasint,omitempty"`
 	// Severed says that the connection failed while the call rang, which makes many phones give the INVITE up.
+	// Asked says that an OPTIONS in the early dialog has been sent to find out.
 	Severed bool `cbor:"11,keyasint,omitempty"`
+	Asked   bool `cbor:"12,keyasint,omitempty"`
 
 	grace time.Time
 }
@@ -96,6 +98,10 @@ func (s *step) settleAnswer(l *leg) {
 		s.answerCaller(l)
 	default:
 		s.answerReinvite(l)
+	}
+	if in.Severed && !in.Asked && l.State == ringing && in.Status > sipgo.StatusTrying {
+		in.Asked = true
+		l.enqueue(sipgo.OPTIONS, txn.Content{})
 	}
 	// 100 Trying stops the retransmissions from which another server could learn of the request.
 	if l.In != nil && in.Status == 0 && (s.out.Save || s.Admitted && in.First || !in.First) {

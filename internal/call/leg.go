@@ -180,11 +180,15 @@ const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, 
 
 // introduction returns the headers of a message that sets up or refreshes the dialog.
 func (s *step) introduction(l *leg) txn.Fields {
+	return s.contact(l).With("Allow", allowed)
+}
+
+func (s *step) contact(l *leg) txn.Fields {
 	flow := l.Flow
 	if s.redirected(l) {
 		flow.Local = s.Home
 	}
-	return txn.Fields("").With("Contact", s.origin(flow).Contact()).With("Allow", allowed)
+	return txn.Fields("").With("Contact", l.Contact(s.origin(flow)))
 }
 
 func header(m sipgo.Message, name string) string {

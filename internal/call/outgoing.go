@@ -59,6 +59,8 @@ type ack struct {
 	Repeat bool `cbor:"4,keyasint,omitempty"`
 	// Unseen holds the CSeqs of later INVITEs, whose responses went to a server or an address that died.
 	Unseen []uint32 `cbor:"8,keyasint,omitempty"`
+	// Credentials are those of the INVITE (RFC 3261 §13.2.2.4).
+	Credentials txn.Fields `cbor:"9,keyasint,omitempty"`
 	// At is when it was first sent. Nothing draws it again if its connection dies: the end's repeated 200
 	// dies too. So once it may be Lost it is sent on each new connection, for as long as the end waits for it.
 	At   time.Time `cbor:"6,keyasint,omitzero"`
@@ -115,14 +117,14 @@ func (s *step) sendInvite(l *leg) {
 
 func (s *step) sendAck(l *leg, seq uint32) {
 	r := dialog.Request{Method: sipgo.ACK, Seq: seq, OwnBranch: true}
-	if seq == l.Ack.Seq && l.Ack.Waiting {
-		return
-	}
-	if seq == l.Ack.Seq && l.Ack.Answers {
-		r.Content = l.body("", &l.Told, l.Origin.Version)
-	}
-	if seq == l.Ack.Seq && l.Ack.At.IsZero() {
-		l.Ack.At = s.Now
+	if seq == l.Ack.Seq {
+		if l.Ack.Waiting {
+			return
+		}
+		if l.Ack.Answers {
+			r.Content = l.body("", &l.Told, l.Origin.Version)
+		}
+		r.Fields, l.Ack.At = l.Ack.Credentials, txn.Earliest(l.Ack.At, s.Now)
 	}
 	s.send(l, &l.Dialog, r)
 }
@@ -271,7 +273,7 @@ func (s *step) establish(l *leg, res *sipgo.Response) {
 func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 	s.establish(l, res)
 	out := l.Out
-	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq}
+	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
 	l.dropQueued(sipgo.CANCEL)
 	s.followDialog(l)
 	d, _ := readDescription(&res.MessageData)

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/routing"
 	"stayline/internal/sdp"
+	"stayline/internal/sip"
 )
 
 const (
@@ -63,8 +64,9 @@ func (s *step) settleOffer(l *leg) {
 	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.In != nil && l.In.First}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
-	// If a fixed address dies, the end's 200 can never reach the heir, which must know the CSeq to ACK it unseen.
-	s.out.Save = s.out.Save || s.View.Addresses[l.Flow.Local.Addr()].Fixed
+	// If a fixed address or a connection dies, the end's 200 never reaches the heir, which must know the CSeq to
+	// ACK it unseen.
+	s.out.Save = s.out.Save || s.View.Addresses[l.Flow.Local.Addr()].Fixed || l.Flow.Transport != sip.UDP
 	s.startInvite(l)
 }
 
@@ -127,7 +129,7 @@ func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil
 	}
-	l.Ack, l.Owed, l.Tries, l.Session = ack{Seq: out.Seq}, false, 0, grantedSession(res)
+	l.Ack, l.Owed, l.Tries, l.Session = ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, false, 0, grantedSession(res)
 	l.Session.restart(s.Now)
 	s.sendAck(l, out.Seq)
 	// Narrowing our own offer to the codecs in use is no change.

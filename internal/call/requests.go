@@ -218,7 +218,7 @@ func (s *step) sendRequest(l *leg) {
 	case sipgo.CANCEL:
 		d = l.inviteDialog()
 	case sipgo.NOTIFY:
-		content.Fields = content.Fields.With("Contact", s.origin(l.Flow).Contact())
+		content.Fields += s.contact(l)
 	}
 	s.send(l, d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
 }
@@ -240,6 +240,10 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 	case res.StatusCode == sipgo.StatusInternalServerError && r.Seq < l.Seq:
 		r.Client = txn.Client{Method: r.Method} // A re-INVITE of ours overtook it.
 		return
+	case r.Method == sipgo.OPTIONS && l.State == ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
+		l.Queue = l.Queue[1:]
+		s.end(vanished, s.Now)
+		return
 	case r.Method == sipgo.OPTIONS && dialogFailed(res.StatusCode):
 		l.Owed = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
 	}
@@ -254,7 +258,7 @@ func (s *step) tickQueue(l *leg) {
 	case txn.Resend:
 		s.sendRequest(l)
 	case txn.TimedOut:
-		if l.Queue = l.Queue[1:]; r.Method == sipgo.OPTIONS && l.State == up {
+		if l.Queue = l.Queue[1:]; r.Method == sipgo.OPTIONS {
 			s.unanswered(l)
 		}
 	}

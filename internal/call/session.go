@@ -24,6 +24,8 @@ type sessionTimer struct {
 	Due  time.Time `cbor:"3,keyasint,omitzero"`
 	// Unaware says that the end does not support the timer; a proxy asked for it.
 	Unaware bool `cbor:"4,keyasint,omitempty"`
+	// Minimum is that of a 422, which our next request must state (§7.4).
+	Minimum int `cbor:"5,keyasint,omitempty"`
 }
 
 func readInterval(m sipgo.Message, name string) (seconds int, params string) {
@@ -60,8 +62,8 @@ func grantedSession(res *sipgo.Response) sessionTimer {
 // raise takes the minimum of a 422, and reports whether that is news.
 func (t *sessionTimer) raise(res *sipgo.Response) bool {
 	minimum, _ := readInterval(res, "Min-SE")
-	raised := minimum > t.Seconds
-	t.Seconds = max(t.Seconds, minimum)
+	raised := minimum > t.Minimum
+	t.Seconds, t.Minimum = max(t.Seconds, minimum), max(t.Minimum, minimum)
 	return raised
 }
 
@@ -86,7 +88,12 @@ func (t *sessionTimer) fields(clientRefreshes bool) txn.Fields {
 	return txn.Fields("").With("Session-Expires", strconv.Itoa(t.Seconds)+";refresher="+refresher)
 }
 
-func (t *sessionTimer) requestFields() txn.Fields { return t.fields(t.Ours) }
+func (t *sessionTimer) requestFields() txn.Fields {
+	if t.Minimum > 0 {
+		return t.fields(t.Ours).With("Min-SE", strconv.Itoa(t.Minimum))
+	}
+	return t.fields(t.Ours)
+}
 
 func (t *sessionTimer) responseFields() txn.Fields {
 	fields := t.fields(!t.Ours).With("Supported", "timer, replaces")

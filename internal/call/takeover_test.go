@@ -166,53 +166,6 @@ func TestHeldAndSilentEndsStay(t *testing.T) {
 	})
 }
 
-func TestPhoneThatNeverReconnectsKeepsItsAudioAndGetsOneRecord(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk := w.overTLS(w.phone("101"))
-		a, b := w.connect(w.phone("100"), "101", desk)
-		disconnect(desk)
-		w.takeOver()
-		w.wait(5 * time.Minute)
-		w.talks(a, b)
-		a.HangUp()
-		near(w, "the billed time", w.recordOf(a).BillableMS, 304*time.Second)
-		desk.Off = true
-	})
-}
-
-func TestSecondFlowTakesTheReinviteAtOnce(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk := w.overTLS(w.phone("100"))
-		second := sip.Flow{Transport: sip.TLS, Local: address(3), Remote: netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)}
-		desk.flows = append(desk.flows, second)
-		a, _ := w.connect(desk, "101", w.phone("101"))
-		desk.Flow, desk.flows = second, []sip.Flow{second}
-		w.crash(gap)
-		w.wait(gap + 5*latency)
-		expect(w, "the re-INVITEs", a.Reinvites, 1)
-	})
-}
-
-func TestAnotherDeviceIsNeverTakenForTheOneThatWentAway(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk, other := w.overTLS(w.phone("100")), w.overTLS(w.phone("100"))
-		a, b := w.connect(desk, "101", w.phone("101"))
-		w.after(20*time.Second, disconnect(desk))
-		w.takeOver()
-		w.wait(30 * time.Second)
-		w.talks(a, b)
-		expect(w, "the messages to the other device", len(other.Got), 0)
-	})
-}
-
-func TestCallWaitsForAPhoneToReconnect(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk := w.overTLS(w.phone("101"))
-		w.after(3*time.Second, disconnect(desk))
-		w.connect(w.phone("100"), "101", desk)
-	})
-}
-
 func TestPlainCallTakesFewSmallSaves(t *testing.T) {
 	scripted(t, func(w *world) {
 		a, _ := w.connect(w.phone("100"), outside, w.carrier("first"))
@@ -285,37 +238,6 @@ func TestLateAnswerSurvivesTwoTakeovers(t *testing.T) {
 	})
 }
 
-func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk := w.overTLS(w.phone("101"))
-		a := w.phone("100").DialWith("101", "")
-		b := w.rings(desk)
-		b.Answer()
-		w.wait(2 * latency)
-		w.after(3*time.Second, disconnect(desk))
-		desk.Send = func(sip.Flow, []byte) {} // Its repeated 200 goes to the dead connection.
-		w.talks(a, b)
-		desk.Off = true
-	})
-}
-
-func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk := w.overTLS(w.phone("101"))
-		send := desk.Send
-		desk.Send = func(flow sip.Flow, data []byte) {
-			if !strings.Contains(string(data), "m=audio") {
-				send(flow, data)
-			}
-		}
-		w.phone("100").Dial("101")
-		b := w.rings(desk)
-		b.Answer()
-		w.takeOver()
-		w.clears(b)
-	})
-}
-
 func TestLegThatChangesCallsAsItsFixedAddressDiesIsRepaired(t *testing.T) {
 	play(t, crashFixed, -1, func(w *world) {
 		colleague := w.phone("101")
@@ -349,19 +271,6 @@ func TestByeSentToADeadFixedAddressIsSoonMissed(t *testing.T) {
 	})
 }
 
-func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk, other := w.overTLS(w.phone("100")), w.phone("101")
-		desk.Dial("101")
-		b := w.rings(other)
-		disconnect(desk)
-		desk.Off = true
-		w.move(desk.Flow.Local.Addr())
-		b.Answer()
-		w.clears(b)
-	})
-}
-
 func TestNotifyDoesNotOvertakeAReinvite(t *testing.T) {
 	scripted(t, func(w *world) {
 		a, b := w.connect(w.phone("100"), "101", w.phone("101"))
@@ -372,5 +281,23 @@ func TestNotifyDoesNotOvertakeAReinvite(t *testing.T) {
 		w.notified(b, "404")
 		w.talks(a, b)
 		expect(w, "the INVITEs", len(w.ends[1].Requests(sipgo.INVITE)), 2)
+	})
+}
+
+func TestReinviteStandsInForALostLateAnswer(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a := desk.DialWith(outside, "")
+		b := w.rings(carrier)
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.HasPrefix(string(data), "ACK") {
+				send(flow, data)
+			}
+		}
+		b.Answer()
+		w.wait(100 * time.Millisecond)
+		w.takeOver()
+		w.talks(a, b)
 	})
 }

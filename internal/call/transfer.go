@@ -81,7 +81,7 @@ func (s *step) referred(l *leg, req *sipgo.Request) reply {
 		return reply{Status: sipgo.StatusRequestPending}
 	}
 	t := &transfer{By: l.ID, For: peer.ID, Party: l.Party, To: plainText(sip.User(referTo.Address)), Event: "refer"}
-	accepted := reply{Status: sipgo.StatusAccepted, Fields: txn.Fields("").With("Contact", s.origin(l.Flow).Contact())}
+	accepted := reply{Status: sipgo.StatusAccepted, Fields: s.contact(l)}
 	if l.Referred { // RFC 3515 §2.4.6.
 		t.Event += ";id=" + strconv.FormatUint(uint64(req.CSeq().SeqNo), 10)
 	}

@@ -101,7 +101,7 @@ func (c *Call) request(s *server) {
 		reply(482)
 		return
 	}
-	if c.State == Down || c.State == Early && c.Invite == nil && req.Method != sipgo.INFO {
+	if c.State == Down || c.State == Early && c.Invite == nil && req.Method != sipgo.INFO && req.Method != sipgo.OPTIONS {
 		reply(481)
 		return
 	}

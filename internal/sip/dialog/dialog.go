@@ -31,6 +31,8 @@ type Dialog struct {
 	NextRemote uint32 `cbor:"9,keyasint,omitempty"`
 	// Ours says that we made the Call-ID, which sets the wait after a 491 (§14.1).
 	Ours bool `cbor:"10,keyasint,omitempty"`
+	// Secure says that the end's INVITE was for a sips: URI.
+	Secure bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Accept returns the dialog that answering an INVITE makes (§12.1.1).
@@ -40,6 +42,7 @@ func Accept(invite *sipgo.Request, tag string) Dialog {
 		CallID: invite.CallID().Value(), LocalTag: tag, RemoteTag: from.Params.GetOr("tag", ""),
 		Local: "<" + to.Address.String() + ">", Remote: "<" + from.Address.String() + ">",
 		Target: from.Address.String(), Routes: recordRoutes(invite), NextRemote: invite.CSeq().SeqNo + 1,
+		Secure: invite.Recipient.IsEncrypted(),
 	}
 	d.Refresh(&invite.MessageData)
 	return d
@@ -94,15 +97,18 @@ func routeFields(name string, routes []string) (fields txn.Fields) {
 
 // NextHop returns the address to which §12.2.1.1 sends requests, if the dialog names it as an IP address.
 func (d *Dialog) NextHop(transport sip.Transport) (netip.AddrPort, bool) {
-	hop := d.Target
-	if len(d.Routes) > 0 {
-		hop = d.Routes[0]
-	}
-	uri := parseURI(hop)
+	uri := parseURI(d.hop())
 	if uri.Port == 0 {
 		return transport.Literal(uri.Host)
 	}
 	return transport.Literal(uri.HostPort())
+}
+
+func (d *Dialog) hop() string {
+	if len(d.Routes) > 0 {
+		return d.Routes[0]
+	}
+	return d.Target
 }
 
 // parseURI reads a URI that the parser has already accepted once.
@@ -123,10 +129,13 @@ type Origin struct {
 	Address   netip.AddrPort
 }
 
-// Contact returns the value of our Contact header.
-func (o Origin) Contact() string {
-	if o.Transport == sip.UDP {
+// Contact returns the value of our Contact header. It is a sips: URI if the end uses those (§8.1.1.8, §12.1.1).
+func (d *Dialog) Contact(o Origin) string {
+	switch {
+	case o.Transport == sip.UDP:
 		return "<sip:call@" + o.Address.String() + ">"
+	case o.Transport == sip.TLS && (d.Secure || strings.HasPrefix(d.hop(), "sips:")):
+		return "<sips:call@" + o.Address.String() + ">"
 	}
 	return "<sip:call@" + o.Address.String() + ";transport=" + strings.ToLower(o.Transport.String()) + ">"
 }

@@ -31,3 +31,17 @@ func TestRouting(t *testing.T) {
 		}
 	}
 }
+
+func TestContactFollowsTheEndsScheme(t *testing.T) {
+	origin := Origin{Transport: sip.TLS, Address: netip.MustParseAddrPort("192.0.2.1:5061")}
+	for want, dialogs := range map[string][]Dialog{
+		"<sip:call@192.0.2.1:5061;transport=tls>": {{Target: "sip:a@x"}},
+		"<sips:call@192.0.2.1:5061>":              {{Target: "sips:a@x"}, {Target: "sip:a@x", Secure: true}, {Routes: []string{"sips:p;lr"}}},
+	} {
+		for _, d := range dialogs {
+			if got := d.Contact(origin); got != want {
+				t.Errorf("%+v: %s", d, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package call_test
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/sip"
+)
+
+func TestPhoneThatNeverReconnectsKeepsItsAudioAndGetsOneRecord(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a, b := w.connect(w.phone("100"), "101", desk)
+		disconnect(desk)
+		w.takeOver()
+		w.wait(5 * time.Minute)
+		w.talks(a, b)
+		a.HangUp()
+		near(w, "the billed time", w.recordOf(a).BillableMS, 304*time.Second)
+		desk.Off = true
+	})
+}
+
+func TestSecondFlowTakesTheReinviteAtOnce(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("100"))
+		second := sip.Flow{Transport: sip.TLS, Local: address(3), Remote: netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)}
+		desk.flows = append(desk.flows, second)
+		a, _ := w.connect(desk, "101", w.phone("101"))
+		desk.Flow, desk.flows = second, []sip.Flow{second}
+		w.crash(gap)
+		w.wait(gap + 5*latency)
+		expect(w, "the re-INVITEs", a.Reinvites, 1)
+	})
+}
+
+func TestAnotherDeviceIsNeverTakenForTheOneThatWentAway(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.overTLS(w.phone("100")), w.overTLS(w.phone("100"))
+		a, b := w.connect(desk, "101", w.phone("101"))
+		w.after(20*time.Second, disconnect(desk))
+		w.takeOver()
+		w.wait(30 * time.Second)
+		w.talks(a, b)
+		expect(w, "the messages to the other device", len(other.Got), 0)
+	})
+}
+
+func TestCallWaitsForAPhoneToReconnect(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		w.after(3*time.Second, disconnect(desk))
+		w.connect(w.phone("100"), "101", desk)
+	})
+}
+
+func TestAckThatDiedWithItsConnectionIsSentOnTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a := w.phone("100").DialWith("101", "")
+		b := w.rings(desk)
+		b.Answer()
+		w.wait(2 * latency)
+		w.after(3*time.Second, disconnect(desk))
+		desk.Send = func(sip.Flow, []byte) {} // Its repeated 200 goes to the dead connection.
+		w.talks(a, b)
+		desk.Off = true
+	})
+}
+
+func TestCalleeWhoseAnswerWasNeverHeardIsCleared(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.Contains(string(data), "m=audio") {
+				send(flow, data)
+			}
+		}
+		w.phone("100").Dial("101")
+		b := w.rings(desk)
+		b.Answer()
+		w.takeOver()
+		w.clears(b)
+	})
+}
+
+func TestCalleeIsNotLeftWithACallerWhoseConnectionFailed(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.overTLS(w.phone("100")), w.phone("101")
+		desk.Dial("101")
+		b := w.rings(other)
+		disconnect(desk)
+		desk.Off = true
+		w.move(desk.Flow.Local.Addr())
+		b.Answer()
+		w.clears(b)
+	})
+}
+
+func TestHeirAcknowledgesAReinviteWhoseAnswerDiedWithTheConnection(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a, b := w.connect(w.phone("100"), "101", desk)
+		w.wait(time.Minute)
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.Contains(string(data), "CSeq: 131073 INVITE") {
+				send(flow, data)
+			}
+		}
+		w.crash(gap)
+		w.wait(gap + 2*latency)
+		w.after(3*time.Second, disconnect(desk))
+		w.takeOver()
+		w.wait(time.Minute)
+		w.talks(a, b)
+		expect(w, "the INVITEs, none of them refused", len(desk.Requests(sipgo.INVITE)), 3)
+	})
+}
+
+func TestCallerThatReconnectsWhileRingingIsAskedWhetherItStillCalls(t *testing.T) {
+	for _, gaveUp := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk, other := w.overTLS(w.phone("100")), w.phone("101")
+			a := desk.Dial("101")
+			b := w.rings(other)
+			w.after(time.Second, disconnect(desk))
+			if gaveUp {
+				a.State = calltest.Down
+			}
+			w.move(desk.Flow.Local.Addr())
+			w.wait(3 * time.Second)
+			if expect(w, "whether the callee was cancelled", b.State == calltest.Down, gaveUp); !gaveUp {
+				b.Answer()
+				w.talks(a, b)
+			}
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"stayline/bench/pair"
 	"stayline/bench/sandbox"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/network"
@@ -58,12 +59,12 @@ func measureAll(ctx context.Context) error {
 	for range *runs {
 		for faultName := range strings.SplitSeq(*faultNames, ",") {
 			for profileName := range strings.SplitSeq(*profileNames, ",") {
-				settings, known := profiles[profileName]
-				if !known || faults[faultName] == nil {
+				settings, known := pair.Profiles[profileName]
+				if !known || pair.Faults[faultName] == nil {
 					return fmt.Errorf("no such profile or fault: %s, %s", profileName, faultName)
 				}
 				s.Seed = 1 + rand.Uint64N(1e9)
-				result, err := measure(ctx, lan, s, settings, faults[faultName])
+				result, err := measure(ctx, lan, s, settings, pair.Faults[faultName])
 				if err != nil {
 					return fmt.Errorf("%s, %s: %w", profileName, faultName, err)
 				}
@@ -74,10 +75,10 @@ func measureAll(ctx context.Context) error {
 	return nil
 }
 
-func measure(ctx context.Context, lan *network.Network, s *scenario.Scenario, settings profile, fault func(*pair) error) (result, error) {
+func measure(ctx context.Context, lan *network.Network, s *scenario.Scenario, settings pair.Profile, fault func(*pair.Pair) error) (result, error) {
 	population := scenario.Populate(s)
-	p, err := startPair(lan, settings, population)
-	defer p.stop()
+	p, err := pair.Start(lan, settings, population)
+	defer p.Stop(*keep)
 	if err != nil {
 		return result{}, err
 	}
@@ -86,7 +87,7 @@ func measure(ctx context.Context, lan *network.Network, s *scenario.Scenario, se
 	time.AfterFunc(time.Until(at), func() { faulted <- fault(p) })
 	var log bytes.Buffer
 	err = endpoint.Run(ctx, endpoint.Config{
-		Scenario: s, Population: population, Shares: 1, Servers: [][]netip.Addr{{floating}},
+		Scenario: s, Population: population, Shares: 1, Servers: [][]netip.Addr{{pair.Floating}},
 		Nets: []netip.Prefix{network.EndpointNet(0)}, Start: start, Log: &log,
 	})
 	if err := errors.Join(err, <-faulted); err != nil {

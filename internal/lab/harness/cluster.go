@@ -73,7 +73,7 @@ func (h *harness) plan() ([]config.Node, error) {
 		base := h.Loopback.Addr().As4()
 		h.layout.Shares = []netip.Prefix{netip.PrefixFrom(netip.AddrFrom4([4]byte{base[0], base[1] + 1}), 16)}
 	} else {
-		placeOnHosts(nodes)
+		PlaceOnHosts(nodes)
 		h.layout.Interface = network.Bridge
 		for share := range shareCount(s) {
 			h.layout.Shares = append(h.layout.Shares, network.EndpointNet(share))
@@ -93,8 +93,8 @@ func (h *harness) plan() ([]config.Node, error) {
 	return nodes, writeCertificate(sip.TLSCert, sip.TLSKey)
 }
 
-// placeOnHosts moves nodes that were planned for loopback to the hosts of the lab's network.
-func placeOnHosts(nodes []config.Node) {
+// PlaceOnHosts moves nodes that were planned for loopback to the hosts of the lab's network.
+func PlaceOnHosts(nodes []config.Node) {
 	var members []config.Member
 	for i := range nodes {
 		node, host := &nodes[i], network.Host(i)

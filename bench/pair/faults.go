@@ -1,4 +1,4 @@
-package main
+package pair
 
 import (
 	"syscall"
@@ -7,21 +7,21 @@ import (
 	"stayline/internal/lab/network"
 )
 
-// faults strike the active server, and return when they are over.
-var faults = map[string]func(*pair) error{
-	"none": func(*pair) error { return nil },
-	"loss": func(p *pair) (err error) {
+// Faults strike the active server, and return when they are over.
+var Faults = map[string]func(*Pair) error{
+	"none": func(*Pair) error { return nil },
+	"loss": func(p *Pair) (err error) {
 		p.mend, err = p.cut(true)
 		p.signal(active, syscall.SIGKILL)
 		return err
 	},
-	"freeze": func(p *pair) error {
+	"freeze": func(p *Pair) error {
 		p.signal(active, syscall.SIGSTOP)
 		time.Sleep(2 * time.Second)
 		p.signal(active, syscall.SIGCONT)
 		return nil
 	},
-	"partition": func(p *pair) error {
+	"partition": func(p *Pair) error {
 		mend, err := p.cut(false)
 		if err != nil {
 			return err
@@ -29,10 +29,10 @@ var faults = map[string]func(*pair) error{
 		time.Sleep(10 * time.Second)
 		return mend()
 	},
-	"switchover": func(p *pair) error { return p.programs[active]["keepalived"].Process.Signal(syscall.SIGTERM) },
+	"switchover": func(p *Pair) error { return p.programs[active]["keepalived"].Process.Signal(syscall.SIGTERM) },
 }
 
 // cut parts the active server from the standby, and from the phones too if asked.
-func (p *pair) cut(fromPhones bool) (mend func() error, err error) {
+func (p *Pair) cut(fromPhones bool) (mend func() error, err error) {
 	return p.lan.Cut(network.Cut{Hosts: []network.Host{active}, Cluster: true, Endpoints: fromPhones, Incoming: true, Outgoing: true, Loss: 1})
 }

@@ -1,4 +1,5 @@
-package main
+// Package pair runs the rival: two servers, each with Kamailio, rtpengine, Redis and keepalived.
+package pair
 
 import (
 	"embed"
@@ -23,32 +24,34 @@ import (
 //go:embed peer
 var templates embed.FS
 
-// profile is keepalived's settings. Its name also selects the lines of the templates that begin "#name ".
-type profile struct {
+// Profile is keepalived's settings. Its name also selects the lines of the templates that begin "#name ".
+type Profile struct {
 	name, advert string
 	priorities   [2]string
 }
 
-var profiles = map[string]profile{
+// Profiles has each Profile by its name.
+var Profiles = map[string]Profile{
 	"default": {"default", "1", [2]string{"150", "100"}},
 	"tuned":   {"tuned", "0.1", [2]string{"254", "253"}},
 }
 
 const active, standby network.Host = 0, 1
 
-var floating = active.ServiceAddress(0)
+// Floating is the address that phones use.
+var Floating = active.ServiceAddress(0)
 
-// pair is two servers, each with the four programs in its own namespace.
-type pair struct {
+// Pair is two servers, each with the four programs in its own namespace.
+type Pair struct {
 	lan      *network.Network
 	dir      string
 	programs [2]map[string]*exec.Cmd
 	mend     func() error // Undoes a cut that lasts to the end of the run.
 }
 
-// startPair returns a pair to stop even if it fails.
-func startPair(lan *network.Network, settings profile, population *scenario.Population) (p *pair, err error) {
-	p = &pair{lan: lan, programs: [2]map[string]*exec.Cmd{{}, {}}}
+// Start returns a pair to stop even if it fails.
+func Start(lan *network.Network, settings Profile, population *scenario.Population) (p *Pair, err error) {
+	p = &Pair{lan: lan, programs: [2]map[string]*exec.Cmd{{}, {}}}
 	if p.dir, err = os.MkdirTemp("", "stayline-rival-"); err != nil {
 		return p, err
 	}
@@ -81,11 +84,11 @@ func startPair(lan *network.Network, settings profile, population *scenario.Popu
 	return p, nil
 }
 
-func (p *pair) path(h network.Host, names ...string) string {
+func (p *Pair) path(h network.Host, names ...string) string {
 	return filepath.Join(append([]string{p.dir, fmt.Sprint("server", h)}, names...)...)
 }
 
-func (p *pair) boot(h network.Host, settings profile, population *scenario.Population) error {
+func (p *Pair) boot(h network.Host, settings Profile, population *scenario.Population) error {
 	if err := p.lan.Boot(h, nil); err != nil {
 		return err
 	}
@@ -100,7 +103,7 @@ func (p *pair) boot(h network.Host, settings profile, population *scenario.Popul
 		os.WriteFile(p.path(h, "db", "subscriber"), []byte(strings.Join(subscribers, "\n")+"\n"), 0o600),
 	}
 	fill := strings.NewReplacer(
-		"@VIP@", floating.String(), "@SELF@", h.IP().String(), "@PEER@", (1 - h).IP().String(), "@DIR@", p.path(h),
+		"@VIP@", Floating.String(), "@SELF@", h.IP().String(), "@PEER@", (1 - h).IP().String(), "@DIR@", p.path(h),
 		"@SELF_DB@", fmt.Sprint(1+h), "@PEER_DB@", fmt.Sprint(2-h), "@SECRET@", filepath.Base(p.dir),
 		"@ADVERT@", settings.advert, "@PRIORITY@", settings.priorities[h], "#"+settings.name+" ", "")
 	names, err := fs.Glob(templates, "peer/*")
@@ -111,7 +114,7 @@ func (p *pair) boot(h network.Host, settings profile, population *scenario.Popul
 	return errors.Join(append(errs, err, os.Chmod(p.path(h, "rtpengine-cli"), 0o700))...)
 }
 
-func (p *pair) start(h network.Host, name string, args ...string) error {
+func (p *Pair) start(h network.Host, name string, args ...string) error {
 	log, err := os.Create(p.path(h, name+".log"))
 	if err != nil {
 		return err
@@ -127,7 +130,7 @@ func (p *pair) start(h network.Host, name string, args ...string) error {
 	return nil
 }
 
-func (p *pair) await(h network.Host, what string, ready func() error) error {
+func (p *Pair) await(h network.Host, what string, ready func() error) error {
 	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(50 * time.Millisecond) {
 		err := p.lan.Within(h, ready)
 		if err == nil {
@@ -139,7 +142,7 @@ func (p *pair) await(h network.Host, what string, ready func() error) error {
 	}
 }
 
-func (p *pair) awaitPort(h network.Host, address string) error {
+func (p *Pair) awaitPort(h network.Host, address string) error {
 	return p.await(h, address, func() error {
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
@@ -151,20 +154,21 @@ func (p *pair) awaitPort(h network.Host, address string) error {
 
 func holdsFloating() error {
 	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V4)
-	if err == nil && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(floating.AsSlice()) }) {
+	if err == nil && !slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.Equal(Floating.AsSlice()) }) {
 		return errors.New("it is not on the interface")
 	}
 	return err
 }
 
 // signal reaches every process of a server.
-func (p *pair) signal(h network.Host, signal syscall.Signal) {
+func (p *Pair) signal(h network.Host, signal syscall.Signal) {
 	for _, command := range p.programs[h] {
 		_ = syscall.Kill(-command.Process.Pid, signal) // It may have ended.
 	}
 }
 
-func (p *pair) stop() {
+// Stop ends the programs, and removes their files unless told to keep them.
+func (p *Pair) Stop(keep bool) {
 	for h, programs := range p.programs {
 		p.signal(network.Host(h), syscall.SIGKILL)
 		for _, command := range programs {
@@ -175,7 +179,7 @@ func (p *pair) stop() {
 	if p.mend != nil {
 		err = p.mend()
 	}
-	if *keep {
+	if keep {
 		fmt.Fprintln(os.Stderr, "kept", p.dir)
 	} else {
 		err = errors.Join(err, os.RemoveAll(p.dir))

@@ -1,0 +1,124 @@
+// Command calls measures how many calls a second are set up and ended, and how long each takes to set up, on
+// a cluster of three servers and on the rival pair. Calls are challenged and carry SDP, but no audio is sent.
+// It is run from the repository's root. The rival needs root, Kamailio, rtpengine, Redis and keepalived.
+//
+//	go build -o stayline ./cmd/stayline && go run ./bench/calls -binary ./stayline -cores 12
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"stayline/bench/sandbox"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
+)
+
+var (
+	binary       = flag.String("binary", "stayline", "the program that the nodes run")
+	scenarioFile = flag.String("scenario", "bench/calls/phones.yaml", "the tenants and phones")
+	systemNames  = flag.String("systems", "stayline,rival", "what to measure")
+	coreCount    = flag.Int("cores", 12, "the cores that all of a system's servers have together; the phones get the rest")
+	rateList     = flag.String("rates", "250,500,1000,1500,2000,3000,4000,5000,6000,8000", "the calls a second to offer in turn, until one rate is not sustained")
+	period       = flag.Duration("for", 5*time.Second, "how long each rate is offered")
+	keep         = flag.Bool("keep", false, "keep the servers' files and logs")
+)
+
+// system is what carries the calls.
+type system interface {
+	// start returns each server's service addresses.
+	start(ctx context.Context, lan *network.Network, cores cores, population *scenario.Population) ([][]netip.Addr, error)
+	// audit checks the system's records against the calls that were made, and says what it found.
+	audit(ctx context.Context, made []outcome) (string, error)
+	stop()
+}
+
+func main() {
+	flag.Parse()
+	err := sandbox.Enter()
+	if err == nil {
+		err = measureAll(context.Background())
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func measureAll(ctx context.Context) error {
+	var rates []float64
+	for text := range strings.SplitSeq(*rateList, ",") {
+		rate, err := strconv.ParseFloat(text, 64)
+		if err != nil || rate*period.Seconds() < 1 {
+			return fmt.Errorf("-rates: %q is no rate that makes a call in %v", text, *period)
+		}
+		rates = append(rates, rate)
+	}
+	s, err := scenario.Load(*scenarioFile)
+	if err != nil {
+		return err
+	}
+	s.Seed = 1 + rand.Uint64N(1e9)
+	cores, err := splitCores(*coreCount, s.Servers)
+	if err != nil {
+		return err
+	}
+	lan, err := network.New(ctx, network.Config{Sites: make([]int, max(s.Servers, 2))})
+	if err != nil {
+		return err
+	}
+	defer lan.Close()
+	systems := map[string]system{"stayline": &cluster{servers: s.Servers}, "rival": &rival{}}
+	for name := range strings.SplitSeq(*systemNames, ",") {
+		if systems[name] == nil {
+			return fmt.Errorf("no such system: %s", name)
+		}
+		fmt.Printf("%s on %d cores, seed %d\n", name, *coreCount, s.Seed)
+		if err := measure(ctx, systems[name], lan, cores, s, rates); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func measure(ctx context.Context, sys system, lan *network.Network, cores cores, s *scenario.Scenario, rates []float64) error {
+	population := scenario.Populate(s)
+	defer sys.stop()
+	servers, err := sys.start(ctx, lan, cores, population)
+	if err := errors.Join(err, moveTo(cores.phones)); err != nil {
+		return err
+	}
+	town, err := openTown(population, servers, s.Seed)
+	defer town.close()
+	if err != nil {
+		return err
+	}
+	if err := town.register(); err != nil {
+		return err
+	}
+	made := town.offer(rates[0], time.Second) // A warm-up.
+	best := 0.0
+	for _, rate := range rates {
+		before := othersCPU()
+		outcomes := town.offer(rate, *period)
+		step := summarize(outcomes, othersCPU()-before)
+		fmt.Printf("%6.0f/s: %s\n", rate, step)
+		if made = append(made, outcomes...); !step.sustained() {
+			break
+		}
+		best = rate
+	}
+	found, err := sys.audit(ctx, made)
+	if err == nil {
+		fmt.Printf("sustained %.0f calls/s; %s\n", best, found)
+	}
+	return err
+}

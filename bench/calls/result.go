@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+// outcome is one call as its phones saw it.
+type outcome struct {
+	id, tenant, from, to string
+	// setup runs from the first INVITE, through the challenge, to the caller's 200 OK. The callee answers at
+	// once and the network has no delay, so all of it counts as added.
+	setup  time.Duration
+	talked time.Duration // From that 200 OK to the BYE.
+	lasted time.Duration // From the first INVITE to the BYE's 200 OK.
+	err    error
+}
+
+// step is the result of one offered rate.
+type step struct {
+	calls, failed int
+	example       error
+	p50, p99      time.Duration
+	cpu           time.Duration
+}
+
+func summarize(outcomes []outcome, cpu time.Duration) step {
+	s := step{calls: len(outcomes), cpu: cpu / time.Duration(max(len(outcomes), 1))}
+	var setups []time.Duration
+	for _, o := range outcomes {
+		if o.err != nil {
+			s.failed, s.example = s.failed+1, cmp.Or(s.example, o.err)
+		} else {
+			setups = append(setups, o.setup)
+		}
+	}
+	if slices.Sort(setups); len(setups) > 0 {
+		s.p50, s.p99 = setups[len(setups)/2], setups[len(setups)*99/100]
+	}
+	return s
+}
+
+// sustained means that no call failed, and that no queue grew until phones had to repeat themselves.
+func (s step) sustained() bool { return s.failed == 0 && s.p99 < txn.T1 }
+
+func (s step) String() string {
+	text := fmt.Sprintf("%6d calls, set-up p50 %5.1f p99 %6.1f ms, %5d us CPU", s.calls, s.p50.Seconds()*1000, s.p99.Seconds()*1000, s.cpu.Microseconds())
+	if s.failed > 0 {
+		text += fmt.Sprintf(", %d failed (%v)", s.failed, s.example)
+	}
+	return text
+}

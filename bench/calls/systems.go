@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"time"
+
+	"stayline/bench/pair"
+	"stayline/internal/admin/api"
+	"stayline/internal/directory"
+	"stayline/internal/lab/harness"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/localcluster"
+	"stayline/internal/records"
+)
+
+// rival shares its cores between both servers, since the standby has little to do.
+type rival struct{ pair *pair.Pair }
+
+func (r *rival) start(_ context.Context, lan *network.Network, cores cores, population *scenario.Population) (_ [][]netip.Addr, err error) {
+	if err = moveTo(cores.system); err == nil {
+		r.pair, err = pair.Start(lan, pair.Profiles["default"], population)
+	}
+	servers := make([][]netip.Addr, len(cores.servers))
+	for i := range servers {
+		servers[i] = []netip.Addr{pair.Floating}
+	}
+	return servers, err
+}
+
+func (*rival) audit(context.Context, []outcome) (string, error) { return "it keeps no records", nil }
+
+func (r *rival) stop() {
+	if r.pair != nil {
+		r.pair.Stop(*keep)
+	}
+}
+
+// cluster is Stayline with its default settings. The first three servers are the store's members.
+type cluster struct {
+	servers int
+	dir     string
+	client  *api.Client
+	running []*exec.Cmd
+}
+
+func (c *cluster) start(ctx context.Context, lan *network.Network, cores cores, population *scenario.Population) (servers [][]netip.Addr, err error) {
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: c.servers})
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) > c.servers {
+		return nil, errors.New("the scenario needs at least three servers")
+	}
+	harness.PlaceOnHosts(nodes)
+	if c.dir, err = os.MkdirTemp("", "stayline-calls-"); err != nil {
+		return nil, err
+	}
+	local, err := localcluster.Create(c.dir, nodes)
+	if err != nil {
+		return nil, err
+	}
+	for i, node := range nodes {
+		cmd, err := local.Command(*binary, node.Name)
+		if err := errors.Join(err, lan.Boot(network.Host(i), nil), moveTo(cores.servers[i])); err != nil {
+			return nil, err
+		}
+		if err := lan.Start(network.Host(i), cmd); err != nil {
+			return nil, err
+		}
+		c.running, servers = append(c.running, cmd), append(servers, node.Addresses.Own)
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := errors.Join(moveTo(cores.phones), local.WaitReady(ctx)); err != nil {
+		return nil, err
+	}
+	c.client = local.Client()
+	_, err = c.client.Change(ctx, directory.Change{File: population.Directory(nil, servers)})
+	return servers, err
+}
+
+// audit wants one right record for each completed call, at most one for a failed call, and no other.
+func (c *cluster) audit(ctx context.Context, made []outcome) (string, error) {
+	all, err := c.client.Records(ctx)
+	if err != nil {
+		return "", err
+	}
+	unclaimed := map[string]records.Record{}
+	for _, record := range all {
+		if _, twice := unclaimed[record.SIPCallID]; twice {
+			return "", fmt.Errorf("call %s has two records", record.SIPCallID)
+		}
+		unclaimed[record.SIPCallID] = record
+	}
+	for _, call := range made {
+		record := unclaimed[call.id]
+		delete(unclaimed, call.id)
+		if call.err == nil && !call.matches(record) {
+			return "", fmt.Errorf("call %+v has the record %+v", call, record)
+		}
+	}
+	if len(unclaimed) > 0 {
+		return "", fmt.Errorf("%d records belong to no call", len(unclaimed))
+	}
+	takeovers, err := c.client.Takeovers(ctx)
+	return fmt.Sprintf("%d records checked, %d takeovers", len(all), len(takeovers)), err
+}
+
+// matches allows the answer and the end to lie anywhere between the caller's request and its response.
+func (o outcome) matches(record records.Record) bool {
+	billed := time.Duration(record.BillableMS) * time.Millisecond
+	return record.Tenant == o.tenant && record.From == o.from && record.To == o.to && record.AnsweredAt != nil &&
+		billed >= o.talked-time.Millisecond && billed <= o.lasted+time.Millisecond
+}
+
+func (c *cluster) stop() {
+	for _, cmd := range c.running {
+		_, _ = cmd.Process.Kill(), cmd.Wait()
+	}
+	if c.client != nil {
+		c.client.Close()
+	}
+	if *keep {
+		fmt.Fprintln(os.Stderr, "kept", c.dir)
+	} else {
+		_ = os.RemoveAll(c.dir)
+	}
+}

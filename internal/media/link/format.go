@@ -2,7 +2,7 @@
 // bundles, each encrypted and authenticated with AES-GCM under a key of the sending incarnation:
 //
 //	byte 0         1        9          17      21        29           -16
-//	     version | sender | receiver | random | counter | entries... | tag
+//	     version | sender | receiver | stream | counter | entries... | tag
 //	                                 |<---- nonce ---->|
 //
 // An entry is:

@@ -15,7 +15,7 @@ import (
 )
 
 func open(t testing.TB, self ident.Incarnation, secret keys.Secret) *Link {
-	l, err := Open(Peer{self, netip.MustParseAddrPort("127.0.0.1:0")}, secret, func(uintptr) error { return nil })
+	l, err := Open(Peer{self, netip.MustParseAddrPort("127.0.0.1:0")}, 2, secret, func(uintptr) error { return nil })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +64,7 @@ func TestBundlesFitTheMTUAndHideTheAudio(t *testing.T) {
 	secret := keys.NewSecret()
 	entries := append(someEntries(21, 172), someEntries(1, MaxPacket)...)
 	wire := bundles(t, open(t, 1, secret), 2, append(someEntries(1, MaxPacket+1), entries...))
-	r := open(t, 2, secret).NewReceiver(nobodyFenced)
+	r := open(t, 2, secret).Receivers(nobodyFenced)[0]
 	var got []Entry
 	for _, b := range wire {
 		if len(b) > engine.MaxPayload || bytes.Contains(b, []byte("ssssssss")) {
@@ -80,7 +80,8 @@ func TestBundlesFitTheMTUAndHideTheAudio(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	secret := keys.NewSecret()
 	from, entries := open(t, 1, secret), someEntries(8, 172)
-	r := open(t, 2, secret).NewReceiver(func(sender ident.Incarnation) bool { return sender == 3 })
+	lanes := open(t, 2, secret).Receivers(func(sender ident.Incarnation) bool { return sender == 3 })
+	r := lanes[0]
 	good := bundles(t, from, 2, entries)
 	refused := map[string][]byte{
 		"another cluster's":         bundles(t, open(t, 1, keys.NewSecret()), 2, entries)[0],
@@ -101,7 +102,7 @@ func TestRefusals(t *testing.T) {
 		}
 	}
 	for _, b := range slices.Backward(good) {
-		if r.unseal(slices.Clone(b)) == nil || r.unseal(b) != nil {
+		if r.unseal(slices.Clone(b)) == nil || lanes[1].unseal(b) != nil {
 			t.Error("a reordered bundle must be accepted exactly once")
 		}
 	}

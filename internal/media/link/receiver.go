@@ -28,11 +28,14 @@ var (
 // bundlesAtOnce hold one or two of an engine's batches.
 const bundlesAtOnce = 16
 
-// Receiver reads the link, from one goroutine at a time.
+// windowSize is how many bundles may overtake one.
+const windowSize = 256
+
+// Receiver reads one lane of the link, from one goroutine at a time.
 type Receiver struct {
 	link    *Link
+	fd      int
 	fenced  func(ident.Incarnation) bool
-	origins map[ident.Incarnation]*origin // Only those that have proved themselves.
 	entries []Entry
 	inbox   engine.Inbox
 }
@@ -40,22 +43,26 @@ type Receiver struct {
 // origin is a sending incarnation.
 type origin struct {
 	cipher cipher.AEAD
-	// seen holds the highest counter of each residue, so that bundles may be reordered but not repeated.
-	seen [256]uint64
+	// seen holds, for each Sender there, the highest counter of each residue. So bundles may be reordered,
+	// but not repeated. It is under Link.mu.
+	seen map[uint32]*[windowSize]uint64
 }
 
-// NewReceiver returns a receiver that refuses the senders for which fenced is true.
-func (l *Link) NewReceiver(fenced func(ident.Incarnation) bool) *Receiver {
-	return &Receiver{link: l, fenced: fenced, origins: map[ident.Incarnation]*origin{}}
+// Receivers returns one for each lane. They refuse the senders for which fenced is true.
+func (l *Link) Receivers(fenced func(ident.Incarnation) bool) (receivers []*Receiver) {
+	for _, fd := range l.in {
+		receivers = append(receivers, &Receiver{link: l, fd: fd, fenced: fenced})
+	}
+	return receivers
 }
 
 // FD polls readable when bundles wait.
-func (r *Receiver) FD() int { return r.link.fd }
+func (r *Receiver) FD() int { return r.fd }
 
 // Receive is engine.Lane's Receive for the entries of bundles.
 func (r *Receiver) Receive() (entries []Entry, drained bool) {
 	r.entries = r.entries[:0]
-	count := r.inbox.Read(r.link.fd, 0, bundlesAtOnce)
+	count := r.inbox.Read(r.fd, 0, bundlesAtOnce)
 	for slot := range count {
 		data, _ := r.inbox.Datagram(slot)
 		r.entries = appendEntries(r.entries, r.unseal(data))
@@ -70,35 +77,53 @@ func (r *Receiver) unseal(b []byte) []byte {
 		return nil
 	}
 	sender := ident.Incarnation(binary.BigEndian.Uint64(b[1:]))
-	from, known := r.origins[sender]
-	if !known {
-		aead, err := cipherOf(r.link.secret, sender)
-		if err != nil {
-			return nil
-		}
-		from = &origin{cipher: aead}
+	aead, err := r.link.cipherFrom(sender)
+	var entries []byte
+	if err == nil {
+		entries, err = aead.Open(b[headerSize:headerSize], b[nonceAt:headerSize], b[headerSize:], b[:nonceAt])
 	}
-	entries, err := from.cipher.Open(b[headerSize:headerSize], b[nonceAt:headerSize], b[headerSize:], b[:nonceAt])
-	if err != nil {
-		unauthentic.Inc()
-		return nil
-	}
-	if !known {
-		maps.DeleteFunc(r.origins, func(inc ident.Incarnation, _ *origin) bool { return r.fenced(inc) })
-		r.origins[sender] = from
-	}
-	counter := binary.BigEndian.Uint64(b[counterAt:])
-	seen := &from.seen[counter%uint64(len(from.seen))]
 	switch {
+	case err != nil:
+		unauthentic.Inc()
 	case r.fenced(sender):
 		fencedSender.Inc()
 	case ident.Incarnation(binary.BigEndian.Uint64(b[9:])) != r.link.self:
 		misaddressed.Inc()
-	case counter <= *seen:
+	case !r.isNew(sender, aead, binary.BigEndian.Uint32(b[nonceAt:]), binary.BigEndian.Uint64(b[counterAt:])):
 		replayed.Inc()
 	default:
-		*seen = counter
 		return entries
 	}
 	return nil
+}
+
+func (l *Link) cipherFrom(sender ident.Incarnation) (cipher.AEAD, error) {
+	l.mu.Lock()
+	from := l.origins[sender]
+	l.mu.Unlock()
+	if from != nil {
+		return from.cipher, nil
+	}
+	return cipherOf(l.secret, sender)
+}
+
+// isNew notes an authentic bundle, and reports whether this is its first coming.
+func (r *Receiver) isNew(sender ident.Incarnation, aead cipher.AEAD, stream uint32, counter uint64) bool {
+	r.link.mu.Lock()
+	defer r.link.mu.Unlock()
+	from := r.link.origins[sender]
+	if from == nil {
+		maps.DeleteFunc(r.link.origins, func(other ident.Incarnation, _ *origin) bool { return r.fenced(other) })
+		from = &origin{cipher: aead, seen: map[uint32]*[windowSize]uint64{}}
+		r.link.origins[sender] = from
+	}
+	window := from.seen[stream]
+	if window == nil {
+		window = new([windowSize]uint64)
+		from.seen[stream] = window
+	}
+	seen := &window[counter%uint64(len(window))]
+	fresh := counter > *seen
+	*seen = max(*seen, counter)
+	return fresh
 }

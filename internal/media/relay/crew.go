@@ -36,7 +36,9 @@ type thread struct {
 func newCrew(r *Relay) *crew {
 	c := &crew{relay: r}
 	fenced := func(sender ident.Incarnation) bool { return r.routes.Load().view.Fenced(sender) }
-	c.lanes = append(c.lanes, bundles(r.link.NewReceiver(fenced)))
+	for _, from := range r.link.Receivers(fenced) {
+		c.lanes = append(c.lanes, bundles(from))
+	}
 	for i, l := range r.engine.Lanes() {
 		c.lanes = append(c.lanes, arrivals(l))
 		c.threads = append(c.threads, &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)})

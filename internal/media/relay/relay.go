@@ -92,10 +92,11 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 	}
 	r.publishRoutes()
 	var err error
-	if r.link, err = link.Open(link.Peer{Incarnation: c.Incarnation, Port: c.Endpoint.For(ident.MediaLink)}, c.Secret, c.Gate.Mark); err != nil {
+	lanes := min(maxThreads, priority.Cores)
+	if r.link, err = link.Open(link.Peer{Incarnation: c.Incarnation, Port: c.Endpoint.For(ident.MediaLink)}, lanes, c.Secret, c.Gate.Mark); err != nil {
 		return nil, err
 	}
-	if r.engine, r.engineName, err = openEngine(c, min(maxThreads, priority.Cores)); err != nil {
+	if r.engine, r.engineName, err = openEngine(c, lanes); err != nil {
 		r.link.Close()
 		return nil, err
 	}

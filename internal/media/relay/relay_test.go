@@ -56,7 +56,7 @@ func TestRelaysBothWays(t *testing.T) {
 				a.control.send(report, above(a.spec.Anchor))
 				return report
 			})
-			if marked := x.gate.marked.Load(); marked < 3 {
+			if marked := x.gate.marked.Load(); int(marked) < 2*len(x.crew.threads)+2 {
 				t.Errorf("%d sockets were marked; want the link's, RTP's and RTCP's", marked)
 			}
 		})

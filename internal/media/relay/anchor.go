@@ -53,6 +53,8 @@ type anchor struct {
 	player   *music.Player
 	reportAt time.Duration
 
+	prompted int // Its calls for a report since the last sweep. Only keepHouse uses it.
+
 	// Under Relay.mu.
 	expires   time.Duration
 	allocated bool // Its end has never sent to it at another holder.

@@ -7,7 +7,11 @@ import (
 	"stayline/internal/media"
 )
 
-const sweepEvery = 500 * time.Millisecond
+const (
+	sweepEvery = 500 * time.Millisecond
+	// promptReports bounds an anchor's reports between sweeps, against an end whose every packet is news.
+	promptReports = 4
+)
 
 // keepHouse makes the reports, and frees what has expired.
 func (r *Relay) keepHouse(ctx context.Context) {
@@ -18,7 +22,9 @@ func (r *Relay) keepHouse(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case a := <-r.news:
-			r.report(a)
+			if a.prompted++; a.prompted <= promptReports {
+				r.report(a)
+			}
 		case <-ticker.C:
 			r.sweep()
 		}
@@ -42,6 +48,7 @@ func (r *Relay) report(a *anchor) {
 // sweep takes the relay's lock for one anchor at a time, so that no Install waits for all of it.
 func (r *Relay) sweep() {
 	for a := range r.anchors.All() {
+		a.prompted = 0
 		r.expire(a)
 		r.report(a)
 	}

@@ -279,14 +279,17 @@ func TestAnchorOutlivesItsOwnersFenceForATime(t *testing.T) {
 	x, owner := s.server(), s.server()
 	a, b := s.call(x, x, func(a, _ *media.Spec) { a.Owner = owner.config.Incarnation })
 	s.change(fence(owner))
-	x.sweep()
-	a.reaches(b)
-	x.Relay.mu.Lock()
-	for anchor := range x.anchors.All() {
-		anchor.expires -= 2 * reserveTime
+	age := func(by time.Duration) {
+		for anchor := range x.anchors.All() {
+			x.Relay.mu.Lock()
+			anchor.expires -= by
+			x.Relay.mu.Unlock()
+			x.expire(anchor)
+		}
 	}
-	x.Relay.mu.Unlock()
-	x.sweep()
+	age(reserveTime / 2)
+	a.reaches(b)
+	age(reserveTime)
 	a.misses(b)
 	if err := x.Install(media.Spec{Anchor: b.spec.Anchor, Call: "other"}); !errors.Is(err, media.ErrTaken) {
 		t.Errorf("the live owner's anchor was removed too: %v", err)

@@ -195,11 +195,13 @@ func TestRingCarriesEveryCallOfAClusterWithoutDescriptors(t *testing.T) {
 	w := newWired(t, &testGate{})
 	second := netip.MustParseAddr("198.18.0.12")
 	check(t, w.Hold(second))
+	began := time.Now()
 	for range 8000 {
 		for _, ip := range []netip.Addr{w.ip, second} {
 			check(t, w.Install(media.Spec{Anchor: must(w.Allocate(ip)), Call: "idle", Epoch: 1}))
 		}
 	}
+	t.Logf("16,000 anchors took %s", time.Since(began))
 	a, b := w.call(t)
 	w.bypasses(t, a, b)
 }

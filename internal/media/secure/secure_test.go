@@ -220,3 +220,31 @@ func TestParseKey(t *testing.T) {
 		}
 	}
 }
+
+func FuzzPackets(f *testing.F) {
+	f.Add([]byte(audio(1, 1)))
+	f.Add([]byte(report(1, 2)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, key := range []Key{usual, keyOf("AEAD_AES_128_GCM", 1)} {
+			s, r := new(Sender), new(Receiver)
+			s.SetKey(key)
+			r.SetKey(key)
+			var forged, sealed, opened []byte
+			switch packet.Classify(data) {
+			case packet.IsRTP:
+				forged, _ = r.RTP(nil, data)
+				if sealed = s.RTP(nil, bytes.Clone(data), origin); sealed != nil {
+					opened, _ = r.RTP(nil, sealed)
+				}
+			case packet.IsRTCP:
+				forged = r.RTCP(nil, data)
+				if sealed = s.RTCP(nil, bytes.Clone(data), origin); sealed != nil {
+					opened = r.RTCP(nil, sealed)
+				}
+			}
+			if forged != nil || opened != nil && len(opened) != len(data) {
+				t.Errorf("%x was taken as %x, and came back as %x", data, forged, opened)
+			}
+		}
+	})
+}

@@ -110,6 +110,7 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 			return err
 		}
 		r.SetView(view)
+		began := time.Now()
 		err = r.Hold(ServiceIP(job.Server))
 		for i, e := range job.Ends {
 			if err != nil || e.Server != job.Server {
@@ -123,6 +124,9 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 				spec.SRTP = media.SRTP{Suite: Suite, RemoteKey: e.SpeakKey, LocalKey: e.ListenKey}
 			}
 			err = r.Install(spec)
+		}
+		if job.Servers == 1 {
+			fmt.Fprintf(os.Stderr, "%s opened %d anchors in %.1f ms\n", engine, len(job.Ends), time.Since(began).Seconds()*1000)
 		}
 		return err
 	}}

@@ -67,7 +67,8 @@ func (h *harness) watchLink(ctx context.Context, n *node) {
 	var emissions []judge.Emission
 	latest := map[stream]int{}
 	stop, err := h.network.Capture(n.host, func(frame network.Frame) {
-		if frame.From.Addr() == n.Endpoint.Addr() && frame.From != n.Endpoint.For(ident.MediaLink) {
+		toLink := func(other *node) bool { return frame.To == other.Endpoint.For(ident.MediaLink) }
+		if frame.From.Addr() == n.Endpoint.Addr() && !slices.ContainsFunc(h.nodes, toLink) {
 			return
 		}
 		key, at := stream{frame.From.Addr(), frame.Protocol}, trace.At(frame.At)

@@ -16,6 +16,7 @@ type Frame struct {
 	At       time.Time
 	Protocol string // udp, tcp (with a payload) or arp.
 	From     netip.AddrPort
+	To       netip.AddrPort // For udp.
 }
 
 // Capture reports what the host sends, before any cut drops it, until stop is called and has returned.
@@ -82,7 +83,8 @@ func parseFrame(frame []byte) (Frame, bool) {
 		if packet[9] == unix.IPPROTO_TCP {
 			return Frame{Protocol: "tcp", From: from}, len(segment) > 12 && size > int(segment[12]>>4)*4
 		}
-		return Frame{Protocol: "udp", From: from}, packet[9] == unix.IPPROTO_UDP
+		to := netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[16:])), binary.BigEndian.Uint16(segment[2:]))
+		return Frame{Protocol: "udp", From: from, To: to}, packet[9] == unix.IPPROTO_UDP
 	}
 	return Frame{}, false
 }

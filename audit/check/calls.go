@@ -55,15 +55,21 @@ func (c *checker) mayGoUnanswered(caller history.Leg) bool {
 	return c.outageIn(caller.Span) || c.Setup.Fixed && len(c.faultsIn(caller.Span)) > 0
 }
 
-// excused reports whether a failed step falls under the documented limit of fixed addresses.
+// excused reports whether a failed step falls under the documented limit of fixed addresses, or its request found nobody.
 func (c *checker) excused(call history.Call) bool {
-	return c.Setup.Fixed && len(c.faultsIn(history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over})) > 0
+	step := history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over}
+	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 || c.timedOutIn(step)
+}
+
+// timedOutIn reports whether an outage can have swallowed every copy of a message, which go on for 31.5 s (RFC 3261 §17.1).
+func (c *checker) timedOutIn(span history.Span) bool {
+	return slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.Outage && f.Overlap(span) > 31 })
 }
 
 // endings checks that the cluster hangs up no call that goes on, and clears every end of one that does not.
 func (c *checker) endings() {
 	for _, leg := range c.Legs {
-		if leg.Ending == history.Abandoned || leg.Ending == history.TimedOut && leg.Answered != 0 {
+		if leg.Ending == history.Abandoned || leg.Ending == history.TimedOut && leg.Answered != 0 && !c.timedOutIn(leg.Span) {
 			c.broken("calls: every end is cleared", leg.From, "%s was %s at %v", c.describe(leg.ID), leg.Ending, leg.To)
 		}
 	}

@@ -41,6 +41,12 @@ func (c *checker) dialogs() {
 	for _, leg := range c.Legs {
 		ended[leg.Party+" "+leg.CallID] = leg.To
 	}
+	refused := map[string]bool{} // requests whose offer is no part of the session (RFC 3261 §14.1)
+	for _, p := range c.packets {
+		if p.Sent && p.Status >= 300 {
+			refused[p.Transaction()] = true
+		}
+	}
 	for _, p := range c.packets {
 		if p.Sent {
 			continue
@@ -69,7 +75,7 @@ func (c *checker) dialogs() {
 			}
 			d.cseq = max(d.cseq, cseq)
 		}
-		if origin := message.SDPLine(p.Body, "o="); len(origin) > 2 {
+		if origin := message.SDPLine(p.Body, "o="); len(origin) > 2 && !refused[p.Transaction()] {
 			if !follows(d, origin, p.Body) {
 				c.broken("P7: SDP versions rise", p.At, "%s got o=%v after o=%v", key, origin, d.origin)
 			}

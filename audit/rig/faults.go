@@ -46,6 +46,9 @@ var faults = map[string]func(*strike) error{
 	"no-phones":    func(s *strike) error { return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second) },
 	"drain":        (*strike).drain,
 	"broken-drain": (*strike).brokenDrain,
+	"cascade":      (*strike).cascade,
+	"no-majority":  func(s *strike) error { return s.noMajority(2*time.Second, 8*time.Second) },
+	"long-outage":  func(s *strike) error { return s.noMajority(36*time.Second, 40*time.Second) },
 	"kill-all":     (*strike).killAll,
 	"amnesia":      (*strike).amnesia,
 }
@@ -193,14 +196,38 @@ func (s *strike) brokenDrain() error {
 	return errors.Join(err, s.victim.start())
 }
 
-// outage kills every node, and ends when the cluster serves again after restart.
-func (s *strike) outage(restart func() error) error {
+// cascade loses one member and every server that is none, each while the others may still be taking over from the last.
+func (s *strike) cascade() error {
+	victims := append(slices.Clone(s.nodes[members:]), s.nodes[s.random.IntN(members)])
+	s.random.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
+	s.fault.Nodes = nil
+	for _, n := range victims {
+		s.fault.Nodes = append(s.fault.Nodes, n.name)
+		n.kill()
+		s.wait(0, s.lease)
+	}
+	s.wait(time.Second, 7*time.Second)
+	return startAll(victims)
+}
+
+// noMajority leaves one member running, and the servers that are none.
+func (s *strike) noMajority(least, most time.Duration) error {
+	spared := s.random.IntN(members)
+	victims := slices.Delete(slices.Clone(s.nodes[:members]), spared, spared+1)
+	return s.outage(victims, func() error {
+		s.wait(least, most)
+		return startAll(victims)
+	})
+}
+
+// outage kills nodes at once, and ends when the cluster serves again after restart.
+func (s *strike) outage(victims []*node, restart func() error) error {
 	s.fault.Outage, s.fault.Nodes = true, nil
-	for _, n := range s.nodes {
+	for _, n := range victims {
 		_ = n.process.Process.Kill() // one may be dead already
 		s.fault.Nodes = append(s.fault.Nodes, n.name)
 	}
-	for _, n := range s.nodes {
+	for _, n := range victims {
 		n.kill()
 	}
 	s.wait(0, 3*time.Second)
@@ -218,7 +245,7 @@ func startAll(nodes []*node) (err error) {
 	return err
 }
 
-func (s *strike) killAll() error { return s.outage(func() error { return startAll(s.nodes) }) }
+func (s *strike) killAll() error { return s.outage(s.nodes, func() error { return startAll(s.nodes) }) }
 
 // amnesia leaves the newest writes on one member only, and starts the other two first: one has missed them, and one has forgotten them.
 func (s *strike) amnesia() error {
@@ -235,7 +262,7 @@ func (s *strike) amnesia() error {
 	s.wait(3*time.Second, 4*time.Second)
 	s.log(history.Fault{Span: history.Span{From: s.fault.From, To: history.Now()}, Kind: "kill", Nodes: []string{behind.name}})
 	s.fault.From = history.Now()
-	return s.outage(func() error {
+	return s.outage(s.nodes, func() error {
 		err := errors.Join(forget(), behind.start(), forgetful.start())
 		s.wait(4*time.Second, 5*time.Second)
 		return errors.Join(err, keeper.start(), startAll(s.nodes[members:]))

@@ -86,6 +86,8 @@ type leg struct {
 	// Rehomed says that the end's address went away. A phone that sends everything to its outbound proxy,
 	// whatever our Contact, cannot reach us with its BYE.
 	Rehomed bool `cbor:"37,keyasint,omitempty"`
+	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
+	Unpaced bool `cbor:"38,keyasint,omitempty"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.
@@ -141,7 +143,7 @@ func (s *step) runTimers(l *leg) {
 	s.tickQueue(l)
 	s.tickSession(l)
 	s.tickSearch(l)
-	s.expired(&l.OfferAt)
+	s.tickOffer(l)
 	if l.State == up && max(uint16(l.Seq), uint16(l.Version)) > maxPerEpoch {
 		s.end(tooLong, s.Now)
 	}

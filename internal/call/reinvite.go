@@ -72,11 +72,15 @@ func (s *step) settleOffer(l *leg) {
 
 // owe has the end sent a re-INVITE after wait, or at its carrier's next turn after that.
 func (s *step) owe(l *leg, wait time.Duration) {
-	l.Owed, l.OfferAt = true, s.Now.Add(wait)
-	if l.Trunk != "" && wait == 0 {
-		l.OfferAt = s.Trunks.Pace(l.Trunk, s.Now)
+	l.Owed, l.OfferAt, l.Unpaced = true, s.Now.Add(wait), l.Trunk != ""
+	s.tickOffer(l)
+}
+
+func (s *step) tickOffer(l *leg) {
+	if s.expired(&l.OfferAt) && l.Unpaced {
+		l.Unpaced, l.OfferAt = false, s.Trunks.Pace(l.Trunk, s.Now)
+		s.expired(&l.OfferAt)
 	}
-	s.expired(&l.OfferAt)
 }
 
 func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {

@@ -13,8 +13,12 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// ackGrace is how long a re-INVITE waits for the ACK of a 200 that we have just repeated.
-const ackGrace = 250 * time.Millisecond
+const (
+	// ackGrace is how long a re-INVITE waits for the ACK of a 200 that we have just repeated.
+	ackGrace = 250 * time.Millisecond
+	// yieldTime is how long a carrier's end that still has audio leaves the carrier's turns to those that have none.
+	yieldTime = time.Second
+)
 
 func (s *step) adopted(e Adopted) {
 	raised := e.Epoch - s.Epoch
@@ -100,8 +104,15 @@ func (s *step) repair(l *leg, reinvite bool) {
 		s.dropAnchor(l)
 		reinvite = true
 	}
-	if !s.View.Reachable(l.Flow.Local.Addr()) {
+	var wait time.Duration
+	if from := l.Flow.Local.Addr(); !s.View.Reachable(from) {
 		s.leaveAddress(l)
+		if l.Trunk != "" && l.Anchor.IsValid() {
+			wait = yieldTime
+		}
+		if l.State == ringing && !l.Ours && !s.View.Addresses[from].Planned {
+			s.end(serverLost, s.Now) // Its CANCEL could no longer reach us.
+		}
 		l.Rehomed, reinvite = l.isPhone(), true
 		// The responses to an INVITE of ours would go to the address that is gone.
 		switch out := l.Out; {
@@ -128,8 +139,8 @@ func (s *step) repair(l *leg, reinvite bool) {
 	if reinvite && l.State == up {
 		l.Ack.Repeat, l.Tries = true, 0
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
-		if !l.Owed || l.OfferAt.IsZero() && l.Out == nil {
-			s.owe(l, 0)
+		if !l.Owed || l.Out == nil && (l.OfferAt.IsZero() || !l.Anchor.IsValid() && l.Unpaced) {
+			s.owe(l, wait)
 		}
 	}
 }

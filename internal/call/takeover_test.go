@@ -301,3 +301,29 @@ func TestReinviteStandsInForALostLateAnswer(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestCarriersEndsWithoutAudioAreReinvitedFirst(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		carrier, desk := w.carrier("first"), w.phone("100")
+		w.home = address(2)
+		withAudio, _ := w.connect(carrier, reception, desk)
+		w.home = address(1)
+		without, _ := w.connect(carrier, reception, desk)
+		w.strike(crashFixed)
+		w.wait(gap + 500*time.Millisecond)
+		expect(w, "the early re-INVITEs", [2]int{without.Reinvites, withAudio.Reinvites}, [2]int{1, 0})
+		w.await("the other re-INVITE", func() bool { return withAudio.Reinvites == 1 })
+	})
+}
+
+func TestRingingCallerOnADeadFixedAddressIsCleared(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		callee, desk := w.phone("101"), w.phone("100")
+		a := desk.Dial("101")
+		b := w.rings(callee)
+		delete(w.view.Servers, 2)
+		w.move(desk.Flow.Local.Addr())
+		w.refused(a, 503, "server_lost")
+		w.clears(b)
+	})
+}

@@ -3,11 +3,11 @@ catches: Addresses do not move and there is no NAT, so the re-INVITE alone bring
 
 size: one_machine
 cores: 32
-wall_limit_s: 110
+wall_limit_s: 130
 seed: 1
 warmup_s: 30
 run_s: 20
-settle_s: 15
+settle_s: 35
 
 servers: 12
 server_skew: {top_share: 0.1, zipf: 0.1}

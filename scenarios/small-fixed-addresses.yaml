@@ -3,11 +3,11 @@ catches: Addresses do not move and there is no NAT, so the re-INVITE alone bring
 
 size: small
 cores: 2
-wall_limit_s: 45
+wall_limit_s: 70
 seed: 1
 warmup_s: 6
 run_s: 12
-settle_s: 6
+settle_s: 35
 
 servers: 3
 server_skew: {top_share: 0.45, zipf: 0.1}

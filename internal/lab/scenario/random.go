@@ -8,8 +8,8 @@ import (
 const (
 	// faultGap is the time from the end of one random fault to the next, in which its victim rejoins.
 	faultGap Seconds = 2
-	// probeGap is added where the victim's phones are called, 5 s after the fault.
-	probeGap Seconds = 4
+	// probeTime is the time from a fault to the next where its victim's phones are called, 5 s after it began.
+	probeTime Seconds = 8
 	// outageGap lets the limits on service hold again, 10 s after a loss of the majority.
 	outageGap   Seconds = 10
 	outageEvery         = 50
@@ -58,7 +58,7 @@ func (s *Scenario) AddRandomFaults(count int) {
 		case roll < 0.06 && s.StoreMembers >= 5 && len(s.Faults)+1 < count:
 			fault, cascade = Fault{Kind: MachineLoss, Target: BusiestServer, For: 2, Expect: SurviveCalls}, true
 		case roll < 0.3:
-			fault.Expect, gap = Survive, faultGap+probeGap
+			fault.Expect, gap = Survive, probeTime-fault.For
 		}
 		fault.ID, fault.At = fmt.Sprint("f", len(s.Faults)+1), s.Run
 		s.Faults = append(s.Faults, fault)
@@ -69,5 +69,5 @@ func (s *Scenario) AddRandomFaults(count int) {
 		}
 		s.Run += fault.For + gap
 	}
-	s.Run += probeGap
+	s.Run += faultGap
 }

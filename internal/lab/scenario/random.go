@@ -11,9 +11,11 @@ const (
 	// probeTime is the time from a fault to the next where its victim's phones are called, 5 s after it began.
 	probeTime Seconds = 8
 	// outageGap lets the limits on service hold again, 10 s after a loss of the majority.
-	outageGap   Seconds = 10
-	outageEvery         = 50
+	outageGap Seconds = 10
 )
+
+// outageEvery is the number of faults from one loss of the majority to the next.
+const outageEvery = 50
 
 // randomKinds are drawn with equal chance.
 var randomKinds = []Fault{

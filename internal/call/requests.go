@@ -46,7 +46,6 @@ func (s *step) received(e Received) {
 		}
 	case isRequest:
 		s.request(l, req, e)
-		l.Alive = s.Now
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
 			l.Alive, l.search = s.Now, search{}
@@ -119,6 +118,7 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		l.Rehomed = false
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e.At)
+		l.Alive = s.Now // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
 	}
 }
 

@@ -36,6 +36,7 @@ type Latch struct {
 
 	changed                        time.Duration // When the source last stopped being final.
 	former                         stream        // That of the last final source, which may always come back.
+	shunned                        Speaker
 	signal                         netip.Addr
 	remote, remoteRTCP, sourceRTCP netip.AddrPort
 }
@@ -60,7 +61,7 @@ func (l *Latch) Expect(spec *media.Spec) {
 	moved := l.remote.IsValid() && spec.Remote != l.remote
 	l.signal, l.remote, l.remoteRTCP = spec.SignalIP, spec.Remote, spec.RemoteRTCP
 	if moved || !l.fitsSignalling(l.source) {
-		*l = Latch{signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
+		*l = Latch{shunned: l.shunned, signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
 	}
 }
 
@@ -70,6 +71,19 @@ func (l *Latch) Inherit(learnt media.Learnt) {
 		l.source, l.stream, l.final = learnt.Source, stream{known: true, ssrc: learnt.SSRC}, true
 	}
 }
+
+// Speaker is a stream by its IP address and SSRC. The zero Speaker is nobody.
+type Speaker struct {
+	ip   netip.Addr
+	ssrc uint32
+}
+
+// Speaker returns the latched stream.
+func (l *Latch) Speaker() Speaker { return Speaker{l.source.Addr(), l.stream.ssrc} }
+
+// Shun refuses a stream of the port's last call, whose end may not know that it is over. Only the very
+// address in the SDP, or the SRTP key, outweighs that.
+func (l *Latch) Shun(s Speaker) { l.shunned = s }
 
 // Loosen says that the end may now start a new stream from a new port, as after a hold that outlasted
 // its NAT's mapping.
@@ -105,6 +119,9 @@ func (l *Latch) fit(from netip.AddrPort) int {
 // authenticated it as the newest of its stream.
 func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
 	if from != l.source {
+		if (Speaker{from.Addr(), p.SSRC()}) == l.shunned && !proven && from != l.remote {
+			return false
+		}
 		sameEnd := proven || l.stream.continuedBy(p) || l.former.continuedBy(p)
 		vacant := !l.source.IsValid() || !l.final && now-l.heard >= yieldTime && l.fit(from) == l.fit(l.source)
 		if !l.Considers(from) || !sameEnd && !vacant && l.fit(from) <= l.fit(l.source) {
@@ -132,7 +149,7 @@ func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now tim
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
 	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
-	vacant := !l.source.IsValid() && !l.sourceRTCP.IsValid()
+	vacant := !l.source.IsValid() && !l.sourceRTCP.IsValid() && (Speaker{from.Addr(), p.SSRC()}) != l.shunned
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
 	}

@@ -2,13 +2,9 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/config"
 	"stayline/internal/ident"
@@ -22,8 +18,6 @@ const (
 	restTime = 10 * time.Second
 	// lingerTime is how long what arrives for a released address is passed on.
 	lingerTime = 5 * time.Second
-	// pickyProbes is how many ports Allocate tries before it will take one that rests.
-	pickyProbes = 64
 )
 
 func firstAnchor(m config.Media) int { return (int(m.FirstPort) + 1) &^ 1 }
@@ -101,33 +95,6 @@ func (r *Relay) openNextReserved() bool {
 	return true
 }
 
-// Allocate implements media.Relay. Ports are drawn at random, so that nobody can aim at the next one.
-func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.tenures[ip].serves() {
-		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
-	}
-	count := anchorsIn(r.config.Media)
-	start, picky := rand.IntN(count), min(pickyProbes, count)
-	for probe := range picky + count {
-		at := netip.AddrPortFrom(ip, uint16(firstAnchor(r.config.Media)+(start+probe)%count*2))
-		if a := r.anchors.Get(at); a != nil && (a.state != resting || probe < picky) {
-			continue
-		}
-		err := r.engine.Open(at)
-		if errors.Is(err, unix.EADDRINUSE) {
-			continue
-		}
-		if err != nil {
-			return netip.AddrPort{}, err
-		}
-		r.reserve(at).allocated = true
-		return at, nil
-	}
-	return netip.AddrPort{}, media.ErrFull
-}
-
 // Install implements media.Relay.
 func (r *Relay) Install(spec media.Spec) error {
 	if !r.isAnchor(spec.Anchor) {
@@ -190,6 +157,9 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.state, a.expires = next, r.now()+keep
+	if source, _ := a.latch.Source(); source.IsValid() {
+		r.speakers.Set(a.at, new(a.latch.Speaker()))
+	}
 }
 
 func (r *Relay) discard(a *anchor) {

@@ -5,11 +5,13 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"net/netip"
 	"testing"
 
 	"github.com/pion/srtp/v3"
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/config"
 	"stayline/internal/media"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
@@ -159,5 +161,36 @@ func TestFloodOnOnePortSparesTheOthers(t *testing.T) {
 			noisy.send(junk, target.spec.Anchor)
 		}
 		a.reaches(b)
+	}
+}
+
+func TestLeftoverStreamIsNoPartOfThePortsNextCall(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(func(c *Config) { c.Media = config.Media{FirstPort: 20000, LastPort: 20001} }), s.server()
+	old, peer := s.call(x, y, behindNAT)
+	old.reaches(peer)
+	x.Remove(old.spec.Anchor, old.spec.Call, old.spec.Epoch)
+	a, b := s.call(x, y, behindNAT) // The same port, and the same office.
+	old.misses(b)
+	b.misses(old)
+	a.reaches(b)
+	b.reaches(a)
+}
+
+func TestSuccessorAvoidsItsPredecessorsPorts(t *testing.T) {
+	s := newSite(t)
+	ip, used := s.server().ip, map[netip.AddrPort]bool{}
+	for range shares {
+		holder := s.server()
+		s.change(move(ip, holder, false))
+		check(t, holder.Hold(ip))
+		for range 200 {
+			at := must(holder.Allocate(ip))
+			if used[at] {
+				t.Fatalf("%s was given out again", at)
+			}
+			used[at] = true
+		}
+		holder.Close()
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"stayline/internal/keys"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
+	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
 	"stayline/internal/priority"
 )
@@ -63,11 +64,13 @@ type Relay struct {
 	// reserved wakes the goroutine that opens the ports of reserved anchors.
 	reserved chan struct{}
 
-	mu       sync.Mutex
-	closed   bool
-	view     *cluster.View
-	tenures  map[netip.Addr]tenure
-	anchors  engine.Table[anchor]
+	mu      sync.Mutex
+	closed  bool
+	view    *cluster.View
+	tenures map[netip.Addr]tenure
+	anchors engine.Table[anchor]
+	// speakers holds the stream that each port last had, long after its anchor is gone.
+	speakers engine.Table[latch.Speaker]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
 	playing  map[*anchor]struct{}
 }

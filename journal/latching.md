@@ -1,0 +1,35 @@
+# Which source is the phone
+
+## The problem
+
+Behind NAT the SDP's address is useless, so audio must go to wherever the phone's packets come from. Whoever wins that choice hears the call. Restricting it to the signalling's
+IP address stops the Internet, but not the next desk, which shares that address, nor a stream left over from the port's last call.
+
+| Rule | What breaks it |
+|---|---|
+| Follow the last sender | Any packet captures the call. |
+| Latch once | A NAT that changes its mapping ends the audio for good. |
+| Latch again after some silence | Silence is normal: suppression, mute, hold. It is exactly when a stranger's packet wins. |
+| **Follow the stream, and not the address** | Chosen. |
+
+A new mapping carries the same SSRC and the next sequence number, so it is followed at its first packet, with no timer. The SSRC is stored beside the source, which lets an heir both
+send to a silent phone and recognise it at a new port.
+
+## The awkward case
+
+Some phones start a new SSRC at a re-INVITE. If the mapping also expired during a hold, nothing links the new stream to the old. So the end of a hold, and a new SDP, loosen the latch until
+a source has talked for a second. It is the end of the hold and not its start, or the latch would be open for the whole of it. The old stream can always win it back after a hold.
+
+The first version let any source replace a loosened one that had paused for 100 ms. A test found that a stranger could then take the latch back from a phone whose port matched the SDP.
+Now a source never gives way to one that fits the SDP worse.
+
+Without SRTP, a neighbour who sprays the audio ports before the phone's first packet still wins, unless the NAT kept the phone's port. Drawing anchors at random makes that a guess among 2,846.
+
+## Streams that outlive their call
+
+The first design trusted a 10 s rest and random ports to keep an old stream from a new call. A lab run with fixed addresses showed otherwise: a restarted server gave out a port to which
+a carrier was still sending, because its re-INVITE was late. The new call came from the same carrier, so the old stream was latched, and a packet of one tenant's call reached another's.
+
+Watching ports for stray packets would miss a stream that is silent just then, and the socket engine cannot watch closed ports. Two rules need neither. Each epoch of an address allocates
+from its own quarter of the ports, so a successor does not meet its predecessors' ends. And a port remembers the address and SSRC that it last latched, and refuses them.
+A leftover can still be latched when a quarter is nearly full, when an address is exactly four epochs on, or when the old end was never heard before its call ended.

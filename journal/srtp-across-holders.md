@@ -1,0 +1,39 @@
+# SRTP when the holder changes
+
+## The problem
+
+A keystream is fixed by the key, the SSRC and the packet's index, and an index has a rollover counter that is in no packet. An heir has only what was stored, up to a second late.
+If it guesses the counter too low, the phone rejects everything and the keystream repeats. Passing SSRCs through adds two more ways to repeat one: a transfer to a peer that
+happens to use the same SSRC, or chooses to, and a peer that starts its numbers again.
+
+## Receiving
+
+This side is easy, because the tag says whether a guess was right. A position stored every 16,384 packets, about 5 minutes, tells the rollover by RFC 3711's own rule, also across a wrap
+that the store never heard of. With nothing stored, counters 0 and 1 are tried. So no write has to race a wrap.
+
+## Sending
+
+Nothing tells a sender that it guessed wrong. These were weighed on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| The peer's SSRC, and a stored counter | A stream that starts, wraps and loses its holder within a second cannot be told from one that did not wrap. Transfers can repeat an SSRC. |
+| A new key at each takeover | It needs the re-INVITE's answer, and the audio is meant to be back before that. |
+| One SSRC for the end, renumbered, with indexes reserved ahead in the store | The heir must jump past the reservation, by thousands. RFC 3550 receivers take that for a restart, and report it as loss. |
+| A new SSRC at every holder | It stores nothing and is plainly safe. But a rolling restart can move one call a dozen times, each a new stream for the phone to adopt. |
+| **A random SSRC of ours for each stream, continued only when the store shows how** | Chosen. |
+
+When in doubt the anchor starts a new SSRC, whose counter is 0 for both sides. So a stale or missing record costs the phone one change of stream, and never the call or the secret.
+SRTCP carries its index, so each epoch of the address simply takes the next 262,144.
+
+A stream that would start within 256 packets of the wrap is shifted past it. Otherwise a phone that missed the first few packets would be one rollover behind for good.
+
+What remains is a peer that reuses its own sequence numbers exactly across a takeover. Closing that needs the reservation above. It was left, because such audio was either plain
+on the peer's side or already under a repeated keystream there.
+
+A property test sends zeros through random transfers, key changes, restarts and takeovers from any earlier record, and looks for two equal ciphertexts.
+
+## Music
+
+Music inside the peer's stream would shift the peer's numbers when it resumes, and that shift would have to be stored before the next packet, or an heir would step back and mute the phone.
+As a stream of its own it needs nothing stored. It keeps one SSRC for all of a listener's holds, so that a receptionist's long call does not pile up streams in the phone.

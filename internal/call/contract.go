@@ -101,6 +101,8 @@ type (
 	Moved struct {
 		IP      netip.Addr
 		Planned bool
+		// LastAlive is when the lost holder was last known to work, within a second; zero if none was lost.
+		LastAlive time.Time
 	}
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }

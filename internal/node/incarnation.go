@@ -121,7 +121,7 @@ func (in *incarnation) open(closers *[]func()) error {
 	}
 	*closers = append(*closers, in.relay.Close)
 
-	in.link, err = link.Start(in.ctx, link.Config{Self: in.self, TLS: in.node.store.TLS(), Gate: in.gate, OnMessage: in.onPeer, Log: in.log})
+	in.link, err = link.Start(in.ctx, link.Config{Self: in.self, TLS: in.node.store.TLS(), Gate: in.gate, OnMessage: in.onPeer, OnGap: in.onGap, Log: in.log})
 	if err != nil {
 		return err
 	}

@@ -110,6 +110,10 @@ func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 	offer(in.loop, "peer", messageBacklog, func() { in.server.FromPeer(from, message) })
 }
 
+func (in *incarnation) onGap(to ident.Incarnation) {
+	in.loop.Post(func() { in.server.Gap(to) })
+}
+
 func (in *incarnation) onReport(report media.Report) {
 	offer(in.loop, "report", reportBacklog, func() { in.server.Report(report) })
 }

@@ -215,6 +215,13 @@ func (s *Server) noteMoves(c *hosted) {
 
 // moved saves the call too, which is what makes the end local to the address's new holder.
 func (s *Server) moved(c *hosted, event call.Moved) {
+	if l := s.lossAt(event.IP); l != nil && !event.Planned {
+		if l.account.ListedAt.IsZero() { // The list, asked for with the address, says when its holder was last alive.
+			l.unlisted = append(l.unlisted, func() { s.moved(c, event) })
+			return
+		}
+		event.LastAlive = l.lastAlive
+	}
 	if s.runs(c) {
 		s.saveSoon(c)
 		s.feed(c, event)

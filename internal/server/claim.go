@@ -35,6 +35,8 @@ type adopting struct {
 type loss struct {
 	account   cluster.Takeover
 	addresses []netip.Addr // What it held.
+	lastAlive time.Time
+	unlisted  []func() // What waits for the first list of its calls.
 	quiet     bool
 	sweeping  bool
 	resweep   timer
@@ -85,13 +87,14 @@ func (s *Server) noteFences() {
 			for _, other := range s.lost {
 				other.resweep.stop()
 			}
-			s.replay(func(p passed) bool { return p.to == server.Incarnation })
+			s.Gap(server.Incarnation)
 			s.cfg.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
 		}
 	}
 	maps.DeleteFunc(s.reported, func(inc ident.Incarnation, _ report) bool { return s.view.Fenced(inc) })
 	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
 		if _, listed := s.view.Servers[inc]; !listed && inc <= s.view.Last {
+			s.listed(s.lost[inc])
 			s.writeAccount(s.lost[inc])
 			delete(s.lost, inc)
 		}
@@ -99,12 +102,29 @@ func (s *Server) noteFences() {
 }
 
 func (s *Server) noteInherited(ip netip.Addr) {
-	for _, l := range s.lost {
-		if slices.Contains(l.addresses, ip) {
-			l.account.Addresses++
-			l.account.AddressesAt = s.now()
+	if l := s.lossAt(ip); l != nil {
+		l.account.Addresses++
+		l.account.AddressesAt = s.now()
+	}
+}
+
+// lossAt returns the first of the lost servers that held the address, or nil.
+func (s *Server) lossAt(ip netip.Addr) (first *loss) {
+	for inc, l := range s.lost {
+		if slices.Contains(l.addresses, ip) && (first == nil || inc < first.account.Lost) {
+			first = l
 		}
 	}
+	return first
+}
+
+// listed releases what waited for the loss's first list, to run after the audio has been reopened.
+func (s *Server) listed(l *loss) {
+	l.account.ListedAt = cmp.Or(l.account.ListedAt, s.now())
+	for _, f := range l.unlisted {
+		s.cfg.Loop.Post(f)
+	}
+	l.unlisted = nil
 }
 
 func (s *Server) sweepLosses() {
@@ -138,18 +158,18 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 		if result.Err != nil {
 			return
 		}
-		l.account.ListedAt = cmp.Or(l.account.ListedAt, s.now())
+		s.listed(l)
 		if result.Pages[0].Count == 0 {
 			s.bury(inc, l)
 		}
-		lastAlive := lastAliveIn(result.Pages[1])
+		l.lastAlive = cmp.Or(lastAliveIn(result.Pages[1]), l.lastAlive)
 		share := slices.DeleteFunc(s.decodeOwned(result.Pages[2:]), func(owned cluster.Owned) bool { return s.plan.Adopter(owned) != s.self })
 		for _, owned := range share {
 			s.reopen(owned)
 		}
 		for _, owned := range share {
 			pending++
-			s.claim(owned, call.Adopted{LastAlive: cmp.Or(lastAlive, owned.Summary.StartedAt)}, func(won bool) {
+			s.claim(owned, call.Adopted{LastAlive: cmp.Or(l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
 				if won {
 					l.account.Calls++
 					l.account.ClaimedAt = s.now()

@@ -9,6 +9,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/cluster"
+	"stayline/internal/ident"
 	"stayline/internal/sip"
 )
 
@@ -61,6 +62,9 @@ func (s *Server) probe() {
 		s.cfg.Log.Warn("whether the server reaches its ends has changed", "cut_off", self.CutOff)
 		s.write(cluster.Update(self))
 	}
+	if s.soleHolderCutOff() {
+		s.replaceCutOff()
+	}
 	if len(s.witnesses) == 0 || s.now().Sub(s.witnesses[0].askedAt) < probeRest {
 		return
 	}
@@ -106,8 +110,21 @@ func (s *Server) cutOff() bool {
 	return len(s.unanswered) >= cutOffProbes && len(hosts) >= cutOffHosts
 }
 
-// replaceCutOff fences the servers that ask for it. It is called only just as an end has answered, so when
-// all servers are cut off, none is fenced.
+// soleHolderCutOff reports whether one other server holds every address and is cut off. No server then has
+// an end to ask, and any is worth a try.
+func (s *Server) soleHolderCutOff() bool {
+	var sole ident.Incarnation
+	for _, address := range s.view.Addresses {
+		if sole != 0 && address.Holder != sole {
+			return false
+		}
+		sole = address.Holder
+	}
+	return s.view.Servers[sole].CutOff
+}
+
+// replaceCutOff fences the servers that ask for it. It is called just as an end has answered, so when
+// several servers are cut off and no other is left, none is fenced.
 func (s *Server) replaceCutOff() {
 	for _, server := range s.view.SortedServers() {
 		if server.CutOff && !server.Fenced && server.Incarnation != s.self {

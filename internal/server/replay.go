@@ -39,6 +39,9 @@ func (s *Server) forgetPassed() {
 	}
 }
 
+// Gap says that recent messages to a server may not have arrived.
+func (s *Server) Gap(to ident.Incarnation) { s.replay(func(p passed) bool { return p.to == to }) }
+
 // replay passes the messages that may have been lost to whoever owns their calls now.
 func (s *Server) replay(lost func(passed) bool) {
 	s.forgetPassed()

@@ -21,7 +21,8 @@ const (
 )
 
 // ringing follows the INVITEs that are unanswered on connections. A connection cannot move with its address,
-// and many phones give up an INVITE whose connection breaks, so a planned move waits for a lull.
+// and many phones give up an INVITE whose connection breaks, so a planned move waits for a lull. On a fixed
+// address, which stops working when it moves, every flow counts as a connection.
 type ringing struct {
 	invites     map[connectedCall]time.Time
 	wantedSince map[netip.Addr]time.Time
@@ -35,7 +36,7 @@ type connectedCall struct {
 func (s *Server) noteInvite(id ident.CallID, flow sip.Flow, open bool) {
 	if key := (connectedCall{id, flow}); !open {
 		delete(s.invites, key)
-	} else if flow.Transport != sip.UDP {
+	} else if flow.Transport != sip.UDP || s.view.Addresses[flow.Local.Addr()].Fixed {
 		s.invites[key] = s.now()
 	}
 }

@@ -34,6 +34,7 @@ const (
 	maxFrame  = 1 << 18
 	dialTime  = time.Second
 	redial    = 50 * time.Millisecond
+	gatePoll  = 5 * time.Millisecond
 	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
 	// quicker than TCP's backed-off retransmission.
 	stuckTime = time.Second
@@ -50,7 +51,9 @@ type Config struct {
 	Gate gate.Gate
 	// OnMessage is called from one goroutine for each sender, and must not block.
 	OnMessage func(from ident.Incarnation, message peer.Message)
-	Log       *slog.Logger
+	// OnGap says that messages to a server may have been lost, and that the way to it is open again.
+	OnGap func(to ident.Incarnation)
+	Log   *slog.Logger
 }
 
 // hello opens a connection. It names both incarnations, so that nothing meant for one reaches its successor.
@@ -195,16 +198,26 @@ func (o *outbox) take() ([]byte, int) {
 }
 
 func (o *outbox) run(ctx context.Context) {
-	for failing := time.Now(); ctx.Err() == nil; pause(ctx, redial) {
+	cfg, gap := o.link.cfg, false
+	for failing := time.Now(); ctx.Err() == nil; {
+		if !cfg.Gate.Open() { // The kernel would drop the SYN, and TCP repeats it only after a second.
+			pause(ctx, gatePoll)
+			continue
+		}
 		conn, err := o.dial(ctx)
 		if err == nil {
+			if gap {
+				cfg.OnGap(o.to.Incarnation)
+			}
 			err = o.send(ctx, conn)
-			failing = time.Now()
-		} else if time.Since(failing) > stuckTime { // What has waited this long has been repeated or given up.
+			failing, gap = time.Now(), true
+		} else if time.Since(failing) > stuckTime { // What has waited this long is out of date.
 			_, count := o.take()
 			dropped.Add(float64(count))
+			gap = gap || count > 0
 		}
-		o.link.cfg.Log.Debug("no connection to a server", "to", o.to.Name, "error", err)
+		cfg.Log.Debug("no connection to a server", "to", o.to.Name, "error", err)
+		pause(ctx, redial)
 	}
 }
 

@@ -40,6 +40,7 @@ func start(t *testing.T, secret keys.Secret, self cluster.Server, others ...clus
 	s := &side{got: make(chan uint64, 10000)}
 	s.Link, err = link.Start(t.Context(), link.Config{
 		Self: self, TLS: config, Gate: &s.gate, Log: slog.New(slog.DiscardHandler),
+		OnGap:     func(ident.Incarnation) {},
 		OnMessage: func(_ ident.Incarnation, message peer.Message) { s.got <- message.ToHolder.Ticket },
 	})
 	if err != nil {

@@ -133,18 +133,23 @@ func (l *Leg) reinvite(change func() error) error {
 
 // Refer transfers the leg's peer to a URI, in place of the dialog of replaces if that is not nil, and waits for the outcome.
 func (l *Leg) Refer(uri string, replaces *Leg) error {
-	status := l.ask("REFER", func(m *message.Message) {
-		if replaces != nil {
-			uri += "?Replaces=" + url.QueryEscape(fmt.Sprintf("%s;to-tag=%s;from-tag=%s",
-				replaces.seen.CallID, message.Param(replaces.remote, "tag"), message.Param(replaces.local, "tag")))
-		}
-		m.Set("Refer-To", "<"+uri+">")
-	})
+	responded := make(chan int, 1)
+	go func() {
+		responded <- l.ask("REFER", func(m *message.Message) {
+			if replaces != nil {
+				uri += "?Replaces=" + url.QueryEscape(fmt.Sprintf("%s;to-tag=%s;from-tag=%s",
+					replaces.seen.CallID, message.Param(replaces.remote, "tag"), message.Param(replaces.local, "tag")))
+			}
+			m.Set("Refer-To", "<"+uri+">")
+		})
+	}()
 	// The NOTIFY may overtake the response (RFC 6665 §4.1.2.4).
-	if status/100 == 2 || len(l.transferred) > 0 {
+	status, deadline := 202, time.After(3*timeout)
+	for status == 202 {
 		select {
+		case status = <-responded:
 		case status = <-l.transferred:
-		case <-time.After(2 * timeout):
+		case <-deadline:
 			return fmt.Errorf("leg %d: no NOTIFY told the transfer's outcome", l.ID)
 		}
 	}

@@ -37,6 +37,9 @@ func (c *checker) silence() {
 	worst := map[string]history.Time{}
 	for _, call := range c.Calls {
 		for _, talk := range call.Talks {
+			if c.givenUp(talk) {
+				continue
+			}
 			for i, listener := range talk.Legs {
 				for _, gap := range c.gaps(talk.Span, listener, talk.Legs[1-i]) {
 					if gap.To-gap.From > 0.04 {
@@ -138,29 +141,22 @@ func (c *checker) senders() {
 		}
 	}
 	for _, bursts := range byAddress {
-		lost := map[string]history.Time{} // when another node began to send in place of each
 		for i := 1; i < len(bursts); i++ {
-			before, burst := bursts[i-1], bursts[i]
-			if before.Node == burst.Node {
-				continue
+			if other := bursts[i-1].Node; bursts[i].Node != other && c.intrudes(bursts[i], other, bursts[i+1:]) {
+				c.broken("P3, P8: one node at a time sends from an address", bursts[i].From, "%s sent from %s between packets of %s", bursts[i].Node, bursts[i].Address, other)
 			}
-			if at, ok := lost[burst.Node]; ok && c.tooSoonBack(burst, at) {
-				c.broken("P3, P8: one node at a time sends from an address", burst.From, "%s sent from %s %.3f s after another had taken over", burst.Node, burst.Address, float64(burst.From-at))
-			}
-			lost[before.Node] = burst.From
 		}
 	}
 }
 
-// tooSoonBack reports whether a node sends from an address before it can have got it back: it must hold a lease for 10 s first,
-// unless the heir is lost as well, which shows as a pause.
-func (c *checker) tooSoonBack(burst history.Burst, lost history.Time) bool {
-	const steady = 10
-	followed := slices.ContainsFunc(c.Bursts, func(other history.Burst) bool {
-		return other.Address == burst.Address && other.Node != burst.Node && other.To > burst.From-c.Setup.Lease/8 && other.From <= burst.From
+// intrudes reports whether the node that sent before a burst goes on within a second. An address that has really
+// changed hands comes back that soon only if its new holder is lost too.
+func (c *checker) intrudes(burst history.Burst, before string, later []history.Burst) bool {
+	i := slices.IndexFunc(later, func(b history.Burst) bool { return b.Node == before })
+	if i < 0 || later[i].From-burst.From > 1 {
+		return false
+	}
+	return !slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+		return slices.Contains(f.Nodes, burst.Node) && burst.From < f.From && f.From < later[i].From
 	})
-	planned := slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
-		return f.Kind != history.Freeze && f.Kind != history.Cut && f.From > lost && f.From < burst.From
-	})
-	return burst.From-lost < steady && followed && !planned
 }

@@ -79,12 +79,18 @@ func (c *checker) endings() {
 		}
 		last := call.Talks[len(call.Talks)-1]
 		for _, id := range last.Legs {
-			// After its last talk, a leg may have been transferred away or given up.
-			if leg := c.legs[id]; leg.Ending == history.GotBye && leg.To < last.To {
+			if leg := c.legs[id]; leg.Ending == history.GotBye && leg.To < last.To && !c.givenUp(last) {
 				c.broken("P1, P8: no saved call is hung up", leg.To, "%s got BYE %.3f s early", c.describe(id), float64(last.To-leg.To))
 			}
 		}
 	}
+}
+
+// givenUp reports whether one end of a talk had rightly hung up before it, because an outage kept its ACK away.
+func (c *checker) givenUp(talk history.Talk) bool {
+	return slices.ContainsFunc(talk.Legs[:], func(id history.LegID) bool {
+		return c.legs[id].Ending == history.TimedOut && c.timedOutIn(c.legs[id].Span)
+	})
 }
 
 // limits checks that no tenant ever had more answered legs to carriers than it may.

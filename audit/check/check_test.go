@@ -57,7 +57,10 @@ var breaches = map[string][]change{
 	},
 	"P3, P8: one node at a time sends from an address": {func(h *history.History) {
 		h.Bursts[1].To = 26
-		h.Bursts = append(h.Bursts, history.Burst{Span: span(26.001, 26.001), Address: "a", Node: "s1"})
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(26.001, 26.001), Address: "a", Node: "s1"},
+			history.Burst{Span: span(26.1, 40), Address: "a", Node: "s2"})
+	}, func(h *history.History) {
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.301, 20.301), Address: "a", Node: "s1"})
 	}},
 	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
 	"P3, P6: a trunk has one registration": {

@@ -55,12 +55,17 @@ func TestACopyOfABatchGivesItsOutcomeAndChangesNothing(t *testing.T) {
 func TestAMirrorReportsTheDifferenceAfterAGap(t *testing.T) {
 	c, writer := newCluster(t)
 	storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/changed"}, {Key: "k/deleted"}, {Key: "k/kept"}}})
-	reader := c.Client(t)
+	const readerNode = 201 // It has a folder of its own, whose file of members shows when it has read their list.
+	reader, err := c.Dial(t.Context(), readerNode, storetest.Log(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
 	calls := make(chan []store.Entry, 8)
 	go reader.Mirror(t.Context(), "k/", func(_ store.Revision, changes []store.Entry) { calls <- changes })
 	<-calls
 	storetest.Eventually(t, "the reader has settled on its members", func() bool {
-		_, err := os.Stat(filepath.Join(c.DataDir(200), "members"))
+		_, err := os.Stat(filepath.Join(c.DataDir(readerNode), "members"))
 		return err == nil
 	})
 	reconnect := reader.Disconnect()

@@ -74,7 +74,9 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		}
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
 		heard, alive := m.peers.heardWithin(leader, patience)
-		silent := !alive && time.Since(since) > patience
+		// A leader whose disk hangs still answers, but it commits nothing, and could not even hand over.
+		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*m.health.stall()
+		silent := (!alive || stalled) && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		vacant := alive && heard.Leader != leader.ID || !known && r.Term() > foundingTerm
 		sync := time.Duration(m.health.sync.Load())

@@ -21,7 +21,7 @@ const (
 	minFree    = 64 << 20
 	resumeFree = 2 * minFree
 
-	healthEvery = 200 * time.Millisecond
+	healthEvery = 100 * time.Millisecond
 	syncSamples = 3
 )
 
@@ -32,6 +32,16 @@ type health struct {
 	free atomic.Uint64
 	// sync is the quickest of the last few synced writes, so that one hiccup does not count as a slow disk.
 	sync atomic.Int64
+	// syncing is when the write under way began, and nil between writes.
+	syncing atomic.Pointer[time.Time]
+}
+
+// stall returns how long the disk has been busy with one write.
+func (h *health) stall() time.Duration {
+	if start := h.syncing.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
 }
 
 func (h *health) watch(ctx context.Context, dir string) {
@@ -41,9 +51,11 @@ func (h *health) watch(ctx context.Context, dir string) {
 		freeBytes.Set(float64(h.free.Load()))
 		start := time.Now()
 		samples[i%syncSamples] = 0
+		h.syncing.Store(&start)
 		if err := writeSynced(filepath.Join(dir, "pulse"), make([]byte, 512)); err == nil {
 			samples[i%syncSamples] = time.Since(start)
 		}
+		h.syncing.Store(nil)
 		quickest := slices.Min(samples[:])
 		h.sync.Store(int64(quickest))
 		syncSeconds.Set(quickest.Seconds())

@@ -36,7 +36,8 @@ type report struct {
 	// Damaged says that the member had data, which it cannot use.
 	Damaged bool `cbor:"9,keyasint,omitempty"`
 	// Founding is the token with which a running member founded the cluster.
-	Founding string `cbor:"10,keyasint,omitempty"`
+	Founding string        `cbor:"10,keyasint,omitempty"`
+	Stall    time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 const exchange probe.Method[report, report] = "/member/exchange"
@@ -82,7 +83,7 @@ func (p *peers) all() []hearing {
 
 // report describes this member. It fails while the member is between running and having read its disk.
 func (m *Member) report() (report, error) {
-	own := report{Member: m.self, Sync: time.Duration(m.health.sync.Load())}
+	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load())}
 	if r := m.raft.Load(); r != nil {
 		own.ID, own.Running, own.Founding = r.id(), true, r.founding
 		// A learner names its last leader for ever.

@@ -19,9 +19,10 @@ const (
 	crowded       = 512 << 20
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much.
 	minWaste = 64 << 20
-	// A leader resigns when its disk is this slow, and several times slower than a follower's.
+	// A leader resigns when its disk is this slow, and several times slower than a follower's, for a while.
 	slowSync  = 15 * time.Millisecond
 	slowRatio = 4
+	slowFor   = 2 * time.Second
 )
 
 // checkpoint is the store's revision at one time.
@@ -34,9 +35,15 @@ type checkpoint struct {
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	var checkpoints []checkpoint
 	history := cmp.Or(m.config.History, defaultHistory)
-	for last := time.Now(); store.Pause(ctx, tidyEvery); {
+	for last, quick := time.Now(), time.Now(); store.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
-		err := m.resignIfSlow(step, r)
+		var err error
+		if !m.leadsSlowly(r) {
+			quick = time.Now()
+		} else if time.Since(quick) > slowFor {
+			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
+			err, quick = m.Resign(step), time.Now()
+		}
 		if time.Since(last) >= history/historySlices && err == nil {
 			last = time.Now()
 			checkpoints, err = compact(step, r, history, append(checkpoints, checkpoint{last, r.KV().Rev()}))
@@ -49,16 +56,13 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	}
 }
 
-func (m *Member) resignIfSlow(ctx context.Context, r *raftServer) error {
+func (m *Member) leadsSlowly(r *raftServer) bool {
 	own := time.Duration(m.health.sync.Load())
 	if !r.leads() || own < slowSync {
-		return nil
+		return false
 	}
-	if followers := m.liveFollowers(r); len(followers) == 0 || followers[0].Sync == 0 || own < slowRatio*followers[0].Sync {
-		return nil
-	}
-	m.log.Warn("store leader resigns because its disk is slow", "sync", own)
-	return m.Resign(ctx)
+	followers := m.liveFollowers(r)
+	return len(followers) > 0 && followers[0].Sync > 0 && own > slowRatio*followers[0].Sync
 }
 
 // compact drops old history, and returns the checkpoints that are still to come. Followers keep theirs too,

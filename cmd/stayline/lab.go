@@ -38,6 +38,7 @@ func labRunCommand() *cobra.Command {
 	keep := flags.String("keep", "", keepUsage)
 	seed := flags.Uint64("seed", 0, "a seed in place of the scenario's")
 	randomFaults := flags.Uint16("random-faults", 0, "run this many random faults in a row, in place of the scenario's faults and run_s")
+	audioSample := flags.Float64("audio-sample", 1, "for a small machine: the share of calls with audio, beside the first server's; such a run is never a pass")
 	isolated := flags.String("isolated", "", "the folder of a run that is already in its namespaces")
 	_ = flags.MarkHidden("isolated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -51,7 +52,12 @@ func labRunCommand() *cobra.Command {
 		if *randomFaults > 0 {
 			s.AddRandomFaults(int(*randomFaults))
 		}
-		options := harness.Options{Scenario: s, Dir: *isolated, Watcher: harness.Printer{Out: cmd.ErrOrStderr(), Every: 5 * time.Second}}
+		if *audioSample < 0 || *audioSample > 1 {
+			return badInput(errors.New("--audio-sample is a share from 0 to 1"))
+		}
+		options := harness.Options{
+			Scenario: s, Dir: *isolated, AudioSample: *audioSample, Watcher: harness.Printer{Out: cmd.ErrOrStderr(), Every: 5 * time.Second},
+		}
 		if options.Self, err = os.Executable(); err != nil {
 			return err
 		}

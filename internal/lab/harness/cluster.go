@@ -69,6 +69,10 @@ func (h *harness) plan() ([]config.Node, error) {
 		return nil, err
 	}
 	h.layout = &site.Layout{}
+	if h.AudioSample < 1 {
+		h.layout.AudioOn, h.layout.AudioSample = 1, h.AudioSample
+		h.notRun("audio: only on calls with an end on the first server, and on %g of the rest", h.AudioSample)
+	}
 	if h.network == nil {
 		base := h.Loopback.Addr().As4()
 		h.layout.Shares = []netip.Prefix{netip.PrefixFrom(netip.AddrFrom4([4]byte{base[0], base[1] + 1}), 16)}

@@ -33,7 +33,9 @@ type Options struct {
 	// Loopback, a /15 in 127.0.0.0/8, puts the nodes and endpoints there, where no network fault can be run.
 	// If it is unset, the process must have been started through network.Isolate.
 	Loopback netip.Prefix
-	Watcher  Watcher
+	// AudioSample, if below 1, is the share of calls with audio among those that have no end on the first server.
+	AudioSample float64
+	Watcher     Watcher
 }
 
 // Watcher is told how a run goes. Its methods are called from several goroutines.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -160,13 +161,9 @@ func (t *town) call(caller, callee *end, talk time.Duration) outcome {
 	answered := make(chan error, 1)
 	go func() { answered <- callee.answer() }()
 	o := outcome{id: caller.callID(), tenant: t.population.Tenants[caller.Tenant].Name, from: caller.Extension, to: callee.Extension}
-	if o.err = caller.dial(callee.Extension, talk, &o); o.err != nil {
-		return o // The pairing stays taken, since the call's INVITE may still come.
-	}
-	if o.err = <-answered; o.err == nil {
-		for _, key := range []string{caller.tag, callee.tag, pairing(caller.Extension, callee.user())} {
-			t.inboxes.Delete(key)
-		}
+	o.err = cmp.Or(caller.dial(callee.Extension, talk, &o), <-answered)
+	for _, key := range []string{caller.tag, callee.tag, pairing(caller.Extension, callee.user())} {
+		t.inboxes.Delete(key)
 	}
 	return o
 }

@@ -25,7 +25,10 @@ import (
 )
 
 const (
-	collectEvery = 100 * time.Millisecond
+	// collectEvery is long because listing the pending records walks past every one that has left the store
+	// since its last compaction, and no write applies meanwhile. A query collects for itself.
+	collectEvery = 500 * time.Millisecond
+	briefPause   = 100 * time.Millisecond
 	peerPatience = time.Second
 )
 

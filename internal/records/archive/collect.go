@@ -38,7 +38,7 @@ func (a *Archive) collect(ctx context.Context) (ledger, error) {
 	for {
 		now, err := readPending(ctx, a.client)
 		switch held := *a.held.Load(); {
-		case errors.Is(err, errFounding) && store.Pause(ctx, collectEvery):
+		case errors.Is(err, errFounding) && store.Pause(ctx, briefPause):
 			continue
 		case err != nil:
 		case held.Fork != now.fork():

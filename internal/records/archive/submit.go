@@ -28,7 +28,7 @@ func Restore(ctx context.Context, client store.Client, all []records.Record) err
 			if result.Pages[0].Count < maxBacklog {
 				break
 			}
-			store.Pause(ctx, collectEvery/4)
+			store.Pause(ctx, briefPause/4)
 		}
 	}
 	return nil

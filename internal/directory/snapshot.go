@@ -13,6 +13,8 @@ type Snapshot struct {
 	table  table.Table
 	trunks []Trunk
 	music  sync.Map // Name to samples, once played.
+	// tenants has each Tenant that has been asked for, by name. A call asks a dozen times.
+	tenants sync.Map
 }
 
 // Open returns the provisioning that a table holds. A nil table is empty.
@@ -44,7 +46,14 @@ func (s *Snapshot) get(kind Kind, tenant, name string) []byte {
 
 // Tenant implements Directory.
 func (s *Snapshot) Tenant(name string) (Tenant, bool) {
-	return decode[Tenant](s.get(KindTenant, "", name))
+	if tenant, known := s.tenants.Load(name); known {
+		return tenant.(Tenant), true
+	}
+	tenant, found := decode[Tenant](s.get(KindTenant, "", name))
+	if found {
+		s.tenants.Store(name, tenant)
+	}
+	return tenant, found
 }
 
 // TenantByDomain implements Directory. Domains match in any case (RFC 3261 §19.1.4).

@@ -107,6 +107,9 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 }
 
 func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
+	if message.ToOwner != nil && message.ToOwner.SIP != nil {
+		_ = message.ToOwner.SIP.Parse() // To spare the loop, which reports a failure.
+	}
 	offer(in.loop, "peer", messageBacklog, func() { in.server.FromPeer(from, message) })
 }
 

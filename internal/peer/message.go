@@ -71,6 +71,22 @@ type SIP struct {
 	At       time.Time `cbor:"-"` // When it reached this server.
 }
 
+// Parse sets Message from Data, unless it is set.
+func (s *SIP) Parse() (err error) {
+	if s.Message == nil {
+		s.Message, err = sip.Parse(s.Data)
+	}
+	return err
+}
+
+// Text returns Data, which it first sets from Message if need be.
+func (s *SIP) Text() []byte {
+	if s.Data == nil {
+		s.Data = []byte(s.Message.String())
+	}
+	return s.Data
+}
+
 // Answer is a holder's answer to Install or Allocate.
 type Answer struct {
 	Ticket  uint64         `cbor:"1,keyasint"`

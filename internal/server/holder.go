@@ -144,8 +144,8 @@ func (s *Server) tell(owner ident.Incarnation, message peer.ToOwner) {
 		s.toOwner(message)
 		return
 	}
-	if message.SIP != nil && message.SIP.Data == nil {
-		message.SIP.Data = []byte(message.SIP.Message.String())
+	if message.SIP != nil {
+		message.SIP.Text()
 	}
 	if message.SIP != nil && message.Hops == 0 {
 		s.keepForReplay(message, owner)

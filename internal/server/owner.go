@@ -143,7 +143,7 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 
 func (s *Server) trace(c *hosted, received *peer.SIP) {
 	if s.cfg.Trace != nil {
-		s.cfg.Trace(c.id, max(c.epoch, 1), received.Flow, false, []byte(received.Message.String()))
+		s.cfg.Trace(c.id, max(c.epoch, 1), received.Flow, false, received.Text())
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
-	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 
@@ -45,14 +44,12 @@ type lookup struct {
 // forwarded handles what another server took for this one's.
 func (s *Server) forwarded(message peer.ToOwner) {
 	if message.SIP != nil {
-		parsed, err := sip.Parse(message.SIP.Data)
-		if err != nil {
+		received := *message.SIP
+		if err := received.Parse(); err != nil {
 			s.cfg.Log.Error("a forwarded message does not parse", "call", message.Call, "error", err)
 			return
 		}
-		received := *message.SIP
-		received.Message, received.At = parsed, s.now()
-		message.SIP = &received
+		received.At, message.SIP = s.now(), &received
 	}
 	s.toOwner(message)
 }

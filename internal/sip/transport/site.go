@@ -124,23 +124,6 @@ func (s *site) readDatagrams() {
 	}
 }
 
-func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
-	if !to.Addr().Is4() {
-		unsent.WithLabelValues("address").Inc()
-		return
-	}
-	err := withFD(s.raw, func(fd int) error {
-		if !s.open() {
-			unsent.WithLabelValues("gate").Inc()
-			return nil
-		}
-		return unix.Sendto(fd, data, unix.MSG_DONTWAIT, &unix.SockaddrInet4{Addr: to.Addr().As4(), Port: int(to.Port())})
-	})
-	if err != nil {
-		unsent.WithLabelValues("socket").Inc()
-	}
-}
-
 // listen binds at once if it can, and otherwise keeps trying: on loopback a frozen holder keeps its TCP port.
 func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 	config := net.ListenConfig{Control: s.t.control, KeepAliveConfig: tcpKeepAlive}

@@ -63,6 +63,7 @@ type Transport struct {
 	tls    *certificates
 	quota  *quota
 	resets *resets
+	outbox *outbox
 
 	mu    sync.RWMutex
 	sites map[netip.Addr]*site
@@ -74,7 +75,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, sites: map[netip.Addr]*site{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), sites: map[netip.Addr]*site{}}
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
@@ -83,6 +84,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.group.Go(func() { t.resets.run(t.ctx) })
+	t.group.Go(func() { t.outbox.run(t.ctx) })
 	t.group.Go(func() {
 		<-t.ctx.Done()
 		t.mu.Lock()
@@ -115,8 +117,9 @@ func (t *Transport) Hold(ip netip.Addr) error {
 	return err
 }
 
-// Release stops sending from an address and frees its ports.
+// Release stops sending from an address and frees its ports. Datagrams that were sent before leave first.
 func (t *Transport) Release(ip netip.Addr) {
+	t.outbox.flush()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s := t.sites[ip]; s != nil {
@@ -131,7 +134,7 @@ func (t *Transport) siteOf(flow sip.Flow) *site {
 	return t.sites[flow.Local.Addr()]
 }
 
-// Send never blocks. A datagram leaves at once or not at all. A message for a connection waits behind only
+// Send never blocks. A datagram waits only for earlier datagrams. A message for a connection waits behind only
 // that connection's earlier messages. The caller does not change the packet's data afterwards.
 func (t *Transport) Send(packet sip.Packet) {
 	s := t.siteOf(packet.Flow)

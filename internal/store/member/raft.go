@@ -166,7 +166,11 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      quota,
-		BackendFreelistType:    bolt.FreelistMapType,
+		// No write applies while the database file is synced, and the log has made each durable already.
+		// The limit bounds that pause, and the buffer of unsynced changes that every read copies.
+		BackendBatchInterval: time.Second,
+		BackendBatchLimit:    2000,
+		BackendFreelistType:  bolt.FreelistMapType,
 		// Limits on nested transactions add up, and each operation has its framing.
 		MaxTxnOps:            4 * store.MaxOps,
 		MaxRequestBytes:      2 * store.MaxBytes,

@@ -17,7 +17,8 @@ const (
 	// History is dropped in this many slices. A store that has grown past crowded keeps only the last two.
 	historySlices = 30
 	crowded       = 512 << 20
-	// A file is rewritten when it is twice the size of its contents, and wastes at least this much.
+	// A file is rewritten when it is twice the size of its contents, and wastes at least this much. That must
+	// have lasted as long as history is kept: a busy store soon fills again what a compaction has freed.
 	minWaste = 64 << 20
 	// A leader resigns when its disk is this slow, and several times slower than a follower's, for a while.
 	slowSync  = 15 * time.Millisecond
@@ -35,7 +36,7 @@ type checkpoint struct {
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	var checkpoints []checkpoint
 	history := cmp.Or(m.config.History, defaultHistory)
-	for last, quick := time.Now(), time.Now(); store.Pause(ctx, tidyEvery); {
+	for last, quick, snug := time.Now(), time.Now(), time.Now(); store.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
 		if !m.leadsSlowly(r) {
@@ -47,7 +48,12 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 		if time.Since(last) >= history/historySlices && err == nil {
 			last = time.Now()
 			checkpoints, err = compact(step, r, history, append(checkpoints, checkpoint{last, r.KV().Rev()}))
-			err = errors.Join(err, m.defragment(step, r))
+			switch {
+			case !m.couldShrink(r):
+				snug, err = last, errors.Join(err, liftAlarm(step, r))
+			case time.Since(snug) > history || len(r.Alarms()) > 0:
+				err = errors.Join(err, m.defragment(step, r))
+			}
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
@@ -82,16 +88,17 @@ func compact(ctx context.Context, r *raftServer, keep time.Duration, checkpoints
 	return checkpoints, err
 }
 
+func (m *Member) couldShrink(r *raftServer) bool {
+	size, used := r.Backend().Size(), r.Backend().SizeInUse()
+	return size >= 2*used && size-used >= minWaste && m.health.free.Load() >= uint64(used)+resumeFree
+}
+
 // defragment gives free pages back. The member applies nothing meanwhile, so a leader first steps down.
 func (m *Member) defragment(ctx context.Context, r *raftServer) error {
-	size, used := r.Backend().Size(), r.Backend().SizeInUse()
-	if size < 2*used || size-used < minWaste || m.health.free.Load() < uint64(used)+resumeFree {
-		return liftAlarm(ctx, r)
-	}
 	if err := m.Resign(ctx); err != nil {
 		return err
 	}
-	m.log.Info("defragmenting the store", "bytes", size, "in_use", used)
+	m.log.Info("defragmenting the store", "bytes", r.Backend().Size(), "in_use", r.Backend().SizeInUse())
 	return r.Defragment()
 }
 

@@ -49,6 +49,12 @@ type outgoing struct {
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }
 
+// cancelAnew has a first INVITE whose fate is unknown cancelled from the start. It may be ringing, so there is no
+// wait for a provisional response.
+func (o *outgoing) cancelAnew() {
+	o.Proceeding, o.Cancelled, o.Missed, o.Next = true, false, false, time.Time{}
+}
+
 // ack is that of our last accepted INVITE.
 type ack struct {
 	Seq uint32 `cbor:"1,keyasint,omitempty"`

@@ -65,8 +65,8 @@ func (s *step) doubt(l *leg) {
 	case !out.first():
 		l.forgetReinvite()
 	case l.State == clearing || s.Record.AnsweredAt == nil:
-		// It may be ringing, so it is cancelled without the wait for a provisional response.
-		out.Unsent, out.Proceeding, out.Next = false, true, time.Time{}
+		out.Unsent = false
+		out.cancelAnew()
 	default:
 		// A transfer's target goes on ringing. Repeating the INVITE brings its last response again.
 		out.Unsent, out.Client = false, s.begin(l, sipgo.INVITE, out.Seq)
@@ -82,12 +82,11 @@ func (s *step) doubt(l *leg) {
 }
 
 // noteOutage takes the ends that were last known to be there as alive until the outage began.
-// The old owner died within a second of lastAlive, and the middle of that second halves the error.
 func (s *step) noteOutage(lastAlive time.Time) {
 	if lastAlive.IsZero() {
 		return
 	}
-	since := txn.Earliest(lastAlive.Add(time.Second/2), s.Now)
+	since := s.diedAt(lastAlive)
 	s.outage = outage{since, s.Now}
 	for _, l := range s.Legs {
 		l.Alive = latest(l.Alive, since)
@@ -120,7 +119,8 @@ func (s *step) repair(l *leg, reinvite bool) {
 		case !out.first():
 			l.forgetReinvite()
 		default:
-			if out.Deaf, out.Proceeding, out.Next = true, true, (time.Time{}); l.calling() {
+			out.Deaf = true
+			if out.cancelAnew(); l.calling() {
 				b := s.Hunt.Branches[l.Branch]
 				b.Next, b.Flows = 0, nil // The branch starts again.
 				s.leave(l, s.Now)
@@ -170,12 +170,29 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		if !e.Planned && s.audible(l) {
-			l.Alive = s.Now
+		if since := s.lostSince(e); !e.Planned && since.Sub(l.audioAt) < audibleFor {
+			// Had the holder outlived its next report, we would know better.
+			l.Alive = latest(l.Alive, txn.Earliest(since, l.audioAt.Add(media.ReportEvery)))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
 	}
+}
+
+// lostSince returns when a moved address stopped working, as well as we know.
+func (s *step) lostSince(e Moved) time.Time {
+	switch {
+	case !e.LastAlive.IsZero():
+		return s.diedAt(e.LastAlive)
+	case s.Now.Sub(s.outage.to) < media.ReportEvery: // The move had to wait for the end of our own outage.
+		return s.outage.from
+	}
+	return s.Now
+}
+
+// diedAt takes the middle of the second in which a server died, which halves the error.
+func (s *step) diedAt(lastAlive time.Time) time.Time {
+	return txn.Earliest(lastAlive.Add(time.Second/2), s.Now)
 }
 
 func (s *step) anchorLost(anchor netip.AddrPort) {

@@ -327,3 +327,23 @@ func TestRingingCallerOnADeadFixedAddressIsCleared(t *testing.T) {
 		w.clears(b)
 	})
 }
+
+func TestHangUpWhileTheHolderWasLostIsBilledToTheLoss(t *testing.T) {
+	for _, suspended := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			a, _ := w.connect(desk, outside, w.carrier("first"))
+			w.wait(5 * time.Second)
+			lost, moved := w.now, call.Moved{IP: desk.Flow.Local.Addr()}
+			a.State = calltest.Down // Its BYE went to the holder.
+			if suspended {
+				w.suspend(3 * time.Second)
+			} else {
+				moved.LastAlive = lost
+			}
+			w.wait(3 * time.Second)
+			w.feed(w.calls()[0], moved)
+			near(w, "the end's distance from the loss", w.recordOf(a).EndedAt.Sub(lost).Milliseconds(), 0)
+		})
+	}
+}

@@ -1,0 +1,44 @@
+# The simulation, and what it found
+
+## Problem
+
+A run of real processes hits a given half-millisecond of a call by luck. The promises have to hold at each of them, and under a second fault during the first one's repair.
+
+## Choices
+
+- **The lab's phones, not scripted ones.** They were already event-driven and share no dialog code with the server. They needed a seeded token, a virtual clock and audio streams without sockets.
+- **A fault strikes inside a handler.** Each send, write and order to a relay is a step. A freeze holds back that step and the rest of its handler, and on the thaw they run before anything learns of the fence.
+- **Stories are straight-line code**, run as coroutines: dial, ring, answer, talk, hang up. The promises are checked inside the verbs, so a new kind of call is a few lines.
+- **No datagram is lost twice.** With independent loss, one seed in some thousands would exceed any time limit through SIP's own back-off, and limits would have to be loose.
+- **Audio is a question, not packets**: "where would a packet from this end come out now?", asked every 20 ms.
+
+## What it found
+
+I expected the fault at every step to find the most. It found nothing: every story passed on its first run. Every fault below needed loss, reordering or a second fault, and came from the seeds.
+
+| Seeds | Fault | Cost |
+|---|---|---|
+| 8 of the first 2,000 | An heir's CANCEL overtook its repeated INVITE and got 481. | A phone rang for ever. |
+| 1174 | A second heir forgot the ACK that carried a late answer. | A saved call lost. |
+| 438 | With fixed addresses, an end was moved to "no address" in a moment when none was reachable. | A saved call silent for good. |
+| 2848 | The refused write of a repeated INVITE dropped the claimed call of the same id. | A call that nobody ran. |
+| 3273 | A re-INVITE overtook a transfer's last NOTIFY. | The transferor never learnt the result. |
+| 2621, 5892 | A re-INVITE reached the caller before the 200 OK, and its 481 came back after the ACK. | A saved call lost, after one crash. |
+| 7031 | Restarted grantors assumed a lease of 3 s. | Over 5 s of silence. |
+| 4299, 81300 | With fixed addresses, a cancelled INVITE's responses went to the lost address. The first fix made it far more common: 28 in 40,000. | A phone rang for ever. |
+| 63452 | An ACK sent behind a shut gate was not repeated on resuming. | Over 5 s of silence. |
+| 114991 | Nobody acknowledged an earlier owner's unsaved re-INVITE, so the phone refused all later ones. | Over 5 s of silence. |
+| 165982 | After a freeze, a suspension was dated from the thaw. | Over 5 s of silence. |
+
+None gave two owners or two records. A seed names a run only together with the code, since any change shifts the random draws, so a kept seed may drift away from the case that it once hit.
+
+## Where the judge was wrong
+
+Four of its checks were too strict at first, and were narrowed:
+
+- A BYE with an old epoch's CSeq, sent in answer to a stray response, to an end whose dialog was already over.
+- An ACK without an answer, sent blindly after a CANCEL in case a 200 had gone to a lost fixed address. The call is being cleared.
+- A transfer's target may ring twice when a fixed address is lost, and the story answered only once.
+- An SRTP phone that makes no offer was offered plain audio, rightly, since it was not provisioned for SRTP.
+
+Taking the epoch out of CSeq is not caught by any single fault: the old owner saves before it sends, so the heir's numbers are ahead anyway. Only a second fault, after an heir's unsaved re-INVITE, shows a number used twice.

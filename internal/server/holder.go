@@ -58,6 +58,9 @@ func (s *Server) dispatch(order peer.ToHolder) bool {
 	switch {
 	case s.holds(order.IP):
 		s.obey(order)
+	case order.Send != nil && address.Fixed && address.Epoch >= order.AddressEpoch && !s.view.Reachable(order.IP):
+		// The call is about to leave the address. If that came back, the message would follow newer ones.
+		dropped.WithLabelValues("holder").Inc()
 	case address.Epoch < order.AddressEpoch || address.Holder == s.self || !s.view.Live(address.Holder):
 		return false
 	case order.Owner == s.self || order.Send != nil || order.Allocate != nil:

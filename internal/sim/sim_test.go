@@ -98,6 +98,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"that ACK was sent behind a shut gate, and not repeated":              {63452},
 		"after a freeze, a suspension was dated from the thaw":                {165982},
 		"a repeated INVITE made a phone ring, and nothing cleared it":         {133444, 154243, 168395, 169807},
+		"an heir did not go on clearing such a phone":                         {37648, 84285, 109852, 140988, 159459, 170368},
+		"a message kept for a lost fixed address followed newer ones":         {98929},
 		"a re-INVITE overtook the caller's 200, and its 481 ended the call":   {776, 2621, 5892, 8107, 10387, 17682},
 		"a re-INVITE overtook a transfer's last NOTIFY":                       {3273},
 		"an earlier owner's unsaved re-INVITE was never acknowledged":         {114991},

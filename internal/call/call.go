@@ -69,6 +69,7 @@ type step struct {
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
 	s := step{call: c, Env: env}
+	s.allowForStall()
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)
@@ -108,7 +109,9 @@ func (s *step) settle() Effects {
 		s.end(tooLong, s.Now)
 	}
 	for _, l := range s.Legs {
-		s.runTimers(l)
+		if !s.Suspended {
+			s.runTimers(l)
+		}
 	}
 	s.settleTransfer()
 	s.settleHunt()

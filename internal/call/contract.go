@@ -31,6 +31,8 @@ type Env struct {
 	// and to an end whose own address is no longer reachable.
 	Home   netip.AddrPort
 	Trunks Trunks
+	// Suspended says that nothing can be sent, so that no timer may run out. Resumed follows.
+	Suspended bool
 }
 
 // Trunks is what a call needs to know about carriers.

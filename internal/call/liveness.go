@@ -67,11 +67,11 @@ func (s *step) reported(r media.Report) {
 // probeWait returns how long the end may give no sign before it is asked.
 func (l *leg) probeWait() time.Duration {
 	switch {
-	case l.probes > 0 || l.Holding:
-		return probeAfter
-	case l.Rehomed:
+	case l.Rehomed && l.probes == 0 && !l.Holding:
 		return probeRehomed
-	case l.audioAt.IsZero():
+	case l.Rehomed:
+		return probeStopped
+	case l.probes > 0 || l.Holding || l.audioAt.IsZero():
 		return probeAfter
 	}
 	return probeStopped

@@ -2,6 +2,7 @@ package call
 
 import (
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -151,11 +152,13 @@ func (s *step) ackAwaited(l *leg) bool { return l.Ack.Lost && s.Now.Sub(l.Ack.At
 
 // forgetReinvite gives up a re-INVITE whose response cannot come. The end may have accepted it.
 func (l *leg) forgetReinvite() {
-	const maxUnseen = 8
-	if len(l.Ack.Unseen) < maxUnseen {
-		l.Ack.Unseen = append(l.Ack.Unseen, l.Out.Seq)
-	}
+	l.Ack.addUnseen(l.Out.Seq)
 	l.Out = nil
+}
+
+func (a *ack) addUnseen(seq uint32) {
+	const maxUnseen = 8
+	a.Unseen = append(a.Unseen[max(0, len(a.Unseen)-maxUnseen+1):], seq)
 }
 
 // repeatAcks comes before a re-INVITE or BYE. An end that missed an ACK refuses a re-INVITE, or takes it and
@@ -322,7 +325,12 @@ func (s *step) refusedBy(l *leg, res *sipgo.Response) {
 		s.divert(l.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
 		return
 	}
-	s.legFailed(l, routing.FromStatus(res.StatusCode), routing.FailsOver(res.StatusCode))
+	failure := routing.FromStatus(res.StatusCode)
+	pinned := func(f sip.Flow) bool { return f.Local == l.Flow.Local }
+	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
+		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
+	}
+	s.legFailed(l, failure, routing.FailsOver(res.StatusCode))
 }
 
 func (s *step) tickOutgoing(l *leg) {

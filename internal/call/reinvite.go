@@ -64,11 +64,18 @@ func (s *step) settleOffer(l *leg) {
 	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.In != nil && l.In.First}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
-	// If a fixed address or a connection dies, the end's 200 never reaches the heir, which must know the CSeq to
-	// ACK it unseen.
-	s.out.Save = s.out.Save || s.View.Addresses[l.Flow.Local.Addr()].Fixed || l.Flow.Transport != sip.UDP
+	s.out.Save = s.out.Save || s.mayGoUnheard(l) && !opensEpoch(l.Out.Seq)
 	s.startInvite(l)
 }
+
+// mayGoUnheard reports whether the end's 200 would never reach an heir, because its fixed address or its
+// connection dies with a server. The heir must then know the re-INVITE's CSeq, to ACK it unseen.
+func (s *step) mayGoUnheard(l *leg) bool {
+	return s.View.Addresses[l.Flow.Local.Addr()].Fixed || l.Flow.Transport != sip.UDP
+}
+
+// opensEpoch reports whether a CSeq is an heir's first, which the next heir can guess without a save.
+func opensEpoch(seq uint32) bool { return seq>>16 > 1 && uint16(seq) == 1 }
 
 // owe has the end sent a re-INVITE after wait, or at its carrier's next turn after that.
 func (s *step) owe(l *leg, wait time.Duration) {

@@ -33,6 +33,13 @@ func (s *step) adopted(e Adopted) {
 		s.noteOutage(e.LastAlive)
 	}
 	for _, l := range s.Legs {
+		if !e.Planned && l.State == up && s.mayGoUnheard(l) {
+			for epoch := range raised {
+				if first := (ident.Epoch(l.Seq>>16) + epoch).Sequence(1); first > l.Seq && opensEpoch(first) {
+					l.Ack.addUnseen(first)
+				}
+			}
+		}
 		// A leg that came from another call has an epoch of its own, which rises in step with the call's.
 		l.Seq = (ident.Epoch(l.Seq>>16) + raised).Sequence(0)
 		l.Version = (ident.Epoch(l.Version>>16) + raised).Sequence(0)
@@ -198,6 +205,17 @@ func (s *step) diedAt(lastAlive time.Time) time.Time {
 func (s *step) anchorLost(anchor netip.AddrPort) {
 	if l := s.findLeg(func(l *leg) bool { return l.Anchor == anchor && l.State != clearing }); l != nil {
 		s.dropAnchor(l)
+	}
+}
+
+// allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
+// went out in that time, so its running out says nothing about the end.
+func (s *step) allowForStall() {
+	const stall = 2 * time.Second
+	if txn.Due(s.Deadline(), s.Now.Add(-stall)) {
+		for _, l := range s.Legs {
+			s.restartTimers(l)
+		}
 	}
 }
 

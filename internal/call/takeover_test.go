@@ -347,3 +347,38 @@ func TestHangUpWhileTheHolderWasLostIsBilledToTheLoss(t *testing.T) {
 		})
 	}
 }
+
+func TestByeOutlastsASaveThatWaitedForTheStore(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		carrier.Off = true
+		a.HangUp()
+		w.wait(2 * latency)
+		w.down = true
+		w.wait(40 * time.Second)
+		w.down, carrier.Off = false, false
+		w.feed(w.calls()[0], call.Reported{})
+		w.clears(b)
+	})
+}
+
+func TestSecondHeirGuessesTheFirstHeirsReinvite(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk := w.phone("101")
+		a, b := w.connect(w.phone("100"), "101", desk)
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			if !strings.Contains(string(data), "CSeq: 131073 INVITE") {
+				send(flow, data)
+			}
+		}
+		saves := w.saves
+		w.crash(gap)
+		w.wait(gap + latency)
+		expect(w, "the saves before the re-INVITEs", w.saves, saves)
+		w.takeOver()
+		w.talks(a, b)
+		expect(w, "the re-INVITEs", b.Reinvites, 2)
+	})
+}

@@ -54,9 +54,7 @@ func (s *step) adopted(e Adopted) {
 	if s.Record.AnsweredAt == nil && !e.Planned {
 		s.end(serverLost, s.Now)
 	}
-	if t := s.Transfer; t != nil && t.Other != "" {
-		s.askJoin()
-	}
+	s.askJoin()
 }
 
 // doubt allows for all that the old owner may have done after its last save.
@@ -216,12 +214,14 @@ func (s *step) allowForStall() {
 		for _, l := range s.Legs {
 			s.restartTimers(l)
 		}
+		s.askJoin()
 	}
 }
 
 func (s *step) resumed(since time.Time) {
 	s.outage = outage{since, s.Now}
 	lost := s.Now.Sub(since)
+	s.askJoin()
 	for _, l := range s.Legs {
 		if since.Sub(l.audioAt) < audibleFor {
 			l.Alive = latest(l.Alive, since)

@@ -108,7 +108,12 @@ func (r replaces) matches(l *leg) bool {
 	return l.CallID == r.CallID && l.LocalTag == r.Ours && l.RemoteTag == r.Theirs
 }
 
-func (s *step) askJoin() { s.out.Join, s.Transfer.Until = s.Transfer.Other, s.Now.Add(joinTime) }
+// askJoin asks, or asks again, for the consultation call if a transfer waits for one.
+func (s *step) askJoin() {
+	if t := s.Transfer; t != nil && t.Other != "" {
+		s.out.Join, t.Until = t.Other, s.Now.Add(joinTime)
+	}
+}
 
 // transferor returns its leg, if it is still in the call.
 func (s *step) transferor() *leg {
@@ -130,7 +135,7 @@ func (s *step) notify(status int) {
 }
 
 func (s *step) settleTransfer() {
-	if s.Transfer != nil && s.expired(&s.Transfer.Until) {
+	if s.Transfer != nil && !s.Suspended && s.expired(&s.Transfer.Until) {
 		s.joinFailed()
 	}
 }

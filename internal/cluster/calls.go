@@ -40,8 +40,10 @@ type Owned struct {
 	// so that each survivor lists only its own share.
 	Via netip.Addr `cbor:"5,keyasint"`
 	// Audio is an answered call's encoded list of media.Spec, so that its audio need not wait for the claim.
-	Audio []byte         `cbor:"6,keyasint,omitempty"`
-	Rev   store.Revision `cbor:"-"`
+	Audio []byte `cbor:"6,keyasint,omitempty"`
+	// LastAlive is set from a claim until the next save: when the last owner that ran the call was known to work.
+	LastAlive time.Time      `cbor:"7,keyasint"`
+	Rev       store.Revision `cbor:"-"`
 }
 
 // Key returns the record's key.

@@ -169,7 +169,7 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 		}
 		for _, owned := range share {
 			pending++
-			s.claim(owned, call.Adopted{LastAlive: cmp.Or(l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
+			s.claim(owned, call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
 				if won {
 					l.account.Calls++
 					l.account.ClaimedAt = s.now()
@@ -231,7 +231,7 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 	}
 	s.claiming[was.ID] = true
 	owned := was
-	owned.Owner, owned.Epoch = s.self, was.Epoch+1
+	owned.Owner, owned.Epoch, owned.LastAlive = s.self, was.Epoch+1, adopted.LastAlive
 	adopted.Epoch, adopted.Local = owned.Epoch, s.plan.Local(was, s.self)
 	owned.Via = s.plan.Via(owned)
 	c := &hosted{id: owned.ID, key: owned.Key(), epoch: owned.Epoch, planned: adopted.Planned}
@@ -284,6 +284,7 @@ func (s *Server) adopt(c *hosted, state store.Page, adopted call.Adopted) {
 	s.learnOwner(c.id, s.self, c.epoch)
 	s.syncAnchors(c, c.machine.Anchors())
 	s.noteMoves(c)
+	s.saveSoon(c)
 	s.endLookup(c.id, s.toOwner)
 	s.cfg.Loop.Post(func() {
 		s.cfg.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)

@@ -44,6 +44,7 @@ func (s *Server) Granted() {
 			s.feed(c, call.Resumed{Since: since})
 		}
 	}
+	s.heartbeat()
 	s.reconcile()
 }
 

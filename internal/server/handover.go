@@ -112,7 +112,9 @@ func (s *Server) startJoining(c *hosted, other ident.CallID) {
 	until := s.now().Add(joinTime)
 	var ask func()
 	ask = func() {
-		if s.now().After(until) {
+		if !s.suspendedAt.IsZero() {
+			until = s.now().Add(joinTime)
+		} else if s.now().After(until) {
 			s.stopJoining(c)
 			s.feed(c, call.JoinFailed{})
 			return

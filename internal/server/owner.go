@@ -177,7 +177,7 @@ func (s *Server) run(c *hosted) {
 func (s *Server) env() *call.Env {
 	return &call.Env{
 		Now: s.now(), Node: s.cfg.Self.Name, Self: s.self, View: s.view, Directory: s.cfg.Directory(), Rand: s.cfg.Rand,
-		Home: netip.AddrPortFrom(s.homeAddress(), s.cfg.SIPPort), Trunks: s.cfg.Trunks,
+		Home: netip.AddrPortFrom(s.homeAddress(), s.cfg.SIPPort), Trunks: s.cfg.Trunks, Suspended: !s.suspendedAt.IsZero(),
 	}
 }
 

@@ -15,15 +15,23 @@ import (
 	"stayline/internal/peer/link"
 )
 
-type switchGate struct{ shut atomic.Bool }
+type switchGate struct {
+	shut    atomic.Bool
+	sockets atomic.Int32
+}
 
-func (g *switchGate) Open() bool       { return !g.shut.Load() }
-func (*switchGate) Mark(uintptr) error { return nil }
+func (g *switchGate) Open() bool { return !g.shut.Load() }
+
+func (g *switchGate) Mark(uintptr) error {
+	g.sockets.Add(1)
+	return nil
+}
 
 type side struct {
 	*link.Link
 	gate switchGate
 	got  chan uint64
+	gaps chan ident.Incarnation
 }
 
 func endpoint() ident.Endpoint {
@@ -37,22 +45,26 @@ func start(t *testing.T, secret keys.Secret, self cluster.Server, others ...clus
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &side{got: make(chan uint64, 10000)}
+	s := &side{got: make(chan uint64, 10000), gaps: make(chan ident.Incarnation, 10)}
 	s.Link, err = link.Start(t.Context(), link.Config{
 		Self: self, TLS: config, Gate: &s.gate, Log: slog.New(slog.DiscardHandler),
-		OnGap:     func(ident.Incarnation) {},
+		OnGap:     func(to ident.Incarnation) { s.gaps <- to },
 		OnMessage: func(_ ident.Incarnation, message peer.Message) { s.got <- message.ToHolder.Ticket },
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
+	s.know(others...)
+	return s
+}
+
+func (s *side) know(others ...cluster.Server) {
 	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}}
 	for _, other := range others {
 		view.Servers[other.Incarnation] = other
 	}
 	s.SetView(view)
-	return s
 }
 
 func (s *side) send(to ident.Incarnation, ticket uint64) {
@@ -102,4 +114,36 @@ func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {
 	time.Sleep(300 * time.Millisecond)
 	sender.send(5, 3)
 	receiver.expect(t, 3)
+}
+
+func TestNothingIsDialledBeforeTheLease(t *testing.T) {
+	secret := keys.NewSecret()
+	two := cluster.Server{Incarnation: 2, Endpoint: endpoint()}
+	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()})
+	sender.gate.shut.Store(true)
+	sender.know(two)
+	time.Sleep(100 * time.Millisecond)
+	if dialled := sender.gate.sockets.Load(); dialled != 0 {
+		t.Errorf("%d connections were begun behind a shut gate", dialled)
+	}
+	sender.gate.shut.Store(false)
+	sender.send(2, 1)
+	receiver.expect(t, 1)
+}
+
+func TestABrokenConnectionIsReportedOnceItIsBack(t *testing.T) {
+	secret := keys.NewSecret()
+	two := cluster.Server{Incarnation: 2, Endpoint: endpoint()}
+	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()}, two)
+	sender.send(2, 1)
+	receiver.expect(t, 1)
+	receiver.Close()
+	receiver = start(t, secret, two)
+	select {
+	case to := <-sender.gaps:
+		sender.send(to, 2)
+		receiver.expect(t, 2)
+	case <-time.After(10 * time.Second):
+		t.Fatal("no gap was reported")
+	}
 }

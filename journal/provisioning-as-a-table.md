@@ -22,7 +22,7 @@ those, and switches the manifest on condition that it has not changed. The loser
 are more keys in the same table, so they needed no mechanism of their own. Chunks are not compressed: 48 of a phone's 68 bytes are hashes.
 
 `go test ./internal/directory -bench .`, 600,000 phones, on a busy machine: 41 MB of chunks, and 2.2 µs to find a tenant by domain and then its phone.
-A server that had loaded them, and then a change of every password, held 145 to 150 MB of anonymous memory.
+A server that had loaded them, and then a change of every password, held about 150 MB of anonymous memory.
 
 ## Collecting old chunks
 

@@ -72,6 +72,9 @@ func listCommand[T any](parent *cobra.Command, use, short, target string, parame
 		for name, value := range values {
 			query.Set(name, *value)
 		}
+		if err := checkTenant(cmd.Context(), client, query.Get("tenant"), false); err != nil {
+			return err
+		}
 		items := api.List[T](cmd.Context(), client, path, query)
 		if *asJSON {
 			return printLines(cmd.OutOrStdout(), items)

@@ -130,6 +130,8 @@ func TestALocalClusterFromStartToRestart(t *testing.T) {
 	o.write("all.yaml", exported)
 	o.run("apply all.yaml --prune --dir c", 0, "0 added, 0 updated, 0 deleted")
 	o.run("records --csv --dir c", 0, "id,sip_call_id,tenant")
+	o.run("records --csv --tenant acne --dir c", 2, "there is no tenant acne")
+	o.run("calls --tenant acne --dir c", 2, "there is no tenant acne")
 	o.run("trace 0123 --dir c", 2, "no call or record")
 	// Its verdict depends on this machine's disk and load.
 	if findings, _ := o.command("doctor --config c/s1/node.yaml").Output(); !bytes.Contains(findings, []byte("round trip to s2")) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"net/url"
 	"time"
 
@@ -35,8 +36,12 @@ func init() {
 				return err
 			}
 		}
+		if err := checkTenant(cmd.Context(), client, *tenant, true); err != nil {
+			return err
+		}
 		calls := api.List[records.Record](cmd.Context(), client, "/v1/records", url.Values{
-			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone}, "tenant": {*tenant}, "id": {*id}, "q": {*search},
+			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone},
+			"tenant": {*tenant}, "id": {*id}, "q": {*search},
 		})
 		switch out := cmd.OutOrStdout(); {
 		case *asJSON:
@@ -57,4 +62,20 @@ func init() {
 		}
 		return err
 	})
+}
+
+// checkTenant keeps a mistyped tenant from passing for one with nothing to show. A deleted one still has its records.
+func checkTenant(ctx context.Context, client *api.Client, name string, orRecords bool) error {
+	if name == "" {
+		return nil
+	}
+	unknown := client.Do(ctx, api.Request{Path: "/v1/tenants/" + url.PathEscape(name)}, nil)
+	if unknown == nil || !orRecords {
+		return unknown
+	}
+	page, err := api.Fetch[api.Page[records.Record]](ctx, client, api.Request{Path: "/v1/records", Query: url.Values{"tenant": {name}, "limit": {"1"}}})
+	if err != nil || len(page.Items) > 0 {
+		return err
+	}
+	return unknown
 }

@@ -1,0 +1,28 @@
+# Lists and exports at ten times the size
+
+`bench/operations -scale 10` times every command and API operation with 600,000 phones and registrations, 80,000 calls and 100,000 records. The registrations
+and calls are written straight into the store. Both runs below shared the machine with other heavy work, so trust only large ratios.
+
+| Operation | First | Cause | Change | Then |
+|---|---|---|---|---|
+| A page of 100 registrations | 245 ms | etcd counts every key up to the end of a range, whatever the limit | Read one service address at a time | 46 ms |
+| All registrations | 23 s | The same, for each page | The same | 12 s |
+| A page of 100 calls | 50 ms | The same | Read one owner at a time | 17 ms |
+| `GET /v1/status` | 379 ms | It counts every registration, and the web page asks each second | A count above 100,000 is kept for 10 s | 56 ms |
+| Deleting a trunk | 1,052 ms | Every phone was decoded, in search of forwards | Phones that hold only hashes are passed over | 322 ms |
+| `records --id` | 678 ms | It asked how far the records are complete, which reads every live call | It does not ask | 115 ms |
+
+`export` of 60,000 phones took 262 MB, so it now gives the YAML library 200 phones at a time.
+
+Reading calls by owner had a price that I saw only afterwards: a call that changes owner between two reads can be missed, and a takeover is just when someone is looking.
+So `stayline calls` asks for all of them in one read, and only the web page's pages go by owner.
+
+## A failed attempt: slices of time
+
+A full export runs at about 20,000 records a second, which makes a month of 50 million take some 40 minutes. SQL is a sixth of that; the rest is one chain of encoding and decoding,
+member to node to command, and the next page's cursor is known only at its end. So I cut the period into slices of time, sized from the last page to hold about one page each,
+and fetched four at once.
+
+The output was byte for byte the same, and it was slower: 11.7 and 17.4 s against 4.9 and 6.4 s, on 100,000 records in four bursts 30 hours apart. I did not profile it. The likely cause is that
+each query has a fixed cost of some 60 ms, and crossing a quiet spell takes dozens of empty slices. Evenly spread records might have gained, but nights and small tenants are quiet, so I took it out.
+Slices whose bounds come from the index, every 5,000th end time, would have no empty ones. Until then, export large months by tenant, side by side, or use PostgreSQL.

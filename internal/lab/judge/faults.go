@@ -108,8 +108,13 @@ func (j *judge) judgeFaults() {
 			}
 		}
 	}
+	// Once the endpoints have gone, a server that hears none of them is right to think itself cut off.
+	var gone trace.Time
+	if len(j.events) > 0 {
+		gone = j.events[len(j.events)-1].At
+	}
 	for incarnation, at := range j.history.fenced {
-		if node := j.history.names[incarnation]; at > j.observed.Start && j.blame(node, at) == nil {
+		if node := j.history.names[incarnation]; at > j.observed.Start && at < gone && j.blame(node, at) == nil {
 			j.traffic.FalseTakeovers = append(j.traffic.FalseTakeovers, j.describe("%s at %v", node, at))
 		}
 	}

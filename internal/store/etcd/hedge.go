@@ -67,7 +67,7 @@ type attempt[R response] struct {
 // hedge sends a request to the best member, and to the next as well whenever one fails, is avoided or takes
 // longer than patience. It returns the first answer. Copies may all apply, at any later time.
 func hedge[R response](
-	ctx context.Context, c *Client, took *latency, patience time.Duration,
+	ctx context.Context, c *Client, took *latency, patience time.Duration, order ranking,
 	call func(context.Context, *grpc.ClientConn) (R, error),
 ) (R, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -84,7 +84,7 @@ func hedge[R response](
 	defer timer.Stop()
 	launch := func() {
 		var links []*link
-		links, changed = c.ranked()
+		links, changed = order()
 		a := &attempt[R]{link: longestUntried(links, latest), started: time.Now()}
 		if earlier := latest[a.link]; earlier != nil {
 			earlier.cancel()

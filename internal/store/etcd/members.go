@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -80,6 +81,29 @@ func (c *Client) ranked() ([]*link, <-chan struct{}) {
 		}
 	}
 	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(merit[b], merit[a]) })
+	return links, changed
+}
+
+// ranking is ranked or rankedForReading.
+type ranking func() ([]*link, <-chan struct{})
+
+// rankedForReading spreads the nodes that are not members over the healthy followers. The leader's link
+// already carries every write once for each follower, and is the first thing to fill in a large cluster.
+func (c *Client) rankedForReading() ([]*link, <-chan struct{}) {
+	links, changed := c.ranked()
+	healthy := 0
+	for _, l := range links {
+		if l.member.Name == c.config.Name {
+			return links, changed
+		}
+		if l.heard.Load().alive && !l.doubted.Load() {
+			healthy++
+		}
+	}
+	if healthy > 1 {
+		mine := 1 + int(crc32.ChecksumIEEE([]byte(c.config.Name))>>1)%(healthy-1)
+		links[0], links[mine] = links[mine], links[0]
+	}
 	return links, changed
 }
 

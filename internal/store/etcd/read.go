@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -25,7 +26,11 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 		// Without a range, etcd would give its own revision, however stale.
 		request.Success = append(request.Success, get(store.Query{Key: receiptPrefix}, 0))
 	}
-	answer, err := c.send(ctx, &c.readTime, txns, request)
+	order := c.rankedForReading
+	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.Urgent }) {
+		order = c.ranked
+	}
+	answer, err := c.send(ctx, &c.readTime, order, txns, request)
 	if err != nil {
 		return failed(txns, err)
 	}
@@ -44,8 +49,8 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 	return results
 }
 
-func (c *Client) send(ctx context.Context, took *latency, txns []store.Txn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return hedge(ctx, c, took, took.patience(txns), func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+func (c *Client) send(ctx context.Context, took *latency, order ranking, txns []store.Txn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return hedge(ctx, c, took, took.patience(txns), order, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(conn).Txn(ctx, request)
 	})
 }

@@ -54,3 +54,8 @@ owner or a duplicate record. Shortened runs for profiling are only in the tables
 | fixed-addresses | 7ca73a4 | idle | fail | 834 | 1,309 | Silence; 1 stuck call; a 403 passed on |
 | last-server | 7ca73a4 | idle | fail | 7,197 | under 5,000 (p99 2,336) | No call lost. 326 TCP or TLS ends without a re-INVITE, 294 calls without a record; 271 refusals, a limit that the scenario has since dropped because a full server must refuse |
 | harborline | 856d27d | shared | void | 765 | 906 | Lab 1.4 s late; drain gap 483; 87 stale packets in the drain; 1 missing re-INVITE |
+| harborline, audio on the first server and 15% of the rest | f47b2f8 | shared | fail | 788 | 493 | Drain gap 319, in a stall that untouched calls shared; every other figure kept |
+| fixed-addresses | 19985c5 | shared | fail | 877 | 12,975 | 1 call lost to a phone's own pending re-INVITE; of the other 1,071 silenced calls, 114 over 1 s and the worst 1,652 |
+
+With fixed addresses, a phone whose own re-INVITE is on its way to the dead address answers ours with 491 until its transaction
+times out, 32 s later. At 0.1 refreshes a minute that cost one call in two of the four runs. The scenario keeps the refreshes.

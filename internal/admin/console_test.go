@@ -55,7 +55,7 @@ func (p page) shows(selector string, wanted ...string) {
 	for _, want := range wanted {
 		p.eventually(selector+" shows "+want, func() bool {
 			var text string
-			p.do(chromedp.Evaluate(`document.querySelector("`+selector+`").innerText`, &text))
+			p.do(chromedp.Evaluate(`document.querySelector("`+selector+`")?.innerText ?? ""`, &text))
 			return strings.Contains(text, want)
 		})
 	}

@@ -229,6 +229,10 @@ func (s *step) resumed(since time.Time) {
 		if l.In != nil {
 			l.In.Doubtful = true
 		}
+		if l.In != nil && l.In.First && l.State == up && l.AnsweredAt.After(since) {
+			at := s.Now.UTC() // The caller's 200 leaves only now.
+			l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
+		}
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
 		}

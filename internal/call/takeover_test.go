@@ -382,3 +382,20 @@ func TestSecondHeirGuessesTheFirstHeirsReinvite(t *testing.T) {
 		expect(w, "the re-INVITEs", b.Reinvites, 2)
 	})
 }
+
+func TestAnswerInAnOutageIsBilledFromItsEnd(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.phone("100"), w.phone("101")
+		a := desk.Dial("101")
+		b := w.rings(other)
+		desk.Off = true
+		since := w.now
+		b.Answer()
+		w.wait(10 * time.Second)
+		desk.Off = false
+		w.feed(w.calls()[0], call.Resumed{Since: since})
+		w.talks(a, b)
+		a.HangUp()
+		near(w, "the billed time", w.recordOf(a).BillableMS, time.Second)
+	})
+}

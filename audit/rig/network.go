@@ -29,6 +29,8 @@ func makeSwitch(locals []netip.Addr) error {
 		return fmt.Errorf("the rig needs an empty network namespace (%d interfaces, %w)", len(interfaces), err)
 	}
 	script := "ip link set lo up; ip link add " + bridge + " address 02:00:00:00:01:00 type bridge; ip link set " + bridge + " up"
+	// Linux keeps up to 3 s of packets for an address that answers no ARP. They would look like the cluster's stale audio.
+	script += "; ip ntable change name arp_cache dev " + bridge + " queue 1"
 	for _, local := range locals {
 		script += fmt.Sprintf("; ip address add %s/24 dev %s", local, bridge)
 	}

@@ -91,7 +91,7 @@ func (l *Leg) Hold(holding bool) error {
 // Move takes the party's audio to a new port. It listens on both (RFC 3264 §8.3.1).
 func (l *Leg) Move() error {
 	old := l.sockets[len(l.sockets)-1]
-	defer old.Close()
+	defer retire(old)
 	return l.reinvite(l.openAudio)
 }
 

@@ -35,6 +35,12 @@ func (l *Leg) openAudio() error {
 	return nil
 }
 
+// retire stops hearing a socket. Its port rests, since the cluster may send to it until it learns that the leg is over.
+func retire(conn *net.UDPConn) {
+	_ = conn.SetReadDeadline(time.Now()) // it fails only if the socket is closed
+	time.AfterFunc(4*timeout, func() { conn.Close() })
+}
+
 // speak sends marked audio until the leg ends.
 func (l *Leg) speak() {
 	packet := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: uint16(rand.Uint32())}}
@@ -65,7 +71,7 @@ func (l *Leg) speak() {
 	}
 }
 
-// hear logs what arrives on a socket, as runs, until it is closed.
+// hear logs what arrives on a socket, as runs, until it is retired.
 func (l *Leg) hear(conn *net.UDPConn) {
 	var run history.Audio
 	flush := func() {

@@ -74,7 +74,7 @@ func (l *Leg) end(why history.Ending) bool {
 	l.agent.Log.Add(history.History{Legs: []history.Leg{l.seen}})
 	close(l.ended)
 	for _, socket := range l.sockets {
-		socket.Close()
+		retire(socket)
 	}
 	return true
 }

@@ -124,7 +124,7 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		l.theirs = cseq
 		l.act(m)
 	}
-	l.agent.reply(m.Reply(status), from)
+	l.agent.reply(m.Reply(status).Set("To", l.local), from)
 }
 
 func (l *Leg) act(m *message.Message) {

@@ -9,7 +9,7 @@ It was written from the requirements, `docs/` and `--help`, before any of the se
 Three choices did most of the finding:
 
 - **Parties are told when the next fault comes**, and a third of their pauses end within 3, 30 or 200 ms of it. A1, A3, A13 and A15 each need a request in flight at a fault.
-- **Faults follow one another on one cluster**, 6 to 15 s apart. A14 needs two servers that have just rejoined, and A12 one that has just restarted.
+- **Faults follow one another on one cluster**, about 10 s apart. A14 needs two servers that have just rejoined, and A12 one that has just restarted.
 - **Every audio packet names its sender.** A12 was one packet in a run of 2,027 calls.
 
 ## The promises
@@ -53,13 +53,64 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 
 ## Findings
 
-@FINDINGS@
+| | What was seen | Cause | Outcome |
+|---|---|---|---|
+| A1 | A re-INVITE got 500 | Its first copy was lost, and a NOTIFY overtook it | Fixed: other requests wait for its first response |
+| A2 | BYE with an old CSeq | A stateless answer to a replayed response, in a dialog that was over. The first guess, an heir using an old epoch, was wrong. | Harmless |
+| A3 | A repeated REFER gets 481, not its 202 again | The transferor's leg is gone | Left: it has had its NOTIFY and BYE |
+| A4 | 3 s billed too much when a server was cut off from its phones | Its heartbeats went on | Fixed: the last answered probe counts |
+| A5 | No `sips:` Contact for a `sips:` INVITE | By reading | Fixed |
+| A6 | No `Min-SE` after a 422 | By reading | Fixed |
+| A7 | An ACK without its INVITE's credentials | By reading | Fixed |
+| A8 | A callee on a lost fixed address is rung anew; large requests stay on UDP | Not in the docs | Reported; a drain now waits for ringing calls |
+| A9 | After SERVFAIL on SRV, a trunk's calls go to the bare name | By reading: only a timeout kept the hosts | Fixed |
+| A10 | A stolen password's binding outlives the password | By reading | **Left**, with the remedy in the runbook. Dropping bindings at each new hash would also silence a tenant whose realm changes. |
+| A11 | A mistyped tenant gives an empty bill | No check of the name | Fixed |
+| A12 | **One call's audio reached another tenant's call** | A restarted server gave a port to a new call while an old end still sent to it from the same IP address, and latched onto that | Fixed: [latching](latching.md) |
+| A13 | 3 s billed too much | An ACK counted as a sign of life, but an end that has hung up sends one too | Fixed |
+| A14 | **A server cut off from its phones was never replaced** | The others had just rejoined, held no address and so had nobody to probe | Fixed |
+| A15 | **A call lost**, and about 1,035 ms of silence after each restart of the whole cluster | A new server's first SYN to its peers died at the gate. After the 1 s timeout its queue was dropped, with a TCP phone's re-INVITE. | Fixed: it dials under the lease, and replays what a link lost |
+| A16 | Up to 14 s billed too much | A moved address took each recently audible end as alive now | Fixed |
+| A17 | Audio 1.4 s old after an outage | Probably the phones' own ARP queue | Not seen since the rig shortened that queue |
+| A18 | An address went home 4 ms after a restart | No other server was steady; the docs left that out | Reported |
+| A19 | **Two records for one attempt**, one of them unbilled | A TCP phone repeats its INVITE on a new connection, is challenged again, and raises CSeq, from which the call's id derives | **Known fault** |
+| A20 | **A carrier's leg never got BYE** after an outage of 40 s | Events that had queued ran the timers before the call heard of the outage | Fixed |
+| A21 | **An 18.6 s call billed 1.4 s** | An heir died before its first heartbeat, so the next knew only the last saved sign of life | Fixed: the claim carries it |
+| A22 | An attended transfer failed after an outage | Its 3 s ran through the suspension | Fixed |
+| A23 | Without a majority, a hang-up is billed to a later copy of its BYE or to the end of the outage: 1.8 s billed as 36.8 s. So is a consultation whose transfer waited. | Not traced | **Open** |
+| A24 | A callee answers during an outage of 40 s and gives up; 38 s are billed though nobody spoke | The answer's time is taken before its save | **Open**. The checker lets a call start anywhere between the two 200s, so it showed only as a failed hold. |
+| A25 | 5.4 s of silence on a server cut off from its phones | 4 s after the start it had few ends to probe | **Open** |
+| A26 | After an outage of 40 s, a TCP phone stayed unregistered for another 76 s, through further faults, and missed its BYE | Not traced. Its REGISTER was stuck in the connection, and nothing reset that. | **Open** |
+| A27 | A hold sent as every node was killed got no answer, though two of its copies came after the cluster was back; the phone hung up | Not traced | **Open** |
+
+"Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12 and A21 are too rare for that to prove much.
 
 ## Runs
 
-All ran on a shared 32-core virtual machine whose load average was between 50 and 170. Each has 400 phones and 7 to 10 new calls a second.
+All ran on a shared 32-core virtual machine whose load average was between 35 and 220. The runs below have 400 phones and 6 to 10 new calls a second.
 
-@RUNS@
+| Commit | Flags | Faults | Calls | Failed on |
+|---|---|---|---|---|
+| before d3fa07b | one kill | 1 | 567 | A1 |
+| d3fa07b | `--seed 1` | 27 | 3,637 | A2, A3, A4 |
+| 9569f47 | `--seed 2 --fixed --servers 4` | 15 | 1,643 | A1, A2, A8; two wrong checks |
+| 2b377a0 | `--seed 3 --servers 4` | 19 | 2,907 | A1 to A4; two wrong checks |
+| 40979a6 | `--seed 4` | 21 | 3,146 | A14, A15; P2 |
+| 40979a6 | `--seed 5 --fixed` | 18 | 2,027 | A12, A13; a wrong check |
+| 14fc7f7 | `--seed 6 --servers 5`, mostly outages | 10 | 2,191 | A16, A17; a wrong check |
+| 7ca73a4 | the same | 6 | 1,828 | A16, A19, A20, and much that was not traced: the machine starved the nodes, which were replaced 30 times |
+| 7ca73a4 | `--seed 5 --fixed` | 13 | 1,966 | A16, A20; the recorder reused a port, and left the tag out of its answer to CANCEL |
+| 26a0f08 | `--seed 7 --servers 4` | 17 | 3,062 | A16, A21, A22 |
+| 26a0f08 | `--seed 8 --fixed --servers 4` | 15 | 1,670 | Billing in outages, before A16's fix |
+| 19985c5 | `--seed 9 --servers 4`, mostly outages | 7 | 1,831 | A23, A24, A25; P2; registrations that ran out in the outage |
+| c048cb1 | `--seed 10 --servers 4` | 9 | 1,832 | A19, A23, A24, A26, A27; an attended transfer got 503 just after the outage of 40 s, not traced |
+| c048cb1 | `--seed 11 --fixed` | 11 | 1,245 | Nothing |
+
+**No run with floating addresses and every kind of fault has been clean.** Three small runs were: two machine losses (one only after a wrong check was replaced), and `record` against a loopback cluster without faults.
+Only the second row and the fourth to sixth ran long enough to draw nearly every fault of their day. No run lost a record or a confirmed import, or had two nodes send from one address.
+
+P2 failed in two runs, with gaps of up to 1.3 s. In both, servers had lengthened their leases for lack of processor time, and in the first the gaps began before the drain.
+The other runs' worst gaps in a drain were 41 to 142 ms. It has to be repeated on a quiet machine.
 
 ## Checks that were wrong
 
@@ -74,6 +125,7 @@ Each was replaced, and the earlier histories were judged again.
 | A node that lost an address does not send from it for 10 s | It may (A18). | No two nodes send from it in turn, unless a fault lies between. |
 | Nobody gets an early BYE; holds and transfers succeed | After 32 s without the cluster, a party rightly gives up. | Excused only where an outage covered 31 s of the step. |
 | A transfer's outcome is the REFER's response | The NOTIFY may come first. | Whichever comes first, so the talk is judged from earlier. |
+| Every phone rings outside an outage | Its registration may have run out during one. | Excused only if its last grant ended in an outage and it has no new one. |
 | One re-INVITE for each lost server | The recorder stopped reading `status` with the load, and missed servers that the busy machine then lost. | It reads to the end. |
 
 ## Changes to the lab's tests, judged from outside

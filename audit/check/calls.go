@@ -30,7 +30,7 @@ func (c *checker) outcomes() {
 		case caller.Status == 0 && !c.mayGoUnanswered(caller):
 			c.broken("calls: an INVITE gets a final response", caller.From, "%s got none", c.describe(caller.ID))
 		case call.Expect == history.Answer && caller.Status != 200,
-			call.Expect == history.MayShed && !slices.Contains([]int{0, 200, 503}, caller.Status) && !c.outageIn(caller.Span):
+			call.Expect == history.MayShed && !slices.Contains([]int{0, 200, 503}, caller.Status) && !c.outageIn(caller.Span) && !c.lapsed(call.Callee, caller.From):
 			c.broken("P5: a registered phone rings, or the call gets 503", caller.From, "%s to %s got %d", c.describe(caller.ID), call.Callee, caller.Status)
 		}
 		if call.Trouble != "" && !c.excused(call) {
@@ -42,6 +42,17 @@ func (c *checker) outcomes() {
 		counts = append(counts, fmt.Sprintf("%d: %d", status, statuses[status]))
 	}
 	c.note("  calls by final status: %v", counts)
+}
+
+// lapsed reports whether a phone's registration had run out because an outage kept it from refreshing.
+func (c *checker) lapsed(phone string, at history.Time) bool {
+	var until history.Time
+	for _, r := range c.Registrations {
+		if r.Party == phone && r.Status == 200 && r.To < at {
+			until = max(until, r.To+r.Granted)
+		}
+	}
+	return until < at && c.outageIn(history.Span{From: until, To: until})
 }
 
 // rungAnew reports whether a callee whose fixed address was lost while it rang was cleared, and rung again in the same call.

@@ -9,16 +9,10 @@ import (
 	"stayline/internal/ident"
 )
 
-// yieldTime bounds how long audio goes on after Yield. It covers a store write, but not an election.
-const yieldTime = 200 * time.Millisecond
-
 // tenure is this relay's time with an address.
 type tenure struct {
 	held  bool
 	since time.Duration // Of the Hold, or of the Release.
-	// Yields says that it ends as soon as the address has another epoch than this one.
-	yields bool
-	epoch  ident.Epoch
 }
 
 // SetView implements media.Relay.
@@ -26,11 +20,6 @@ func (r *Relay) SetView(view *cluster.View) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.view = view
-	for ip, t := range r.tenures {
-		if t.yields && view.Addresses[ip].Epoch != t.epoch {
-			r.release(ip)
-		}
-	}
 	r.publishRoutes()
 }
 
@@ -38,9 +27,6 @@ func (r *Relay) SetView(view *cluster.View) {
 func (r *Relay) Hold(ip netip.Addr) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.tenures[ip].yields {
-		r.release(ip)
-	}
 	switch {
 	case r.closed:
 		return fmt.Errorf("hold %s: the relay is closed", ip)
@@ -68,44 +54,6 @@ func (r *Relay) Hold(ip netip.Addr) error {
 // Release implements media.Relay.
 func (r *Relay) Release(ip netip.Addr) {
 	r.mu.Lock()
-	r.release(ip)
-	r.mu.Unlock()
-	r.crew.awaitPasses()
-	r.musician.awaitPass()
-}
-
-// Yield is Release for a handover. The anchors go on as they are until the view shows the address's next
-// epoch, and for yieldTime at most, so that callers do not hear the wait for the store. Each packet still
-// passes one holder's anchor only.
-func (r *Relay) Yield(ip netip.Addr) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t := r.tenures[ip]
-	if !t.held || t.yields {
-		return
-	}
-	t.yields, t.epoch = true, r.view.Addresses[ip].Epoch
-	r.tenures[ip] = t
-	// The anchors keep the deadline themselves, since a timer may run after the packets that follow a freeze.
-	until := r.now() + yieldTime
-	for a := range r.anchors.On(ip) {
-		a.mu.Lock()
-		a.until = until
-		a.mu.Unlock()
-	}
-	time.AfterFunc(yieldTime, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.tenures[ip] == t {
-			r.release(ip)
-		}
-	})
-}
-
-// serves reports whether anchors may be opened on the address.
-func (t tenure) serves() bool { return t.held && !t.yields }
-
-func (r *Relay) release(ip netip.Addr) {
 	if r.tenures[ip].held {
 		r.tenures[ip] = tenure{since: r.now()}
 		r.publishRoutes()
@@ -113,4 +61,7 @@ func (r *Relay) release(ip netip.Addr) {
 			r.retire(a, released, lingerTime)
 		}
 	}
+	r.mu.Unlock()
+	r.crew.awaitPasses()
+	r.musician.awaitPass()
 }

@@ -25,7 +25,7 @@ const (
 func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.tenures[ip].serves() {
+	if !r.tenures[ip].held {
 		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
 	}
 	for n, picky := range candidates(anchorsIn(r.config.Media), r.view.Addresses[ip].Epoch) {

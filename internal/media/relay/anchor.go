@@ -38,9 +38,8 @@ type anchor struct {
 	announce bool // The end's next packet is news.
 	hasNews  bool
 	orders   orders
-	opened   uint64        // The count of Relay.changes from which it relays.
-	until    time.Duration // When it stops, if its address is being handed over; else 0.
-	srtp     *keying       // Nil for plain RTP.
+	opened   uint64  // The count of Relay.changes from which it relays.
+	srtp     *keying // Nil for plain RTP.
 	quality  packet.Quality
 	heard    time.Duration // When the end's last packet came; 0 for never.
 	// The end's address as last checked against the cluster's own ports, and the routes used for that.
@@ -115,7 +114,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 // relays reports whether the anchor works in the worker's pass. One that opens in mid-pass waits for the
 // next, in which the packets that its last holder passed on come before those that arrived here.
 func (a *anchor) relays(w *worker) bool {
-	return a.state == installed && a.opened <= w.changes && (a.until == 0 || w.now < a.until)
+	return a.state == installed && a.opened <= w.changes
 }
 
 // setKeys changes nothing if it fails.

@@ -59,7 +59,7 @@ func (r *Relay) reserve(at netip.AddrPort) *anchor {
 
 // openSoon has a reserved anchor's port opened while its call is still being claimed.
 func (r *Relay) openSoon(a *anchor) {
-	if r.tenures[a.at.Addr()].serves() {
+	if r.tenures[a.at.Addr()].held {
 		r.unopened = append(r.unopened, a)
 		select {
 		case r.reserved <- struct{}{}:
@@ -102,7 +102,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.tenures[spec.Anchor.Addr()].serves() {
+	if !r.tenures[spec.Anchor.Addr()].held {
 		return fmt.Errorf("%s: %w", spec.Anchor, media.ErrNotHeld)
 	}
 	a := r.anchors.Get(spec.Anchor)

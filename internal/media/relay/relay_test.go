@@ -312,29 +312,3 @@ func BenchmarkReopen1400(b *testing.B) {
 		b.StartTimer()
 	}
 }
-
-func TestYieldEndsWithTheNextEpochOrInTime(t *testing.T) {
-	s := newSite(t)
-	x, y, z := s.server(), s.server(), s.server()
-	a, b := s.call(x, y)
-	a.reaches(b)
-	began := time.Now()
-	x.Yield(x.ip)
-	a.speak()
-	if data, _ := b.receive(hush); data == nil && count(stale) == 0 && time.Since(began) < yieldTime {
-		t.Error("the audio stopped before the store had answered")
-	}
-	if err := x.Install(a.spec); !errors.Is(err, media.ErrNotHeld) {
-		t.Errorf("an Install after Yield: %v", err)
-	}
-	time.Sleep(yieldTime)
-	a.misses(b)
-	b.misses(a)
-
-	a, b = s.call(y, z)
-	y.Yield(y.ip)
-	s.change(move(y.ip, z, true))
-	b.misses(a)
-	a.reopenAt(z)
-	b.reaches(a)
-}

@@ -78,7 +78,7 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 | A21 | **An 18.6 s call billed 1.4 s** | An heir died before its first heartbeat, so the next knew only the last saved sign of life | Fixed: the claim carries it |
 | A22 | An attended transfer failed after an outage | Its 3 s ran through the suspension | Fixed |
 | A23 | Without a majority, a hang-up is billed to a later copy of its BYE or to the end of the outage: 1.8 s billed as 36.8 s. So is a consultation whose transfer waited. | Not traced | **Known fault** |
-| A24 | A callee answers during an outage of 40 s and gives up; 38 s are billed though nobody spoke | The answer's time is taken before its save | Changed, but not confirmed. The checker lets a call start anywhere between the two 200s, so it showed only as a failed hold. |
+| A24 | A callee answers during an outage of 40 s and gives up; 38 s are billed though nobody spoke | The answer's time is taken before its save | **Open**: seen again in the last run, with 41 s billed. The checker lets a call start anywhere between the two 200s, so it showed only as a failed hold. |
 | A25 | 5.4 s of silence on a server cut off from its phones | 4 s after the start it had few ends to probe | **Open** |
 | A26 | After an outage of 40 s, a TCP phone stayed unregistered for another 76 s, through further faults, and missed its BYE | Not traced. Its REGISTER was stuck in the connection, and nothing reset that. | **Open** |
 | A27 | A hold sent as every node was killed got no answer, though one of its copies came a second after the cluster was back; the phone hung up | Not traced | **Open** |
@@ -105,7 +105,7 @@ All ran on a shared 32-core virtual machine whose load average was between 35 an
 | 19985c5 | `--seed 9 --servers 4`, mostly outages | 7 | 1,831 | A23, A24, A25; P2; registrations that ran out in the outage |
 | c048cb1 | `--seed 10 --servers 4` | 9 | 1,832 | A19, A23, A24, A26, A27; an attended transfer got 503 just after the outage of 40 s, not traced |
 | c048cb1 | `--seed 11 --fixed` | 11 | 1,245 | Nothing |
-| 908087c | `--seed 12 --servers 4`, a drain and an outage of 40 s | 2 | 960 | A23; two transfers that failed after the outage |
+| 908087c | `--seed 12 --servers 4`, a drain and an outage of 40 s | 2 | 960 | A23, A24; a transfer got 480 after the outage, not traced |
 
 **No run with floating addresses and every kind of fault has been clean.** Three small runs were: two machine losses (one only after a wrong check was replaced), and `record` against a loopback cluster without faults.
 Only the second row and the fourth to sixth ran long enough to draw nearly every fault of their day. No run lost a record or a confirmed import, or had two nodes send from one address.

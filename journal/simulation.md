@@ -28,6 +28,8 @@ I expected the fault at every step to find the most. It found nothing: every sto
 | 4299, 81300 | With fixed addresses, a cancelled INVITE's responses went to the lost address. The first fix made it far more common: 28 in 40,000. | A phone rang for ever. |
 | 63452 | An ACK sent behind a shut gate was not repeated on resuming. | Over 5 s of silence. |
 | 114991 | Nobody acknowledged an earlier owner's unsaved re-INVITE, so the phone refused all later ones. | Over 5 s of silence. |
+| 37648, 140988 | With fixed addresses, a second heir did not go on clearing such a phone. | A phone rang for ever. |
+| 98929 | A message kept for a lost fixed address went out, after newer ones, when the address came home. | An end's audio moved to an old anchor. |
 | 165982 | After a freeze, a suspension was dated from the thaw. | Over 5 s of silence. |
 
 None gave two owners or two records. A seed names a run only together with the code, since any change shifts the random draws, so a kept seed may drift away from the case that it once hit.
@@ -41,4 +43,6 @@ Four of its checks were too strict at first, and were narrowed:
 - A transfer's target may ring twice when a fixed address is lost, and the story answered only once.
 - An SRTP phone that makes no offer was offered plain audio, rightly, since it was not provisioned for SRTP.
 
-Taking the epoch out of CSeq is not caught by any single fault: the old owner saves before it sends, so the heir's numbers are ahead anyway. Only a second fault, after an heir's unsaved re-INVITE, shows a number used twice.
+One was too lax, and only a mutant showed it. With the epoch taken out of CSeq, every test still passed. No single fault catches that, since the old owner saves before it sends;
+it takes a second, after an heir's unsaved re-INVITE. The seeds had such cases, but the judge told a new request from a repeat by its branch, and the second request had the
+same branch. It now compares the method and body too.

@@ -38,7 +38,7 @@ type judge struct {
 type dialog struct {
 	highest  uint32
 	ended    bool // By our BYE. After that, or the end's own, a number harms nobody.
-	branches map[uint32]string
+	requests map[uint32]string
 }
 
 func (j *judge) open(w *world) {
@@ -111,18 +111,20 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	}
 	d := j.dialogs[key]
 	if d == nil {
-		d = &dialog{branches: map[uint32]string{}}
+		d = &dialog{requests: map[uint32]string{}}
 		j.dialogs[key] = d
 	}
-	branch, repeated := d.branches[m.Sequence]
+	// Branches are derived from the CSeq, so the branch alone would take a second request for a repeat.
+	request := m.Branch + m.Method + string(m.Body())
+	earlier, repeated := d.requests[m.Sequence]
 	switch {
 	case d.ended || slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.SIPCallID == m.SIPCallID && e.Over() }):
-	case repeated && branch != m.Branch:
+	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case !repeated && m.Sequence>>16 < d.highest>>16:
 		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
-	d.branches[m.Sequence], d.highest = m.Branch, max(d.highest, m.Sequence)
+	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
 	d.ended = d.ended || m.Method == "BYE"
 }
 

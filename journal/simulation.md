@@ -34,6 +34,11 @@ I expected the fault at every step to find the most. It found nothing: every sto
 
 None gave two owners or two records. A seed names a run only together with the code, since any change shifts the random draws, so a kept seed may drift away from the case that it once hit.
 
+## The long runs
+
+Seeds 0 to 199,999 were run twice. The first run had 7 failures, all with fixed addresses. The second, after their fixes, had 1 (84285, a carrier left ringing), which passes since a later
+change to calls. It played 399,862 stories, 87% of them to their end, and took over 104,820 calls. The stricter check of CSeq below came after it, and has passed seeds 0 to 29,999.
+
 ## Where the judge was wrong
 
 Four of its checks were too strict at first, and were narrowed:

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/clock"
 	"stayline/internal/config"
 	"stayline/internal/setup"
-	"stayline/internal/store"
 	"stayline/internal/store/member"
 )
 
@@ -71,7 +71,7 @@ func memberCommand(parent *cobra.Command, use, short, method string, done func(m
 				shown = now
 				cmd.PrintErrf("waiting: %s\n", now)
 			}
-			if !store.Pause(ctx, membersPoll) {
+			if !clock.Pause(ctx, membersPoll) {
 				return fmt.Errorf("gave up waiting for %s; its log and the store leader's say what the change waits for", name)
 			}
 		}

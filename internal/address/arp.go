@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/clock"
+
 	"github.com/mdlayher/arp"
 	"github.com/mdlayher/packet"
 	"golang.org/x/sys/unix"
@@ -53,7 +55,7 @@ func newARP(c Config) (Mover, error) {
 			if err := announce(conn, link.HardwareAddr, ip); err != nil && f.gate.Open() {
 				f.failed("announce", ip, err)
 			}
-			sleep(ctx, pause)
+			clock.Pause(ctx, pause)
 		}
 	}
 	return f, nil

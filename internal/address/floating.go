@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/clock"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -117,7 +119,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	f.attract(t.ctx, ip)
 	if f.device != nil {
 		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
-			sleep(t.stay, linger)
+			clock.Pause(t.stay, linger)
 		}
 		// The address stays guarded if this fails, and the next incarnation clears it.
 		limit, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -137,7 +139,7 @@ func (f *floating) retry(ctx context.Context, what string, ip netip.Addr, step f
 			return
 		}
 		f.failed(what, ip, err)
-		sleep(ctx, pause)
+		clock.Pause(ctx, pause)
 	}
 }
 
@@ -149,14 +151,7 @@ func (f *floating) failed(what string, ip netip.Addr, err error) {
 // awaitGate returns true once the gate is open, or false when ctx ends.
 func (f *floating) awaitGate(ctx context.Context) bool {
 	for ctx.Err() == nil && !f.gate.Open() {
-		sleep(ctx, gatePoll)
+		clock.Pause(ctx, gatePoll)
 	}
 	return ctx.Err() == nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

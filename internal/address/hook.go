@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"stayline/internal/clock"
 )
 
 const (
@@ -50,7 +52,7 @@ func newHook(c Config) (Mover, error) {
 func (h hook) hold(ctx context.Context, ip netip.Addr) {
 	for pause := reassertAfter; ctx.Err() == nil; pause = reassertEvery {
 		h.retry(ctx, "move", ip, func() error { return h.runUnderLease(ctx, ip) })
-		sleep(ctx, pause)
+		clock.Pause(ctx, pause)
 	}
 }
 
@@ -63,7 +65,7 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 	defer cancel(nil)
 	h.running.Go(func() {
 		for ctx.Err() == nil && h.gate.Open() {
-			sleep(ctx, gatePoll)
+			clock.Pause(ctx, gatePoll)
 		}
 		cancel(errLeaseLost)
 	})

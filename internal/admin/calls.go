@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -113,7 +114,7 @@ func (s *service) hangUp(ctx context.Context, in *callInput) (none, error) {
 		if owner, known := s.View().Servers[owned.Owner]; known && s.tell(ctx, owner, request) == nil {
 			return none{}, nil
 		}
-		if err := pause(ctx); err != nil {
+		if !clock.Pause(ctx, retryEvery) {
 			return none{}, refuse(http.StatusServiceUnavailable, "the call's owner does not answer")
 		}
 	}

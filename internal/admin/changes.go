@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/provision"
@@ -65,7 +66,7 @@ func (s *service) apply(ctx context.Context, change directory.Change, options pr
 	for i, server := range servers {
 		asking.Go(func() {
 			for !s.View().Fenced(server.Incarnation) && s.tell(ctx, server, request) != nil {
-				if pause(ctx) != nil {
+				if !clock.Pause(ctx, retryEvery) {
 					late[i] = errors.New(string(server.Name))
 					return
 				}
@@ -86,22 +87,13 @@ func (s *service) tell(ctx context.Context, server cluster.Server, request api.R
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watcher.Go(func() {
-		for pause(ctx) == nil {
+		for clock.Pause(ctx, retryEvery) {
 			if s.View().Fenced(server.Incarnation) {
 				cancel()
 			}
 		}
 	})
 	return s.at(server.Endpoint).Do(ctx, request, nil)
-}
-
-func pause(ctx context.Context) error {
-	select {
-	case <-time.After(retryEvery):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func (s *service) export(complete bool) func(context.Context, *none) (directory.File, error) {

@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/admin"
 	"stayline/internal/admin/api"
+	"stayline/internal/clock"
 	"stayline/internal/config"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
@@ -187,10 +188,8 @@ func poll(ctx context.Context, check func() error) error {
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Pause(ctx, readyPoll) {
 			return err
-		case <-time.After(readyPoll):
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/config"
 	"stayline/internal/gate"
@@ -57,7 +58,7 @@ func (n *node) serve(ctx context.Context) error {
 			steadyAfter = firstSteady
 		}
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
-		sleep(ctx, rejoinPause)
+		clock.Pause(ctx, rejoinPause)
 	}
 }
 
@@ -70,7 +71,7 @@ func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server,
 		switch {
 		case failed != nil:
 			n.log.Warn("could not join the cluster", "error", failed)
-			sleep(ctx, rejoinPause)
+			clock.Pause(ctx, rejoinPause)
 			view, err = n.view.Load(), ctx.Err()
 		case result.OK:
 			_, err = n.awaitView(ctx, result.Rev-1)
@@ -89,10 +90,10 @@ func (n *node) leave(ctx context.Context) {
 	n.log.Info("draining before stopping")
 	for running := n.running.Load(); running != nil && ctx.Err() == nil; running = n.running.Load() {
 		if running.drain(ctx) {
-			sleep(ctx, lingerTime)
+			clock.Pause(ctx, lingerTime)
 			break
 		}
-		sleep(ctx, pollEvery)
+		clock.Pause(ctx, pollEvery)
 	}
 	ctx, cancel = context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -112,11 +113,4 @@ func (n *node) HangUp(id ident.CallID) bool {
 func (n *node) Serving() bool {
 	running := n.running.Load()
 	return running != nil && running.serving.Load() && running.gate.Open()
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -1,20 +1,8 @@
 package store
 
 import (
-	"context"
-	"time"
-
 	"golang.org/x/sys/unix"
 )
-
-// Pause waits between two rounds of a background task, and reports whether ctx is still live.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}
 
 // FreeSpace returns the bytes that may still be written under dir, or 0 if it is out of reach.
 func FreeSpace(dir string) uint64 {

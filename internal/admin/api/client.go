@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"stayline/internal/clock"
 )
 
 const (
@@ -80,10 +82,11 @@ func (c *Client) choose(ctx context.Context, failed []string) (string, error) {
 			wait = 10 * probeStagger
 		}
 		probes.Go(func() {
-			status, err := 0, sleep(ctx, wait)
-			if err == nil {
-				status, err = c.probe(ctx, c.addresses[index], "/healthz?store=true")
+			if !clock.Pause(ctx, wait) {
+				answers <- answer{index, 0, ctx.Err()}
+				return
 			}
+			status, err := c.probe(ctx, c.addresses[index], "/healthz?store=true")
 			answers <- answer{index, status, err}
 		})
 	}
@@ -116,15 +119,6 @@ func (c *Client) probe(ctx context.Context, address, path string) (int, error) {
 		return 0, err
 	}
 	return response.StatusCode, response.Body.Close()
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // RoundTrip sends a request, with the token, to a node that is well, and makes the client an http.RoundTripper.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/ident"
@@ -148,8 +149,8 @@ func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(D
 		if progress != nil {
 			progress(left)
 		}
-		if err := sleep(ctx, drainPoll); err != nil {
-			return err
+		if !clock.Pause(ctx, drainPoll) {
+			return ctx.Err()
 		}
 	}
 }
@@ -190,8 +191,8 @@ func (c *Client) History(ctx context.Context, from store.Revision, each func(Eve
 		if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status < http.StatusInternalServerError {
 			return err
 		}
-		if err := sleep(ctx, probeStagger); err != nil {
-			return err
+		if !clock.Pause(ctx, probeStagger) {
+			return ctx.Err()
 		}
 	}
 }

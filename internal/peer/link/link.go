@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/gate"
@@ -129,7 +130,7 @@ func (l *Link) accept(listener net.Listener) {
 	for l.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
-			pause(l.ctx, redial)
+			clock.Pause(l.ctx, redial)
 			continue
 		}
 		l.workers.Go(func() {
@@ -201,7 +202,7 @@ func (o *outbox) run(ctx context.Context) {
 	cfg, gap := o.link.cfg, false
 	for failing := time.Now(); ctx.Err() == nil; {
 		if !cfg.Gate.Open() { // The kernel would drop the SYN, and TCP repeats it only after a second.
-			pause(ctx, gatePoll)
+			clock.Pause(ctx, gatePoll)
 			continue
 		}
 		conn, err := o.dial(ctx)
@@ -217,7 +218,7 @@ func (o *outbox) run(ctx context.Context) {
 			gap = gap || count > 0
 		}
 		cfg.Log.Debug("no connection to a server", "to", o.to.Name, "error", err)
-		pause(ctx, redial)
+		clock.Pause(ctx, redial)
 	}
 }
 
@@ -302,11 +303,4 @@ func readFrame[T any](reader io.Reader) (value T, err error) {
 		return value, err
 	}
 	return codec.Decode[T](body)
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

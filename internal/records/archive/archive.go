@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/records"
 	"stayline/internal/store"
@@ -107,7 +108,7 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 	const maxPause, logEvery = 5 * time.Second, time.Minute
 	a.tasks.Go(func() {
 		var logged time.Time
-		for pause := time.Duration(0); store.Pause(ctx, pause); {
+		for pause := time.Duration(0); clock.Pause(ctx, pause); {
 			err := task(ctx)
 			if err == nil || ctx.Err() != nil {
 				pause, logged = every, time.Time{}

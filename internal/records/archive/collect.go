@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/records"
@@ -38,7 +39,7 @@ func (a *Archive) collect(ctx context.Context) (ledger, error) {
 	for {
 		now, err := readPending(ctx, a.client)
 		switch held := *a.held.Load(); {
-		case errors.Is(err, errFounding) && store.Pause(ctx, briefPause):
+		case errors.Is(err, errFounding) && clock.Pause(ctx, briefPause):
 			continue
 		case err != nil:
 		case held.Fork != now.fork():

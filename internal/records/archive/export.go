@@ -134,7 +134,7 @@ func (a *Archive) expire(ctx context.Context) error {
 	}
 	for {
 		deleted, err := a.db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)
-		if deleted < expireBatch || !store.Pause(ctx, briefPause) {
+		if deleted < expireBatch || !clock.Pause(ctx, briefPause) {
 			return err
 		}
 	}

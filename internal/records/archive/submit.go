@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"stayline/internal/clock"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )
@@ -28,7 +29,7 @@ func Restore(ctx context.Context, client store.Client, all []records.Record) err
 			if result.Pages[0].Count < maxBacklog {
 				break
 			}
-			store.Pause(ctx, briefPause/4)
+			clock.Pause(ctx, briefPause/4)
 		}
 	}
 	return nil

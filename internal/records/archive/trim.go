@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/store"
@@ -38,7 +39,7 @@ func (t *trimmer) collectAndTrim(ctx context.Context) error {
 	held := t.heldByMajority(ctx, now, now.members, t.alive(now.members))
 	safe := slices.DeleteFunc(now.pending.Entries, func(e store.Entry) bool { return e.Rev > held })
 	if len(safe) == 0 && len(now.pending.Entries) > pendingPage {
-		store.Pause(ctx, trimNeglect) // Reading a backlog again and again would only load the store.
+		clock.Pause(ctx, trimNeglect) // Reading a backlog again and again would only load the store.
 	}
 	for batch := range slices.Chunk(safe, trimBatch) {
 		now.trimmed = max(now.trimmed, batch[len(batch)-1].Rev)

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"stayline/internal/clock"
 	"stayline/internal/store"
 )
 
@@ -31,7 +32,7 @@ func (c *Client) keepFleetingLease() {
 		if _, err := c.grantLease(c.ctx); err != nil && c.ctx.Err() == nil {
 			c.config.Log.Warn("the store refused a lease", "err", err)
 		}
-		if !store.Pause(c.ctx, fleetingEvery) {
+		if !clock.Pause(c.ctx, fleetingEvery) {
 			return
 		}
 	}

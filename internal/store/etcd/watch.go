@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"stayline/internal/clock"
 	"stayline/internal/store"
 )
 
@@ -48,7 +49,7 @@ func (c *Client) Mirror(ctx context.Context, prefix string, apply func(store.Rev
 			_ = report(rev, difference(known, at, rev, entries))
 			_ = c.follow(ctx, prefix, rev, report) // It ends with ctx, or at a gap.
 		}
-		if !store.Pause(ctx, rewatchPause) {
+		if !clock.Pause(ctx, rewatchPause) {
 			return
 		}
 	}
@@ -171,7 +172,7 @@ func (l *link) watch(ctx context.Context, prefix string, cursor *atomic.Int64, m
 			Key: []byte(max(prefix, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)),
 			StartRevision: cursor.Load() + 1, ProgressNotify: true,
 		}, messages)
-		if !store.Pause(ctx, rewatchPause) {
+		if !clock.Pause(ctx, rewatchPause) {
 			return
 		}
 	}

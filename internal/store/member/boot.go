@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/store"
@@ -46,7 +47,7 @@ func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
 			m.wait(err.Error())
 			pause = greetEvery
 		}
-		if !store.Pause(ctx, pause) {
+		if !clock.Pause(ctx, pause) {
 			return plan, ctx.Err()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/clock"
 	"stayline/internal/store"
 )
 
@@ -64,7 +65,7 @@ func (h *health) watch(ctx context.Context, dir string) {
 		if samples[i%syncSamples] > max(slowSync, slowRatio*quickest) {
 			pause = 0
 		}
-		if !store.Pause(ctx, pause) {
+		if !clock.Pause(ctx, pause) {
 			return
 		}
 	}

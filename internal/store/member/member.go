@@ -19,9 +19,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 )
 
@@ -150,7 +150,7 @@ func (m *Member) supervise(ctx context.Context) {
 		}
 		if ctx.Err() == nil {
 			m.wait(err.Error())
-			store.Pause(ctx, retryEvery)
+			clock.Pause(ctx, retryEvery)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (m *Member) run(ctx context.Context, plan plan) error {
 
 // watchFitness returns when the server must stop.
 func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
-	for led := time.Now(); store.Pause(ctx, retryEvery); {
+	for led := time.Now(); clock.Pause(ctx, retryEvery); {
 		select {
 		case <-server.StoppingNotify():
 			return errRemoved

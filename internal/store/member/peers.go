@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
-	"stayline/internal/store"
 	"stayline/internal/store/probe"
 )
 
@@ -133,7 +133,7 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 				greeters.Go(func() { m.greetSeat(ctx, r, s) })
 			}
 		}
-		if !store.Pause(ctx, retryEvery) {
+		if !clock.Pause(ctx, retryEvery) {
 			return
 		}
 	}

@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/store"
@@ -122,7 +123,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
 	r.serving.Go(func() {
 		// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
-		for r.joining.Load() && store.Pause(ctx, retryEvery) {
+		for r.joining.Load() && clock.Pause(ctx, retryEvery) {
 			r.joining.Store(!r.inTouch(ctx))
 		}
 		_ = r.clients.Serve(clientListener)

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"stayline/internal/clock"
 
-	"stayline/internal/store"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 const (
@@ -36,7 +36,7 @@ type checkpoint struct {
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	var checkpoints []checkpoint
 	history := cmp.Or(m.config.History, defaultHistory)
-	for last, quick, snug := time.Now(), time.Now(), time.Now(); store.Pause(ctx, tidyEvery); {
+	for last, quick, snug := time.Now(), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
 		if !m.leadsSlowly(r) {

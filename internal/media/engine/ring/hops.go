@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/clock"
+
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -95,10 +97,7 @@ func (h *hops) run(ctx context.Context) {
 			return
 		}
 		h.log.Warn("lost track of routes and neighbours; audio goes through the kernel meanwhile", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryAfter):
-		}
+		clock.Pause(ctx, retryAfter)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -17,9 +16,7 @@ import (
 	"stayline/internal/admin/api"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
-	"stayline/internal/provision"
 	"stayline/internal/store"
-	"stayline/internal/version"
 )
 
 const (
@@ -29,58 +26,6 @@ const (
 	serverPatience = 300 * time.Millisecond
 	memberPatience = time.Second
 )
-
-type healthInput struct {
-	Store bool `query:"store" doc:"Also check that the node reaches a majority of the store."`
-}
-
-func (s *service) health(ctx context.Context, in *healthInput) (none, error) {
-	if !in.Store {
-		return none{}, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
-	defer cancel()
-	_, err := s.read(ctx, store.Query{Key: cluster.MembersKey, CountOnly: true})
-	return none{}, err
-}
-
-func (s *service) ready(ctx context.Context, _ *none) (none, error) {
-	if s.Local != nil {
-		server, live := liveServer(s.View(), s.Node.Name)
-		if !live || server.Draining || !s.Local.Serving() {
-			return none{}, refuse(http.StatusServiceUnavailable, "the server is starting, draining or without a lease")
-		}
-	}
-	return s.health(ctx, &healthInput{Store: true})
-}
-
-func liveServer(view *cluster.View, name ident.NodeName) (cluster.Server, bool) {
-	for _, server := range view.Servers {
-		if server.Name == name && !server.Fenced {
-			return server, true
-		}
-	}
-	return cluster.Server{}, false
-}
-
-type selfInput struct {
-	Provisioning uint64 `query:"provisioning" doc:"Answer only once the node uses this version of the provisioning."`
-}
-
-func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
-	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
-	self := api.Self{
-		Build: version.String(), OpenFiles: files.Cur,
-		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
-		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()),
-	}
-	if s.Waiting != nil {
-		self.Waiting = s.Waiting()
-	}
-	return self, err
-}
 
 // roster lists every node that the view knows. A dead server is known by the addresses that it brought.
 func roster(view *cluster.View) []api.Node {
@@ -260,62 +205,4 @@ func (s *service) count(ctx context.Context, view *cluster.View) (holdings, erro
 
 func countCalls(server cluster.Server) store.Query {
 	return store.Query{Key: cluster.OwnedBy(server.Incarnation), Prefix: true, CountOnly: true}
-}
-
-// freshView reads the view from the store, for decisions that a stale one would get wrong.
-func (s *service) freshView(ctx context.Context) (*cluster.View, error) {
-	result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.Prefix, Prefix: true}}})
-	if err != nil {
-		return nil, err
-	}
-	return new(cluster.View).With(result.Rev, result.Pages[0].Entries)
-}
-
-func (s *service) drain(ctx context.Context, in *named) (left api.Draining, err error) {
-	name := ident.NodeName(in.Name)
-	view, err := s.markDraining(ctx, name)
-	if err != nil {
-		return left, err
-	}
-	nodes := roster(view)
-	index := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == name })
-	if index < 0 {
-		return left, refuse(http.StatusNotFound, "no node is called %q; `stayline status` lists them", name)
-	}
-	left.Addresses = len(nodes[index].Addresses)
-	for _, server := range view.Servers {
-		if server.Name == name {
-			pages, err := s.read(ctx, countCalls(server))
-			if err != nil {
-				return left, err
-			}
-			left.Calls += pages[0].Count
-		}
-	}
-	return left, nil
-}
-
-// markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.
-func (s *service) markDraining(ctx context.Context, name ident.NodeName) (*cluster.View, error) {
-	for {
-		view, err := s.freshView(ctx)
-		if err != nil {
-			return nil, err
-		}
-		server, live := liveServer(view, name)
-		if !live || server.Draining {
-			return view, nil
-		}
-		servers := view.SortedServers()
-		heir := slices.IndexFunc(servers, func(other cluster.Server) bool { return other.Name != name && !other.Fenced && !other.Draining })
-		if heir < 0 {
-			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
-		}
-		server.Draining = true
-		txn := cluster.Update(server)
-		txn.If = append(txn.If, store.Cond{Key: servers[heir].Key(), Rev: servers[heir].Rev})
-		if _, err := s.Store.Do(ctx, txn); err != nil {
-			return nil, err
-		}
-	}
 }

@@ -72,7 +72,7 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 | A15 | **A call lost**, and about 1,035 ms of silence after each restart of the whole cluster | A new server's first SYN to its peers died at the gate. After the 1 s timeout its queue was dropped, with a TCP phone's re-INVITE. | Fixed: it dials under the lease, and replays what a link lost |
 | A16 | Up to 14 s billed too much | A moved address took each recently audible end as alive now | Fixed |
 | A17 | Audio 1.4 s old after an outage | Probably the phones' own ARP queue | Not seen since the rig shortened that queue |
-| A18 | An address went home 4 ms after a restart | No other server was steady; the docs left that out | Reported |
+| A18 | An address went home 4 ms after a restart | No other server was steady; the docs left that out | Now in the docs |
 | A19 | **Two records for one attempt**, one of them unbilled | A TCP phone repeats its INVITE on a new connection, is challenged again, and raises CSeq, from which the call's id derives | **Known fault** |
 | A20 | **A carrier's leg never got BYE** after an outage of 40 s | Events that had queued ran the timers before the call heard of the outage | Fixed |
 | A21 | **An 18.6 s call billed 1.4 s** | An heir died before its first heartbeat, so the next knew only the last saved sign of life | Fixed: the claim carries it |
@@ -129,10 +129,14 @@ Each was replaced, and the earlier histories were judged again.
 | Every phone rings outside an outage | Its registration may have run out during one. | Excused only if its last grant ended in an outage and it has no new one. |
 | One re-INVITE for each lost server | The recorder stopped reading `status` with the load, and missed servers that the busy machine then lost. | It reads to the end. |
 
-## Changes to the lab's tests, judged from outside
+## Changes to tests, judged from outside
 
 | Change | Verdict |
 |---|---|
 | Random faults: the next fault comes 8 s after one whose phones are probed, where it was 6 to 8 s | As strict. No limit changed, and a probe that still rings at the next crash may be dropped under P1. |
 | Fixed addresses: `settle_s` from 15 and 6 to 35 | Right. An INVITE to a dead address takes 32 s to fail. A stuck call now has that long to clear too, which is the documented time. |
 | Separate machines: no phones that send everything to their outbound proxy, and audio on the first victim's calls and 30% of the others | **Weaker**, for stated reasons. A pass says nothing of 8,000 calls with audio, or of those phones, which fixed addresses do not protect. Both limits belong beside its figures. |
+| `TestAMirrorReportsTheDifferenceAfterAGap`: the reader has a folder of its own | Stricter. Its assertion is the same. It waits for the reader's file of members, which the writer's client could write before. |
+| `last-server`: no limit on `wrong_refusals` | **Weaker**, by more than its reason needs. A full server must send 503, which the limit counted from 5 s after the fault. But the same limit caught any other status and calls left unanswered, and now nothing in this scenario does. The 271 refusals of the failed run are not shown to be all 503. Excusing only a full server's 503 would be as strict. |
+| `rolling-restart`: a drain gets 30 s before the kill, where it got 18 s | **Weaker**, and right. A drain may wait 20 s for ringing calls and is promised within 30 s, so 18 s asked for more than the product claims. No limit changed. The next drain also comes 2.5 s after a restart, not 1.8 s, which that reason does not need. |
+| `growth`: a warm-up of 130 s, where it was 70 s | As strict for the faults: the same size, faults and limits. **Weaker** as a load: phones boot at 13,000 a second, not 24,000, and calls fill at 1,200 a second, not 2,300. It came in one commit with a fix for the overload that a run had shown, so a pass does not show that the fix bears the old rate. |

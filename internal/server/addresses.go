@@ -32,8 +32,9 @@ type holding struct {
 }
 
 type heldAddress struct {
-	epoch   ident.Epoch
-	settled time.Time
+	epoch ident.Epoch
+	// inherited is when it came from another holder; zero for the first.
+	inherited time.Time
 }
 
 // claimAddresses writes this server in as the holder of what is new, orphaned or no longer as configured.
@@ -101,7 +102,7 @@ func (s *Server) holdAddresses() {
 		}
 		held := heldAddress{epoch: address.Epoch}
 		if address.Epoch > 1 {
-			held.settled = s.now().Add(settleTime)
+			held.inherited = s.now()
 		}
 		s.held[address.IP] = held
 		s.cfg.Addresses.Hold(address)
@@ -146,7 +147,7 @@ func (s *Server) heldAddresses() []netip.Addr {
 // settled before freshly inherited, and near before the others.
 func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
 	rank := func(ip netip.Addr) (rank int) {
-		if s.now().Before(s.held[ip].settled) {
+		if s.now().Sub(s.held[ip].inherited) < settleTime {
 			rank += 2
 		}
 		if ip != near {
@@ -164,8 +165,8 @@ func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
 func (s *Server) homeAddress() netip.Addr {
 	var home netip.Addr
 	for ip := range s.held {
-		if s.lasting(ip) && (!home.IsValid() || s.held[ip].settled.Before(s.held[home].settled) ||
-			s.held[ip].settled.Equal(s.held[home].settled) && ip.Less(home)) {
+		if s.lasting(ip) && (!home.IsValid() || s.held[ip].inherited.Before(s.held[home].inherited) ||
+			s.held[ip].inherited.Equal(s.held[home].inherited) && ip.Less(home)) {
 			home = ip
 		}
 	}

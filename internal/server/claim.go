@@ -21,6 +21,8 @@ const (
 	sweepEvery = 100 * time.Millisecond
 	// What is left after strayTime may be filed under an address that is in nobody's share, so all of it is listed.
 	strayTime = 2 * time.Second
+	// An owner that is fenced within repairTime of an address's move may not have sent the re-INVITEs for that move.
+	repairTime = 3 * time.Second
 	// keptAccounts bounds the accounts of past takeovers in the store.
 	keptAccounts = 1000
 )
@@ -232,7 +234,7 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 	s.claiming[was.ID] = true
 	owned := was
 	owned.Owner, owned.Epoch, owned.LastAlive = s.self, was.Epoch+1, adopted.LastAlive
-	adopted.Epoch, adopted.Local = owned.Epoch, s.plan.Local(was, s.self)
+	adopted.Epoch, adopted.Local = owned.Epoch, s.local(was)
 	owned.Via = s.plan.Via(owned)
 	c := &hosted{id: owned.ID, key: owned.Key(), epoch: owned.Epoch, planned: adopted.Planned}
 	s.watchAddresses(c, owned.Summary, true)
@@ -256,6 +258,18 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 			s.adopt(c, result.Pages[0], adopted)
 		}
 		done(won)
+	})
+}
+
+// local lists the call's addresses whose ends need no re-INVITE from this server. A save that followed an address's
+// move does not prove that its end was told: the write may have been on its way, or the owner lost just after it.
+func (s *Server) local(was cluster.Owned) []netip.Addr {
+	fencedAt := s.now()
+	if l := s.lost[was.Owner]; l != nil {
+		fencedAt = cmp.Or(l.account.FencedAt, fencedAt)
+	}
+	return slices.DeleteFunc(s.plan.Local(was, s.self), func(ip netip.Addr) bool {
+		return !s.view.Addresses[ip].Planned && fencedAt.Sub(s.held[ip].inherited) < repairTime
 	})
 }
 

@@ -77,8 +77,8 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 | A20 | **A carrier's leg never got BYE** after an outage of 40 s | Events that had queued ran the timers before the call heard of the outage | Fixed |
 | A21 | **An 18.6 s call billed 1.4 s** | An heir died before its first heartbeat, so the next knew only the last saved sign of life | Fixed: the claim carries it |
 | A22 | An attended transfer failed after an outage | Its 3 s ran through the suspension | Fixed |
-| A23 | Without a majority, a hang-up is billed to a later copy of its BYE or to the end of the outage: 1.8 s billed as 36.8 s. So is a consultation whose transfer waited. | Not traced | **Known fault** |
-| A24 | A callee answers during an outage of 40 s and gives up; 38 s are billed though nobody spoke | The answer's time is taken before its save | **Open**: seen again in the last run, with 41 s billed. The checker lets a call start anywhere between the two 200s, so it showed only as a failed hold. |
+| A23 | Without a majority, a hang-up is billed to a later copy of its BYE or to the end of the outage: 1.8 s billed as 36.8 s. So is a consultation whose transfer waited. | Anchors' reports that had waited behind a save were dated from their step, so the end seemed alive until then. A suspended holder also forgot a BYE after 5 s, and a replayed one was dated from its replay. | Fixed in the simulation, not rerun here: events carry their arrival, and a holder keeps BYEs through a suspension. The consultation is a **known fault**. |
+| A24 | A callee answers during an outage of 40 s and gives up; 38 s are billed though nobody spoke | The answer's time is taken before its save. The first fix moved it when the outage was reported, which missed an answer that came before the lease lapsed and a BYE that was ahead in the queue. | Fixed in the simulation, not rerun here. The checker lets a call start anywhere between the two 200s, so it showed only as a failed hold. |
 | A25 | 5.4 s of silence on a server cut off from its phones | 4 s after the start it had few ends to probe | **Open** |
 | A26 | After an outage of 40 s, a TCP phone stayed unregistered for another 76 s, through further faults, and missed its BYE | Not traced. Its REGISTER was stuck in the connection, and nothing reset that. | **Open** |
 | A27 | A hold sent as every node was killed got no answer, though one of its copies came a second after the cluster was back; the phone hung up | Not traced | **Open** |

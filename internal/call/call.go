@@ -38,9 +38,10 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	saved    []Scope // The Uses of the last save that anything waited for.
-	counting bool    // A Counted is on its way, and first INVITEs wait for it.
-	outage   outage
+	saved     []Scope // The Uses of the last save that anything waited for.
+	counting  bool    // A Counted is on its way, and first INVITEs wait for it.
+	outage    outage
+	answering bool // The caller's 200 has been given, and may not have left yet.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.
@@ -70,6 +71,7 @@ type step struct {
 func (c *call) Step(env *Env, event Event) Effects {
 	s := step{call: c, Env: env}
 	s.allowForStall()
+	s.dateAnswer(event)
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)
@@ -84,7 +86,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case Counted:
 		s.counted(e)
 	case Reported:
-		s.reported(e.Report)
+		s.reported(e)
 	case FlowFailed:
 		s.flowFailed(e.Flow)
 	case Adopted:

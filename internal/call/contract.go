@@ -60,7 +60,7 @@ type (
 	Received struct {
 		Message sipgo.Message
 		Flow    sip.Flow
-		At      time.Time
+		At      time.Time // When it reached the cluster, which may be long before the step.
 	}
 	// Tick says that the call's Deadline has come.
 	Tick struct{}
@@ -84,8 +84,11 @@ type (
 	// Counted follows each save that added to the call's Uses, with the number of uses of those scopes in the
 	// whole cluster, its own included.
 	Counted struct{ Uses map[Scope]int }
-	// Reported is an anchor's report.
-	Reported struct{ media.Report }
+	// Reported is an anchor's report, and when it reached the owner.
+	Reported struct {
+		media.Report
+		At time.Time
+	}
 	// FlowFailed says that a message found no connection on its flow. The phone is being prompted to reconnect.
 	FlowFailed struct{ Flow sip.Flow }
 	// Adopted is the first event after the call was decoded by a new owner.

@@ -104,7 +104,8 @@ func (s *step) hungUp(l *leg, at time.Time) {
 	case l.State == ringing:
 		s.end(byCaller, at)
 	case l.State == up:
-		s.departed(l, completed, s.outage.hangUpTime(l, at))
+		l.Alive = s.outage.hangUpTime(l, at) // No end outlives its own BYE, whatever audio followed it.
+		s.departed(l, completed, l.Alive)
 	}
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil

@@ -152,13 +152,37 @@ func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 func (s *step) answerCall(l *leg) {
 	at := s.Now.UTC()
 	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked = up, true, at, at, true
-	s.Record.AnsweredAt, s.out.Save = &at, true
+	s.Record.AnsweredAt, s.out.Save, s.answering = &at, true, true
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
 	}
 	l.Session.restart(s.Now)
 	if s.finish(l, sipgo.StatusOK); l.In.Severed {
 		l.In.Expires = s.Now.Add(severedPatience)
+	}
+}
+
+// dateAnswer moves the answer's time along for as long as the caller's 200 cannot have left, because its save
+// waited or the server is suspended. It comes before the event, which may be the BYE of a callee who gave up.
+// Had the 200 left in time, its ACK or its timer would have brought a step within T1.
+func (s *step) dateAnswer(event Event) {
+	if !s.answering {
+		return
+	}
+	_, resumed := event.(Resumed)
+	received, _ := event.(Received)
+	req, _ := received.Message.(*sipgo.Request)
+	acked := req != nil && req.IsAck()
+	if !acked && (s.Suspended || resumed || s.Now.Sub(*s.Record.AnsweredAt) > 2*txn.T1) {
+		s.answerLeavesNow()
+	}
+	s.answering = s.Suspended && !acked
+}
+
+func (s *step) answerLeavesNow() {
+	if l := s.findLeg(func(l *leg) bool { return l.In != nil && l.In.First && l.State == up }); l != nil {
+		at := s.Now.UTC()
+		l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
 	}
 }
 

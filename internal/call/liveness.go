@@ -36,7 +36,7 @@ type quality struct {
 
 func (q quality) jitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1)) / 1000 }
 
-func (s *step) reported(r media.Report) {
+func (s *step) reported(r Reported) {
 	l := s.findLeg(func(l *leg) bool { return l.Anchor == r.Anchor && l.State != clearing })
 	if l == nil {
 		return
@@ -48,7 +48,7 @@ func (s *step) reported(r media.Report) {
 	l.Quality.Lost += uint64(r.Lost)
 	l.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
 	if r.Heard {
-		l.audioAt = s.Now.Add(-r.Quiet)
+		l.audioAt = r.At.Add(-r.Quiet)
 		l.Alive = latest(l.Alive, l.audioAt)
 	}
 	if r.Packets > 0 {
@@ -106,10 +106,12 @@ func (s *step) disowned(l *leg) {
 type outage struct{ from, to time.Time }
 
 // hangUpTime returns when an end hung up, whose BYE came at the given time. Just after a long outage the BYE
-// is a retransmission, and the call is billed only for as long as it is known to have worked.
+// is a retransmission, or has lain unread, and the call is billed only for as long as it is known to have worked.
+// One that came well before that end was taken by a server that was running, so its time is good.
 func (o outage) hangUpTime(l *leg, at time.Time) time.Time {
-	if o.to.Sub(o.from) > longOutage && at.Sub(o.to) <= txn.T2+txn.T1 && !l.Alive.After(o.to) {
-		return latest(o.from, l.Alive)
+	late := at.Sub(o.to)
+	if o.to.Sub(o.from) > longOutage && late > -longOutage && late <= txn.T2+txn.T1 && !l.Alive.After(o.to) {
+		return txn.Earliest(latest(o.from, l.Alive), at)
 	}
 	return at
 }

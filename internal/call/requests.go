@@ -48,7 +48,7 @@ func (s *step) received(e Received) {
 		s.request(l, req, e)
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
-			l.Alive, l.search = s.Now, search{}
+			l.Alive, l.search = latest(l.Alive, e.At), search{}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
 			s.inviteResponse(l, res, e.Flow)
@@ -118,7 +118,7 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		l.Rehomed = false
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e.At)
-		l.Alive = s.Now // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+		l.Alive = latest(l.Alive, e.At) // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
 	}
 }
 

@@ -221,6 +221,9 @@ func (s *step) allowForStall() {
 func (s *step) resumed(since time.Time) {
 	s.outage = outage{since, s.Now}
 	lost := s.Now.Sub(since)
+	if at := s.Record.AnsweredAt; at != nil && at.After(since) { // The server may have been slow to learn of its suspension.
+		s.answerLeavesNow()
+	}
 	s.askJoin()
 	for _, l := range s.Legs {
 		if since.Sub(l.audioAt) < audibleFor {
@@ -228,10 +231,6 @@ func (s *step) resumed(since time.Time) {
 		}
 		if l.In != nil {
 			l.In.Doubtful = true
-		}
-		if l.In != nil && l.In.First && l.State == up && l.AnsweredAt.After(since) {
-			at := s.Now.UTC() // The caller's 200 leaves only now.
-			l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
 		}
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)

@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/media"
 	"stayline/internal/sip"
 )
 
@@ -397,5 +398,22 @@ func TestAnswerInAnOutageIsBilledFromItsEnd(t *testing.T) {
 		w.talks(a, b)
 		a.HangUp()
 		near(w, "the billed time", w.recordOf(a).BillableMS, time.Second)
+	})
+}
+
+func TestEventsThatWaitedForASaveKeepTheirTimes(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a, b := w.connect(desk, outside, carrier)
+		went := w.now
+		b.State, w.down = calltest.Down, true // Its BYE is lost.
+		w.wait(3 * time.Second)
+		report := call.Reported{Report: media.Report{Anchor: b.Server.Anchor, Heard: true, Quiet: w.now.Sub(went)}, At: w.now}
+		w.wait(35 * time.Second)
+		w.down = false
+		w.feed(w.calls()[0], report)
+		w.feed(w.calls()[0], call.Resumed{Since: went})
+		w.clears(a)
+		near(w, "the end's distance from the last packet", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }

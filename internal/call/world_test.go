@@ -445,7 +445,7 @@ func (w *world) report() {
 				r.Heard, r.Quiet = true, w.now.Sub(heard)
 			}
 			if !w.down {
-				w.feed(h, call.Reported{Report: r})
+				w.feed(h, call.Reported{Report: r, At: w.now})
 			}
 		}
 	}

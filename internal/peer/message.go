@@ -67,8 +67,10 @@ type SIP struct {
 	// Near, with Caller, is the service address of the phone that makes the call or will most likely take it.
 	Near netip.Addr `cbor:"5,keyasint"`
 	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
-	Rerouted bool      `cbor:"4,keyasint,omitempty"`
-	At       time.Time `cbor:"-"` // When it reached this server.
+	Rerouted bool `cbor:"4,keyasint,omitempty"`
+	// At is when it reached the cluster. Between servers, whose clocks differ, it travels as Age.
+	At  time.Time     `cbor:"-"`
+	Age time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Parse sets Message from Data, unless it is set.

@@ -38,8 +38,8 @@ type report struct {
 func (s *Server) Granted() {
 	s.granted, s.leaseSince = true, s.now()
 	if since := s.suspendedAt; !since.IsZero() {
+		s.replaySuspended()
 		s.suspendedAt = time.Time{}
-		s.replay(func(p passed) bool { return p.at.After(since.Add(-s.cfg.Lease)) })
 		for _, c := range s.sortedCalls() {
 			s.feed(c, call.Resumed{Since: since})
 		}

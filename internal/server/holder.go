@@ -149,6 +149,8 @@ func (s *Server) tell(owner ident.Incarnation, message peer.ToOwner) {
 	}
 	if message.SIP != nil {
 		message.SIP.Text()
+		aged := *message.SIP
+		aged.Age, message.SIP = s.now().Sub(aged.At), &aged
 	}
 	if message.SIP != nil && message.Hops == 0 {
 		s.keepForReplay(message, owner)

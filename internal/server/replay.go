@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/ident"
 	"stayline/internal/peer"
 )
@@ -19,6 +21,8 @@ const (
 // arrive comes again as a retransmission, which every call expects.
 type replaying struct {
 	passed []passed // Oldest first. When it is full, the oldest go.
+	// hangUps are the BYEs that a suspension has outlasted, up to maxReplays. They date the ends of their calls.
+	hangUps []peer.ToOwner
 }
 
 type passed struct {
@@ -34,16 +38,37 @@ func (s *Server) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 
 func (s *Server) forgetPassed() {
 	for len(s.passed) > 0 && (len(s.passed) > maxReplays || s.now().Sub(s.passed[0].at) > replayTime) {
+		if old := s.passed[0]; s.behindGate(old) && isBye(old.message.SIP.Message) && len(s.hangUps) < maxReplays {
+			s.hangUps = append(s.hangUps, old.message)
+		}
 		s.passed[0] = passed{}
 		s.passed = s.passed[1:]
 	}
 }
 
-// Gap says that recent messages to a server may not have arrived.
-func (s *Server) Gap(to ident.Incarnation) { s.replay(func(p passed) bool { return p.to == to }) }
+func isBye(message sipgo.Message) bool {
+	request, ok := message.(*sipgo.Request)
+	return ok && request.Method == sipgo.BYE
+}
 
-// replay passes the messages that may have been lost to whoever owns their calls now.
-func (s *Server) replay(lost func(passed) bool) {
+// behindGate reports whether the present suspension may have stopped the message.
+func (s *Server) behindGate(p passed) bool {
+	return !s.suspendedAt.IsZero() && p.at.After(s.suspendedAt.Add(-s.cfg.Lease))
+}
+
+// replaySuspended passes on what a suspension that is just ending has stopped, oldest first.
+func (s *Server) replaySuspended() {
+	again := s.takePassed(s.behindGate)
+	again, s.hangUps = append(s.hangUps, again...), nil
+	s.replay(again)
+}
+
+// Gap says that recent messages to a server may not have arrived.
+func (s *Server) Gap(to ident.Incarnation) {
+	s.replay(s.takePassed(func(p passed) bool { return p.to == to }))
+}
+
+func (s *Server) takePassed(lost func(passed) bool) []peer.ToOwner {
 	s.forgetPassed()
 	var again []peer.ToOwner
 	s.passed = slices.DeleteFunc(s.passed, func(p passed) bool {
@@ -52,7 +77,12 @@ func (s *Server) replay(lost func(passed) bool) {
 		}
 		return lost(p)
 	})
-	for _, message := range again {
+	return again
+}
+
+// replay passes messages that may have been lost to whoever owns their calls now.
+func (s *Server) replay(messages []peer.ToOwner) {
+	for _, message := range messages {
 		s.toOwner(message)
 	}
 }

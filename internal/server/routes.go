@@ -49,7 +49,7 @@ func (s *Server) forwarded(message peer.ToOwner) {
 			s.cfg.Log.Error("a forwarded message does not parse", "call", message.Call, "error", err)
 			return
 		}
-		received.At, message.SIP = s.now(), &received
+		received.At, message.SIP = s.now().Add(-received.Age), &received
 	}
 	s.toOwner(message)
 }

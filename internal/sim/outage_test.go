@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/lab/trace"
+	"stayline/internal/lease"
+	"stayline/internal/records"
+)
+
+// tell plays a story that strikes its own faults, on four servers that are not members of the store.
+func tell(t *testing.T, story func(*stage)) {
+	t.Helper()
+	stories[t.Name()] = story
+	defer delete(stories, t.Name())
+	if outcome := play(Plan{Servers: 4, Separate: true, Lease: lease.Default, Calls: []string{t.Name()}}); outcome.Broken != nil || outcome.Told != 1 {
+		t.Errorf("%+v", outcome)
+	}
+}
+
+func (s *stage) loseMajority(d time.Duration) {
+	s.world.faults.strike(Fault{Kind: NoMajority, For: d}, s.world.nodes[0])
+}
+
+func (s *stage) record() records.Record {
+	if !s.await(time.Minute, func() bool { return len(s.world.judge.records) > 0 }) {
+		s.broken("the call has no record")
+	}
+	return s.world.judge.records[0]
+}
+
+func (s *stage) owned() cluster.Owned {
+	return decode[cluster.Owned](s.world.store.core.List(cluster.OwnedPrefix)[0].Value)
+}
+
+// The carrier's BYE reaches a holder that is not the call's owner.
+func TestHangUpWithoutAMajorityIsBilledToItsFirstCopy(t *testing.T) {
+	for _, outage := range []time.Duration{12 * time.Second, 40 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				_, carrier := s.call(s.alice, outside, s.carrier)
+				if owned := s.owned(); s.world.store.view.Addresses[owned.Summary.Ends[1].Signal].Holder == owned.Owner {
+					s.broken("the owner holds the carrier's address")
+				}
+				s.loseMajority(outage)
+				s.pause(3 * time.Second)
+				carrier.HangUp(trace.HungUp)
+				billed := time.Duration(s.record().BillableMS) * time.Millisecond
+				if lasted := carrier.End.Ended.Sub(carrier.Answered); (billed - lasted).Abs() > 100*time.Millisecond {
+					s.broken("%v were billed for %v", billed, lasted)
+				}
+			})
+		})
+	}
+}
+
+func TestAnswerThatWaitedForTheMajorityIsNotBilled(t *testing.T) {
+	// The first answer comes before the lease has lapsed.
+	for _, wait := range []time.Duration{10 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				callee := s.mustRing(s.dial(s.alice, bob), s.bob)
+				s.pause(time.Second)
+				s.loseMajority(40 * time.Second)
+				s.pause(wait)
+				callee.Answer()
+				s.pause(40 * time.Second)
+				if billed := s.record().BillableMS; billed > 1000 {
+					s.broken("%d ms were billed, though the callee had given up before the caller's 200", billed)
+				}
+			})
+		})
+	}
+}
+
+// The callee's server is lost, and then the call's owner. The heir of the first takes the call.
+func TestEndOnAFreshlyInheritedAddressIsNotLocal(t *testing.T) {
+	for apart, wanted := range map[time.Duration]bool{time.Second: true, 6 * time.Second: false} {
+		t.Run(fmt.Sprint(apart), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, bob, s.bob)
+				owned := s.owned()
+				holder := w.store.view.Addresses[owned.Summary.Ends[1].Signal].Holder
+				w.faults.strike(Fault{Kind: Crash}, w.incarnations[holder].node)
+				s.pause(apart)
+				w.faults.strike(Fault{Kind: Crash}, w.incarnations[owned.Owner].node)
+				s.pause(2 * time.Second)
+				if owned = s.owned(); w.store.view.Addresses[owned.Summary.Ends[1].Signal].Holder != owned.Owner {
+					s.broken("the heir of the call is not that of the callee's address")
+				}
+				got := false
+				for key, d := range w.judge.dialogs {
+					got = got || strings.HasPrefix(key, callee.SIPCallID) && d.highest>>16 == 2
+				}
+				if got != wanted {
+					s.broken("the heir sent the callee a request: %v", got)
+				}
+				s.hangUp(caller, callee)
+			})
+		})
+	}
+}

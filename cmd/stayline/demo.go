@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "demo", Short: "Place calls on a local cluster, kill its busiest server, and show what callers heard", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "demo", Short: "Place calls on a local cluster, freeze its busiest server, and show what callers heard", Args: cobra.NoArgs}
 	keep := cmd.Flags().String("keep", "", keepUsage)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		self, err := os.Executable()

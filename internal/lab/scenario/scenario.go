@@ -1,5 +1,5 @@
 // Package scenario reads a lab scenario and derives its population of tenants, phones, numbers and trunks.
-// docs/lab.md describes every field.
+// docs/lab-scenarios.md describes every field.
 package scenario
 
 import "time"

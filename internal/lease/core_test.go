@@ -140,8 +140,20 @@ func TestOneAskerIsReplacedButNotAll(t *testing.T) {
 		b.run(AskFor / 2)
 	}
 	b.expectServing()
+	b.run(aloneFor + AskFor)
 	b.machines[3].holder.AskReplacement(b.now)
 	b.expectQuiet(2*Default, 0, 3)
+}
+
+func TestSeveralAskersAreNotReplacedByThoseThatDoNotAsk(t *testing.T) {
+	b := newBench(t, 5, 3, Default)
+	b.machines[3].holder.AskReplacement(b.now)
+	b.machines[4].holder.AskReplacement(b.now)
+	b.run(5 * AskFor)
+	b.expectServing()
+	b.machines[2].holder.AskReplacement(b.now)
+	b.run(5 * AskFor)
+	b.expectServing()
 }
 
 func TestSurrenderSparesTheWait(t *testing.T) {

@@ -21,6 +21,9 @@ const (
 	// sympathyFor is how long after its own trouble a holder ignores others' requests to be replaced:
 	// the cause was probably common to all, and they recover at slightly different times.
 	sympathyFor = 3 * AskFor
+	// aloneFor is how long a server must have been the only one to ask. Several that ask point to a congested
+	// store, and each replacement would add to its load and make the next one ask.
+	aloneFor = 30 * time.Second
 )
 
 // HolderEffects is what a step of a holder asks for, in this order.
@@ -50,6 +53,7 @@ type HolderCore struct {
 	askedAt        clock.Boot // Zero if never.
 
 	reportedAt map[ident.Incarnation]clock.Boot
+	askers     map[ident.Incarnation]clock.Boot // When each was last said to ask, within aloneFor.
 	quiet      map[ident.Incarnation]bool
 }
 
@@ -66,7 +70,7 @@ type grantorState struct {
 func NewHolderCore(self ident.Incarnation, run Run, lease time.Duration) *HolderCore {
 	return &HolderCore{
 		self: self, run: run, base: lease, view: &cluster.View{},
-		reportedAt: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
+		reportedAt: map[ident.Incarnation]clock.Boot{}, askers: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
 	}
 }
 
@@ -234,7 +238,7 @@ func (c *HolderCore) stretch(now clock.Boot, waited time.Duration) {
 
 // judge turns a majority's findings into verdicts.
 func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
-	var quiet, reported []ident.Incarnation // One entry for each grantor that says so.
+	var quiet, reported, asking []ident.Incarnation // One entry for each grantor that says so.
 	for i := range c.grantors {
 		s := &c.grantors[i].last
 		if s.Version != c.view.Members.Version {
@@ -243,10 +247,15 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 		quiet = append(quiet, s.Findings.Quiet...)
 		if c.holding() && now.Sub(s.Echo) < c.base {
 			reported = append(reported, s.Findings.Lapsed...)
-			if !c.askedWithin(now, sympathyFor) {
-				reported = append(reported, s.Findings.Asking...)
-			}
+			asking = append(asking, s.Findings.Asking...)
 		}
+	}
+	for _, inc := range asking {
+		c.askers[inc] = now
+	}
+	maps.DeleteFunc(c.askers, func(_ ident.Incarnation, at clock.Boot) bool { return now.Sub(at) > aloneFor })
+	if len(c.askers) == 1 && !c.askedWithin(now, sympathyFor) {
+		reported = append(reported, asking...)
 	}
 	for _, inc := range c.agreed(reported) {
 		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {

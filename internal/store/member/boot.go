@@ -63,7 +63,7 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	}
 	// A dead member costs every try this wait, so it starts short.
 	answers := b.greet(ctx, min(greetEvery+time.Since(b.began)/2, greetPatience), b.acquaintances()...)
-	if slices.ContainsFunc(answers, func(r report) bool { return r.Leader != 0 }) {
+	if slices.ContainsFunc(answers, vouchesForLeader) {
 		ctx, cancel := context.WithTimeout(ctx, storePatience)
 		defer cancel()
 		return b.besideMajority(ctx, own, answers)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -321,4 +322,23 @@ func TestResign(t *testing.T) {
 	leader := s.Leader(t, s.client)
 	storetest.Eventually(t, "the leader resigns", func() bool { return s.Nodes[leader].Resign(t.Context()) == nil })
 	storetest.Eventually(t, "another leads", func() bool { return s.Leader(t, s.client) != leader })
+}
+
+// A learner never campaigns, so it goes on naming a leader that has long stepped down.
+func TestALearnersStaleLeaderDoesNotHoldUpARestart(t *testing.T) {
+	s := newSite(t, 5)
+	s.Stop(5)
+	s.Wipe(t, 5)
+	for range 200 {
+		s.write()
+	}
+	leader := s.Leader(t, s.client)
+	followers := slices.DeleteFunc([]int{1, 2, 3, 4}, func(i int) bool { return i == leader })[:2]
+	s.Launch(5)
+	storetest.Eventually(t, "it is a learner", func() bool { return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner") })
+	s.Stop(followers...)
+	time.Sleep(3 * time.Second) // The leader steps down.
+	s.Launch(followers...)
+	s.AwaitVoting(1, 2, 3, 4, 5)
+	s.expectAll()
 }

@@ -17,6 +17,12 @@ func mayFound(answers []report) bool {
 	return !slices.ContainsFunc(answers, func(r report) bool { return r.Damaged || r.Leader != 0 || r.Last.Term > foundingTerm })
 }
 
+// vouchesForLeader reports whether a voter knows a leader. A learner's word does not count: it never campaigns,
+// so it never finds out that its leader has lost the majority.
+func vouchesForLeader(r report) bool {
+	return r.Leader != 0 && slices.ContainsFunc(voters(r.Seats), func(s seat) bool { return s.ID == r.ID })
+}
+
 // objection says why a disk must not resume beside a majority that has just committed a write without it,
 // or is empty if it may. That majority holds every committed entry, so a log that is merely short is harmless.
 func objection(own report, seats []seat, answers []report) string {

@@ -1,0 +1,53 @@
+# How many calls a second, and how quickly
+
+## Problem
+
+The aim is twice the rival's rate on the same cores and at least 2,000 calls a second, each with a durable record, and at most 15 ms added to set-up at p99.
+
+## Method
+
+`bench/calls` starts three servers, all members, in network namespaces with four cores each, or the rival pair on the same twelve. 4,000 phones in 100 uneven tenants
+call each other at random times. The busiest server has 40% of the phones. Every INVITE is challenged, both SDPs must lead to a relay, and a call lasts 100 to 300 ms. No audio is sent.
+Afterwards each call must have exactly one record, with its parties and a length that fits what the caller saw.
+
+Set-up runs from the first INVITE to the caller's 200 OK. It includes the challenge and the phones' own time, so it is more than we add.
+A rate is *sustained* if no call fails and p99 is under 500 ms, where phones begin to repeat themselves.
+
+The figures are from a quiet virtual machine with 32 AMD EPYC cores, on which a synced write takes 0.4 ms.
+
+## The first profile
+
+The cluster carried 2,000 calls a second, with a p99 of 394 ms, and collapsed at 3,000. There the three processes spent their time so:
+
+| Part | Share of CPU |
+|---|---|
+| The loops that run calls | 26% |
+| etcd's apply loops | 17% |
+| Marking for the garbage collector | 9% |
+| Go's scheduler and monitor | 12% |
+| Reading and parsing SIP | 6.5% |
+| The archive: SQLite, and the store's listings | 2.3% and 2% |
+
+We expected the store to be the limit. It was the busiest server's loop: 40% of that 26% is a whole core, while each apply loop had about half of one.
+Inside the loop nothing stood out. In a second profile, on a busy machine, the call's steps took 22% of it, CBOR 21%, `sendto` 15% and the trace about 6%.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| Datagrams leave from a goroutine of their own | The sender's thread does the kernel's work. The gate is asked before a datagram waits and again after, and an address is released only when its datagrams have left. |
+| A forwarded message is parsed before it reaches the loop, and traced as it came | It was parsed and then printed again there. |
+| A tenant is decoded once for each version of the directory | A REGISTER and several steps of a call each decoded it. |
+| The archive lists pending records every 500 ms, not 100 | etcd's index keeps deleted keys until a compaction. A listing walks past all of them under the lock that writes need, so its cost grows with the rate times the history kept. |
+| etcd syncs its database file every second or 2,000 changes, not every 100 ms | No write applies during that sync. The log has made each durable already. |
+| The file is rewritten only when it has been half empty for five minutes | A store that passes 512 MiB drops most of its history, which would at once look like waste, and the rewrite stops writes. This came from reading the code; we did not see it happen. |
+
+They were measured together, so we cannot say what each is worth.
+
+RESULTS
+## Not done
+
+- **A lazier collector.** `GOGC=400`, in one run, cut p99 at 2,000 calls a second from 394 to 289 ms and CPU by 7%, and still collapsed at 3,000. That is not worth up to two and a half times the heap.
+- **Fewer saves.** A call has four: admitted, answered, ended and cleared. The first three each precede a message that promises something. The last two cannot be one, because an heir must
+  still send the BYE if the owner dies between them.
+- **Several loops in a server.** It would lift the first limit, but transfers, takeovers and the simulation all rely on one order of events. More servers do the same for the cluster.

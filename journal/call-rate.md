@@ -44,7 +44,36 @@ Inside the loop nothing stood out. In a second profile, on a busy machine, the c
 
 They were measured together, so we cannot say what each is worth.
 
-RESULTS
+## Results
+
+Three runs of each, before and after in turn, 5 s at each rate. The host was not always quiet: in one run the cores waited for it 3 s in all, and in another 37 s.
+
+| | Before | After | Rival |
+|---|---|---|---|
+| Highest rate sustained | under 2,000; 2,000; under 2,000 | 2,000; 2,500; 2,000 | 450; 450; 350 |
+| Set-up p99 at 2,000 a second, ms | 1,217; 483; 3,609 | 178; 169; 249 | |
+| Set-up p50 at 50 a second, ms | 9.1; 8.8; 10.8 | 9.5; 10.4; 10.3 | 4.2; 4.1; 4.2 |
+| Set-up p99 at 50 a second, ms | 14.3; 14.9; 23.2 | 15.8; 27.2; 21.1 | 6.9; 6.9; 6.7 |
+| Refreshes a second on two cores, nonce reused | 17,385; 14,756; 20,397 | 28,177; 25,510; 32,274 | |
+| The same, challenged every time | 9,130; 11,343; 9,923 | 17,400; 15,465; 18,066 | |
+| 60,000 cold registrations, one server on two cores, s | 10.4; 9.8; 10.6 | 5.7; 8.9; 5.7 | |
+| The same on ten servers, s | | 2.2; 2.4; 1.8 | |
+
+The rival keeps no records, runs rtpengine in user space, and was not tuned for rate: at its limit it used under 3 of the 12 cores. We suspected its linear search of accounts,
+but with 400 phones in place of 4,000 it was no faster. We did not find what it waits for.
+
+**2,000 a second was not held for long.** The one longer run failed within its first 30 s: 126 of 60,000 calls got no answer, and p99 was 5.5 s. A lease lapsed and the store's leader was replaced.
+The cores waited 72 s for the host in that run, so we cannot say how much of it is ours. Compaction and the expiry of ended calls' heads were never reached at this rate.
+
+**The 15 ms was missed, and the changes did not help.** We had expected the rarer syncs and listings to shorten the tail. It was longer in two pairs of three, on 600 calls a run.
+Set-up waits in turn for a linearizable read of the callee's bindings and for two commits. In a profile at this rate half of the CPU is in system calls, much of it waking threads, and little in the call itself.
+A nearly idle node uses about one core, so CPU per call means something only at high rates.
+
+## Where the limit is now
+
+At 2,800 calls a second the call loops take 24% of the CPU and the apply loops 19%. A seventh of the loops' time goes to choosing ports. A freed port rests for 10 s, so at this rate
+few in an epoch's share are free, and an allocation can make 256 probes before it takes any port. That cost appears only after some seconds, and is the next thing to remove.
+
 ## Not done
 
 - **A lazier collector.** `GOGC=400`, in one run, cut p99 at 2,000 calls a second from 394 to 289 ms and CPU by 7%, and still collapsed at 3,000. That is not worth up to two and a half times the heap.

@@ -58,7 +58,7 @@ owner or a duplicate record. Shortened runs for profiling are only in the tables
 | fixed-addresses | 19985c5 | shared | fail | 877 | 12,975 | 1 call lost to a phone's own pending re-INVITE; of the other 1,071 silenced calls, 114 over 1 s and the worst 1,652 |
 | boot-storm, audio sampled as above | c048cb1 | shared | void | 759 | 1,405 | Lab 1.6 s late. Booting took 7.5 s at the median and 24 s at worst; 7,144 bystanders reconnected; 17 missing re-INVITEs; 1 dialog error; 1 stale packet |
 | cascade, audio sampled as above | 1fc9150 | shared | not_run | 818 | 881 | Only the sampling: every figure was kept through four losses |
-| bursts, audio sampled as above | 1fc9150 | shared | fail | 781 | 739 | Drain gap 351, as the drained server was stopped after 20 s; every other figure kept |
+| bursts, audio sampled as above | 1fc9150 | shared | fail | 781 | 739 | Drain gap 351: after 20 s the drained server still held its four addresses, and was stopped; every other figure kept |
 
 `all-transports`, `lossy-phones` and `rolling-restart` have not been run.
 

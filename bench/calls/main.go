@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -35,7 +34,7 @@ var (
 // system is what carries the calls.
 type system interface {
 	// start returns each server's service addresses.
-	start(ctx context.Context, lan *network.Network, cores cores, population *scenario.Population) ([][]netip.Addr, error)
+	start(ctx context.Context, lan *network.Network, cores sandbox.Cores, population *scenario.Population) ([][]netip.Addr, error)
 	// audit checks the system's records against the calls that were made, and says what it found.
 	audit(ctx context.Context, made []outcome) (string, error)
 	stop()
@@ -43,14 +42,7 @@ type system interface {
 
 func main() {
 	flag.Parse()
-	err := sandbox.Enter()
-	if err == nil {
-		err = measureAll(context.Background())
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	sandbox.Main(measureAll)
 }
 
 func measureAll(ctx context.Context) error {
@@ -67,7 +59,7 @@ func measureAll(ctx context.Context) error {
 		return err
 	}
 	s.Seed = 1 + rand.Uint64N(1e9)
-	cores, err := splitCores(*coreCount, s.Servers)
+	cores, err := sandbox.SplitCores(*coreCount, s.Servers)
 	if err != nil {
 		return err
 	}
@@ -89,11 +81,11 @@ func measureAll(ctx context.Context) error {
 	return nil
 }
 
-func measure(ctx context.Context, sys system, lan *network.Network, cores cores, s *scenario.Scenario, rates []float64) error {
+func measure(ctx context.Context, sys system, lan *network.Network, cores sandbox.Cores, s *scenario.Scenario, rates []float64) error {
 	population := scenario.Populate(s)
 	defer sys.stop()
 	servers, err := sys.start(ctx, lan, cores, population)
-	if err := errors.Join(err, moveTo(cores.phones)); err != nil {
+	if err := errors.Join(err, sandbox.MoveTo(cores.Phones)); err != nil {
 		return err
 	}
 	town, err := openTown(population, servers, s.Seed)

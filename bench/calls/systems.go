@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/bench/pair"
+	"stayline/bench/sandbox"
 	"stayline/internal/admin/api"
 	"stayline/internal/directory"
 	"stayline/internal/lab/harness"
@@ -22,11 +23,11 @@ import (
 // rival shares its cores between both servers, since the standby has little to do.
 type rival struct{ pair *pair.Pair }
 
-func (r *rival) start(_ context.Context, lan *network.Network, cores cores, population *scenario.Population) (_ [][]netip.Addr, err error) {
-	if err = moveTo(cores.system); err == nil {
+func (r *rival) start(_ context.Context, lan *network.Network, cores sandbox.Cores, population *scenario.Population) (_ [][]netip.Addr, err error) {
+	if err = sandbox.MoveTo(cores.System); err == nil {
 		r.pair, err = pair.Start(lan, pair.Profiles["default"], population)
 	}
-	servers := make([][]netip.Addr, len(cores.servers))
+	servers := make([][]netip.Addr, len(cores.Servers))
 	for i := range servers {
 		servers[i] = []netip.Addr{pair.Floating}
 	}
@@ -49,7 +50,7 @@ type cluster struct {
 	running []*exec.Cmd
 }
 
-func (c *cluster) start(ctx context.Context, lan *network.Network, cores cores, population *scenario.Population) (servers [][]netip.Addr, err error) {
+func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox.Cores, population *scenario.Population) (servers [][]netip.Addr, err error) {
 	nodes, err := localcluster.Plan(localcluster.Options{Servers: c.servers})
 	if err != nil {
 		return nil, err
@@ -67,7 +68,7 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores cores, 
 	}
 	for i, node := range nodes {
 		cmd, err := local.Command(*binary, node.Name)
-		if err := errors.Join(err, lan.Boot(network.Host(i), nil), moveTo(cores.servers[i])); err != nil {
+		if err := errors.Join(err, lan.Boot(network.Host(i), nil), sandbox.MoveTo(cores.Servers[i])); err != nil {
 			return nil, err
 		}
 		if err := lan.Start(network.Host(i), cmd); err != nil {
@@ -77,7 +78,7 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores cores, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if err := errors.Join(moveTo(cores.phones), local.WaitReady(ctx)); err != nil {
+	if err := errors.Join(sandbox.MoveTo(cores.Phones), local.WaitReady(ctx)); err != nil {
 		return nil, err
 	}
 	c.client = local.Client()

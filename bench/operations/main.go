@@ -35,17 +35,10 @@ const repeats = 5
 
 func main() {
 	flag.Parse()
-	err := sandbox.Enter()
-	if err == nil {
-		err = run()
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	sandbox.Main(run)
 }
 
-func run() (err error) {
+func run(ctx context.Context) (err error) {
 	if err := sandbox.IP("link set lo up"); err != nil {
 		return err
 	}
@@ -68,7 +61,7 @@ func run() (err error) {
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var outcome error
 	err = cluster.Up(ctx, *binary, os.Stderr, func() {

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 	"strings"
 	"time"
 
@@ -36,14 +35,7 @@ const faultAfter = 3 * time.Second
 
 func main() {
 	flag.Parse()
-	err := sandbox.Enter()
-	if err == nil {
-		err = measureAll(context.Background())
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
+	sandbox.Main(measureAll)
 }
 
 func measureAll(ctx context.Context) error {

@@ -1,7 +1,8 @@
-// Package sandbox gives a benchmark a network of its own, without root.
+// Package sandbox gives a benchmark a network and cores of its own, without root.
 package sandbox
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,18 @@ import (
 )
 
 const insideVariable = "STAYLINE_BENCH_SANDBOX"
+
+// Main runs measure in the sandbox, and exits with 1 if it fails.
+func Main(measure func(context.Context) error) {
+	err := Enter()
+	if err == nil {
+		err = measure(context.Background())
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
 
 // Enter runs the command again in new network, mount and process namespaces, and exits with its
 // status. It returns nil only in that process, all of whose children end with it.

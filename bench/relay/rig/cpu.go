@@ -1,38 +1,11 @@
 package rig
 
 import (
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
-
-type coreSets struct{ relays, phones unix.CPUSet }
-
-// splitCores gives the relays some of the cores that this process may use, and moves it to the others.
-func splitCores(forRelays int) (sets coreSets, err error) {
-	if err := unix.SchedGetaffinity(0, &sets.phones); err != nil {
-		return sets, err
-	}
-	if have := sets.phones.Count(); forRelays < 1 || forRelays >= have {
-		return sets, fmt.Errorf("-cores is %d, but must leave the phones some of this machine's %d", forRelays, have)
-	}
-	for core := 0; sets.relays.Count() < forRelays; core++ {
-		if sets.phones.IsSet(core) {
-			sets.phones.Clear(core)
-			sets.relays.Set(core)
-		}
-	}
-	threads, err := procfs.AllThreads(os.Getpid())
-	for _, thread := range threads {
-		if err == nil {
-			err = unix.SchedSetaffinity(thread.PID, &sets.phones)
-		}
-	}
-	return sets, err
-}
 
 // cpuTimes are user and system time together.
 type cpuTimes struct{ relays, phones time.Duration }

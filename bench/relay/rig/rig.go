@@ -95,7 +95,10 @@ func parseOptions(all []Contender) *options {
 }
 
 func (o *options) measureAll() error {
-	cores, err := splitCores(o.cores)
+	cores, err := sandbox.SplitCores(o.cores, 1) // All relays share them.
+	if err == nil {
+		err = sandbox.MoveTo(cores.Phones)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,13 +38,13 @@ type Run struct {
 
 	options   *options
 	contender *Contender
-	cores     coreSets
+	cores     sandbox.Cores
 	servers   []*sandbox.Machine
 	processes []*exec.Cmd
 }
 
 // measure makes one run; a nil contender means that the listeners are where the relay would be.
-func (o *options) measure(c *Contender, load workload, cores coreSets) (m measurement, err error) {
+func (o *options) measure(c *Contender, load workload, cores sandbox.Cores) (m measurement, err error) {
 	r := &Run{Ends: load.ends(), options: o, contender: c, cores: cores}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.wire(load.servers); err != nil {
@@ -110,7 +110,7 @@ func (r *Run) wire(servers int) error {
 // Launch starts a process in a server's namespace, on the relays' cores, and counts its CPU.
 func (r *Run) Launch(server int, command *exec.Cmd) error {
 	return r.servers[server].Do(func() error {
-		if err := unix.SchedSetaffinity(0, &r.cores.relays); err != nil {
+		if err := unix.SchedSetaffinity(0, &r.cores.System); err != nil {
 			return err
 		}
 		if err := command.Start(); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/clock"
 	"stayline/internal/sip"
 	"stayline/internal/sip/recent"
 )
@@ -111,7 +112,7 @@ func (r *resets) promote(entry *reset) {
 }
 
 func (r *resets) run(ctx context.Context) {
-	for sleep(ctx, resetTick) {
+	for clock.Pause(ctx, resetTick) {
 		r.step(time.Now())
 	}
 	r.mu.Lock()

@@ -134,7 +134,7 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 	}
 	s.t.group.Go(func() {
 		for err != nil {
-			if !sleep(s.ctx, listenRetry) {
+			if !clock.Pause(s.ctx, listenRetry) {
 				return
 			}
 			listener, err = config.Listen(s.ctx, "tcp4", local.String())
@@ -151,7 +151,7 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 	for s.ctx.Err() == nil {
 		conn, err := listener.AcceptTCP()
 		if err != nil {
-			sleep(s.ctx, listenRetry) // Out of files, as a rule.
+			clock.Pause(s.ctx, listenRetry) // Out of files, as a rule.
 			continue
 		}
 		remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
@@ -189,15 +189,5 @@ func (s *site) forget(c *stream) {
 	defer s.mu.Unlock()
 	if s.streams[c.flow] == c {
 		delete(s.streams, c.flow)
-	}
-}
-
-// sleep reports whether ctx outlived the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/clock"
 	"stayline/internal/sip"
 )
 
@@ -102,7 +103,7 @@ func (w *wire) Write(p []byte) (int, error) {
 			}
 			return !errors.Is(inner, unix.EAGAIN)
 		})
-		if err == nil && errors.Is(inner, errGateClosed) && time.Now().Before(giveUp) && sleep(w.site.ctx, gatePoll) {
+		if err == nil && errors.Is(inner, errGateClosed) && time.Now().Before(giveUp) && clock.Pause(w.site.ctx, gatePoll) {
 			continue
 		}
 		if err = errors.Join(err, inner); err != nil {

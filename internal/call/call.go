@@ -70,7 +70,7 @@ type step struct {
 // looks only at the state, it is the same for a new owner as for the old.
 func (c *call) Step(env *Env, event Event) Effects {
 	s := step{call: c, Env: env}
-	s.allowForStall()
+	s.allowForStall(event)
 	s.dateAnswer(event)
 	switch e := event.(type) {
 	case Invited:

@@ -38,6 +38,8 @@ type incoming struct {
 	// Asked says that an OPTIONS in the early dialog has been sent to find out.
 	Severed bool `cbor:"11,keyasint,omitempty"`
 	Asked   bool `cbor:"12,keyasint,omitempty"`
+	// Excused sums the outages since a first INVITE's 200, in which its ACK could not have come.
+	Excused time.Duration `cbor:"13,keyasint,omitempty"`
 
 	grace time.Time
 }
@@ -179,8 +181,18 @@ func (s *step) dateAnswer(event Event) {
 	s.answering = s.Suspended && !acked
 }
 
+// unconfirmed reports whether the leg is a caller's that has not acknowledged its 200.
+func (l *leg) unconfirmed() bool { return l.In != nil && l.In.First && l.State == up }
+
+// excuse gives such a caller back the time that an outage took.
+func (s *step) excuse(outage time.Duration) {
+	if l := s.findLeg((*leg).unconfirmed); l != nil {
+		l.In.Excused += outage
+	}
+}
+
 func (s *step) answerLeavesNow() {
-	if l := s.findLeg(func(l *leg) bool { return l.In != nil && l.In.First && l.State == up }); l != nil {
+	if l := s.findLeg((*leg).unconfirmed); l != nil {
 		at := s.Now.UTC()
 		l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
 	}
@@ -333,6 +345,10 @@ func (s *step) tickIncoming(l *leg) {
 	in := l.In
 	if in == nil {
 		return
+	}
+	// Every takeover restarts the transaction's timer, so this limit rests on what is stored.
+	if l.unconfirmed() && s.Now.Sub(latest(l.Alive, l.AnsweredAt)) > txn.Timeout+in.Excused {
+		s.vanish(l)
 	}
 	s.expired(&in.grace)
 	switch in.Tick(s.Now) {

@@ -50,6 +50,7 @@ func (s *step) reported(r Reported) {
 	if r.Heard {
 		l.audioAt = r.At.Add(-r.Quiet)
 		l.Alive = latest(l.Alive, l.audioAt)
+		s.out.SaveSoon = s.out.SaveSoon || l.unconfirmed() // An heir would know of no other sign from it.
 	}
 	if r.Packets > 0 {
 		l.probes = 0

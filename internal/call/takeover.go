@@ -93,8 +93,11 @@ func (s *step) noteOutage(lastAlive time.Time) {
 	}
 	since := s.diedAt(lastAlive)
 	s.outage = outage{since, s.Now}
+	s.excuse(s.Now.Sub(since))
 	for _, l := range s.Legs {
-		l.Alive = latest(l.Alive, since)
+		if !l.unconfirmed() {
+			l.Alive = latest(l.Alive, since)
+		}
 	}
 }
 
@@ -179,6 +182,9 @@ func (s *step) moved(e Moved) {
 			// Had the holder outlived its next report, we would know better.
 			l.Alive = latest(l.Alive, txn.Earliest(since, l.audioAt.Add(media.ReportEvery)))
 		}
+		if l.unconfirmed() && !e.Planned {
+			s.excuse(s.Now.Sub(s.lostSince(e)))
+		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
 	}
@@ -208,9 +214,12 @@ func (s *step) anchorLost(anchor netip.AddrPort) {
 
 // allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
 // went out in that time, so its running out says nothing about the end.
-func (s *step) allowForStall() {
+func (s *step) allowForStall(event Event) {
 	const stall = 2 * time.Second
 	if txn.Due(s.Deadline(), s.Now.Add(-stall)) {
+		if _, adopted := event.(Adopted); !adopted { // Stored timers are only as new as the last save.
+			s.excuse(s.Now.Sub(s.Deadline()))
+		}
 		for _, l := range s.Legs {
 			s.restartTimers(l)
 		}
@@ -221,6 +230,7 @@ func (s *step) allowForStall() {
 func (s *step) resumed(since time.Time) {
 	s.outage = outage{since, s.Now}
 	lost := s.Now.Sub(since)
+	s.excuse(lost)
 	if at := s.Record.AnsweredAt; at != nil && at.After(since) { // The server may have been slow to learn of its suspension.
 		s.answerLeavesNow()
 	}

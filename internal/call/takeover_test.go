@@ -417,3 +417,39 @@ func TestEventsThatWaitedForASaveKeepTheirTimes(t *testing.T) {
 		near(w, "the end's distance from the last packet", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }
+
+func TestCallerWhoNeverAcknowledgesIsClearedThroughManyTakeovers(t *testing.T) {
+	for _, reachable := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			a := desk.Dial(outside)
+			b := w.rings(w.carrier("first"))
+			desk.Off = true
+			b.Answer()
+			w.wait(time.Second)
+			a.State, desk.Calls, desk.Off = calltest.Down, nil, !reachable // It has given up, and never had the 200.
+			for range 4 {
+				w.crash(gap)
+				w.wait(10 * time.Second)
+			}
+			desk.Calls = append(desk.Calls, a)
+			expect(w, "the carrier's call is over", b.State == calltest.Down, true)
+			near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+		})
+	}
+}
+
+func TestCallerWhoseAckWasLostOutlivesALongOutage(t *testing.T) {
+	for _, outage := range []func(*world, time.Duration){(*world).crash, (*world).suspend} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			a := desk.Dial(outside)
+			b := w.rings(w.carrier("first"))
+			b.Answer()
+			w.wait(2*latency + latency/2)
+			outage(w, 40*time.Second)
+			w.wait(41 * time.Second)
+			w.talks(a, b)
+		})
+	}
+}

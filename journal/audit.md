@@ -73,7 +73,7 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 | A16 | Up to 14 s billed too much | A moved address took each recently audible end as alive now | Fixed |
 | A17 | Audio 1.4 s old after an outage | Probably the phones' own ARP queue | Not seen since the rig shortened that queue |
 | A18 | An address went home 4 ms after a restart | No other server was steady; the docs left that out | Now in the docs |
-| A19 | **Two records for one attempt**, one of them unbilled | A TCP phone repeats its INVITE on a new connection, is challenged again, and raises CSeq, from which the call's id derives | **Known fault** |
+| A19 | **Two records for one attempt**, one of them unbilled | A TCP phone repeats its INVITE on a new connection, is challenged again, and raises CSeq, from which the call's id derives | Fixed in the simulation, not rerun here: an INVITE with a stale nonce is challenged only if its call does not exist. The price is one read, and a 503 where the second call used to go through. |
 | A20 | **A carrier's leg never got BYE** after an outage of 40 s | Events that had queued ran the timers before the call heard of the outage | Fixed |
 | A21 | **An 18.6 s call billed 1.4 s** | An heir died before its first heartbeat, so the next knew only the last saved sign of life | Fixed: the claim carries it |
 | A22 | An attended transfer failed after an outage | Its 3 s ran through the suspension | Fixed |

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/md5" // RFC 3261 §22.4 requires it, and most phones know nothing else.
 	"crypto/sha256"
@@ -46,6 +47,13 @@ const (
 	algorithmMD5    = "MD5"
 	algorithmSHA256 = "SHA-256"
 )
+
+const staleMark = ", stale=true"
+
+// StaleRefusal reports whether a refusal of Check's finds fault with the nonce, and leaves the password unjudged.
+func StaleRefusal(refusal *sip.Packet) bool {
+	return bytes.Contains(refusal.Data, []byte(staleMark+"\r\n"))
+}
 
 // NewGuard returns a guard that accepts the nonces of every guard with the same secret.
 func NewGuard(secret keys.Secret, self ident.Incarnation) *Guard {
@@ -97,7 +105,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 		value := "Digest realm=" + strconv.Quote(offer.realm) + `, nonce="` + g.nonces.issue(now, request, flow) +
 			`", algorithm=` + offer.algorithm + `, qop="auth"`
 		if stale {
-			value += ", stale=true"
+			value += staleMark
 		}
 		return refuse(names.code, names.reason, sipgo.NewHeader(names.challenge, value))
 	}

@@ -68,6 +68,8 @@ type SIP struct {
 	Near netip.Addr `cbor:"5,keyasint"`
 	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
+	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
+	Challenge *sip.Packet `cbor:"-"`
 	// At is when it reached the cluster. Between servers, whose clocks differ, it travels as Age.
 	At  time.Time     `cbor:"-"`
 	Age time.Duration `cbor:"6,keyasint,omitempty"`

@@ -3,6 +3,7 @@ package server
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/auth"
 	"stayline/internal/call"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
@@ -49,6 +50,13 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 	}
 	dir := s.cfg.Directory()
 	caller, refusal := s.cfg.Guard.Check(s.now(), dir, request, invite.SIP.Flow)
+	if refusal != nil && auth.StaleRefusal(refusal) {
+		// A phone that has lost its connection repeats its INVITE on a new one, where the nonce is no good.
+		// A challenge would make it raise its CSeq, and so start a second call.
+		invite.SIP.Challenge = refusal
+		s.lookUp(invite)
+		return
+	}
 	if refusal != nil {
 		s.reply(*refusal)
 		return

@@ -107,7 +107,7 @@ func (s *Server) lookUp(message peer.ToOwner) {
 	l := s.lookups[message.Call]
 	switch {
 	case message.Hops >= maxHops || l == nil && len(s.lookups) >= maxLookups || l != nil && len(l.waiting) >= maxWaiting:
-		dropped.WithLabelValues("owner").Inc()
+		s.undelivered(message)
 	case l != nil:
 		l.waiting = append(l.waiting, message)
 	default:
@@ -130,11 +130,20 @@ func (s *Server) readHead(id ident.CallID, l *lookup) {
 			s.learnOwner(id, head.Owner, head.Epoch)
 			s.endLookup(id, func(message peer.ToOwner) { s.tell(head.Owner, message) })
 		case s.now().After(l.until):
-			s.endLookup(id, func(peer.ToOwner) { dropped.WithLabelValues("owner").Inc() })
+			s.endLookup(id, s.undelivered)
 		default:
 			s.cfg.Loop.After(lookupRetry, func() { s.readHead(id, l) })
 		}
 	})
+}
+
+// undelivered gives up a message whose owner could not be found.
+func (s *Server) undelivered(message peer.ToOwner) {
+	if message.SIP != nil && message.SIP.Challenge != nil {
+		s.reply(*message.SIP.Challenge)
+		return
+	}
+	dropped.WithLabelValues("owner").Inc()
 }
 
 // headIn takes a call that was never admitted for one that is gone.
@@ -159,6 +168,8 @@ func (s *Server) ownerless(message peer.ToOwner) {
 	switch {
 	case message.Report != nil:
 		s.removeAnchor(message.Call, ident.MaxEpoch, message.Report.Anchor)
+	case message.SIP != nil && message.SIP.Challenge != nil:
+		s.undelivered(message)
 	case message.SIP != nil && !message.SIP.Rerouted:
 		s.reroute(message, func() {
 			for _, packet := range call.Stray(s.view, message.SIP.Message, message.SIP.Flow) {

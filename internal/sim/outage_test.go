@@ -1,15 +1,19 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"stayline/internal/cluster"
+	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 	"stayline/internal/lease"
 	"stayline/internal/records"
+	"stayline/internal/sip"
 )
 
 // tell plays a story that strikes its own faults, on four servers that are not members of the store.
@@ -104,4 +108,51 @@ func TestEndOnAFreshlyInheritedAddressIsNotLocal(t *testing.T) {
 			})
 		})
 	}
+}
+
+// reconnecting is a party's flow, whose port changes just after it has sent an INVITE with credentials.
+// What goes to the old port is lost.
+type reconnecting struct {
+	*party
+	lose bool // That INVITE is lost too, and the new port is on another IP address.
+	done bool
+}
+
+func (f *reconnecting) Send(data []byte, to netip.AddrPort) {
+	w, old := f.stage.world, f.address
+	if f.done || !bytes.HasPrefix(data, []byte("INVITE")) || !bytes.Contains(data, []byte("Authorization")) {
+		f.party.Send(data, to)
+		return
+	}
+	f.done, f.address = true, netip.AddrPortFrom(old.Addr(), old.Port()+1)
+	if f.lose {
+		f.address = hostOf(f.stage.tenant, 9)
+	} else {
+		w.routes[to.Addr()].receive(data, sip.Flow{Local: to, Remote: old})
+	}
+	w.street.parties[f.address] = f.party
+	w.street.parties[old] = &party{stage: f.stage, Agent: ua.Agent{World: &w.street.agents}}
+}
+
+// The caller's server is lost before the caller hears anything, and the heir cannot accept its nonce from the new port.
+func TestInviteRepeatedOnANewConnectionMakesOneCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		s.alice.Flows = []ua.Flow{&reconnecting{party: s.alice}}
+		caller := s.dial(s.alice, bob)
+		s.await(patience, func() bool { return len(w.judge.heads) > 0 })
+		w.faults.strike(Fault{Kind: Crash}, w.incarnations[s.owned().Owner].node)
+		if !s.await(5*time.Second, caller.Over) || caller.Status != 503 || len(w.judge.heads) != 1 {
+			s.broken("the attempt got %d, and made %d calls", caller.Status, len(w.judge.heads))
+		}
+	})
+}
+
+func TestStaleNonceOfAnUnknownCallIsChallenged(t *testing.T) {
+	tell(t, func(s *stage) {
+		s.alice.Flows = []ua.Flow{&reconnecting{party: s.alice, lose: true}}
+		caller := s.dial(s.alice, bob)
+		s.mustRing(caller, s.bob)
+		caller.Cancel()
+	})
 }

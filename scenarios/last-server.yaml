@@ -1,5 +1,5 @@
 name: last-server
-catches: Eleven of twelve servers are lost at once, and the last one carries every call. It is then full, and may refuse new ones.
+catches: Eleven of twelve servers are lost at once, and the last one carries every call.
 
 size: one_machine
 cores: 32
@@ -64,6 +64,7 @@ pass:
   bystander_reregisters: 0
   missing_records: 0
   duplicate_records: 0
+  wrong_refusals: 0
 
 goal:
   silence_p99_ms: 230

@@ -49,8 +49,9 @@ func inherit(view *cluster.View, at netip.Addr, heir ident.Incarnation) {
 	view.Addresses[at] = address
 }
 
-func callOf(owner ident.Incarnation, ends ...cluster.End) cluster.Owned {
-	call := cluster.Owned{ID: "call", Owner: owner, Rev: savedAt, Summary: cluster.CallSummary{Ends: ends}}
+// callOf returns a call of server 1.
+func callOf(ends ...cluster.End) cluster.Owned {
+	call := cluster.Owned{ID: "call", Owner: 1, Rev: savedAt, Summary: cluster.CallSummary{Ends: ends}}
 	call.Via = takeover.NewPlan(steadyCluster(5)).Via(call)
 	return call
 }
@@ -79,7 +80,7 @@ func TestTheLastServerTakesAllEvenIfItIsDraining(t *testing.T) {
 	change(view, 1, fence)
 	change(view, 2, func(s *cluster.Server) { s.Draining = true })
 	plan := takeover.NewPlan(view)
-	if heir, adopter := plan.Holder(ip(1, 1)), plan.Adopter(callOf(1, end(ip(1, 1), ip(1, 1)))); heir != 2 || adopter != 2 {
+	if heir, adopter := plan.Holder(ip(1, 1)), plan.Adopter(callOf(end(ip(1, 1), ip(1, 1)))); heir != 2 || adopter != 2 {
 		t.Errorf("heir %d and adopter %d, want 2", heir, adopter)
 	}
 }
@@ -123,9 +124,9 @@ func TestACallGoesWhereOneEndIsLocal(t *testing.T) {
 		adopter ident.Incarnation
 		local   []netip.Addr
 	}{
-		"a phone elsewhere":                     {callOf(1, end(ip(1, 1), ip(1, 1)), end(ip(5, 2), ip(5, 2))), 5, []netip.Addr{ip(5, 2)}},
-		"an inherited address is not local":     {callOf(1, end(ip(1, 1), ip(1, 1)), end(ip(1, 1), ip(1, 1))), 4, nil},
-		"a trunk's address alone is not enough": {callOf(1, end(ip(5, 1), ip(1, 1)), end(ip(1, 1), ip(1, 1))), 4, nil},
+		"a phone elsewhere":                     {callOf(end(ip(1, 1), ip(1, 1)), end(ip(5, 2), ip(5, 2))), 5, []netip.Addr{ip(5, 2)}},
+		"an inherited address is not local":     {callOf(end(ip(1, 1), ip(1, 1)), end(ip(1, 1), ip(1, 1))), 4, nil},
+		"a trunk's address alone is not enough": {callOf(end(ip(5, 1), ip(1, 1)), end(ip(1, 1), ip(1, 1))), 4, nil},
 	} {
 		adopter := plan.Adopter(test.call)
 		if local := plan.Local(test.call, adopter); adopter != test.adopter || !slices.Equal(local, test.local) {
@@ -144,7 +145,7 @@ func TestEveryCallIsInItsAdoptersShare(t *testing.T) {
 		anywhere := rapid.Custom(func(t *rapid.T) netip.Addr {
 			return ip(rapid.IntRange(1, 5).Draw(t, "server"), rapid.IntRange(1, perServer).Draw(t, "n"))
 		})
-		call := callOf(1, end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")), end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")))
+		call := callOf(end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")), end(anywhere.Draw(t, "signal"), anywhere.Draw(t, "anchor")))
 		call.Via = takeover.NewPlan(view).Via(call)
 		for lost := range rapid.IntRange(1, 4).Draw(t, "lost") {
 			change(view, ident.Incarnation(lost+1), fence)

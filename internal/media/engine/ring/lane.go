@@ -43,20 +43,22 @@ func newLane(e *Engine) (*lane, error) {
 		return nil, err
 	}
 	engine.Enlarge(fd)
+	// Only a socket for all protocols sees a frame before the shield drops it.
+	if err := unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: e.link.Index}); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
 	return &lane{engine: e, fd: fd}, nil
 }
 
-// attach maps the ring, and has the interface's frames put in it.
+// attach maps the ring. The kernel discards the frames that the socket got before.
 func (l *lane) attach() (err error) {
 	request := unix.TpacketReq{Block_size: blockSize, Block_nr: blocks, Frame_size: frameSize, Frame_nr: frames}
 	if err = unix.SetsockoptTpacketReq(l.fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &request); err != nil {
 		return err
 	}
-	if l.memory, err = unix.Mmap(l.fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-		return err
-	}
-	// Only a socket for all protocols sees a frame before the shield drops it.
-	return unix.Bind(l.fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: l.engine.link.Index})
+	l.memory, err = unix.Mmap(l.fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return err
 }
 
 // shareArrivals has the kernel give each flow to one of the lanes.

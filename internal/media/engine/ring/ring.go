@@ -89,7 +89,8 @@ func New(c Config) (_ *Engine, err error) {
 	return e, nil
 }
 
-// openLanes makes the rings side by side, since each waits for an RCU grace period.
+// openLanes gives the lanes their rings only once they share the arrivals, since until then each gets a copy
+// of every frame. It makes the rings side by side, as each waits for an RCU grace period.
 func (e *Engine) openLanes() error {
 	for range e.config.Lanes {
 		l, err := newLane(e)
@@ -98,14 +99,14 @@ func (e *Engine) openLanes() error {
 		}
 		e.lanes = append(e.lanes, l)
 	}
+	if err := shareArrivals(e.lanes); err != nil {
+		return err
+	}
 	var group errgroup.Group
 	for _, l := range e.lanes {
 		group.Go(l.attach)
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return shareArrivals(e.lanes)
+	return group.Wait()
 }
 
 // Hold implements engine.Engine.

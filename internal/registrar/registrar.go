@@ -66,6 +66,7 @@ type Registrar struct {
 	dirVersion int
 	polling    bool
 	polled     time.Time // When the last successful poll for notices was sent.
+	unanswered time.Time // When the first poll since then was sent, if any.
 
 	ready   []*phone // Phones whose first job waits for its turn at the store.
 	running int

@@ -49,6 +49,7 @@ type world struct {
 	sent          []sip.Packet
 	reads, writes int
 	busy          bool
+	outageEnds    time.Time
 	sequence      sip.Sequence
 	closed        sip.Flow
 	resets        map[sip.Flow]sip.Sequence
@@ -97,7 +98,7 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 	} else if !txn.Reads[0].Prefix {
 		w.reads++
 	}
-	w.After(storeDelay, func() {
+	w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), func() {
 		result, _ := w.store.Do(w.t.Context(), txn)
 		done(result)
 	})
@@ -236,6 +237,20 @@ func TestHeirHonoursAFullIntervalAndTheOldHolderCannotWrite(t *testing.T) {
 	w.takeOver(x)
 	w.Advance(63 * time.Second)
 	w.wantFlows()
+}
+
+func TestAnOutageExpiresNoBinding(t *testing.T) {
+	// The grant of 10 s runs out just after the outage begins, in its middle, and just after it ends.
+	for _, c := range []struct{ begins, lasts time.Duration }{{9500 * time.Millisecond, time.Minute}, {time.Second, time.Minute}, {time.Second, 9 * time.Second}} {
+		w, p := newWorld(t), phoneAt(x, 4000)
+		w.register(200, p, "Contact: <sip:100@10.0.0.9>;expires=10")
+		w.Advance(c.begins)
+		w.outageEnds = w.Now().Add(c.lasts)
+		w.Advance(c.lasts + 10*time.Second)
+		w.wantFlows(p.Flow)
+		w.Advance(3 * time.Second)
+		w.wantFlows()
+	}
 }
 
 func TestGoingElsewhereAndBackIsNotTakenForUnchanged(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	leftoverCheck = 15 * time.Second
 	// directoryLag allows for an heir whose directory does not have a new extension yet.
 	directoryLag = 3 * time.Second
+	// outageAfter is how long the store must give no answer before refreshes are taken to have gone unanswered too.
+	outageAfter = 2 * time.Second
 )
 
 // inherit reads an address's bindings, a page at a time. One that has gone in the meantime does no harm: an
@@ -79,12 +81,37 @@ func (r *Registrar) sweep() {
 		r.cursor--
 		switch e := r.entries[r.cursor]; {
 		case len(e.phone.jobs) > 0:
-		case now.After(e.expires) || r.deprovisioned(e, now):
-			r.amend(e, func(stored []Binding, i int) []Binding { return slices.Delete(stored, i, i+1) })
+		case r.due(e, now):
+			r.amend(e, func(stored []Binding, i int) []Binding {
+				if !r.due(e, r.cfg.Loop.Now()) { // The job has waited through an outage.
+					return stored
+				}
+				return slices.Delete(stored, i, i+1)
+			})
 		case now.After(e.upkeep) && r.cfg.Flows != nil:
 			e.upkeep = now.Add(r.tend(e))
 		}
 	}
+}
+
+// due reports whether the entry's binding is to be removed.
+func (r *Registrar) due(e *entry, now time.Time) bool {
+	return now.After(e.expires) && !r.inOutage(now) || r.deprovisioned(e, now)
+}
+
+func (r *Registrar) inOutage(now time.Time) bool {
+	return !r.unanswered.IsZero() && now.Sub(r.unanswered) > outageAfter
+}
+
+// pollAnswered ends an outage, if there was one. No phone could refresh in it, and each has backed off since,
+// so every binding gets a full interval, as it would from an heir.
+func (r *Registrar) pollAnswered() {
+	if now := r.cfg.Loop.Now(); r.inOutage(now) {
+		for _, e := range r.entries {
+			e.expires = now.Add(e.Interval + grace)
+		}
+	}
+	r.unanswered = time.Time{}
 }
 
 // deprovisioned reports whether the entry's extension has been deleted. Its phone must not ring for whoever
@@ -155,6 +182,9 @@ func (r *Registrar) pollNotices() {
 	}
 	r.polling = true
 	addresses, asked := slices.Clone(r.addresses), r.cfg.Loop.Now()
+	if r.unanswered.IsZero() {
+		r.unanswered = asked
+	}
 	var txn store.Txn
 	for _, held := range addresses {
 		txn.Reads = append(txn.Reads, store.Query{Key: addressPrefix(displacedPrefix, held.IP), Prefix: true, Limit: 4 * pageSize})
@@ -168,6 +198,7 @@ func (r *Registrar) pollNotices() {
 		}
 		if result.Err == nil {
 			r.polled = asked
+			r.pollAnswered()
 		}
 	})
 }

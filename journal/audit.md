@@ -82,6 +82,11 @@ nftables, SQLite and PostgreSQL were taken from memory, not opened. It found not
 | A25 | 5.4 s of silence on a server cut off from its phones | 4 s after the start it had few ends to probe | **Open** |
 | A26 | After an outage of 40 s, a TCP phone stayed unregistered for another 76 s, through further faults, and missed its BYE | Not traced. Its REGISTER was stuck in the connection, and nothing reset that. | **Open** |
 | A27 | A hold sent as every node was killed got no answer, though one of its copies came a second after the cluster was back; the phone hung up | Not traced | **Open** |
+| A28 | **One packet relayed 5 to 7 times**, to five ends, as the first audio after every node had restarted | Each lane of the packet ring got every frame between its `bind` and its joining the fanout group. The ends were sending all the while, and the copies were fresh enough to relay. Parking was the first suspect, wrongly. | Fixed, not rerun here: lanes get their rings after they have joined. Without that, a test that sends during the start saw copies in 5 runs of 5. |
+| A29 | Four transfers got 480, 1 to 19 s after an outage of 40 s | No live binding was lost: each target's grant had run out in the outage, with its refresh unanswered. But all four were on servers that outlived the outage and expired them, where an heir would have honoured them. The UDP phone was back 0.3 s after its 480. The three on TCP took 16 to 20 s from the outage's end, about 55 s from their first REGISTER, which fits TCP's back-off. With the binding gone, no heir knew of a connection to reset. That may be A26 too. | Fixed, not rerun here: nothing expires in an outage, and each binding gets a full interval after it |
+| A30 | A caller on TCP got 480 during a drain | No registration was involved: the callee was a carrier. The caller's address moved while the call rang, so it was asked with OPTIONS in the early dialog, and answered 481. The recorder keeps no early dialog as a caller, though a 180 with a tag makes one (RFC 3261 §12.1). | The recorder is wrong, and is unchanged. **Open** in the server: a caller that answers so is still there, and gets 480 where other calls lost in ringing get 503. |
+| A31 | Around outages of 40 s, calls are billed up to 75 s too much, and three of 10 to 22 s are billed 0. One carrier's leg was billed 4 s too much after every node had restarted. | Not traced here | Found |
+| A32 | Just after outages of 40 s, holds and transfers fail: a leg has ended before its re-INVITE, or the transfer gets 481 or 503. Two ends were never cleared. | Not traced here | **Open** |
 
 "Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12 and A21 are too rare for that to prove much.
 
@@ -107,11 +112,21 @@ All ran on a shared 32-core virtual machine whose load average was between 35 an
 | c048cb1 | `--seed 11 --fixed` | 11 | 1,245 | Nothing |
 | 908087c | `--seed 12 --servers 4`, a drain and an outage of 40 s | 2 | 960 | A23, A24; a transfer got 480 after the outage, not traced |
 
+Three more runs, of 5 minutes with four servers, each had a quiet 8-core machine. None was clean.
+
+| Commit | Seed | Faults | Calls | Failed on |
+|---|---|---|---|---|
+| 851767c | 1 | 26 | 3,816 | P3, 27 copies (A28); 3 transfers (A29); 1 record's length (A31) |
+| 851767c | 2 | 24 | 4,013 | 10 records' lengths and 5 carriers' legs (A31); 6 holds and transfers (one is A29) and 1 end not cleared (A32) |
+| 851767c | 3 | 25 | 4,137 | P5, once (A30); 6 records' lengths (A31); 11 holds and transfers and 1 end not cleared (A32) |
+
+A verdict shows five cases of each broken rule, and only those were read, but for A28.
+
 **No run with floating addresses and every kind of fault has been clean.** Three small runs were: two machine losses (one only after a wrong check was replaced), and `record` against a loopback cluster without faults.
 Only the second row and the fourth to sixth ran long enough to draw nearly every fault of their day. No run lost a record or a confirmed import, or had two nodes send from one address.
 
 P2 failed in two runs, with gaps of up to 1.3 s. In both, servers had lengthened their leases for lack of processor time, and in the first the gaps began before the drain.
-The other runs' worst gaps in a drain were 41 to 142 ms. It has to be repeated on a quiet machine.
+The other runs' worst gaps in a drain were 41 to 142 ms. P2 held in the three runs on quiet machines.
 
 ## Checks that were wrong
 
@@ -129,6 +144,8 @@ Each was replaced, and the earlier histories were judged again.
 | Every phone rings outside an outage | Its registration may have run out during one. | Excused only if its last grant ended in an outage and it has no new one. |
 | One re-INVITE for each lost server | The recorder stopped reading `status` with the load, and missed servers that the busy machine then lost. | It reads to the end. |
 
+One is uneven, and is unchanged: it excuses a 480 for a grant that ran out in an outage when the phone is dialled, but not when it is a transfer's target. The stricter half found A29.
+
 ## Changes to tests, judged from outside
 
 | Change | Verdict |
@@ -140,3 +157,10 @@ Each was replaced, and the earlier histories were judged again.
 | `last-server`: no limit on `wrong_refusals` | **Weaker**, by more than its reason needs. A full server must send 503, which the limit counted from 5 s after the fault. But the same limit caught any other status and calls left unanswered, and now nothing in this scenario does. The 271 refusals of the failed run are not shown to be all 503. Excusing only a full server's 503 would be as strict. |
 | `rolling-restart`: a drain gets 30 s before the kill, where it got 18 s | **Weaker**, and right. A drain may wait 20 s for ringing calls and is promised within 30 s, so 18 s asked for more than the product claims. No limit changed. The next drain also comes 2.5 s after a restart, not 1.8 s, which that reason does not need. |
 | `growth`: a warm-up of 130 s, where it was 70 s | As strict for the faults: the same size, faults and limits. **Weaker** as a load: phones boot at 13,000 a second, not 24,000, and calls fill at 1,200 a second, not 2,300. It came in one commit with a fix for the overload that a run had shown, so a pass does not show that the fix bears the old rate. |
+| Simulation: CSeq is not judged once a dialog is over | **Slightly weaker**, and right: such an end answers 481 whatever the number. It excuses more than the stray BYE, though: any request, a reused number too, from the moment that our BYE is sent, even if that is lost. |
+| Simulation: an ACK without an answer after a CANCEL | **Weaker**, by more than its reason needs. Once a CANCEL has been sent, every dialog error that the end reports is ignored, of any kind and with floating addresses too. Excusing only that ACK, with fixed addresses, would be as strict. |
+| Simulation: a transfer's target may ring again | **Weaker** in one way: the story takes any number of rings, also where addresses float and a second would be a fault. It does require that exactly one callee keeps the call. |
+| Simulation: the SRTP phone always makes the offer | No check changed, and the old expectation was wrong. **Less is covered**: no story has SRTP with a late offer. Provisioning the phone for SRTP would have kept that case. |
+| Lab: an address handed over before the fence is local | **Weaker** for missing re-INVITEs, and right: a planned move needs none. Such a phone now fails the run if it does get one. An end that was local at the fault, but whose address left before the fence, is now held to neither rule. |
+| Lab: bindings are counted by device | **Weaker**, by more than its reason needs. The device's name is the server's own, so a server that takes one phone for two passes. Counting by extension, and excusing only phones that lost power, would be as strict. |
+| Lab: audio between servers is known by its destination port | As strict. The link sends only to other nodes' link ports, and all of those count. The old test, by source port, would have seen none of it once the link sent from other ports. |

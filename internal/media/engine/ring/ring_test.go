@@ -67,7 +67,7 @@ func speak(t *testing.T, from, to netlink.Link, anchor netip.AddrPort) (stop fun
 	var speaking sync.WaitGroup
 	speaking.Go(func() {
 		header := slices.Concat(to.Attrs().HardwareAddr, from.Attrs().HardwareAddr, binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP))
-		frame := append(header, make([]byte, headersSize+4)...)
+		frame := slices.Concat(header, make([]byte, headersSize+4))
 		for number, last := uint32(0), false; !last; number++ {
 			last = ctx.Err() != nil
 			build(frame[ethernetSize:], &engine.Packet{

@@ -123,6 +123,7 @@ func (s *step) settle() Effects {
 		s.settleAnswer(l)
 	}
 	for _, l := range s.Legs {
+		s.settleDoubt(l)
 		s.settleAck(l)
 		s.settleLeaving(l)
 		s.settleOffer(l)

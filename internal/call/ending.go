@@ -30,6 +30,7 @@ func (s *step) end(why routing.Failure, at time.Time) {
 	if s.Ended {
 		return
 	}
+	together := s.lastTogether(at)
 	if s.Transfer != nil {
 		s.notify(sipgo.StatusRequestTerminated)
 	}
@@ -37,15 +38,18 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		if l.In != nil && l.In.First && !l.In.Final() {
 			s.finish(l, why.Status)
 		}
-		if l.Alive.After(at) {
+		switch {
+		case l.missing():
+			s.leave(l, latest(together, l.Alive))
+		case l.Alive.After(at):
 			s.leave(l, s.Now) // It outlived the end that went, and its carrier bills until our BYE.
-		} else {
+		default:
 			s.leave(l, at)
 		}
 	}
 	s.Ended, s.Hunt, s.Transfer, s.Until = true, nil, nil, time.Time{}
 	r := s.Record
-	r.Cause, r.EndedAt = why.Cause, latest(at, r.StartedAt).UTC()
+	r.Cause, r.EndedAt = why.Cause, latest(together, r.StartedAt).UTC()
 	if r.AnsweredAt != nil {
 		r.EndedAt = latest(r.EndedAt, *r.AnsweredAt).UTC()
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()

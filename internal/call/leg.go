@@ -88,6 +88,8 @@ type leg struct {
 	Rehomed bool `cbor:"37,keyasint,omitempty"`
 	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
 	Unpaced bool `cbor:"38,keyasint,omitempty"`
+	// Doubted is the end of a long outage since which the end has given no sign.
+	Doubted time.Time `cbor:"39,keyasint,omitzero"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.

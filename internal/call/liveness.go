@@ -106,6 +106,40 @@ func (s *step) disowned(l *leg) {
 // outage is the last time in which the call's ends could reach nobody.
 type outage struct{ from, to time.Time }
 
+// endOutage notes an outage that is just over. Any end may have hung up unheard in a long one.
+func (s *step) endOutage(since time.Time) {
+	s.outage = outage{since, s.Now}
+	s.excuse(s.Now.Sub(since))
+	for _, l := range s.Legs {
+		if l.State == up && s.Now.Sub(since) > longOutage {
+			l.Doubted, s.out.SaveSoon = s.Now, true
+		}
+	}
+}
+
+// missing reports whether the end has given no sign since a long outage.
+func (l *leg) missing() bool { return !l.Doubted.IsZero() && !l.Alive.After(l.Doubted) }
+
+// settleDoubt saves an end's first sign after a long outage, of which an heir would not know.
+func (s *step) settleDoubt(l *leg) {
+	if !l.Doubted.IsZero() && !l.missing() {
+		l.Doubted, s.out.SaveSoon = time.Time{}, s.out.SaveSoon || !s.Ended
+	}
+}
+
+// lastTogether returns when a call that ends at the given time last had both its ends. One that is still
+// missing, though it has been asked and its audio would have been reported, went in the outage.
+func (s *step) lastTogether(at time.Time) time.Time {
+	together := at
+	for _, l := range s.Legs {
+		asked := l.Out != nil || len(l.Queue) > 0
+		if l.State == up && s.peer(l) != nil && l.missing() && asked && at.Sub(l.Doubted) > 2*media.ReportEvery {
+			together = txn.Earliest(together, l.Alive)
+		}
+	}
+	return together
+}
+
 // hangUpTime returns when an end hung up, whose BYE came at the given time. Just after a long outage the BYE
 // is a retransmission, or has lain unread, and the call is billed only for as long as it is known to have worked.
 // One that came well before that end was taken by a server that was running, so its time is good.

@@ -92,13 +92,12 @@ func (s *step) noteOutage(lastAlive time.Time) {
 		return
 	}
 	since := s.diedAt(lastAlive)
-	s.outage = outage{since, s.Now}
-	s.excuse(s.Now.Sub(since))
 	for _, l := range s.Legs {
-		if !l.unconfirmed() {
+		if !l.unconfirmed() && !l.missing() {
 			l.Alive = latest(l.Alive, since)
 		}
 	}
+	s.endOutage(since)
 }
 
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
@@ -228,9 +227,8 @@ func (s *step) allowForStall(event Event) {
 }
 
 func (s *step) resumed(since time.Time) {
-	s.outage = outage{since, s.Now}
+	s.endOutage(since)
 	lost := s.Now.Sub(since)
-	s.excuse(lost)
 	if at := s.Record.AnsweredAt; at != nil && at.After(since) { // The server may have been slow to learn of its suspension.
 		s.answerLeavesNow()
 	}

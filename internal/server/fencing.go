@@ -39,7 +39,7 @@ func (s *Server) Granted() {
 	s.granted, s.leaseSince = true, s.now()
 	if since := s.suspendedAt; !since.IsZero() {
 		s.replaySuspended()
-		s.suspendedAt = time.Time{}
+		s.suspendedAt, s.firstByes = time.Time{}, nil
 		for _, c := range s.sortedCalls() {
 			s.feed(c, call.Resumed{Since: since})
 		}
@@ -51,6 +51,7 @@ func (s *Server) Granted() {
 // Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
 func (s *Server) Suspended(at time.Time) {
 	s.leaseSince, s.suspendedAt = time.Time{}, at
+	s.firstByes = map[dialogHash]time.Time{}
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -23,7 +24,12 @@ type replaying struct {
 	passed []passed // Oldest first. When it is full, the oldest go.
 	// hangUps are the BYEs that a suspension has outlasted, up to maxReplays. They date the ends of their calls.
 	hangUps []peer.ToOwner
+	// firstByes holds when each dialog's BYE first came in the present suspension, up to maxReplays.
+	firstByes map[dialogHash]time.Time
 }
+
+// dialogHash names a dialog in bounded space, however long its Call-ID.
+type dialogHash [sha256.Size]byte
 
 type passed struct {
 	message peer.ToOwner
@@ -49,6 +55,23 @@ func (s *Server) forgetPassed() {
 func isBye(message sipgo.Message) bool {
 	request, ok := message.(*sipgo.Request)
 	return ok && request.Method == sipgo.BYE
+}
+
+// arrival dates a message. In a suspension every copy of a BYE gets the time of the first, since lookups and
+// replays may bring any of them to the owner ahead of the rest.
+func (s *Server) arrival(message sipgo.Message) time.Time {
+	if s.suspendedAt.IsZero() || !isBye(message) {
+		return s.now()
+	}
+	dialog := sha256.Sum256([]byte(message.CallID().Value() + " " + message.To().Params.GetOr("tag", "")))
+	first, seen := s.firstByes[dialog]
+	if seen {
+		return first
+	}
+	if len(s.firstByes) < maxReplays {
+		s.firstByes[dialog] = s.now()
+	}
+	return s.now()
 }
 
 // behindGate reports whether the present suspension may have stopped the message.

@@ -62,6 +62,31 @@ func TestHangUpWithoutAMajorityIsBilledToItsFirstCopy(t *testing.T) {
 	}
 }
 
+// The holder sees the owner fenced before its own lease is back, and passes on the BYE's newest copy first.
+func TestHangUpWithoutAMajorityOrAnOwnerIsBilledToItsFirstCopy(t *testing.T) {
+	for _, outage := range []time.Duration{17 * time.Second, 33 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				_, carrier := s.call(s.alice, outside, s.carrier)
+				owned := s.owned()
+				owner, holder := w.incarnations[owned.Owner], w.incarnations[w.store.view.Addresses[owned.Summary.Ends[1].Signal].Holder]
+				s.loseMajority(outage)
+				w.faults.strike(Fault{Kind: Crash}, owner.node)
+				s.pause(3 * time.Second)
+				carrier.HangUp(trace.HungUp)
+				s.pause(outage - 3*time.Second - 10*time.Millisecond)
+				w.store.apply(cluster.Fence(w.store.view.Servers[owned.Owner]))
+				holder.setView(w.store.view)
+				billed := time.Duration(s.record().BillableMS) * time.Millisecond
+				if lasted := carrier.End.Ended.Sub(carrier.Answered); (billed - lasted).Abs() > 100*time.Millisecond {
+					s.broken("%v were billed for %v", billed, lasted)
+				}
+			})
+		})
+	}
+}
+
 func TestAnswerThatWaitedForTheMajorityIsNotBilled(t *testing.T) {
 	// The first answer comes before the lease has lapsed.
 	for _, wait := range []time.Duration{10 * time.Millisecond, time.Second} {

@@ -1,0 +1,55 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+)
+
+func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
+	for _, suspended := range []bool{false, true} {
+		for _, returns := range []bool{false, true} {
+			scripted(t, func(w *world) {
+				desk := w.phone("100")
+				a, b := w.connect(desk, outside, w.carrier("first"))
+				w.wait(20 * time.Second)
+				began := w.now
+				a.State, desk.Off = calltest.Down, true // Its BYE is lost.
+				if suspended {
+					w.suspend(40 * time.Second)
+				} else {
+					w.crash(40 * time.Second)
+				}
+				w.wait(50 * time.Second)
+				w.crash(gap)
+				w.wait(5 * time.Second)
+				if returns {
+					desk.Off = false
+					w.clears(b)
+				} else {
+					b.HangUp()
+				}
+				r := w.recordOf(a)
+				near(w, "the end's distance from the outage", r.EndedAt.Sub(began).Milliseconds(), 0)
+				desk.Off = false
+			})
+		}
+	}
+}
+
+func TestLegIsNotBilledForAnOutageThatItWasNotSeenToOutlive(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		a.State = calltest.Down // Its BYE is lost.
+		w.wait(10 * time.Second)
+		began := w.now
+		b.State, carrier.Off = calltest.Down, true
+		w.suspend(40 * time.Second)
+		w.wait(41 * time.Second)
+		r := w.recordOf(a)
+		near(w, "the carrier's leg", r.Legs[1].BillableMS, began.Sub(*r.AnsweredAt))
+		carrier.Off = false
+	})
+}

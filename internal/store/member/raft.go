@@ -221,11 +221,21 @@ func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
 	return info, nil
 }
 
+// status answers a client's poll without etcd's own handler. That reads the database, and crashes the process
+// if a snapshot is replacing it just then.
+func (r *raftServer) status() *pb.StatusResponse {
+	votes := slices.ContainsFunc(voters(r.seats()), func(s seat) bool { return s.ID == r.id() })
+	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes}
+}
+
 // abandonAtElection fails a request when the leader that it was passed to is replaced. Raft drops such a
 // request in silence, and its client should ask again now, not after a timeout.
 func (r *raftServer) abandonAtElection(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if _, polled := request.(*pb.StatusRequest); polled {
+		return r.status(), nil
+	}
 	elected := r.LeaderChangedNotify()
-	if _, polled := request.(*pb.StatusRequest); polled || r.Lead() == 0 {
+	if r.Lead() == 0 {
 		return handle(ctx, request) // With no leader, Raft holds a request for the next one.
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -41,6 +41,7 @@ type anchor struct {
 	opened   uint64  // The count of Relay.changes from which it relays.
 	srtp     *keying // Nil for plain RTP.
 	quality  packet.Quality
+	order    order
 	heard    time.Duration // When the end's last packet came; 0 for never.
 	// The end's address as last checked against the cluster's own ports, and the routes used for that.
 	cleared   netip.AddrPort

@@ -76,6 +76,9 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	switch kind := packet.Classify(e.Data); {
 	case kind == packet.Other, kind == packet.IsRTP && a.orders.deaf:
 		return false
+	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
+		stale.Inc()
+		return false
 	case kind == packet.IsRTP:
 		a.renumber(e.Data)
 	}

@@ -3,6 +3,7 @@ package relay
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/media/engine"
@@ -28,6 +29,9 @@ type lane struct {
 	// drained is when the queue was last known to be empty. Nothing in it is older.
 	drained time.Duration
 	lot     lot
+	// The worker that served it last holds its packets until its count of flushes has passed this one.
+	servedBy *worker
+	flushes  uint64
 }
 
 // arrivals presents what an engine receives as entries.
@@ -72,6 +76,7 @@ type worker struct {
 	passing sync.Mutex
 	began   time.Duration
 	flushed time.Duration // The senders hold nothing from before it.
+	flushes atomic.Uint64
 	now     time.Duration
 	changes uint64
 	routes  *routes
@@ -108,6 +113,7 @@ func (w *worker) send() {
 func (w *worker) flush() {
 	w.servers.Flush()
 	w.ends.Flush()
+	w.flushes.Add(1)
 }
 
 func (w *worker) finish() {
@@ -124,6 +130,10 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		return 0, false, false // It is passing from one thread to another.
 	}
 	defer l.mu.Unlock()
+	if l.servedBy != nil && l.servedBy != w && l.servedBy.flushes.Load() == l.flushes {
+		return 0, false, true // Newer packets would overtake those, so it is as if they were parked.
+	}
+	defer func() { l.servedBy, l.flushes = w, w.flushes.Load() }()
 	for range maxBatches {
 		asked := w.relay.now()
 		if asked-w.flushed > maxHeld {

@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/media/link"
+	"stayline/internal/media/packet"
+)
+
+func TestOnlyALongOvertakenPacketIsDropped(t *testing.T) {
+	var o order
+	for i, step := range []struct {
+		ssrc     uint32
+		sequence uint16
+		at       time.Duration
+		want     bool
+	}{
+		{1, 65534, time.Second, true},
+		{1, 10, time.Second, true},                                  // Ahead, across the wrap.
+		{1, 8, time.Second, true},                                   // Ordinary reordering.
+		{1, 65535, time.Second, false},                              // Eleven behind.
+		{1, 65000, time.Second + restartAfter, true},                // The sender has restarted.
+		{2, 5, time.Second + restartAfter + time.Millisecond, true}, // Another stream.
+	} {
+		p := make(packet.RTP, 12)
+		p.SetSSRC(step.ssrc)
+		p.SetSequence(step.sequence)
+		if got := o.admits(p, step.at); got != step.want {
+			t.Errorf("packet %d: admitted %v, want %v", i, got, step.want)
+		}
+	}
+}
+
+func TestALaneWaitsForItsLastWorkerToSend(t *testing.T) {
+	r := newSite(t).server().Relay
+	served := 0
+	l := &lane{receive: func(bool) ([]link.Entry, bool) {
+		served++
+		return nil, true
+	}}
+	first, second := newWorker(r), newWorker(r)
+	first.begin()
+	second.begin()
+	defer second.finish()
+	first.serve(l)
+	if second.serve(l); served != 1 {
+		t.Error("the lane was served while its last worker could still hold its packets")
+	}
+	first.finish()
+	if second.serve(l); served != 2 {
+		t.Error("the lane was not served after its last worker had sent")
+	}
+}

@@ -64,3 +64,16 @@ owner or a duplicate record. Shortened runs for profiling are only in the tables
 
 With fixed addresses, a phone whose own re-INVITE is on its way to the dead address answers ours with 491 until its transaction
 times out, 32 s later. At 0.1 refreshes a minute that cost one call in two of the four runs. The scenario keeps the refreshes.
+
+## Later runs, and a fault that only a full machine showed
+
+With all audio and fresh seeds, dbb8d32 against `baseline`, alternately on an otherwise idle machine whose host was not always quiet:
+
+| | Verdicts | Worst silence, ms |
+|---|---|---|
+| `baseline` | void, pass, pass | 2,047, 585, 616 |
+| dbb8d32 | **fail, fail**, pass | 434, 622, 414 |
+
+Both failures were stale actions, 1 and 5. Their reports were not kept, but `harborline` at 851767c had 45 packets of audio that 10 newer ones had overtaken, some before any fault. Reading the relay showed a way: when it changed its number
+of threads, one that was descheduled could still hold a lane's packets while another sent newer ones. A lane now waits until its last thread has sent, and an anchor drops a packet that 8 have overtaken.
+The same comparison at 3e11889 passed three times on each side: `baseline` 684, 737 and 913 ms, against 623, 518 and 536. Median silence went the other way, from 84 to 87 ms to 90 to 111.

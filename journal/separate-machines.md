@@ -40,3 +40,21 @@ Memory was not flat either: each server holds the whole directory, and had 425 t
 
 In the third, a member with a wiped disk was still a learner when two more were lost, which rightly cost the majority. Both came back with their disks, and waited for ever: they asked whether anyone knew
 a leader, and the learner, which never campaigns, went on naming one that had stepped down. My first test of that passed without the fix, because it killed the leader, and a learner did forget a leader that it could not hear. The leader has to survive.
+
+The same seeds after those fixes, twice. None passed. No run had a second owner, a stale action, or a missing or double record.
+
+| Commit | Seed | Failed on |
+|---|---|---|
+| 851767c | 1 | A node crashed: etcd's status handler read a database that a snapshot was replacing. One needless re-INVITE. |
+| 851767c | 2 | 11 phones did not ring; one needless re-INVITE. |
+| 851767c | 3 | 4 phones did not ring. |
+| caa1157 | 1 | 2 phones did not ring; one needless re-INVITE. |
+| caa1157 | 2 | 215 phones did not ring; one wrong refusal. |
+| caa1157 | 3 | 42 calls lost in 7.7 s of silence; 4 missing and 3 needless re-INVITEs; 1 phone did not ring. |
+
+The crash is fixed by answering that poll ourselves; it has no test of its own. The phones shown as not ringing were all on TCP or TLS. The one that was traced reconnected by itself 10 s after the fault, so the heir's reset had not reached it; why is not known.
+
+In the last run, six faults struck members within 10 s. A restarted member took over 4 s to vote again, so the store was without a majority for most of 9 s. The promise assumes a majority, but a
+quicker return would have kept one.
+
+One needless re-INVITE, in `majority-loss`, was traced. The phone's second flow was on the lost server, so the re-INVITE was right; the judge seems to have dated the fence too late, having watched it through the partition.

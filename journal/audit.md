@@ -120,6 +120,21 @@ Three more runs, of 5 minutes with four servers, each had a quiet 8-core machine
 | 851767c | 2 | 24 | 4,013 | 10 records' lengths and 5 carriers' legs (A31); 6 holds and transfers (one is A29) and 1 end not cleared (A32) |
 | 851767c | 3 | 25 | 4,137 | P5, once (A30); 6 records' lengths (A31); 11 holds and transfers and 1 end not cleared (A32) |
 
+The same seeds again after the fixes, the last time on the final code. None was clean, and these cases were counted but not traced.
+
+| Commit | Seed | Calls | Failed on |
+|---|---|---|---|
+| caa1157 | 1 | 3,842 | 3 CSeqs out of order (OPTIONS, just after a 40 s outage); 1 record's length |
+| caa1157 | 2 | 4,250 | 1 CSeq; P5 twice; 3 lengths; 1 end not cleared; 4 holds and transfers |
+| caa1157 | 3 | 4,157 | 3 lengths; 7 holds and transfers |
+| caa1157 | 1, `--fixed` | 3,993 | 1 call, transferred while its server was cut off from the phones, rang its target twice and was lost; 1 length |
+| 3e11889 | 1 | 3,799 | 2 CSeqs; 2 lengths; one INVITE made two calls, once; 1 hold or transfer |
+| 3e11889 | 2 | 4,012 | P5 once; 5 lengths; 1 end not cleared; 9 holds and transfers |
+| 3e11889 | 3 | 4,164 | 1 CSeq; P5 once; 4 lengths; 4 holds and transfers |
+| 3e11889 | 1, `--fixed` | 3,988 | 1 length |
+
+Some of the lengths are calls billed 0 whose caller got a BYE with its 200; there the rule seems to measure to the end of the script, and may be what is wrong.
+
 A verdict shows five cases of each broken rule, and only those were read, but for A28.
 
 **No run with floating addresses and every kind of fault has been clean.** Three small runs were: two machine losses (one only after a wrong check was replaced), and `record` against a loopback cluster without faults.

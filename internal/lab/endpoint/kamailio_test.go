@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -159,10 +160,17 @@ func tally(events []trace.Event) map[string]int {
 	return counts
 }
 
+// crossedBye reports whether a request rightly got 481 or 487, because its call had ended by then (RFC 3261 §15.1.2).
+func crossedBye(e trace.Event, events []trace.Event) bool {
+	return e.Action != nil && (e.Action.Status == 481 || e.Action.Status == 487) && slices.ContainsFunc(events, func(other trace.Event) bool {
+		return other.Call != nil && other.Call.ID == e.Action.Call && other.Call.Ended != 0 && other.Call.Ended <= e.At
+	})
+}
+
 // expectExactly checks that each of the descriptions occurs, and no other, and that every end that talked heard audio.
 func expectExactly(t *testing.T, events []trace.Event, descriptions ...string) {
 	t.Helper()
-	counts := tally(events)
+	counts := tally(slices.DeleteFunc(slices.Clone(events), func(e trace.Event) bool { return crossedBye(e, events) }))
 	t.Log(counts)
 	for _, description := range descriptions {
 		if counts[description] == 0 {

@@ -46,3 +46,8 @@ must come back as a learner.
 etcd ends the process when a write fails, and that process carries calls. A child process would isolate it, but then freezing or killing a node would be two things.
 Every such exit goes through etcd's logger, so a hook parks the goroutine for good, locks and all, and the member rejoins in a new folder. That leaks the old server's
 memory and open files. The usual cause, a full disk, is headed off: the archive stops at 192 MiB free, and the member stops cleanly at 64.
+
+## An open fault
+
+On two cores, `TestKamailioNeverHoldsTwoContactsOrAStaleOne` failed once. A member that had just been restarted stopped, twice, with Raft's "error scanning unapplied entries [1, 114): requested index is unavailable due to compaction",
+and the next fault then left no majority. Raft makes that scan when it starts a campaign, and it had applied nothing although its log began after a snapshot. Whether our own `MsgHup` or Raft's timeout started the campaign is not known.

@@ -14,7 +14,7 @@ each way at an MTU of 1,500, the tunnel uses up to two of its cores, and the lea
 | `growth`, 70 s of warm-up | b16e994 | 100 servers, 5 members, 61 | not judged | A cascade during the warm-up, before any fault. |
 | `growth`, 130 s of warm-up, audio on the first server and 10% of the rest | e56fe68 | the same | fail | It carried 80,000 calls. One server frozen: median silence 264 ms, p99 1.1 s. Eight cut off: median 1.9 s, p99 7 s, 461 calls lost in all. When all calls hung up at once it cascaded again, and the records could not be read. |
 
-The fourth run is a weaker test than the second: less audio, and without the phones that fixed addresses cannot protect. The sixth fills half as fast as the fifth. For the sixth, gaps under 150 ms
+The fourth run is a weaker test than the second: less audio, and without the phones that fixed addresses cannot protect. The sixth fills half as fast as the fifth. The scenario files keep the stricter settings. For the sixth, gaps under 150 ms
 and registrations were cut from the endpoints' logs to bring them home, and the store's history was lost with the store, so it says nothing of owners or re-INVITEs.
 Three quarters of its servers had 2 cores, most of which the tunnel took.
 

@@ -3,9 +3,9 @@ catches: Ten times the provider loses a server, and then a rack of eight.
 
 size: separate_machines
 cores: 450
-wall_limit_s: 300
+wall_limit_s: 240
 seed: 1
-warmup_s: 130
+warmup_s: 70
 run_s: 45
 settle_s: 30
 

@@ -4,9 +4,11 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
+	"stayline/internal/codec"
 	"stayline/internal/ident"
 )
 
@@ -101,9 +103,12 @@ type Client interface {
 	History(ctx context.Context, prefix string, from Revision, each func(Entry) error) error
 }
 
-// ForkPrefix has a key for each time that the store's history began anew: at its founding, and whenever an operator
-// forced one member to go on alone. The value is the last Revision shared with the history before.
+// ForkPrefix has a key for each time that the store's history began anew: at its founding, when an operator forced
+// one member to go on alone, and when call records were on no member's disk.
 const ForkPrefix = "fork/"
+
+// Fork begins a history that shares the one before up to a revision, which is its key's value.
+func Fork(shared Revision) Op { return Op{Key: ForkPrefix + rand.Text(), Value: codec.Encode(shared)} }
 
 // WriterKey counts an incarnation's batches of writes. Deleting it fences the incarnation.
 func WriterKey(writer ident.Incarnation) string { return fmt.Sprintf("writer/%016x", uint64(writer)) }

@@ -264,6 +264,32 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	s.expectAll()
 }
 
+// The forced member's store says that records have left it, but its archive never took them.
+func TestRecordsThatAForcedMemberNeverArchivedReturnWithAnotherDisk(t *testing.T) {
+	s := newSite(t, nil)
+	withArchive := s.Archive
+	s.Stop(1)
+	s.Archive = nil
+	s.Up(1)
+	s.write(10)
+	s.awaitTrim()
+	time.Sleep(time.Second) // Node 1 learns that the trim is committed.
+	s.Stop(1, 2, 3)
+	if err := member.Force(s.DataDir(1)); err != nil {
+		t.Fatal(err)
+	}
+	s.Archive = withArchive
+	s.Up(1)
+	s.client.Close()
+	s.client = s.Client(t)
+	s.write(10)
+	s.awaitTrim()
+	s.Up(2)
+	s.awaitAllAt(1)
+	s.awaitAllAt(2)
+	s.expectAll()
+}
+
 func TestArchivesOutliveTheLossOfTheWholeStore(t *testing.T) {
 	s := newSite(t, nil)
 	s.write(5000)

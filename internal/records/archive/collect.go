@@ -118,9 +118,7 @@ func (a *Archive) catchUp(ctx context.Context, now ledger) error {
 	case answered < len(now.members):
 		return fmt.Errorf("no member that answers holds the records of revisions %d to %d", best.Rev+1, now.trimmed)
 	}
-	a.config.Log.Error("call records are lost: no member's disk holds them any more; restore them from a backup",
-		"first_revision", best.Rev+1, "last_revision", now.trimmed)
-	return a.add(ctx, nil, holding{best.Fork, now.trimmed})
+	return a.goOnWithout(ctx, now, best.Rev)
 }
 
 func (a *Archive) copyFrom(ctx context.Context, source cluster.Member) error {

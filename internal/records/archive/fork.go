@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -18,12 +19,30 @@ const (
 	adoptEvery                 = time.Second
 )
 
+// goOnWithout gives up the records that left the store after a revision, which no member holds. A former member
+// may, so the history forks there: if its disk returns, it finds them to be orphans.
+func (a *Archive) goOnWithout(ctx context.Context, now ledger, held store.Revision) error {
+	result, err := a.client.Do(ctx, store.Txn{
+		If: now.unchanged, Then: []store.Op{store.Fork(held), {Key: trimmedKey, Value: codec.Encode(held)}},
+	})
+	if result.OK {
+		a.config.Log.Error("call records are on no member's disk: start a former member that holds them, or restore them from a backup",
+			"first_revision", held+1, "last_revision", now.trimmed)
+	}
+	return err
+}
+
 // rewind joins the archive to the store's present history.
 func (a *Archive) rewind(ctx context.Context, now ledger) (err error) {
 	held, shared := *a.held.Load(), store.Revision(0)
 	if i := slices.IndexFunc(now.forks, func(fork store.Entry) bool { return fork.Key == held.Fork }); i >= 0 {
-		if shared, err = codec.Decode[store.Revision](now.forks[i+1].Value); err != nil {
-			return err
+		shared = math.MaxInt64
+		for _, later := range now.forks[i+1:] {
+			rev, err := codec.Decode[store.Revision](later.Value)
+			if err != nil {
+				return err
+			}
+			shared = min(shared, rev)
 		}
 	}
 	for changed := int64(orphanBatch); changed == orphanBatch; {

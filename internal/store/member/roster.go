@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -88,10 +87,6 @@ func (r roster) replace(ctx context.Context, client store.Client, list []cluster
 	return err
 }
 
-func fork(after store.Revision) store.Op {
-	return store.Op{Key: store.ForkPrefix + rand.Text(), Value: codec.Encode(after)}
-}
-
 func (m *Member) reconcile(ctx context.Context, r *raftServer) {
 	var last string
 	for ctx.Err() == nil {
@@ -121,9 +116,9 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 	}
 	switch {
 	case current.rev == 0:
-		return current.replace(ctx, client, slices.Clone(m.config.Founders), fork(0))
+		return current.replace(ctx, client, slices.Clone(m.config.Founders), store.Fork(0))
 	case r.alone.Load():
-		err := current.replace(ctx, client, []cluster.Member{m.self}, fork(r.startRev))
+		err := current.replace(ctx, client, []cluster.Member{m.self}, store.Fork(r.startRev))
 		r.alone.Store(err != nil)
 		return err
 	}

@@ -21,6 +21,7 @@ type Leg struct {
 	seen  history.Leg
 
 	local, remote string // From and To of our requests
+	early         string // the tag of a provisional response to our first INVITE, which makes a dialog (RFC 3261 §12.1)
 	target        string
 	peer          netip.AddrPort // where the first INVITE went or came from
 	cseq, theirs  int

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"crypto/rand"
 	"net/netip"
 	"strconv"
@@ -109,11 +110,11 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		} else if l.seen.Status == 0 {
 			defer l.refuse(487, history.Cancelled)
 		}
-	case message.Param(m.Get("To"), "tag") != message.Param(l.local, "tag") || message.Param(m.Get("From"), "tag") != message.Param(l.remote, "tag"):
+	case message.Param(m.Get("To"), "tag") != message.Param(l.local, "tag") || message.Param(m.Get("From"), "tag") != cmp.Or(message.Param(l.remote, "tag"), l.early):
 		status = 481
 	case cseq < l.theirs: // RFC 3261 §12.2.2
 		status = 500
-	case m.Method == "INVITE" && (l.offering || l.unacked != 0):
+	case m.Method == "INVITE" && (l.offering || l.unacked != 0 || l.seen.Caller && l.seen.Answered == 0): // RFC 3261 §14.2
 		status = 491
 	case m.Method == "INVITE":
 		l.theirs = cseq
@@ -146,6 +147,9 @@ func (l *Leg) response(m *message.Message, from netip.AddrPort) {
 	case invite == nil:
 	case m.Status < 200:
 		l.seen.Admitted = true
+		if m.Status > 100 {
+			l.early = message.Param(m.Get("To"), "tag")
+		}
 	case m.Status >= 300:
 		l.agent.send(sibling(invite, "ACK").Set("To", m.Get("To")), from)
 	default:

@@ -33,7 +33,7 @@ type Report struct {
 
 // String gives the summary, and the first findings of each rule.
 func (r Report) String() string {
-	const examples = 5
+	const examples = 25
 	lines := slices.Clone(r.Summary)
 	byRule := map[string][]Finding{}
 	for _, f := range r.Findings {

@@ -84,6 +84,7 @@ var breaches = map[string][]change{
 	},
 	"P6: a record has the call's length": {
 		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
+		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
 	"P6: a carrier's leg is billed once, for its length": {
 		records(callRecord("r1", "in", "t", 30000, 20000)), records(good, callRecord("r2", "other", "t", 0, 30000)),

@@ -79,6 +79,10 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 	switch {
 	case caller.Answered == 0 && caller.Status != 0 && r.Billable > 0:
 		c.broken("P6: a record has the call's length", caller.From, "%s got %d and is billed %d ms", c.describe(caller.ID), caller.Status, r.Billable)
+	case caller.Answered != 0 && call.Over == caller.Answered:
+		if history.Time(r.Billable)/1000 > billingError {
+			c.broken("P6: a record has the call's length", call.Over, "%s had lost its callee before the answer, and is billed %d ms", c.describe(caller.ID), r.Billable)
+		}
 	case caller.Answered != 0:
 		end := history.Span{From: call.Over, To: call.Over}
 		if call.Trouble != "" { // it ended somewhere in the step that failed

@@ -122,14 +122,19 @@ func (p *play) ring(c *call) bool {
 	}
 }
 
-// connect dials and answers, and reports whether the caller got its 200, which makes the call a saved one.
+// connect dials and answers, and reports whether the two can talk: the caller got its 200, which makes the call a saved one,
+// and the callee has not given up waiting for its ACK meanwhile.
 func (p *play) connect(c *call, ringing time.Duration) bool {
 	if !p.ring(c) {
 		return false
 	}
 	p.pause(ringing)
 	answer(c, c.rings, c.settled)
-	return c.a.Seen().Answered != 0
+	answered := c.a.Seen().Answered
+	if answered != 0 && c.b.Seen().Ending == history.TimedOut {
+		c.Over = answered // the cluster has to clear the caller
+	}
+	return answered != 0 && c.Over == 0
 }
 
 // answer picks up, and again if the callee is cleared and rung anew from another address, until there is an outcome.

@@ -13,8 +13,9 @@ import (
 
 // The defaults that other packages name.
 const (
-	DefaultLease   = 160 * time.Millisecond
-	DefaultSIPPort = 5060
+	DefaultLease    = 160 * time.Millisecond
+	DefaultSIPPort  = 5060
+	DefaultMaxCalls = 4000
 	// DefaultPort is the first of a node's ports, where a command is given only an IP address.
 	DefaultPort = 7400
 )
@@ -53,7 +54,7 @@ func (n Node) WithDefaults() Node {
 	n.SIP.TLSPort = cmp.Or(n.SIP.TLSPort, 5061)
 	n.Media.FirstPort = cmp.Or(n.Media.FirstPort, 10000)
 	n.Media.LastPort = cmp.Or(n.Media.LastPort, 32767)
-	n.MaxCalls = cmp.Or(n.MaxCalls, 4000)
+	n.MaxCalls = cmp.Or(n.MaxCalls, DefaultMaxCalls)
 	return n
 }
 

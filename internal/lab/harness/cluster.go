@@ -87,7 +87,7 @@ func (h *harness) plan() ([]config.Node, error) {
 	h.layout.TLSCA, h.layout.TLSName = sip.TLSCert, tlsName
 	for i := range nodes {
 		if node := &nodes[i]; node.Server {
-			node.SIP = sip
+			node.SIP, node.MaxCalls = sip, s.MaxCalls
 			if s.Addresses == scenario.Fixed {
 				node.Addresses.Mode = config.ModeFixed
 			}

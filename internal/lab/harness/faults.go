@@ -105,6 +105,7 @@ func (h *harness) fire(ctx, playing context.Context, f *fault) (end func() error
 	if err != nil {
 		return nil, err
 	}
+	h.avoid(ctx, nil) // The victims may have taken the majority with them.
 	var stopped []*node
 	var began judge.Fault
 	h.record(func(o *judge.Observed) {

@@ -193,7 +193,8 @@ func (h *harness) chooseSource(victims []*node) *node {
 	return best
 }
 
-// avoid moves the lab's questions and the history's stream away from nodes that a fault is about to hit.
+// avoid moves the lab's questions and the history's stream away from nodes that a fault is about to hit, or
+// has left without a majority.
 func (h *harness) avoid(ctx context.Context, victims []*node) {
 	h.mu.Lock()
 	before := h.source

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -49,6 +50,7 @@ type history struct {
 	calls     map[ident.CallID]tenures
 	addresses map[netip.Addr]tenures
 	names     map[ident.Incarnation]ident.NodeName
+	joined    map[ident.Incarnation]trace.Time
 	fenced    map[ident.Incarnation]trace.Time
 }
 
@@ -56,12 +58,13 @@ type history struct {
 func (j *judge) readHistory() {
 	h := history{
 		calls: map[ident.CallID]tenures{}, addresses: map[netip.Addr]tenures{},
-		names: map[ident.Incarnation]ident.NodeName{}, fenced: map[ident.Incarnation]trace.Time{},
+		names: map[ident.Incarnation]ident.NodeName{}, joined: map[ident.Incarnation]trace.Time{}, fenced: map[ident.Incarnation]trace.Time{},
 	}
 	j.history = h
 	for _, change := range j.observed.History {
 		if server := change.Server; server != nil {
 			h.names[server.Incarnation] = server.Name
+			h.joined[server.Incarnation] = cmp.Or(h.joined[server.Incarnation], change.At)
 		}
 	}
 	for _, change := range j.observed.History {

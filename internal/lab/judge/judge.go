@@ -12,7 +12,10 @@ import (
 	"stayline/internal/lab/trace"
 )
 
-const maxExamples = 12
+const (
+	maxExamples  = 12
+	maxTimelines = 6
+)
 
 type judge struct {
 	scenario   *scenario.Scenario
@@ -28,17 +31,19 @@ type judge struct {
 	signalLate time.Duration
 	trunkEnds  map[trunkSecond]int
 
-	measured map[scenario.Figure]float64
-	examples map[scenario.Figure][]example
-	voids    []string
-	traffic  Traffic
-	lab      Lab
+	measured  map[scenario.Figure]float64
+	examples  map[scenario.Figure][]example
+	timelines map[scenario.Figure][]Timeline
+	voids     []string
+	traffic   Traffic
+	lab       Lab
 }
 
 // example is one case of a figure. A worse one has a greater size.
 type example struct {
-	size time.Duration
-	text string
+	size    time.Duration
+	text    string
+	subject subject
 }
 
 // Judge weighs a run. events holds the logs of all shares, and is put in order of time.
@@ -47,6 +52,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 	j := &judge{
 		scenario: s, population: scenario.Populate(s), observed: observed, events: events, runStart: observed.Start.Add(s.Warmup.Duration()),
 		measured: map[scenario.Figure]float64{}, examples: map[scenario.Figure][]example{}, trunkEnds: map[trunkSecond]int{},
+		timelines: map[scenario.Figure][]Timeline{},
 	}
 	j.readHistory()
 	j.readFaults()
@@ -70,7 +76,7 @@ func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Repo
 func (j *judge) count(figure scenario.Figure, format string, args ...any) {
 	j.measured[figure]++
 	if len(j.examples[figure]) < maxExamples {
-		j.examples[figure] = append(j.examples[figure], example{text: j.describe(format, args...)})
+		j.examples[figure] = append(j.examples[figure], example{text: j.describe(format, args...), subject: subjectOf(args)})
 	}
 }
 
@@ -79,7 +85,7 @@ func (j *judge) worst(figure scenario.Figure, size time.Duration, format string,
 	j.measured[figure] = max(j.measured[figure], millis(size))
 	examples := j.examples[figure]
 	if rank, _ := slices.BinarySearchFunc(examples, size, func(e example, size time.Duration) int { return cmp.Compare(size, e.size) }); rank < maxExamples {
-		examples = slices.Insert(examples, rank, example{size, fmt.Sprintf("%.0f ms: %s", millis(size), j.describe(format, args...))})
+		examples = slices.Insert(examples, rank, example{size, fmt.Sprintf("%.0f ms: %s", millis(size), j.describe(format, args...)), subjectOf(args)})
 		j.examples[figure] = examples[:min(len(examples), maxExamples)]
 	}
 }
@@ -117,6 +123,11 @@ func (j *judge) result(figure scenario.Figure, limit float64) Result {
 	if !result.OK {
 		for _, example := range j.examples[figure] {
 			result.Examples = append(result.Examples, example.text)
+		}
+		for _, example := range j.examples[figure][:min(len(j.examples[figure]), maxTimelines)] {
+			if lines := j.timelineOf(example.subject); len(lines) > 0 {
+				j.timelines[figure] = append(j.timelines[figure], Timeline{example.text, lines})
+			}
 		}
 	}
 	return result
@@ -156,7 +167,7 @@ func (j *judge) report() *Report {
 		}
 	}
 	r.Void, r.Problems, r.Notes, r.Traffic, r.Lab = j.voids, j.observed.Problems, j.observed.Notes, j.traffic, j.lab
-	r.Usage = j.observed.Usage
+	r.Usage, r.Timelines = j.observed.Usage, j.timelines
 	switch {
 	case len(r.Void) > 0 && len(r.Problems) == 0:
 		r.Verdict = Void

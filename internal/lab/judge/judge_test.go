@@ -82,7 +82,11 @@ var broken = []doctored{
 	{"second contact refused by a carrier", scenario.DoubleRegistrations, func(y *story) {
 		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 403}})
 	}},
-	{"phone bound twice", scenario.DoubleRegistrations, func(y *story) { y.observed.DoubleBindings = []string{"sip:1000@x"} }},
+	{"phone bound twice", scenario.DoubleRegistrations, func(y *story) { y.bind(7, "a", "a") }},
+	{"phone taken for two devices", scenario.DoubleRegistrations, func(y *story) { y.bind(7, "a", "b") }},
+	{"phone taken for two devices while another lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(8); y.bind(7, "a", "b") }},
+	{"phone bound twice after it lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind(7, "a", "b", "b") }},
+	{"phone taken for three devices after it lost power once", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind(7, "a", "b", "c") }},
 	{"reused CSeq", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{DialogError: &trace.DialogError{Kind: "cseq"}}) }},
 	{"crossed audio", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{OddAudio: &trace.OddAudio{Kind: trace.WrongCallAudio}}) }},
 	{"end still up", scenario.StuckCalls, func(y *story) { y.ends[localEnd].Cause = trace.Stuck }},
@@ -103,6 +107,10 @@ var broken = []doctored{
 	}},
 	{"500 during a takeover", scenario.WrongRefusals, func(y *story) { y.refuse(10.1, 500) }},
 	{"503 long after", scenario.WrongRefusals, func(y *story) { y.refuse(25.5, 503) }},
+	{"503 while one server has room", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(45, 503) }},
+	{"503 one call short of max_calls", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 2; y.refuse(25.5, 503) }},
+	{"500 from full servers", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 500) }},
+	{"no answer from full servers", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 0) }},
 }
 
 func TestEveryFigureCanFail(t *testing.T) {
@@ -120,6 +128,23 @@ func TestEveryFigureCanFail(t *testing.T) {
 		}
 		if report.Verdict != want || !slices.Equal(missed(report.Pass), []scenario.Figure{tc.figure}) {
 			t.Errorf("%s must fail only %s:\n%s", tc.name, tc.figure, report.Summary())
+		}
+	}
+}
+
+func TestAFailureComesWithItsTimeline(t *testing.T) {
+	y := newStory(t)
+	y.gap(movedEnd, 11, 16.1)
+	lines := y.judge().Timelines[scenario.SilenceMax][0].Lines
+	for _, want := range []string{
+		"10.000 fault cut: partition cluster of [s1] until 20.000s",
+		"10.170 s1 (incarnation 1) is fenced",
+		"10.190 192.0.2.1 is with s2 (incarnation 2) at epoch 2",
+		"10.200 the call is with s2 (incarnation 2) at epoch 2",
+		"11.000 end 10 hears nothing until 16.100s",
+	} {
+		if !slices.Contains(lines, want) {
+			t.Errorf("%q is not among %q", want, lines)
 		}
 	}
 }
@@ -172,6 +197,8 @@ func TestVerdicts(t *testing.T) {
 		{"packet within a lengthened lease", judge.Pass, func(y *story) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
+		{"503 when every server is full", judge.Pass, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 503) }},
+		{"old binding of a phone that lost power", judge.Pass, func(y *story) { y.reboot(7); y.bind(7, "a", "b") }},
 		{"victim's phone reconnects", judge.Pass, func(y *story) {
 			y.log(25, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(25)}})
 		}},

@@ -26,7 +26,7 @@ type Observed struct {
 	Records        []records.Record   `json:"records"`
 	LiveCalls      []ident.CallID     `json:"live_calls"`
 	Takeovers      []cluster.Takeover `json:"takeovers"`
-	DoubleBindings []string           `json:"double_bindings"` // Contacts with more than one live binding.
+	DoubleBindings []Bindings         `json:"double_bindings"` // Of the phones that have more than flows.
 
 	Usage    []Usage  `json:"usage"`
 	NotRun   []string `json:"not_run"`
@@ -47,6 +47,13 @@ type Fault struct {
 	Stopped []ident.NodeName `json:"stopped,omitempty"`
 	// Probed is the number of registrations that its nodes held, if their phones were to be called.
 	Probed int `json:"probed,omitempty"`
+}
+
+// Bindings are all that the cluster holds for one phone's extension.
+type Bindings struct {
+	Phone int `json:"phone"`
+	// Devices has an entry for each binding: the cluster's name for the device that it is of.
+	Devices []string `json:"devices"`
 }
 
 // Usage is what a process of the run used. For a node, it is that of its last process.

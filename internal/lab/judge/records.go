@@ -17,7 +17,7 @@ func (j *judge) judgeRecords() {
 		case len(c.records) > 1:
 			j.count(scenario.DuplicateRecords, "%v has %d records", c, len(c.records))
 		case len(c.records) == 0 && admitted:
-			j.count(scenario.MissingRecords, "%v (%s), started at %v with status %d", c, c.SIPCallID, c.Started, c.Status)
+			j.count(scenario.MissingRecords, "%v (%s), with status %d", c, c.SIPCallID, c.Status)
 		case len(c.records) == 0:
 		case c.Answered != 0 && c.records[0].AnsweredAt == nil:
 			j.count(scenario.MissingRecords, "%v was answered at %v, and its record says that it never was", c, c.Answered)

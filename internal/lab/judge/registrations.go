@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (j *judge) judgeProbes() {
 			} else if !j.unlimited(c.Started, c.StatusAt) {
 				phone := j.population.Phones[c.Phone]
 				j.count(scenario.UnreachableRegistrations, "%v to phone %d (%s, NAT %t) at %v after %s: status %d",
-					c, c.Phone, phone.Transport, phone.NAT, c.Started, f.ID, c.Status)
+					c, phoneIndex(c.Phone), phone.Transport, phone.NAT, c.Started, f.ID, c.Status)
 			}
 		}
 		// A victim with only a few phones may well have had none idle.
@@ -35,9 +36,7 @@ func (j *judge) judgeProbes() {
 
 // judgeRegistrations checks the carriers' bindings, and that no phone was made to register for another server's fault.
 func (j *judge) judgeRegistrations() {
-	for _, contact := range j.observed.DoubleBindings {
-		j.count(scenario.DoubleRegistrations, "%s has several bindings", contact)
-	}
+	j.judgeBindings()
 	refreshes := make([]int, int(j.scenario.Run))
 	var boots []time.Duration
 	for _, event := range j.events {
@@ -73,6 +72,33 @@ func (j *judge) judgeRegistrations() {
 	j.traffic.RefreshesMean, j.traffic.RefreshesPeak = float64(sum)/float64(len(refreshes)), slices.Max(refreshes)
 }
 
+// judgeBindings allows a phone one binding for each flow. One that lost power came back as another device, and
+// what it had before may stay until it expires.
+func (j *judge) judgeBindings() {
+	reboots := map[int]int{}
+	for _, event := range j.events {
+		if r := event.Registration; r != nil && r.Reason == trace.Boot && !r.Second && r.Status != 0 && j.afterPowerCycle(r.Started) {
+			reboots[r.Phone]++
+		}
+	}
+	for _, held := range j.observed.DoubleBindings {
+		flows, ofDevice := j.population.Phones[held.Phone].Flows(), map[string]int{}
+		for _, device := range held.Devices {
+			ofDevice[device]++
+		}
+		if len(ofDevice) > 1+reboots[held.Phone] || slices.Max(slices.Collect(maps.Values(ofDevice))) > flows {
+			j.count(scenario.DoubleRegistrations, "phone %d has %d flows, and bindings of %q at %v",
+				phoneIndex(held.Phone), flows, held.Devices, j.runStart.Add(j.scenario.Run.Duration()))
+		}
+	}
+}
+
+func (j *judge) afterPowerCycle(at trace.Time) bool {
+	return slices.ContainsFunc(j.scenario.Bursts, func(b scenario.Burst) bool {
+		return b.Kind == scenario.PowerCycle && at >= j.runStart.Add(b.At.Duration())
+	})
+}
+
 func (j *judge) judgeEarly(r *trace.Registration) {
 	// A phone learns late that its connection is gone, so a fault explains it at any later time.
 	explained := slices.ContainsFunc(j.faults, func(f *fault) bool {
@@ -83,6 +109,6 @@ func (j *judge) judgeEarly(r *trace.Registration) {
 		j.traffic.EarlyUDPRegisters++
 	}
 	if !explained {
-		j.count(scenario.BystanderReregisters, "phone %d on %v at %v: %s", r.Phone, r.Server, r.Started, r.Reason)
+		j.count(scenario.BystanderReregisters, "phone %d on %v at %v: %s", phoneIndex(r.Phone), r.Server, r.Started, r.Reason)
 	}
 }

@@ -43,6 +43,14 @@ type Report struct {
 	Traffic   Traffic                     `json:"traffic"`
 	Lab       Lab                         `json:"lab"`
 	Usage     []Usage                     `json:"usage,omitempty"`
+	// Timelines tell what led to the first examples of each figure that is not OK.
+	Timelines map[scenario.Figure][]Timeline `json:"timelines,omitempty"`
+}
+
+// Timeline is what happened around one example. Each line begins with its time, counted like `at_s`.
+type Timeline struct {
+	Example string   `json:"example"`
+	Lines   []string `json:"lines"`
 }
 
 // Result is one figure against its limit.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/ident"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 )
@@ -22,7 +23,7 @@ func (j *judge) judgeDialogs() {
 			odd := event.OddAudio
 			j.count(scenario.DialogErrors, "call %d, end %d at %v: another call's audio from %v", odd.Call, odd.End, event.At, odd.From)
 		case event.End != nil && event.End.Cause == trace.Stuck:
-			j.count(scenario.StuckCalls, "call %d, %v, invited at %v", event.End.Call, &end{End: event.End}, event.End.Invited)
+			j.count(scenario.StuckCalls, "call %d, %v", event.End.Call, &end{End: event.End})
 		}
 	}
 	for _, id := range j.observed.LiveCalls {
@@ -51,7 +52,7 @@ func (j *judge) judgeNewCalls() {
 		}
 		during := slices.ContainsFunc(j.faults, func(f *fault) bool { return f.felt(c.Started, decided) })
 		dropped := c.Refused && c.Rang != 0 && during
-		if c.Refused && !dropped && (c.Status != statusUnavailable || !during) && !j.deadAddress(c) {
+		if c.Refused && !dropped && (c.Status != statusUnavailable || !during && !j.full(c.Started, decided)) && !j.deadAddress(c) {
 			j.count(scenario.WrongRefusals, "%v to %s through %v, started at %v: status %d at %v", c, c.Dialled, c.Server, c.Started, c.Status, decided)
 		}
 		if dropped {
@@ -70,6 +71,26 @@ func (j *judge) judgeNewCalls() {
 	}
 	j.traffic.Setup = summarize(setups)
 	j.measured[scenario.SetupP99], j.measured[scenario.RefusedShare] = j.traffic.Setup.P99, refused/max(offered, 1)
+}
+
+// full reports whether every server that was not fenced owned max_calls at some time in the stretch.
+func (j *judge) full(from, to trace.Time) bool {
+	from, to = from.Add(-historyLag), to.Add(historyLag)
+	owned := map[ident.Incarnation]int{}
+	for _, ts := range j.history.calls {
+		for _, t := range ts.during(from, to) {
+			owned[t.owner]++
+		}
+	}
+	var full bool
+	for server, joined := range j.history.joined {
+		if fenced := j.history.fenced[server]; joined < from && (fenced == 0 || fenced > to) {
+			if full = owned[server] >= j.scenario.MaxCalls; !full {
+				break
+			}
+		}
+	}
+	return full
 }
 
 // deadAddress reports whether the call got no answer because it went to the fixed address of a server that was away.

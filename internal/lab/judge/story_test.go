@@ -137,4 +137,13 @@ func (y *story) refuse(seconds float64, status int) {
 	y.addCall(&trace.Call{ID: 5, Kind: trace.Internal, Started: at(seconds), Status: status, StatusAt: at(seconds + 0.1), Refused: true})
 }
 
+func (y *story) bind(phone int, devices ...string) {
+	y.observed.DoubleBindings = []judge.Bindings{{Phone: phone, Devices: devices}}
+}
+
+func (y *story) reboot(phone int) {
+	y.scenario.Bursts = []scenario.Burst{{Kind: scenario.PowerCycle, At: 40}}
+	y.log(42, trace.Event{Registration: &trace.Registration{Phone: phone, Reason: trace.Boot, Started: at(42), Status: 200}})
+}
+
 func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observed, y.events) }

@@ -61,26 +61,29 @@ func (o *Observer) Finish(ctx context.Context, client *api.Client, s *scenario.S
 			observed.Records = append(observed.Records, record)
 		}
 	}
-	// A phone that reboots is a new contact, and its old binding may stay for a while. One contact has one
-	// binding for each of its flows.
-	type line struct{ tenant, extension string }
-	secondFlow := map[line]bool{}
-	for _, phone := range population.Phones {
-		secondFlow[line{population.Tenants[phone.Tenant].Name, phone.Extension}] = phone.SecondServer >= 0
-	}
-	devices := map[[3]string]int{}
-	for binding, err := range api.List[api.Registration](ctx, client, "/v1/registrations", nil) {
-		note("the registrations", err)
-		device, flows := [3]string{binding.Tenant, binding.Extension, binding.Device}, 1
-		if secondFlow[line{binding.Tenant, binding.Extension}] {
-			flows = 2
-		}
-		if devices[device]++; devices[device] == flows+1 && tenants[binding.Tenant] {
-			observed.DoubleBindings = append(observed.DoubleBindings, binding.Contact)
-		}
-	}
+	observed.DoubleBindings, err = doubleBindings(ctx, client, population)
+	note("the registrations", err)
 	observed.Takeovers, err = client.Takeovers(ctx)
 	note("the takeovers", err)
 	observed.History, err = o.Stop()
 	note("the store's history", err)
+}
+
+// doubleBindings lists the phones whose extensions have more bindings than they have flows.
+func doubleBindings(ctx context.Context, client *api.Client, population *scenario.Population) (double []judge.Bindings, err error) {
+	type line struct{ tenant, extension string }
+	devices := map[line][]string{}
+	for binding, err := range api.List[api.Registration](ctx, client, "/v1/registrations", nil) {
+		if err != nil {
+			return nil, err
+		}
+		at := line{binding.Tenant, binding.Extension}
+		devices[at] = append(devices[at], binding.Device)
+	}
+	for _, phone := range population.Phones {
+		if held := devices[line{population.Tenants[phone.Tenant].Name, phone.Extension}]; len(held) > phone.Flows() {
+			double = append(double, judge.Bindings{Phone: phone.Index, Devices: held})
+		}
+	}
+	return double, nil
 }

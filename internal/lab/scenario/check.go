@@ -102,6 +102,7 @@ func (s *Scenario) checkCluster(c *checker) {
 		"is %d, but shared members need as many servers, and there are %d", s.StoreMembers, s.Servers)
 	oneOf(c, "addresses", s.Addresses, Floating, Fixed)
 	within(c, "lease_ms", s.Lease, 20, 3000)
+	within(c, "max_calls", s.MaxCalls, 1, MaxPhones)
 	within(c, "network.sites", s.Network.Sites, 1, max(1, s.Servers))
 	within(c, "network.cluster_rtt_ms", s.Network.ClusterRTT, 0, 10_000)
 	ordered(c, "network.endpoint_rtt_ms", s.Network.EndpointRTT, 0, 10_000)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strings"
 	"time"
 )
@@ -29,6 +30,15 @@ type Fault struct {
 // Length is how long the fault lasts; zero if it is never ended.
 func (f Fault) Length(lease Millis) time.Duration {
 	return f.For.Duration() + (Millis(f.ForLeases) * lease).Duration()
+}
+
+// Describe names the fault's kind and the options that change what it does.
+func (f Fault) Describe() string {
+	words := []string{string(f.Kind), string(f.Peer), string(f.Drop), string(f.Disk)}
+	if f.WholeMachine {
+		words = append(words, "whole_machine")
+	}
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), " ")
 }
 
 const firstMoveOf = "first_move_of:"

@@ -3,6 +3,7 @@ package scenario
 import (
 	"strings"
 
+	"stayline/internal/config"
 	"stayline/internal/yamlfile"
 )
 
@@ -13,6 +14,7 @@ func defaults() *Scenario {
 		StorePlacement:        Shared,
 		Addresses:             Floating,
 		Lease:                 160,
+		MaxCalls:              config.DefaultMaxCalls,
 		Network:               Network{Sites: 1, EndpointRTT: Range[Millis]{0, 0}},
 		Tenants:               1,
 		RegisterInterval:      RegisterInterval{NATUDP: 60, Other: 600},

@@ -59,6 +59,14 @@ type Phone struct {
 	Quirks              Quirks
 }
 
+// Flows is the number of the phone's connections, or 1 on UDP.
+func (p Phone) Flows() int {
+	if p.SecondServer >= 0 {
+		return 2
+	}
+	return 1
+}
+
 // Quirks are the ways in which one endpoint is awkward.
 type Quirks struct {
 	StrictSource, FollowsAnySource, SlowReinvite, SilenceSuppression bool

@@ -22,6 +22,7 @@ type Scenario struct {
 	StorePlacement Placement   `yaml:"store_placement"`
 	Addresses      AddressMode `yaml:"addresses"`
 	Lease          Millis      `yaml:"lease_ms"`
+	MaxCalls       int         `yaml:"max_calls"`
 	Network        Network     `yaml:"network"`
 
 	Tenants        int  `yaml:"tenants"`

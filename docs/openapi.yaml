@@ -563,6 +563,22 @@ components:
       required:
         - items
       type: object
+    PageListUint8:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            contentEncoding: base64
+            type: string
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageMember:
       additionalProperties: false
       properties:
@@ -2144,6 +2160,11 @@ paths:
           name: tenant
           schema:
             type: string
+        - explode: false
+          in: query
+          name: newest_first
+          schema:
+            type: boolean
         - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
           explode: false
           in: query
@@ -2151,11 +2172,6 @@ paths:
           schema:
             description: A call's id, or part of the SIP Call-ID, the tenant or either party.
             type: string
-        - explode: false
-          in: query
-          name: newest_first
-          schema:
-            type: boolean
       responses:
         "200":
           content:
@@ -2240,6 +2256,11 @@ paths:
           name: tenant
           schema:
             type: string
+        - explode: false
+          in: query
+          name: newest_first
+          schema:
+            type: boolean
         - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
           explode: false
           in: query
@@ -2247,11 +2268,6 @@ paths:
           schema:
             description: A call's id, or part of the SIP Call-ID, the tenant or either party.
             type: string
-        - explode: false
-          in: query
-          name: newest_first
-          schema:
-            type: boolean
       responses:
         "200":
           description: OK
@@ -2284,6 +2300,86 @@ paths:
       security:
         - token: []
       summary: Get the time up to which the records are complete
+  /v1/records/packed:
+    get:
+      description: A tenant's token sees only that tenant.
+      operationId: get-v1-records-packed
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+        - description: Calls that ended in this month, such as 2027-01.
+          explode: false
+          in: query
+          name: month
+          schema:
+            description: Calls that ended in this month, such as 2027-01.
+            type: string
+        - description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+          explode: false
+          in: query
+          name: since
+          schema:
+            description: Calls that ended at or after this date or time (RFC 3339; the offset may be left out).
+            type: string
+        - description: Calls that ended before this date or time.
+          explode: false
+          in: query
+          name: until
+          schema:
+            description: Calls that ended before this date or time.
+            type: string
+        - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
+            type: string
+        - explode: false
+          in: query
+          name: id
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - explode: false
+          in: query
+          name: newest_first
+          schema:
+            type: boolean
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageListUint8"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List call records as they are stored, for this build's own commands
   /v1/registrations:
     get:
       description: A tenant's token sees only that tenant.

@@ -25,10 +25,12 @@ import (
 )
 
 var (
-	binary      = flag.String("binary", "./stayline", "the program to time")
-	scale       = flag.Int("scale", 1, "multiples of 400 tenants, 60,000 phones, 6,000 numbers, 8,000 calls and 40 trunks")
-	servers     = flag.Int("servers", 12, "how many servers, beside three separate members")
-	recordCount = flag.Int("records", 100_000, "how many call records")
+	binary   = flag.String("binary", "./stayline", "the program to time")
+	scale    = flag.Int("scale", 1, "multiples of 400 tenants, 60,000 phones, 6,000 numbers, 8,000 calls and 40 trunks")
+	servers  = flag.Int("servers", 12, "how many servers, beside the members")
+	members  = flag.Int("members", 3, "how many members; each keeps 600 bytes for every record")
+	restored = flag.Int("records", 100_000, "how many call records are restored from a backup")
+	archived = flag.Int("archived", 0, "how many more the members have already")
 )
 
 const repeats = 5
@@ -53,7 +55,7 @@ func run(ctx context.Context) (err error) {
 	if err := os.Chdir(folder); err != nil {
 		return err
 	}
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: *servers, Separate: true})
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: *servers, Members: *members, Separate: true})
 	if err != nil {
 		return err
 	}
@@ -61,11 +63,24 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if *archived > 0 {
+		// Any answer shows that the members have made their files.
+		if err := whileUp(ctx, cluster, func(ctx context.Context) error { _, err := cluster.Client().Records(ctx); return err }); err != nil {
+			return err
+		}
+		if err := fillArchives(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	return whileUp(ctx, cluster, func(ctx context.Context) error { return measure(ctx, cluster) })
+}
+
+func whileUp(ctx context.Context, cluster *localcluster.Cluster, work func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var outcome error
-	err = cluster.Up(ctx, *binary, os.Stderr, func() {
-		outcome = measure(ctx, cluster)
+	err := cluster.Up(ctx, *binary, os.Stderr, func() {
+		outcome = work(ctx)
 		stop()
 	})
 	return errors.Join(err, outcome)
@@ -80,20 +95,24 @@ func measure(ctx context.Context, cluster *localcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
+	nodes := slices.DeleteFunc(before.Nodes, func(n api.Node) bool { return len(n.Addresses) == 0 })
 	fmt.Println("| Operation | Median | Worst |\n|---|---|---|")
 	if err := timeCommands(1,
 		"import phones phones.csv --dry-run", "import phones phones.csv", "import phones passwords.csv", "import numbers numbers.csv", "apply trunks.yaml",
-		"apply one.yaml", "export > all.yaml", "apply all.yaml --prune", "token create bench",
+		"apply one.yaml", "export > all.yaml", "apply all.yaml --prune", "token create bench", "token list", "token revoke bench",
+		"restore records.backup --records-only",
 	); err != nil {
 		return err
 	}
-	if err := seed(ctx, cluster, before); err != nil {
+	if err := seed(ctx, cluster, nodes); err != nil {
 		return err
 	}
 	live, ended := string(callID(1)), string(callID(calls**scale))
 	if err := errors.Join(
-		timeCommands(repeats, "status --json", "trace "+live, "records --id "+ended, "registrations --tenant t7", "calls --tenant t7"),
-		timeCommands(1, "calls --json", "registrations --json", "list phones --json", "records --json", "records --csv", "records --csv --tenant t7", "backup backup.file"),
+		timeCommands(repeats, "status --json", "trace "+live, "records --id "+ended, "registrations --tenant t7", "calls --tenant t7",
+			"members list", "list tenants", "list numbers --tenant t7", "list trunks", "list routes", "list groups"),
+		timeCommands(1, "calls --json", "registrations --json", "list phones --json", "records --csv --tenant t7", "records --csv --tenant t7 --search 1001",
+			"records --json | wc -l > lines", "records --csv", "backup backup.file"),
 		timeRequests(ctx, client,
 			"GET /readyz", "GET /metrics", "GET /v1/status", "GET /v1/tenants", "GET /v1/phones", "GET /v1/phones?tenant=t0&limit=5000", "GET /v1/phones?q=none",
 			"GET /v1/numbers?tenant=t7", "GET /v1/trunks", "GET /v1/tenants/t0/phones/1000", `PUT /v1/tenants/t0/phones/x# {"password":"p"}`, "DELETE /v1/tenants/t0/phones/x#",
@@ -103,7 +122,22 @@ func measure(ctx context.Context, cluster *localcluster.Cluster) error {
 	); err != nil {
 		return err
 	}
+	if lines, err := os.ReadFile("lines"); err != nil || strings.TrimSpace(string(lines)) != fmt.Sprint(*archived+*restored) {
+		return errors.Join(err, fmt.Errorf("the export had %s records", lines))
+	}
+	if err := timeOwner(ctx, client, nodes[len(nodes)-1]); err != nil {
+		return err
+	}
 	return aftermath(ctx, client)
+}
+
+// timeOwner times the commands that act on a server's live calls.
+func timeOwner(ctx context.Context, client *api.Client, owner api.Node) error {
+	ids, err := placeCalls(ctx, client, owner)
+	if err != nil {
+		return err
+	}
+	return timeCommands(1, "trace "+string(ids[0]), "hangup "+string(ids[0]), "hangup "+string(ids[1]), "drain "+string(owner.Name))
 }
 
 func report(name string, times []time.Duration) {
@@ -119,7 +153,7 @@ func timeCommands(runs int, lines ...string) error {
 			if !strings.Contains(line, ">") {
 				line += " > /dev/null"
 			}
-			cmd := exec.Command("sh", "-c", `exec "$0" `+line+" --dir cluster", *binary)
+			cmd := exec.Command("bash", "-o", "pipefail", "-c", `stayline() { "$0" "$@" --dir cluster; }; stayline `+line, *binary)
 			began := time.Now()
 			if output, err := cmd.CombinedOutput(); err != nil {
 				return fmt.Errorf("%s: %w: %s", line, err, output)

@@ -17,8 +17,6 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/keys"
 	"stayline/internal/localcluster"
-	"stayline/internal/records"
-	"stayline/internal/records/archive"
 	"stayline/internal/registrar"
 	"stayline/internal/sip"
 	"stayline/internal/store"
@@ -70,15 +68,16 @@ func writeInputs() error {
 			return err
 		}
 	}
-	return nil
+	return writeBackup("records.backup")
 }
 
 func callID(i int) ident.CallID {
 	return ident.CallID(fmt.Sprintf("%016x%08x", rand.NewPCG(1, uint64(i)).Uint64(), i))
 }
 
-// seed writes what listings read: registrations, calls' ownership records and call records. No phone is behind them.
-func seed(ctx context.Context, c *localcluster.Cluster, status api.Status) error {
+// seed writes what listings read: registrations and calls' ownership records. No phone is behind them,
+// so the last server, which is to be drained, gets none of these calls.
+func seed(ctx context.Context, c *localcluster.Cluster, servers []api.Node) error {
 	secret, err := keys.Load(c.Nodes[0].SecretFile)
 	if err != nil {
 		return err
@@ -92,34 +91,15 @@ func seed(ctx context.Context, c *localcluster.Cluster, status api.Status) error
 		return err
 	}
 	defer client.Close()
-	for batch := range slices.Chunk(liveState(status), 2000) {
+	for batch := range slices.Chunk(liveState(servers), 2000) {
 		if _, err := client.Do(ctx, store.Txn{Then: batch}); err != nil {
 			return err
-		}
-	}
-	began := time.Now().Add(-24 * time.Hour)
-	var batch []records.Record
-	for i := range *recordCount {
-		tenant, extension := phone(i % (phones * *scale))
-		at := began.Add(time.Duration(i) * time.Millisecond)
-		leg := records.Leg{SIPCallID: fmt.Sprint(callID(i), "@phone.example"), BillableMS: 90_000, Party: extension, Packets: 4500}
-		batch = append(batch, records.Record{
-			ID: callID(calls**scale + i), SIPCallID: leg.SIPCallID, Tenant: tenant, From: extension, To: "+12025550100", StartedAt: at, AnsweredAt: &at,
-			EndedAt: at.Add(90 * time.Second), BillableMS: 90_000, Direction: "outbound", Cause: "completed", Legs: []records.Leg{leg, leg},
-			Owners: []records.Owner{{Node: "s1", Epoch: 1, Since: at}},
-		})
-		if len(batch) == 10_000 || i == *recordCount-1 {
-			if err := archive.Restore(ctx, client, batch); err != nil {
-				return err
-			}
-			batch = nil
 		}
 	}
 	return nil
 }
 
-func liveState(status api.Status) (ops []store.Op) {
-	servers := slices.DeleteFunc(status.Nodes, func(n api.Node) bool { return len(n.Addresses) == 0 })
+func liveState(servers []api.Node) (ops []store.Op) {
 	for i := range phones * *scale {
 		tenant, extension := phone(i)
 		flow := sip.Flow{Local: netip.AddrPortFrom(servers[i%len(servers)].Addresses[0], 5060), Remote: netip.MustParseAddrPort("127.9.9.9:5060")}
@@ -131,7 +111,7 @@ func liveState(status api.Status) (ops []store.Op) {
 	}
 	for i := range calls * *scale {
 		tenant, extension := phone(i)
-		owned := cluster.Owned{ID: callID(i), Owner: servers[i%len(servers)].Incarnation, Epoch: 1, Summary: cluster.CallSummary{
+		owned := cluster.Owned{ID: callID(i), Owner: servers[i%(len(servers)-1)].Incarnation, Epoch: 1, Summary: cluster.CallSummary{
 			Tenant: tenant, From: extension, To: "+12025550100", SIPCallID: fmt.Sprint(callID(i), "@phone.example"), StartedAt: time.Now(), Answered: true, Ends: make([]cluster.End, 2),
 		}}
 		ops = append(ops,

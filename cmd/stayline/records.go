@@ -39,10 +39,14 @@ func init() {
 		if err := checkTenant(cmd.Context(), client, *tenant, true); err != nil {
 			return err
 		}
-		calls := api.List[records.Record](cmd.Context(), client, "/v1/records", url.Values{
+		filter := url.Values{
 			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone},
-			"tenant": {*tenant}, "id": {*id}, "q": {*search},
-		})
+			"tenant": {*tenant}, "id": {*id},
+		}
+		if *search != "" {
+			filter.Set("q", *search)
+		}
+		calls := client.EachRecord(cmd.Context(), period, filter)
 		switch out := cmd.OutOrStdout(); {
 		case *asJSON:
 			err = printLines(out, calls)

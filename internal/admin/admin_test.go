@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"stayline/internal/admin/api"
@@ -191,7 +193,54 @@ func TestATenantsTokenSeesOnlyItsTenant(t *testing.T) {
 		{"PUT /v1/tenants/acme/phones/1", `{"password":"p","forward":{"busy":"trunk:main/1900555"}}`, 403, "only the operator"},
 		{"PUT /v1/tenants/acme/phones/1", `{"password":"p","caller_id":"+12025550100"}`, 200, `"added":1`},
 		{"PUT /v1/numbers/+12025550100", `{"tenant":"acme","destination":"1"}`, 200, `"updated":1`},
-		{"DELETE /v1/numbers/+12025550100", "", 403, ""},
+		{"DELETE /v1/numbers/+12025550100", "", 403, ""}, {"GET /v1/records/packed?tenant=beta", "", 403, ""},
+	})
+	if own := must(client.Records(t.Context())); len(own) != 1 || own[0].ID != "r1" {
+		t.Errorf("its packed records are %v", own)
+	}
+}
+
+func TestABusyTokenIsRefusedAndOthersAreNot(t *testing.T) {
+	h := newHarness(t)
+	busy, _ := h.issue(api.Grant{Name: "busy"})
+	other, _ := h.issue(api.Grant{Name: "other"})
+	busy, other = busy.At(h.nodes[0].admin()), other.At(h.nodes[0].admin())
+	status := func(client *api.Client) int {
+		response := must(client.RoundTrip(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/token", nil))))
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	h.eventually("the node has the tokens", func() bool { return status(busy) == http.StatusOK && status(other) == http.StatusOK })
+	streams, endStreams := context.WithCancel(t.Context())
+	defer endStreams()
+	for range requestsAtOnce {
+		go func() {
+			_ = busy.History(streams, must(h.client.Status(t.Context())).Revision, func(api.Event) error { return nil })
+		}()
+	}
+	h.eventually("the busy token is refused", func() bool { time.Sleep(time.Second / 20); return status(busy) == http.StatusTooManyRequests })
+	if got := status(other); got != http.StatusOK {
+		t.Errorf("another token got %d", got)
+	}
+	time.AfterFunc(time.Second/2, endStreams)
+	if _, err := busy.Status(t.Context()); err != nil {
+		t.Errorf("the client did not wait for its turn: %v", err)
+	}
+}
+
+func TestAnAllowanceLimitsTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		share, granted := newAllowance(), 0
+		for range 10_001 {
+			if share.begin() {
+				granted++
+				share.end()
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if want := requestBurst + 10*requestsPerSecond; granted < want-1 || granted > want {
+			t.Errorf("%d requests ran in 10 s, not %d", granted, want)
+		}
 	})
 }
 

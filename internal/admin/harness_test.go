@@ -61,6 +61,13 @@ func (h *harness) List(_ context.Context, q records.Query) (page records.Page, _
 	return page, nil
 }
 
+func (h *harness) ListPacked(ctx context.Context, q records.Query) (packed records.Packed, _ error) {
+	for _, r := range must(h.List(ctx, q)).Records {
+		packed.Records = append(packed.Records, codec.Encode(r))
+	}
+	return packed, nil
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"regexp"
 	"slices"
@@ -18,13 +17,23 @@ import (
 
 var callID = regexp.MustCompile(`^[0-9a-f]{24}$`)
 
-// RecordFilter selects call records.
-type RecordFilter struct {
+// RecordRange selects call records by what the archives index.
+type RecordRange struct {
 	billing.Selection
 	ID          ident.CallID `query:"id"`
 	Tenant      string       `query:"tenant"`
-	Search      search       `query:"q" doc:"A call's id, or part of the SIP Call-ID, the tenant or either party."`
 	NewestFirst bool         `query:"newest_first"`
+}
+
+// RecordFilter selects call records by their text too.
+type RecordFilter struct {
+	RecordRange
+	Search search `query:"q" doc:"A call's id, or part of the SIP Call-ID, the tenant or either party."`
+}
+
+type packedInput struct {
+	Paging
+	RecordRange
 }
 
 type recordsInput struct {
@@ -32,7 +41,7 @@ type recordsInput struct {
 	RecordFilter
 }
 
-func (f RecordFilter) query(ctx context.Context) (records.Query, billing.Period, error) {
+func (f RecordRange) query(ctx context.Context) (records.Query, billing.Period, error) {
 	period, err := f.Period()
 	if err != nil {
 		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
@@ -53,9 +62,7 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 	page := api.Page[records.Record]{Items: []records.Record{}}
 	for scanned := 0; ; {
 		found, err := s.Records.List(ctx, query)
-		if errors.Is(err, records.ErrBadCursor) {
-			return page, errBadCursor
-		} else if err != nil {
+		if err != nil {
 			return page, err
 		}
 		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
@@ -75,6 +82,16 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 		}
 		query.Cursor, query.Limit = found.Next, min(4*query.Limit, api.MaxPage)
 	}
+}
+
+func (s *service) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
+	query, _, err := in.query(ctx)
+	if err != nil {
+		return api.Page[[]byte]{}, err
+	}
+	query.Cursor, query.Limit = in.Cursor, in.Limit
+	packed, err := s.Records.ListPacked(ctx, query)
+	return api.Page[[]byte]{Items: append([][]byte{}, packed.Records...), Next: packed.Next}, err
 }
 
 func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, error) {

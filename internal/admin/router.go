@@ -16,6 +16,7 @@ import (
 
 	"stayline/internal/admin/api"
 	"stayline/internal/directory"
+	"stayline/internal/records"
 )
 
 // access says which tokens may call an operation. A read-only token may use GET alone, and nothing secret.
@@ -127,7 +128,7 @@ func register[In, Out any](r router, route route, operation func(context.Context
 // guard runs before the request's body is read.
 func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 	return func(call huma.Context, next func(huma.Context)) {
-		grant, known := r.tokens.grant(call.Header("Authorization"))
+		grant, known := r.tokens.bearer(call.Header("Authorization"))
 		writes := call.Method() != http.MethodGet && call.Method() != http.MethodHead
 		switch {
 		case route.access == anyone:
@@ -142,8 +143,15 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "a tenant's token cannot do this")
 			return
 		}
+		if !grant.allowance.begin() {
+			call.SetHeader("Retry-After", "1")
+			_ = huma.WriteErr(r.api, call, http.StatusTooManyRequests,
+				fmt.Sprintf("a token may make %d requests a second to a node, and %d at once", requestsPerSecond, requestsAtOnce))
+			return
+		}
+		defer grant.allowance.end()
 		_, writer := humago.Unwrap(call)
-		ctx := context.WithValue(context.WithValue(call.Context(), grantKey{}, grant), writerKey{}, writer)
+		ctx := context.WithValue(context.WithValue(call.Context(), grantKey{}, grant.Grant), writerKey{}, writer)
 		if route.timeout >= 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, cmp.Or(route.timeout, requestTimeout))
@@ -183,6 +191,9 @@ func refusalFor(err error) *api.Error {
 			refusal.Errors = append(refusal.Errors, api.Cause{Location: problem.Path, Message: problem.Message})
 		}
 		return refusal
+	}
+	if errors.Is(err, records.ErrBadCursor) {
+		return errBadCursor
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return refuse(http.StatusServiceUnavailable, "the store does not answer; `stayline status` shows whether a majority of members is up")

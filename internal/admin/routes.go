@@ -34,6 +34,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/registrations", summary: "List registrations", access: tenants}, s.listRegistrations)
 
 	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.listRecords)
+	handle(r, route{pattern: "GET /v1/records/packed", summary: "List call records as they are stored, for this build's own commands", access: tenants}, s.listPacked)
 	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.completeness)
 	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.recordsCSV)
 	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.restoreRecords)

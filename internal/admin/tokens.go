@@ -42,14 +42,20 @@ type storedToken struct {
 	Hash  []byte    `cbor:"2,keyasint"`
 }
 
+// bearer is whoever shows one token. The root token has no allowance, since the nodes rely on it.
+type bearer struct {
+	api.Grant
+	allowance *allowance
+}
+
 // tokens mirrors the issued tokens, so that they work while the store has no majority.
 type tokens struct {
 	authority *x509.Certificate
 	root      api.Token
 
 	mu     sync.RWMutex
-	hashes map[string]string    // By key in the store.
-	grants map[string]api.Grant // By hash.
+	hashes map[string]string // By key in the store.
+	grants map[string]bearer // By hash.
 }
 
 func hashToken(token api.Token) []byte {
@@ -63,7 +69,7 @@ func newTokens(secret keys.Secret) (*tokens, error) {
 		return nil, err
 	}
 	root, err := RootToken(secret)
-	grants := map[string]api.Grant{string(hashToken(root)): {Name: rootName}}
+	grants := map[string]bearer{string(hashToken(root)): {Grant: api.Grant{Name: rootName}}}
 	return &tokens{authority: authority, root: root, hashes: map[string]string{}, grants: grants}, err
 }
 
@@ -74,13 +80,13 @@ func (t *tokens) apply(_ store.Revision, changes []store.Entry) {
 		delete(t.grants, t.hashes[entry.Key])
 		delete(t.hashes, entry.Key)
 		if stored, err := codec.Decode[storedToken](entry.Value); err == nil && !entry.Deleted {
-			t.hashes[entry.Key], t.grants[string(stored.Hash)] = string(stored.Hash), stored.Grant
+			t.hashes[entry.Key], t.grants[string(stored.Hash)] = string(stored.Hash), bearer{stored.Grant, newAllowance()}
 		}
 	}
 }
 
-// grant looks the token up by its hash, so the time that it takes says nothing about a valid token.
-func (t *tokens) grant(authorization string) (api.Grant, bool) {
+// bearer looks the token up by its hash, so the time that it takes says nothing about a valid token.
+func (t *tokens) bearer(authorization string) (bearer, bool) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	t.mu.RLock()
 	defer t.mu.RUnlock()

@@ -4,9 +4,11 @@ package billing
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 	_ "time/tzdata" // A time zone means the same on every machine.
 
+	"stayline/internal/codec"
 	"stayline/internal/records"
 )
 
@@ -91,4 +93,19 @@ func (p Period) Localize(r records.Record) records.Record {
 		r.Transfers[i].At = r.Transfers[i].At.In(p.Zone)
 	}
 	return r
+}
+
+// Unpack decodes and localizes stored records, and stops after an error.
+func (p Period) Unpack(bodies iter.Seq2[[]byte, error]) iter.Seq2[records.Record, error] {
+	return func(yield func(records.Record, error) bool) {
+		for body, err := range bodies {
+			var record records.Record
+			if err == nil {
+				record, err = codec.Decode[records.Record](body)
+			}
+			if !yield(p.Localize(record), err) || err != nil {
+				return
+			}
+		}
+	}
 }

@@ -31,14 +31,23 @@ type Query struct {
 
 // Page is part of a Query's answer.
 type Page struct {
-	Records []Record `cbor:"1,keyasint"`
-	Next    string   `cbor:"2,keyasint,omitempty"` // Empty on the last page.
+	Records []Record
+	Next    string // Empty on the last page.
+}
+
+// Packed is a Page whose records are still as they are stored. Decoding is most of an export's cost, so it is
+// left to the last reader, and stays off the machines that carry calls.
+type Packed struct {
+	Records [][]byte `cbor:"1,keyasint"`
+	Next    string   `cbor:"2,keyasint,omitempty"`
 }
 
 // Reader reads the cluster's records from any node.
 type Reader interface {
 	// List reflects every record whose write was acknowledged before it was called, each once.
 	List(ctx context.Context, query Query) (Page, error)
+	// ListPacked is List without the decoding.
+	ListPacked(ctx context.Context, query Query) (Packed, error)
 	// CompleteUntil returns a time before which no more records can end. Call it before the first List.
 	CompleteUntil(ctx context.Context) (time.Time, error)
 }

@@ -25,6 +25,8 @@ const (
 	pingTimeout  = 2 * time.Second
 	dialTimeout  = 3 * time.Second
 	probeStagger = 50 * time.Millisecond
+	// throttlePause follows a 429, which says only that the token's other requests are using up its share.
+	throttlePause = 250 * time.Millisecond
 	// attempts is how many nodes a request is tried on.
 	attempts = 3
 )
@@ -169,6 +171,9 @@ func (c *Client) Stream(ctx context.Context, request Request, read func(io.Reade
 		}
 		err = c.send(ctx, address, request, body, read)
 		refusal, refused := errors.AsType[*Error](err)
+		if refused && refusal.Status == http.StatusTooManyRequests && clock.Pause(ctx, throttlePause) {
+			continue
+		}
 		failed = append(failed, address)
 		if err == nil || ctx.Err() != nil || refused && refusal.Status != http.StatusBadGateway || len(failed) >= min(attempts, len(c.addresses)) {
 			return err

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/billing"
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
@@ -121,9 +122,17 @@ func (c *Client) Registrations(ctx context.Context) ([]Registration, error) {
 	return collect(List[Registration](ctx, c, "/v1/registrations", nil))
 }
 
-// Records returns every call record. Use List where they may not fit in memory.
+// Records returns every call record. Use EachRecord where they may not fit in memory.
 func (c *Client) Records(ctx context.Context) ([]records.Record, error) {
-	return collect(List[records.Record](ctx, c, "/v1/records", nil))
+	return collect(c.EachRecord(ctx, billing.Period{Zone: time.UTC}, nil))
+}
+
+// EachRecord yields the call records that a filter selects, with their times in the period's zone.
+func (c *Client) EachRecord(ctx context.Context, period billing.Period, filter url.Values) iter.Seq2[records.Record, error] {
+	if filter.Has("q") { // Only the node can pass over records without sending them.
+		return List[records.Record](ctx, c, "/v1/records", filter)
+	}
+	return period.Unpack(List[[]byte](ctx, c, "/v1/records/packed", filter))
 }
 
 // HangUp ends a live call.

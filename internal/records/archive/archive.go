@@ -64,9 +64,9 @@ type holding struct {
 }
 
 const (
-	askHolding probe.Method[struct{}, holding]           = "/records/holding"
-	askCopy    probe.Method[place, copied]               = "/records/copy"
-	askList    probe.Method[records.Query, records.Page] = "/records/list"
+	askHolding probe.Method[struct{}, holding]             = "/records/holding"
+	askCopy    probe.Method[place, copied]                 = "/records/copy"
+	askList    probe.Method[records.Query, records.Packed] = "/records/list"
 )
 
 // Start runs the archive until ctx ends or Close is called. A disk that fails is logged and tried again.
@@ -129,9 +129,9 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 func (a *Archive) Serve(mux *http.ServeMux) {
 	askHolding.Serve(mux, func(context.Context, struct{}) (holding, error) { return a.holding() })
 	askCopy.Serve(mux, a.copyAfter)
-	askList.Serve(mux, func(ctx context.Context, query records.Query) (records.Page, error) {
+	askList.Serve(mux, func(ctx context.Context, query records.Query) (records.Packed, error) {
 		if _, err := a.collect(ctx); err != nil {
-			return records.Page{}, err
+			return records.Packed{}, err
 		}
 		return a.db.list(ctx, query)
 	})

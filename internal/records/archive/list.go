@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/records"
 )
@@ -60,7 +61,7 @@ func selection(query records.Query) (clauses string, args []any, err error) {
 	return index + " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)" + filters + " ORDER BY " + order, args, nil
 }
 
-func (d *database) list(ctx context.Context, query records.Query) (page records.Page, err error) {
+func (d *database) list(ctx context.Context, query records.Query) (page records.Packed, err error) {
 	limit := records.DefaultLimit
 	if query.Limit > 0 {
 		limit = min(query.Limit, records.MaxLimit)
@@ -73,9 +74,13 @@ func (d *database) list(ctx context.Context, query records.Query) (page records.
 	if err != nil {
 		return page, err
 	}
-	if page.Records, err = decode(rows[:min(limit, len(rows))]); err == nil && len(rows) > limit {
-		last := page.Records[limit-1]
-		page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
+	for _, r := range rows[:min(limit, len(rows))] {
+		page.Records = append(page.Records, r.Body)
 	}
+	if len(rows) <= limit {
+		return page, nil
+	}
+	last, err := codec.Decode[records.Record](rows[limit-1].Body)
+	page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
 	return page, err
 }

@@ -31,11 +31,21 @@ func NewReader(client *etcd.Client) Reader { return Reader{client} }
 
 // List implements records.Reader.
 func (r Reader) List(ctx context.Context, query records.Query) (records.Page, error) {
+	packed, err := r.ListPacked(ctx, query)
+	page := records.Page{Records: make([]records.Record, len(packed.Records)), Next: packed.Next}
+	for i := 0; err == nil && i < len(packed.Records); i++ {
+		page.Records[i], err = codec.Decode[records.Record](packed.Records[i])
+	}
+	return page, err
+}
+
+// ListPacked implements records.Reader.
+func (r Reader) ListPacked(ctx context.Context, query records.Query) (records.Packed, error) {
 	if _, _, err := selection(query); err != nil {
-		return records.Page{}, err
+		return records.Packed{}, err
 	}
 	type answer struct {
-		page records.Page
+		page records.Packed
 		err  error
 	}
 	var calls sync.WaitGroup
@@ -62,7 +72,7 @@ func (r Reader) List(ctx context.Context, query records.Query) (records.Page, er
 			failures = append(failures, a.err)
 		}
 	}
-	return records.Page{}, fmt.Errorf("no member can give every call record: %w", errors.Join(failures...))
+	return records.Packed{}, fmt.Errorf("no member can give every call record: %w", errors.Join(failures...))
 }
 
 // CompleteUntil implements records.Reader. A call whose ends vanished is given the time of its last audio, which

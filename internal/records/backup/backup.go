@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/billing"
 	"stayline/internal/directory"
 	"stayline/internal/records"
 )
@@ -40,7 +41,7 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 	}
 	summary := Summary{Tenants: len(provisioning.Tenants), CompleteUntil: complete.Until}
 	err = write(path, header{format, identity, complete.Until, provisioning}, func(yield func(records.Record, error) bool) {
-		for record, err := range api.List[records.Record](ctx, client, "/v1/records", nil) {
+		for record, err := range client.EachRecord(ctx, billing.Period{Zone: time.UTC}, nil) {
 			if !yield(record, err) {
 				return
 			}

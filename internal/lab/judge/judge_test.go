@@ -82,11 +82,11 @@ var broken = []doctored{
 	{"second contact refused by a carrier", scenario.DoubleRegistrations, func(y *story) {
 		y.log(11, trace.Event{TrunkBinding: &trace.TrunkBinding{Status: 403}})
 	}},
-	{"phone bound twice", scenario.DoubleRegistrations, func(y *story) { y.bind(7, "a", "a") }},
-	{"phone taken for two devices", scenario.DoubleRegistrations, func(y *story) { y.bind(7, "a", "b") }},
-	{"phone taken for two devices while another lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(8); y.bind(7, "a", "b") }},
-	{"phone bound twice after it lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind(7, "a", "b", "b") }},
-	{"phone taken for three devices after it lost power once", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind(7, "a", "b", "c") }},
+	{"phone bound twice", scenario.DoubleRegistrations, func(y *story) { y.bind("a", "a") }},
+	{"phone taken for two devices", scenario.DoubleRegistrations, func(y *story) { y.bind("a", "b") }},
+	{"phone taken for two devices while another lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(8); y.bind("a", "b") }},
+	{"phone bound twice after it lost power", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind("a", "b", "b") }},
+	{"phone taken for three devices after it lost power once", scenario.DoubleRegistrations, func(y *story) { y.reboot(7); y.bind("a", "b", "c") }},
 	{"reused CSeq", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{DialogError: &trace.DialogError{Kind: "cseq"}}) }},
 	{"crossed audio", scenario.DialogErrors, func(y *story) { y.log(11, trace.Event{OddAudio: &trace.OddAudio{Kind: trace.WrongCallAudio}}) }},
 	{"end still up", scenario.StuckCalls, func(y *story) { y.ends[localEnd].Cause = trace.Stuck }},
@@ -198,7 +198,7 @@ func TestVerdicts(t *testing.T) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
 		{"503 when every server is full", judge.Pass, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 503) }},
-		{"old binding of a phone that lost power", judge.Pass, func(y *story) { y.reboot(7); y.bind(7, "a", "b") }},
+		{"old binding of a phone that lost power", judge.Pass, func(y *story) { y.reboot(7); y.bind("a", "b") }},
 		{"victim's phone reconnects", judge.Pass, func(y *story) {
 			y.log(25, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(25)}})
 		}},

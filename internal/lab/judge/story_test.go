@@ -137,8 +137,9 @@ func (y *story) refuse(seconds float64, status int) {
 	y.addCall(&trace.Call{ID: 5, Kind: trace.Internal, Started: at(seconds), Status: status, StatusAt: at(seconds + 0.1), Refused: true})
 }
 
-func (y *story) bind(phone int, devices ...string) {
-	y.observed.DoubleBindings = []judge.Bindings{{Phone: phone, Devices: devices}}
+// bind gives phone 7 a binding for each of the devices.
+func (y *story) bind(devices ...string) {
+	y.observed.DoubleBindings = []judge.Bindings{{Phone: 7, Devices: devices}}
 }
 
 func (y *story) reboot(phone int) {

@@ -36,6 +36,13 @@ type Spec struct {
 	ClockRate uint32 `cbor:"14,keyasint,omitempty"`
 	// Renumber rewrites payload types on the way to the end, where the two ends number one format differently.
 	Renumber [4]Renumbering `cbor:"15,keyasint"`
+	// Unclaimed is set by a survivor that has yet to claim the call. It never replaces a claimed Spec of its epoch.
+	Unclaimed bool `cbor:"16,keyasint,omitempty"`
+}
+
+// Outranks reports whether the Spec must stay when another of the same call comes after it.
+func (s *Spec) Outranks(later *Spec) bool {
+	return s.Epoch > later.Epoch || s.Epoch == later.Epoch && later.Unclaimed && !s.Unclaimed
 }
 
 // Renumbering turns the peer's payload type into the end's. The zero value changes nothing.
@@ -89,7 +96,7 @@ type Run struct {
 }
 
 // Report tells a call's owner about an anchor: when Learnt changes, when the first packet arrives after
-// an Install with a new epoch or holder, and every ReportEvery.
+// an Install with a new epoch, owner or holder, and every ReportEvery.
 type Report struct {
 	Anchor netip.AddrPort    `cbor:"1,keyasint"`
 	Call   ident.CallID      `cbor:"2,keyasint"`

@@ -105,7 +105,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	if a.state != installed {
 		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
-	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch
+	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)
 	a.expires = now + reserveTime
 	a.learn()

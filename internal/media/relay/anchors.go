@@ -109,7 +109,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	switch {
 	case a == nil:
 		a = r.reserve(spec.Anchor)
-	case a.spec.Call == spec.Call && a.spec.Epoch > spec.Epoch:
+	case a.spec.Call == spec.Call && a.spec.Outranks(&spec):
 		staleInstalls.Inc()
 		return media.ErrStale
 	case a.spec.Call != spec.Call && a.state == installed:

@@ -255,7 +255,11 @@ func TestAnchorsLife(t *testing.T) {
 	}
 	x.Reserve([]netip.AddrPort{at(20002)})
 	spec := media.Spec{Anchor: at(20004), Call: "one", Epoch: 2, Owner: 1}
+	unclaimed := spec
+	unclaimed.Unclaimed = true
+	want("reopening before the claim", x.Install(unclaimed), nil)
 	want("reopening", x.Install(spec), nil)
+	want("reopening after the claim", x.Install(unclaimed), media.ErrStale)
 	if got := must(x.Allocate(x.ip)); got != at(20006) {
 		t.Fatalf("allocated %s, want the only free anchor", got)
 	}

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +26,7 @@ type crew struct {
 
 type thread struct {
 	*worker
+	escort priority.Escort
 	pace   pace
 	number int
 	wake   chan struct{}
@@ -60,13 +60,13 @@ func (c *crew) run(ctx context.Context) {
 }
 
 func (c *crew) work(ctx context.Context, t *thread) {
-	runtime.LockOSThread() // The thread's CPU time is then this work's, and the work stays near its cache.
-	defer runtime.UnlockOSThread()
 	for ctx.Err() == nil {
-		t.pace = newPace(c.relay.now(), threadTime())
+		t.pace = newPace(c.relay.now(), t.escort.CPUTime())
 		for active := int(c.active.Load()); t.number < active && ctx.Err() == nil; active = int(c.active.Load()) {
+			t.escort.Follow()
 			c.turn(t, active)
 		}
+		t.escort.Leave()
 		select {
 		case <-ctx.Done():
 		case <-t.wake:
@@ -88,7 +88,7 @@ func (c *crew) turn(t *thread, active int) {
 	now := c.relay.now()
 	rest := t.pace.passed(t.began, now)
 	if t.pace.windowEnded(now) {
-		c.resize(t, active, t.pace.review(now, threadTime()))
+		c.resize(t, active, t.pace.review(now, t.escort.CPUTime()))
 	}
 	switch {
 	case behind || rest <= 0:
@@ -140,11 +140,4 @@ func (c *crew) awaitPasses() {
 func (w *worker) awaitPass() {
 	w.passing.Lock()
 	defer w.passing.Unlock()
-}
-
-// threadTime returns the CPU time of the calling thread. Getrusage would be as coarse as the kernel's tick.
-func threadTime() time.Duration {
-	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // It fails only for an unknown clock.
-	return time.Duration(ts.Nano())
 }

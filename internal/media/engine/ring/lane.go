@@ -37,15 +37,9 @@ type slot struct {
 }
 
 func newLane(e *Engine) (*lane, error) {
-	fd, err := engine.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0, e.config.Mark,
-		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2})
-	if err != nil {
-		return nil, err
-	}
-	engine.Enlarge(fd)
 	// Only a socket for all protocols sees a frame before the shield drops it.
-	if err := unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(unix.ETH_P_ALL), Ifindex: e.link.Index}); err != nil {
-		unix.Close(fd)
+	fd, err := e.openSocket(unix.ETH_P_ALL, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2})
+	if err != nil {
 		return nil, err
 	}
 	return &lane{engine: e, fd: fd}, nil

@@ -36,6 +36,7 @@ type Engine struct {
 	raw     int // Sends through the kernel's routing, where no next hop is known.
 	hops    *hops
 	shield  *shield
+	outlets []int // Packet sockets that only send.
 	senders atomic.Uint32
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -98,6 +99,11 @@ func (e *Engine) openLanes() error {
 			return err
 		}
 		e.lanes = append(e.lanes, l)
+		outlet, err := e.openSocket(0)
+		if err != nil {
+			return err
+		}
+		e.outlets = append(e.outlets, outlet)
 	}
 	if err := shareArrivals(e.lanes); err != nil {
 		return err
@@ -107,6 +113,20 @@ func (e *Engine) openLanes() error {
 		group.Go(l.attach)
 	}
 	return group.Wait()
+}
+
+// openSocket returns a packet socket on the interface that receives one protocol, or nothing if that is 0.
+func (e *Engine) openSocket(protocol uint16, options ...engine.Option) (int, error) {
+	fd, err := engine.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0, e.config.Mark, options...)
+	if err != nil {
+		return -1, err
+	}
+	engine.Enlarge(fd)
+	if err := unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(protocol), Ifindex: e.link.Index}); err != nil {
+		unix.Close(fd)
+		return -1, err
+	}
+	return fd, nil
 }
 
 // Hold implements engine.Engine.
@@ -136,9 +156,10 @@ func (*Engine) Shut(netip.AddrPort) {}
 // Lanes implements engine.Engine.
 func (e *Engine) Lanes() []engine.Lane { return engine.AsLanes(e.lanes) }
 
-// NewSender implements engine.Engine. Senders take turns at the lanes' sockets, so that few share one.
+// NewSender implements engine.Engine. Senders take turns at the outlets, so that few share one. A lane's socket
+// would do, but every arrival draws its memory to another core.
 func (e *Engine) NewSender(allowed func() bool) engine.Sender {
-	return newSender(e, e.lanes[int(e.senders.Add(1))%len(e.lanes)].fd, allowed)
+	return newSender(e, e.outlets[int(e.senders.Add(1))%len(e.outlets)], allowed)
 }
 
 // Close implements engine.Engine.
@@ -147,6 +168,9 @@ func (e *Engine) Close() {
 	e.tasks.Wait()
 	for _, l := range e.lanes {
 		e.tasks.Go(l.close)
+	}
+	for _, fd := range e.outlets {
+		e.tasks.Go(func() { unix.Close(fd) })
 	}
 	if e.shield != nil {
 		e.shield.close()

@@ -1,0 +1,91 @@
+package priority
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// escortSteps of niceness give a thread three times the weight of the others, and leave it behind a raised one.
+const escortSteps = 5
+
+var (
+	usualNice = niceOf(0)
+	escorts   sync.Mutex
+	escorted  = map[int]*Escort{} // By thread.
+)
+
+// Escort puts whichever thread runs one busy goroutine ahead of the rest of the process, where the process is
+// allowed to. The zero Escort is ready for use.
+//
+// Raise would not do. The runtime preempts such a goroutine every 10 ms, and one that is locked to its thread
+// then waits until an ordinary thread has had a core and has handed its processor back.
+type Escort struct {
+	thread int // 0 for none.
+	// The goroutine's CPU time is the thread's plus offset. It was used when it last left a thread.
+	offset, used time.Duration
+}
+
+// Follow must be called often by the goroutine. It costs a system call that does next to nothing.
+func (e *Escort) Follow() {
+	thread := unix.Gettid()
+	if thread == e.thread {
+		return
+	}
+	e.Leave()
+	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
+	escorts.Lock()
+	defer escorts.Unlock()
+	escorted[thread] = e
+	renice(thread, usualNice, usualNice-escortSteps)
+}
+
+// Leave makes the thread an ordinary one again. It comes before the goroutine blocks or ends.
+func (e *Escort) Leave() {
+	thread := e.thread
+	e.used, e.thread = e.CPUTime(), 0
+	escorts.Lock()
+	defer escorts.Unlock()
+	if escorted[thread] == e {
+		delete(escorted, thread)
+		renice(thread, usualNice-escortSteps, usualNice)
+	}
+}
+
+// CPUTime returns what the goroutine has used while it was followed.
+func (e *Escort) CPUTime() time.Duration {
+	if e.thread == 0 {
+		return e.used
+	}
+	return max(e.used, cpuTimeOf(e.thread)+e.offset)
+}
+
+// renice leaves alone a thread whose niceness is not the expected one, since Raise may have taken it.
+func renice(thread, from, to int) {
+	attr, err := unix.SchedGetAttr(thread, 0)
+	if err != nil || int(attr.Nice) != from {
+		return
+	}
+	attr.Nice = int32(to)
+	if usualNice >= 0 {
+		attr.Flags |= unix.SCHED_FLAG_RESET_ON_FORK // The threads that it starts are then ordinary ones.
+	}
+	_ = unix.SchedSetAttr(thread, attr, 0) // The thread works without it.
+}
+
+func niceOf(thread int) int {
+	rank, err := unix.Getpriority(unix.PRIO_PROCESS, thread)
+	if err != nil {
+		return 0
+	}
+	return 20 - rank
+}
+
+// cpuTimeOf returns 0 for a thread that has ended. Getrusage would be as coarse as the kernel's tick.
+func cpuTimeOf(thread int) time.Duration {
+	const threadClock = 6 // The low bits of the id that pthread_getcpuclockid gives.
+	var ts unix.Timespec
+	_ = unix.ClockGettime(^int32(thread)<<3|threadClock, &ts)
+	return time.Duration(ts.Nano())
+}

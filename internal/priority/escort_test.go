@@ -1,0 +1,71 @@
+package priority
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// newThread returns a thread's id, and a way to run functions on it.
+func newThread(t *testing.T) (thread int, run func(func())) {
+	jobs, done := make(chan func()), make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		for job := range jobs {
+			job()
+			done <- struct{}{}
+		}
+	}()
+	t.Cleanup(func() { close(jobs) })
+	run = func(job func()) { jobs <- job; <-done }
+	run(func() { thread = unix.Gettid() })
+	return thread, run
+}
+
+func TestEscortMovesFromThreadToThread(t *testing.T) {
+	first, onFirst := newThread(t)
+	second, onSecond := newThread(t)
+	var e, other Escort
+	onFirst(e.Follow)
+	ahead := niceOf(first)
+	if ahead == usualNice {
+		t.Skip("this process may not raise a thread")
+	}
+	want := func(when string, ofFirst, ofSecond int) {
+		t.Helper()
+		if a, b := niceOf(first), niceOf(second); a != ofFirst || b != ofSecond {
+			t.Errorf("%s, the threads have %d and %d, want %d and %d", when, a, b, ofFirst, ofSecond)
+		}
+	}
+	onSecond(e.Follow)
+	want("after a move", usualNice, ahead)
+	onSecond(other.Follow)
+	onFirst(e.Follow)
+	want("after another took its last thread", ahead, ahead)
+	other.Leave()
+	want("after that one left", ahead, usualNice)
+	raised := ahead
+	onFirst(func() { Raise(); raised = niceOf(first) })
+	e.Leave()
+	want("after its thread was raised", raised, usualNice)
+}
+
+func TestEscortAddsUpTheTimeOfItsThreads(t *testing.T) {
+	const each = 5 * time.Millisecond
+	var e Escort
+	for range 3 {
+		thread, run := newThread(t)
+		run(func() {
+			e.Follow()
+			for start := cpuTimeOf(thread); cpuTimeOf(thread)-start < each; {
+				continue
+			}
+		})
+	}
+	e.Leave()
+	if used := e.CPUTime(); used < 3*each {
+		t.Errorf("it used %s, want %s or more", used, 3*each)
+	}
+}

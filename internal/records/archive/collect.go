@@ -102,7 +102,7 @@ func (a *Archive) copyAfter(ctx context.Context, from place) (page copied, err e
 
 // catchUp copies from the member that holds most.
 func (a *Archive) catchUp(ctx context.Context, now ledger) error {
-	holdings := askHolding.Gather(ctx, a.client.Probe(), a.alive(now.members), peerPatience, struct{}{})
+	holdings := askHolding.Each(ctx, a.client.Probe(), a.alive(now.members), peerPatience, struct{}{})
 	best, source, answered := *a.held.Load(), cluster.Member{}, 0
 	for member, held := range holdings {
 		if held.Fork == best.Fork {

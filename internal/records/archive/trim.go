@@ -61,7 +61,7 @@ func (t *trimmer) collectAndTrim(ctx context.Context) error {
 // those asked. It is never taken from the store, where it would outlive a member's disk.
 func (a *Archive) heldByMajority(ctx context.Context, now ledger, members, asked []cluster.Member) store.Revision {
 	var revs []store.Revision
-	for _, held := range askHolding.Gather(ctx, a.client.Probe(), asked, peerPatience, struct{}{}) {
+	for _, held := range askHolding.Each(ctx, a.client.Probe(), asked, peerPatience, struct{}{}) {
 		if held.Fork == now.fork() {
 			revs = append(revs, held.Rev)
 		}

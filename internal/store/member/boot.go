@@ -23,21 +23,22 @@ const (
 	storePatience = 3 * time.Second
 	// soleFounderWait gives the members of a cluster that has grown from one founder the time to greet it.
 	soleFounderWait = 1500 * time.Millisecond
-	// settleWait is how long a member hopes to keep its disk while some voter is unaccounted for.
-	settleWait = 2 * time.Second
+	// quickPatience is what a dead member, or a majority that has just been lost, costs a try.
+	quickPatience = 200 * time.Millisecond
 )
 
 // boot is one stopped member's way back to running.
 type boot struct {
 	*Member
-	found      *disk
-	began      time.Time
-	majorityAt time.Time // When a write first succeeded without this member.
+	found *disk
+	began time.Time
+	// patience is for the others' write. It grows while they stay too slow for it.
+	patience time.Duration
 }
 
 // decide returns once the member may start, and says how.
 func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
-	b := boot{Member: m, found: found, began: time.Now()}
+	b := boot{Member: m, found: found, began: time.Now(), patience: quickPatience}
 	for pause := retryEvery; ; {
 		plan, err := b.try(ctx)
 		if err == nil {
@@ -45,7 +46,7 @@ func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
 		}
 		if time.Since(b.began) > time.Second && ctx.Err() == nil {
 			m.wait(err.Error())
-			pause = greetEvery
+			pause = greetEvery / 2
 		}
 		if !clock.Pause(ctx, pause) {
 			return plan, ctx.Err()
@@ -61,13 +62,11 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	// A dead member costs every try this wait, so it starts short.
-	answers := b.greet(ctx, min(greetEvery+time.Since(b.began)/2, greetPatience), b.acquaintances()...)
-	if slices.ContainsFunc(answers, vouchesForLeader) {
-		ctx, cancel := context.WithTimeout(ctx, storePatience)
-		defer cancel()
+	answers := b.greet(ctx, quickPatience, b.acquaintances()...)
+	if slices.ContainsFunc(answers, report.commits) {
 		return b.besideMajority(ctx, own, answers)
 	}
+	b.patience = quickPatience
 	switch {
 	case own.ID == 0:
 		return b.foundCluster(append(answers, own))
@@ -133,24 +132,17 @@ func (b *boot) foundCluster(answers []report) (plan, error) {
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
 func (b *boot) besideMajority(ctx context.Context, own report, answers []report) (plan, error) {
-	client := b.config.Store
 	for _, answer := range answers {
 		if answer.Leader != 0 {
-			client.Introduce(answer.Member)
+			b.config.Store.Introduce(answer.Member)
 		}
 	}
-	proof := store.Txn{If: []store.Cond{{Key: retiredKey(b.self.Name)}}}
-	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
-		return plan{}, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", b.self.Name)
-	}
-	proof.Then = []store.Op{{Key: proofKey(b.self.Name), Fleeting: true}}
-	if result, err := client.Do(ctx, proof); err != nil || !result.OK {
-		return plan{}, errors.New("waiting for a majority of the other members")
-	}
-	seats, err := listSeats(ctx, client)
+	seats, term, err := b.proveMajority(ctx)
 	if err != nil {
 		return plan{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
 	if own.ID == 0 {
 		reason := "its disk is empty"
 		if b.found.Problem != nil {
@@ -161,28 +153,38 @@ func (b *boot) besideMajority(ctx context.Context, own report, answers []report)
 	if reason := objection(own, seats, answers); reason != "" {
 		return b.join(ctx, seats, reason)
 	}
-	if b.majorityAt.IsZero() {
-		b.majorityAt = time.Now()
+	if err := b.found.spendVotes(term, b.log); err != nil {
+		return b.join(ctx, seats, err.Error())
 	}
-	switch name := unsettled(own, seats, answers); {
-	case name == "":
-		return plan{path: b.found.Path}, nil
-	case time.Since(b.majorityAt) < settleWait:
-		return plan{}, fmt.Errorf("waiting for %s, which may hold a vote of this member's", name)
-	default:
-		return b.join(ctx, seats, name+" does not answer, and may hold a vote that this disk has forgotten")
-	}
+	return plan{path: b.found.Path}, nil
 }
 
-func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, err error) {
+// proveMajority has the others commit a write, and returns their seats and term from after it.
+func (b *boot) proveMajority(ctx context.Context) ([]seat, uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.patience)
+	defer cancel()
+	client, proof := b.config.Store, store.Txn{If: []store.Cond{{Key: retiredKey(b.self.Name)}}}
+	b.patience = min(2*b.patience, storePatience)
+	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
+		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", b.self.Name)
+	}
+	proof.Then = []store.Op{{Key: proofKey(b.self.Name), Fleeting: true}}
+	if result, err := client.Do(ctx, proof); err != nil || !result.OK {
+		return nil, 0, errors.New("waiting for a majority of the other members")
+	}
+	return listSeats(ctx, client)
+}
+
+func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {
 	err = client.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) error {
 		list, err := raft.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 		for _, m := range list.GetMembers() {
 			seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
 		}
+		term = list.GetHeader().GetRaftTerm()
 		return err
 	})
-	return seats, err
+	return seats, term, err
 }
 
 // join gives up the member's old seat and takes a new one as a learner. The leader promotes it once it has

@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -68,6 +70,9 @@ type disk struct {
 	Last    position
 	Seats   []seat
 	Problem error
+
+	start *walpb.Snapshot   // Where the log begins.
+	state *raftpb.HardState // The last term, and the vote in it.
 }
 
 // Each disk has a folder of its own, so that a server that failed cannot touch its successor's files.
@@ -146,7 +151,7 @@ func (d *disk) readLog(log *zap.Logger) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	header, _, entries, err := file.ReadAll()
+	header, state, entries, err := file.ReadAll()
 	if err != nil {
 		return err
 	}
@@ -154,10 +159,35 @@ func (d *disk) readLog(log *zap.Logger) error {
 	if err := proto.Unmarshal(header, &metadata); err != nil {
 		return err
 	}
+	d.start, d.state = start, state
 	d.ID, d.Last = raftID(metadata.GetNodeID()), position{start.GetTerm(), start.GetIndex()}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]
 		d.Last = position{last.GetTerm(), last.GetIndex()}
 	}
 	return nil
+}
+
+// spendVotes records that the member has voted in every term up to one in which the others committed without it,
+// since an old disk may have forgotten such a vote. One forgotten in a later term is harmless: that candidate's
+// log lacks the write, and any majority has a member that holds it.
+func (d *disk) spendVotes(term uint64, log *slog.Logger) error {
+	if d.state.GetTerm() > term || d.state.GetTerm() == term && d.state.GetVote() != 0 {
+		return nil
+	}
+	failure := newFailure()
+	return failure.guard(func() error {
+		log, dir := failure.logger(log), datadir.ToWALDir(d.Path)
+		if !wal.Repair(log, dir) { // A crash can leave half a record.
+			return fmt.Errorf("%w: the end of the log cannot be repaired", errBroken)
+		}
+		file, err := wal.Open(log, dir, d.start)
+		if err != nil {
+			return err
+		}
+		if _, _, _, err = file.ReadAll(); err == nil {
+			err = file.Save(&raftpb.HardState{Term: &term, Vote: new(uint64(d.ID)), Commit: d.state.Commit}, nil)
+		}
+		return errors.Join(err, file.Close())
+	})
 }

@@ -78,7 +78,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*m.health.stall()
 		silent := (!alive || stalled) && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
-		vacant := alive && heard.Leader != leader.ID || !known && r.Term() > foundingTerm
+		vacant := alive && heard.Leader != leader.ID || !known && r.followed()
 		sync := time.Duration(m.health.sync.Load())
 		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.ID; !lost || r.leads() || !r.votes() {
 			continue
@@ -87,7 +87,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 			m.config.Store.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		r.replaceLeader(ctx, leader.ID, sync)
+		r.replaceLeader(ctx, leader.ID, sync, m.peers.returned)
 		switch next, elected := r.leader(); {
 		case !known || !elected:
 		case next.ID != leader.ID:
@@ -103,7 +103,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.Duration) {
+func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.Duration, returned <-chan struct{}) {
 	elected := r.LeaderChangedNotify()
 	r.step(ctx, raftpb.MsgForgetLeader)
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
@@ -111,11 +111,17 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
 	turn := min(electionTime(sync), lastRound/maxMembers)
 	for pause := firstTurn + rank*turn; pause < lastRound; pause, turn = time.Duration(len(candidates))*turn+rank*turn/2, turn*3/2 {
+		var hope <-chan struct{}
+		if pause > leaderSilence {
+			hope = returned
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-elected:
 			return
+		case <-hope:
+			return // To start again with short turns, now that there may be a majority.
 		case <-time.After(pause):
 			r.step(ctx, raftpb.MsgHup)
 		}

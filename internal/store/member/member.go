@@ -58,7 +58,7 @@ type Member struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	peers  peers
+	peers  *peers
 	health health
 	// disk is what the stopped member's disk holds, and nil while that is not known.
 	disk    atomic.Pointer[disk]
@@ -69,7 +69,7 @@ type Member struct {
 // Start returns once the probe port is open. The member then founds, joins or resumes in the background,
 // until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) (*Member, error) {
-	m := &Member{config: config, self: config.Store.Self(), dir: storeDir(config.DataDir), log: config.Log}
+	m := &Member{config: config, self: config.Store.Self(), dir: storeDir(config.DataDir), log: config.Log, peers: newPeers()}
 	if err := os.MkdirAll(m.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -191,7 +191,7 @@ func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
 			return errDiskFull
 		case server.Lead() == 0 && !server.alone.Load() && forced(m.dir):
 			return errors.New("the operator ordered a restart as the only member")
-		case server.Lead() == 0 && server.Term() <= foundingTerm && time.Since(led) > firstLeaderPatience:
+		case server.Lead() == 0 && !server.followed() && time.Since(led) > firstLeaderPatience:
 			return errors.New("no leader has made contact since the member took its seat")
 		case server.Lead() == 0:
 			if time.Since(led) > lastRound {

@@ -73,7 +73,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 	if err != nil {
 		return nil, err
 	}
-	seats, err := listSeats(ctx, o.Client)
+	seats, _, err := listSeats(ctx, o.Client)
 	if err != nil {
 		return nil, err
 	}

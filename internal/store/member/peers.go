@@ -11,6 +11,7 @@ import (
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
+	"stayline/internal/store"
 	"stayline/internal/store/probe"
 )
 
@@ -38,15 +39,23 @@ type report struct {
 	// Founding is the token with which a running member founded the cluster.
 	Founding string        `cbor:"10,keyasint,omitempty"`
 	Stall    time.Duration `cbor:"11,keyasint,omitempty"`
+	// Deserted marks a leader that hears no majority. Raft takes a second or two to notice.
+	Deserted bool `cbor:"12,keyasint,omitempty"`
 }
 
 const exchange probe.Method[report, report] = "/member/exchange"
 
 // peers is what this process has heard from other members.
 type peers struct {
+	returned chan struct{} // A member that was stopped or silent runs.
+
 	mu        sync.Mutex
 	latest    map[ident.Endpoint]hearing
 	witnessed map[raftID]uint64
+}
+
+func newPeers() *peers {
+	return &peers{returned: make(chan struct{}, 1), latest: map[ident.Endpoint]hearing{}, witnessed: map[raftID]uint64{}}
 }
 
 type hearing struct {
@@ -57,8 +66,11 @@ type hearing struct {
 func (p *peers) note(heard report) (witnessed uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.latest == nil {
-		p.latest, p.witnessed = map[ident.Endpoint]hearing{}, map[raftID]uint64{}
+	if before := p.latest[heard.Member.Endpoint]; heard.Running && (!before.Running || time.Since(before.at) > recently) {
+		select {
+		case p.returned <- struct{}{}:
+		default:
+		}
 	}
 	p.latest[heard.Member.Endpoint] = hearing{heard, time.Now()}
 	if heard.Running {
@@ -92,6 +104,7 @@ func (m *Member) report() (report, error) {
 			own.Leader = leader.ID
 		}
 		own.Last, own.Seats = position{r.Term(), r.AppliedIndex()}, r.seats()
+		own.Deserted = r.leads() && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))
 		return own, nil
 	}
 	found := m.disk.Load()
@@ -108,15 +121,18 @@ func (m *Member) answer(_ context.Context, asker report) (report, error) {
 	return own, err
 }
 
-// greet exchanges reports with several members.
-func (m *Member) greet(ctx context.Context, patience time.Duration, members ...cluster.Member) []report {
+// greet exchanges reports with several members. It waits for no more once a leader and a majority have answered.
+func (m *Member) greet(ctx context.Context, patience time.Duration, members ...cluster.Member) (answers []report) {
 	own, err := m.report()
 	if err != nil {
 		return nil
 	}
-	answers := slices.Collect(maps.Values(exchange.Gather(ctx, m.config.Store.Probe(), members, patience, own)))
-	for _, answer := range answers {
+	for _, answer := range exchange.Each(ctx, m.config.Store.Probe(), members, patience, own) {
 		m.peers.note(answer)
+		answers = append(answers, answer)
+		if i := slices.IndexFunc(answers, report.commits); i >= 0 && len(answers) >= store.Majority(len(voters(answers[i].Seats))) {
+			break
+		}
 	}
 	return answers
 }

@@ -17,11 +17,9 @@ func mayFound(answers []report) bool {
 	return !slices.ContainsFunc(answers, func(r report) bool { return r.Damaged || r.Leader != 0 || r.Last.Term > foundingTerm })
 }
 
-// vouchesForLeader reports whether a voter knows a leader. A learner's word does not count: it never campaigns,
-// so it never finds out that its leader has lost the majority.
-func vouchesForLeader(r report) bool {
-	return r.Leader != 0 && slices.ContainsFunc(voters(r.Seats), func(s seat) bool { return s.ID == r.ID })
-}
+// commits reports whether the member leads, with a majority behind it. Only a leader's own word counts: followers
+// go on naming one that has lost the majority, and a learner does so for ever.
+func (r report) commits() bool { return r.Leader != 0 && r.Leader == r.ID && !r.Deserted }
 
 // objection says why a disk must not resume beside a majority that has just committed a write without it,
 // or is empty if it may. That majority holds every committed entry, so a log that is merely short is harmless.
@@ -29,21 +27,13 @@ func objection(own report, seats []seat, answers []report) string {
 	if !slices.ContainsFunc(seats, func(s seat) bool { return s.ID == own.ID && s.Member.Endpoint == own.Member.Endpoint }) {
 		return "its disk belongs to a member that was removed"
 	}
+	if len(voters(own.Seats)) == 1 && voters(own.Seats)[0].ID == own.ID {
+		return "its disk is old: it is from when this member was the only one"
+	}
 	for _, answer := range answers {
 		// The leader would never send again what this member once acknowledged.
 		if answer.Witnessed > own.Last.Index {
 			return fmt.Sprintf("its disk is old: the log ends at %d, but %s saw it reach %d", own.Last.Index, answer.Member.Name, answer.Witnessed)
-		}
-	}
-	return ""
-}
-
-// unsettled names a voter that may be a candidate with this member's forgotten vote, or is empty.
-func unsettled(own report, seats []seat, answers []report) string {
-	for _, s := range voters(seats) {
-		follows := func(r report) bool { return r.Member.Endpoint == s.Member.Endpoint && (!r.Running || r.Leader != 0) }
-		if s.ID != own.ID && !slices.ContainsFunc(answers, follows) {
-			return string(s.Member.Name)
 		}
 	}
 	return ""
@@ -77,8 +67,6 @@ func coldStart(own report, answers []report) string {
 	for _, r := range reports {
 		switch {
 		case !slices.ContainsFunc(all, func(s seat) bool { return s.ID == r.ID }):
-		case r.Leader != 0:
-			return "a leader is known, but no write has succeeded yet"
 		case r.Running:
 			running++
 		default:

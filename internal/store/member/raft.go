@@ -46,6 +46,12 @@ const (
 	heartbeat     = 50 * time.Millisecond
 	electionTicks = 20
 
+	// etcd compacts its log to this far behind what it has applied, or to index 1, and only then tells Raft what
+	// that is. A campaign in between looks for the compacted entries, and Raft gives up. So a restart must replay
+	// fewer entries than this, and never the first.
+	catchUpEntries = 5000
+	snapshotEvery  = catchUpEntries / 2
+
 	quota      = 8 << 30
 	maxMembers = 9
 )
@@ -70,6 +76,7 @@ type plan struct {
 type raftServer struct {
 	*etcdserver.EtcdServer
 	founding string
+	fresh    bool        // It started with a new disk.
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
 	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
@@ -83,7 +90,10 @@ type raftServer struct {
 }
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
-	r := &raftServer{founding: plan.founding, failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan raftID, 1)}
+	r := &raftServer{
+		founding: plan.founding, fresh: plan.members != nil,
+		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan raftID, 1),
+	}
 	defer func() {
 		if err != nil {
 			r.closeFiles()
@@ -106,7 +116,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 	}
 	if err := r.failure.guard(func() (err error) {
 		r.EtcdServer, err = etcdserver.NewServer(settings)
-		if err != nil && plan.members == nil {
+		if err != nil && !r.fresh {
 			err = fmt.Errorf("%w: %w", errBroken, err)
 		}
 		return err
@@ -114,8 +124,11 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		return nil, err
 	}
 	r.alone.Store(plan.alone)
-	r.joining.Store(plan.members != nil && plan.founding == "")
+	r.joining.Store(r.fresh && plan.founding == "")
 	r.startRev = store.Revision(r.KV().Rev())
+	if r.fresh {
+		r.ForceSnapshot() // See catchUpEntries.
+	}
 	r.Start()
 	r.peers = m.httpServer(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))
 	r.clients = v3rpc.Server(r.EtcdServer, m.config.Store.TLS(), r.abandonAtElection,
@@ -162,8 +175,8 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		PreVote:          true,
 		BootstrapTimeout: 10 * time.Millisecond, // The founders have been asked already.
 
-		SnapshotCount:          5000,
-		SnapshotCatchUpEntries: 5000,
+		SnapshotCount:          snapshotEvery,
+		SnapshotCatchUpEntries: catchUpEntries,
 		MaxSnapFiles:           2,
 		MaxWALFiles:            2,
 		QuotaBackendBytes:      quota,
@@ -283,6 +296,9 @@ func (r *raftServer) inTouch(ctx context.Context) bool {
 }
 
 func (r *raftServer) id() raftID { return raftID(r.MemberID()) }
+
+// followed reports whether the member has ever had a leader.
+func (r *raftServer) followed() bool { return !r.fresh || r.Term() > foundingTerm }
 
 func (r *raftServer) leads() bool { return raftID(r.Lead()) == r.id() }
 

@@ -1,0 +1,19 @@
+package member
+
+import (
+	"context"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// CatchUpEntries is how far a member may be behind and need no snapshot.
+const CatchUpEntries = catchUpEntries
+
+// Campaign starts a pre-vote now, and reports whether the member runs.
+func (m *Member) Campaign(ctx context.Context) bool {
+	r := m.raft.Load()
+	if r != nil {
+		r.step(ctx, raftpb.MsgHup)
+	}
+	return r != nil
+}

@@ -1,6 +1,6 @@
 // Package warden shortens the takeover of a server whose process dies or freezes on a machine that lives.
 //
-// The warden is a second, small process. When the server's is gone, or has not run at all for a while, the
+// The warden is a second, small process. When the server's is gone, or has been stopped, the
 // warden shuts its gate in the kernel for good and then surrenders its lease, so that nobody waits for the
 // lease to run out. No promise rests on it: without a warden, or with a slow one, the lease decides.
 package warden

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	serverVariable = "STAYLINE_TEST_SERVER"
-	testLease      = 400 * time.Millisecond
+	serverVariable   = "STAYLINE_TEST_SERVER"
+	sluggishVariable = "STAYLINE_TEST_SLUGGISH"
+	testLease        = 400 * time.Millisecond
 )
 
 var loopback = netip.MustParseAddr("127.0.0.1")
@@ -49,7 +50,11 @@ func stubbornServer(to netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	for ; ; time.Sleep(testLease / 10) {
+	pause := testLease / 10
+	if os.Getenv(sluggishVariable) != "" {
+		pause = testLease
+	}
+	for ; ; time.Sleep(pause) {
 		keeper.Extend(clock.BootNow().Add(lease.Max))
 		_, _ = conn.Write([]byte("audio"))
 	}
@@ -62,8 +67,8 @@ type scene struct {
 	conn   *net.UDPConn
 }
 
-// newScene returns once the server has run for several leases without a surrender.
-func newScene(t *testing.T) scene {
+// newScene returns once the server has sent the packets without a surrender.
+func newScene(t *testing.T, packets int) scene {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice()})
 	nettest.Must(t, err)
 	server := exec.CommandContext(t.Context(), os.Args[0])
@@ -73,7 +78,7 @@ func newScene(t *testing.T) scene {
 	nettest.Must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	s := scene{t, server, bufio.NewReader(says), conn}
-	for range 30 {
+	for range packets {
 		if got := s.next(time.Minute); got != "audio" {
 			t.Fatalf("from a healthy server: %q", got)
 		}
@@ -100,7 +105,7 @@ func TestDeadServersLeaseIsSurrendered(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	s := newScene(t)
+	s := newScene(t, 30)
 	nettest.Must(t, s.server.Process.Kill())
 	s.expectSurrender()
 }
@@ -109,7 +114,7 @@ func TestFrozenServerSendsNothingAfterTheSurrender(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	s := newScene(t)
+	s := newScene(t, 30)
 	nettest.Must(t, s.server.Process.Signal(syscall.SIGSTOP))
 	s.expectSurrender()
 	nettest.Must(t, s.server.Process.Signal(syscall.SIGCONT))
@@ -121,4 +126,13 @@ func TestFrozenServerSendsNothingAfterTheSurrender(t *testing.T) {
 			t.Fatal("audio after the surrender")
 		}
 	}
+}
+
+// A process whose threads all sleep looks just like one whose virtual processor has been taken away.
+func TestServerThatOnlySleepsKeepsItsLease(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	t.Setenv(sluggishVariable, "1")
+	newScene(t, 6)
 }

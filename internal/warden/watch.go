@@ -7,8 +7,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,11 +18,8 @@ import (
 )
 
 const (
-	programName = "stayline-warden"
-	// A server renews ten times a lease, so one that uses no processor time for stillLooks looks has missed
-	// two renewals. Looks are counted rather than time, so that a stall of the whole machine counts once.
+	programName   = "stayline-warden"
 	looksPerLease = 16
-	stillLooks    = 4
 	repeats       = 3
 	line          = 0 // The descriptor that leads to the server.
 )
@@ -69,11 +65,15 @@ func serve(server int) error {
 	return nil
 }
 
-// watch returns the last orders when the server has died or frozen.
-func watch(server int) (last orders, err error) {
+// watch returns the last orders when the server has died or been stopped.
+func watch(pid int) (last orders, err error) {
 	buffer := make([]byte, 1<<16)
-	var used time.Duration
-	for still := 0; (still < stillLooks || runnable(server)) && !exiting(server); {
+	server := watched{pid: pid}
+	if server.stat, err = os.Open(fmt.Sprintf("/proc/%d/task/%[1]d/stat", pid)); err != nil {
+		return last, err
+	}
+	defer server.stat.Close()
+	for {
 		var timeout *unix.Timespec
 		if last.Lease > 0 {
 			timeout = new(unix.NsecToTimespec(int64(last.Lease / looksPerLease)))
@@ -81,7 +81,6 @@ func watch(server int) (last orders, err error) {
 		ready, err := unix.Ppoll([]unix.PollFd{{Fd: line, Events: unix.POLLIN}}, timeout, nil)
 		switch {
 		case errors.Is(err, unix.EINTR):
-			continue
 		case err != nil:
 			return last, err
 		case ready > 0:
@@ -92,14 +91,35 @@ func watch(server int) (last orders, err error) {
 			if last, err = codec.Decode[orders](buffer[:n]); err != nil {
 				return last, err
 			}
-		}
-		if now := processorTime(server); now != used {
-			used, still = now, 0
-		} else if ready == 0 {
-			still++
+		case server.over(buffer):
+			return last, nil
 		}
 	}
-	return last, nil
+}
+
+// watched is the server's process.
+type watched struct {
+	pid  int
+	stat *os.File // Of its first thread.
+	// stoppedAt is its processor time at the last look, if it was stopped then.
+	stoppedAt time.Duration
+}
+
+// over goes only by what the kernel says of the process. One that merely does not run may be waiting for a
+// core, a page or a stolen virtual processor, and has its whole lease in which to recover.
+func (w *watched) over(buffer []byte) bool {
+	// The flag is set well before a killed process's descriptors close, which waits for its memory and packet rings.
+	const exiting = 4
+	n, _ := w.stat.ReadAt(buffer, 0) // It ends with io.EOF, and reads nothing once the thread is gone.
+	state, flags := parseStat(buffer[:n])
+	if state != 'T' && state != 't' {
+		w.stoppedAt = 0
+		return flags&exiting != 0
+	}
+	// A tracer stops a thread for an instant at each system call, so one look is not enough.
+	before := w.stoppedAt
+	w.stoppedAt = processorTime(w.pid)
+	return w.stoppedAt == before
 }
 
 // processorTime is that of all of a process's threads, as clock_getcpuclockid(3) gives it; zero once it is gone.
@@ -110,29 +130,12 @@ func processorTime(pid int) time.Duration {
 	return time.Duration(ts.Nano())
 }
 
-// runnable reports whether a thread of the process waits for a processor. Such a server is starved, not
-// frozen, and has its whole lease in which to recover.
-func runnable(pid int) bool {
-	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid)) // The pattern is well formed.
-	return slices.ContainsFunc(files, func(file string) bool {
-		state, _ := threadState(file)
-		return state == 'R'
-	})
-}
-
-// exiting is true well before a killed process's descriptors close, which waits for its memory and packet rings.
-func exiting(pid int) bool {
-	const pfExiting = 4
-	_, flags := threadState(fmt.Sprintf("/proc/%d/task/%[1]d/stat", pid))
-	return flags&pfExiting != 0
-}
-
-// threadState reads two fields of a stat file (proc_pid_stat(5)). They are zero if the thread is gone.
-func threadState(file string) (state rune, flags uint) {
-	if stat, err := os.ReadFile(file); err == nil {
-		var skipped int
-		afterName := stat[bytes.LastIndexByte(stat, ')')+1:]
-		_, _ = fmt.Sscanf(string(afterName), " %c %d %d %d %d %d %d", &state, &skipped, &skipped, &skipped, &skipped, &skipped, &flags)
+// parseStat returns two fields of a stat file (proc_pid_stat(5)), or zeros.
+func parseStat(stat []byte) (state byte, flags uint64) {
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) < 7 {
+		return 0, 0
 	}
-	return state, flags
+	flags, _ = strconv.ParseUint(string(fields[6]), 10, 64)
+	return fields[0][0], flags
 }

@@ -27,6 +27,8 @@ type anchoring struct {
 	allocations []allocation
 	// addresses are those of the call's ends, each with the newest epoch that the call has been told of.
 	addresses []watchedAddress
+	// moves wait for their turn to be told to the call.
+	moves     []call.Moved
 	reinstall timer
 }
 
@@ -213,7 +215,6 @@ func (s *Server) noteMoves(c *hosted) {
 	}
 }
 
-// moved saves the call too, which is what makes the end local to the address's new holder.
 func (s *Server) moved(c *hosted, event call.Moved) {
 	if l := s.lossAt(event.IP); l != nil && !event.Planned {
 		if l.account.ListedAt.IsZero() { // The list, asked for with the address, says when its holder was last alive.
@@ -222,10 +223,31 @@ func (s *Server) moved(c *hosted, event call.Moved) {
 		}
 		event.LastAlive = l.lastAlive
 	}
-	if s.runs(c) {
-		s.saveSoon(c)
-		s.feed(c, event)
+	c.moves = append(c.moves, event)
+	summary := c.machine.Summary()
+	// A call that is being set up may have lost a message with the address, and one that is leaving cannot wait.
+	if event.Planned || s.needsNewAnchor(summary) || !summary.Answered || c.heir != 0 || s.joins[c.id] != nil {
+		s.tellMoves(c)
+	} else {
+		s.afterAudio(func() { s.tellMoves(c) })
 	}
+}
+
+// tellMoves saves the call too, which is what makes an end local to its address's new holder.
+func (s *Server) tellMoves(c *hosted) {
+	moves := c.moves
+	c.moves = nil
+	for _, event := range moves {
+		if s.runs(c) {
+			s.saveSoon(c)
+			s.feed(c, event)
+		}
+	}
+}
+
+// needsNewAnchor reports whether an end is silent until a re-INVITE has moved it.
+func (s *Server) needsNewAnchor(summary cluster.CallSummary) bool {
+	return slices.ContainsFunc(summary.Ends, func(end cluster.End) bool { return end.Anchor.IsValid() && !s.view.Reachable(end.Anchor.Addr()) })
 }
 
 func addressesMoved(before, after *cluster.View) bool {

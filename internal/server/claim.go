@@ -40,9 +40,12 @@ type loss struct {
 	lastAlive time.Time
 	unlisted  []func() // What waits for the first list of its calls.
 	quiet     bool
-	sweeping  bool
-	resweep   timer
-	accounted int // The calls and addresses in the account as last written; -1 before that.
+	listing   bool
+	replanned bool // Another server has been fenced since the last list was asked for.
+	// inheriting holds the calls that this server has listed as its share, until their claims are settled.
+	inheriting map[ident.CallID]bool
+	resweep    timer
+	accounted  int // The calls and addresses in the account as last written; -1 before that.
 }
 
 // Quiet says that a majority of grantors have applied the incarnation's fence and that their grants have run
@@ -64,7 +67,7 @@ func (s *Server) quiet(inc ident.Incarnation) bool {
 
 func (s *Server) lossOf(inc ident.Incarnation) *loss {
 	if s.lost[inc] == nil {
-		s.lost[inc] = &loss{accounted: -1, account: cluster.Takeover{
+		s.lost[inc] = &loss{accounted: -1, inheriting: map[ident.CallID]bool{}, account: cluster.Takeover{
 			Lost: inc, Survivor: s.self, SurvivorName: s.cfg.Self.Name, Lease: s.cfg.Lease,
 		}}
 	}
@@ -87,7 +90,7 @@ func (s *Server) noteFences() {
 			}
 			// Whatever was planned for this server is now someone else's.
 			for _, other := range s.lost {
-				other.resweep.stop()
+				other.replanned = true
 			}
 			s.Gap(server.Incarnation)
 			s.cfg.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
@@ -131,15 +134,15 @@ func (s *Server) listed(l *loss) {
 
 func (s *Server) sweepLosses() {
 	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
-		if l := s.lost[inc]; s.quiet(inc) && !l.sweeping && !l.resweep.running() {
+		if l := s.lost[inc]; s.quiet(inc) && !l.listing && (l.replanned || len(l.inheriting) == 0 && !l.resweep.running()) {
 			s.sweep(inc, l)
 		}
 	}
 }
 
-// sweep lists a lost server's calls and claims this server's share.
+// sweep lists a lost server's calls, reopens the audio of this server's share, and then claims it.
 func (s *Server) sweep(inc ident.Incarnation, l *loss) {
-	l.sweeping = true
+	l.listing, l.replanned = true, false
 	list := store.Txn{Reads: []store.Query{{Key: cluster.OwnedBy(inc), Prefix: true, CountOnly: true}, {Key: aliveKey(inc)}}, Urgent: true}
 	if s.now().Sub(l.account.QuietAt) > strayTime {
 		list.Reads = append(list.Reads, store.Query{Key: cluster.OwnedBy(inc), Prefix: true})
@@ -149,14 +152,8 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 		}
 	}
 	s.submit(list, func(result store.Result) {
-		pending := 1
-		settle := func() {
-			if pending--; pending == 0 {
-				l.sweeping = false
-				s.start(&l.resweep, sweepEvery, s.reconcile)
-			}
-		}
-		defer settle()
+		l.listing = false
+		s.start(&l.resweep, sweepEvery, s.reconcile)
 		if result.Err != nil {
 			return
 		}
@@ -170,16 +167,34 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 			s.reopen(owned)
 		}
 		for _, owned := range share {
-			pending++
-			s.claim(owned, call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
-				if won {
-					l.account.Calls++
-					l.account.ClaimedAt = s.now()
-				}
-				settle()
-			})
+			s.inherit(l, owned)
 		}
+		s.sweepLosses()
 	})
+}
+
+// inherit claims a lost server's call: at once if its audio waits for that, and otherwise in its turn.
+func (s *Server) inherit(l *loss, owned cluster.Owned) {
+	if l.inheriting[owned.ID] {
+		return
+	}
+	l.inheriting[owned.ID] = true
+	claim := func() {
+		s.claim(owned, call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
+			if won {
+				l.account.Calls++
+				l.account.ClaimedAt = s.now()
+			}
+			if delete(l.inheriting, owned.ID); len(l.inheriting) == 0 {
+				s.start(&l.resweep, sweepEvery, s.reconcile)
+			}
+		})
+	}
+	if s.needsNewAnchor(owned.Summary) {
+		claim()
+	} else {
+		s.afterAudio(claim)
+	}
 }
 
 func lastAliveIn(page store.Page) (at time.Time) {
@@ -206,9 +221,9 @@ func (s *Server) decodeOwned(pages []store.Page) (calls []cluster.Owned) {
 	return calls
 }
 
-// reopen starts a lost server's call's audio again before the call is claimed, exactly as last saved and under
-// the epoch that it was saved with. Its owner is quiet and can save nothing more, and whoever claims the call
-// installs a newer epoch, after which holders refuse this one.
+// reopen starts a lost server's call's audio again before the call is claimed, exactly as last saved: its owner is
+// quiet and can save nothing more. Every anchor gets the epoch that the claim will bring, whoever wins it, so that
+// the claim changes nothing for the audio. The orders bear the old epoch, and so give way to the winner's.
 func (s *Server) reopen(owned cluster.Owned) {
 	for _, end := range owned.Summary.Ends {
 		if ip := end.Anchor.Addr(); s.plan.Holder(ip) == s.self && s.view.Reachable(ip) {
@@ -217,9 +232,9 @@ func (s *Server) reopen(owned cluster.Owned) {
 	}
 	specs, _ := codec.Decode[[]media.Spec](owned.Audio) // None for a call that still rings.
 	for _, spec := range specs {
-		if address := s.view.Addresses[spec.Anchor.Addr()]; s.view.Reachable(address.IP) && (address.Rev > owned.Rev || !s.view.Live(address.Holder)) {
-			spec.Call, spec.Epoch, spec.Owner = owned.ID, owned.Epoch, s.self
-			s.toHolder(peer.ToHolder{Call: owned.ID, Owner: s.self, Epoch: owned.Epoch, IP: address.IP, Install: &spec})
+		if ip := spec.Anchor.Addr(); s.view.Reachable(ip) {
+			spec.Call, spec.Epoch, spec.Owner, spec.Unclaimed = owned.ID, owned.Epoch+1, owned.Owner, true
+			s.toHolder(peer.ToHolder{Call: owned.ID, Owner: s.self, Epoch: owned.Epoch, IP: ip, Install: &spec})
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	heartbeatEvery = time.Second
 	// A server that holds its lease while a write waits this long asks to be replaced.
 	stallAfter = 3 * time.Second
+	// A report that has brought no fence in this time was of an earlier trouble, and does not date a takeover.
+	reportLifetime = 3 * time.Second
 )
 
 // standing is what the server knows of its own lease and health, and of the grantors' reports on others.
@@ -59,7 +61,7 @@ func (s *Server) Reported(inc ident.Incarnation, unheard time.Duration) {
 	if inc == s.self || !s.view.Live(inc) {
 		return
 	}
-	if s.now().Sub(s.reported[inc].at) > stallAfter {
+	if s.now().Sub(s.reported[inc].at) > reportLifetime {
 		s.reported[inc] = report{s.now(), unheard}
 	}
 	s.write(cluster.Fence(s.view.Servers[inc]))

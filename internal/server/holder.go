@@ -46,6 +46,7 @@ func (s *Server) retryParked() {
 		switch {
 		case s.now().After(parked.until):
 			dropped.WithLabelValues("holder").Inc()
+		case parked.order.Install != nil && parked.order.Epoch < s.epochOf(parked.order.Call): // The call has been claimed since.
 		case !s.dispatch(parked.order):
 			s.parked = append(s.parked, parked)
 		}
@@ -98,9 +99,9 @@ func (s *Server) accepts(order peer.ToHolder) bool {
 	case s.view.Fenced(order.Owner):
 		staleRefused.WithLabelValues("fenced").Inc()
 		return false
-	case order.Call == "" || order.Remove != nil: // The relay checks a removal against the anchor's own epoch.
+	case order.Call == "" || order.Epoch == ident.MaxEpoch && order.Remove != nil: // No call, or one that is gone.
 		return true
-	case order.Epoch < s.epochOf(order.Call):
+	case order.Epoch < s.epochOf(order.Call) && order.Remove == nil: // The relay checks a removal against the anchor's own epoch.
 		staleRefused.WithLabelValues("epoch").Inc()
 		return false
 	}

@@ -91,6 +91,7 @@ type Server struct {
 	routing   // routes.go
 	replaying // replay.go
 	adopting  // claim.go
+	pacing    // pacing.go
 	handing   // handover.go
 	reach     // reach.go
 	ringing   // ringing.go

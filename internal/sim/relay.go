@@ -80,11 +80,11 @@ func (r *relay) Install(spec media.Spec) error {
 		r.anchors[spec.Anchor] = a
 	case a.Call != spec.Call:
 		return media.ErrTaken
-	case a.Epoch > spec.Epoch:
+	case a.Outranks(&spec):
 		return media.ErrStale
 	}
 	r.in.world.note("%s installs %v -> %v for %v epoch %d mute=%v music=%v", r.in, spec.Anchor, spec.Peer, spec.Remote, spec.Epoch, spec.Mute, spec.Music.On)
-	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch
+	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch && a.Owner == spec.Owner
 	return nil
 }
 

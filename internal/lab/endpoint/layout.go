@@ -166,7 +166,9 @@ func (l *layout) audio() audio.Config {
 	s := l.Scenario
 	calls := float64(s.ConcurrentCalls) * l.callWeight
 	config := audio.Config{Streams: int(2 * calls), Interface: l.Interface, Loss: s.Network.EndpointLoss}
-	if l.only != nil {
+	if l.only == nil {
+		config.Network = l.net
+	} else {
 		calls = calls*3/2 + probes // The half is for ringing and transfers.
 		for _, burst := range s.Bursts {
 			if burst.Kind == scenario.CallsToBusiestNumber {

@@ -15,6 +15,7 @@ import (
 
 	"stayline/internal/admin/api"
 	"stayline/internal/lab/endpoint"
+	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/observer"
@@ -76,10 +77,14 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	h := &harness{Options: options, population: scenario.Populate(s), faults: map[string]*fault{}, disksCopied: make(chan struct{})}
 	h.observed.NotRun = endpoint.Unsupported(s)
 	if !h.Loopback.IsValid() {
-		if err := h.buildNetwork(ctx); err != nil {
+		err := h.buildNetwork(ctx)
+		if err == nil {
+			defer h.network.Close()
+			err = h.network.Shield(audio.FirstRingPort, audio.LastRingPort)
+		}
+		if err != nil {
 			return judge.Blank(s, fmt.Sprintf("the lab's network cannot be built on this machine: %v", err)), nil
 		}
-		defer h.network.Close()
 	}
 	defer h.stopNodes()
 	if err := h.startCluster(ctx); err != nil {

@@ -27,12 +27,9 @@ func (n *Network) Cut(cut Cut) (heal func() error, err error) {
 	return heal, f.change(func() { f.cuts = append(f.cuts, &cut) })
 }
 
-// filter is the bridge's rule set. Frames between hosts pass its forward hook, and those from and to
-// endpoints its output and input hooks.
+// filter is the bridge's rule set. Frames between hosts pass its forward hook, and those to endpoints its input hook.
+// Endpoints may put a frame straight on a port, so theirs are judged at the port's egress hook.
 type filter struct {
-	table                  *nftables.Table
-	forward, input, output *nftables.Chain
-
 	mu   sync.Mutex
 	conn *nftables.Conn
 	cuts []*Cut
@@ -43,11 +40,8 @@ func newFilter() (*filter, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &filter{conn: conn, table: conn.AddTable(&nftables.Table{Name: "lab", Family: nftables.TableFamilyBridge})}
-	f.forward = f.chain(f.table, "forward", nftables.ChainHookForward, nftables.ChainPriorityFilter)
-	f.input = f.chain(f.table, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter)
-	f.output = f.chain(f.table, "output", nftables.ChainHookOutput, nftables.ChainPriorityFilter)
-	if err := conn.Flush(); err != nil {
+	f := &filter{conn: conn}
+	if err := f.change(func() {}); err != nil {
 		f.close()
 		return nil, err
 	}
@@ -64,21 +58,36 @@ func (f *filter) rule(chain *nftables.Chain, parts ...[]expr.Any) {
 	f.conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: slices.Concat(parts...)})
 }
 
+// emptyTable replaces a table, whether it exists or not.
+func (f *filter) emptyTable(family nftables.TableFamily) *nftables.Table {
+	table := &nftables.Table{Name: "lab", Family: family}
+	f.conn.DelTable(f.conn.AddTable(table))
+	return f.conn.AddTable(table)
+}
+
+func (f *filter) deviceChain(table *nftables.Table, device string, hook *nftables.ChainHook) *nftables.Chain {
+	return f.conn.AddChain(&nftables.Chain{
+		Table: table, Name: device, Device: device, Type: nftables.ChainTypeFilter, Hooknum: hook, Priority: nftables.ChainPriorityFilter,
+	})
+}
+
 // change edits the list of cuts and replaces the rules in one transaction.
 func (f *filter) change(edit func()) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	edit()
-	f.conn.FlushTable(f.table)
+	bridge, ports := f.emptyTable(nftables.TableFamilyBridge), f.emptyTable(nftables.TableFamilyNetdev)
+	forward := f.chain(bridge, "forward", nftables.ChainHookForward, nftables.ChainPriorityFilter)
+	input := f.chain(bridge, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter)
 	for _, cut := range f.cuts {
-		f.addRules(cut)
+		f.addRules(cut, forward, input, ports)
 	}
 	return f.conn.Flush()
 }
 
 // addRules knows a frame's sender by its MAC address and its receiver by the port, which both hold for a frame
 // that comes out of a delay line. It lets frames into a delay line, so that none is judged twice.
-func (f *filter) addRules(cut *Cut) {
+func (f *filter) addRules(cut *Cut, forward, input *nftables.Chain, ports *nftables.Table) {
 	drop := dropShare(cut.Loss)
 	var fromOutside []expr.Any
 	toOutside := meta(expr.MetaKeyOIFNAME, expr.CmpOpNeq, []byte(tapPrefix))
@@ -89,16 +98,16 @@ func (f *filter) addRules(cut *Cut) {
 	for _, host := range cut.Hosts {
 		from, to := sender(expr.CmpOpEq, host), receiver(expr.CmpOpEq, host)
 		if cut.Cluster && cut.Outgoing {
-			f.rule(f.forward, from, toOutside, drop)
+			f.rule(forward, from, toOutside, drop)
 		}
 		if cut.Cluster && cut.Incoming {
-			f.rule(f.forward, to, fromOutside, drop)
+			f.rule(forward, to, fromOutside, drop)
 		}
 		if cut.Endpoints && cut.Outgoing {
-			f.rule(f.input, from, drop)
+			f.rule(input, from, drop)
 		}
 		if cut.Endpoints && cut.Incoming {
-			f.rule(f.output, to, drop)
+			f.rule(f.deviceChain(ports, host.port(), nftables.ChainHookEgress), sender(expr.CmpOpEq, gatewayHost), drop)
 		}
 	}
 }
@@ -115,6 +124,20 @@ func (n *Network) DropOutOfWindow() error {
 	f.rule(f.chain(table, "input", nftables.ChainHookInput, nftables.ChainPriorityFilter), []expr.Any{
 		&expr.Ct{Key: expr.CtKeySTATE, Register: 1},
 		&expr.Cmp{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, expr.CtStateBitINVALID)},
+	}, dropShare(1))
+	return f.conn.Flush()
+}
+
+// Shield drops UDP for a range of the endpoints' ports as it leaves the bridge, just after their packet rings have
+// copied it. That spares the sender's system call the whole of IP and UDP.
+func (n *Network) Shield(first, last uint16) error {
+	f := n.filter
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	table := f.conn.AddTable(&nftables.Table{Name: "shield", Family: nftables.TableFamilyNetdev})
+	f.rule(f.deviceChain(table, Bridge, nftables.ChainHookIngress), meta(expr.MetaKeyL4PROTO, expr.CmpOpEq, []byte{unix.IPPROTO_UDP}), []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+		&expr.Range{Register: 1, FromData: binary.BigEndian.AppendUint16(nil, first), ToData: binary.BigEndian.AppendUint16(nil, last)},
 	}, dropShare(1))
 	return f.conn.Flush()
 }

@@ -142,6 +142,9 @@ func (n *Network) Boot(host Host, fixed []netip.Addr) error {
 	if err := netlink.LinkAdd(link); err != nil {
 		return fmt.Errorf("make a veth pair: %w", err)
 	}
+	if err := n.filter.change(func() {}); err != nil { // The old port took its cuts with it.
+		return err
+	}
 	if err := n.steer(host.mac(), host.port()); err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/mdlayher/arp"
+	"github.com/vishvananda/netlink"
 
+	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/network/networktest"
 )
@@ -111,6 +113,50 @@ func TestCuts(t *testing.T) {
 	must(t, err)
 	if came := l.arrive(l.hosts[0], l.hosts[1], 200); came < 115 || came > 185 {
 		t.Errorf("%d of 200 packets came through a loss of a quarter", came)
+	}
+}
+
+// TestCutsHoldForFramesPutOnAPort also has the host start again, with a new port, while it is cut off.
+func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
+	if !networktest.Inside(t) {
+		return
+	}
+	l := newLAN(t, network.Config{})
+	link, err := udp.OpenEthernet(network.Bridge, 1, 8)
+	must(t, err)
+	defer link.Close()
+	bridged := func() uint64 {
+		bridge, err := netlink.LinkByName(network.Bridge)
+		must(t, err)
+		return bridge.Attrs().Statistics.TxPackets
+	}
+	arrives := func(wait time.Duration) bool {
+		for deadline := time.Now().Add(wait); time.Now().Before(deadline); {
+			link.Refresh()
+			if !link.Add([]byte("x"), netip.AddrPortFrom(network.EndpointNet(1).Addr().Next(), 9), netip.AddrPortFrom(network.Host(0).IP(), 5060)) {
+				t.Fatal("the host is no neighbour")
+			}
+			_ = l.hosts[0].SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+			if _, err := l.hosts[0].Read(make([]byte, 8)); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	before := bridged()
+	heal, err := l.Cut(network.Cut{Hosts: []network.Host{0}, Endpoints: true, Incoming: true, Loss: 1})
+	must(t, err)
+	must(t, l.Boot(0, nil))
+	l.hosts[0] = l.listen(0, network.Host(0).IP())
+	if arrives(1500 * time.Millisecond) {
+		t.Error("a frame passed the cut")
+	}
+	must(t, heal())
+	if !arrives(10 * time.Second) {
+		t.Error("no frame came after the repair")
+	}
+	if bridged() != before {
+		t.Error("frames went through the bridge")
 	}
 }
 

@@ -50,7 +50,10 @@ func (h Host) farMAC() net.HardwareAddr {
 	return mac
 }
 
-func gatewayMAC() net.HardwareAddr { return Host(-1).mac() }
+// gatewayHost gives the bridge its MAC address.
+const gatewayHost Host = -1
+
+func gatewayMAC() net.HardwareAddr { return gatewayHost.mac() }
 
 func ipNet(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), 32)}

@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/pion/srtp/v3"
-
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
 )
@@ -18,13 +16,15 @@ const (
 
 // ear is the receiving half of a stream.
 type ear struct {
-	cipher   *srtp.Context
+	cipher   *sealer
 	speakers []speaker
+	room     [1]speaker // For the first of them, which is then in the same piece of memory.
 	from     netip.AddrPort
 	oddAt    map[string]trace.Time
 
 	// While listening: whom to, and the last packet accepted.
 	source    *Stream
+	sourceEnd trace.EndID
 	counter   uint32
 	at        trace.Time
 	transit   time.Duration
@@ -56,7 +56,7 @@ func (s *Stream) Listen(source *Stream, patience time.Duration, impatient func()
 	defer s.port.mu.Unlock()
 	e := &s.ear
 	e.source, e.counter, e.at, e.transit = source, source.counter.Load(), trace.At(time.Now()), 0
-	e.patience, e.impatient = patience, impatient
+	e.sourceEnd, e.patience, e.impatient = source.owner.End, patience, impatient
 }
 
 // StopListening ends the measurement, and logs a silence that is still going on.
@@ -111,7 +111,7 @@ func (s *Stream) receive(l *lane, packet *udp.Packet) {
 		s.ear.from = packet.From
 		s.engine.config.Log(trace.Event{At: packet.At, Source: &trace.Source{End: s.owner.End, Call: s.owner.Call, From: packet.From}})
 	}
-	if e := &s.ear; s.session.Receive && e.source != nil && e.source.owner.End == stamp.speaker && stamp.counter > e.counter {
+	if e := &s.ear; s.session.Receive && e.source != nil && e.sourceEnd == stamp.speaker && stamp.counter > e.counter {
 		s.measure(stamp, packet.At)
 	}
 }
@@ -121,18 +121,14 @@ func (s *Stream) admit(l *lane, packet *udp.Packet) (payload []byte, ok bool) {
 	if !s.filter.Admits(packet.From, packet.At) || s.owner.StrictSource && packet.From != s.session.Remote {
 		return nil, false
 	}
-	data := packet.Data
-	if s.ear.cipher != nil {
-		var err error
-		if data, err = s.ear.cipher.DecryptRTP(l.scratch, data, &l.header); err != nil {
-			return nil, false
-		}
-	}
-	n, err := l.header.Unmarshal(data)
+	n, err := l.header.Unmarshal(packet.Data)
 	if err != nil {
 		return nil, false
 	}
-	return data[n:], true
+	if s.ear.cipher != nil {
+		return s.ear.cipher.open(l.scratch, packet.Data, n)
+	}
+	return packet.Data[n:], true
 }
 
 // oddity notes a packet as seen, and returns what is wrong with it and the count of such packets, if anything is.

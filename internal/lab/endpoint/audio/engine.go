@@ -1,12 +1,12 @@
 // Package audio sends and hears the endpoints' RTP, and measures silence.
 //
-// A stream is an IP address on one of a few shared sockets. Each lane is a goroutine that serves some of the sockets
-// on a short tick; a stream speaks on every fifth tick. Delay needs no queue: whatever changes a stream's sending
+// A stream is an IP address on one of a few shared ports. Each lane is a goroutine that serves some of the ports
+// on a short tick; a stream speaks on every fifth tick. Where audio arrives in a packet ring, one more lane does all
+// the hearing. Delay needs no queue: whatever changes a stream's sending
 // takes effect one round trip later.
 package audio
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/netip"
@@ -21,12 +21,18 @@ import (
 const (
 	// PortsPerAddress is enough streams for an office. Few ports make large batches.
 	PortsPerAddress = 16
+	// FirstRingPort begins the ports of an engine with a packet ring, which uses the even ones.
+	FirstRingPort = 16384
+	// LastRingPort ends them.
+	LastRingPort = FirstRingPort + 2*PortsPerAddress - 1
 
 	phases         = 5
 	tick           = PacketTime / phases
-	streamsPerLane = 600
+	streamsPerLane = 1300
 	batchSize      = 64
 	maxPacketBytes = 512
+	// A ring outlasts the half second of lateness that makes any run void.
+	ringPacketsPerStream, leastRingPackets = 32, 1 << 14
 )
 
 // Config describes an engine.
@@ -36,8 +42,11 @@ type Config struct {
 	Ports int
 	// Interface, if set, is the link on which the cluster's addresses are. Audio is then sent as whole frames.
 	Interface string
-	Loss      float64 // Simulated, each way.
-	Log       func(trace.Event)
+	// Network, if set with Interface, holds the addresses of all streams and of no other engine's. Audio then arrives
+	// in a packet ring.
+	Network netip.Prefix
+	Loss    float64 // Simulated, each way.
+	Log     func(trace.Event)
 }
 
 // Engine runs all the streams of one share.
@@ -46,6 +55,7 @@ type Engine struct {
 	threshold time.Duration
 	sockets   []*udp.Socket
 	links     []*udp.Ethernet
+	ring      *udp.Ring // Nil if the sockets receive.
 	ports     []*port
 	opened    int // Only Open uses it.
 	stop      context.CancelFunc
@@ -72,54 +82,60 @@ func Start(config Config) (*Engine, error) {
 	if config.Loss > 0 {
 		e.threshold += PacketTime // Or each simulated loss would be an event.
 	}
-	for range max(PortsPerAddress, config.Ports) {
-		socket, err := udp.Open(udp.AnyAddress)
-		if err != nil {
-			e.Close()
-			return nil, err
-		}
-		e.sockets = append(e.sockets, socket)
-		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[4]byte]*Stream{}})
-	}
-	lanes := 1
-	for lanes < PortsPerAddress && lanes*streamsPerLane < config.Streams {
-		lanes *= 2
-	}
-	for i := range lanes {
-		var ports []*port
-		var sockets []*udp.Socket
-		for j := i; j < len(e.ports); j += lanes { // In turn, as streams take them.
-			ports, sockets = append(ports, e.ports[j]), append(sockets, e.ports[j].socket)
-		}
-		link, err := e.openLink()
-		if err != nil {
-			e.Close()
-			return nil, err
-		}
-		poller, err := udp.NewPoller(sockets)
-		if err != nil {
-			e.Close()
-			return nil, err
-		}
-		l := &lane{
-			engine: e, ports: ports, poller: poller, link: link,
-			in: udp.NewBatch(batchSize, maxPacketBytes), out: udp.NewBatch(batchSize, maxPacketBytes),
-			packet: bytes.Repeat([]byte{pcmuSilence}, headerBytes+samples), scratch: make([]byte, maxPacketBytes),
-		}
-		e.lanes.Go(func() { l.run(ctx) })
+	if err := e.start(ctx); err != nil {
+		e.Close()
+		return nil, err
 	}
 	return e, nil
 }
 
-func (e *Engine) openLink() (*udp.Ethernet, error) {
-	if e.config.Interface == "" {
-		return nil, nil
+func (e *Engine) start(ctx context.Context) error {
+	if err := e.openPorts(); err != nil {
+		return err
 	}
-	link, err := udp.OpenEthernet(e.config.Interface, batchSize, maxPacketBytes)
-	if err == nil {
-		e.links = append(e.links, link)
+	lanes := 1
+	for lanes < PortsPerAddress && lanes*streamsPerLane < e.config.Streams {
+		lanes *= 2
 	}
-	return link, err
+	for i := range lanes {
+		var ports []*port
+		for j := i; j < len(e.ports); j += lanes { // In turn, as streams take them.
+			ports = append(ports, e.ports[j])
+		}
+		l := newLane(e, ports)
+		if err := l.open(); err != nil {
+			return err
+		}
+		e.lanes.Go(func() { l.run(ctx) })
+	}
+	if e.ring != nil {
+		e.lanes.Go(func() { newLane(e, e.ports).hearRing(ctx) })
+	}
+	return nil
+}
+
+func (e *Engine) openPorts() (err error) {
+	c := &e.config
+	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.Open(udp.AnyAddress) }
+	if c.Interface != "" && c.Network.IsValid() {
+		count, open = PortsPerAddress, func(i int) (*udp.Socket, error) { return udp.OpenDeaf(uint16(FirstRingPort + 2*i)) }
+		e.ring, err = udp.OpenRing(udp.RingConfig{
+			Interface: c.Interface, Network: c.Network, FirstPort: FirstRingPort, LastPort: LastRingPort,
+			Packets: max(leastRingPackets, ringPacketsPerStream*c.Streams),
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for i := range count {
+		socket, err := open(i)
+		if err != nil {
+			return err
+		}
+		e.sockets = append(e.sockets, socket)
+		e.ports = append(e.ports, &port{socket: socket, number: socket.Port(), streams: map[[4]byte]*Stream{}})
+	}
+	return nil
 }
 
 // Offline returns an engine without sockets, whose streams have addresses but send and hear nothing.
@@ -142,6 +158,9 @@ func (e *Engine) Close() {
 	for _, link := range e.links {
 		link.Close()
 	}
+	if e.ring != nil {
+		e.ring.Close()
+	}
 }
 
 // Report adds the engine's figures, and starts a new period for its lateness.
@@ -153,6 +172,9 @@ func (e *Engine) Report(progress *trace.Progress) {
 	}
 	for _, link := range e.links {
 		progress.Drops += link.Drops()
+	}
+	if e.ring != nil {
+		progress.Drops += e.ring.Drops()
 	}
 }
 

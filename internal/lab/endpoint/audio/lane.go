@@ -1,9 +1,11 @@
 package audio
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"github.com/pion/rtp"
 
@@ -15,72 +17,156 @@ import (
 type lane struct {
 	engine          *Engine
 	ports           []*port
-	poller          *udp.Poller
+	poller          *udp.Poller   // Nil with a ring.
 	link            *udp.Ethernet // Nil without Config.Interface.
 	in, out         *udp.Batch
 	packet, scratch []byte
 	header          rtp.Header
 	sent, received  uint64
+	listeners       []*Stream
+	warmth          byte // Keeps the compiler from dropping the reads of warm.
 }
 
-func (l *lane) run(ctx context.Context) {
-	defer l.poller.Close()
-	due := time.Now().Add(rand.N(tick))
-	for phase := 0; ctx.Err() == nil; {
-		time.Sleep(time.Until(due))
-		late := time.Since(due)
-		if int64(late) > l.engine.late.Load() {
-			l.engine.late.Store(int64(late))
+func newLane(e *Engine, ports []*port) *lane {
+	return &lane{
+		engine: e, ports: ports, in: udp.NewBatch(batchSize, maxPacketBytes), out: udp.NewBatch(batchSize, maxPacketBytes),
+		packet: bytes.Repeat([]byte{pcmuSilence}, headerBytes+samples), scratch: make([]byte, maxPacketBytes),
+	}
+}
+
+// open prepares the lane for run.
+func (l *lane) open() (err error) {
+	e := l.engine
+	if e.config.Interface != "" {
+		if l.link, err = udp.OpenEthernet(e.config.Interface, batchSize, sealedBytes); err != nil {
+			return err
 		}
-		// A late lane takes several ticks at once, since larger batches are what lets it catch up.
-		ticks := min(phases, 1+int(late/tick))
-		for _, i := range l.poller.Ready(0) {
-			l.hear(l.ports[i])
-		}
-		if l.link != nil {
-			l.link.Refresh()
-		}
+		e.links = append(e.links, l.link)
+	}
+	if e.ring == nil {
+		var sockets []*udp.Socket
 		for _, p := range l.ports {
-			l.speak(p, phase, ticks)
+			sockets = append(sockets, p.socket)
 		}
-		if l.link != nil {
-			l.link.Flush()
+		l.poller, err = udp.NewPoller(sockets)
+	}
+	return err
+}
+
+// keepTime calls round on every tick. A late lane takes several ticks at once, since larger batches are what lets
+// it catch up. Lateness counts to the end of a round, when the last packet has left.
+func (l *lane) keepTime(ctx context.Context, round func(ticks int)) {
+	for due := time.Now().Add(rand.N(tick)); ctx.Err() == nil; {
+		time.Sleep(time.Until(due))
+		ticks := min(phases, 1+int(time.Since(due)/tick))
+		round(ticks)
+		if late := int64(time.Since(due)); late > l.engine.late.Load() {
+			l.engine.late.Store(late)
 		}
 		l.engine.sent.Add(l.sent)
 		l.engine.received.Add(l.received)
 		l.sent, l.received = 0, 0
-		due, phase = due.Add(time.Duration(ticks)*tick), (phase+ticks)%phases
+		due = due.Add(time.Duration(ticks) * tick)
 	}
 }
 
-func (l *lane) hear(p *port) {
-	for more := true; more; {
-		packets := l.in.Read(p.socket)
-		p.mu.Lock()
-		for i := range packets {
-			if s := p.streams[packets[i].To.As4()]; s != nil && !l.loses() {
-				s.receive(l, &packets[i])
+// run speaks for the lane's ports, and hears for them unless a ring does.
+func (l *lane) run(ctx context.Context) {
+	if l.poller != nil {
+		defer l.poller.Close()
+	}
+	phase := 0
+	l.keepTime(ctx, func(ticks int) {
+		if l.poller != nil {
+			l.hearSockets()
+		}
+		if l.link != nil {
+			l.link.Refresh()
+			defer l.link.Flush()
+		}
+		for _, p := range l.ports {
+			l.speak(p, phase, ticks)
+		}
+		phase = (phase + ticks) % phases
+	})
+}
+
+func (l *lane) hearSockets() {
+	for _, i := range l.poller.Ready() {
+		for more := true; more; {
+			packets := l.in.Read(l.ports[i].socket)
+			l.hear(l.ports[i], packets)
+			more = len(packets) == batchSize
+		}
+	}
+}
+
+// hearRing sorts the ring's packets by port, which keeps each stream's in order.
+func (l *lane) hearRing(ctx context.Context) {
+	var waiting [PortsPerAddress][]udp.Packet
+	arrived := func(packet udp.Packet, port uint16) {
+		if offset := port - FirstRingPort; offset%2 == 0 {
+			waiting[offset/2] = append(waiting[offset/2], packet)
+		}
+	}
+	l.keepTime(ctx, func(int) {
+		for more := true; more; {
+			more = l.engine.ring.Read(PortsPerAddress*batchSize, arrived)
+			for i, packets := range waiting {
+				l.hear(l.ports[i], packets)
+				waiting[i] = packets[:0]
 			}
 		}
-		p.mu.Unlock()
-		l.received += uint64(len(packets))
-		more = len(packets) == batchSize
+	})
+}
+
+func (l *lane) hear(p *port, packets []udp.Packet) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.listeners = l.listeners[:0]
+	for i := range packets {
+		l.listeners = append(l.listeners, p.streams[packets[i].To.As4()])
 	}
+	l.warm(l.listeners)
+	for i, s := range l.listeners {
+		if s != nil && !l.loses() {
+			s.receive(l, &packets[i])
+		}
+	}
+	l.received += uint64(len(packets))
 }
 
 func (l *lane) speak(p *port, phase, ticks int) {
-	var now trace.Time
 	p.mu.Lock()
 	for i := range ticks {
-		for _, s := range p.phases[(phase+i)%phases] {
-			if now == 0 { // Most ports are idle where each stream has its own.
-				now = trace.At(time.Now())
-			}
+		streams := p.phases[(phase+i)%phases]
+		if len(streams) == 0 { // Most ports are idle where each stream has its own.
+			continue
+		}
+		l.warm(streams)
+		now := trace.At(time.Now())
+		for _, s := range streams {
 			s.speak(l, now)
 		}
 	}
 	p.mu.Unlock()
 	l.out.Flush(p.socket)
+}
+
+// warm reads a byte of each cache line of the streams. None is in the cache 20 ms after its last packet, and here the
+// processor waits for many at once.
+func (l *lane) warm(streams []*Stream) {
+	const lineBytes = 64
+	var sum byte
+	for _, s := range streams {
+		if s != nil {
+			memory := (*[unsafe.Sizeof(*s)]byte)(unsafe.Pointer(s))
+			for i := 0; i < len(memory); i += lineBytes {
+				sum += memory[i]
+			}
+		}
+	}
+	l.warmth = sum
 }
 
 func (l *lane) loses() bool { return l.engine.config.Loss > 0 && rand.Float64() < l.engine.config.Loss }

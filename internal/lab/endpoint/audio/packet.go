@@ -20,6 +20,7 @@ const (
 	samples     = 160
 	magic       = 0x9e5714b3
 	pcmuSilence = 0xff
+	sealedBytes = headerBytes + samples + tagBytes
 	markerBit   = 0x80
 )
 

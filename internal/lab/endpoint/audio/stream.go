@@ -2,14 +2,11 @@ package audio
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/pion/srtp/v3"
 
 	"stayline/internal/lab/endpoint/nat"
 	"stayline/internal/lab/trace"
@@ -66,10 +63,12 @@ type Stream struct {
 
 func newStream(e *Engine, p *port, address netip.Addr, owner Owner) *Stream {
 	random := rand.New(rand.NewPCG(owner.Seed, uint64(owner.End)))
-	return &Stream{
+	s := &Stream{
 		engine: e, port: p, address: address, owner: owner, filter: nat.Filter{Timeout: owner.NATTimeout},
 		voice: voice{random: random, ssrc: random.Uint32(), sequence: uint16(random.Uint32()), timestamp: random.Uint32()},
 	}
+	s.ear.speakers = s.ear.room[:0]
+	return s
 }
 
 // Local is the address that packets really come from.
@@ -85,30 +84,18 @@ func (s *Stream) Negotiate(session Session) error {
 	defer s.port.mu.Unlock()
 	var err error
 	if !bytes.Equal(session.SendKey, s.session.SendKey) {
-		if s.voice.cipher, err = newCipher(session.SendKey); err != nil {
+		if s.voice.cipher, err = newSealer(session.SendKey); err != nil {
 			return err
 		}
 	}
 	if !bytes.Equal(session.ReceiveKey, s.session.ReceiveKey) {
-		if s.ear.cipher, err = newCipher(session.ReceiveKey); err != nil {
+		if s.ear.cipher, err = newSealer(session.ReceiveKey); err != nil {
 			return err
 		}
 	}
 	s.session = session
 	s.aim(session.Remote, trace.At(time.Now()))
 	return nil
-}
-
-func newCipher(key []byte) (*srtp.Context, error) {
-	const masterBytes, replayWindow = 16, 128
-	if key == nil {
-		return nil, nil
-	}
-	if len(key) != KeyBytes {
-		return nil, fmt.Errorf("the SRTP key has %d bytes, not %d", len(key), KeyBytes)
-	}
-	return srtp.CreateContext(key[:masterBytes], key[masterBytes:], srtp.ProtectionProfileAes128CmHmacSha1_80,
-		srtp.SRTPReplayProtection(replayWindow))
 }
 
 // Counts returns the packets so far.

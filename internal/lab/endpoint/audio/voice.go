@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/pion/srtp/v3"
-
 	"stayline/internal/lab/trace"
 )
 
@@ -22,7 +20,7 @@ const (
 // voice is the sending half of a stream.
 type voice struct {
 	random    *rand.Rand
-	cipher    *srtp.Context
+	cipher    *sealer
 	ssrc      uint32
 	sequence  uint16
 	timestamp uint32
@@ -69,7 +67,7 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	for len(v.delayed) > 0 && v.delayed[0].from <= now {
 		v.onWire, v.delayed = v.delayed[0], v.delayed[1:]
 	}
-	if s.ear.source != nil {
+	if s.ear.source != nil && now.Sub(s.ear.at) > 2*PacketTime { // Else spare a look at the far stream.
 		s.checkPatience()
 	}
 	if !v.onWire.to.IsValid() {
@@ -139,10 +137,7 @@ func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, ti
 	binary.BigEndian.PutUint32(packet[4:], timestamp)
 	binary.BigEndian.PutUint32(packet[8:], v.ssrc)
 	if v.cipher != nil {
-		var err error
-		if packet, err = v.cipher.EncryptRTP(l.scratch, packet, &l.header); err != nil {
-			return // Only a key used for 2^48 packets fails.
-		}
+		packet = v.cipher.seal(l.scratch, packet)
 	}
 	// The NAT is beside the phone, so it opens to a new address before the cluster sees a packet there.
 	s.filter.Sent(v.decided.to, now)

@@ -23,7 +23,6 @@ const (
 
 	maxMessageBytes = 16 << 10
 	inputBacklog    = 1 << 16
-	pollTimeout     = 50 * time.Millisecond // How soon the reader notices Close.
 )
 
 // Network is one share's access to the cluster.
@@ -83,19 +82,16 @@ func (n *Network) Drops() uint64 {
 }
 
 func (n *Network) read(poller *udp.Poller) {
-	defer poller.Close()
 	in := udp.NewBatch(32, maxMessageBytes)
-	for n.ctx.Err() == nil {
-		for _, i := range poller.Ready(pollTimeout) {
-			socket := n.sockets[i]
-			for _, packet := range in.Read(socket) {
-				if port := n.ports[netip.AddrPortFrom(packet.To, socket.Port())]; port != nil {
-					packet.Data = bytes.Clone(packet.Data)
-					n.offer(func() { port.arrive(packet) })
-				}
+	poller.Serve(n.ctx, func(i int) {
+		socket := n.sockets[i]
+		for _, packet := range in.Read(socket) {
+			if port := n.ports[netip.AddrPortFrom(packet.To, socket.Port())]; port != nil {
+				packet.Data = bytes.Clone(packet.Data)
+				n.offer(func() { port.arrive(packet) })
 			}
 		}
-	}
+	})
 }
 
 func (n *Network) offer(f func()) {

@@ -9,9 +9,11 @@ import (
 )
 
 // Filter guards one inside port. With no Timeout there is no NAT, and it admits everything.
+// It is not copied once it is in use.
 type Filter struct {
 	Timeout time.Duration
 	holes   []hole
+	room    [1]hole // For the first of them, which is then in the same piece of memory.
 }
 
 type hole struct {
@@ -30,6 +32,9 @@ func (f *Filter) Sent(peer netip.AddrPort, now trace.Time) {
 			f.holes[i] = opened
 			return
 		}
+	}
+	if f.holes == nil {
+		f.holes = f.room[:0]
 	}
 	f.holes = append(f.holes, opened)
 }

@@ -48,9 +48,10 @@ type Batch struct {
 // NewBatch makes room for count packets of up to size bytes.
 func NewBatch(count, size int) *Batch {
 	b := &Batch{headers: make([]header, count), slots: make([]slot, count), packets: make([]Packet, count)}
+	memory := make([]byte, count*size)
 	for i := range count {
 		s, h := &b.slots[i], &b.headers[i]
-		s.data = make([]byte, size)
+		s.data = memory[i*size:][:size:size]
 		s.vector.Base = &s.data[0]
 		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&s.peer)), unix.SizeofSockaddrInet4
 		h.Iov, h.Iovlen = &s.vector, 1

@@ -1,35 +1,36 @@
 package udp
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"syscall"
+	"unsafe"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// A frame is | Ethernet 14 | IPv4 20 | UDP 8 | payload |.
-const (
-	ipAt      = 14
-	udpAt     = ipAt + 20
-	payloadAt = udpAt + 8
-)
-
 // Ethernet sends datagrams as whole frames to neighbours on one link, which spares the kernel a route lookup and
-// the IP layer for each. It needs CAP_NET_RAW, and is used by one goroutine.
+// the IP layer for each. If the link is a bridge with a static entry for a neighbour, its frames go straight to that
+// port. It needs CAP_NET_RAW, and is used by one goroutine.
 type Ethernet struct {
-	socket *Socket
-	frames *Batch
-	link   int
-	// changes tells of the kernel's neighbour table. It is read before each round of sending, so frames follow a
-	// moved address as soon as the kernel's own packets do.
+	socket      *Socket
+	link        *net.Interface
+	count, size int
+	// changes tells of the kernel's neighbour and forwarding tables. It is read before each round of sending, so
+	// frames follow a moved address as soon as the kernel's own packets do.
 	changes    int
 	buffer     []byte
-	neighbours map[[4]byte][6]byte
+	neighbours map[[4]byte]*station
+	stations   map[[6]byte]*station
+}
+
+// station is an Ethernet address. Its frames leave together, since the receiver's queue then stays in our cache.
+type station struct {
+	way    unix.RawSockaddrLinklayer
+	frames *Batch
 }
 
 // OpenEthernet prepares batches of count payloads of up to size bytes for the named interface.
@@ -41,14 +42,10 @@ func OpenEthernet(name string, count, size int) (*Ethernet, error) {
 	const flags = unix.SOCK_RAW | unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
 	fd, packetErr := unix.Socket(unix.AF_PACKET, flags, 0) // Protocol 0 receives nothing.
 	changes, netlinkErr := unix.Socket(unix.AF_NETLINK, flags, unix.NETLINK_ROUTE)
-	e := &Ethernet{
-		socket: &Socket{fd: fd}, frames: NewBatch(count, payloadAt+size), link: link.Index,
-		changes: changes, buffer: make([]byte, unix.Getpagesize()),
-	}
+	e := &Ethernet{socket: &Socket{fd: fd}, link: link, count: count, size: size, changes: changes, buffer: make([]byte, unix.Getpagesize())}
 	if err = errors.Join(packetErr, netlinkErr); err == nil {
 		err = errors.Join(
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
-			unix.Bind(fd, &unix.SockaddrLinklayer{Ifindex: link.Index}),
 			unix.Bind(changes, &unix.SockaddrNetlink{Groups: unix.RTMGRP_NEIGH}),
 			e.list(),
 		)
@@ -57,39 +54,55 @@ func OpenEthernet(name string, count, size int) (*Ethernet, error) {
 		e.Close()
 		return nil, fmt.Errorf("send frames on %s: %w", name, err)
 	}
-	for i := range e.frames.slots {
-		const version4, dontFragment, timeToLive = 0x45, 0x40, 64
-		h, frame := &e.frames.headers[i], e.frames.slots[i].data
-		h.Name, h.Namelen, h.Control, h.Controllen = nil, 0, nil, 0
-		copy(frame[6:], link.HardwareAddr)
-		binary.BigEndian.PutUint16(frame[12:], unix.ETH_P_IP)
-		frame[ipAt], frame[ipAt+6], frame[ipAt+8], frame[ipAt+9] = version4, dontFragment, timeToLive, unix.IPPROTO_UDP
-	}
 	return e, nil
 }
 
 func (e *Ethernet) list() error {
-	e.neighbours = map[[4]byte][6]byte{}
-	neighbours, err := netlink.NeighList(e.link, unix.AF_INET)
-	for i := range neighbours {
-		e.note(&neighbours[i])
+	e.neighbours, e.stations = map[[4]byte]*station{}, map[[6]byte]*station{}
+	neighbours, err := netlink.NeighList(e.link.Index, unix.AF_INET)
+	ports, portsErr := netlink.NeighList(0, unix.AF_BRIDGE)
+	for _, entry := range append(neighbours, ports...) {
+		e.note(&entry)
 	}
-	return err
+	return errors.Join(err, portsErr)
 }
 
-func (e *Ethernet) note(neighbour *netlink.Neigh) {
+func (e *Ethernet) note(entry *netlink.Neigh) {
 	const usable = netlink.NUD_REACHABLE | netlink.NUD_STALE | netlink.NUD_DELAY | netlink.NUD_PROBE | netlink.NUD_PERMANENT
-	ip := neighbour.IP.To4()
+	ethernet := len(entry.HardwareAddr) == 6
 	switch {
-	case ip == nil || neighbour.LinkIndex != e.link:
-	case neighbour.State&usable != 0 && len(neighbour.HardwareAddr) == 6:
-		e.neighbours[[4]byte(ip)] = [6]byte(neighbour.HardwareAddr)
+	case entry.Family == unix.AF_BRIDGE && entry.MasterIndex == e.link.Index && ethernet:
+		if entry.State == netlink.NUD_NOARP && entry.Vlan == 0 {
+			e.station(entry.HardwareAddr).way.Ifindex = int32(entry.LinkIndex)
+		} else if known := e.stations[[6]byte(entry.HardwareAddr)]; known != nil {
+			known.way.Ifindex = int32(e.link.Index)
+		}
+	case entry.Family != unix.AF_INET || entry.LinkIndex != e.link.Index || entry.IP.To4() == nil:
+	case entry.State&usable != 0 && ethernet:
+		e.neighbours[[4]byte(entry.IP.To4())] = e.station(entry.HardwareAddr)
 	default:
-		delete(e.neighbours, [4]byte(ip))
+		delete(e.neighbours, [4]byte(entry.IP.To4()))
 	}
 }
 
-// Refresh takes in the changes to the neighbour table.
+func (e *Ethernet) station(mac net.HardwareAddr) *station {
+	if known := e.stations[[6]byte(mac)]; known != nil {
+		return known
+	}
+	s := &station{
+		way:    unix.RawSockaddrLinklayer{Family: unix.AF_PACKET, Protocol: ethernetType(unix.ETH_P_IP), Ifindex: int32(e.link.Index)},
+		frames: NewBatch(e.count, payloadAt+e.size),
+	}
+	for i := range s.frames.slots {
+		h := &s.frames.headers[i]
+		h.Name, h.Namelen, h.Control, h.Controllen = (*byte)(unsafe.Pointer(&s.way)), unix.SizeofSockaddrLinklayer, nil, 0
+		startFrame(s.frames.slots[i].data, e.link.HardwareAddr, mac)
+	}
+	e.stations[[6]byte(mac)] = s
+	return s
+}
+
+// Refresh takes in the changes to the kernel's tables. No frame may be queued.
 func (e *Ethernet) Refresh() {
 	for {
 		n, err := unix.Read(e.changes, e.buffer)
@@ -102,53 +115,35 @@ func (e *Ethernet) Refresh() {
 		}
 		messages, _ := syscall.ParseNetlinkMessage(e.buffer[:n])
 		for _, message := range messages {
-			if neighbour, err := netlink.NeighDeserialize(message.Data); err == nil {
+			if entry, err := netlink.NeighDeserialize(message.Data); err == nil {
 				if message.Header.Type == unix.RTM_DELNEIGH {
-					neighbour.State = netlink.NUD_NONE
+					entry.State = netlink.NUD_NONE
 				}
-				e.note(neighbour)
+				e.note(entry)
 			}
 		}
 	}
 }
 
-// Add queues a datagram, without a UDP checksum (RFC 768). It returns false if the kernel knows no neighbour at that
-// address; sending the datagram on a socket then makes it ask.
+// Add queues a datagram. It returns false if the kernel knows no neighbour at that address; sending the datagram on
+// a socket then makes it ask.
 func (e *Ethernet) Add(payload []byte, from, to netip.AddrPort) bool {
-	source, destination := from.Addr().As4(), to.Addr().As4()
-	mac, known := e.neighbours[destination]
-	if !known {
+	next := e.neighbours[to.Addr().As4()]
+	if next == nil {
 		return false
 	}
-	s := &e.frames.slots[e.frames.queued]
-	length := payloadAt + copy(s.data[payloadAt:], payload)
-	copy(s.data, mac[:])
-	ip, udp := s.data[ipAt:udpAt], s.data[udpAt:]
-	binary.BigEndian.PutUint16(ip[2:], uint16(length-ipAt))
-	copy(ip[12:], source[:])
-	copy(ip[16:], destination[:])
-	binary.BigEndian.PutUint16(ip[10:], 0)
-	binary.BigEndian.PutUint16(ip[10:], checksum(ip))
-	binary.BigEndian.PutUint16(udp, from.Port())
-	binary.BigEndian.PutUint16(udp[2:], to.Port())
-	binary.BigEndian.PutUint16(udp[4:], uint16(length-udpAt))
-	s.vector.SetLen(length)
-	e.frames.queue(e.socket)
+	s := &next.frames.slots[next.frames.queued]
+	s.vector.SetLen(finishFrame(s.data, payload, from, to))
+	next.frames.queue(e.socket)
 	return true
 }
 
-// checksum is that of RFC 1071.
-func checksum(header []byte) uint16 {
-	var sum uint32
-	for i := 0; i < len(header); i += 2 {
-		sum += uint32(binary.BigEndian.Uint16(header[i:]))
-	}
-	sum = sum>>16 + sum&0xffff
-	return ^uint16(sum + sum>>16)
-}
-
 // Flush sends the queued frames.
-func (e *Ethernet) Flush() { e.frames.Flush(e.socket) }
+func (e *Ethernet) Flush() {
+	for _, s := range e.stations {
+		s.frames.Flush(e.socket)
+	}
+}
 
 // Drops counts the frames lost because the socket's buffer was full. Any goroutine may call it.
 func (e *Ethernet) Drops() uint64 { return e.socket.Drops() }

@@ -46,7 +46,7 @@ func TestFramesFollowTheNeighbourTable(t *testing.T) {
 			t.Fatal("no frame went", move.text)
 		}
 	}
-	for deadline := time.Now().Add(10 * time.Second); len(poller.Ready(time.Second)) == 0; {
+	for deadline := time.Now().Add(10 * time.Second); len(poller.Ready()) == 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("nothing arrived")
 		}

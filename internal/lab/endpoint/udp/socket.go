@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,6 +21,7 @@ const bufferBytes = 8 << 20
 type Socket struct {
 	fd     int
 	port   uint16
+	deaf   bool
 	unsent atomic.Uint64
 }
 
@@ -28,11 +30,37 @@ var AnyAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // Open binds a socket.
 func Open(address netip.AddrPort) (*Socket, error) {
+	return open(address, func(int) error { return nil })
+}
+
+// OpenDeaf binds a socket that only sends, for a port whose datagrams a Ring receives. Other processes may do the
+// same. While it is open the kernel does not answer them with ICMP.
+func OpenDeaf(port uint16) (*Socket, error) {
+	socket, err := open(netip.AddrPortFrom(netip.IPv4Unspecified(), port), func(fd int) error {
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), setFilter(fd, []bpf.Instruction{bpf.RetConstant{}}))
+	})
+	if err == nil {
+		socket.deaf = true
+	}
+	return socket, err
+}
+
+func setFilter(fd int, program []bpf.Instruction) error {
+	raw, err := bpf.Assemble(program)
+	if err != nil {
+		return err
+	}
+	filter := unix.SockFprog{Len: uint16(len(raw)), Filter: (*unix.SockFilter)(unsafe.Pointer(&raw[0]))}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
+}
+
+func open(address netip.AddrPort, prepare func(fd int) error) (*Socket, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a UDP socket: %w", err)
 	}
 	err = errors.Join(
+		prepare(fd),
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
@@ -52,6 +80,9 @@ func (s *Socket) Port() uint16 { return s.port }
 
 // Drops counts the packets lost because one of the socket's buffers was full.
 func (s *Socket) Drops() uint64 {
+	if s.deaf {
+		return s.unsent.Load()
+	}
 	var info [unix.SK_MEMINFO_VARS]uint32
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,

@@ -53,6 +53,20 @@ func (p RTP) Timestamp() uint32 { return binary.BigEndian.Uint32(p[4:]) }
 // SSRC returns the field.
 func (p RTP) SSRC() uint32 { return binary.BigEndian.Uint32(p[8:]) }
 
+// Split parts the header, with its CSRCs and extension, from the payload. It fails if the header is cut short.
+func (p RTP) Split() (header, payload []byte, ok bool) {
+	size := HeaderSize + 4*int(p[0]&0x0f)
+	if extended := p[0]&0x10 != 0; extended {
+		if size += 4; size <= len(p) {
+			size += 4 * int(binary.BigEndian.Uint16(p[size-2:]))
+		}
+	}
+	if size > len(p) {
+		return nil, nil, false
+	}
+	return p[:size], p[size:], true
+}
+
 // SetPayloadType keeps the marker bit.
 func (p RTP) SetPayloadType(t uint8) { p[1] = p[1]&0x80 | t&0x7f }
 

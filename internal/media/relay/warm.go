@@ -6,37 +6,62 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
+	"stayline/internal/media/secure"
 )
 
-const cacheLine = 64
+const (
+	cacheLine       = 64
+	anchorPerPacket = unsafe.Offsetof(anchor{}.latch) + latch.PerPacket
+)
 
 // warm draws what a batch will need into the cache. An anchor is used once in 20 ms and is cold by then.
 // Read here, with no lock between them, the misses overlap; met one packet at a time, they add up.
 func (w *worker) warm(entries []link.Entry) {
-	var anchors [engine.BatchSize]*anchor
-	entries = entries[:min(len(entries), len(anchors))]
+	entries = entries[:min(len(entries), 2*engine.BatchSize)]
+	anchors := make([]*anchor, len(entries), 4*engine.BatchSize) // Those of the entries, and then their partners.
 	for i := range entries {
 		w.touch(entries[i].Data)
 	}
 	for i := range entries {
 		anchors[i] = w.relay.anchorFor(&entries[i])
 	}
-	for i, a := range anchors[:len(entries)] {
+	for _, a := range anchors {
 		if a != nil {
-			w.touch(a.perPacket())
-			anchors[i] = a.partner.Load()
+			w.touch(front(a, anchorPerPacket))
+			if partner := a.partner.Load(); partner != nil {
+				anchors = append(anchors, partner)
+			}
 		}
 	}
-	for _, a := range anchors[:len(entries)] {
+	for _, partner := range anchors[len(entries):] {
+		w.touch(front(partner, anchorPerPacket))
+	}
+	for i, a := range anchors {
 		if a != nil {
-			w.touch(a.perPacket())
+			w.warmKeys(a, i < len(entries) && entries[i].Kind == link.Arrival)
 		}
 	}
 }
 
-// perPacket returns the memory of the fields that packets use.
-func (a *anchor) perPacket() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(a)), unsafe.Offsetof(a.latch)+latch.PerPacket)
+// warmKeys may race as touch does.
+//
+//go:norace
+func (w *worker) warmKeys(a *anchor, arrival bool) {
+	keys := a.srtp
+	if keys == nil {
+		return
+	}
+	w.touch(front(&a.learnt, unsafe.Sizeof(a.learnt)))
+	if arrival {
+		w.touch(front(&keys.in, unsafe.Sizeof(keys.in)))
+	} else {
+		w.touch(front(&keys.out, secure.SenderPerPacket))
+	}
+}
+
+// front returns the first bytes of a value's memory.
+func front[T any](value *T, size uintptr) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), size)
 }
 
 // touch may race with writers, but nothing depends on what it reads.

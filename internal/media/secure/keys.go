@@ -1,5 +1,5 @@
-// Package secure is SRTP at one anchor (RFC 3711, with SDES keys). The ciphers are pion's; the choice of
-// each packet's index is made here, because it has to survive a change of holder.
+// Package secure is SRTP at one anchor (RFC 3711, with SDES keys). The choice of each packet's index is made
+// here, because it has to survive a change of holder. SRTCP is pion's.
 package secure
 
 import (
@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 )
 
@@ -49,23 +48,31 @@ func ParseKey(suite, text string) (Key, error) {
 	return Key{profile, string(raw[:keySize]), string(raw[keySize:])}, nil
 }
 
-// cipher derives its session keys at first use, so that reopening an anchor does not wait for that.
-type cipher struct {
-	key     Key
-	context *srtp.Context
-	header  rtp.Header // Saves an allocation for each packet.
-	streams int        // The SSRCs that context may have been made to remember.
+// session derives its keys at first use, so that reopening an anchor does not wait for that.
+type session struct {
+	transform transform
+	key       Key
+	control   *srtp.Context // For RTCP.
+	streams   int           // The SSRCs that control remembers.
 }
 
-// maxStreams bounds what a context remembers: it never forgets an SSRC, even one that proved false.
+// maxStreams bounds those, since a context never forgets one.
 const maxStreams = 64
 
-// ready reports whether there is a context, which it makes if there is a key.
-func (c *cipher) ready() bool {
-	if c.context == nil && c.key != (Key{}) || c.streams > maxStreams {
-		// ParseKey has checked all that could fail, and a failure leaves no context.
-		c.context, _ = srtp.CreateContext([]byte(c.key.key), []byte(c.key.salt), c.key.profile, srtp.SRTCPReplayProtection(windowSize))
-		c.streams = 0
+// readyForRTP reports whether there is a key.
+func (s *session) readyForRTP() bool {
+	if s.transform.block == nil && s.key != (Key{}) {
+		s.transform.derive(s.key)
 	}
-	return c.context != nil
+	return s.transform.block != nil
+}
+
+// readyForRTCP reports whether there is a key.
+func (s *session) readyForRTCP() bool {
+	if s.control == nil && s.key != (Key{}) || s.streams > maxStreams {
+		// ParseKey has checked all that could fail, and a failure leaves no context.
+		s.control, _ = srtp.CreateContext([]byte(s.key.key), []byte(s.key.salt), s.key.profile, srtp.SRTCPReplayProtection(windowSize))
+		s.streams = 0
+	}
+	return s.control != nil
 }

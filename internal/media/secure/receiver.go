@@ -9,14 +9,14 @@ import (
 
 // Receiver decrypts what an end sends. The zero Receiver has no key, and refuses everything.
 type Receiver struct {
-	current keyed
 	// previous serves until the end first uses a new key: it keeps to the old one until it has our answer.
 	previous *keyed
 	position media.Position
+	current  keyed
 }
 
 type keyed struct {
-	cipher
+	session
 	known recent[stream]
 }
 
@@ -34,7 +34,7 @@ func (r *Receiver) SetKey(key Key) {
 	if r.current.known.count > 0 {
 		r.previous = new(r.current)
 	}
-	r.current = keyed{cipher: cipher{key: key}}
+	r.current = keyed{session: session{key: key}}
 }
 
 // Inherit takes the position that an earlier holder stored.
@@ -55,15 +55,13 @@ func (r *Receiver) RTP(buffer []byte, p packet.RTP) (plain packet.RTP, newest bo
 }
 
 func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.RTP, newest bool) {
-	if !k.ready() {
+	if !k.readyForRTP() {
 		return nil, false
 	}
 	s := k.known.find(func(s *stream) bool { return s.ssrc == p.SSRC() })
 	var w window
 	if s != nil {
 		w = s.window
-	} else {
-		k.streams++
 	}
 	// The tag tells which index is right. The stream's own estimate nearly always is; the others serve a
 	// new holder whose stored position is old or missing, and a new key, at which some ends restart the count.
@@ -74,9 +72,7 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 			continue
 		}
 		index := uint64(guess)
-		k.context.SetROC(p.SSRC(), uint32(index>>16))
-		plain, err := k.context.DecryptRTP(buffer[:0], p, &k.header)
-		if err != nil {
+		if plain = k.transform.open(buffer, p, index); plain == nil {
 			continue
 		}
 		if s == nil {
@@ -93,15 +89,25 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 
 // RTCP decrypts into buffer. It returns nil for a packet that is forged or repeated.
 func (r *Receiver) RTCP(buffer []byte, p packet.RTCP) packet.RTCP {
-	if !r.current.ready() {
+	plain := r.current.decryptRTCP(buffer, p)
+	if plain == nil && r.previous != nil {
+		return r.previous.decryptRTCP(buffer, p)
+	}
+	return plain
+}
+
+// decryptRTCP counts only authentic streams, or forgeries could have the context forget what it has seen.
+func (k *keyed) decryptRTCP(buffer []byte, p packet.RTCP) packet.RTCP {
+	if !k.readyForRTCP() {
 		return nil
 	}
-	if _, known := r.current.context.Index(p.SSRC()); !known {
-		r.current.streams++
-	}
-	plain, err := r.current.context.DecryptRTCP(buffer[:0], p, nil)
+	_, known := k.control.Index(p.SSRC())
+	plain, err := k.control.DecryptRTCP(buffer[:0], p, nil)
 	if err != nil {
 		return nil
+	}
+	if !known {
+		k.streams++
 	}
 	return plain
 }

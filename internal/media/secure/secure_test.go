@@ -248,3 +248,19 @@ func FuzzPackets(f *testing.F) {
 		}
 	})
 }
+
+func TestForgeriesDoNotMakeAReportNewAgain(t *testing.T) {
+	end, r := phone(usual), new(Receiver)
+	r.SetKey(usual)
+	sealed := must(end.EncryptRTCP(nil, report(7, 9), nil))
+	if r.RTCP(nil, sealed) == nil {
+		t.Fatal("refused a good report")
+	}
+	for ssrc := range uint32(3 * maxStreams) {
+		r.RTCP(nil, report(100+ssrc, 9))
+		r.RTP(nil, append(audio(100+ssrc, 3), "a false tag"...))
+	}
+	if r.RTCP(nil, sealed) != nil {
+		t.Error("accepted a replay")
+	}
+}

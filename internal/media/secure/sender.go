@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"unsafe"
 
 	"stayline/internal/ident"
 	"stayline/internal/media"
@@ -27,11 +28,15 @@ const (
 // SSRC, with each index used once. Whenever that cannot be known of an old run, a new one starts. That
 // makes it safe whatever SSRCs and sequence numbers peers choose, and whatever a new holder was not told.
 type Sender struct {
-	cipher
-	runs recent[run]
-	// inherited may be continued once; published is what a later holder may continue.
-	inherited, published media.Run
+	// The fields that every packet needs come first, and end with the newest of the runs.
+	published media.Run // What a later holder may continue.
+	session
+	runs      recent[run]
+	inherited media.Run // It may be continued once.
 }
+
+// SenderPerPacket is the size of the fields that every packet needs.
+const SenderPerPacket = unsafe.Offsetof(Sender{}.runs) + unsafe.Offsetof(recent[run]{}.items) + unsafe.Sizeof(run{})
 
 // Origin says where a packet comes from and goes through.
 type Origin struct {
@@ -53,7 +58,7 @@ type run struct {
 // SetKey takes our key for the end.
 func (s *Sender) SetKey(key Key) {
 	if key != s.key {
-		*s = Sender{cipher: cipher{key: key}}
+		*s = Sender{session: session{key: key}}
 	}
 }
 
@@ -100,7 +105,7 @@ func (s *Sender) newRun(o Origin, ssrc uint32) run {
 
 // RTP encrypts into buffer, and changes p. It returns nil for a packet that must not be sent.
 func (s *Sender) RTP(buffer []byte, p packet.RTP, o Origin) []byte {
-	if !s.ready() {
+	if !s.readyForRTP() {
 		return nil
 	}
 	r := s.runOf(o, p.SSRC())
@@ -129,17 +134,12 @@ func (s *Sender) RTP(buffer []byte, p packet.RTP, o Origin) []byte {
 	}
 	p.SetSSRC(r.Position.SSRC)
 	p.SetSequence(uint16(index))
-	s.context.SetROC(r.Position.SSRC, uint32(index>>16))
-	sealed, err := s.context.EncryptRTP(buffer[:0], p, &s.header)
-	if err != nil {
-		return nil
-	}
-	return sealed
+	return s.transform.seal(buffer, p, uint64(index))
 }
 
 // RTCP is RTP for RTCP.
 func (s *Sender) RTCP(buffer []byte, p packet.RTCP, o Origin) []byte {
-	if !s.ready() {
+	if !s.readyForRTCP() {
 		return nil
 	}
 	r := s.runOf(o, p.SSRC())
@@ -150,9 +150,9 @@ func (s *Sender) RTCP(buffer []byte, p packet.RTCP, o Origin) []byte {
 	if p.SSRC() != r.Position.SSRC {
 		return nil // Its first part is too short to have a sender.
 	}
-	s.context.SetIndex(r.Position.SSRC, r.rtcp)
+	s.control.SetIndex(r.Position.SSRC, r.rtcp)
 	r.rtcp++
-	sealed, err := s.context.EncryptRTCP(buffer[:0], p, nil)
+	sealed, err := s.control.EncryptRTCP(buffer[:0], p, nil)
 	if err != nil {
 		return nil
 	}

@@ -38,8 +38,8 @@ func (w *window) use(index uint64) {
 
 // recent keeps the few streams that an end or its peers have had lately, newest first.
 type recent[T any] struct {
-	items [4]T
 	count int
+	items [4]T
 }
 
 func (r *recent[T]) find(wanted func(*T) bool) *T {

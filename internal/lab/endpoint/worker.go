@@ -162,7 +162,7 @@ func (w *worker) over(now time.Time) bool {
 
 func (w *worker) report(final bool) {
 	progress := w.traffic.Progress()
-	progress.Drops, progress.SignalLate, progress.Final = w.network.Drops(), w.late, final
+	progress.Drops, progress.SignalLate, progress.Final = w.network.Drops(), max(w.late, w.network.Late()), final
 	w.world.Audio.Report(&progress)
 	w.late = 0
 	w.world.Log(trace.Event{Progress: &progress})

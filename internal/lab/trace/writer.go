@@ -13,6 +13,9 @@ import (
 // backlog holds the events of 10,000 calls that all fall silent and are repaired at once.
 const backlog = 1 << 17
 
+// rest lets events gather, since waking a thread and writing for each costs more than the event.
+const rest = 10 * time.Millisecond
+
 // Writer logs one share's events without ever blocking the endpoints.
 type Writer struct {
 	share   int
@@ -57,6 +60,7 @@ func (w *Writer) drain(out *bufio.Writer) error {
 		err := encoder.Encode(event)
 		if err == nil && len(w.events) == 0 {
 			err = out.Flush()
+			time.Sleep(rest)
 		}
 		if err != nil {
 			return fmt.Errorf("write the endpoints' log: %w", err)

@@ -85,14 +85,9 @@ func (c *Connection) serve(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
 	var stream net.Conn = tcp
 	if c.dialling.TLS != nil {
-		secure := tls.Client(tcp, c.dialling.TLS)
-		handshake, cancel := context.WithTimeout(ctx, connectTimeout)
-		err := secure.HandshakeContext(handshake)
-		cancel()
-		if err != nil {
+		if stream, err = c.network.turns.handshake(ctx, tcp, c.dialling.TLS); err != nil {
 			return
 		}
-		stream = secure
 	}
 	c.post(func() {
 		c.tcp, c.stream = tcp, stream

@@ -32,6 +32,7 @@ type Network struct {
 	sockets []*udp.Socket // The shared ones first.
 	ports   map[netip.AddrPort]*Port
 	out     *udp.Batch
+	turns   *turns
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -41,7 +42,7 @@ type Network struct {
 
 // NewNetwork opens the shared sockets.
 func NewNetwork(l *loop.Real, loss float64) (*Network, error) {
-	n := &Network{loop: l, loss: loss, ports: map[netip.AddrPort]*Port{}, out: udp.NewBatch(1, maxMessageBytes)}
+	n := &Network{loop: l, loss: loss, ports: map[netip.AddrPort]*Port{}, out: udp.NewBatch(1, maxMessageBytes), turns: newTurns()}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	for range PortsPerAddress {
 		socket, err := udp.Open(udp.AnyAddress)

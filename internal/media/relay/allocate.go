@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/ident"
 	"stayline/internal/media"
 )
 
@@ -28,11 +27,7 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	if !r.tenures[ip].held {
 		return netip.AddrPort{}, fmt.Errorf("%s: %w", ip, media.ErrNotHeld)
 	}
-	for n, picky := range candidates(anchorsIn(r.config.Media), r.view.Addresses[ip].Epoch) {
-		at := netip.AddrPortFrom(ip, uint16(firstAnchor(r.config.Media)+2*n))
-		if a := r.anchors.Get(at); a != nil && (a.state != resting || picky) {
-			continue
-		}
+	for at := range r.candidates(ip) {
 		err := r.engine.Open(at)
 		if errors.Is(err, unix.EADDRINUSE) {
 			continue
@@ -52,19 +47,23 @@ func (r *Relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 	return netip.AddrPort{}, media.ErrFull
 }
 
-// candidates yields the numbers of anchors: some from the epoch's share, marked as picky, and then all.
-func candidates(count int, epoch ident.Epoch) iter.Seq2[int, bool] {
-	return func(yield func(int, bool) bool) {
-		size := count / shares
+// candidates yields some free anchors of the address's present share, and then all that are free or resting.
+func (r *Relay) candidates(ip netip.Addr) iter.Seq[netip.AddrPort] {
+	first, count := firstAnchor(r.config.Media), anchorsIn(r.config.Media)
+	return func(yield func(netip.AddrPort) bool) {
+		size, share := count/shares, int(r.view.Addresses[ip].Epoch%shares)
 		for range min(pickyProbes, 4*size) {
-			if !yield(int(epoch%shares)*size+rand.IntN(size), true) {
+			at := netip.AddrPortFrom(ip, uint16(first+2*(share*size+rand.IntN(size))))
+			if r.anchors.Get(at) == nil && !yield(at) {
 				return
 			}
 		}
-		start := rand.IntN(count)
-		for n := range count {
-			if !yield((start+n)%count, false) {
-				return
+		start := first + 2*rand.IntN(count)
+		for _, part := range [...][2]int{{start, first + 2*count}, {first, start}} {
+			for port := range r.busy.idle(ip, part[0], part[1]) {
+				if !yield(netip.AddrPortFrom(ip, uint16(port))) {
+					return
+				}
 			}
 		}
 	}

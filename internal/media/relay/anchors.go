@@ -54,6 +54,7 @@ func (r *Relay) reserve(at netip.AddrPort) *anchor {
 	}
 	a := &anchor{at: at, state: reserved, expires: r.now() + reserveTime}
 	r.anchors.Set(at, a)
+	r.busy.set(at, true)
 	return a
 }
 
@@ -124,6 +125,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	}
 	if opens {
 		openAnchors.Inc()
+		r.busy.set(a.at, true)
 	}
 	r.cue(a, spec.Music.Name != music)
 	if !opens {
@@ -153,6 +155,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 		openAnchors.Dec()
 	}
 	delete(r.playing, a)
+	r.busy.set(a.at, next != resting)
 	a.partner.Store(nil)
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -69,6 +69,7 @@ type Relay struct {
 	view    *cluster.View
 	tenures map[netip.Addr]tenure
 	anchors engine.Table[anchor]
+	busy    busyPorts
 	// speakers holds the stream that each port last had, long after its anchor is gone.
 	speakers engine.Table[latch.Speaker]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
@@ -91,7 +92,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 	r := &Relay{
 		config: c, started: time.Now(), stopped: make(chan struct{}),
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
-		view: &cluster.View{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
+		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
 	}
 	r.publishRoutes()
 	var err error

@@ -1,0 +1,29 @@
+package relay
+
+import (
+	"net/netip"
+	"testing"
+
+	"stayline/internal/media"
+)
+
+func TestEveryPortIsAllocatedOnceAndAFreedOneIsFound(t *testing.T) {
+	x := newSite(t).server(func(c *Config) { c.Media.FirstPort, c.Media.LastPort = 20050, 20449 })
+	given := map[netip.AddrPort]bool{}
+	for at, err := x.Allocate(x.ip); err == nil; at, err = x.Allocate(x.ip) {
+		if given[at] || !x.isAnchor(at) {
+			t.Fatalf("allocated %s after %d others", at, len(given))
+		}
+		given[at] = true
+	}
+	if len(given) != 200 {
+		t.Fatalf("allocated %d anchors of 200", len(given))
+	}
+	for at := range given {
+		check(t, x.Install(media.Spec{Anchor: at, Call: "call", Epoch: 1}))
+		x.Remove(at, "call", 1)
+		if got := must(x.Allocate(x.ip)); got != at {
+			t.Fatalf("allocated %s, and only %s was free", got, at)
+		}
+	}
+}

@@ -7,6 +7,7 @@
 package latch
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 	"unsafe"
@@ -37,6 +38,7 @@ type Latch struct {
 	changed                        time.Duration // When the source last stopped being final.
 	former                         stream        // That of the last final source, which may always come back.
 	shunned                        Speaker
+	vetting                        vetting
 	signal                         netip.Addr
 	remote, remoteRTCP, sourceRTCP netip.AddrPort
 }
@@ -45,12 +47,20 @@ type Latch struct {
 const PerPacket = unsafe.Offsetof(Latch{}.changed)
 
 type stream struct {
-	known, counted bool // An inherited stream has an SSRC, but no sequence number yet.
+	known, counted bool  // An inherited stream has an SSRC, but no sequence number yet.
+	run            uint8 // Its latest packets in sequence. It stays once it has reached steadyRun.
 	ssrc           uint32
 	sequence       uint16
 }
 
-func streamOf(p packet.RTP) stream { return stream{true, true, p.SSRC(), p.Sequence()} }
+// after returns the stream of which p is the latest packet.
+func (s stream) after(p packet.RTP) stream {
+	run := uint8(1)
+	if s.ssrc == p.SSRC() && (s.run == steadyRun || p.Sequence() == s.sequence+1) {
+		run = min(s.run+1, steadyRun)
+	}
+	return stream{true, true, run, p.SSRC(), p.Sequence()}
+}
 
 func (s stream) continuedBy(p packet.RTP) bool {
 	return s.known && s.ssrc == p.SSRC() && (!s.counted || int16(p.Sequence()-s.sequence) > 0)
@@ -61,7 +71,7 @@ func (l *Latch) Expect(spec *media.Spec) {
 	moved := l.remote.IsValid() && spec.Remote != l.remote
 	l.signal, l.remote, l.remoteRTCP = spec.SignalIP, spec.Remote, spec.RemoteRTCP
 	if moved || !l.fitsSignalling(l.source) {
-		*l = Latch{shunned: l.shunned, signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
+		*l = Latch{shunned: l.shunned, vetting: l.vetting, signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
 	}
 }
 
@@ -118,22 +128,8 @@ func (l *Latch) fit(from netip.AddrPort) int {
 // AdmitRTP reports whether a packet is the end's, and follows its source if so. Proven says that SRTP
 // authenticated it as the newest of its stream.
 func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
-	if from != l.source {
-		if (Speaker{from.Addr(), p.SSRC()}) == l.shunned && !proven && from != l.remote {
-			return false
-		}
-		sameEnd := proven || l.stream.continuedBy(p) || l.former.continuedBy(p)
-		vacant := !l.source.IsValid() || !l.final && now-l.heard >= yieldTime && l.fit(from) == l.fit(l.source)
-		if !l.Considers(from) || !sameEnd && !vacant && l.fit(from) <= l.fit(l.source) {
-			return false
-		}
-		if !sameEnd {
-			l.final, l.changed = false, now
-		}
-		if l.former.ssrc == p.SSRC() {
-			l.former = stream{}
-		}
-		l.source, l.stream = from, streamOf(p)
+	if from != l.source && !l.move(from, p, proven, now) {
+		return false
 	}
 	l.heard = now
 	l.final = l.final || now-l.changed >= settleTime
@@ -142,14 +138,40 @@ func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now tim
 			return true
 		}
 	}
-	l.stream, l.otherSSRC = streamOf(p), 0
+	l.stream, l.otherSSRC = l.stream.after(p), 0
+	return true
+}
+
+// move gives the latch to another source, if its packet makes a good enough claim.
+func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
+	if !l.Considers(from) || (Speaker{from.Addr(), p.SSRC()}) == l.shunned && !proven && from != l.remote {
+		return false
+	}
+	v := &l.vetting
+	v.first = cmp.Or(v.first, now)
+	loose := v.doubts(now) || !l.final && now-l.heard >= yieldTime
+	vacant := !l.source.IsValid() || loose && l.fit(from) == l.fit(l.source)
+	switch {
+	case proven:
+		v.doubted = false
+	case l.stream.continuedBy(p) || l.former.continuedBy(p):
+	case l.fit(from) > l.fit(l.source) || vacant && v.passes(from, p):
+		// A doubted source has had audio, and so knows the port. It gets no second chance.
+		l.final, l.changed, v.doubted = v.doubted, now, false
+	default:
+		return false
+	}
+	if l.former.ssrc == p.SSRC() {
+		l.former = stream{}
+	}
+	l.source, l.stream = from, stream{}.after(p)
 	return true
 }
 
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
 	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
-	vacant := !l.source.IsValid() && !l.sourceRTCP.IsValid() && (Speaker{from.Addr(), p.SSRC()}) != l.shunned
+	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && (Speaker{from.Addr(), p.SSRC()}) != l.shunned
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
 	}

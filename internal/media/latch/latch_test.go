@@ -169,3 +169,66 @@ func TestTargetBeforeAnyPacket(t *testing.T) {
 		}
 	}
 }
+
+// ringing returns a latch whose call has yet to connect.
+func ringing(t *testing.T) (*bench, *sender) {
+	b := &bench{t: t, now: time.Hour}
+	b.Expect(&natSpec)
+	return b, &sender{from: at("203.0.113.5:30001"), ssrc: 1}
+}
+
+// connects does what an anchor does when it gets a peer.
+func (b *bench) connects() {
+	b.Expect(&natSpec)
+	b.Loosen(b.now)
+	b.Connect(b.now)
+}
+
+func TestSweepWhileTheCallRingsWinsNothing(t *testing.T) {
+	b, phone := ringing(t)
+	sweeper := colleague()
+	for range 3 {
+		b.AdmitRTP(sweeper.from, sweeper.next(), false, b.now)
+		b.now += time.Second
+	}
+	b.connects()
+	if target := b.Target(packet.IsRTP); target.IsValid() {
+		t.Fatalf("audio goes to %s", target)
+	}
+	b.hears(sweeper, 1, false)
+	b.hears(&sender{from: at("203.0.113.5:30888"), ssrc: 3}, 1, false)
+	b.hears(phone, steadyRun-1, false)
+	b.hears(phone, 100, true)
+	b.hears(sweeper, 100, false)
+}
+
+func TestStreamThatCameEarlyGivesWayToThePhoneForGood(t *testing.T) {
+	b, phone := ringing(t)
+	early := colleague()
+	b.hears(early, 200, true)
+	b.connects()
+	for range steadyRun - 1 {
+		b.hears(early, 1, true)
+		b.hears(phone, 1, false)
+	}
+	b.hears(phone, 1, true)
+	b.hears(early, 100, false)
+}
+
+func TestPhoneThatRunsAheadOfItsAnswerKeepsTheLatch(t *testing.T) {
+	b, phone := ringing(t)
+	b.hears(phone, 1, true)
+	b.now += earlyBy / 2
+	b.connects()
+	if target := b.Target(packet.IsRTP); target != phone.from {
+		t.Fatalf("audio goes to %s", target)
+	}
+
+	b, phone = ringing(t) // Its 200 OK was lost once.
+	b.hears(phone, 25, true)
+	b.connects()
+	b.hears(phone, 1, true)
+	b.hears(colleague(), 1, false)
+	b.hears(phone, int(doubtTime/(20*time.Millisecond)), true)
+	b.hears(colleague(), 100, false)
+}

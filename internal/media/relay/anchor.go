@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"hash/crc32"
 	"net/netip"
@@ -37,6 +38,7 @@ type anchor struct {
 	state    state
 	announce bool // The end's next packet is news.
 	hasNews  bool
+	reopened bool // It was another holder's, and has yet to take a packet from its end.
 	orders   orders
 	opened   uint64  // The count of Relay.changes from which it relays.
 	srtp     *keying // Nil for plain RTP.
@@ -52,6 +54,7 @@ type anchor struct {
 	learnt   media.Learnt
 	player   *music.Player
 	reportAt time.Duration
+	firstAt  time.Duration // When the first packet came to it after it was reopened.
 
 	prompted int // Its calls for a report since the last sweep. Only keepHouse uses it.
 
@@ -94,10 +97,14 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	a.latch.Expect(spec)
 	if first {
 		a.inherit(spec.Learnt)
+		a.reopened = !a.allocated
 	}
 	resumes := old.Mute && !spec.Mute || old.Music.On && !spec.Music.On || !old.Peer.IsValid() && spec.Peer.IsValid()
 	if first && a.allocated || !first && resumes {
 		a.latch.Loosen(now)
+	}
+	if spec.Peer.IsValid() || spec.Music.On {
+		a.latch.Connect(now)
 	}
 	if a.srtp != nil && (spec.Mute || spec.Music.On || !first && spec.Peer != old.Peer) {
 		a.srtp.out.Interrupt()
@@ -116,6 +123,15 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 // next, in which the packets that its last holder passed on come before those that arrived here.
 func (a *anchor) relays(w *worker) bool {
 	return a.state == installed && a.opened <= w.changes
+}
+
+// gathers reports whether a packet from the end has to wait, because a backlog may be coming in.
+func (a *anchor) gathers(w *worker) bool {
+	if a.reopened {
+		a.firstAt = cmp.Or(a.firstAt, w.now)
+		a.reopened = w.began < a.firstAt+gatherTime
+	}
+	return a.reopened
 }
 
 // setKeys changes nothing if it fails.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"net/netip"
 
 	"stayline/internal/media/link"
@@ -39,6 +40,9 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case delivered:
 			w.send()
 			return true
+		case gathering:
+			lot.gathered = cmp.Or(lot.gathered, w.now+gatherTime)
+			return false
 		case early:
 			return false
 		case dropped:
@@ -67,6 +71,7 @@ type outcome uint8
 const (
 	dropped   outcome = iota
 	early             // The anchor may yet be told what to do with it.
+	gathering         // It is among the anchor's first, and may be part of a backlog.
 	accepted          // It is now Audio for the anchor's peer.
 	delivered         // It is ready for the anchor's end, in worker.out.
 )
@@ -82,6 +87,8 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		noAnchor.Inc()
 	case !a.relays(w):
 		result = early
+	case e.Kind == link.Arrival && a.gathers(w):
+		result = gathering
 	case e.Kind == link.Arrival:
 		if a.accept(e, w) {
 			result = accepted

@@ -14,13 +14,19 @@ const (
 	parkTime = 80 * time.Millisecond
 	// lotSize bounds one lane's parked packets. When it is full, new ones are dropped.
 	lotSize = 8192
+	// maxBacklog is more than one stream sends in parkTime. What exceeds it has waited somewhere else, such as
+	// at a router that had no answer to ARP during a long outage, and only the newest of it go on.
+	maxBacklog = 10
+	// gatherTime is how long the first packet at a reopened anchor waits for such a backlog to show itself.
+	gatherTime = tick
 )
 
 // lot holds one lane's packets that have nowhere to go yet, oldest first.
 type lot struct {
 	parked, spare []parked
 	waiting       map[destination]int
-	changes       uint64 // Relay.changes when all were last tried.
+	changes       uint64        // Relay.changes when all were last tried.
+	gathered      time.Duration // When all are to be tried again, even if nothing has changed; 0 for never.
 }
 
 type parked struct {
@@ -46,6 +52,17 @@ func (l *lot) add(p parked) {
 	l.waiting[destination{p.entry.To, p.entry.Kind}]++
 }
 
+// surplus reports whether a packet has maxBacklog or more behind it, and counts it out if so.
+func (l *lot) surplus(p parked) bool {
+	to := destination{p.entry.To, p.entry.Kind}
+	if l.waiting[to] <= maxBacklog {
+		return false
+	}
+	l.waiting[to]--
+	stale.Inc()
+	return true
+}
+
 // route takes a new packet as far as it can go.
 func (w *worker) route(e *link.Entry, l *lot) {
 	switch {
@@ -68,11 +85,11 @@ func (w *worker) retry(l *lot) {
 	if len(l.parked) == 0 {
 		*l = lot{changes: w.changes}
 	}
-	if l.changes == w.changes {
+	if l.changes == w.changes && (l.gathered == 0 || w.began < l.gathered) {
 		return
 	}
-	queue := l.parked
-	l.parked, l.spare, l.changes = l.spare[:0], queue, w.changes
+	queue := slices.DeleteFunc(l.parked, l.surplus)
+	l.parked, l.spare, l.changes, l.gathered = l.spare[:0], queue, w.changes, 0
 	clear(l.waiting)
 	for i := range queue {
 		if !w.step(&queue[i].entry, l) {

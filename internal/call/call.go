@@ -38,10 +38,10 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	saved     []Scope // The Uses of the last save that anything waited for.
-	counting  bool    // A Counted is on its way, and first INVITEs wait for it.
-	outage    outage
-	answering bool // The caller's 200 has been given, and may not have left yet.
+	saved     []Scope   // The Uses of the last save that anything waited for.
+	counting  bool      // A Counted is on its way, and first INVITEs wait for it.
+	backAt    time.Time // The end of the last outage.
+	answering bool      // The caller's 200 was given in the last step.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.
@@ -64,6 +64,8 @@ type step struct {
 	*call
 	*Env
 	out Effects
+	// lostAt is the start of the outage of which the event tells, if it does.
+	lostAt time.Time
 }
 
 // Step notes what the event says, and then does whatever the call's state calls for. Since the second part
@@ -71,7 +73,7 @@ type step struct {
 func (c *call) Step(env *Env, event Event) Effects {
 	s := step{call: c, Env: env}
 	s.allowForStall(event)
-	s.dateAnswer(event)
+	s.dateAnswer()
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)
@@ -111,9 +113,7 @@ func (s *step) settle() Effects {
 		s.end(tooLong, s.Now)
 	}
 	for _, l := range s.Legs {
-		if !s.Suspended {
-			s.runTimers(l)
-		}
+		s.runTimers(l)
 	}
 	s.settleTransfer()
 	s.settleHunt()
@@ -123,10 +123,10 @@ func (s *step) settle() Effects {
 		s.settleAnswer(l)
 	}
 	for _, l := range s.Legs {
-		s.settleDoubt(l)
 		s.settleAck(l)
 		s.settleLeaving(l)
 		s.settleOffer(l)
+		s.settleDoubt(l)
 	}
 	s.releaseInvites()
 	for _, l := range s.Legs {

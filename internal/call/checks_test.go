@@ -12,6 +12,7 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/media"
 	"stayline/internal/records"
+	"stayline/internal/sip"
 )
 
 // patience is how long any one thing may take after a fault. It is far below SIP's timeouts, so that nothing
@@ -93,6 +94,9 @@ func (w *world) finish() {
 		}
 	}
 	w.wait(70 * time.Second)
+	if slices.ContainsFunc(w.ends, func(e *end) bool { return e.Off && e.Flow.Transport != sip.UDP }) {
+		w.wait(time.Minute) // Our BYE waits 2 minutes for a phone to reconnect.
+	}
 	if len(w.hosted)+len(w.stored) > 0 {
 		w.failf("%d calls are left in the store", len(w.stored))
 	}

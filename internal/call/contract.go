@@ -31,8 +31,8 @@ type Env struct {
 	// and to an end whose own address is no longer reachable.
 	Home   netip.AddrPort
 	Trunks Trunks
-	// Suspended says that nothing can be sent, so that no timer may run out. Resumed follows.
-	Suspended bool
+	// SentAt is when the effects of the call's last step were carried out.
+	SentAt time.Time
 }
 
 // Trunks is what a call needs to know about carriers.
@@ -98,8 +98,10 @@ type (
 		Local []netip.Addr
 		// Planned is a handover: the old owner saved everything, and ringing calls go on.
 		Planned bool
-		// LastAlive is when the old owner was last known to work, within a second.
+		// LastAlive is when the old owner was last known to work, within a second, or when the handover began.
 		LastAlive time.Time
+		// Back is when the ends could reach the cluster again, if that was before the step.
+		Back time.Time
 	}
 	// Moved says that an address used by an end has a new holder or is no longer reachable, while the call
 	// keeps its owner. Unless the move was planned and the address is reachable, the end gets a re-INVITE.
@@ -108,10 +110,11 @@ type (
 		Planned bool
 		// LastAlive is when the lost holder was last known to work, within a second; zero if none was lost.
 		LastAlive time.Time
+		Back      time.Time // As in Adopted.
 	}
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }
-	// Resumed says that the server could send nothing from Since until now.
+	// Resumed says that the server could send nothing from Since until now. It comes before any event of that time.
 	Resumed struct{ Since time.Time }
 	// HangUp is an operator's order.
 	HangUp struct{}

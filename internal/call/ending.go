@@ -38,12 +38,9 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		if l.In != nil && l.In.First && !l.In.Final() {
 			s.finish(l, why.Status)
 		}
-		switch {
-		case l.missing():
-			s.leave(l, latest(together, l.Alive))
-		case l.Alive.After(at):
+		if l.Alive.After(at) {
 			s.leave(l, s.Now) // It outlived the end that went, and its carrier bills until our BYE.
-		default:
+		} else {
 			s.leave(l, at)
 		}
 	}
@@ -70,6 +67,9 @@ func (s *step) leave(l *leg, at time.Time) {
 	if l.State == clearing {
 		return
 	}
+	if l.missing() {
+		at = l.Alive
+	}
 	if l.State == preparing || l.Out != nil && l.Out.Unsent {
 		l.Out = nil
 	} else {
@@ -85,6 +85,7 @@ func (s *step) leave(l *leg, at time.Time) {
 		s.finish(l, sipgo.StatusRequestTerminated)
 	}
 	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
+	l.Tries = 0
 	l.State, l.Owed, l.OfferAt, l.Session.Due, l.allocateAt = clearing, false, time.Time{}, time.Time{}, time.Time{}
 	s.out.SaveSoon = s.Admitted
 }
@@ -108,7 +109,9 @@ func (s *step) hungUp(l *leg, at time.Time) {
 	case l.State == ringing:
 		s.end(byCaller, at)
 	case l.State == up:
-		l.Alive = s.outage.hangUpTime(l, at) // No end outlives its own BYE, whatever audio followed it.
+		if l.dates(at) {
+			l.Alive = at // No end outlives its own BYE, whatever audio followed it.
+		}
 		s.departed(l, completed, l.Alive)
 	}
 	if l.In != nil && l.In.Accepted() {
@@ -134,7 +137,7 @@ func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 	switch {
 	case l.Out.Deaf && res.IsSuccess():
 		wait = 0
-	case l.Out.Deaf:
+	case l.Out.Deaf || l.Out.sent && !res.IsSuccess():
 		// If the first copy is merely late, only the response to another can tell us that it rings.
 		wait = txn.Timeout
 		s.startInvite(l)

@@ -286,3 +286,14 @@ func TestIntervalThatIsTooSmallIsRaised(t *testing.T) {
 		expect(w, "the interval", calltest.Header(lastRequest(w, carrier, sipgo.INVITE), "Session-Expires"), "600;refresher=uac")
 	})
 }
+
+func TestHoldThatCrossesATakeoversReinviteIsNotRefused(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		w.crash(gap)
+		w.after(gap, func() { a.Hold(true) })
+		w.wait(gap + 6*latency)
+		expect(w, "the hold's response", a.Last, 200)
+		w.holds(a, b)
+	})
+}

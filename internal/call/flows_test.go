@@ -143,3 +143,16 @@ func TestCallerThatReconnectsWhileRingingIsAskedWhetherItStillCalls(t *testing.T
 		})
 	}
 }
+
+func TestByeReachesAPhoneThatReconnectsAfterAMinute(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a, b := w.connect(w.phone("100"), "101", desk)
+		reconnect := disconnect(desk)
+		w.takeOver()
+		a.HangUp()
+		w.wait(80 * time.Second)
+		reconnect()
+		w.clears(b)
+	})
+}

@@ -13,8 +13,12 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// severedPatience is how long a callee is left with a caller who may be gone.
-const severedPatience = 5 * time.Second
+const (
+	// severedPatience is how long a callee is left with a caller who may be gone.
+	severedPatience = 5 * time.Second
+	// crossPatience is how long a phone's re-INVITE waits for the end of one of ours that it crossed.
+	crossPatience = 2 * time.Second
+)
 
 // incoming is an INVITE from the end, until its final response is acknowledged.
 type incoming struct {
@@ -41,7 +45,8 @@ type incoming struct {
 	// Excused sums the outages since a first INVITE's 200, in which its ACK could not have come.
 	Excused time.Duration `cbor:"13,keyasint,omitempty"`
 
-	grace time.Time
+	grace   time.Time
+	crossed time.Time // Until when it waits for our own re-INVITE.
 }
 
 // accept begins the transaction of an end's request. A carrier that does not ask for symmetric responses
@@ -98,7 +103,8 @@ func (s *step) settleAnswer(l *leg) {
 	case !l.Anchor.IsValid():
 	case in.First:
 		s.answerCaller(l)
-	default:
+	case l.Out == nil:
+		in.crossed = time.Time{}
 		s.answerReinvite(l)
 	}
 	if in.Severed && !in.Asked && l.State == ringing && in.Status > sipgo.StatusTrying {
@@ -164,39 +170,8 @@ func (s *step) answerCall(l *leg) {
 	}
 }
 
-// dateAnswer moves the answer's time along for as long as the caller's 200 cannot have left, because its save
-// waited or the server is suspended. It comes before the event, which may be the BYE of a callee who gave up.
-// Had the 200 left in time, its ACK or its timer would have brought a step within T1.
-func (s *step) dateAnswer(event Event) {
-	if !s.answering {
-		return
-	}
-	_, resumed := event.(Resumed)
-	received, _ := event.(Received)
-	req, _ := received.Message.(*sipgo.Request)
-	acked := req != nil && req.IsAck()
-	if !acked && (s.Suspended || resumed || s.Now.Sub(*s.Record.AnsweredAt) > 2*txn.T1) {
-		s.answerLeavesNow()
-	}
-	s.answering = s.Suspended && !acked
-}
-
 // unconfirmed reports whether the leg is a caller's that has not acknowledged its 200.
 func (l *leg) unconfirmed() bool { return l.In != nil && l.In.First && l.State == up }
-
-// excuse gives such a caller back the time that an outage took.
-func (s *step) excuse(outage time.Duration) {
-	if l := s.findLeg((*leg).unconfirmed); l != nil {
-		l.In.Excused += outage
-	}
-}
-
-func (s *step) answerLeavesNow() {
-	if l := s.findLeg((*leg).unconfirmed); l != nil {
-		at := s.Now.UTC()
-		l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
-	}
-}
 
 // reinvited takes an end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
 func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
@@ -209,6 +184,9 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 		return
 	}
 	l.In = &incoming{Server: server, Offer: offer, Late: !offer.Known()}
+	if l.Out != nil {
+		l.In.crossed = s.Now.Add(crossPatience)
+	}
 	s.refreshed(l, req)
 	if peer := s.peer(l); peer != nil {
 		peer.Stubborn = false
@@ -216,12 +194,14 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 }
 
 // mayOffer returns the refusal of a re-INVITE or UPDATE that comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2).
+// A phone's re-INVITE that crosses ours waits until the phone has refused ours: linphone and pjsua drop a hold
+// that gets 491, and the far end would go on hearing the room.
 func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
 	in := l.In
 	switch {
 	case !invite && !offer.Known():
 		return reply{}
-	case l.Out != nil && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
+	case l.Out != nil && !(invite && l.isPhone() && l.State == up) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
 		return reply{Status: sipgo.StatusRequestPending}
 	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
 		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
@@ -298,6 +278,9 @@ func (s *step) acked(l *leg, req *sipgo.Request) {
 		return
 	}
 	l.In, s.out.SaveSoon = nil, !s.Ended
+	if in.First && l.State == up && l.Device == "" {
+		s.findDevice(l) // Its INVITE may have come before its registration was stored.
+	}
 	if !in.Late || !in.Accepted() || l.State != up {
 		return
 	}
@@ -351,6 +334,10 @@ func (s *step) tickIncoming(l *leg) {
 		s.vanish(l)
 	}
 	s.expired(&in.grace)
+	if s.expired(&in.crossed) && !in.Final() {
+		s.out.Save = true
+		s.finish(l, sipgo.StatusRequestPending)
+	}
 	switch in.Tick(s.Now) {
 	case txn.Resend:
 		s.sendResponse(l)

@@ -88,8 +88,9 @@ type leg struct {
 	Rehomed bool `cbor:"37,keyasint,omitempty"`
 	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
 	Unpaced bool `cbor:"38,keyasint,omitempty"`
-	// Doubted is the end of a long outage since which the end has given no sign.
-	Doubted time.Time `cbor:"39,keyasint,omitzero"`
+	// Doubted is the end of the long outage in which the end went missing. DoubtedSeq is our CSeq after the last one.
+	Doubted    time.Time `cbor:"39,keyasint,omitzero"`
+	DoubtedSeq uint32    `cbor:"40,keyasint,omitempty"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.
@@ -118,6 +119,9 @@ func (l *leg) phone() Phone { return Phone{l.Party.Tenant, l.Party.Extension} }
 // calling reports whether our first INVITE to the end is still to be sent or answered.
 func (l *leg) calling() bool { return l.Ours && (l.State == preparing || l.State == ringing) }
 
+// idle reports whether we have no request for the end, in flight or to come.
+func (l *leg) idle() bool { return l.Out == nil && !l.Owed && len(l.Queue) == 0 }
+
 func (l *leg) cleared() bool {
 	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye
 }
@@ -125,7 +129,7 @@ func (l *leg) cleared() bool {
 func (l *leg) deadline() time.Time {
 	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at)
 	if l.In != nil {
-		next = txn.Earliest(next, l.In.Deadline(), l.In.grace)
+		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed)
 	}
 	if l.Out != nil {
 		next = txn.Earliest(next, l.Out.Deadline(), l.Out.GiveUp)

@@ -53,3 +53,16 @@ func TestLegIsNotBilledForAnOutageThatItWasNotSeenToOutlive(t *testing.T) {
 		carrier.Off = false
 	})
 }
+
+func TestEndThatAnswersAfterALongOutageIsBilledToItsBye(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		desk.silent, carrier.silent = true, true
+		a, _ := w.connect(desk, outside, carrier)
+		w.suspend(10 * time.Second)
+		w.wait(10*time.Second + 5*latency)
+		a.HangUp()
+		went := w.now
+		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+	})
+}

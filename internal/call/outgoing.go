@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -46,6 +47,8 @@ type outgoing struct {
 	Deaf bool `cbor:"14,keyasint,omitempty"`
 	// Missed says that the CANCEL found no INVITE, which may yet arrive.
 	Missed bool `cbor:"15,keyasint,omitempty"`
+
+	sent bool // By this owner.
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }
@@ -115,6 +118,7 @@ func (s *step) startInvite(l *leg) {
 
 func (s *step) sendInvite(l *leg) {
 	out, supported := l.Out, "timer, replaces"
+	out.sent = true
 	if out.first() && out.Offer.Known() {
 		supported += ", 100rel"
 	}
@@ -138,10 +142,7 @@ func (s *step) sendAck(l *leg, seq uint32) {
 
 // doubtAck notes that the leg's connection, or the way to it, has failed.
 func (s *step) doubtAck(l *leg) {
-	since := s.Now
-	if s.Now.Equal(s.outage.to) {
-		since = s.outage.from
-	}
+	since := cmp.Or(s.lostAt, s.Now)
 	l.Ack.Lost = l.Ack.Lost || l.Flow.Transport != sip.UDP && l.Ack.sentNear(since)
 }
 
@@ -205,11 +206,11 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		s.send(l, d, dialog.Request{Method: sipgo.ACK, Seq: seq})
 	}
 	switch {
-	case !pending && res.IsProvisional() && l.Ours && l.AnsweredAt.IsZero() && out == nil:
-		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // The INVITE arrived after its CANCEL.
+	case !pending && res.IsProvisional() && l.Ours && out == nil && (l.AnsweredAt.IsZero() || tag != "" && tag != l.RemoteTag):
+		s.dismiss(res, flow, l.Next) // A copy of the INVITE came after its CANCEL, or after the end had forgotten it.
 	case !pending && !res.IsSuccess():
 	case !pending && (tag != l.RemoteTag || l.AnsweredAt.IsZero()):
-		s.out.Send = append(s.out.Send, Stray(s.View, res, flow)...) // A second fork beyond a proxy answered.
+		s.dismiss(res, flow, l.Next) // A second fork beyond a proxy answered.
 	case !pending:
 		s.sendAck(l, seq)
 	case res.IsProvisional() && out.Missed:

@@ -61,6 +61,7 @@ func (s *step) settleOffer(l *leg) {
 		return
 	}
 	s.repeatAcks(l)
+	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same, and a later copy would be out of order.
 	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.In != nil && l.In.First}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)

@@ -48,7 +48,11 @@ func (s *step) received(e Received) {
 		s.request(l, req, e)
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
-			l.Alive, l.search = latest(l.Alive, e.At), search{}
+			if res.CSeq().SeqNo > l.DoubtedSeq {
+				s.found(l)
+			}
+			l.noteSign(e.At)
+			l.search = search{}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
 			s.inviteResponse(l, res, e.Flow)
@@ -72,23 +76,27 @@ func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []sip.Packet {
 			s.respond(&server, txn.Content{})
 		}
 	case *sipgo.Response:
-		if m.CSeq().MethodName != sipgo.INVITE {
-			break
-		}
-		l := &leg{Dialog: dialog.Answered(m), Flow: flow}
-		if m.IsProvisional() {
-			invite := l.Dialog
-			invite.RemoteTag, invite.Routes = "", nil
-			s.send(l, &invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
-		} else {
-			s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: m.IsSuccess()})
-		}
-		// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
-		if m.StatusCode < 300 && l.RemoteTag != "" {
-			s.send(l, &l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: l.Next()})
+		if m.CSeq().MethodName == sipgo.INVITE {
+			s.dismiss(m, flow, func() uint32 { return m.CSeq().SeqNo + 1 })
 		}
 	}
 	return s.out.Send
+}
+
+// dismiss ends the dialog of a response to an INVITE that we no longer want answered. next numbers its BYE.
+func (s *step) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
+	l := &leg{Dialog: dialog.Answered(res), Flow: flow}
+	if res.IsProvisional() {
+		invite := l.Dialog
+		invite.RemoteTag, invite.Routes = "", nil
+		s.send(l, &invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
+	} else {
+		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: res.IsSuccess()})
+	}
+	// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
+	if res.StatusCode < 300 && l.RemoteTag != "" {
+		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: next(), OwnBranch: true})
+	}
 }
 
 func (s *step) request(l *leg, req *sipgo.Request, e Received) {
@@ -118,7 +126,7 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		l.Rehomed = false
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e.At)
-		l.Alive = latest(l.Alive, e.At) // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+		l.noteSign(e.At) // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
 	}
 }
 
@@ -258,8 +266,11 @@ func (s *step) tickQueue(l *leg) {
 	case txn.Resend:
 		s.sendRequest(l)
 	case txn.TimedOut:
-		if l.Queue = l.Queue[1:]; r.Method == sipgo.OPTIONS {
+		switch l.Queue = l.Queue[1:]; {
+		case r.Method == sipgo.OPTIONS:
 			s.unanswered(l)
+		case r.Method == sipgo.BYE && l.isPhone() && l.search.lost && l.Tries < int(reconnectTime/txn.Timeout):
+			l.Tries, l.OwesBye = l.Tries+1, true // The phone would stay in the call once it has reconnected.
 		}
 	}
 }

@@ -30,7 +30,13 @@ func (s *step) adopted(e Adopted) {
 	if !e.Planned {
 		// Owners that died before their first save count too.
 		s.Record.Takeovers += int(raised)
-		s.noteOutage(e.LastAlive)
+	}
+	switch {
+	case e.LastAlive.IsZero():
+	case !e.Planned:
+		s.endOutage(s.afterDeath(e.LastAlive, e.Back))
+	case s.Now.Sub(e.LastAlive) > longOutage:
+		s.endOutage(outage{e.LastAlive, s.Now})
 	}
 	for _, l := range s.Legs {
 		if !e.Planned && l.State == up && s.mayGoUnheard(l) {
@@ -84,20 +90,6 @@ func (s *step) doubt(l *leg) {
 	if len(l.Queue) > 0 {
 		l.Queue[0].Client, l.Queue[0].Credentials = txn.Client{Method: l.Queue[0].Method}, credentials{}
 	}
-}
-
-// noteOutage takes the ends that were last known to be there as alive until the outage began.
-func (s *step) noteOutage(lastAlive time.Time) {
-	if lastAlive.IsZero() {
-		return
-	}
-	since := s.diedAt(lastAlive)
-	for _, l := range s.Legs {
-		if !l.unconfirmed() && !l.missing() {
-			l.Alive = latest(l.Alive, since)
-		}
-	}
-	s.endOutage(since)
 }
 
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
@@ -177,80 +169,25 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		if since := s.lostSince(e); !e.Planned && since.Sub(l.audioAt) < audibleFor {
-			// Had the holder outlived its next report, we would know better.
-			l.Alive = latest(l.Alive, txn.Earliest(since, l.audioAt.Add(media.ReportEvery)))
-		}
-		if l.unconfirmed() && !e.Planned {
-			s.excuse(s.Now.Sub(s.lostSince(e)))
+		if !e.Planned && !e.LastAlive.IsZero() {
+			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
 	}
 }
 
-// lostSince returns when a moved address stopped working, as well as we know.
-func (s *step) lostSince(e Moved) time.Time {
-	switch {
-	case !e.LastAlive.IsZero():
-		return s.diedAt(e.LastAlive)
-	case s.Now.Sub(s.outage.to) < media.ReportEvery: // The move had to wait for the end of our own outage.
-		return s.outage.from
+// afterDeath returns the outage that a server's death caused. It takes the middle of the second in which that was,
+// which halves the error.
+func (s *step) afterDeath(lastAlive, back time.Time) outage {
+	if s.Now.Sub(back) > longOutage { // No wait for a turn is that long.
+		back = s.Now
 	}
-	return s.Now
-}
-
-// diedAt takes the middle of the second in which a server died, which halves the error.
-func (s *step) diedAt(lastAlive time.Time) time.Time {
-	return txn.Earliest(lastAlive.Add(time.Second/2), s.Now)
+	return outage{txn.Earliest(lastAlive.Add(time.Second/2), back), back}
 }
 
 func (s *step) anchorLost(anchor netip.AddrPort) {
 	if l := s.findLeg(func(l *leg) bool { return l.Anchor == anchor && l.State != clearing }); l != nil {
 		s.dropAnchor(l)
-	}
-}
-
-// allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
-// went out in that time, so its running out says nothing about the end.
-func (s *step) allowForStall(event Event) {
-	const stall = 2 * time.Second
-	if txn.Due(s.Deadline(), s.Now.Add(-stall)) {
-		if _, adopted := event.(Adopted); !adopted { // Stored timers are only as new as the last save.
-			s.excuse(s.Now.Sub(s.Deadline()))
-		}
-		for _, l := range s.Legs {
-			s.restartTimers(l)
-		}
-		s.askJoin()
-	}
-}
-
-func (s *step) resumed(since time.Time) {
-	s.endOutage(since)
-	lost := s.Now.Sub(since)
-	if at := s.Record.AnsweredAt; at != nil && at.After(since) { // The server may have been slow to learn of its suspension.
-		s.answerLeavesNow()
-	}
-	s.askJoin()
-	for _, l := range s.Legs {
-		if since.Sub(l.audioAt) < audibleFor {
-			l.Alive = latest(l.Alive, since)
-		}
-		if l.In != nil {
-			l.In.Doubtful = true
-		}
-		if l.Out != nil && !l.Out.GiveUp.IsZero() {
-			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
-		}
-		if l.Ack.sentNear(since) {
-			s.sendAck(l, l.Ack.Seq)
-		}
-		s.restartTimers(l)
-		s.resend(l)
-		// An end that hung up early in a long outage has given up repeating its BYE.
-		if l.State == up && lost > txn.Timeout-txn.T2 && len(l.Queue) == 0 {
-			l.enqueue(sipgo.OPTIONS, txn.Content{})
-		}
 	}
 }

@@ -16,10 +16,10 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-const (
-	joinTime     = 10 * time.Second // For the other call to be fetched, through a takeover if need be.
-	transferHops = 69
-)
+// JoinTime is how long an attended transfer waits for its other call, through a takeover if need be.
+const JoinTime = 10 * time.Second
+
+const transferHops = 69
 
 // transfer is a REFER that we have accepted (RFC 3515, RFC 5589). We carry it out ourselves, so the
 // transferee needs no support for it and cannot be made to pay for it.
@@ -111,7 +111,7 @@ func (r replaces) matches(l *leg) bool {
 // askJoin asks, or asks again, for the consultation call if a transfer waits for one.
 func (s *step) askJoin() {
 	if t := s.Transfer; t != nil && t.Other != "" {
-		s.out.Join, t.Until = t.Other, s.Now.Add(joinTime)
+		s.out.Join, t.Until = t.Other, s.Now.Add(JoinTime)
 	}
 }
 
@@ -135,7 +135,7 @@ func (s *step) notify(status int) {
 }
 
 func (s *step) settleTransfer() {
-	if s.Transfer != nil && !s.Suspended && s.expired(&s.Transfer.Until) {
+	if s.Transfer != nil && s.expired(&s.Transfer.Until) {
 		s.joinFailed()
 	}
 }

@@ -221,7 +221,7 @@ func (s *Server) moved(c *hosted, event call.Moved) {
 			l.unlisted = append(l.unlisted, func() { s.moved(c, event) })
 			return
 		}
-		event.LastAlive = l.lastAlive
+		event.LastAlive, event.Back = l.lastAlive, s.now()
 	}
 	c.moves = append(c.moves, event)
 	summary := c.machine.Summary()

@@ -179,8 +179,9 @@ func (s *Server) inherit(l *loss, owned cluster.Owned) {
 		return
 	}
 	l.inheriting[owned.ID] = true
+	adopted := call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt), Back: s.now()}
 	claim := func() {
-		s.claim(owned, call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt)}, func(won bool) {
+		s.claim(owned, adopted, func(won bool) {
 			if won {
 				l.account.Calls++
 				l.account.ClaimedAt = s.now()

@@ -25,7 +25,6 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 	case known && request != nil && isFirstInvite(request):
 		s.screen(request, received)
 	case known:
-		received.SIP.At = s.arrival(message)
 		s.noteReceived(id, flow, message)
 		s.toOwner(received)
 	case request == nil || request.IsAck():

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -22,10 +21,9 @@ const (
 
 // standing is what the server knows of its own lease and health, and of the grantors' reports on others.
 type standing struct {
-	granted     bool      // The lease has held at least once.
-	leaseSince  time.Time // Zero while suspended.
-	suspendedAt time.Time
-	reported    map[ident.Incarnation]report
+	granted    bool      // The lease has held at least once.
+	leaseSince time.Time // Zero while suspended.
+	reported   map[ident.Incarnation]report
 
 	beatSent time.Time // Zero unless a heartbeat is in flight.
 	askedFor time.Time // The heartbeat for which the server last asked to be replaced.
@@ -39,21 +37,15 @@ type report struct {
 // Granted says that the lease holds, for the first time or again.
 func (s *Server) Granted() {
 	s.granted, s.leaseSince = true, s.now()
-	if since := s.suspendedAt; !since.IsZero() {
-		s.replaySuspended()
-		s.suspendedAt, s.firstByes = time.Time{}, nil
-		for _, c := range s.sortedCalls() {
-			s.feed(c, call.Resumed{Since: since})
-		}
-	}
+	s.resume()
 	s.heartbeat()
 	s.reconcile()
 }
 
 // Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
 func (s *Server) Suspended(at time.Time) {
-	s.leaseSince, s.suspendedAt = time.Time{}, at
-	s.firstByes = map[dialogHash]time.Time{}
+	s.leaseSince = time.Time{}
+	s.suspend(at)
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
@@ -73,7 +65,7 @@ func (s *Server) heartbeat() {
 		return
 	}
 	s.beatSent = s.now()
-	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.lastInTouch())}}, Urgent: true}, func(store.Result) {
+	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.lastAlive())}}, Urgent: true}, func(store.Result) {
 		quick := s.now().Sub(s.beatSent) < quickWrite
 		s.beatSent = time.Time{}
 		if quick {

@@ -18,7 +18,6 @@ const (
 	offerTime = 500 * time.Millisecond
 	// leaveTime is how long a fixed address goes on carrying audio while its ends answer their re-INVITEs.
 	leaveTime = 4 * time.Second
-	joinTime  = 3 * time.Second
 )
 
 // handing is the planned passing of calls to other servers.
@@ -85,64 +84,20 @@ func (s *Server) yield(c *hosted, heir ident.Incarnation) {
 // handOver saves the call and stops running it. From there it is a takeover with the anchors still open:
 // the heir claims the call, and whoever claims first wins.
 func (s *Server) handOver(c *hosted) {
+	began := s.now()
 	s.commit([]step{{c, call.Effects{Save: true}}}, func(part saved) {
 		s.drop(c)
 		s.offers++
+		part.owned.LastAlive = began
 		offer := peer.Offer{Call: part.owned, Rev: part.owned.Rev}
 		s.cfg.SendPeer(c.heir, peer.Message{Offer: &offer})
 		s.cfg.Loop.After(offerTime, func() {
-			s.claim(part.owned, call.Adopted{Planned: true, LastAlive: s.now()}, func(bool) { s.offers-- })
+			s.claim(part.owned, call.Adopted{Planned: true, LastAlive: began}, func(bool) { s.offers-- })
 		})
 	})
 }
 
 func (s *Server) offered(offer peer.Offer) {
 	offer.Call.Rev = offer.Rev
-	s.claim(offer.Call, call.Adopted{Planned: true, LastAlive: s.now()}, func(bool) {})
-}
-
-// startJoining brings the other call of an attended transfer to this server.
-func (s *Server) startJoining(c *hosted, other ident.CallID) {
-	s.stopJoining(c)
-	if other == c.id || s.joins[other] != nil {
-		c.queue = append(c.queue, call.JoinFailed{})
-		return
-	}
-	c.joining, s.joins[other] = other, c
-	until := s.now().Add(joinTime)
-	var ask func()
-	ask = func() {
-		if !s.suspendedAt.IsZero() {
-			until = s.now().Add(joinTime)
-		} else if s.now().After(until) {
-			s.stopJoining(c)
-			s.feed(c, call.JoinFailed{})
-			return
-		}
-		s.start(&c.joinWait, answerTime, ask)
-		s.toOwner(peer.ToOwner{Call: other, YieldTo: s.self})
-	}
-	ask()
-}
-
-func (s *Server) stopJoining(c *hosted) {
-	delete(s.joins, c.joining)
-	c.joining = ""
-	c.joinWait.stop()
-}
-
-// tryJoin is called for an idle call, which may be either of the two.
-func (s *Server) tryJoin(idle *hosted) {
-	c := idle
-	if waiting := s.joins[idle.id]; waiting != nil {
-		c = waiting
-	}
-	other := s.calls[c.joining]
-	if other == nil || c.busy || other.busy || c.rev == 0 || other.rev == 0 {
-		return
-	}
-	s.stopJoining(c)
-	own, others := c.machine.Join(s.env(), other.machine)
-	// The other call goes first: it must let go of the leg's anchor before this one can install it.
-	s.save(step{other, others}, step{c, own})
+	s.claim(offer.Call, call.Adopted{Planned: true, LastAlive: offer.Call.LastAlive}, func(bool) {})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxQueued bounds the messages and reports that wait for a call's save. Past it they are dropped.
+	// maxQueued bounds the messages and reports that wait for a call's save. Past it they are dropped, the reports first.
 	maxQueued    = 64
 	saveSoonTime = 250 * time.Millisecond
 )
@@ -36,6 +36,7 @@ type hosted struct {
 	queue []call.Event
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
 	busy    bool
+	sentAt  time.Time // When they last were.
 	saveDue bool
 	heir    ident.Incarnation // The server to which the call is handed once it is idle.
 	joining ident.CallID
@@ -106,10 +107,11 @@ func (s *Server) deliver(c *hosted, message peer.ToOwner) {
 	switch {
 	case message.Answer != nil:
 		s.answered(c, *message.Answer)
-	case len(c.queue) >= maxQueued:
+	case len(c.queue) >= maxQueued || message.Report != nil && len(c.queue) >= maxQueued/2:
 		dropped.WithLabelValues("call").Inc()
 	case message.SIP != nil:
 		s.deliverSIP(c, message)
+	case message.Report != nil && s.thawing(): // It would be dated wrongly.
 	case message.Report != nil:
 		s.reportFor(c, *message.Report)
 	case message.FlowFailed != nil:
@@ -156,13 +158,14 @@ func (s *Server) feed(c *hosted, event call.Event) {
 
 // run steps the call until it has nothing to do or waits for the store.
 func (s *Server) run(c *hosted) {
-	for s.runs(c) && !c.busy {
+	s.noticeStall()
+	for s.runs(c) && !c.busy && !s.suspended() {
 		switch {
 		case len(c.queue) > 0:
 			event := c.queue[0]
 			c.queue = slices.Delete(c.queue, 0, 1)
 			c.busy = true
-			s.apply(step{c, c.machine.Step(s.env(), event)})
+			s.apply(step{c, c.machine.Step(s.env(c), event)})
 		case c.heir != 0 && c.rev != 0:
 			s.handOver(c)
 		case c.saveDue && c.rev != 0:
@@ -174,10 +177,10 @@ func (s *Server) run(c *hosted) {
 	}
 }
 
-func (s *Server) env() *call.Env {
+func (s *Server) env(c *hosted) *call.Env {
 	return &call.Env{
 		Now: s.now(), Node: s.cfg.Self.Name, Self: s.self, View: s.view, Directory: s.cfg.Directory(), Rand: s.cfg.Rand,
-		Home: netip.AddrPortFrom(s.homeAddress(), s.cfg.SIPPort), Trunks: s.cfg.Trunks, Suspended: !s.suspendedAt.IsZero(),
+		Home: netip.AddrPortFrom(s.homeAddress(), s.cfg.SIPPort), Trunks: s.cfg.Trunks, SentAt: c.sentAt,
 	}
 }
 
@@ -219,7 +222,7 @@ func (s *Server) carryOut(st step) {
 		s.saveSoon(c)
 	}
 	s.schedule(c)
-	c.busy = false
+	c.busy, c.sentAt = false, s.now()
 }
 
 // ask starts the call's lookups and allocations.
@@ -262,11 +265,6 @@ func (s *Server) schedule(c *hosted) {
 		c.tick.stop()
 	case !c.tick.running() || !deadline.Equal(c.tickAt):
 		c.tickAt = deadline
-		s.start(&c.tick, deadline.Sub(s.now()), func() {
-			// A timer that ran out while nothing could be sent proves nothing. Resumed sets it again.
-			if s.suspendedAt.IsZero() {
-				s.feed(c, call.Tick{})
-			}
-		})
+		s.start(&c.tick, deadline.Sub(s.now()), func() { s.feed(c, call.Tick{}) })
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"stayline/internal/ident"
 	"stayline/internal/peer"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -17,95 +19,76 @@ const (
 	maxReplays = 1 << 15
 )
 
-// replaying keeps what a holder has lately passed to owners. An end on TCP never repeats a message, so one
-// that went to a dead owner would be lost; an end on UDP would wait half a second. A message that did
-// arrive comes again as a retransmission, which every call expects.
+// replaying keeps the ends' messages, each with its first arrival, for as long as they may not have reached an
+// owner. An end on TCP never repeats a message, and one on UDP would wait, and so be billed for longer. A message
+// that did arrive comes again as a retransmission, which every call expects.
 type replaying struct {
-	passed []passed // Oldest first. When it is full, the oldest go.
-	// hangUps are the BYEs that a suspension has outlasted, up to maxReplays. They date the ends of their calls.
-	hangUps []peer.ToOwner
-	// firstByes holds when each dialog's BYE first came in the present suspension, up to maxReplays.
-	firstByes map[dialogHash]time.Time
+	kept []kept // Oldest first. When it is full, the oldest go.
+	// copies has the digests of what came in the present suspension.
+	copies map[[sha256.Size]byte]bool
 }
 
-// dialogHash names a dialog in bounded space, however long its Call-ID.
-type dialogHash [sha256.Size]byte
-
-type passed struct {
+type kept struct {
 	message peer.ToOwner
-	to      ident.Incarnation
+	to      ident.Incarnation // Where it was passed; 0 if it has still to be.
 	at      time.Time
 }
 
 func (s *Server) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
-	s.passed = append(s.passed, passed{message, to, s.now()})
-	s.forgetPassed()
-}
-
-func (s *Server) forgetPassed() {
-	for len(s.passed) > 0 && (len(s.passed) > maxReplays || s.now().Sub(s.passed[0].at) > replayTime) {
-		if old := s.passed[0]; s.behindGate(old) && isBye(old.message.SIP.Message) && len(s.hangUps) < maxReplays {
-			s.hangUps = append(s.hangUps, old.message)
+	if s.suspended() {
+		digest := sha256.Sum256(message.SIP.Text())
+		if s.copies[digest] || len(s.copies) >= maxReplays {
+			return
 		}
-		s.passed[0] = passed{}
-		s.passed = s.passed[1:]
+		s.copies[digest], to = true, 0
 	}
+	s.kept = append(s.kept, kept{message, to, s.now()})
+	s.forgetKept()
 }
 
-func isBye(message sipgo.Message) bool {
-	request, ok := message.(*sipgo.Request)
-	return ok && request.Method == sipgo.BYE
-}
-
-// arrival dates a message. In a suspension every copy of a BYE gets the time of the first, since lookups and
-// replays may bring any of them to the owner ahead of the rest.
-func (s *Server) arrival(message sipgo.Message) time.Time {
-	if s.suspendedAt.IsZero() || !isBye(message) {
-		return s.now()
+// forgetKept lets nothing age in a suspension.
+func (s *Server) forgetKept() {
+	oldest := cmp.Or(s.suspendedAt, s.now()).Add(-replayTime)
+	for len(s.kept) > 0 && (len(s.kept) > maxReplays || s.kept[0].to != 0 && s.kept[0].at.Before(oldest)) {
+		s.kept[0] = kept{}
+		s.kept = s.kept[1:]
 	}
-	dialog := sha256.Sum256([]byte(message.CallID().Value() + " " + message.To().Params.GetOr("tag", "")))
-	first, seen := s.firstByes[dialog]
-	if seen {
-		return first
-	}
-	if len(s.firstByes) < maxReplays {
-		s.firstByes[dialog] = s.now()
-	}
-	return s.now()
-}
-
-// behindGate reports whether the present suspension may have stopped the message.
-func (s *Server) behindGate(p passed) bool {
-	return !s.suspendedAt.IsZero() && p.at.After(s.suspendedAt.Add(-s.cfg.Lease))
-}
-
-// replaySuspended passes on what a suspension that is just ending has stopped, oldest first.
-func (s *Server) replaySuspended() {
-	again := s.takePassed(s.behindGate)
-	again, s.hangUps = append(s.hangUps, again...), nil
-	s.replay(again)
 }
 
 // Gap says that recent messages to a server may not have arrived.
 func (s *Server) Gap(to ident.Incarnation) {
-	s.replay(s.takePassed(func(p passed) bool { return p.to == to }))
+	s.takeBack(func(k kept) bool { return k.to == to })
+	s.replay()
 }
 
-func (s *Server) takePassed(lost func(passed) bool) []peer.ToOwner {
-	s.forgetPassed()
-	var again []peer.ToOwner
-	s.passed = slices.DeleteFunc(s.passed, func(p passed) bool {
-		if lost(p) {
-			again = append(again, p.message)
+func (s *Server) takeBack(lost func(kept) bool) {
+	s.forgetKept()
+	for i, k := range s.kept {
+		if lost(k) {
+			s.kept[i].to = 0
 		}
-		return lost(p)
-	})
-	return again
+	}
 }
 
-// replay passes messages that may have been lost to whoever owns their calls now.
-func (s *Server) replay(messages []peer.ToOwner) {
-	for _, message := range messages {
+// replay passes what waits to whoever owns its call now, unless the server is suspended.
+func (s *Server) replay() {
+	if s.suspended() {
+		return
+	}
+	var waiting []peer.ToOwner
+	s.kept = slices.DeleteFunc(s.kept, func(k kept) bool {
+		if k.to == 0 && !abandoned(k.message.SIP, s.now()) {
+			waiting = append(waiting, k.message)
+		}
+		return k.to == 0
+	})
+	for _, message := range waiting {
 		s.toOwner(message)
 	}
+}
+
+// abandoned reports whether an end has given up a request that would start something.
+func abandoned(received *peer.SIP, now time.Time) bool {
+	request, ok := received.Message.(*sipgo.Request)
+	return ok && !request.IsAck() && !request.IsCancel() && request.Method != sipgo.BYE && now.Sub(received.At) >= txn.Timeout
 }

@@ -20,7 +20,7 @@ const (
 	maxWaiting    = 16
 	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
 	lookupRetry = 25 * time.Millisecond
-	lookupTime  = 5 * time.Second
+	lookupTries = 200
 )
 
 // routing finds the owner of a call that this server does not run.
@@ -38,7 +38,7 @@ type route struct {
 
 type lookup struct {
 	waiting []peer.ToOwner
-	until   time.Time
+	tries   int // Counted, since one read may wait for the whole of an outage.
 }
 
 // forwarded handles what another server took for this one's.
@@ -55,6 +55,10 @@ func (s *Server) forwarded(message peer.ToOwner) {
 }
 
 func (s *Server) toOwner(message peer.ToOwner) {
+	if message.SIP != nil && s.suspended() {
+		s.keepForReplay(message, 0)
+		return
+	}
 	if c := s.calls[message.Call]; c != nil {
 		s.deliver(c, message)
 		return
@@ -111,7 +115,7 @@ func (s *Server) lookUp(message peer.ToOwner) {
 	case l != nil:
 		l.waiting = append(l.waiting, message)
 	default:
-		l = &lookup{waiting: []peer.ToOwner{message}, until: s.now().Add(lookupTime)}
+		l = &lookup{waiting: []peer.ToOwner{message}}
 		s.lookups[message.Call] = l
 		s.readHead(message.Call, l)
 	}
@@ -129,9 +133,10 @@ func (s *Server) readHead(id ident.CallID, l *lookup) {
 		case err == nil && head.Owner != s.self && s.view.Live(head.Owner):
 			s.learnOwner(id, head.Owner, head.Epoch)
 			s.endLookup(id, func(message peer.ToOwner) { s.tell(head.Owner, message) })
-		case s.now().After(l.until):
+		case l.tries >= lookupTries:
 			s.endLookup(id, s.undelivered)
 		default:
+			l.tries++
 			s.cfg.Loop.After(lookupRetry, func() { s.readHead(id, l) })
 		}
 	})
@@ -168,6 +173,8 @@ func (s *Server) ownerless(message peer.ToOwner) {
 	switch {
 	case message.Report != nil:
 		s.removeAnchor(message.Call, ident.MaxEpoch, message.Report.Anchor)
+	case message.YieldTo != 0:
+		s.failJoin(message.Call)
 	case message.SIP != nil && message.SIP.Challenge != nil:
 		s.undelivered(message)
 	case message.SIP != nil && !message.SIP.Rerouted:

@@ -85,16 +85,17 @@ type Server struct {
 	view *cluster.View
 	plan *takeover.Plan
 
-	standing  // fencing.go
-	holding   // addresses.go
-	relaying  // holder.go
-	routing   // routes.go
-	replaying // replay.go
-	adopting  // claim.go
-	pacing    // pacing.go
-	handing   // handover.go
-	reach     // reach.go
-	ringing   // ringing.go
+	standing   // fencing.go
+	holding    // addresses.go
+	relaying   // holder.go
+	routing    // routes.go
+	replaying  // replay.go
+	suspension // suspension.go
+	adopting   // claim.go
+	pacing     // pacing.go
+	handing    // handover.go
+	reach      // reach.go
+	ringing    // ringing.go
 
 	calls map[ident.CallID]*hosted
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
@@ -116,6 +117,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	}
 	s.noteFences()
 	s.every(heartbeatEvery, s.heartbeat)
+	s.every(wakeEvery, s.noticeStall)
 	s.every(routeLifetime, s.forgetRoutes)
 	s.every(patienceStep, s.forgetInvites)
 	s.every(drainEvery, s.drain)

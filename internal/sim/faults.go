@@ -28,7 +28,9 @@ const (
 	Election     FaultKind = "election"
 	MemberChange FaultKind = "member change" // Two in a row, as quickly as they are allowed.
 	NoMajority   FaultKind = "no majority"
-	Blackout     FaultKind = "blackout" // Every node freezes.
+	Blackout     FaultKind = "blackout"     // Every node freezes.
+	LostMembers  FaultKind = "lost members" // All members but one crash, and restart after For.
+	PowerCut     FaultKind = "power cut"    // So does every node.
 )
 
 // Fault strikes the server that is about to take the given step, counted from 1 over all servers.
@@ -65,6 +67,32 @@ func Draw(seed uint64) Plan {
 			fault.Step = step
 		}
 		plan.Faults = append(plan.Faults, fault)
+	}
+	return plan
+}
+
+// DrawHarsh returns a seed's second plan. It has hasty parties, often phones on TCP, and mostly an outage, which may
+// outlast SIP's transactions. The other faults come before, in or after that.
+func DrawHarsh(seed uint64) Plan {
+	plan, r := Draw(seed), rand.New(rand.NewPCG(seed, 3))
+	plan.Hasty, plan.Connected = true, !plan.Fixed && r.IntN(2) == 0
+	plan.Faults = plan.Faults[:r.IntN(len(plan.Faults)+1)]
+	outage := Fault{
+		Kind: pick(r, NoMajority, LostMembers, LostMembers, PowerCut, Blackout),
+		For:  pick[time.Duration](r, 3, 8, 20, 30, 40, 40) * time.Second,
+	}
+	if r.IntN(2) == 0 {
+		outage.At = time.Duration(r.Int64N(int64(longestTalk)))
+	} else {
+		outage.Step = 1 + r.IntN(40*len(plan.Calls))
+	}
+	for i := range plan.Faults {
+		if plan.Faults[i].Step == 0 {
+			plan.Faults[i].At += pick(r, 0, outage.At+outage.For)
+		}
+	}
+	if r.IntN(5) > 0 {
+		plan.Faults = append(plan.Faults, outage)
 	}
 	return plan
 }
@@ -117,13 +145,10 @@ func (f *faults) strike(fault Fault, n *node) {
 	f.lastAt = w.now
 	switch fault.Kind {
 	case Crash:
-		if n.crash(); fault.For > 0 {
-			f.repair(fault.For, n.restart)
-		}
+		f.crash(n, fault.For)
 	case LateWords:
-		n.crash()
+		f.crash(n, fault.For)
 		n.lagUntil = w.now + fault.For
-		f.repair(fault.For, n.restart)
 	case Freeze:
 		f.freeze(fault.For, n.threads()...)
 	case Stall:
@@ -146,10 +171,24 @@ func (f *faults) strike(fault Fault, n *node) {
 		for _, member := range w.store.view.Members.List[1:] {
 			f.cut(w.nodeAt(member.Endpoint.Addr()), fault.For, 1, 1)
 		}
+	case LostMembers:
+		for _, member := range w.store.view.Members.List[1:] {
+			f.crash(w.nodeAt(member.Endpoint.Addr()), fault.For)
+		}
+	case PowerCut:
+		for _, other := range w.nodes {
+			f.crash(other, fault.For)
+		}
 	case Blackout:
 		for _, other := range w.nodes {
 			f.freeze(fault.For, other.threads()...)
 		}
+	}
+}
+
+func (f *faults) crash(n *node, downFor time.Duration) {
+	if n.crash(); downFor > 0 {
+		f.repair(downFor, n.restart)
 	}
 }
 

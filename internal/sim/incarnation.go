@@ -31,6 +31,8 @@ const (
 	steadyAfter = time.Second
 	// retransmit is how soon a connection between servers tries again.
 	retransmit = 200 * time.Millisecond
+	// stuckTime is when it gives up what it could not deliver.
+	stuckTime = time.Second
 )
 
 var secret keys.Secret
@@ -55,8 +57,9 @@ type incarnation struct {
 	relay     *relay
 	held      map[netip.Addr]bool
 	// obeying is the owner whose order the loop is handling, if any.
-	obeying ident.Incarnation
-	links   map[ident.Incarnation]*link
+	obeying     ident.Incarnation
+	links       map[ident.Incarnation]*link
+	connections map[sip.Flow]*connection
 }
 
 func (in *incarnation) String() string {
@@ -68,7 +71,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	in := &incarnation{
 		world: w, node: n, self: self, renewer: w.newThread(), loop: w.newThread(), view: view,
 		holder: lease.NewHolderCore(self.Incarnation, lease.Run(w.rand.Uint64()|1), w.plan.Lease),
-		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{},
+		held:   map[netip.Addr]bool{}, links: map[ident.Incarnation]*link{}, connections: map[sip.Flow]*connection{},
 	}
 	w.incarnations[self.Incarnation] = in
 	in.relay = newRelay(in)
@@ -188,6 +191,7 @@ func (in *incarnation) Hold(address cluster.Address) {
 func (in *incarnation) Release(ip netip.Addr) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
+	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
 	in.relay.Release(ip)
 	in.loop.Post(func() { in.registrar.Release(ip) })
 }
@@ -196,6 +200,7 @@ func (in *incarnation) announce(ip netip.Addr) {
 	in.renewer.later(in.world.delay(20*time.Millisecond), func() {
 		if in.held[ip] && in.open() {
 			in.world.routes[ip] = in
+			in.resetInherited(ip)
 		}
 	})
 }
@@ -203,7 +208,15 @@ func (in *incarnation) announce(ip netip.Addr) {
 func (in *incarnation) send(packet sip.Packet) {
 	in.world.judge.obeyed(in)
 	in.act(packet.Call != "", func() {
-		if in.held[packet.Flow.Local.Addr()] && in.open() {
+		switch c := in.connections[packet.Flow]; {
+		case !in.held[packet.Flow.Local.Addr()]:
+		case packet.Flow.Transport != sip.UDP && c == nil:
+			in.loop.Post(func() { in.server.FlowFailed(packet) })
+		case !in.open():
+		case c != nil:
+			in.world.judge.sent(in, packet)
+			c.deliver(packet.Data)
+		default:
 			in.world.judge.sent(in, packet)
 			in.world.street.carry(packet)
 		}
@@ -229,6 +242,7 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 type link struct {
 	from, to *incarnation
 	queue    [][]byte
+	stuck    time.Duration // How long it has delivered nothing.
 }
 
 func (in *incarnation) sendPeer(to ident.Incarnation, message peer.Message) {
@@ -254,8 +268,13 @@ func (l *link) transmit() {
 	switch {
 	case l.to.loop.ended || l.from.loop.ended && !l.from.open():
 	case !l.from.open() || !l.from.node.reaches(l.to.node):
+		l.stuck += retransmit
 		w.after(retransmit, l.transmit)
+	case l.stuck > stuckTime:
+		l.queue, l.stuck = nil, 0
+		l.from.loop.Post(func() { l.from.server.Gap(l.to.self.Incarnation) })
 	default:
+		l.stuck = 0
 		sent := len(l.queue)
 		w.after(w.delay(lateCommit), func() {
 			arrived := l.queue[:sent]

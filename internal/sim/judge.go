@@ -10,6 +10,7 @@ import (
 	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/trace"
 	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/store"
@@ -17,8 +18,8 @@ import (
 
 const (
 	watchEvery = 100 * time.Millisecond
-	// billingError is allowed in a run with one fault and no loss. A lost message adds SIP's retransmission time.
-	billingError = time.Second
+	// recoveryTime is how long after an outage the servers may take to rejoin and claim its calls.
+	recoveryTime = 2 * time.Second
 )
 
 // judge checks the promises that do not depend on a story: who may act, what reaches the wire, and the records.
@@ -32,12 +33,12 @@ type judge struct {
 	records   []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
+	outages   []span
 	finished  bool
 }
 
 type dialog struct {
 	highest  uint32
-	ended    bool // By our BYE. After that, or the end's own, a number harms nobody.
 	requests map[uint32]string
 }
 
@@ -118,14 +119,13 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	request := m.Branch + m.Method + string(m.Body())
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
-	case d.ended || slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.SIPCallID == m.SIPCallID && e.Over() }):
+	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
-	case !repeated && m.Sequence>>16 < d.highest>>16:
-		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
+	case !repeated && m.Sequence < d.highest:
+		w.fail("%v sends %s with CSeq %d after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
 	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
-	d.ended = d.ended || m.Method == "BYE"
 }
 
 func (j *judge) written(by *incarnation, ops []store.Op) {
@@ -177,7 +177,10 @@ func (j *judge) watch() {
 	w := j.world
 	working := func(n *node) bool { return n.sound() && n.current != nil && n.current.loop.running() }
 	if !w.store.hasMajority() || !slices.ContainsFunc(w.nodes, working) {
-		j.excusedAt = w.now
+		if n := len(j.outages); n == 0 || w.now-j.excusedAt > recoveryTime {
+			j.outages = append(j.outages, span{from: w.now - watchEvery})
+		}
+		j.excusedAt, j.outages[len(j.outages)-1].to = w.now, w.now+recoveryTime
 	}
 	w.store.core.Advance(watchEvery)
 	for _, s := range w.street.stages {
@@ -217,46 +220,19 @@ func (j *judge) leftover() string {
 	return ""
 }
 
-// audit compares the records with what the ends know.
-func (j *judge) audit() {
-	w := j.world
-	if len(j.records) < len(j.heads) {
-		w.fail("%d calls were admitted, and have %d records", len(j.heads), len(j.records))
-	}
-	for _, e := range w.street.ends {
-		var own []records.Record
-		var legs []records.Leg
-		for _, record := range j.records {
-			if record.SIPCallID == e.SIPCallID {
-				own = append(own, record)
-			}
-			for _, leg := range record.Legs {
-				if leg.SIPCallID == e.SIPCallID {
-					legs = append(legs, leg)
-				}
-			}
-		}
-		answered := e.Caller && e.Answered != 0
-		switch {
-		case len(own) > 1 || len(legs) > 1:
-			w.fail("the dialog of %v is in %d records, and %d times a leg", e, len(own), len(legs))
-		case answered && (len(own) == 0 || own[0].AnsweredAt == nil):
-			w.fail("the answered call of %v has no record, or one that says unanswered", e)
-		case !e.Caller && len(legs) == 0:
-			w.fail("%v was called, and is in no record", e)
-		case len(legs) == 1 && legs[0].Trunk != "" && e.Answered != 0 && e.anchor.IsValid():
-			j.checkBill(e, time.Duration(legs[0].BillableMS)*time.Millisecond)
-		}
-	}
-}
+// span is a stretch of the run's time.
+type span struct{ from, to time.Duration }
 
-func (j *judge) checkBill(e *end, billed time.Duration) {
-	w := j.world
-	allowed, lasted := billingError, e.End.Ended.Sub(e.Answered)
-	for _, fault := range w.plan.Faults {
-		allowed += fault.For
+func (s span) String() string { return fmt.Sprintf("%.1f-%.1fs", s.from.Seconds(), s.to.Seconds()) }
+
+func sinceStart(t trace.Time) time.Duration { return t.Sub(trace.At(epoch)) }
+
+// outlasted reports whether outages covered the end's last copy of the message that it gave up on. Where copies can
+// be lost or held up, it is enough that they covered the one before.
+func (j *judge) outlasted(e *end) bool {
+	ended, margin := sinceStart(e.End.Ended), time.Second
+	if j.world.plan.Rough || len(j.world.plan.Faults) > 1 || e.party.stream != nil {
+		margin = ua.TransactionTimeout/2 + time.Second
 	}
-	if !w.plan.Rough && len(w.plan.Faults) <= 1 && !w.plan.Fixed && (billed-lasted).Abs() > allowed {
-		w.fail("%v was billed %v for %v", e, billed, lasted)
-	}
+	return slices.ContainsFunc(j.outages, func(o span) bool { return o.from < ended-margin && o.to > ended-margin })
 }

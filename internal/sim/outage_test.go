@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,12 @@ func (s *stage) record() records.Record {
 	return s.world.judge.records[0]
 }
 
+// billed returns the length of an end's leg.
+func (s *stage) billed(e *end) time.Duration {
+	legs := s.record().Legs
+	return time.Duration(legs[slices.IndexFunc(legs, func(leg records.Leg) bool { return leg.SIPCallID == e.SIPCallID })].BillableMS) * time.Millisecond
+}
+
 func (s *stage) owned() cluster.Owned {
 	return decode[cluster.Owned](s.world.store.core.List(cluster.OwnedPrefix)[0].Value)
 }
@@ -53,7 +60,7 @@ func TestHangUpWithoutAMajorityIsBilledToItsFirstCopy(t *testing.T) {
 				s.loseMajority(outage)
 				s.pause(3 * time.Second)
 				carrier.HangUp(trace.HungUp)
-				billed := time.Duration(s.record().BillableMS) * time.Millisecond
+				billed := s.billed(carrier)
 				if lasted := carrier.End.Ended.Sub(carrier.Answered); (billed - lasted).Abs() > 100*time.Millisecond {
 					s.broken("%v were billed for %v", billed, lasted)
 				}
@@ -78,7 +85,7 @@ func TestHangUpWithoutAMajorityOrAnOwnerIsBilledToItsFirstCopy(t *testing.T) {
 				s.pause(outage - 3*time.Second - 10*time.Millisecond)
 				w.store.apply(cluster.Fence(w.store.view.Servers[owned.Owner]))
 				holder.setView(w.store.view)
-				billed := time.Duration(s.record().BillableMS) * time.Millisecond
+				billed := s.billed(carrier)
 				if lasted := carrier.End.Ended.Sub(carrier.Answered); (billed - lasted).Abs() > 100*time.Millisecond {
 					s.broken("%v were billed for %v", billed, lasted)
 				}

@@ -28,6 +28,10 @@ type Plan struct {
 	Lease    time.Duration
 	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
 	Rough bool
+	// Connected puts half the phones on TCP.
+	Connected bool
+	// Hasty parties talk for longer, and go on with their stories though an outage has silenced them.
+	Hasty bool
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault
@@ -48,7 +52,7 @@ type Outcome struct {
 }
 
 // runLimit ends a run that is getting nowhere. Clearing an end that has vanished takes a few SIP timeouts.
-const runLimit = 5 * time.Minute
+const runLimit = 8 * time.Minute
 
 type world struct {
 	scheduler

@@ -34,13 +34,19 @@ func play(plan Plan) Outcome {
 	return Run(plan, trace)
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, Draw, *seedCount) }
+
+// A harsh seed takes about five times as long as another.
+func TestHarshSeeds(t *testing.T) { playSeeds(t, DrawHarsh, (*seedCount+4)/5) }
+
+func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
+	t.Helper()
 	var next, stories, told, takeovers atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seedCount; n = next.Add(1) {
-				plan := Draw(*firstSeed + n - 1)
+			for n := next.Add(1); n <= count; n = next.Add(1) {
+				plan := draw(*firstSeed + n - 1)
 				outcome := play(plan)
 				stories.Add(uint64(len(plan.Calls)))
 				told.Add(uint64(outcome.Told))
@@ -52,8 +58,8 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d stories, %d told to their end, %d calls taken over", *seedCount, stories.Load(), told.Load(), takeovers.Load())
-	if takeovers.Load() < *seedCount/10 || *seedCount > 100 && told.Load() < stories.Load()/2 {
+	t.Logf("%d seeds, %d stories, %d told to their end, %d calls taken over", count, stories.Load(), told.Load(), takeovers.Load())
+	if takeovers.Load() < count/10 || count > 100 && told.Load() < stories.Load()/2 {
 		t.Error("too few faults hit a call, or too few calls were made")
 	}
 }

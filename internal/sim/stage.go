@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"time"
 
 	"stayline/internal/lab/endpoint/ua"
@@ -16,6 +17,8 @@ const (
 	patience = 40 * time.Second
 	ringTime = 200 * time.Millisecond
 	talkTime = 600 * time.Millisecond
+	// A hasty party talks for up to longestTalk, and bears an outage's silence for up to longestSilence.
+	longestTalk, longestSilence = 8 * time.Second, 45 * time.Second
 )
 
 // stage is the parties of one story, and the verbs in which stories are written. A verb returns when it
@@ -62,21 +65,37 @@ func (s *stage) wait() {
 	}
 }
 
+// overdue reports whether the cluster has had that long since the given time, and since its last outage.
+func (s *stage) overdue(since, limit time.Duration) bool {
+	return s.world.now-max(since, s.world.judge.excusedAt) >= limit
+}
+
 // await reports whether the condition came true in time.
 func (s *stage) await(limit time.Duration, holds func() bool) bool {
-	for until := s.world.now + limit; !holds(); s.wait() {
-		if s.world.now >= until {
+	for since := s.world.now; !holds(); s.wait() {
+		if s.overdue(since, limit) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *stage) pause(d time.Duration) { s.await(d, func() bool { return false }) }
+func (s *stage) pause(d time.Duration) {
+	for until := s.world.now + d; s.world.now < until; {
+		s.wait()
+	}
+}
+
+// gaveUp reports whether an outage has outlasted the retransmissions of one of the story's ends.
+func (s *stage) gaveUp() bool {
+	return slices.ContainsFunc(s.world.street.ends, func(e *end) bool {
+		return e.party.stage == s && e.Over() && e.Cause == trace.Timeout && s.world.judge.outlasted(e)
+	})
+}
 
 // broken ends the story with a broken promise.
 func (s *stage) broken(format string, args ...any) {
-	if !s.stranded {
+	if !s.stranded && !s.gaveUp() {
 		s.world.fail(format, args...)
 	}
 	panic(curtain{})
@@ -175,23 +194,27 @@ func (s *stage) keep(a, b *end, silent, done func() bool) {
 
 // talk returns once the two have heard each other for talkTime without a break.
 func (s *stage) talk(a, b *end) {
-	brokenAt := s.world.now
+	w := s.world
+	began, brokenAt, length, borne := w.now, w.now, talkTime, runLimit
+	if w.plan.Hasty {
+		length, borne = w.between(talkTime, longestTalk), w.between(0, longestSilence)
+	}
 	s.keep(a, b, func() bool {
 		silent := !s.hears(a, b) || !s.hears(b, a)
 		if silent {
 			brokenAt = s.world.now
 		}
 		return silent
-	}, func() bool { return s.world.now-brokenAt >= talkTime })
+	}, func() bool { return w.now-brokenAt >= length || w.judge.excusedAt-began > borne })
 }
 
 // reinvite has an end send a re-INVITE, which must be accepted in the end.
 func (s *stage) reinvite(by, other *end, send func(done func(status int))) {
-	for status, until := 0, s.world.now+patience; status != 200; {
+	for status, since := 0, s.world.now; status != 200; {
 		answered := false
 		send(func(final int) { status, answered = final, true })
-		s.keep(by, other, func() bool { return false }, func() bool { return answered || s.world.now > until })
-		if s.world.now > until {
+		s.keep(by, other, func() bool { return false }, func() bool { return answered || s.overdue(since, patience) })
+		if status != 200 && s.overdue(since, patience) {
 			s.broken("the re-INVITE of %v was not accepted; its last answer was %d", by, status)
 		}
 		if status != 200 {

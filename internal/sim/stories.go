@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"stayline/internal/cluster"
+	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 )
 
@@ -24,6 +26,8 @@ var stories = map[string]func(*stage){
 	},
 	"encrypted": func(s *stage) {
 		s.alice.Party.SRTP, s.alice.Quirks.LateOffer = true, false
+		s.hangUp(s.call(s.alice, outside, s.carrier))
+		s.alice.User, s.alice.Quirks.LateOffer = secure, true
 		s.hangUp(s.call(s.alice, outside, s.carrier))
 	},
 	"both-hang-up": func(s *stage) {
@@ -112,8 +116,11 @@ func blindTransfer(s *stage, react func(*end)) {
 	customer, transferor := s.call(s.carrier, alice, s.alice)
 	transferor.Refer(bob, nil)
 	concluded := func() bool { return transferor.notified != 0 || transferor.Over() }
-	var rung []*end // The target may ring again when a fixed address is lost.
+	var rung []*end
 	for e := s.ring(s.bob, concluded); e != nil; e = s.ring(s.bob, concluded) {
+		if len(rung) > 0 && !s.mayRingAgain() {
+			s.broken("%v was rung twice for one transfer", e)
+		}
 		if rung = append(rung, e); e.Ringing() {
 			react(e)
 		}
@@ -126,8 +133,25 @@ func blindTransfer(s *stage, react func(*end)) {
 		return
 	}
 	s.talk(customer, transferor)
-	s.hope(slices.ContainsFunc(rung, func(e *end) bool { return e.Status == 486 }), "the transfer is made")
+	if !slices.ContainsFunc(rung, func(e *end) bool { return e.Status == 486 }) {
+		s.transferFailed(transferor)
+	}
 	s.hangUp(transferor, customer)
+}
+
+// mayRingAgain reports whether a fixed address has been lost, or an outage has outlasted a callee's memory of its INVITE.
+func (s *stage) mayRingAgain() bool {
+	w := s.world
+	return w.plan.Fixed && slices.ContainsFunc(w.store.view.SortedAddresses(), func(a cluster.Address) bool { return a.Epoch > 1 }) ||
+		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
+}
+
+// transferFailed is a broken promise unless the REFER was lost with its connection, or was refused for the moment
+// because an outage had held the call's own setup back.
+func (s *stage) transferFailed(transferor *end) {
+	if !transferor.severed && (transferor.notified != 491 || len(s.world.judge.outages) == 0) {
+		s.broken("the transfer of %v failed with %d", transferor, transferor.notified)
+	}
 }
 
 // attendedTransfer starts from two calls that have different owners.
@@ -146,6 +170,7 @@ func attendedTransfer(s *stage) {
 		}
 		return
 	}
+	s.transferFailed(transferor)
 	s.talk(consulting, target)
 	s.hangUp(consulting, target)
 	s.hold(transferor, customer, false)
@@ -155,8 +180,8 @@ func attendedTransfer(s *stage) {
 
 // transferred waits for the result of a REFER. A hang-up by the cluster says that it worked.
 func (s *stage) transferred(transferor *end) bool {
-	if !s.await(patience, func() bool { return transferor.notified != 0 || transferor.Over() }) {
+	if !s.await(patience, func() bool { return transferor.notified != 0 || transferor.Over() }) && !transferor.severed {
 		s.broken("%v never learnt the result of its transfer", transferor)
 	}
-	return transferor.notified == 200 || transferor.notified == 0
+	return transferor.notified == 200 || transferor.notified == 0 && transferor.Over()
 }

@@ -23,6 +23,7 @@ const (
 	tenants = 3
 
 	alice, bob, carol = "100", "101", "102"
+	secure            = "103" // Is provisioned for SRTP, and so is offered it when it makes no offer.
 	group             = "200" // Rings bob and carol at once.
 	hunt              = "201" // Rings bob for a second, then carol.
 	away              = "202" // Is forwarded to outside.
@@ -46,6 +47,7 @@ var provisioned = sync.OnceValue(func() directory.Directory {
 			Name: name, Domain: name + ".example", CallerID: numberOf(t, alice),
 			Phones: []directory.Phone{
 				{Extension: alice, Password: password}, {Extension: bob, Password: password}, {Extension: carol, Password: password},
+				{Extension: secure, Password: password, SRTP: true},
 				{Extension: away, Password: password, Forward: &directory.Forward{Always: outside}},
 			},
 			Groups: []directory.Group{
@@ -72,14 +74,17 @@ type street struct {
 	world   *world
 	agents  ua.World
 	parties map[netip.AddrPort]*party
+	streams []*stream
 	ends    []*end
 	stages  []*stage
 	stops   []func()
 	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
 	lost map[string]bool
+	// blindAck is set while an end takes an ACK without a body that follows our CANCEL, with fixed addresses.
+	blindAck bool
 }
 
-// party is a phone or a carrier, and its one ua.Flow.
+// party is a phone or a carrier, and its ua.Flow over UDP.
 type party struct {
 	ua.Agent
 	stage           *stage
@@ -87,6 +92,7 @@ type party struct {
 	registration    *ua.Registration // Nil for a carrier.
 	offered         []*end           // Incoming calls that the story has not taken up.
 	rtt             time.Duration
+	stream          *stream // Nil unless it uses TCP.
 }
 
 // end is one dialog of a party.
@@ -95,12 +101,19 @@ type end struct {
 	party    *party
 	anchor   netip.AddrPort
 	notified int
+	severed  bool
 }
 
-func (*end) Changed()              {}
-func (*end) Ended()                {}
-func (*end) Prompted() bool        { return true }
-func (e *end) Notified(status int) { e.notified = status }
+func (*end) Changed()       {}
+func (*end) Ended()         {}
+func (*end) Prompted() bool { return true }
+
+// Notified leaves out the 503 that stands for a broken connection, since the REFER may have been accepted.
+func (e *end) Notified(status int) {
+	if e.severed = e.party.stream != nil && !e.party.stream.Up(); !e.severed {
+		e.notified = status
+	}
+}
 
 func (e *end) String() string { return e.party.User + "@" + e.party.Domain }
 
@@ -148,6 +161,10 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 	if index == 0 {
 		p.Party.Trunk = st.tenant
 	} else {
+		if w.plan.Connected && w.rand.IntN(2) == 0 {
+			p.stream = &stream{party: p, patient: w.rand.IntN(2) == 0, port: 40000}
+			p.Flows, s.streams = []ua.Flow{p.stream}, append(s.streams, p.stream)
+		}
 		p.registration = p.NewRegistration(0, time.Hour)
 	}
 	s.parties[p.address] = p
@@ -186,7 +203,11 @@ func (s *street) prepare(yield func(struct{}) bool) {
 		phones = append(phones, st.alice, st.bob, st.carol)
 	}
 	for _, phone := range phones {
-		phone.registration.Register(trace.Retry)
+		if phone.stream != nil {
+			phone.stream.connect()
+		} else {
+			phone.registration.Register(trace.Retry)
+		}
 	}
 	if !await(func() bool {
 		return !slices.ContainsFunc(phones, func(p *party) bool { return p.registration.Until.IsZero() })
@@ -220,7 +241,7 @@ func (s *street) log(event trace.Event) {
 	case event.Path != nil:
 		s.end(event.Path.End).anchor = event.Path.Anchor
 	case event.DialogError == nil || event.DialogError.Kind == "cseq": // The judge checks CSeq before the network reorders.
-	case s.world.judge.cancelled[s.end(event.DialogError.End).SIPCallID]: // Its ACK need not answer a 200 that was never heard.
+	case s.blindAck: // It cannot answer the offer of a 200 that went to a lost fixed address.
 	default:
 		s.world.fail("an end saw a wrong %s: %s", event.DialogError.Kind, event.DialogError.Detail)
 	}
@@ -228,6 +249,11 @@ func (s *street) log(event trace.Event) {
 
 func (s *street) end(id trace.EndID) *end {
 	return s.ends[slices.IndexFunc(s.ends, func(e *end) bool { return e.ID == id })]
+}
+
+// over reports whether an end has left the dialog.
+func (s *street) over(callID string) bool {
+	return slices.ContainsFunc(s.ends, func(e *end) bool { return e.SIPCallID == callID && e.Over() })
 }
 
 // senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.
@@ -244,10 +270,7 @@ func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) {
 	w := s.world
 	lost := w.mishap(0.04) && !s.lost[string(data)]
-	fmt.Fprint(w.digest, w.now, len(data))
-	if w.trace != nil {
-		w.note("%s@%s %s %v lost=%v %s", p.User, p.Domain, direction, at.Addr(), lost, summary(data))
-	}
+	s.trace(p, data, direction, at, lost)
 	if lost {
 		s.lost[string(data)] = true
 		return
@@ -255,6 +278,14 @@ func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPor
 	w.after(p.rtt/2+w.delay(100*time.Millisecond), deliver)
 	if w.mishap(0.02) {
 		w.after(w.between(p.rtt, time.Second), deliver)
+	}
+}
+
+func (s *street) trace(p *party, data []byte, direction string, at netip.AddrPort, lost bool) {
+	w := s.world
+	fmt.Fprint(w.digest, w.now, len(data))
+	if w.trace != nil {
+		w.note("%s@%s %s %v lost=%v %s", p.User, p.Domain, direction, at.Addr(), lost, summary(data))
 	}
 }
 
@@ -277,18 +308,23 @@ func (s *street) carry(packet sip.Packet) {
 		s.world.fail("a message went to %v, where nobody is", packet.Flow.Remote)
 		return
 	}
-	s.cross(p, packet.Data, "<-", from, func() {
-		message, err := ua.Parse(packet.Data, from, p)
-		switch {
-		case err != nil:
-			s.world.fail("a server's message does not parse: %v", err)
-		case message.Method == "REGISTER" && message.Status == 0:
-			p.server = from
-			p.Send(ua.Response(message, 200, "registrar", "", "Contact: "+message.Header("Contact")), from)
-		default:
-			p.Handle(message)
-		}
-	})
+	s.cross(p, packet.Data, "<-", from, func() { p.take(packet.Data, from, p) })
+}
+
+func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
+	message, err := ua.Parse(data, from, flow)
+	switch {
+	case err != nil:
+		p.stage.world.fail("a server's message does not parse: %v", err)
+	case message.Method == "REGISTER" && message.Status == 0:
+		p.server = from
+		p.Send(ua.Response(message, 200, "registrar", "", "Contact: "+message.Header("Contact")), from)
+	default:
+		w := p.stage.world
+		w.street.blindAck = w.plan.Fixed && message.Method == "ACK" && len(message.Body()) == 0 && w.judge.cancelled[message.SIPCallID]
+		p.Handle(message)
+		w.street.blindAck = false
+	}
 }
 
 func (p *party) Send(data []byte, to netip.AddrPort) {

@@ -3,6 +3,7 @@
 package dialog
 
 import (
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -145,7 +146,8 @@ func (d *Dialog) Contact(o Origin) string {
 type Request struct {
 	Method sipgo.RequestMethod
 	Seq    uint32
-	// OwnBranch is for the ACK of a 2xx, which does not share its INVITE's transaction (§17.1.1.3).
+	// OwnBranch is for a request whose CSeq another may have: the ACK of a 2xx, which does not share its INVITE's
+	// transaction (§17.1.1.3), and whatever goes to one of several forks (§8.1.1.7).
 	OwnBranch   bool
 	MaxForwards int // 70, if 0.
 	txn.Content
@@ -170,7 +172,7 @@ func (d *Dialog) Write(origin Origin, r Request) []byte {
 	seq, to := strconv.FormatUint(uint64(r.Seq), 10), d.Remote
 	branch := sipgo.RFC3261BranchMagicCookie + d.LocalTag + "." + seq
 	if r.OwnBranch {
-		branch += ".a"
+		branch += "." + string(r.Method[:1]) + strconv.FormatUint(uint64(crc32.ChecksumIEEE([]byte(d.RemoteTag))), 36)
 	}
 	if d.RemoteTag != "" {
 		to += ";tag=" + d.RemoteTag

@@ -1,0 +1,137 @@
+package call
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip/txn"
+)
+
+// An end may hang up unheard in a long outage, and what it sent before may be read long after. So it is missing
+// from then on, until it answers a request made since or its audio is heard. A missing end is asked at once, and
+// is billed only up to its last sign of life.
+
+// longOutage is the shortest after which a BYE's arrival says less about its time than the outage's start.
+const longOutage = 1500 * time.Millisecond
+
+// outage is a time in which ends could reach nobody.
+type outage struct{ from, to time.Time }
+
+func (o outage) length() time.Duration { return o.to.Sub(o.from) }
+
+// endOutage notes an outage of the whole call that is over.
+func (s *step) endOutage(o outage) {
+	s.lostAt, s.backAt = o.from, o.to
+	for _, l := range s.Legs {
+		s.lostTouch(l, o)
+	}
+}
+
+// lostTouch notes an outage of one end. Until then it was there, since we would have had its BYE.
+func (s *step) lostTouch(l *leg, o outage) {
+	if l.unconfirmed() {
+		l.In.Excused += o.length()
+	} else if !l.missing() {
+		l.Alive = latest(l.Alive, o.from)
+	}
+	if l.State == up && o.length() > longOutage {
+		l.Doubted, l.DoubtedSeq, s.out.SaveSoon = txn.Earliest(l.Doubted, o.to), l.Seq, true
+	}
+}
+
+func (l *leg) missing() bool { return !l.Doubted.IsZero() }
+
+// dates reports whether a message's arrival says when the end sent it. One that came well before an outage's end
+// was taken by a server that was running.
+func (l *leg) dates(arrival time.Time) bool {
+	return !l.missing() || l.Doubted.Sub(arrival) > longOutage
+}
+
+// noteSign takes a message for a sign of life, if its time is good.
+func (l *leg) noteSign(arrival time.Time) {
+	if l.dates(arrival) {
+		l.Alive = latest(l.Alive, arrival)
+	}
+}
+
+// found saves a missing end's return, of which an heir would not know.
+func (s *step) found(l *leg) {
+	if l.missing() {
+		l.Doubted, l.DoubtedSeq, s.out.SaveSoon = time.Time{}, 0, s.out.SaveSoon || !s.Ended
+	}
+}
+
+func (s *step) settleDoubt(l *leg) {
+	if l.missing() && l.State == up && !l.unconfirmed() && l.idle() {
+		l.enqueue(sipgo.OPTIONS, txn.Content{})
+	}
+}
+
+// lastTogether returns when a call that ends at the given time is last known to have had both its ends.
+func (s *step) lastTogether(at time.Time) time.Time {
+	for _, l := range s.Legs {
+		if l.State == up && s.peer(l) != nil && l.missing() {
+			at = txn.Earliest(at, l.Alive)
+		}
+	}
+	return at
+}
+
+// allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
+// went out in that time, so its running out says nothing about the end.
+func (s *step) allowForStall(event Event) {
+	const stall = 2 * time.Second
+	switch event.(type) {
+	case Adopted, Resumed: // They say more exactly what was missed.
+		return
+	}
+	if txn.Due(s.Deadline(), s.Now.Add(-stall)) {
+		if l := s.findLeg((*leg).unconfirmed); l != nil {
+			l.In.Excused += s.Now.Sub(s.Deadline())
+		}
+		for _, l := range s.Legs {
+			s.restartTimers(l)
+		}
+		s.askJoin()
+	}
+}
+
+func (s *step) resumed(since time.Time) {
+	s.endOutage(outage{since, s.Now})
+	lost := s.Now.Sub(since)
+	if at := s.Record.AnsweredAt; at != nil && at.After(since) {
+		s.redateAnswer(s.Now)
+	} else if at == nil && lost > txn.Timeout-txn.T2 {
+		s.end(serverLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
+	}
+	s.askJoin()
+	for _, l := range s.Legs {
+		if l.In != nil {
+			l.In.Doubtful = true
+		}
+		if l.Out != nil && !l.Out.GiveUp.IsZero() {
+			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
+		}
+		if l.Ack.sentNear(since) {
+			s.sendAck(l, l.Ack.Seq)
+		}
+		s.restartTimers(l)
+		s.resend(l)
+	}
+}
+
+// dateAnswer moves the answer to when the caller's 200 left, which may be long after its step.
+func (s *step) dateAnswer() {
+	if s.answering && s.SentAt.After(*s.Record.AnsweredAt) {
+		s.redateAnswer(s.SentAt)
+	}
+	s.answering = false
+}
+
+func (s *step) redateAnswer(at time.Time) {
+	if l := s.findLeg((*leg).unconfirmed); l != nil {
+		at = at.UTC()
+		l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
+	}
+}

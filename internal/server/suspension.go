@@ -1,0 +1,86 @@
+package server
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+)
+
+const (
+	wakeEvery = 100 * time.Millisecond
+	// A loop that has not run for stallTime was frozen or starved, whatever became of the lease.
+	stallTime = time.Second
+	// saveTime is how long the calls may take to save that there was an outage.
+	saveTime = 2 * time.Second
+)
+
+// suspension follows the times in which the server can send nothing. Its calls then take no steps and the ends'
+// messages wait. Afterwards each call hears of the outage before anything that happened in it.
+type suspension struct {
+	suspendedAt       time.Time // Zero unless the lease has lapsed.
+	awakeAt, thawedAt time.Time // When the loop last ran, and when it last did so after a stall.
+	// awaySince and backAt bound the last outage, with those that ran into it.
+	awaySince, backAt time.Time
+}
+
+func (s *Server) suspended() bool { return !s.suspendedAt.IsZero() }
+
+func (s *Server) suspend(at time.Time) {
+	s.suspendedAt, s.copies = at, map[[sha256.Size]byte]bool{}
+	s.takeBack(func(k kept) bool { return k.at.After(at.Add(-s.cfg.Lease)) })
+}
+
+func (s *Server) resume() {
+	if since := s.suspendedAt; s.suspended() {
+		s.suspendedAt, s.copies, s.awakeAt = time.Time{}, nil, s.now()
+		s.resumeCalls(since)
+		s.replay()
+	}
+}
+
+// noticeStall comes before every step, since after a freeze messages are read before the lease's verdict.
+func (s *Server) noticeStall() {
+	since := s.awakeAt
+	if s.awakeAt = s.now(); !since.IsZero() && s.awakeAt.Sub(since) > stallTime && !s.suspended() {
+		s.thawedAt = s.awakeAt
+		s.resumeCalls(since)
+	}
+}
+
+// thawing reports whether what the loop is reading may have lain unread through a stall.
+func (s *Server) thawing() bool {
+	s.noticeStall()
+	return s.now().Sub(s.thawedAt) < wakeEvery
+}
+
+// lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.
+func (s *Server) lastAlive() time.Time {
+	if s.noticeStall(); s.now().Sub(s.backAt) < saveTime {
+		return s.awaySince
+	}
+	return s.lastInTouch()
+}
+
+func (s *Server) resumeCalls(since time.Time) {
+	if s.now().Sub(since) > stallTime {
+		if since.Sub(s.backAt) > saveTime {
+			s.awaySince = since
+		}
+		s.backAt = s.now()
+	}
+	for _, c := range s.sortedCalls() {
+		first := slices.IndexFunc(c.queue, opensCall) + 1
+		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since}))
+		s.cfg.Loop.Post(func() { s.run(c) })
+	}
+}
+
+func opensCall(event call.Event) bool {
+	switch event.(type) {
+	case call.Invited, call.Adopted:
+		return true
+	}
+	return false
+}

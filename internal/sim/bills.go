@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/records"
+)
+
+// billingError is how far a billed length may be from the real one.
+const billingError = time.Second
+
+// audit compares the records with what the ends know.
+func (j *judge) audit() {
+	w := j.world
+	if len(j.records) < len(j.heads) {
+		w.fail("%d calls were admitted, and have %d records", len(j.heads), len(j.records))
+	}
+	for _, e := range w.street.ends {
+		var own []records.Record
+		var legs []records.Leg
+		for _, record := range j.records {
+			if record.SIPCallID == e.SIPCallID {
+				own = append(own, record)
+			}
+			for _, leg := range record.Legs {
+				if leg.SIPCallID == e.SIPCallID {
+					legs = append(legs, leg)
+				}
+			}
+		}
+		answered := e.Caller && e.Answered != 0
+		switch {
+		case len(own) > 1 || len(legs) > 1:
+			w.fail("the dialog of %v is in %d records, and %d times a leg", e, len(own), len(legs))
+		case answered && (len(own) == 0 || own[0].AnsweredAt == nil):
+			w.fail("the answered call of %v has no record, or one that says unanswered", e)
+		case !e.Caller && len(legs) == 0:
+			w.fail("%v was called, and is in no record", e)
+		}
+	}
+	for _, record := range j.records {
+		j.checkBills(record)
+	}
+}
+
+// checkBills holds a record's lengths against its ends' own times. A call starts between the callee's 200 and the
+// caller's. A leg may end with the call or with its own BYE, and what happens in an outage may count from its start.
+func (j *judge) checkBills(record records.Record) {
+	var ends []*end
+	var billed []int64
+	for _, leg := range record.Legs {
+		// A transfer's target that gave up in an outage is rung again by the same INVITE.
+		for _, e := range slices.Backward(j.world.street.ends) {
+			if e.SIPCallID == leg.SIPCallID && e.Answered != 0 {
+				ends, billed = append(ends, e), append(billed, leg.BillableMS)
+				break
+			}
+		}
+	}
+	caller := slices.IndexFunc(ends, func(e *end) bool { return e.SIPCallID == record.SIPCallID })
+	if caller < 0 {
+		if record.BillableMS > 0 {
+			j.checkBill(record.ID, record.BillableMS, span{}, span{})
+		}
+		return
+	}
+	var left []time.Duration
+	answering := span{sinceStart(ends[caller].Answered), sinceStart(ends[caller].Answered)}
+	for _, e := range ends {
+		left = append(left, sinceStart(e.End.Ended))
+	}
+	for _, e := range j.world.street.ends { // A consultation's callee is in another record.
+		if e.party.stage == ends[caller].party.stage && e.Answered != 0 && e.Invited >= ends[caller].Invited {
+			answering.from = min(answering.from, sinceStart(e.Answered))
+		}
+	}
+	slices.Sort(left)
+	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
+	j.checkBill(record.ID, record.BillableMS, answering, span{over, over})
+	for i, e := range ends {
+		start := span{sinceStart(e.Answered), sinceStart(e.Answered)}
+		if i == caller {
+			start = answering
+		}
+		j.checkBill(e, billed[i], start, span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended)})
+	}
+}
+
+func (j *judge) checkBill(what any, ms int64, start, end span) {
+	w := j.world
+	allowed := billingError
+	if w.plan.Rough { // A lost BYE or 200, and a slow hop between servers.
+		allowed += 500*time.Millisecond + lateCommit
+	}
+	for _, fault := range w.plan.Faults {
+		if fault.Kind == Stall || fault.For <= 2*time.Second && len(w.plan.Faults) > 1 {
+			allowed += fault.For
+		}
+	}
+	for _, outage := range slices.Backward(j.outages) {
+		if outage.from < end.from && end.from < outage.to+4*time.Second {
+			end.from = outage.from
+		}
+		if outage.from-billingError < start.to && start.to < outage.to {
+			start.to = outage.to + 4*time.Second
+		}
+	}
+	if billed := time.Duration(ms) * time.Millisecond; billed > max(0, end.to-start.from)+allowed {
+		w.fail("%v was billed %v too much: %v for %v to %v", what, billed-(end.to-start.from), billed, start, end)
+	} else if billed < end.from-start.to-allowed {
+		w.fail("%v was billed %v too little: %v for %v to %v", what, end.from-start.to-billed, billed, start, end)
+	}
+}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/trace"
+	"stayline/internal/sip"
+)
+
+const (
+	// A phone's TCP waits this long before its first retransmission, and twice as long before each further one.
+	firstRetransmission = 200 * time.Millisecond
+	// answerTimeout is how long a phone that gives its connections up leaves a request unanswered.
+	answerTimeout = 10 * time.Second
+	connectEvery  = 2 * time.Second
+)
+
+// stream is a phone's ua.Flow over TCP, through all its connections.
+type stream struct {
+	party *party
+	// patient says that only a reset makes it connect again.
+	patient bool
+	port    uint16
+	current *connection // Nil while it connects.
+	waiting [][]byte
+}
+
+// connection is between a phone and one incarnation, and dies with it.
+type connection struct {
+	*stream
+	holder *incarnation
+	flow   sip.Flow
+	// unacknowledged are the phone's messages, of which the holder has read the first few.
+	unacknowledged [][]byte
+	read           int
+	heardAt        time.Duration
+	arrivesAt      time.Duration // Of the holder's last message, which no later one overtakes.
+}
+
+func (*stream) Transport() scenario.Transport { return scenario.TCP }
+func (s *stream) SentBy() netip.AddrPort      { return netip.AddrPortFrom(s.party.address.Addr(), s.port) }
+func (s *stream) Server() netip.AddrPort      { return s.party.server }
+func (s *stream) Up() bool                    { return s.current != nil }
+
+// answering returns the incarnation whose kernel would answer a segment now, or nil.
+func (s *stream) answering() *incarnation {
+	ip := s.party.server.Addr()
+	if in := s.party.stage.world.routes[ip]; in != nil && !in.renewer.ended && in.open() && in.held[ip] {
+		return in
+	}
+	return nil
+}
+
+func (s *stream) connect() {
+	w, holder := s.party.stage.world, s.answering()
+	if holder == nil {
+		w.after(connectEvery, s.connect)
+		return
+	}
+	s.port++
+	s.current = &connection{stream: s, holder: holder, flow: sip.Flow{Transport: sip.TCP, Local: s.party.server, Remote: s.SentBy()}}
+	holder.connections[s.current.flow] = s.current
+	s.party.registration.Register(trace.Reconnect)
+	for _, data := range s.waiting {
+		s.Send(data, s.party.server)
+	}
+	s.waiting = nil
+}
+
+func (s *stream) Send(data []byte, _ netip.AddrPort) {
+	w, c := s.party.stage.world, s.current
+	if c == nil {
+		s.waiting = append(s.waiting, data)
+		return
+	}
+	w.street.trace(s.party, data, "=>", c.flow.Local, false)
+	if c.unacknowledged = append(c.unacknowledged, data); len(c.unacknowledged) == 1 {
+		w.after(s.party.rtt/2, func() { c.transmit(firstRetransmission) })
+	}
+	if sentAt := w.now; !s.patient && !bytes.HasPrefix(data, []byte("SIP/")) && !bytes.HasPrefix(data, []byte("ACK ")) {
+		w.after(answerTimeout, func() {
+			if c.heardAt <= sentAt {
+				c.reset()
+			}
+		})
+	}
+}
+
+// transmit backs off while nothing is acknowledged.
+func (c *connection) transmit(wait time.Duration) {
+	if c.flush(); c.current == c && len(c.unacknowledged) > 0 {
+		c.party.stage.world.after(wait, func() { c.transmit(2 * wait) })
+	}
+}
+
+// flush sends what is unacknowledged. A holder behind a shut gate still reads the first segment.
+func (c *connection) flush() {
+	in, answering, arriving := c.holder, c.answering(), 0
+	switch known := in.connections[c.flow] == c; {
+	case c.current != c || len(c.unacknowledged) == 0:
+	case known && answering == in:
+		arriving = len(c.unacknowledged)
+	case answering != nil:
+		c.reset()
+	case known && in.world.routes[c.flow.Local.Addr()] == in:
+		arriving = 1
+	}
+	for ; c.read < arriving; c.read++ {
+		data := c.unacknowledged[c.read]
+		in.loop.do(func() { in.receive(data, c.flow) })
+	}
+	if answering == in {
+		c.unacknowledged, c.read = nil, 0
+	}
+}
+
+func (c *connection) deliver(data []byte) {
+	w := c.party.stage.world
+	w.street.trace(c.party, data, "<=", c.flow.Local, c.current != c)
+	c.arrivesAt = max(c.arrivesAt, w.now+c.party.rtt/2)
+	w.after(c.arrivesAt-w.now, func() {
+		if c.current != c {
+			delete(c.holder.connections, c.flow) // The phone's reset.
+			return
+		}
+		c.heardAt = w.now
+		c.flush() // The segment acknowledges what the holder has read, which ends the back-off.
+		c.party.take(data, c.flow.Local, c.stream)
+	})
+}
+
+// reset has the phone learn that its connection is gone.
+func (c *connection) reset() {
+	if w := c.party.stage.world; c.current == c {
+		w.note("%s@%s loses its connection", c.party.User, c.party.Domain)
+		c.current = nil
+		c.party.registration.Stop()
+		c.party.FlowFailed(c.stream)
+		w.after(w.between(100*time.Millisecond, 500*time.Millisecond), c.connect)
+	}
+}
+
+// resetInherited stands for the resets that an address's new holder provokes.
+func (in *incarnation) resetInherited(ip netip.Addr) {
+	w := in.world
+	for _, s := range w.street.streams {
+		if c := s.current; c != nil && c.flow.Local.Addr() == ip && in.connections[c.flow] != c {
+			w.after(w.between(10*time.Millisecond, 2*time.Second), c.reset)
+		}
+	}
+}

@@ -60,7 +60,7 @@ func (s *step) invited(e Invited) {
 	party, target := route(s.Directory, e.Caller, req)
 	l := s.addLeg(ringing, party, e.Flow)
 	l.Trunk, l.Dialog = e.Caller.Trunk, dialog.Accept(req, l.LocalTag)
-	l.Seq = s.Epoch.Sequence(0)
+	l.Seq, l.TakesReplaces = s.Epoch.Sequence(0), sip.HasOption(req, "Supported", "replaces")
 	l.In = &incoming{Server: s.accept(l, req, e.Flow), First: true, Reliable: sip.HasOption(req, "Require", "100rel")}
 	s.followDialog(l)
 	s.Pair[0], s.Emergency = l.ID, target.Emergency

@@ -186,8 +186,8 @@ func (c *call) peer(l *leg) *leg {
 func (c *call) legOf(m sipgo.Message) *leg {
 	ours, theirs := tags(m)
 	return c.findLeg(func(l *leg) bool {
-		if l.CallID != m.CallID().Value() {
-			return false
+		if id := m.CallID().Value(); l.CallID != id {
+			return l.Out.replacing() && l.Out.Fresh.CallID == id
 		}
 		return l.LocalTag == ours || ours == "" && !l.Ours && l.RemoteTag == theirs
 	})

@@ -149,9 +149,11 @@ func (s *step) dialOutside(i int, flow sip.Flow) {
 
 func (s *step) dial(i int, party routing.Party, flow sip.Flow) *leg {
 	l := s.addLeg(preparing, party, flow)
-	l.Branch, l.Ours, l.CallID = i, true, fmt.Sprintf("%016x%08x", s.Rand.Uint64(), s.Rand.Uint32())
+	l.Branch, l.Ours, l.CallID = i, true, s.newCallID()
 	return l
 }
+
+func (s *step) newCallID() string { return fmt.Sprintf("%016x%08x", s.Rand.Uint64(), s.Rand.Uint32()) }
 
 // prepareInvites fixes the first INVITE of each leg that has its anchor, so that the save holds enough to
 // repeat or cancel it.

@@ -79,7 +79,7 @@ func (s *step) leave(l *leg, at time.Time) {
 		s.Pair[i] = 0
 	}
 	if !l.Out.first() {
-		l.Out = nil
+		s.dropReinvite(l)
 	}
 	if l.In != nil && !l.In.Final() {
 		s.finish(l, sipgo.StatusRequestTerminated)
@@ -92,7 +92,7 @@ func (s *step) leave(l *leg, at time.Time) {
 
 func (l *leg) record(at time.Time) records.Leg {
 	r := records.Leg{
-		Trunk: l.Trunk, SIPCallID: l.CallID, Party: l.Party.String(),
+		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(),
 		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
 	}
 	if !l.AnsweredAt.IsZero() {
@@ -104,6 +104,8 @@ func (l *leg) record(at time.Time) records.Leg {
 // hungUp takes an end's BYE.
 func (s *step) hungUp(l *leg, at time.Time) {
 	switch {
+	case l.Out.replacing():
+		return // The end clears the old dialog as it accepts the new. If it has hung up, it refuses that.
 	case l.calling():
 		s.legFailed(l, routing.NoAnswer, false)
 	case l.State == ringing:

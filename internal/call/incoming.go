@@ -187,6 +187,7 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 	if l.Out != nil {
 		l.In.crossed = s.Now.Add(crossPatience)
 	}
+	l.Astray = false // Our 200 has the new Contact.
 	s.refreshed(l, req)
 	if peer := s.peer(l); peer != nil {
 		peer.Stubborn = false
@@ -201,7 +202,7 @@ func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
 	switch {
 	case !invite && !offer.Known():
 		return reply{}
-	case l.Out != nil && !(invite && l.isPhone() && l.State == up) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
+	case l.Out != nil && !(invite && l.isPhone() && l.State == up && !l.Out.replacing()) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
 		return reply{Status: sipgo.StatusRequestPending}
 	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
 		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}

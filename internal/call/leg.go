@@ -91,6 +91,13 @@ type leg struct {
 	// Doubted is the end of the long outage in which the end went missing. DoubtedSeq is our CSeq after the last one.
 	Doubted    time.Time `cbor:"39,keyasint,omitzero"`
 	DoubtedSeq uint32    `cbor:"40,keyasint,omitempty"`
+	// Astray says that the end still sends its requests to an address that is gone.
+	Astray bool `cbor:"41,keyasint,omitempty"`
+	// TakesReplaces says that the end supports RFC 3891. Replacements counts the tries at a new dialog.
+	TakesReplaces bool `cbor:"42,keyasint,omitempty"`
+	Replacements  int  `cbor:"43,keyasint,omitempty"`
+	// FirstCallID names the leg in the record, once its dialog has been replaced.
+	FirstCallID string `cbor:"44,keyasint,omitempty"`
 
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.

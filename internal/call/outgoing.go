@@ -29,12 +29,14 @@ type outgoing struct {
 	Credentials credentials     `cbor:"4,keyasint,omitzero"`
 	// Early says that it was sent before the end's first ACK, so that a 481 may mean only that our 200 is late.
 	Early bool `cbor:"16,keyasint,omitempty"`
+	// Fresh is the dialog that it starts, if that is to replace the leg's.
+	Fresh  *dialog.Dialog `cbor:"17,keyasint,omitempty"`
+	Fields txn.Fields     `cbor:"6,keyasint,omitempty"`
 
 	// The rest is for a first INVITE, which is one with a URI.
-	URI    string     `cbor:"5,keyasint,omitempty"`
-	Fields txn.Fields `cbor:"6,keyasint,omitempty"`
-	Hops   int        `cbor:"7,keyasint,omitempty"`
-	Unsent bool       `cbor:"8,keyasint,omitempty"`
+	URI    string `cbor:"5,keyasint,omitempty"`
+	Hops   int    `cbor:"7,keyasint,omitempty"`
+	Unsent bool   `cbor:"8,keyasint,omitempty"`
 	// GiveUp is when to try elsewhere, if there has been no response at all.
 	GiveUp    time.Time `cbor:"9,keyasint,omitzero"`
 	RSeq      uint32    `cbor:"10,keyasint,omitempty"`
@@ -107,6 +109,8 @@ func (l *leg) inviteDialog() *dialog.Dialog {
 	d := l.Dialog
 	if l.Out.first() {
 		d.Target, d.RemoteTag, d.Routes = l.Out.URI, "", nil
+	} else if l.Out.replacing() {
+		d = *l.Out.Fresh
 	}
 	return &d
 }
@@ -151,8 +155,13 @@ func (a *ack) sentNear(fault time.Time) bool { return fault.Sub(a.At) < 2*time.S
 
 func (s *step) ackAwaited(l *leg) bool { return l.Ack.Lost && s.Now.Sub(l.Ack.At) < txn.Timeout }
 
-// forgetReinvite gives up a re-INVITE whose response cannot come. The end may have accepted it.
+// forgetReinvite gives up a re-INVITE whose response cannot come. The end may have accepted it, so one that
+// replaces the dialog is repeated instead.
 func (l *leg) forgetReinvite() {
+	if l.Out.replacing() {
+		l.Out.Proceeding = false
+		return
+	}
 	l.Ack.addUnseen(l.Out.Seq)
 	l.Out = nil
 }
@@ -202,7 +211,7 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 	pending := out != nil && out.Matches(res)
 	if res.StatusCode >= 300 {
 		d := l.inviteDialog()
-		d.RemoteTag = tag
+		d.CallID, d.RemoteTag = res.CallID().Value(), tag
 		s.send(l, d, dialog.Request{Method: sipgo.ACK, Seq: seq})
 	}
 	switch {
@@ -222,8 +231,11 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 	case res.IsProvisional():
 		s.proceeding(l, res)
 	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:
-		out.Seq, out.RSeq, s.out.Save = l.Next(), 0, s.out.Save || out.first()
+		out.Seq, out.RSeq, s.out.Save = l.Next(), 0, s.out.Save || out.first() || out.replacing()
 		s.startInvite(l)
+	case out.replacing():
+		l.Out = nil
+		s.replacementAnswered(l, out, res)
 	case !out.first():
 		l.Out = nil
 		s.reinviteAnswered(l, out, res)
@@ -284,6 +296,7 @@ func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 	s.establish(l, res)
 	out := l.Out
 	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
+	l.TakesReplaces = sip.HasOption(res, "Supported", "replaces")
 	l.dropQueued(sipgo.CANCEL)
 	s.followDialog(l)
 	d, _ := readDescription(&res.MessageData)
@@ -350,7 +363,7 @@ func (s *step) tickOutgoing(l *leg) {
 		if out.first() {
 			s.clearUnheard(l)
 		}
-		if l.Out = nil; l.State == up {
+		if s.dropReinvite(l); l.State == up {
 			s.reinviteTimedOut(l)
 		}
 	}

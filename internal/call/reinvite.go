@@ -106,6 +106,8 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 		s.reinviteTimedOut(l)
 	case l.Tries > maxTries:
 		s.reinviteRefused(l)
+	case status == sipgo.StatusRequestPending && l.mayReplace():
+		s.replace(l)
 	case status == sipgo.StatusRequestPending:
 		s.owe(l, s.glareWait(l))
 	case status == statusIntervalTooSmall && l.Session.raise(res):
@@ -129,6 +131,7 @@ func dialogFailed(status int) bool {
 func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	told, heard, target := l.Told, l.Heard, l.Target
 	l.Refresh(&res.MessageData)
+	l.Astray = false
 	s.moveOnward(l, out.Offer)
 	s.followDialog(l)
 	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(l, out.Offer, out.Version, answer) {

@@ -40,6 +40,7 @@ func (s *step) received(e Received) {
 	req, isRequest := e.Message.(*sipgo.Request)
 	res, _ := e.Message.(*sipgo.Response)
 	switch {
+	case l != nil && isRequest && l.CallID != req.CallID().Value(): // It has overtaken the new dialog's 200, and comes again.
 	case l == nil || isRequest && req.From().Params.GetOr("tag", "") != l.RemoteTag:
 		if s.Admitted && (l != nil || !s.GaveAway) {
 			s.out.Send = append(s.out.Send, Stray(s.View, e.Message, e.Flow)...)

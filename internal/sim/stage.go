@@ -56,7 +56,7 @@ func (s *stage) script(story func(*stage)) iter.Seq[struct{}] {
 }
 
 func (s *stage) strand(data []byte) {
-	s.stranded = s.stranded || bytes.HasPrefix(data, []byte("INVITE")) || bytes.HasPrefix(data, []byte("REFER"))
+	s.stranded = s.stranded || bytes.HasPrefix(data, []byte("REFER"))
 }
 
 func (s *stage) wait() {

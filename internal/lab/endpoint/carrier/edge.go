@@ -67,7 +67,9 @@ func (e *edge) receive(data []byte, from netip.AddrPort) {
 			f.refusal = sip.StatusServiceUnavailable
 		}
 	default:
-		share, known = e.config.ShareOf(m.URI.User)
+		if !known {
+			share, known = e.config.ShareOf(m.URI.User)
+		}
 		if held, ok := e.registrar.held(time.Now()); e.trunk.Registers && (!ok || held.source != from) {
 			f.refusal = sip.StatusForbidden
 		}

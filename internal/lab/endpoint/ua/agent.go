@@ -74,7 +74,9 @@ func (w *World) token() string {
 // ShareOf returns the share whose transaction or dialog a message belongs to, if it names one.
 func ShareOf(m *Message) (int, bool) {
 	token := m.ToTag
-	if m.Status != 0 {
+	if m.Status == 0 && token == "" {
+		_, token, _ = m.Replaced()
+	} else if m.Status != 0 {
 		token = strings.TrimPrefix(m.Branch, sip.RFC3261BranchMagicCookie)
 	}
 	share, err := strconv.ParseUint(token[:min(2, len(token))], 16, 8)
@@ -132,7 +134,7 @@ func (a *Agent) Handle(m *Message) {
 		return
 	}
 	leg := a.legs[m.ToTag]
-	if leg != nil && (leg.SIPCallID != m.SIPCallID || leg.remoteTag != m.FromTag) {
+	if leg != nil && (leg.callID != m.SIPCallID || leg.remoteTag != m.FromTag) {
 		leg = nil
 	}
 	invite := a.servers[m.Branch+"INVITE"]
@@ -159,6 +161,8 @@ func (a *Agent) Handle(m *Message) {
 		s.respond(sip.StatusCallTransactionDoesNotExists, "")
 	case m.Method == "INVITE" && m.Refusal != 0:
 		s.respond(m.Refusal, "")
+	case m.Method == "INVITE" && m.Header("Replaces") != "":
+		a.replace(s)
 	case m.Method == "INVITE":
 		a.Incoming(a.invited(s))
 	default:
@@ -178,9 +182,13 @@ func otherStatus(method string) int {
 
 // FlowFailed ends the requests that wait on a broken connection, as if with 503 (RFC 3261 §8.1.3.1).
 func (a *Agent) FlowFailed(flow Flow) {
+	a.failRequests(sip.StatusServiceUnavailable, func(request *outgoing) bool { return request.flow == flow })
+}
+
+func (a *Agent) failRequests(status int, match func(*outgoing) bool) {
 	for _, key := range slices.Sorted(maps.Keys(a.clients)) { // A copy, since a failure may start another request.
-		if c := a.clients[key]; c != nil && c.request.flow == flow {
-			c.fail(sip.StatusServiceUnavailable)
+		if c := a.clients[key]; c != nil && match(c.request) {
+			c.fail(status)
 		}
 	}
 }

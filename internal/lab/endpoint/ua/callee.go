@@ -15,10 +15,16 @@ func (a *Agent) invited(s *server) *Leg {
 	m := s.request
 	l := a.newLeg(s.tag, m.SIPCallID, m.Flow)
 	l.state, l.incoming, l.remoteSequence = ringing, s, int64(m.Sequence)
+	l.join(s)
+	return l
+}
+
+// join takes the dialog of the cluster's INVITE (RFC 3261 §12.1.1).
+func (l *Leg) join(s *server) {
+	m := s.request
 	l.local, l.remote, l.remoteTag = m.To().Value()+";tag="+s.tag, m.From().Value(), m.FromTag
 	l.routes = m.recordRoutes()
 	l.retarget(m)
-	return l
 }
 
 // Numbers returns the calling and called users of a leg that rings.

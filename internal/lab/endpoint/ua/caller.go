@@ -167,7 +167,7 @@ func (l *Leg) Refer(extension string, consultation *Leg) {
 	a := l.agent
 	target := "sip:" + extension + "@" + a.Domain
 	if c := consultation; c != nil {
-		target += "?Replaces=" + url.QueryEscape(c.SIPCallID+";to-tag="+c.remoteTag+";from-tag="+c.localTag)
+		target += "?Replaces=" + url.QueryEscape(c.callID+";to-tag="+c.remoteTag+";from-tag="+c.localTag)
 	}
 	headers := append(l.dialogHeaders(), "Refer-To: <"+target+">", "Referred-By: <sip:"+a.User+"@"+a.Domain+">")
 	a.send(l.request("REFER", "", headers...), func(_ *client, r reply) {

@@ -44,6 +44,7 @@ type Leg struct {
 	path  trace.Path
 
 	// RFC 3261 §12.
+	callID              string // The end's SIPCallID, until the dialog is replaced.
 	localTag, remoteTag string
 	local, remote       string
 	target              sip.Uri
@@ -75,7 +76,7 @@ type Use struct {
 func (a *Agent) newLeg(tag, callID string, flow Flow) *Leg {
 	l := &Leg{
 		End:   trace.End{ID: trace.EndID(a.World.NextID()), Party: a.Party, SIPCallID: callID, Invited: a.World.Now()},
-		agent: a, localTag: tag, flow: flow, remoteSequence: -1, stopAckWait: nothing,
+		agent: a, callID: callID, localTag: tag, flow: flow, remoteSequence: -1, stopAckWait: nothing,
 	}
 	put(&a.legs, tag, l)
 	return l
@@ -131,7 +132,7 @@ func (l *Leg) nextSequence() uint32 {
 
 func (l *Leg) request(method, sdp string, headers ...string) *outgoing {
 	request := &outgoing{
-		method: method, uri: l.target.String(), from: l.local, to: l.remote, callID: l.SIPCallID, routes: l.routes,
+		method: method, uri: l.target.String(), from: l.local, to: l.remote, callID: l.callID, routes: l.routes,
 		headers: headers, body: sdp, flow: l.agent.usable(l.flow), next: l.Server(), nextSequence: l.nextSequence,
 	}
 	if method != "ACK" {

@@ -1,0 +1,65 @@
+package call
+
+import (
+	"cmp"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip/txn"
+)
+
+// An end whose own re-INVITE went to a fixed address that is gone refuses ours with 491, and hangs up when its own
+// times out. Nobody can answer that request, so an end that supports it is given a new dialog in place of the old
+// (RFC 3891). The leg stays the same.
+
+// maxReplacements allows for a carrier that takes no new dialog until its trunk has registered again.
+const maxReplacements = 5
+
+func (o *outgoing) replacing() bool { return o != nil && o.Fresh != nil }
+
+// mayReplace reports whether an end's 491 is one that waiting will not cure.
+func (l *leg) mayReplace() bool {
+	return l.Astray && l.TakesReplaces && l.In == nil && l.Replacements < maxReplacements
+}
+
+func (s *step) replace(l *leg) {
+	fresh := l.Dialog
+	fresh.CallID, fresh.RemoteTag, fresh.NextRemote, fresh.Ours = s.newCallID(), "", 0, true
+	fields := txn.Fields("").With("Require", "replaces").With("Replaces", l.CallID+";to-tag="+l.RemoteTag+";from-tag="+l.LocalTag)
+	l.Out = &outgoing{Offer: s.reoffer(l), Fresh: &fresh, Fields: fields}
+	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
+	l.Replacements++
+	s.out.Save = true
+	s.startInvite(l)
+}
+
+func (s *step) replacementAnswered(l *leg, out *outgoing, res *sipgo.Response) {
+	if !res.IsSuccess() {
+		if res.StatusCode != sipgo.StatusForbidden && res.StatusCode < sipgo.StatusInternalServerError {
+			l.TakesReplaces = false
+		}
+		s.owe(l, s.glareWait(l))
+		return
+	}
+	l.FirstCallID, out.Fresh.Seq = cmp.Or(l.FirstCallID, l.CallID), l.Seq
+	l.Dialog, l.Queue, l.Replies, l.Referred, l.Replacements = *out.Fresh, nil, nil, false, 0
+	l.Establish(res)
+	if t := s.Transfer; t != nil && t.By == l.ID {
+		t.Event = "" // The subscription was in the old dialog.
+	}
+	s.out.Save = true
+	s.reinviteAccepted(l, out, res)
+}
+
+// dropReinvite gives up the leg's re-INVITE. One that would start a new dialog is cancelled, as a leg of its own.
+func (s *step) dropReinvite(l *leg) {
+	out := l.Out
+	if l.Out = nil; !out.replacing() {
+		return
+	}
+	orphan := s.addLeg(clearing, l.Party, l.Flow)
+	orphan.Dialog, orphan.Trunk, orphan.Device, orphan.Dial, orphan.Out = *out.Fresh, l.Trunk, l.Device, l.Dial, out
+	orphan.Seq, out.URI, out.Fresh, out.SentBy = l.Seq, out.Fresh.Target, nil, s.advertised(l.Flow.Local)
+	out.cancelAnew()
+	l.Next() // The orphan's BYE, whose branch would be that of the leg's own.
+}

@@ -1,0 +1,41 @@
+package ua
+
+import (
+	"strings"
+
+	"github.com/emiago/sipgo/sip"
+)
+
+// Replaced returns the dialog that an INVITE is to replace: its Call-ID, our tag and the cluster's (RFC 3891 §6.1).
+func (m *Message) Replaced() (callID, local, remote string) {
+	parts := strings.Split(m.Header("Replaces"), ";")
+	for _, part := range parts[1:] {
+		if tag, found := strings.CutPrefix(part, "to-tag="); found {
+			local = tag
+		} else if tag, found := strings.CutPrefix(part, "from-tag="); found {
+			remote = tag
+		}
+	}
+	return parts[0], local, remote
+}
+
+// replace moves a confirmed leg to the INVITE's dialog and sends BYE in the old one, as linphone does (RFC 3891 §3).
+// A hold or transfer that the old dialog had in flight fails.
+func (a *Agent) replace(s *server) {
+	m := s.request
+	callID, local, remote := m.Replaced()
+	l := a.legs[local]
+	if l == nil || l.callID != callID || l.remoteTag != remote || !l.Confirmed() {
+		s.respond(sip.StatusCallTransactionDoesNotExists, "")
+		return
+	}
+	a.send(l.request("BYE", ""), func(*client, reply) {})
+	l.stopAckWait()
+	delete(a.legs, l.localTag)
+	l.localTag, l.callID, l.incoming, l.remoteSequence = s.tag, m.SIPCallID, s, -1
+	put(&a.legs, l.localTag, l)
+	l.join(s)
+	a.failRequests(sip.StatusRequestTerminated, func(request *outgoing) bool { return request.callID == callID && request.method != "BYE" })
+	l.incoming = nil // It has kept the user from starting a re-INVITE meanwhile.
+	l.receive(s)
+}

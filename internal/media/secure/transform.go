@@ -55,11 +55,12 @@ func (t *transform) seal(buffer []byte, p packet.RTP, index uint64) []byte {
 	if !ok {
 		return nil
 	}
-	sealed, nonce := append(buffer[:0], header...), t.nonceOf(p.SSRC(), index)
+	buffer = append(buffer[:0], header...)
+	nonce := t.nonceOf(p.SSRC(), index)
 	if t.gcm != nil {
-		return t.gcm.Seal(sealed, nonce, payload, header)
+		return t.gcm.Seal(buffer, nonce, payload, header)
 	}
-	sealed = t.appendXOR(sealed, nonce, payload)
+	sealed := t.appendXOR(buffer, nonce, payload)
 	tag := t.tag(sealed, index)
 	return append(sealed, tag[:t.tagSize]...)
 }
@@ -70,16 +71,17 @@ func (t *transform) open(buffer []byte, p packet.RTP, index uint64) packet.RTP {
 	if !ok || len(rest) < t.tagSize {
 		return nil
 	}
-	plain, nonce := append(buffer[:0], header...), t.nonceOf(p.SSRC(), index)
+	buffer = append(buffer[:0], header...)
+	nonce := t.nonceOf(p.SSRC(), index)
 	if t.gcm != nil {
-		plain, _ = t.gcm.Open(plain, nonce, rest, header) // Nil if it fails.
+		plain, _ := t.gcm.Open(buffer, nonce, rest, header) // Nil if it fails.
 		return plain
 	}
 	end := len(p) - t.tagSize
 	if tag := t.tag(p[:end], index); subtle.ConstantTimeCompare(tag[:t.tagSize], p[end:]) == 0 {
 		return nil
 	}
-	return t.appendXOR(plain, nonce, p[len(header):end])
+	return t.appendXOR(buffer, nonce, p[len(header):end])
 }
 
 // nonceOf lays the SSRC and the 48-bit index over the end of the salt (RFC 3711 §4.1.1, RFC 7714 §8.1).

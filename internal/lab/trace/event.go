@@ -41,6 +41,7 @@ type Event struct {
 	Source       *Source       `json:"source,omitempty"`
 	OddAudio     *OddAudio     `json:"odd_audio,omitempty"`
 	Registration *Registration `json:"registration,omitempty"`
+	PowerOff     *PowerOff     `json:"power_off,omitempty"`
 	TrunkBinding *TrunkBinding `json:"trunk_binding,omitempty"`
 	Progress     *Progress     `json:"progress,omitempty"`
 }
@@ -257,6 +258,11 @@ type Registration struct {
 	Started Time           `json:"started"`
 	Status  int            `json:"status"`            // 0 if no answer came.
 	Expires int            `json:"expires,omitempty"` // Seconds granted.
+}
+
+// PowerOff is a phone being switched off by a power cycle.
+type PowerOff struct {
+	Phone int `json:"phone"`
 }
 
 // TrunkBinding is an authenticated REGISTER at a carrier, and what its registrar held afterwards.

@@ -95,6 +95,7 @@ func (p *Phone) Boot() {
 // PowerOff stops a phone that has booted, without a word.
 func (p *Phone) PowerOff() {
 	p.on = false
+	p.World.Log(trace.Event{PowerOff: &trace.PowerOff{Phone: p.Party.Phone}})
 	for i, l := range p.lines {
 		p.registrations[i].Stop()
 		l.close()

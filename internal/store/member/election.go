@@ -30,13 +30,9 @@ const (
 // It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
 func (m *Member) LeaderLost(name ident.NodeName) {
 	m.config.Store.Avoid(name)
-	r := m.raft.Load()
-	if r == nil {
-		return
-	}
-	if leader, known := r.leader(); known && leader.Member.Name == name && !r.leads() {
+	if r := m.raft.Load(); r != nil {
 		select {
-		case r.lost <- leader.ID:
+		case r.lost <- name:
 		default:
 		}
 	}
@@ -60,7 +56,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		patience       = leaderSilence
 	)
 	for {
-		var reported raftID
+		var reported ident.NodeName
 		select {
 		case <-ctx.Done():
 			return
@@ -80,7 +76,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		vacant := alive && heard.Leader != leader.ID || !known && r.followed()
 		sync := time.Duration(m.health.sync.Load())
-		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.ID; !lost || r.leads() || !r.votes() {
+		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || r.leads() || !r.votes() {
 			continue
 		}
 		if known {

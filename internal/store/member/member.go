@@ -168,7 +168,7 @@ func (m *Member) run(ctx context.Context, plan plan) error {
 	for _, duty := range []func(context.Context, *raftServer){m.greetPeers, m.watchLeader, m.reconcile, m.tidy} {
 		duties.Go(func() { duty(ctx, server) })
 	}
-	stop(m.watchFitness(ctx, server))
+	stop(server.failure.guard(func() error { return m.watchFitness(ctx, server) }))
 	m.disk.Store(nil)
 	m.raft.Store(nil)
 	server.close(&duties)

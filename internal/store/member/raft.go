@@ -54,6 +54,7 @@ const (
 
 	quota      = 8 << 30
 	maxMembers = 9
+	maxLost    = 128 // Past that, the leader's silence has to tell.
 )
 
 func init() {
@@ -81,7 +82,7 @@ type raftServer struct {
 	startRev store.Revision
 	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
 	failure  *failure
-	lost     chan raftID          // Leaders reported dead.
+	lost     chan ident.NodeName  // Nodes reported dead.
 	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
 	clients  *grpc.Server
 	peers    *http.Server
@@ -92,7 +93,7 @@ type raftServer struct {
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
 	r := &raftServer{
 		founding: plan.founding, fresh: plan.members != nil,
-		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan raftID, 1),
+		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan ident.NodeName, maxLost),
 	}
 	defer func() {
 		if err != nil {
@@ -132,7 +133,12 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 	r.Start()
 	r.peers = m.httpServer(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))
 	r.clients = v3rpc.Server(r.EtcdServer, m.config.Store.TLS(), r.abandonAtElection,
-		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8))
+		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8), grpc.WaitForHandlers(true))
+	// A member that has been removed stops by itself, and a request that then reads its closed database would crash.
+	r.GoAttach(func() {
+		<-r.StoppingNotify()
+		r.clients.Stop()
+	})
 	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
 	r.serving.Go(func() {
 		// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
@@ -234,8 +240,8 @@ func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
 	return info, nil
 }
 
-// status answers a client's poll without etcd's own handler. That reads the database, and crashes the process
-// if a snapshot is replacing it just then.
+// status answers a client's poll without etcd's own handler. That needs the database, which a snapshot may be
+// replacing, and gives up if the member has no seat.
 func (r *raftServer) status() *pb.StatusResponse {
 	votes := slices.ContainsFunc(voters(r.seats()), func(s seat) bool { return s.ID == r.id() })
 	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes}

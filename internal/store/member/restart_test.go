@@ -45,8 +45,8 @@ func TestCampaignsDuringAReplayDoNotBreakTheMember(t *testing.T) {
 	}
 }
 
-// etcd's own answer to a poll reads the database, and ends the process if a snapshot has just closed it.
-func TestPollsDuringASnapshotDoNotEndTheProcess(t *testing.T) {
+// etcd's own answer to a poll needs the database and a seat, and either can be gone just then.
+func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
 	s := newSite(t, 3)
 	conn, err := grpc.NewClient("passthrough:///"+s.Member(1).Endpoint.For(ident.StoreClient).String(),
 		grpc.WithTransportCredentials(credentials.NewTLS(s.client.TLS())),
@@ -68,16 +68,25 @@ func TestPollsDuringASnapshotDoNotEndTheProcess(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer working.Wait()
 	defer cancel()
-	for range 8 {
+	for range 2 {
 		working.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{}, grpc.WaitForReady(true)) // Only a crash counts.
+				if answer, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{}, grpc.WaitForReady(true)); err == nil && answer.DbSize != 0 {
+					t.Error("a poll read the database")
+					return
+				}
 			}
 		})
 	}
 	s.Up(1)
 	_, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")}, grpc.WaitForReady(true))
 	nettest.Must(t, err)
+	for range 2 {
+		s.Stop(1)
+		s.Up(1)
+	}
+	nettest.Must(t, s.operator().Retire(ctx, s.Member(1).Name))
+	s.expectWaiting("retired", 1)
 }
 
 func TestAKeptDiskResumesBesideASilentMember(t *testing.T) {

@@ -106,18 +106,19 @@ func (h *harness) fire(ctx, playing context.Context, f *fault) (end func() error
 		return nil, err
 	}
 	h.avoid(ctx, nil) // The victims may have taken the majority with them.
-	var stopped []*node
+	var stopped, watched []*node
 	var began judge.Fault
 	h.record(func(o *judge.Observed) {
 		stopped = slices.DeleteFunc(working, func(n *node) bool { return n.isolated == 0 || slices.Contains(nodes, n) })
+		watched = slices.DeleteFunc(slices.Concat(nodes, stopped), func(n *node) bool { return !n.Server || n.poweredOff })
 		began = judge.Fault{ID: f.plan.ID, Nodes: names(nodes), Stopped: names(stopped), At: at, End: at}
 		f.nodes, f.at, f.index, o.Faults = nodes, at, len(o.Faults), append(o.Faults, began)
 	})
 	h.Watcher.Fault(f.plan, began, false)
 
 	watching, stopWatching := context.WithCancel(playing)
-	for _, n := range slices.Concat(nodes, stopped) {
-		if h.network != nil && n.Server && f.plan.Kind != scenario.Drain && (f.plan.Kind != scenario.MachineLoss || !slices.Contains(nodes, n)) {
+	for _, n := range watched {
+		if h.network != nil && f.plan.Kind != scenario.Drain {
 			h.background.Go(func() { h.watchLink(watching, n) })
 		}
 	}

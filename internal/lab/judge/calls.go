@@ -116,6 +116,8 @@ func (j *judge) readCalls() {
 	}
 	j.calls = slices.SortedFunc(maps.Values(calls), func(a, b *call) int { return cmp.Compare(a.ID, b.ID) })
 	for _, c := range j.calls {
+		// A caller that gave up before anyone rang gets 487. A 503 is a refusal that crossed its CANCEL, or a lost connection.
+		c.Refused = c.Refused || c.Status == statusUnavailable && c.Rang == 0
 		if c.records = bySIP[c.SIPCallID]; len(c.records) > 0 {
 			c.owners = j.history.calls[c.records[0].ID]
 		}

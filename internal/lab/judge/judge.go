@@ -46,9 +46,18 @@ type example struct {
 	subject subject
 }
 
-// Judge weighs a run. events holds the logs of all shares, and is put in order of time.
+// Judge weighs a run. events holds the logs of all shares, and is reordered.
 func Judge(s *scenario.Scenario, observed *Observed, events []trace.Event) *Report {
-	slices.SortStableFunc(events, func(a, b trace.Event) int { return cmp.Compare(a.At, b.At) })
+	// Gaps, which are most of a busy run's events, carry their own times and need no order.
+	gaps := 0
+	for i := len(events) - 1; i >= 0; i-- {
+		if events[i].Gap != nil {
+			gaps++
+		} else {
+			events[i], events[i+gaps] = events[i+gaps], events[i]
+		}
+	}
+	slices.SortStableFunc(events[gaps:], func(a, b trace.Event) int { return cmp.Compare(a.At, b.At) })
 	j := &judge{
 		scenario: s, population: scenario.Populate(s), observed: observed, events: events, runStart: observed.Start.Add(s.Warmup.Duration()),
 		measured: map[scenario.Figure]float64{}, examples: map[scenario.Figure][]example{}, trunkEnds: map[trunkSecond]int{},
@@ -88,6 +97,11 @@ func (j *judge) worst(figure scenario.Figure, size time.Duration, format string,
 		examples = slices.Insert(examples, rank, example{size, fmt.Sprintf("%.0f ms: %s", millis(size), j.describe(format, args...)), subjectOf(args)})
 		j.examples[figure] = examples[:min(len(examples), maxExamples)]
 	}
+}
+
+func (j *judge) amongWorst(figure scenario.Figure, size time.Duration) bool {
+	examples := j.examples[figure]
+	return len(examples) < maxExamples || size > examples[maxExamples-1].size
 }
 
 func (j *judge) void(format string, args ...any) {

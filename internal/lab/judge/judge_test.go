@@ -107,6 +107,8 @@ var broken = []doctored{
 	}},
 	{"500 during a takeover", scenario.WrongRefusals, func(y *story) { y.refuse(10.1, 500) }},
 	{"503 long after", scenario.WrongRefusals, func(y *story) { y.refuse(25.5, 503) }},
+	{"503 to a caller that had given up", scenario.WrongRefusals, func(y *story) { y.refuse(25.5, 503); y.calls[5].Refused = false }},
+	{"no record of a call cancelled before it rang", scenario.MissingRecords, func(y *story) { y.refuse(25.5, 487); y.calls[5].Refused = false }},
 	{"503 while one server has room", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(45, 503) }},
 	{"503 one call short of max_calls", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 2; y.refuse(25.5, 503) }},
 	{"500 from full servers", scenario.WrongRefusals, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 500) }},

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/lab/trace"
 )
@@ -25,22 +28,31 @@ func LoadObserved(path string) (*Observed, error) {
 }
 
 // LoadLogs reads the shares' logs, one file each.
-func LoadLogs(paths []string) (events []trace.Event, err error) {
+func LoadLogs(paths []string) ([]trace.Event, error) {
+	logs := make([][]trace.Event, len(paths))
+	var group errgroup.Group
+	for i, path := range paths {
+		group.Go(func() (err error) {
+			if logs[i], err = loadLog(path); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	files := map[int]string{}
-	for _, path := range paths {
-		log, err := loadLog(path)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+	for i, log := range logs {
 		if len(log) == 0 {
 			continue
 		}
 		if other, repeated := files[log[0].Share]; repeated {
-			return nil, fmt.Errorf("%s and %s are both the log of share %d", other, path, log[0].Share)
+			return nil, fmt.Errorf("%s and %s are both the log of share %d", other, paths[i], log[0].Share)
 		}
-		files[log[0].Share], events = path, append(events, log...)
+		files[log[0].Share] = paths[i]
 	}
-	return events, nil
+	return slices.Concat(logs...), nil
 }
 
 func loadLog(path string) (events []trace.Event, err error) {

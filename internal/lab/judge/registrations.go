@@ -77,8 +77,8 @@ func (j *judge) judgeRegistrations() {
 func (j *judge) judgeBindings() {
 	reboots := map[int]int{}
 	for _, event := range j.events {
-		if r := event.Registration; r != nil && r.Reason == trace.Boot && !r.Second && r.Status != 0 && j.afterPowerCycle(r.Started) {
-			reboots[r.Phone]++
+		if event.PowerOff != nil {
+			reboots[event.PowerOff.Phone]++
 		}
 	}
 	for _, held := range j.observed.DoubleBindings {
@@ -91,12 +91,6 @@ func (j *judge) judgeBindings() {
 				phoneIndex(held.Phone), flows, held.Devices, j.runStart.Add(j.scenario.Run.Duration()))
 		}
 	}
-}
-
-func (j *judge) afterPowerCycle(at trace.Time) bool {
-	return slices.ContainsFunc(j.scenario.Bursts, func(b scenario.Burst) bool {
-		return b.Kind == scenario.PowerCycle && at >= j.runStart.Add(b.At.Duration())
-	})
 }
 
 func (j *judge) judgeEarly(r *trace.Registration) {

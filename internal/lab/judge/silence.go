@@ -61,18 +61,21 @@ func (j *judge) judgeGap(c *call, e *end, gap *trace.Gap) (worst time.Duration) 
 	piece := func(to trace.Time) {
 		heard := min(gap.Silence, to.Sub(from))
 		limited := min(heard, j.longestLimited(from, to))
-		describe := []any{c, e, from, gap.Lost, gap.Open}
-		const format = "%v, %v: from %v, %d packets lost, open %t"
-		j.worst(scenario.SilenceMax, limited, format, describe...)
+		raise := func(figure scenario.Figure) {
+			if j.amongWorst(figure, limited) { // A busy run has millions of gaps.
+				j.worst(figure, limited, "%v, %v: from %v, %d packets lost, open %t", c, e, from, gap.Lost, gap.Open)
+			}
+		}
+		raise(scenario.SilenceMax)
 		if cause == nil {
 			if from >= j.runStart {
-				j.worst(scenario.BystanderGap, limited, format, describe...)
+				raise(scenario.BystanderGap)
 			}
 			return
 		}
 		cause.silences[e] = max(cause.silences[e], heard)
 		if cause.plan.Expect == scenario.ExpectDrain {
-			j.worst(scenario.DrainGapUnder, limited, format, describe...)
+			raise(scenario.DrainGapUnder)
 		}
 		worst = max(worst, limited)
 	}

@@ -143,8 +143,7 @@ func (y *story) bind(devices ...string) {
 }
 
 func (y *story) reboot(phone int) {
-	y.scenario.Bursts = []scenario.Burst{{Kind: scenario.PowerCycle, At: 40}}
-	y.log(42, trace.Event{Registration: &trace.Registration{Phone: phone, Reason: trace.Boot, Started: at(42), Status: 200}})
+	y.log(40, trace.Event{PowerOff: &trace.PowerOff{Phone: phone}})
 }
 
 func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observed, y.events) }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stayline/internal/ident"
+	"stayline/internal/store"
 )
 
 const (
@@ -70,12 +71,12 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		}
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
 		heard, alive := m.peers.heardWithin(leader, patience)
+		sync := m.majoritySync(r, leader.ID)
 		// A leader whose disk hangs still answers, but it commits nothing, and could not even hand over.
-		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*m.health.stall()
+		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(sync, m.health.stall())
 		silent := (!alive || stalled) && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		vacant := alive && heard.Leader != leader.ID || !known && r.followed()
-		sync := time.Duration(m.health.sync.Load())
 		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || r.leads() || !r.votes() {
 			continue
 		}
@@ -105,10 +106,10 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
-	turn := min(electionTime(sync), lastRound/maxMembers)
+	turn, wait := min(electionTime(sync), lastRound/maxMembers), time.Duration(0)
 	for pause := firstTurn + rank*turn; pause < lastRound; pause, turn = time.Duration(len(candidates))*turn+rank*turn/2, turn*3/2 {
 		var hope <-chan struct{}
-		if pause > leaderSilence {
+		if wait = max(wait, pause); wait > leaderSilence {
 			hope = returned
 		}
 		select {
@@ -118,10 +119,29 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 			return
 		case <-hope:
 			return // To start again with short turns, now that there may be a majority.
-		case <-time.After(pause):
+		case <-time.After(wait):
 			r.step(ctx, raftpb.MsgHup)
+			wait = electionTime(sync) // Another campaign would undo one that waits for slow disks.
 		}
 	}
+}
+
+// majoritySync returns how long a synced write takes on the quickest majority that leaves one member out.
+func (m *Member) majoritySync(r *raftServer, without raftID) time.Duration {
+	var syncs []time.Duration
+	if r.id() != without {
+		syncs = append(syncs, time.Duration(m.health.sync.Load()))
+	}
+	for _, follower := range m.liveFollowers(r) {
+		if follower.ID != without {
+			syncs = append(syncs, follower.Sync)
+		}
+	}
+	if len(syncs) == 0 {
+		return 0
+	}
+	slices.Sort(syncs)
+	return syncs[min(len(syncs), store.Majority(len(voters(r.seats()))))-1]
 }
 
 // electionTime is a generous guess: an election is a few round trips and syncs in a row.

@@ -20,7 +20,7 @@ const (
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much. That must
 	// have lasted as long as history is kept: a busy store soon fills again what a compaction has freed.
 	minWaste = 64 << 20
-	// A leader resigns when its disk is this slow, and several times slower than a follower's, for a while.
+	// A leader resigns when its disk is this slow, and several times slower than a majority's, for a while.
 	slowSync  = 15 * time.Millisecond
 	slowRatio = 4
 	slowFor   = 2 * time.Second
@@ -67,8 +67,8 @@ func (m *Member) leadsSlowly(r *raftServer) bool {
 	if !r.leads() || own < slowSync {
 		return false
 	}
-	followers := m.liveFollowers(r)
-	return len(followers) > 0 && followers[0].Sync > 0 && own > slowRatio*followers[0].Sync
+	others := m.majoritySync(r, r.id())
+	return others > 0 && own > slowRatio*others
 }
 
 // compact drops old history, and returns the checkpoints that are still to come. Followers keep theirs too,

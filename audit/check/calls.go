@@ -55,10 +55,11 @@ func (c *checker) lapsed(phone string, at history.Time) bool {
 	return until < at && c.outageIn(history.Span{From: until, To: until})
 }
 
-// rungAnew reports whether a callee whose fixed address was lost while it rang was cleared, and rung again in the same call.
+// rungAnew reports whether a callee whose fixed address was lost while it rang was cleared, or gave up in an outage, and was rung again in the same call.
 func (c *checker) rungAnew(first, second history.Leg, call history.Call) bool {
 	talked := slices.ContainsFunc(call.Talks, func(talk history.Talk) bool { return slices.Contains(talk.Legs[:], first.ID) })
-	return c.Setup.Fixed && !talked && (first.Ending == history.Cancelled || first.Ending == history.GotBye) && first.To < second.From+crashSilence
+	over := first.Ending == history.Cancelled || first.Ending == history.GotBye || c.gaveUp(first)
+	return c.Setup.Fixed && !talked && over && first.To < second.From+crashSilence
 }
 
 // mayGoUnanswered reports whether the INVITE can have gone to an address that nobody held for as long as it was repeated.
@@ -97,11 +98,13 @@ func (c *checker) endings() {
 	}
 }
 
-// givenUp reports whether one end of a talk had rightly hung up before it, because an outage kept its ACK away.
+// gaveUp reports whether a party rightly hung up, because an outage kept its ACK away.
+func (c *checker) gaveUp(leg history.Leg) bool {
+	return leg.Ending == history.TimedOut && c.timedOutIn(leg.Span)
+}
+
 func (c *checker) givenUp(talk history.Talk) bool {
-	return slices.ContainsFunc(talk.Legs[:], func(id history.LegID) bool {
-		return c.legs[id].Ending == history.TimedOut && c.timedOutIn(c.legs[id].Span)
-	})
+	return c.gaveUp(c.legs[talk.Legs[0]]) || c.gaveUp(c.legs[talk.Legs[1]])
 }
 
 // limits checks that no tenant ever had more answered legs to carriers than it may.

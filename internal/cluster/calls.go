@@ -42,8 +42,10 @@ type Owned struct {
 	// Audio is an answered call's encoded list of media.Spec, so that its audio need not wait for the claim.
 	Audio []byte `cbor:"6,keyasint,omitempty"`
 	// LastAlive is set from a claim until the next save: when the last owner that ran the call was known to work.
-	LastAlive time.Time      `cbor:"7,keyasint"`
-	Rev       store.Revision `cbor:"-"`
+	LastAlive time.Time `cbor:"7,keyasint"`
+	// Offered says that the call is being handed over, so another server may claim it while its owner lives.
+	Offered bool           `cbor:"8,keyasint,omitempty"`
+	Rev     store.Revision `cbor:"-"`
 }
 
 // Key returns the record's key.

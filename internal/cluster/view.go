@@ -39,8 +39,10 @@ type Server struct {
 	// CutOff asks to be replaced, by a server that can still reach phones.
 	CutOff bool `cbor:"8,keyasint,omitempty"`
 	// Lease is the configured one. It bounds what grantors give, and so what a restarted one must assume.
-	Lease time.Duration  `cbor:"9,keyasint,omitempty"`
-	Rev   store.Revision `cbor:"-"`
+	Lease time.Duration `cbor:"9,keyasint,omitempty"`
+	// LastWrite, if the fence gives it, is the revision of the incarnation's last write.
+	LastWrite store.Revision `cbor:"10,keyasint,omitempty"`
+	Rev       store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

@@ -53,7 +53,6 @@ type grant struct {
 	last           Renewal    // The newest that was not a probe.
 	from           netip.AddrPort
 	heardAt        clock.Boot // When the last renewal came; a surrender is none.
-	warned         clock.Boot // The value of until for which Silent has been said.
 }
 
 // NewGrantorCore returns a grantor whose earlier runs all ended before now.
@@ -139,9 +138,8 @@ func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
 			if g.last.Asking {
 				found.Asking = append(found.Asking, inc)
 			}
-			if g.warned != g.until && c.reached(now, g.suspectAt(c.witnessedFrom)) {
-				g.warned = g.until
-				effects.Silent = append(effects.Silent, g.server.Name)
+			if c.reached(now, g.suspectAt(c.witnessedFrom)) {
+				found.Silent = append(found.Silent, inc)
 			}
 		}
 	}
@@ -156,7 +154,10 @@ func (c *GrantorCore) publish(now clock.Boot, found Findings, effects *GrantorEf
 	c.findings = found
 	for _, g := range c.grants {
 		inc := g.server.Incarnation
-		if slices.Contains(found.Lapsed, inc) && !slices.Contains(before.Lapsed, inc) {
+		joined := func(now, then []ident.Incarnation) bool {
+			return slices.Contains(now, inc) && !slices.Contains(then, inc)
+		}
+		if joined(found.Silent, before.Silent) || joined(found.Lapsed, before.Lapsed) {
 			effects.Silent = append(effects.Silent, g.server.Name)
 		}
 		if g.from.IsValid() && !g.last.Surrendered {
@@ -234,7 +235,8 @@ func (g *grant) suspectAt(from clock.Boot) clock.Boot {
 }
 
 func (f Findings) equal(other Findings) bool {
-	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet)
+	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet) &&
+		slices.Equal(f.Silent, other.Silent)
 }
 
 // longestOf is the most that the server is ever granted.

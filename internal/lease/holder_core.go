@@ -24,6 +24,8 @@ const (
 	// aloneFor is how long a server must have been the only one to ask. Several that ask point to a congested
 	// store, and each replacement would add to its load and make the next one ask.
 	aloneFor = 30 * time.Second
+	// suspectEvery bounds what a server that is only slow costs the others in preparations.
+	suspectEvery = time.Second
 )
 
 // HolderEffects is what a step of a holder asks for, in this order.
@@ -52,9 +54,10 @@ type HolderCore struct {
 	stretchedUntil clock.Boot
 	askedAt        clock.Boot // Zero if never.
 
-	reportedAt map[ident.Incarnation]clock.Boot
-	askers     map[ident.Incarnation]clock.Boot // When each was last said to ask, within aloneFor.
-	quiet      map[ident.Incarnation]bool
+	suspectedAt map[ident.Incarnation]clock.Boot
+	reportedAt  map[ident.Incarnation]clock.Boot
+	askers      map[ident.Incarnation]clock.Boot // When each was last said to ask, within aloneFor.
+	quiet       map[ident.Incarnation]bool
 }
 
 // grantorState is what a holder knows of one grantor under one version of the member list.
@@ -70,7 +73,8 @@ type grantorState struct {
 func NewHolderCore(self ident.Incarnation, run Run, lease time.Duration) *HolderCore {
 	return &HolderCore{
 		self: self, run: run, base: lease, view: &cluster.View{},
-		reportedAt: map[ident.Incarnation]clock.Boot{}, askers: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
+		suspectedAt: map[ident.Incarnation]clock.Boot{}, reportedAt: map[ident.Incarnation]clock.Boot{},
+		askers: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
 	}
 }
 
@@ -104,6 +108,7 @@ func (c *HolderCore) SetView(now clock.Boot, view *cluster.View) HolderEffects {
 		c.grantors, c.renewAt = grantors, now
 	}
 	c.view = view
+	maps.DeleteFunc(c.suspectedAt, func(inc ident.Incarnation, _ clock.Boot) bool { return !view.Live(inc) })
 	maps.DeleteFunc(c.reportedAt, func(inc ident.Incarnation, _ clock.Boot) bool { return !view.Live(inc) })
 	maps.DeleteFunc(c.quiet, func(inc ident.Incarnation, _ bool) bool { return !view.Servers[inc].Fenced })
 	var effects HolderEffects
@@ -238,7 +243,7 @@ func (c *HolderCore) stretch(now clock.Boot, waited time.Duration) {
 
 // judge turns a majority's findings into verdicts.
 func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
-	var quiet, reported, asking []ident.Incarnation // One entry for each grantor that says so.
+	var quiet, silent, reported, asking []ident.Incarnation // One entry for each grantor that says so.
 	for i := range c.grantors {
 		s := &c.grantors[i].last
 		if s.Version != c.view.Members.Version {
@@ -246,6 +251,7 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 		}
 		quiet = append(quiet, s.Findings.Quiet...)
 		if c.holding() && now.Sub(s.Echo) < c.base {
+			silent = append(silent, s.Findings.Silent...)
 			reported = append(reported, s.Findings.Lapsed...)
 			asking = append(asking, s.Findings.Asking...)
 		}
@@ -256,6 +262,12 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 	maps.DeleteFunc(c.askers, func(_ ident.Incarnation, at clock.Boot) bool { return now.Sub(at) > aloneFor })
 	if len(c.askers) == 1 && !c.askedWithin(now, sympathyFor) {
 		reported = append(reported, asking...)
+	}
+	for _, inc := range c.agreed(silent) {
+		if last, said := c.suspectedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= suspectEvery) {
+			c.suspectedAt[inc] = now
+			effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspected, Incarnation: inc})
+		}
 	}
 	for _, inc := range c.agreed(reported) {
 		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {

@@ -77,6 +77,8 @@ type Findings struct {
 	Asking []ident.Incarnation `cbor:"2,keyasint,omitempty"`
 	// Quiet are fenced at this grantor, and its last grant to them has run out.
 	Quiet []ident.Incarnation `cbor:"3,keyasint,omitempty"`
+	// Silent have not lapsed, but have been unheard for half their lease.
+	Silent []ident.Incarnation `cbor:"4,keyasint,omitempty"`
 }
 
 // Addressed is a message and its destination.
@@ -88,7 +90,7 @@ type Addressed[M Renewal | Status] struct {
 // Kind is what a verdict says.
 type Kind uint8
 
-// The first four kinds are about the holder's own incarnation, the last two about another.
+// The first four kinds are about the holder's own incarnation, the last three about another.
 const (
 	// Granted is the first lease.
 	Granted Kind = iota + 1
@@ -98,6 +100,9 @@ const (
 	Resumed
 	// Fenced is final.
 	Fenced
+	// Suspected says that a majority has not heard the incarnation for half its lease, so that a survivor can
+	// prepare. It comes at most once in suspectEvery.
+	Suspected
 	// Reported says that a majority reports the incarnation, so it should be fenced. It comes only while
 	// the holder has its own lease, and again once a lease until the view shows the fence.
 	Reported
@@ -107,7 +112,7 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"none", "granted", "suspended", "resumed", "fenced", "reported", "quiet"}[k]
+	return [...]string{"none", "granted", "suspended", "resumed", "fenced", "suspected", "reported", "quiet"}[k]
 }
 
 // Verdict is a holder's conclusion about an incarnation.

@@ -86,6 +86,9 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 			in.log.Warn("lease lapsed")
 			in.server.Suspended(at)
 		})
+	case lease.Suspected:
+		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
+		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
 		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })

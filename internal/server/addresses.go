@@ -26,8 +26,9 @@ const (
 type holding struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
-	given   map[netip.Addr]ident.Epoch
-	writing map[string]bool
+	given map[netip.Addr]ident.Epoch
+	// writing has, for each key of the view that is being written, the revision from which the view shows the outcome.
+	writing map[string]store.Revision
 	movedAt time.Time
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -189,10 +190,17 @@ func (s *Server) watchAddresses(c *hosted, summary cluster.CallSummary, adopted 
 
 // repairCalls reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.
 func (s *Server) repairCalls(before *cluster.View) {
-	if !addressesMoved(before, s.view) {
+	moved := movedAddresses(before, s.view)
+	if len(moved) == 0 {
 		return
 	}
-	calls := s.sortedCalls()
+	var calls []*hosted
+	for _, c := range s.calls {
+		if slices.ContainsFunc(moved, c.usesAddress) {
+			calls = append(calls, c)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *hosted) int { return cmp.Compare(a.id, b.id) })
 	for _, c := range calls {
 		s.reinstall(c, func(a *anchor) bool { return a.addressEpoch != s.view.Addresses[a.spec.Anchor.Addr()].Epoch })
 	}
@@ -250,11 +258,21 @@ func (s *Server) needsNewAnchor(summary cluster.CallSummary) bool {
 	return slices.ContainsFunc(summary.Ends, func(end cluster.End) bool { return end.Anchor.IsValid() && !s.view.Reachable(end.Anchor.Addr()) })
 }
 
-func addressesMoved(before, after *cluster.View) bool {
+func movedAddresses(before, after *cluster.View) (moved []netip.Addr) {
 	for ip, address := range before.Addresses {
 		if after.Addresses[ip].Epoch != address.Epoch || after.Leaving(ip) != before.Leaving(ip) {
-			return true
+			moved = append(moved, ip)
 		}
 	}
-	return false
+	for ip := range after.Addresses { // An anchor may be on an address that its holder's view showed first.
+		if _, known := before.Addresses[ip]; !known {
+			moved = append(moved, ip)
+		}
+	}
+	return moved
+}
+
+func (c *hosted) usesAddress(ip netip.Addr) bool {
+	return slices.ContainsFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip }) ||
+		slices.ContainsFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor.Addr() == ip })
 }

@@ -11,7 +11,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
-	"stayline/internal/media"
 	"stayline/internal/peer"
 	"stayline/internal/store"
 )
@@ -31,6 +30,7 @@ const (
 type adopting struct {
 	lost     map[ident.Incarnation]*loss
 	claiming map[ident.CallID]bool
+	ahead    map[ident.Incarnation]*listAhead // listing.go
 }
 
 // loss is one fenced incarnation that is still in the view.
@@ -134,43 +134,50 @@ func (s *Server) listed(l *loss) {
 
 func (s *Server) sweepLosses() {
 	for _, inc := range slices.Sorted(maps.Keys(s.lost)) {
-		if l := s.lost[inc]; s.quiet(inc) && !l.listing && (l.replanned || len(l.inheriting) == 0 && !l.resweep.running()) {
+		l := s.lost[inc]
+		if s.quiet(inc) && !l.listing && !s.listingAhead(inc) && (l.replanned || len(l.inheriting) == 0 && !l.resweep.running()) {
 			s.sweep(inc, l)
 		}
 	}
 }
 
-// sweep lists a lost server's calls, reopens the audio of this server's share, and then claims it.
+// sweep takes this server's share of a lost server's calls, from the list that was read ahead or from a new one.
 func (s *Server) sweep(inc ident.Incarnation, l *loss) {
-	l.listing, l.replanned = true, false
-	list := store.Txn{Reads: []store.Query{{Key: cluster.OwnedBy(inc), Prefix: true, CountOnly: true}, {Key: aliveKey(inc)}}, Urgent: true}
-	if s.now().Sub(l.account.QuietAt) > strayTime {
-		list.Reads = append(list.Reads, store.Query{Key: cluster.OwnedBy(inc), Prefix: true})
-	} else {
-		for _, via := range s.plan.Share(s.self) {
-			list.Reads = append(list.Reads, store.Query{Key: cluster.OwnedVia(inc, via), Prefix: true})
-		}
+	l.replanned = false
+	if found := s.takeListAhead(inc); found != nil {
+		s.takeShare(l, found)
+		return
 	}
-	s.submit(list, func(result store.Result) {
+	l.listing = true
+	prefixes := []string{cluster.OwnedBy(inc)}
+	if s.now().Sub(l.account.QuietAt) <= strayTime {
+		prefixes = s.shareOf(inc, s.plan)
+	}
+	s.list(inc, prefixes, func(found *estate) {
 		l.listing = false
-		s.start(&l.resweep, sweepEvery, s.reconcile)
-		if result.Err != nil {
-			return
-		}
-		s.listed(l)
-		if result.Pages[0].Count == 0 {
-			s.bury(inc, l)
-		}
-		l.lastAlive = cmp.Or(lastAliveIn(result.Pages[1]), l.lastAlive)
-		share := slices.DeleteFunc(s.decodeOwned(result.Pages[2:]), func(owned cluster.Owned) bool { return s.plan.Adopter(owned) != s.self })
-		for _, owned := range share {
-			s.reopen(owned)
-		}
-		for _, owned := range share {
-			s.inherit(l, owned)
-		}
+		s.takeShare(l, found)
 		s.sweepLosses()
 	})
+}
+
+// takeShare reopens the audio of all of this server's share before it claims any.
+func (s *Server) takeShare(l *loss, found *estate) {
+	s.start(&l.resweep, sweepEvery, s.reconcile)
+	if found == nil {
+		return
+	}
+	s.listed(l)
+	if found.count == 0 {
+		s.bury(l.account.Lost, l)
+	}
+	l.lastAlive = cmp.Or(found.lastAlive, l.lastAlive)
+	share := slices.DeleteFunc(found.calls, func(o orphan) bool { return s.plan.Adopter(o.Owned) != s.self })
+	for _, o := range share {
+		s.reopen(o)
+	}
+	for _, o := range share {
+		s.inherit(l, o.Owned)
+	}
 }
 
 // inherit claims a lost server's call: at once if its audio waits for that, and otherwise in its turn.
@@ -198,41 +205,16 @@ func (s *Server) inherit(l *loss, owned cluster.Owned) {
 	}
 }
 
-func lastAliveIn(page store.Page) (at time.Time) {
-	for _, entry := range page.Entries {
-		at, _ = codec.Decode[time.Time](entry.Value) // Zero if unreadable, as if it were missing.
-	}
-	return at
-}
-
-func (s *Server) decodeOwned(pages []store.Page) (calls []cluster.Owned) {
-	var entries []store.Entry
-	for _, page := range pages {
-		entries = append(entries, page.Entries...)
-	}
-	for _, entry := range entries {
-		owned, err := codec.Decode[cluster.Owned](entry.Value)
-		if err != nil {
-			s.cfg.Log.Error("an ownership record is unreadable", "key", entry.Key, "error", err)
-			continue
-		}
-		owned.Rev = entry.Rev
-		calls = append(calls, owned)
-	}
-	return calls
-}
-
 // reopen starts a lost server's call's audio again before the call is claimed, exactly as last saved: its owner is
 // quiet and can save nothing more. Every anchor gets the epoch that the claim will bring, whoever wins it, so that
 // the claim changes nothing for the audio. The orders bear the old epoch, and so give way to the winner's.
-func (s *Server) reopen(owned cluster.Owned) {
+func (s *Server) reopen(owned orphan) {
 	for _, end := range owned.Summary.Ends {
 		if ip := end.Anchor.Addr(); s.plan.Holder(ip) == s.self && s.view.Reachable(ip) {
 			s.cfg.Relay.Reserve([]netip.AddrPort{end.Anchor})
 		}
 	}
-	specs, _ := codec.Decode[[]media.Spec](owned.Audio) // None for a call that still rings.
-	for _, spec := range specs {
+	for _, spec := range owned.anchors {
 		if ip := spec.Anchor.Addr(); s.view.Reachable(ip) {
 			spec.Call, spec.Epoch, spec.Owner, spec.Unclaimed = owned.ID, owned.Epoch+1, owned.Owner, true
 			s.toHolder(peer.ToHolder{Call: owned.ID, Owner: s.self, Epoch: owned.Epoch, IP: ip, Install: &spec})
@@ -249,6 +231,7 @@ func (s *Server) claim(was cluster.Owned, adopted call.Adopted, done func(won bo
 	}
 	s.claiming[was.ID] = true
 	owned := was
+	owned.Offered = false
 	owned.Owner, owned.Epoch, owned.LastAlive = s.self, was.Epoch+1, adopted.LastAlive
 	adopted.Epoch, adopted.Local = owned.Epoch, s.local(was)
 	owned.Via = s.plan.Via(owned)

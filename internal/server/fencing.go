@@ -30,8 +30,8 @@ type standing struct {
 }
 
 type report struct {
-	at      time.Time
-	unheard time.Duration
+	at, last time.Time // When it first came, and most recently.
+	unheard  time.Duration
 }
 
 // Granted says that the lease holds, for the first time or again.
@@ -53,10 +53,36 @@ func (s *Server) Reported(inc ident.Incarnation, unheard time.Duration) {
 	if inc == s.self || !s.view.Live(inc) {
 		return
 	}
-	if s.now().Sub(s.reported[inc].at) > reportLifetime {
-		s.reported[inc] = report{s.now(), unheard}
+	r := s.reported[inc]
+	first := s.now().Sub(r.at) > reportLifetime
+	if r.last = s.now(); first {
+		r.at, r.unheard = r.last, unheard
 	}
-	s.write(cluster.Fence(s.view.Servers[inc]))
+	s.reported[inc] = r
+	// A fence without the list would spoil the others' lists too. They are about to come, since both need the same store.
+	if !first || !s.listingAhead(inc) {
+		s.fence(inc)
+	}
+}
+
+// fence acts on a fresh report. If the incarnation has written nothing since its calls were listed, the fence says so.
+func (s *Server) fence(inc ident.Incarnation) {
+	if !s.view.Live(inc) || s.now().Sub(s.reported[inc].last) > s.cfg.Lease {
+		return
+	}
+	server, writer := s.view.Servers[inc], store.WriterKey(inc)
+	if server.LastWrite = s.ahead[inc].lastWrite(); server.LastWrite == 0 {
+		s.write(cluster.Fence(server))
+		return
+	}
+	txn := cluster.Fence(server)
+	txn.If, txn.Reads = append(txn.If, store.Cond{Key: writer, Rev: server.LastWrite}), []store.Query{{Key: writer}}
+	s.writeThen(txn, func(result store.Result) {
+		if result.Err == nil && len(result.Pages[0].Entries) > 0 { // Nobody has fenced it.
+			delete(s.ahead, inc)
+			s.fence(inc)
+		}
+	})
 }
 
 // heartbeat leaves the time in the store, where it bounds the end of calls that nobody saw end.

@@ -99,7 +99,7 @@ func (s *Server) commit(steps []step, done func(saved)) {
 
 // owned returns the ownership record that the call's next save writes.
 func (s *Server) owned(c *hosted) cluster.Owned {
-	owned := cluster.Owned{ID: c.id, Owner: s.self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary()}
+	owned := cluster.Owned{ID: c.id, Owner: s.self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary(), Offered: c.heir != 0}
 	owned.Via = s.plan.Via(owned)
 	if owned.Summary.Answered && !owned.Summary.Ended {
 		owned.Audio = codec.Encode(c.machine.Anchors())

@@ -8,6 +8,8 @@ package server
 
 import (
 	"log/slog"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -108,15 +110,16 @@ func New(cfg Config, view *cluster.View) *Server {
 	s := &Server{
 		cfg: cfg, self: cfg.Self.Incarnation, view: view, plan: takeover.NewPlan(view),
 		standing: standing{reported: map[ident.Incarnation]report{}},
-		holding:  holding{held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, writing: map[string]bool{}},
+		holding:  holding{held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, writing: map[string]store.Revision{}},
 		routing:  routing{routes: map[ident.CallID]*route{}, lookups: map[ident.CallID]*lookup{}},
-		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}},
+		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}, ahead: map[ident.Incarnation]*listAhead{}},
 		ringing:  ringing{invites: map[connectedCall]time.Time{}, wantedSince: map[netip.Addr]time.Time{}},
 		calls:    map[ident.CallID]*hosted{},
 		joins:    map[ident.CallID]*hosted{},
 	}
 	s.noteFences()
 	s.every(heartbeatEvery, s.heartbeat)
+	s.every(aheadLifetime, s.forgetListsAhead)
 	s.every(wakeEvery, s.noticeStall)
 	s.every(routeLifetime, s.forgetRoutes)
 	s.every(patienceStep, s.forgetInvites)
@@ -130,6 +133,7 @@ func New(cfg Config, view *cluster.View) *Server {
 func (s *Server) SetView(view *cluster.View) {
 	before := s.view
 	s.view, s.plan = view, takeover.NewPlan(view)
+	maps.DeleteFunc(s.writing, func(_ string, shown store.Revision) bool { return shown <= view.Rev })
 	s.noteFences()
 	s.reconcile()
 	s.repairCalls(before)
@@ -172,17 +176,21 @@ func (s *Server) submit(txn store.Txn, done func(store.Result)) {
 	})
 }
 
-// write submits a change to one of the view's keys unless an earlier one is still in flight. The view shows
-// the outcome, and reconcile tries again if it must.
-func (s *Server) write(txn store.Txn) {
-	key := txn.Then[0].Key
-	if s.writing[key] {
+// write submits a change to one of the view's keys, unless the view has yet to show the outcome of an earlier one.
+// reconcile tries again if it must.
+func (s *Server) write(txn store.Txn) { s.writeThen(txn, func(store.Result) {}) }
+
+func (s *Server) writeThen(txn store.Txn, done func(store.Result)) {
+	key, seen := txn.Then[0].Key, s.view.Rev
+	if s.writing[key] > seen {
 		return
 	}
-	s.writing[key] = true
-	seen := s.view.Rev
+	s.writing[key] = math.MaxInt64
 	s.submit(txn, func(result store.Result) {
-		delete(s.writing, key)
+		if delete(s.writing, key); result.OK && result.Rev > s.view.Rev {
+			s.writing[key] = result.Rev
+		}
+		done(result)
 		if result.Err != nil || s.view.Rev != seen {
 			s.reconcile()
 		}

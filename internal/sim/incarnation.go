@@ -159,6 +159,8 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 	case lease.Suspended:
 		at := in.loop.Now().Add(-verdict.Late)
 		in.loop.Post(func() { in.server.Suspended(at) })
+	case lease.Suspected:
+		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
 		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
 	case lease.Quiet:

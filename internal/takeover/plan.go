@@ -5,6 +5,7 @@ package takeover
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -51,6 +52,14 @@ func NewPlan(view *cluster.View) *Plan {
 		}
 	}
 	return plan
+}
+
+// Without returns the plan that would follow from the server's fence.
+func (p *Plan) Without(inc ident.Incarnation) *Plan {
+	view, server := *p.view, p.view.Servers[inc]
+	view.Servers, server.Fenced = maps.Clone(view.Servers), true
+	view.Servers[inc] = server
+	return NewPlan(&view)
 }
 
 // candidates prefers steady servers, then any that stay; a draining server is better than none.

@@ -49,6 +49,9 @@ func (c *Core) ApplyAs(writer ident.Incarnation, txn store.Txn) store.Result {
 	if _, live := c.Get(store.WriterKey(writer)); !live && len(txn.Then) > 0 {
 		return store.Result{Err: store.ErrFenced}
 	}
+	if len(txn.Then) > 0 {
+		txn.Then = append(slices.Clip(txn.Then), store.Op{Key: store.WriterKey(writer)})
+	}
 	return c.Apply(txn)
 }
 

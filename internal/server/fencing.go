@@ -107,7 +107,7 @@ func (s *Server) heartbeat() {
 
 // askIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
 func (s *Server) askIfStalled() {
-	if !s.beatSent.IsZero() && !s.leaseSince.IsZero() && min(s.now().Sub(s.beatSent), s.now().Sub(s.leaseSince)) > stallAfter {
+	if !s.beatSent.IsZero() && !s.leaseSince.IsZero() && min(s.now().Sub(s.beatSent), s.now().Sub(s.leaseSince)) > stallAfter && !s.thawing() {
 		if s.askedFor != s.beatSent {
 			s.askedFor = s.beatSent
 			s.cfg.Log.Warn("the store takes no writes from this server; asking to be replaced")

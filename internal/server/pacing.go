@@ -17,6 +17,7 @@ type pacing struct {
 	// chores has at most one for each call that is to be claimed, and for each move of a call's address.
 	chores   []func()
 	perTurn  int
+	due      time.Time // Of the next turn.
 	nextTurn timer
 }
 
@@ -24,14 +25,18 @@ func (s *Server) afterAudio(chore func()) {
 	s.chores = append(s.chores, chore)
 	s.perTurn = max(s.perTurn, leastPerTurn, len(s.chores)/mostTurns)
 	if !s.nextTurn.running() {
+		s.due = s.now().Add(audioFirst)
 		s.start(&s.nextTurn, audioFirst, s.takeTurn)
 	}
 }
 
+// takeTurn also takes the turns that a busy loop has missed, since a call's messages wait for its claim.
 func (s *Server) takeTurn() {
-	turn := s.chores[:min(s.perTurn, len(s.chores))]
+	turns := 1 + max(0, s.now().Sub(s.due))/turnEvery
+	s.due = s.due.Add(turns * turnEvery)
+	turn := s.chores[:min(int(turns)*s.perTurn, len(s.chores))]
 	if s.chores = s.chores[len(turn):]; len(s.chores) > 0 {
-		s.start(&s.nextTurn, turnEvery, s.takeTurn)
+		s.start(&s.nextTurn, s.due.Sub(s.now()), s.takeTurn)
 	} else {
 		s.pacing = pacing{}
 	}

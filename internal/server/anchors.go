@@ -211,7 +211,11 @@ func (s *Server) repairCalls(before *cluster.View) {
 
 func (s *Server) noteMoves(c *hosted) {
 	for i, watched := range c.addresses {
-		if address, known := s.view.Addresses[watched.ip]; address.Epoch > watched.epoch || !known && watched.epoch > 0 {
+		address, known := s.view.Addresses[watched.ip]
+		if address.Fixed && !s.view.Live(address.Holder) { // It is gone already, and its ends gain nothing from its heir.
+			address.Epoch, address.Planned = address.Epoch+1, false
+		}
+		if address.Epoch > watched.epoch || !known && watched.epoch > 0 {
 			c.addresses[i].epoch = address.Epoch
 			// A move that the view skipped over counts as a fault.
 			planned := address.Planned && address.Epoch == watched.epoch+1
@@ -260,7 +264,7 @@ func (s *Server) needsNewAnchor(summary cluster.CallSummary) bool {
 
 func movedAddresses(before, after *cluster.View) (moved []netip.Addr) {
 	for ip, address := range before.Addresses {
-		if after.Addresses[ip].Epoch != address.Epoch || after.Leaving(ip) != before.Leaving(ip) {
+		if after.Addresses[ip].Epoch != address.Epoch || after.Leaving(ip) != before.Leaving(ip) || after.Reachable(ip) != before.Reachable(ip) {
 			moved = append(moved, ip)
 		}
 	}

@@ -62,7 +62,7 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 		return
 	}
 	invite.SIP.Caller = &caller
-	s.NoteEnd(invite.SIP.Flow)
+	s.noteEnd(invite.SIP.Flow)
 	s.noteInvite(invite.Call, invite.SIP.Flow, true)
 	if caller.Trunk == "" {
 		invite.SIP.Near = invite.SIP.Flow.Local.Addr()

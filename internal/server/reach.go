@@ -40,8 +40,8 @@ type witness struct {
 	answers bool
 }
 
-// NoteEnd offers an authenticated end as a witness.
-func (s *Server) NoteEnd(flow sip.Flow) {
+// noteEnd offers an authenticated end as a witness.
+func (s *Server) noteEnd(flow sip.Flow) {
 	if flow.Transport == sip.UDP && len(s.witnesses) < maxWitnesses &&
 		!slices.ContainsFunc(s.witnesses, func(w *witness) bool { return w.flow.Remote == flow.Remote }) {
 		s.witnesses = append(s.witnesses, &witness{flow: flow, callID: fmt.Sprintf("reach-%016x", s.cfg.Rand.Uint64())})
@@ -79,9 +79,11 @@ func (s *Server) probe() {
 
 func (w *witness) options(view *cluster.View) []byte {
 	local := netip.AddrPortFrom(view.Advertised(w.flow.Local.Addr()), w.flow.Local.Port())
-	return fmt.Appendf(nil, "OPTIONS sip:%[1]s SIP/2.0\r\nVia: SIP/2.0/UDP %[2]s;rport;branch=z9hG4bK%[3]s-%[4]d\r\nMax-Forwards: 70\r\n"+
-		"From: <sip:%[2]s>;tag=reach\r\nTo: <sip:%[1]s>\r\nCall-ID: %[3]s\r\nCSeq: %[4]d OPTIONS\r\nContent-Length: 0\r\n\r\n",
-		w.flow.Remote, local, w.callID, w.cseq)
+	target := "sip:" + w.flow.Remote.String()
+	return sip.Lone{
+		Method: sipgo.OPTIONS, Target: target, SentBy: local, Branch: fmt.Sprintf("z9hG4bK%s-%d", w.callID, w.cseq),
+		From: "sip:" + local.String(), To: target, CallID: w.callID, Seq: w.cseq,
+	}.Bytes()
 }
 
 func (s *Server) probeAnswered(response *sipgo.Response) bool {

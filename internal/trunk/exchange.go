@@ -1,7 +1,6 @@
 package trunk
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net/netip"
@@ -57,15 +56,10 @@ func (l *line) exchange(r request, done func(*sipgo.Response)) {
 	if r.method == sipgo.REGISTER {
 		to = account
 	}
-	var text bytes.Buffer
-	fmt.Fprintf(&text, "%s %s SIP/2.0\r\nVia: SIP/2.0/%s %s;branch=%s;rport\r\nMax-Forwards: 70\r\n",
-		r.method, l.target(), flow.Transport, l.advertised(flow), e.branch)
-	fmt.Fprintf(&text, "From: <%s>;tag=%.12s\r\nTo: <%s>\r\nCall-ID: %s\r\nCSeq: %d %s\r\n", account, r.callID, to, r.callID, r.seq, r.method)
-	for _, header := range r.headers {
-		text.WriteString(header.String() + "\r\n")
-	}
-	text.WriteString("Content-Length: 0\r\n\r\n")
-	e.packet.Data = text.Bytes()
+	e.packet.Data = sip.Lone{
+		Method: r.method, Target: l.target(), Transport: flow.Transport, SentBy: l.advertised(flow), Branch: e.branch,
+		From: account, To: to, CallID: r.callID, Seq: r.seq, Headers: r.headers,
+	}.Bytes()
 
 	now := m.cfg.Loop.Now()
 	e.client = txn.Start(now, r.method, r.seq, flow.Transport)

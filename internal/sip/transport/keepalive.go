@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 	"strings"
 	"time"
@@ -79,10 +78,10 @@ func (t *Transport) KeepAlive(flow sip.Flow, contact string) time.Duration {
 		return probeAfter - quiet
 	}
 	id := rand.Text()[:12]
-	s.sendDatagram(flow.Remote, fmt.Appendf(nil, "OPTIONS %[1]s SIP/2.0\r\n"+
-		"Via: SIP/2.0/UDP %[2]s;branch=%[3]s%[4]s;rport\r\nMax-Forwards: 70\r\n"+
-		"From: <sip:keepalive@%[2]s>;tag=%[4]s\r\nTo: <%[1]s>\r\nCall-ID: %[4]s\r\nCSeq: 1 OPTIONS\r\nContent-Length: 0\r\n\r\n",
-		contact, flow.Local, probeBranch, id))
+	s.sendDatagram(flow.Remote, sip.Lone{
+		Method: sipgo.OPTIONS, Target: contact, SentBy: flow.Local, Branch: probeBranch + id,
+		From: "sip:keepalive@" + flow.Local.String(), To: contact, CallID: id, Seq: 1,
+	}.Bytes())
 	if quiet < natTimeout {
 		return probeAgain
 	}

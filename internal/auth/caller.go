@@ -6,4 +6,6 @@ type Caller struct {
 	Tenant    string `cbor:"1,keyasint,omitempty"`
 	Extension string `cbor:"2,keyasint,omitempty"`
 	Trunk     string `cbor:"3,keyasint,omitempty"`
+	// Credential is what a phone proved itself with. It stays on the server that checked it.
+	Credential Credential `cbor:"-"`
 }

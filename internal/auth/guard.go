@@ -34,19 +34,8 @@ type Guard struct {
 	nonces   *nonces
 	throttle *throttle
 	hosts    map[string][]netip.AddrPort
-	// usual is how each tenant's last proven phone was challenged. Extensions that do not exist are
-	// challenged alike, so that an imported realm does not give the real ones away.
-	usual map[string]scheme
+	decoys   decoys
 }
-
-// scheme is what a challenge reveals about an account.
-type scheme struct{ realm, algorithm string }
-
-// The digest algorithms (RFC 8760).
-const (
-	algorithmMD5    = "MD5"
-	algorithmSHA256 = "SHA-256"
-)
 
 const staleMark = ", stale=true"
 
@@ -57,7 +46,10 @@ func StaleRefusal(refusal *sip.Packet) bool {
 
 // NewGuard returns a guard that accepts the nonces of every guard with the same secret.
 func NewGuard(secret keys.Secret, self ident.Incarnation) *Guard {
-	return &Guard{nonces: newNonces(secret.Derive("digest nonce"), self), throttle: newThrottle(), usual: map[string]scheme{}}
+	return &Guard{
+		nonces: newNonces(secret.Derive("digest nonce"), self), throttle: newThrottle(),
+		decoys: decoys{key: secret.Derive("decoy realm"), tenants: map[string]census{}},
+	}
 }
 
 // account is whom a request claims to come from. Its phone is empty if there is no such extension.
@@ -96,7 +88,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 			return Caller{Trunk: trunk}, nil
 		}
 	}
-	offer := g.schemeFor(&claimed)
+	offer := g.decoys.schemeFor(now, dir, &claimed)
 	refuse := func(code int, reason string, headers ...sipgo.Header) (Caller, *sip.Packet) {
 		packet := sip.Reply(request, flow, code, reason, headers...)
 		return Caller{}, &packet
@@ -134,7 +126,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 		return challenge(true)
 	}
 	g.throttle.trust(attempt)
-	g.usual[claimed.Tenant] = offer
+	claimed.Credential = CredentialOf(claimed.phone)
 	return claimed.Caller, nil
 }
 
@@ -144,18 +136,6 @@ func (g *Guard) Trust(phone Caller, source netip.AddrPort) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.throttle.trust(attempt{caller: phone, source: source})
-}
-
-// schemeFor offers one algorithm only, because common phones give up on a challenge that lists one they lack.
-func (g *Guard) schemeFor(claimed *account) scheme {
-	offer := scheme{realm: cmp.Or(claimed.phone.Realm, claimed.domain), algorithm: algorithmMD5}
-	switch {
-	case claimed.phone.HA1 == "" && claimed.phone.HA1SHA256 == "":
-		return cmp.Or(g.usual[claimed.Tenant], offer)
-	case claimed.phone.HA1 == "":
-		offer.algorithm = algorithmSHA256
-	}
-	return offer
 }
 
 // credentialsFor takes either header, as phones that reuse a registration's nonce for a call mix them up.

@@ -122,6 +122,34 @@ func TestNobodyCanListExtensions(t *testing.T) {
 	b.want(imported.Challenge.Realm, "old")
 }
 
+func TestUnknownExtensionsGetRealmsLikeTheRealOnes(t *testing.T) {
+	b, tenant := newBench(t), directory.Tenant{Name: "acme", Domain: "acme.test"}
+	for i, realm := range []string{"", "", "", "old"} {
+		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: strconv.Itoa(100 + i), Realm: realm, Password: "secret"})
+	}
+	var err error
+	if b.dir, err = directory.Build(directory.File{Tenants: []directory.Tenant{tenant}}); err != nil {
+		t.Fatal(err)
+	}
+	const tries = 2000
+	guards, realms := []*auth.Guard{b.guard, auth.NewGuard(b.secret, 2)}, map[string]int{}
+	for i := range tries {
+		p := phone(strconv.Itoa(1000+i), "guess", office)
+		var offered []string
+		for _, b.guard = range guards {
+			p.Challenge = nil
+			b.check(p, p.Register())
+			offered = append(offered, p.Challenge.Realm)
+		}
+		b.want(offered[0], offered[1])
+		realms[offered[0]]++
+	}
+	// A quarter, give or take ten standard deviations.
+	if len(realms) != 2 || realms["old"] < 300 || realms["old"] > 700 {
+		t.Errorf("%v in %d", realms, tries)
+	}
+}
+
 func TestReplaysAreRefusedButRetransmissionsPass(t *testing.T) {
 	b, p := newBench(t), phone("100", "secret", office)
 	b.check(p, p.Invite("101"))

@@ -1,7 +1,10 @@
 // Package directory holds what an operator provisions: tenants, phones, numbers, trunks and routes.
 package directory
 
-import "net/netip"
+import (
+	"iter"
+	"net/netip"
+)
 
 // File is the form that `stayline apply` takes and `stayline export` gives.
 type File struct {
@@ -123,6 +126,7 @@ type Directory interface {
 	Tenant(name string) (Tenant, bool)
 	TenantByDomain(domain string) (Tenant, bool)
 	Phone(tenant, extension string) (Phone, bool)
+	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
 	Number(e164 string) (tenant string, to Destination, ok bool)
 	Trunk(name string) (Trunk, bool)

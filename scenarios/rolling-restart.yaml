@@ -3,10 +3,10 @@ catches: All twelve servers are drained and restarted in turn, at peak.
 
 size: one_machine
 cores: 32
-wall_limit_s: 510
+wall_limit_s: 360
 seed: 1
 warmup_s: 40
-run_s: 400
+run_s: 250
 settle_s: 35
 
 servers: 12
@@ -48,30 +48,30 @@ actions_per_call_minute: {hold: 0.2, blind_transfer: 0.03, attended_transfer: 0.
 quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3}
 
 faults:
-  - {id: d1, at_s: 3, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r1, at_s: 33.5, kind: restart, target: "same_as:d1", expect: drain}
-  - {id: d2, at_s: 36, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r2, at_s: 66.5, kind: restart, target: "same_as:d2", expect: drain}
-  - {id: d3, at_s: 69, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r3, at_s: 99.5, kind: restart, target: "same_as:d3", expect: drain}
-  - {id: d4, at_s: 102, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r4, at_s: 132.5, kind: restart, target: "same_as:d4", expect: drain}
-  - {id: d5, at_s: 135, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r5, at_s: 165.5, kind: restart, target: "same_as:d5", expect: drain}
-  - {id: d6, at_s: 168, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r6, at_s: 198.5, kind: restart, target: "same_as:d6", expect: drain}
-  - {id: d7, at_s: 201, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r7, at_s: 231.5, kind: restart, target: "same_as:d7", expect: drain}
-  - {id: d8, at_s: 234, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r8, at_s: 264.5, kind: restart, target: "same_as:d8", expect: drain}
-  - {id: d9, at_s: 267, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r9, at_s: 297.5, kind: restart, target: "same_as:d9", expect: drain}
-  - {id: d10, at_s: 300, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r10, at_s: 330.5, kind: restart, target: "same_as:d10", expect: drain}
-  - {id: d11, at_s: 333, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r11, at_s: 363.5, kind: restart, target: "same_as:d11", expect: drain}
-  - {id: d12, at_s: 366, kind: drain, target: oldest_server, for_s: 30, expect: drain}
-  - {id: r12, at_s: 396.5, kind: restart, target: "same_as:d12", expect: drain}
+  - {id: d1, at_s: 3, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r1, at_s: 21.2, kind: restart, target: "same_as:d1", expect: drain}
+  - {id: d2, at_s: 23, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r2, at_s: 41.2, kind: restart, target: "same_as:d2", expect: drain}
+  - {id: d3, at_s: 43, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r3, at_s: 61.2, kind: restart, target: "same_as:d3", expect: drain}
+  - {id: d4, at_s: 63, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r4, at_s: 81.2, kind: restart, target: "same_as:d4", expect: drain}
+  - {id: d5, at_s: 83, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r5, at_s: 101.2, kind: restart, target: "same_as:d5", expect: drain}
+  - {id: d6, at_s: 103, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r6, at_s: 121.2, kind: restart, target: "same_as:d6", expect: drain}
+  - {id: d7, at_s: 123, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r7, at_s: 141.2, kind: restart, target: "same_as:d7", expect: drain}
+  - {id: d8, at_s: 143, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r8, at_s: 161.2, kind: restart, target: "same_as:d8", expect: drain}
+  - {id: d9, at_s: 163, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r9, at_s: 181.2, kind: restart, target: "same_as:d9", expect: drain}
+  - {id: d10, at_s: 183, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r10, at_s: 201.2, kind: restart, target: "same_as:d10", expect: drain}
+  - {id: d11, at_s: 203, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r11, at_s: 221.2, kind: restart, target: "same_as:d11", expect: drain}
+  - {id: d12, at_s: 223, kind: drain, target: oldest_server, for_s: 18, expect: drain}
+  - {id: r12, at_s: 241.2, kind: restart, target: "same_as:d12", expect: drain}
 
 pass:
   min_calls_hit: 700

@@ -16,6 +16,7 @@ import (
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
+//	                      drop a bare ACK whose TTL is NoBareACKs
 //	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
 //	                        and not in @barred, accept
 //	                      drop
@@ -76,6 +77,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 		r.markBySource(unix.ETH_P_IP, 12),
 		r.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
+		dropBareACKs(),
 		[]expr.Any{
 			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
 			&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},

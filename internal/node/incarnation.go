@@ -180,7 +180,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	in.server = server.New(server.Config{
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: cfg.Lease, SteadyAfter: steadyAfter,
 		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
-		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks,
+		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
 		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.askReplacement,
 		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})

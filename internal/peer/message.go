@@ -17,11 +17,12 @@ import (
 	"stayline/internal/store"
 )
 
-// Message has exactly one of its three parts.
+// Message has exactly one of its parts.
 type Message struct {
 	ToHolder *ToHolder `cbor:"1,keyasint,omitempty"`
 	ToOwner  *ToOwner  `cbor:"2,keyasint,omitempty"`
 	Offer    *Offer    `cbor:"3,keyasint,omitempty"`
+	Shipment *Shipment `cbor:"4,keyasint,omitempty"`
 }
 
 // ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove
@@ -102,4 +103,11 @@ type Answer struct {
 type Offer struct {
 	Call cluster.Owned  `cbor:"1,keyasint"`
 	Rev  store.Revision `cbor:"2,keyasint"`
+}
+
+// Shipment carries connections to the server that is about to be given their address. It is never repeated.
+// One without parcels is the receipt.
+type Shipment struct {
+	Ticket  uint64   `cbor:"1,keyasint"`
+	Parcels [][]byte `cbor:"2,keyasint,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"time"
 
+	"stayline/internal/auth"
 	"stayline/internal/codec"
 	"stayline/internal/sip"
 	"stayline/internal/store"
@@ -51,6 +52,8 @@ type Binding struct {
 	StoredAt  time.Time    `cbor:"12,keyasint"`
 	NAT       bool         `cbor:"13,keyasint,omitempty"`
 	Sequence  sip.Sequence `cbor:"14,keyasint,omitzero"`
+	// Credential is the password under which it was made. The binding ends when that changes.
+	Credential auth.Credential `cbor:"15,keyasint,omitempty"`
 }
 
 // Decode reads a value under Prefix. The bindings come newest first.
@@ -90,7 +93,7 @@ func (b *Binding) samePlace(other *Binding) bool {
 // covers reports whether the stored binding already says all that a REGISTER asks for.
 func (b *Binding) covers(asked *Binding) bool {
 	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval &&
-		!drifted(b.Sequence, asked.Sequence)
+		b.Credential == asked.Credential && !drifted(b.Sequence, asked.Sequence)
 }
 
 // drifted reports whether a NAT might no longer pass a segment with the stored numbers. Linux takes a

@@ -34,7 +34,7 @@ var (
 type Flows interface {
 	Connected(flow sip.Flow) bool
 	Sequence(flow sip.Flow) sip.Sequence
-	Inherit(flow sip.Flow, at sip.Sequence)
+	Reset(flow sip.Flow, at sip.Sequence)
 	Forget(flow sip.Flow)
 	KeepAlive(flow sip.Flow, contact string) (again time.Duration)
 }
@@ -103,7 +103,7 @@ type entry struct {
 	sure bool
 	// unchecked is the time of the last refresh that was answered from memory.
 	unchecked time.Time
-	// missing is since when the directory, as of dirVersion, has lacked the extension.
+	// missing is since when the directory, as of dirVersion, has lacked the extension or its credential.
 	missing    time.Time
 	dirVersion int
 }
@@ -123,7 +123,8 @@ func (r *Registrar) Hold(address cluster.Address) {
 	r.Release(address.IP)
 	held := &holding{Address: address}
 	r.addresses = append(r.addresses, held)
-	r.cfg.Loop.After(inheritDelay, func() { r.inherit(held, "") })
+	r.cfg.Loop.After(inheritDelay, func() { r.readBindings(held, "", r.adopt) })
+	r.cfg.Loop.After(orphanCheck, func() { r.checkOrphans(held) })
 	if !r.ticking {
 		r.ticking = true
 		r.cfg.Loop.After(sweepTick, r.sweep)
@@ -226,6 +227,9 @@ func (r *Registrar) follow(p *phone, stored []Binding) {
 		case e != nil:
 			if e.Flow != binding.Flow {
 				r.forgetFlow(e.Flow)
+			}
+			if e.Credential != binding.Credential {
+				e.dirVersion, e.missing = 0, time.Time{}
 			}
 			e.Binding = binding
 		case r.holding(binding.address()) != nil:

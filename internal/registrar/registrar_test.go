@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ const (
 	contact    = "Contact: <sip:100@10.0.0.9>;expires=60"
 	storeDelay = 2 * time.Millisecond
 	phones     = 3000
+	upkeep     = 5 * time.Second // Within which each flow has been looked after.
 )
 
 // world is a store, and a registrar for each address. It is their Session and their Flows.
@@ -95,7 +97,7 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 	}
 	if len(txn.Then) > 0 {
 		w.writes++
-	} else if !txn.Reads[0].Prefix {
+	} else if strings.HasPrefix(txn.Reads[0].Key, registrar.Prefix) {
 		w.reads++
 	}
 	w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), func() {
@@ -104,10 +106,10 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 	})
 }
 
-func (w *world) Connected(flow sip.Flow) bool           { return flow != w.closed }
-func (w *world) Sequence(sip.Flow) sip.Sequence         { return w.sequence }
-func (w *world) Inherit(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
-func (w *world) Forget(flow sip.Flow)                   { delete(w.resets, flow) }
+func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed }
+func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
+func (w *world) Reset(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
+func (w *world) Forget(flow sip.Flow)                 { delete(w.resets, flow) }
 
 func (w *world) KeepAlive(_ sip.Flow, uri string) time.Duration {
 	w.keptAlive[uri]++
@@ -395,6 +397,12 @@ func TestHeirResetsAConnectionWithItsLatestNumbers(t *testing.T) {
 	w.Advance(6 * time.Second)
 	w.holders[x].Release(x)
 	w.takeOver(x)
+	if w.Advance(time.Second); len(w.resets) > 0 {
+		t.Fatalf("resets %v of a connection that came with its address", w.resets)
+	}
+	w.holders[x].Release(x)
+	w.closed = p.Flow
+	w.takeOver(x)
 	if w.Advance(time.Second); w.resets[p.Flow] != w.sequence {
 		t.Fatalf("resets %v, want %v", w.resets, w.sequence)
 	}
@@ -442,4 +450,54 @@ func TestADeletedExtensionLosesItsBindings(t *testing.T) {
 	w.dir = empty
 	w.Advance(5 * time.Second)
 	w.wantFlows()
+}
+
+func TestAConnectionThatClosedHereIsResetToo(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	p.Flow.Transport, w.sequence = sip.TCP, sip.Sequence{Send: 7, Receive: 5}
+	w.register(200, p, contact)
+	w.closed = p.Flow
+	if w.Advance(upkeep); w.resets[p.Flow] != w.sequence {
+		t.Errorf("resets %v, want %v", w.resets, w.sequence)
+	}
+}
+
+func TestANewPasswordEndsTheBindingsOfTheOld(t *testing.T) {
+	w, thief, owner := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+	provision := func(password string) {
+		var err error
+		phones := []directory.Phone{{Extension: "100", Password: password}}
+		if w.dir, err = directory.Build(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: "acme.test", Phones: phones}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const ownContact = "Contact: <sip:100@10.0.0.8>"
+	w.register(200, thief, "Contact: <sip:100@10.0.0.9>")
+	w.register(200, owner, ownContact)
+	provision("secret")
+	w.Advance(10 * time.Second)
+	w.wantFlows(owner.Flow, thief.Flow)
+
+	provision("changed")
+	w.Advance(2 * time.Second)
+	owner.Password = "changed"
+	w.register(200, owner, ownContact)
+	w.holders[x].Release(x)
+	w.takeOver(x) // An heir never saw the old password.
+	w.Advance(5 * time.Second)
+	w.wantFlows(owner.Flow)
+}
+
+func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
+	for _, ips := range [][2]netip.Addr{{x, y}, {y, x}} {
+		w, left, stays := newWorld(t), phoneAt(ips[0], 4000), phoneAt(ips[1], 4001)
+		w.register(200, left, "Contact: <sip:100@10.0.0.9>")
+		w.register(200, stays, "Contact: <sip:100@10.0.0.8>")
+		w.holders[ips[0]].Release(ips[0])
+		w.Advance(time.Minute)
+		w.wantFlows(stays.Flow, left.Flow)
+		_, _ = w.store.Do(t.Context(), store.Txn{Then: []store.Op{{Key: cluster.Address{IP: ips[0]}.Key(), Delete: true}}})
+		w.Advance(31 * time.Second)
+		w.wantFlows(stays.Flow)
+	}
 }

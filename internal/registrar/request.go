@@ -70,7 +70,7 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 		if len(one.URI) > maxText || len(req.callID) > maxText || len(one.echo) > maxText {
 			return req, &refusal{code: sipgo.StatusBadRequest, reason: "Contact Or Call-ID Too Long"}
 		}
-		one.Tenant, one.Extension, one.Interval = who.Tenant, who.Extension, interval
+		one.Tenant, one.Extension, one.Credential, one.Interval = who.Tenant, who.Extension, who.Credential, interval
 		one.CallID, one.CSeq, one.StoredAt = req.callID, req.cseq, now
 		one.UserAgent = strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")
 		one.NAT = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow)

@@ -23,19 +23,18 @@ const (
 	upkeepSpread  = 3 * time.Second
 	driftCheck    = 2 * time.Second
 	leftoverCheck = 15 * time.Second
-	// directoryLag allows for an heir whose directory does not have a new extension yet.
+	// directoryLag allows for an heir whose directory does not have a new extension or password yet.
 	directoryLag = 3 * time.Second
 	// outageAfter is how long the store must give no answer before refreshes are taken to have gone unanswered too.
 	outageAfter = 2 * time.Second
 )
 
-// inherit reads an address's bindings, a page at a time. One that has gone in the meantime does no harm: an
-// inherited entry is checked against the store before it serves a refresh.
-func (r *Registrar) inherit(held *holding, after string) {
+// readBindings reads an address's bindings, a page at a time.
+func (r *Registrar) readBindings(held *holding, after string, each func(Binding)) {
 	query := store.Query{Key: addressPrefix(boundPrefix, held.IP), Prefix: true, After: after, Limit: pageSize}
 	r.submit(store.Txn{Reads: []store.Query{query}}, func(result store.Result) {
 		if errors.Is(result.Err, store.ErrBusy) {
-			r.cfg.Loop.After(busyRetry, func() { r.inherit(held, after) })
+			r.cfg.Loop.After(busyRetry, func() { r.readBindings(held, after, each) })
 		}
 		if held.released || result.Err != nil {
 			return
@@ -45,15 +44,17 @@ func (r *Registrar) inherit(held *holding, after string) {
 			if binding, err := codec.Decode[Binding](stored.Value); err != nil {
 				r.cfg.Log.Error("cannot read a binding", "key", stored.Key, "error", err)
 			} else {
-				r.adopt(binding)
+				each(binding)
 			}
 		}
 		if page.More {
-			r.inherit(held, page.Entries[len(page.Entries)-1].Key)
+			r.readBindings(held, page.Entries[len(page.Entries)-1].Key, each)
 		}
 	})
 }
 
+// adopt takes on an inherited binding. One that has gone in the meantime does no harm: it is checked against
+// the store before it serves a refresh.
 func (r *Registrar) adopt(binding Binding) {
 	p := r.phone(binding.path())
 	e := p.find(&binding)
@@ -61,8 +62,8 @@ func (r *Registrar) adopt(binding Binding) {
 		e = r.add(p, binding)
 	}
 	r.cfg.Guard.Trust(auth.Caller{Tenant: e.Tenant, Extension: e.Extension}, e.Flow.Remote)
-	if !e.sure && e.Flow.Transport != sip.UDP && r.cfg.Flows != nil {
-		r.cfg.Flows.Inherit(e.Flow, e.Sequence)
+	if e.Flow.Transport != sip.UDP && r.cfg.Flows != nil && !r.cfg.Flows.Connected(e.Flow) {
+		r.cfg.Flows.Reset(e.Flow, e.Sequence)
 	}
 }
 
@@ -114,12 +115,12 @@ func (r *Registrar) pollAnswered() {
 	r.unanswered = time.Time{}
 }
 
-// deprovisioned reports whether the entry's extension has been deleted. Its phone must not ring for whoever
-// gets that extension next.
+// deprovisioned reports whether the entry's extension has been deleted or given another password. Its phone must
+// not ring for whoever gets that extension next, nor a thief's after the theft has been noticed.
 func (r *Registrar) deprovisioned(e *entry, now time.Time) bool {
 	if e.dirVersion != r.dirVersion {
 		e.dirVersion = r.dirVersion
-		if _, exists := r.dir.Phone(e.Tenant, e.Extension); exists {
+		if phone, exists := r.dir.Phone(e.Tenant, e.Extension); exists && (e.Credential == 0 || e.Credential == auth.CredentialOf(phone)) {
 			e.missing = time.Time{}
 		} else if e.missing.IsZero() {
 			e.missing = now
@@ -134,8 +135,11 @@ func (r *Registrar) tend(e *entry) time.Duration {
 	case e.Flow.Transport == sip.UDP && e.NAT:
 		return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
 	case e.Flow.Transport == sip.UDP:
-	case e.sure && !r.cfg.Flows.Connected(e.Flow):
-		r.amend(e, withoutLeftover)
+	case !r.cfg.Flows.Connected(e.Flow):
+		// The reset of a connection that closed here may have been lost, as it is while the gate is shut.
+		if r.cfg.Flows.Reset(e.Flow, e.Sequence); e.sure {
+			r.amend(e, withoutLeftover)
+		}
 		return leftoverCheck
 	default:
 		if at := r.cfg.Flows.Sequence(e.Flow); drifted(e.Sequence, at) {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// moveEvery paces addresses that go home: each makes its TCP phones reconnect.
+	// moveEvery paces addresses that go home: each has its connections to move.
 	moveEvery = 2 * time.Second
 	// An address is silent until the write that moves it commits, so it goes home only just after a quick write.
 	quickWrite = 80 * time.Millisecond
@@ -120,7 +120,7 @@ func (s *Server) moveAddress() {
 	for _, ip := range s.heldAddresses() {
 		address := s.view.Addresses[ip]
 		if home, fit := s.plan.Home(address); fit && home != s.self && s.lull(ip) {
-			s.giveAddress(address, home)
+			s.handAddress(address, home)
 			s.movedAt = s.now()
 			return
 		}

@@ -67,13 +67,14 @@ func (s *Server) drain() {
 	}
 	for _, ip := range s.heldAddresses() {
 		if s.lull(ip) && (!s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime) {
-			s.giveAddress(s.view.Addresses[ip], s.plan.Holder(ip))
+			s.handAddress(s.view.Addresses[ip], s.plan.Holder(ip))
 			return
 		}
 	}
 }
 
 func (s *Server) yield(c *hosted, heir ident.Incarnation) {
+	s.tellMoves(c)
 	// Of two calls that each ask for the other, one has to stay.
 	if heir != s.self && (c.joining == "" || s.draining() || heir < s.self) {
 		c.heir = heir

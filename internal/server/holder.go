@@ -57,6 +57,8 @@ func (s *Server) retryParked() {
 func (s *Server) dispatch(order peer.ToHolder) bool {
 	address := s.view.Addresses[order.IP]
 	switch {
+	case s.awaitsHeir(order):
+		return false
 	case s.holds(order.IP):
 		s.obey(order)
 	case order.Send != nil && address.Fixed && address.Epoch >= order.AddressEpoch && !s.view.Reachable(order.IP):

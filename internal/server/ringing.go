@@ -20,9 +20,8 @@ const (
 	longestRing = 3 * time.Minute
 )
 
-// ringing follows the INVITEs that are unanswered on connections. A connection cannot move with its address,
-// and many phones give up an INVITE whose connection breaks, so a planned move waits for a lull. On a fixed
-// address, which stops working when it moves, every flow counts as a connection.
+// ringing follows the INVITEs that are unanswered on flows that a planned move would cut: those of a fixed
+// address, and connections that cannot move. Many phones give such an INVITE up, so the move waits for a lull.
 type ringing struct {
 	invites     map[connectedCall]time.Time
 	wantedSince map[netip.Addr]time.Time
@@ -36,7 +35,7 @@ type connectedCall struct {
 func (s *Server) noteInvite(id ident.CallID, flow sip.Flow, open bool) {
 	if key := (connectedCall{id, flow}); !open {
 		delete(s.invites, key)
-	} else if flow.Transport != sip.UDP || s.view.Addresses[flow.Local.Addr()].Fixed {
+	} else if s.cutByMove(flow) {
 		s.invites[key] = s.now()
 	}
 }

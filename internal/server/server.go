@@ -42,19 +42,20 @@ type Config struct {
 	SteadyAfter time.Duration
 	CallKey     []byte
 
-	Loop      loop.Loop
-	Rand      *rand.Rand
-	Log       *slog.Logger
-	Store     store.Session
-	Directory func() directory.Directory
-	Guard     Guard
-	Relay     media.Relay
-	Addresses Addresses
-	Trunks    Trunks
-	SendSIP   func(sip.Packet)
-	SendPeer  func(to ident.Incarnation, message peer.Message)
-	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
-	Resolve   func(host string, done func([]netip.AddrPort))
+	Loop        loop.Loop
+	Rand        *rand.Rand
+	Log         *slog.Logger
+	Store       store.Session
+	Directory   func() directory.Directory
+	Guard       Guard
+	Relay       media.Relay
+	Addresses   Addresses
+	Trunks      Trunks
+	Connections Connections // Nil where there are no sockets.
+	SendSIP     func(sip.Packet)
+	SendPeer    func(to ident.Incarnation, message peer.Message)
+	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
+	Resolve     func(host string, done func([]netip.AddrPort))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Trace sees each message of a call that this server owns. It may be nil.
@@ -96,6 +97,7 @@ type Server struct {
 	adopting   // claim.go
 	pacing     // pacing.go
 	handing    // handover.go
+	moving     // moving.go
 	reach      // reach.go
 	ringing    // ringing.go
 
@@ -161,6 +163,8 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.forwarded(*message.ToOwner)
 	case message.Offer != nil:
 		s.offered(*message.Offer)
+	case message.Shipment != nil:
+		s.shipped(from, *message.Shipment)
 	}
 }
 

@@ -142,3 +142,33 @@ func TestPhonesBehindNATTalkThroughADrain(t *testing.T) {
 	s.recorded(1)
 	ann.call(bob)
 }
+
+// After a reset, baresip would not connect again before its next refresh.
+func TestConnectionsAndARingingCallMoveInADrain(t *testing.T) {
+	for _, transport := range []string{"tcp", "tls"} {
+		t.Run(transport, func(t *testing.T) {
+			if !isolated(t, "baresip", "linphonec", "nft", "ip") {
+				return
+			}
+			s := newSite(t, config.ModeARP)
+			behind := setup{server: 0, nat: true, Transport: transport}
+			ann, bob := s.newPhone(baresip, behind), s.newPhone(linphone, behind)
+			sources := [2]string{ann.source(), bob.source()}
+			bob.say(bob.dial, uri(ann.number()))
+			pickUp := ann.rings()
+			s.takeOver(drain)
+			eventually(t, "the phones' address has moved", func() bool {
+				registrations, _ := s.api.Registrations(t.Context())
+				return len(registrations) > 0 && registrations[0].Node != s.cluster.Nodes[behind.server].Name
+			})
+			pickUp()
+			bob.expect(bob.connected)
+			ann.talksWith(bob)
+			bob.hangUpOn(ann)
+			s.recorded(1)
+			if now := [2]string{ann.source(), bob.source()}; now != sources {
+				t.Errorf("the phones went from %v to %v", sources, now)
+			}
+		})
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stayline/internal/config"
+	"stayline/internal/sip/tlsrecord"
 )
 
 // reloadEvery is how often, at most, a handshake reads the certificate's files again.
@@ -92,29 +93,50 @@ func (c *certificates) client(name string) *tls.Config {
 
 // accept does a server's handshake. Thousands come together when phones boot, and Go would run them all
 // ahead of calls and audio that became ready later. So they take turns on a few cores.
-func (c *certificates) accept(conn net.Conn) (*tls.Conn, error) {
+func (c *certificates) accept(conn net.Conn) (net.Conn, error) {
 	turn := &turnTaker{Conn: conn, cores: c.cores}
-	secure := tls.Server(turn, c.server)
-	c.cores <- struct{}{}
-	err := secure.Handshake()
-	<-c.cores
-	turn.cores = nil
+	secure, err := tlsrecord.Server(turn, c.server)
+	if turn.cores != nil {
+		turn.finish()
+	}
 	return secure, err
 }
 
-// turnTaker gives up its place while it waits for the network, so that a slow peer holds up nobody.
+// turnTaker has a place from reading the client's hello until writing the answer, which is the costly step. So
+// a slow peer holds up nobody, and a handshake that has begun does not queue again behind all the others.
 type turnTaker struct {
 	net.Conn
-	cores chan struct{} // Nil after the handshake.
+	cores  chan struct{} // Nil after the first write.
+	placed bool
 }
 
-func (t *turnTaker) Read(p []byte) (int, error)  { return t.aside(t.Conn.Read, p) }
-func (t *turnTaker) Write(p []byte) (int, error) { return t.aside(t.Conn.Write, p) }
-
-func (t *turnTaker) aside(transfer func([]byte) (int, error), p []byte) (int, error) {
-	if t.cores != nil {
-		<-t.cores
-		defer func() { t.cores <- struct{}{} }()
+func (t *turnTaker) Read(p []byte) (int, error) {
+	if t.cores == nil {
+		return t.Conn.Read(p)
 	}
-	return transfer(p)
+	t.leave()
+	n, err := t.Conn.Read(p)
+	if t.placed = err == nil; t.placed {
+		t.cores <- struct{}{}
+	}
+	return n, err
+}
+
+func (t *turnTaker) Write(p []byte) (int, error) {
+	if t.cores != nil {
+		t.finish()
+	}
+	return t.Conn.Write(p)
+}
+
+func (t *turnTaker) leave() {
+	if t.placed {
+		<-t.cores
+		t.placed = false
+	}
+}
+
+func (t *turnTaker) finish() {
+	t.leave()
+	t.cores = nil
 }

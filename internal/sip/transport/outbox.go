@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/sip/tcprepair"
 )
 
 // maxOutgoing holds the re-INVITEs of a whole provider's calls. Past it, new datagrams are dropped.
@@ -80,7 +82,7 @@ func (o *outbox) flush() {
 
 // send asks the gate again, since the lease may have ended while the datagram waited.
 func (d datagram) send() {
-	err := withFD(d.from.raw, func(fd int) error {
+	err := tcprepair.Control(d.from.raw, func(fd int) error {
 		if !d.from.open() {
 			unsent.WithLabelValues("gate").Inc()
 			return nil

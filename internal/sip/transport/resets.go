@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,49 +12,51 @@ import (
 
 	"stayline/internal/clock"
 	"stayline/internal/sip"
-	"stayline/internal/sip/recent"
 )
 
-// A phone does not notice that the server at the other end of its connection has died. So the heir sends an ACK
-// from just before the connection's window. The phone answers with its true numbers, the heir's kernel knows no
-// such connection and resets it with those, and the phone reconnects and registers.
+// A phone does not notice that the server at the other end of its connection has died. So the heir sends a
+// segment that does not belong. The phone answers with its true numbers, the heir's kernel knows no such
+// connection and resets it with those, and the phone reconnects and registers.
 const (
 	resetTick = 20 * time.Millisecond
 	// idlePerTick paces the phones that nobody is waiting for: 250 a second.
 	idlePerTick = 5
 	// idleDelay lets the takeover's calls go first.
 	idleDelay = 500 * time.Millisecond
+	// announceTime lets the network learn where the address is, or the phone's answer would go to the dead server.
+	announceTime = 20 * time.Millisecond
 	// Any of the three packets may be lost, or the address may not have moved yet. A phone's kernel answers at
-	// most one stray ACK in 500 ms.
-	resetRetry = 600 * time.Millisecond
+	// most one stray segment in 500 ms.
+	resetRetry = 550 * time.Millisecond
 	resetTries = 5
-	// behind is how far before the stored number the ACK claims to be, in case the last bytes never arrived.
+	// maxUrgent is more than a server's calls have ends. Past it, a flow waits until it is needed again.
+	maxUrgent = 1 << 16
+	// behind is how far before the stored number the segment claims to be, in case the last bytes never arrived.
 	behind = 512
 )
 
+// TCP's flags.
+const flagSYN, flagACK = 0x02, 0x10
+
 type reset struct {
-	flow   sip.Flow
-	at     sip.Sequence
-	due    time.Time
-	tries  int // How many are left.
-	urgent bool
+	flow  sip.Flow
+	at    sip.Sequence
+	due   time.Time
+	tries int // How many are left.
 }
 
-// resets holds at most one entry for each inherited binding.
 type resets struct {
-	t *Transport
+	t      *Transport
+	socket int // -1 without CAP_NET_RAW.
 
-	mu     sync.Mutex
-	socket int // -1 without CAP_NET_RAW, and after the end.
-	known  map[sip.Flow]*reset
-	idle   [resetTries][]*reset // A queue for each try, so that no first try waits behind a later one.
-	urgent []*reset
-	// wanted are flows that a message needed before their bindings had been read.
-	wanted *recent.Map[sip.Flow, struct{}]
+	mu sync.Mutex
+	// known has an entry for each binding without a connection, and urgent for each flow that a call has needed.
+	known, urgent map[sip.Flow]*reset
+	idle          [resetTries][]*reset // A queue for each try, so that no first try waits behind a later one.
 }
 
 func newResets(t *Transport) (*resets, error) {
-	r := &resets{t: t, socket: -1, known: map[sip.Flow]*reset{}, wanted: recent.New[sip.Flow, struct{}](1 << 14)}
+	r := &resets{t: t, socket: -1, known: map[sip.Flow]*reset{}, urgent: map[sip.Flow]*reset{}}
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 	if err != nil {
 		t.cfg.Log.Warn("without CAP_NET_RAW, phones on TCP and TLS must notice a takeover by themselves", "error", err)
@@ -64,23 +65,17 @@ func newResets(t *Transport) (*resets, error) {
 	if err := t.cfg.Gate.Mark(uintptr(fd)); err != nil {
 		return nil, errors.Join(fmt.Errorf("marking the raw socket: %w", err), unix.Close(fd))
 	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
 	r.socket = fd
 	return r, nil
 }
 
 func (r *resets) add(flow sip.Flow, at sip.Sequence) {
-	if at == (sip.Sequence{}) {
-		return
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.known[flow] != nil {
-		return
-	}
-	entry := &reset{flow: flow, at: at, due: time.Now().Add(idleDelay), tries: resetTries}
-	r.known[flow], r.idle[0] = entry, append(r.idle[0], entry)
-	if _, wanted := r.wanted.Get(flow); wanted {
-		r.promote(entry)
+	if r.known[flow] == nil {
+		entry := &reset{flow: flow, at: at, due: time.Now().Add(idleDelay), tries: resetTries}
+		r.known[flow], r.idle[0] = entry, append(r.idle[0], entry)
 	}
 }
 
@@ -90,91 +85,94 @@ func (r *resets) remove(flow sip.Flow) {
 	if entry := r.known[flow]; entry != nil {
 		entry.tries = 0
 		delete(r.known, flow)
+		delete(r.urgent, flow)
 	}
 }
 
-// hurry resets a connection now, because a call needs it.
+// hurry resets a connection at the next tick, and on for as long as a call keeps asking. It needs no binding.
 func (r *resets) hurry(flow sip.Flow) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if entry := r.known[flow]; entry != nil {
-		r.promote(entry)
-	} else {
-		r.wanted.Put(flow, struct{}{})
-	}
-}
-
-func (r *resets) promote(entry *reset) {
-	if !entry.urgent {
-		entry.urgent, entry.tries, r.urgent = true, resetTries, append(r.urgent, entry)
-		r.provoke(entry, time.Now())
+	if entry := r.urgent[flow]; entry != nil {
+		entry.tries = resetTries
+	} else if len(r.urgent) < maxUrgent {
+		r.urgent[flow] = &reset{flow: flow, tries: resetTries}
 	}
 }
 
 func (r *resets) run(ctx context.Context) {
 	for clock.Pause(ctx, resetTick) {
-		r.step(time.Now())
+		if r.t.cfg.Gate.Open() {
+			for _, entry := range r.due(time.Now()) {
+				r.provoke(entry.flow, entry.at)
+			}
+		}
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	if r.socket >= 0 {
 		_ = unix.Close(r.socket)
-		r.socket = -1
 	}
 }
 
-func (r *resets) step(now time.Time) {
+// due returns the tries to make now, and counts them as made.
+func (r *resets) due(now time.Time) (due []reset) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.t.cfg.Gate.Open() {
-		return
-	}
-	r.urgent = slices.DeleteFunc(r.urgent, func(entry *reset) bool {
-		if entry.tries > 0 && !now.Before(entry.due) {
-			r.provoke(entry, now)
+	for flow, entry := range r.urgent {
+		if s := r.t.siteOf(flow); now.Before(entry.due) || s != nil && clock.Now().Sub(s.since) < announceTime {
+			continue
 		}
-		entry.urgent = entry.tries > 0
-		return !entry.urgent
-	})
+		if known := r.known[flow]; known != nil {
+			entry.at = known.at
+		}
+		entry.due, due = now.Add(resetRetry), append(due, *entry)
+		if entry.tries--; entry.tries == 0 {
+			delete(r.urgent, flow)
+		}
+	}
 	budget := idlePerTick
 	for try := range r.idle {
 		for budget > 0 && len(r.idle[try]) > 0 {
 			entry := r.idle[try][0]
-			waiting := entry.tries > 0 && !entry.urgent
-			if waiting && now.Before(entry.due) {
+			if entry.tries > 0 && now.Before(entry.due) {
 				break
 			}
-			if r.idle[try] = r.idle[try][1:]; waiting {
-				r.provoke(entry, now)
-				budget--
+			if r.idle[try] = r.idle[try][1:]; entry.tries == 0 {
+				continue
 			}
-			if waiting && try+1 < resetTries {
+			// Tries spread out, so that the last comes after even a slow move of the address.
+			entry.due, due = now.Add(resetRetry<<try), append(due, *entry)
+			budget--
+			if entry.tries--; entry.tries > 0 {
 				r.idle[try+1] = append(r.idle[try+1], entry)
 			}
 		}
 	}
+	return due
 }
 
-func (r *resets) provoke(entry *reset, now time.Time) {
-	// Tries spread out, so that the last comes after even a slow move of the address.
-	entry.due = now.Add(resetRetry << (resetTries - entry.tries))
-	entry.tries--
-	s := r.t.siteOf(entry.flow)
-	if r.socket < 0 || s == nil || s.streamFor(sip.Packet{Flow: entry.flow}) != nil {
+// provoke sends two segments, of which the phone answers the first that reaches it. Any NAT passes an ACK from
+// just before the window. Linux's also passes a SYN-ACK whatever its numbers, and a phone must answer a SYN in
+// mid-connection with an ACK (RFC 5961 §4.2), so that one works when the numbers are stale or unknown.
+func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
+	s := r.t.siteOf(flow)
+	if r.socket < 0 || s == nil || s.streamFor(sip.Packet{Flow: flow}) != nil {
 		return
 	}
-	packet, to := strayACK(entry.flow, entry.at), &unix.SockaddrInet4{Addr: entry.flow.Remote.Addr().As4()}
-	if s.open() && unix.Sendto(r.socket, packet, 0, to) == nil {
-		provoked.Inc()
+	provoked.Inc()
+	to := &unix.SockaddrInet4{Addr: flow.Remote.Addr().As4()}
+	for _, flags := range [...]uint16{flagACK, flagSYN | flagACK} {
+		if (flags != flagACK || at != sip.Sequence{}) && s.open() {
+			_ = unix.Sendto(r.socket, straySegment(flow, at, flags), 0, to) // The next try makes up for a failure.
+		}
 	}
 }
 
-// strayACK returns an IPv4 packet with a bare TCP ACK. The kernel fills in the IP header's id and checksum.
-func strayACK(flow sip.Flow, at sip.Sequence) []byte {
+// straySegment returns an IPv4 packet with an empty TCP segment. The kernel fills in the IP header's id and checksum.
+func straySegment(flow sip.Flow, at sip.Sequence, flags uint16) []byte {
 	const (
 		header     = 20 // Of IP and of TCP alike.
 		ttl        = 64
-		offsetACK  = header/4<<12 | 0x10
+		offset     = header / 4 << 12
 		window     = 0xffff
 		checksumAt = header + 16
 	)
@@ -183,7 +181,7 @@ func strayACK(flow sip.Flow, at sip.Sequence) []byte {
 	packet = append(append(packet, flow.Local.Addr().AsSlice()...), flow.Remote.Addr().AsSlice()...)
 	packet = be.AppendUint16(be.AppendUint16(packet, flow.Local.Port()), flow.Remote.Port())
 	packet = be.AppendUint32(be.AppendUint32(packet, at.Send-behind), at.Receive)
-	packet = be.AppendUint32(be.AppendUint16(be.AppendUint16(packet, offsetACK), window), 0)
+	packet = be.AppendUint32(be.AppendUint16(be.AppendUint16(packet, offset|flags), window), 0)
 	// The checksum covers both addresses, the protocol, the length and the segment (RFC 9293 §3.1).
 	sum := uint32(unix.IPPROTO_TCP + header)
 	for i := header - 8; i < len(packet); i += 2 {

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"bufio"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,7 +32,7 @@ type arrival struct {
 	flow    sip.Flow
 }
 
-// rig is a transport that holds one loopback address. It is its own gate.
+// rig is a transport that holds one loopback address. It is its own gate, unless it is given one.
 type rig struct {
 	*Transport
 	t        *testing.T
@@ -54,7 +56,10 @@ func someIP() netip.Addr {
 
 func newRig(t *testing.T, ip netip.Addr, cfg Config) *rig {
 	r := &rig{t: t, ip: ip, arrivals: make(chan arrival, 4096), failures: make(chan sip.Packet, 4096)}
-	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Gate, cfg.Log = 15060, 15061, r, slog.New(slog.DiscardHandler)
+	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Log = 15060, 15061, slog.New(slog.DiscardHandler)
+	if cfg.Gate == nil {
+		cfg.Gate = r
+	}
 	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow) { r.arrivals <- arrival{message, flow} }
 	cfg.OnFlowFailed = func(packet sip.Packet) { r.failures <- packet }
 	var err error
@@ -91,7 +96,8 @@ type client struct {
 }
 
 func (r *rig) connect(network string) (net.Conn, error) {
-	return net.Dial(network, netip.AddrPortFrom(r.ip, r.cfg.SIP.Port).String())
+	dialer := net.Dialer{KeepAlive: -1} // A probe would draw a reset.
+	return dialer.Dial(network, netip.AddrPortFrom(r.ip, r.cfg.SIP.Port).String())
 }
 
 func (r *rig) dial(network string) *client {
@@ -123,6 +129,13 @@ func (c *client) wantStatus(code int) {
 	nettest.Must(c.t, err)
 	if siptest.Parse[*sipgo.Response](c.t, data).StatusCode != code {
 		c.t.Fatalf("want %d:\n%s", code, data)
+	}
+}
+
+func (c *client) wantReset() {
+	c.t.Helper()
+	if _, err := c.next(patience); !errors.Is(err, syscall.ECONNRESET) {
+		c.t.Fatal(err)
 	}
 }
 

@@ -17,13 +17,15 @@ import (
 	"stayline/internal/clock"
 	"stayline/internal/sip"
 	"stayline/internal/sip/recent"
+	"stayline/internal/sip/tcprepair"
 )
 
 const (
 	// socketBuffer holds a stampede of registrations while the reader catches up.
-	socketBuffer = 8 << 20
-	listenRetry  = 100 * time.Millisecond
-	heardLimit   = 1 << 17
+	socketBuffer   = 8 << 20
+	listenRetry    = 100 * time.Millisecond
+	warnAfterTries = 10
+	heardLimit     = 1 << 17
 )
 
 // tcpKeepAlive keeps a NAT's mapping open, and finds a vanished phone within a minute.
@@ -39,9 +41,11 @@ type site struct {
 	udp    *net.UDPConn
 	raw    syscall.RawConn
 
-	mu      sync.Mutex
-	streams map[sip.Flow]*stream
-	heard   *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
+	mu        sync.Mutex
+	listeners []syscall.RawConn
+	packed    bool // Its connections have left, or are leaving, for the next holder.
+	streams   map[sip.Flow]*stream
+	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
 
 func openSite(t *Transport, ip netip.Addr) (*site, error) {
@@ -68,7 +72,7 @@ func openSite(t *Transport, ip netip.Addr) (*site, error) {
 
 // control prepares every socket before it is bound. Accepted connections inherit their listener's mark.
 func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
-	return withFD(raw, func(fd int) error {
+	return tcprepair.Control(raw, func(fd int) error {
 		if network == "udp4" {
 			// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
 			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
@@ -83,10 +87,8 @@ func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
 	})
 }
 
-func withFD(raw syscall.RawConn, use func(fd int) error) error {
-	var inner error
-	outer := raw.Control(func(fd uintptr) { inner = use(int(fd)) })
-	return errors.Join(outer, inner)
+func (t *Transport) dialer() net.Dialer {
+	return net.Dialer{Control: t.control, KeepAliveConfig: tcpKeepAlive}
 }
 
 // close stops all sending at once. Thousands of connections take a while to close, so that goes on behind it.
@@ -94,6 +96,7 @@ func (s *site) close() {
 	s.cancel()
 	_ = s.udp.Close()
 	s.t.group.Go(func() {
+		s.awaitDeparture()
 		s.mu.Lock()
 		streams := slices.Collect(maps.Values(s.streams))
 		s.mu.Unlock()
@@ -101,6 +104,27 @@ func (s *site) close() {
 			c.close()
 		}
 	})
+}
+
+// awaitDeparture returns when the sockets of a closed site are needed no more.
+func (s *site) awaitDeparture() {
+	s.mu.Lock()
+	packed := s.packed
+	s.mu.Unlock()
+	if packed {
+		clock.Pause(s.t.ctx, deafTime)
+	}
+}
+
+// stopAccepting returns the last connections that the site will have.
+func (s *site) stopAccepting() []*stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.packed = true
+	for _, listener := range s.listeners {
+		_ = tcprepair.Control(listener, tcprepair.Deafen)
+	}
+	return slices.Collect(maps.Values(s.streams))
 }
 
 // open reports whether the site may send now.
@@ -124,27 +148,43 @@ func (s *site) readDatagrams() {
 	}
 }
 
-// listen binds at once if it can, and otherwise keeps trying: on loopback a frozen holder keeps its TCP port.
+// listen binds at once if it can, and otherwise keeps trying: on loopback the last holder keeps its TCP port
+// for a moment, or for as long as it is frozen.
 func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
-	config := net.ListenConfig{Control: s.t.control, KeepAliveConfig: tcpKeepAlive}
-	config.SetMultipathTCP(false) // An MPTCP socket does not show its sequence numbers.
-	listener, err := config.Listen(s.ctx, "tcp4", local.String())
-	if err != nil {
-		s.t.cfg.Log.Warn("cannot listen for SIP connections yet; trying on", "address", local, "error", err)
-	}
+	listener, err := s.bind(local)
 	s.t.group.Go(func() {
-		for err != nil {
+		for try := 1; err != nil; try++ {
+			if try == warnAfterTries {
+				s.t.cfg.Log.Warn("cannot listen for SIP connections yet; trying on", "address", local, "error", err)
+			}
 			if !clock.Pause(s.ctx, listenRetry) {
 				return
 			}
-			listener, err = config.Listen(s.ctx, "tcp4", local.String())
+			listener, err = s.bind(local)
 		}
 		s.t.group.Go(func() {
 			<-s.ctx.Done()
+			s.awaitDeparture()
 			_ = listener.Close()
 		})
-		s.accept(listener.(*net.TCPListener), transport, local)
+		s.accept(listener, transport, local)
 	})
+}
+
+func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {
+	config := net.ListenConfig{Control: s.t.control, KeepAliveConfig: tcpKeepAlive}
+	config.SetMultipathTCP(false) // An MPTCP socket does not show its sequence numbers.
+	bound, err := config.Listen(s.ctx, "tcp4", local.String())
+	if err != nil {
+		return nil, err
+	}
+	listener := bound.(*net.TCPListener)
+	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
+	_ = raw.Control(func(fd uintptr) { hushListener(int(fd)) })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listeners = append(s.listeners, raw)
+	return listener, nil
 }
 
 func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local netip.AddrPort) {
@@ -154,16 +194,8 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 			clock.Pause(s.ctx, listenRetry) // Out of files, as a rule.
 			continue
 		}
-		remote := conn.RemoteAddr().(*net.TCPAddr).AddrPort()
-		c := &stream{site: s, flow: sip.Flow{Transport: transport, Local: local, Remote: remote}}
-		s.mu.Lock()
-		replaced := s.streams[c.flow]
-		s.streams[c.flow] = c
-		s.mu.Unlock()
-		if replaced != nil {
-			replaced.close()
-		}
-		if c.attach(conn) && s.t.quota.admit(c) {
+		c := newStream(s, sip.Flow{Transport: transport, Local: local, Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort()})
+		if added := s.add(c); c.attach(conn) && added && s.t.quota.admit(c) {
 			s.t.group.Go(c.serveAccepted)
 		} else {
 			c.close()
@@ -171,14 +203,26 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 	}
 }
 
+// add puts a stream in the place of any other on its flow, and reports whether the site still takes any.
+func (s *site) add(c *stream) bool {
+	s.mu.Lock()
+	replaced, packed := s.streams[c.flow], s.packed
+	s.streams[c.flow] = c
+	s.mu.Unlock()
+	if replaced != nil {
+		replaced.close()
+	}
+	return !packed
+}
+
 // streamFor returns the packet's connection, or begins one if the packet says whom to dial. Else it returns nil.
 func (s *site) streamFor(packet sip.Packet) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.streams[packet.Flow]
-	if c == nil && packet.Dial != "" && s.ctx.Err() == nil {
-		c = &stream{site: s, flow: packet.Flow}
-		s.streams[c.flow] = c
+	if c == nil && packet.Dial != "" && s.ctx.Err() == nil && !s.packed {
+		c = newStream(s, packet.Flow)
+		c.dialled, s.streams[c.flow] = true, c
 		s.t.group.Go(func() { c.serveDialled(packet.Dial) })
 	}
 	return c

@@ -4,16 +4,16 @@ import (
 	"bufio"
 	"bytes"
 	"container/list"
-	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"stayline/internal/sip"
+	"stayline/internal/sip/tlsrecord"
 )
 
 const (
@@ -31,29 +31,39 @@ var statusLine = []byte("SIP/2.0 ")
 
 // stream is one TCP or TLS connection. It has a goroutine that reads, and one that writes while there is a queue.
 type stream struct {
-	site   *site
-	flow   sip.Flow
-	stored atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
-	// registering says that a REGISTER is unanswered. The phone will not repeat it unless it is reset.
-	registering atomic.Bool
-	kept        atomic.Bool // It belongs to a phone or a carrier, and is not shed.
+	site    *site
+	flow    sip.Flow
+	dialled bool
+	stored  atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
+	// register is a REGISTER that has had no answer. The phone will not repeat it unless it is reset.
+	register atomic.Pointer[[]byte]
+	kept     atomic.Bool // It belongs to a phone or a carrier.
+	// unread is for the reader: what another holder had received, and at the end what this one has.
+	unread     []byte
+	readerDone chan struct{}
 
 	// Under quota's lock:
-	counted  bool
-	stranger *list.Element
+	place    *list.Element // Nil unless it counts.
+	rank     *list.List
+	calledAt time.Time
 
-	mu      sync.Mutex
-	wire    *wire    // Nil while dialling.
-	conn    net.Conn // The wire, or TLS over it. Nil until that is ready.
-	queue   []sip.Packet
-	queued  int
-	writing bool
-	closed  bool
+	mu         sync.Mutex
+	wire       *wire    // Nil while dialling.
+	conn       net.Conn // The wire, or TLS over it. Nil until that is ready.
+	queue      []sip.Packet
+	queued     int
+	writerDone chan struct{} // Nil unless there is a writer.
+	packed     bool
+	closed     bool
+}
+
+func newStream(s *site, flow sip.Flow) *stream {
+	return &stream{site: s, flow: flow, readerDone: make(chan struct{})}
 }
 
 // attach gives the stream its socket, and reports whether it is still wanted.
 func (c *stream) attach(conn *net.TCPConn) bool {
-	w := newWire(c.site, conn)
+	w := newWire(c, conn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || c.site.ctx.Err() != nil {
@@ -65,67 +75,95 @@ func (c *stream) attach(conn *net.TCPConn) bool {
 }
 
 func (c *stream) serveAccepted() {
-	defer c.close()
 	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
 	if c.flow.Transport != sip.TLS {
 		c.serve(c.wire)
 	} else if conn, err := c.site.t.tls.accept(c.wire); err == nil {
 		c.serve(conn)
+	} else {
+		c.close()
 	}
 }
 
-// serveDialled connects from the flow's address but not its port, which the listener has. The connection
-// goes by the flow that asked for it all the same, so that answers are seen to come back along that.
 func (c *stream) serveDialled(name string) {
-	defer c.close()
-	t := c.site.t
-	ctx, cancel := context.WithTimeout(c.site.ctx, dialTimeout)
-	defer cancel()
-	if !c.site.open() || !t.quota.admit(c) {
-		return
-	}
-	t.quota.keep(c)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: c.flow.Local.Addr().AsSlice()}, Control: t.control, KeepAliveConfig: tcpKeepAlive}
-	conn, err := dialer.DialContext(ctx, "tcp4", c.flow.Remote.String())
+	conn, err := c.dial(name)
 	if err == nil {
-		if !c.attach(conn.(*net.TCPConn)) {
-			return
-		}
-		conn = c.wire
-		if c.flow.Transport == sip.TLS {
-			secure := tls.Client(conn, t.tls.client(name))
-			conn, err = secure, secure.HandshakeContext(ctx)
-		}
-	}
-	if err != nil {
-		t.cfg.Log.Warn("cannot connect", "host", name, "remote", c.flow.Remote, "transport", c.flow.Transport, "error", err)
+		c.serve(conn)
 		return
 	}
-	c.serve(conn)
+	if !errors.Is(err, net.ErrClosed) {
+		c.site.t.cfg.Log.Warn("cannot connect", "host", name, "remote", c.flow.Remote, "transport", c.flow.Transport, "error", err)
+	}
+	c.close()
 }
 
+// dial connects from the flow's address but not its port, which the listener has. The connection
+// goes by the flow that asked for it all the same, so that answers are seen to come back along that.
+func (c *stream) dial(name string) (net.Conn, error) {
+	t := c.site.t
+	if c.kept.Store(true); !c.site.open() || !t.quota.admit(c) {
+		return nil, net.ErrClosed
+	}
+	dialer := t.dialer()
+	dialer.Deadline = time.Now().Add(dialTimeout)
+	conn, err := dialer.DialTCP(c.site.ctx, "tcp4", netip.AddrPortFrom(c.flow.Local.Addr(), 0), c.flow.Remote)
+	if err != nil {
+		return nil, err
+	}
+	if !c.attach(conn) {
+		return nil, net.ErrClosed
+	}
+	if c.wire.hush.end(); c.flow.Transport != sip.TLS {
+		return c.wire, nil
+	}
+	_ = conn.SetDeadline(dialer.Deadline)
+	defer func() { _ = conn.SetDeadline(time.Time{}) }()
+	return tlsrecord.Client(c.wire, t.tls.client(name))
+}
+
+// serve reads until the connection ends or is frozen.
 func (c *stream) serve(conn net.Conn) {
+	defer close(c.readerDone)
 	c.mu.Lock()
 	c.conn = conn
 	c.startWriter()
 	c.mu.Unlock()
-	reader := bufio.NewReaderSize(conn, 1024)
-	for c.awaitMessage(reader) == nil {
-		_ = conn.SetReadDeadline(time.Now().Add(messageTimeout))
-		data, err := readMessage(reader)
-		if fault, bad := errors.AsType[*sip.Malformed](err); bad {
-			// The next message's start is unknown, so the connection ends, once the refusal has had time to leave.
-			c.site.t.refuse(fault, c.flow)
-			_ = conn.SetReadDeadline(time.Now().Add(time.Second))
-			_, _ = io.CopyN(io.Discard, reader, 1<<20)
+	reader := bufio.NewReaderSize(io.MultiReader(bytes.NewReader(c.unread), conn), 1024)
+	var err error
+	for err == nil {
+		c.unread = nil
+		if err = c.awaitMessage(reader); err == nil {
+			c.unread, err = c.receive(reader)
 		}
-		if err != nil {
-			return
-		}
-		c.registering.Store(bytes.HasPrefix(data, []byte("REGISTER ")))
-		c.site.t.receive(data, c.flow)
-		_ = conn.SetReadDeadline(time.Time{})
 	}
+	if !errors.Is(err, errFrozen) {
+		c.close()
+	}
+}
+
+// receive passes on one message. With an error it returns as much as it has read.
+func (c *stream) receive(reader *bufio.Reader) ([]byte, error) {
+	_ = c.conn.SetReadDeadline(time.Now().Add(messageTimeout))
+	data, err := readMessage(reader)
+	if fault, bad := errors.AsType[*sip.Malformed](err); bad {
+		// The next message's start is unknown, so the connection ends, once the refusal has had time to leave.
+		c.site.t.refuse(fault, c.flow)
+		_ = c.conn.SetReadDeadline(time.Now().Add(time.Second))
+		_, _ = io.CopyN(io.Discard, reader, 1<<20)
+	}
+	if err != nil {
+		return data, err
+	}
+	if bytes.HasPrefix(data, []byte("REGISTER ")) {
+		c.register.Store(&data)
+	}
+	if !c.site.open() {
+		// No ACK leaves either, so the peer backs off and holds back what follows. This one leaves as the gate opens.
+		c.enqueue(sip.Packet{Flow: c.flow, Data: pong})
+	}
+	c.site.t.receive(data, c.flow)
+	_ = c.conn.SetReadDeadline(time.Time{})
+	return nil, nil
 }
 
 // awaitMessage skips the line ends between messages, and answers each pair of them (RFC 5626 §4.4.1).
@@ -146,15 +184,15 @@ func (c *stream) awaitMessage(reader *bufio.Reader) error {
 	}
 }
 
-// readMessage frames one message by its Content-Length (RFC 3261 §18.3).
+// readMessage frames one message by its Content-Length (RFC 3261 §18.3). If a read fails, it returns what came before.
 func readMessage(reader *bufio.Reader) ([]byte, error) {
 	data := make([]byte, 0, 1024)
 	for !bytes.HasSuffix(data, ping) {
 		line, err := reader.ReadSlice('\n')
-		if err != nil && !errors.Is(err, bufio.ErrBufferFull) {
-			return nil, err
+		if data = append(data, line...); err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+			return data, err
 		}
-		if data = append(data, line...); len(data) > sip.MaxMessage {
+		if len(data) > sip.MaxMessage {
 			_, err := sip.Parse(data)
 			return nil, err
 		}
@@ -165,27 +203,31 @@ func readMessage(reader *bufio.Reader) ([]byte, error) {
 	}
 	head := len(data)
 	data = append(data, make([]byte, length)...)
-	_, err = io.ReadFull(reader, data[head:])
-	return data, err
+	n, err := io.ReadFull(reader, data[head:])
+	return data[:head+n], err
 }
 
 // enqueue reports whether the connection took the packet.
 func (c *stream) enqueue(packet sip.Packet) bool {
 	if servesCall(packet.Data) {
-		c.site.t.quota.keep(c)
+		c.site.t.quota.called(c)
 	}
 	limit := maxQueuedStranger
 	if c.kept.Load() || packet.Dial != "" {
 		limit = maxQueued
 	}
 	c.mu.Lock()
-	taken := !c.closed && c.queued+len(packet.Data) <= limit
+	packed := c.packed
+	taken := !c.closed && !packed && c.queued+len(packet.Data) <= limit
 	if taken {
+		if answersRegister(packet.Data) {
+			c.register.Store(nil)
+		}
 		c.queue, c.queued = append(c.queue, packet), c.queued+len(packet.Data)
 		c.startWriter()
 	}
 	c.mu.Unlock()
-	if !taken {
+	if !taken && !packed {
 		c.close()
 	}
 	return taken
@@ -197,10 +239,14 @@ func servesCall(data []byte) bool {
 	return !isResponse && !bytes.Equal(data, pong) || bytes.HasPrefix(status, []byte("1"))
 }
 
+func answersRegister(data []byte) bool {
+	return bytes.HasPrefix(data, statusLine) && bytes.Contains(data, []byte(" REGISTER\r\n"))
+}
+
 // startWriter is called with the lock held.
 func (c *stream) startWriter() {
-	if c.conn != nil && !c.writing && !c.closed && len(c.queue) > 0 {
-		c.writing = true
+	if c.conn != nil && c.writerDone == nil && !c.closed && len(c.queue) > 0 {
+		c.writerDone = make(chan struct{})
 		c.site.t.group.Go(c.write)
 	}
 }
@@ -209,7 +255,8 @@ func (c *stream) write() {
 	for {
 		c.mu.Lock()
 		if len(c.queue) == 0 {
-			c.queue, c.writing = nil, false
+			close(c.writerDone)
+			c.queue, c.writerDone = nil, nil
 			c.mu.Unlock()
 			return
 		}
@@ -220,8 +267,8 @@ func (c *stream) write() {
 		if _, err := c.conn.Write(packet.Data); err != nil {
 			c.fail(packet)
 			c.close()
-		} else if bytes.HasPrefix(packet.Data, statusLine) {
-			c.registering.Store(false)
+		} else if !c.wire.hush.over.Load() && bytes.HasPrefix(packet.Data, []byte("SIP/2.0 2")) && answersRegister(packet.Data) {
+			c.wire.hush.end()
 		}
 	}
 }
@@ -236,6 +283,7 @@ func (c *stream) fail(packet sip.Packet) {
 func (c *stream) close() {
 	c.mu.Lock()
 	wire, queue, again := c.wire, c.queue, c.closed
+	settled := c.stored.Load() && c.register.Load() == nil && c.writerDone == nil
 	c.closed, c.queue = true, nil
 	c.mu.Unlock()
 	c.site.t.quota.release(c)
@@ -244,8 +292,7 @@ func (c *stream) close() {
 	}
 	c.site.forget(c)
 	if wire != nil {
-		handedOver := c.site.ctx.Err() != nil && c.site.t.cfg.Floating && c.stored.Load() && !c.registering.Load()
-		wire.abort(handedOver)
+		wire.abort(c.site.ctx.Err() != nil && c.site.t.cfg.Floating && settled)
 	}
 	for _, packet := range queue {
 		c.fail(packet)

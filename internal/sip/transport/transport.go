@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"stayline/internal/clock"
 	"stayline/internal/config"
 	"stayline/internal/gate"
 	"stayline/internal/sip"
@@ -35,8 +37,11 @@ var (
 		Name: "stayline_sip_connections_shed_total", Help: "Connections refused or closed at the connection limit.",
 	})
 	provoked = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stayline_sip_resets_provoked_total", Help: "Stray ACKs sent on the connections of an earlier holder.",
+		Name: "stayline_sip_resets_provoked_total", Help: "Attempts to make a phone notice that its connection is gone.",
 	})
+	moved = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_sip_connections_moved_total", Help: "Connections that moved with their address, by step: packed or unpacked.",
+	}, []string{"step"})
 )
 
 // Config is what a Transport needs. The callbacks come from any goroutine, also from inside Send, and must not block.
@@ -65,8 +70,9 @@ type Transport struct {
 	resets *resets
 	outbox *outbox
 
-	mu    sync.RWMutex
-	sites map[netip.Addr]*site
+	mu       sync.RWMutex
+	sites    map[netip.Addr]*site
+	unpacked map[netip.Addr][]unpacked // Oldest first.
 }
 
 // Start returns a transport that holds no address yet. It closes when ctx ends.
@@ -75,7 +81,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), sites: map[netip.Addr]*site{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]unpacked{}}
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
@@ -86,7 +92,10 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	t.group.Go(func() { t.resets.run(t.ctx) })
 	t.group.Go(func() { t.outbox.run(t.ctx) })
 	t.group.Go(func() {
-		<-t.ctx.Done()
+		for clock.Pause(t.ctx, time.Second) {
+			t.discardUnpacked(time.Now().Add(-parcelLife))
+		}
+		t.discardUnpacked(time.Now().Add(parcelLife))
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		for _, s := range t.sites {
@@ -113,6 +122,8 @@ func (t *Transport) Hold(ip netip.Addr) error {
 	s, err := openSite(t, ip)
 	if err == nil {
 		t.sites[ip] = s
+		s.resume(t.unpacked[ip]...)
+		delete(t.unpacked, ip)
 	}
 	return err
 }
@@ -128,10 +139,12 @@ func (t *Transport) Release(ip netip.Addr) {
 	}
 }
 
-func (t *Transport) siteOf(flow sip.Flow) *site {
+func (t *Transport) siteOf(flow sip.Flow) *site { return t.site(flow.Local.Addr()) }
+
+func (t *Transport) site(ip netip.Addr) *site {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.sites[flow.Local.Addr()]
+	return t.sites[ip]
 }
 
 // Send never blocks. A datagram waits only for earlier datagrams. A message for a connection waits behind only
@@ -145,7 +158,10 @@ func (t *Transport) Send(packet sip.Packet) {
 		s.sendDatagram(packet.Flow.Remote, packet.Data)
 	default:
 		if c := s.streamFor(packet); c == nil || !c.enqueue(packet) {
-			t.resets.hurry(packet.Flow)
+			if packet.Call != "" && packet.Dial == "" {
+				t.quota.expect(packet.Flow.Remote.Addr())
+				t.resets.hurry(packet.Flow)
+			}
 			t.failed(packet)
 		}
 	}
@@ -180,7 +196,7 @@ func (t *Transport) refuse(fault *sip.Malformed, flow sip.Flow) {
 }
 
 // Sequence returns where a phone's connection stands, to be stored with its binding; zero if the connection is
-// gone or the process may not read that. From then on the connection is not shed at the limit.
+// gone or the process may not read that. From then on the connection is no stranger.
 func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
 	c := t.streamOf(flow)
 	if c == nil {
@@ -194,10 +210,10 @@ func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
 // Connected reports whether the flow has a connection.
 func (t *Transport) Connected(flow sip.Flow) bool { return t.streamOf(flow) != nil }
 
-// Inherit queues a reset of a connection that an earlier holder of the address had.
-func (t *Transport) Inherit(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, at) }
+// Reset queues the reset of a connection that is gone, though its phone may not know.
+func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, at) }
 
-// Forget withdraws Inherit, once the phone is back or its binding has ended.
+// Forget withdraws Reset, once the phone is back or its binding has ended.
 func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
 
 func (t *Transport) streamOf(flow sip.Flow) *stream {

@@ -167,24 +167,68 @@ func TestAStalledConnectionDelaysNobody(t *testing.T) {
 
 func TestStrangersGiveWayAtTheLimit(t *testing.T) {
 	r := newRig(t, someIP(), Config{MaxConnections: 2})
-	wantReset := func(c *client) {
-		t.Helper()
-		if _, err := c.next(patience); !errors.Is(err, syscall.ECONNRESET) {
-			t.Fatal(err)
-		}
-	}
 	phone := r.dial("tcp")
 	toPhone := r.greet(phone)
 	r.Sequence(toPhone.Flow)
 	stranger := r.dial("tcp")
 	r.greet(stranger)
 	r.Sequence(r.greet(r.dial("tcp")).Flow)
-	wantReset(stranger)
+	stranger.wantReset()
 	if conn, err := r.connect("tcp"); err == nil { // The reset may overtake the end of the handshake.
-		wantReset(newClient(t, conn))
+		newClient(t, conn).wantReset()
 	}
 	r.Send(toPhone)
 	phone.wantStatus(200)
+}
+
+func TestAnIdlePhoneGivesWayOnlyToOneThatACallWaitsFor(t *testing.T) {
+	r := newRig(t, someIP(), Config{MaxConnections: 2})
+	calling, idle := r.dial("tcp"), r.dial("tcp")
+	toCalling := r.greet(calling)
+	r.Sequence(toCalling.Flow)
+	r.Send(sip.Packet{Flow: toCalling.Flow, Data: calling.Invite("100"), Call: "a"})
+	r.Sequence(r.greet(idle).Flow)
+
+	gone := toCalling.Flow
+	gone.Remote = netip.AddrPortFrom(gone.Remote.Addr(), 1)
+	r.Send(sip.Packet{Flow: gone, Data: calling.Invite("100"), Call: "b"})
+	toAwaited := r.greet(r.dial("tcp"))
+	idle.wantReset()
+	r.Send(sip.Packet{Flow: toAwaited.Flow, Data: calling.Invite("100"), Call: "b"})
+	if conn, err := r.connect("tcp"); err == nil { // The reset may overtake the end of the handshake.
+		newClient(t, conn).wantReset()
+	}
+	if !r.Connected(toCalling.Flow) || !r.Connected(toAwaited.Flow) {
+		t.Error("a phone in a call gave way")
+	}
+}
+
+func TestWhatCameThroughAShutGateIsAcknowledgedWhenItOpens(t *testing.T) {
+	r := newRig(t, someIP(), Config{})
+	c := r.dial("tcp")
+	r.shut.Store(true)
+	r.greet(c)
+	r.shut.Store(false)
+	_ = c.SetReadDeadline(time.Now().Add(patience))
+	if line, err := c.reader.ReadString('\n'); line != "\r\n" {
+		t.Errorf("%q, %v", line, err)
+	}
+}
+
+func TestACallResetsAConnectionWhoseNumbersAreUnknown(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	r := newRig(t, someIP(), Config{})
+	c := r.dial("tcp")
+	ok := r.greet(c)
+	r.Send(ok)
+	c.wantStatus(200)
+	gone := r.streamOf(ok.Flow)
+	gone.wire.abort(true)
+	gone.close()
+	r.Send(sip.Packet{Flow: ok.Flow, Data: []byte("INVITE"), Call: "id"})
+	c.wantReset()
 }
 
 func TestACertificateIsReloadedAndABrokenOneIsNot(t *testing.T) {
@@ -258,11 +302,11 @@ func TestHeirResetsConnectionsAtItsPaceAndACalledPhoneFirst(t *testing.T) {
 	if time.Sleep(lull); len(resets) > 0 {
 		t.Fatalf("%d phones were reset by the handover itself", len(resets))
 	}
-	heir.Send(sip.Packet{Flow: flows[count-1], Data: []byte("INVITE")})
+	heir.Send(sip.Packet{Flow: flows[count-1], Data: []byte("INVITE"), Call: "id"})
 	await(t, heir.failures)
 	start := time.Now()
 	for i, flow := range flows {
-		heir.Inherit(flow, numbers[i])
+		heir.Reset(flow, numbers[i])
 	}
 	if first := await(t, resets); first != count-1 {
 		t.Errorf("phone %d was reset before the one that was called", first)

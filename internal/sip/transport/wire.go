@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -11,88 +12,105 @@ import (
 
 	"stayline/internal/clock"
 	"stayline/internal/sip"
-)
-
-// The values of TCP_REPAIR_QUEUE.
-const (
-	receiveQueue = 1
-	sendQueue    = 2
+	"stayline/internal/sip/tcprepair"
 )
 
 const gatePoll = 20 * time.Millisecond
 
-var errGateClosed = errors.New("the gate is closed")
+var (
+	errGateClosed = errors.New("the gate is closed")
+	errFrozen     = errors.New("the connection is being moved")
+)
 
 // wire is the socket under a stream. It lies below TLS, so that handshakes pass the gate too and its
 // counts are those of TCP.
 type wire struct {
-	net.Conn
-	site          *site
-	raw           syscall.RawConn
-	start         sip.Sequence // Zero without CAP_NET_ADMIN.
+	*net.TCPConn
+	stream *stream
+	raw    syscall.RawConn
+	hush   *hush
+	// start is read once, since a socket cannot be used meanwhile, and bytes are counted from there.
+	// It is zero without CAP_NET_ADMIN.
+	start         sip.Sequence
 	written, read atomic.Uint32
+	unanswered    atomic.Bool // Something has been read since the last write.
+	frozen        atomic.Bool
 }
 
-func newWire(s *site, conn *net.TCPConn) *wire {
+func newWire(c *stream, conn *net.TCPConn) *wire {
 	raw, _ := conn.SyscallConn() // Fails only for a nil connection.
-	w := &wire{Conn: conn, site: s, raw: raw}
+	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw)}
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
-	_ = withFD(raw, func(fd int) (err error) {
-		w.start, err = readSequence(fd)
+	_ = tcprepair.Control(raw, func(fd int) (err error) {
+		w.start, err = tcprepair.Sequence(fd)
 		return err
 	})
 	return w
 }
 
-// readSequence needs repair mode, in which a socket cannot be read or written. So it is used once, before
-// the first byte, and bytes are counted from there.
-func readSequence(fd int) (sip.Sequence, error) {
-	if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON); err != nil {
-		return sip.Sequence{}, err
-	}
-	var errs []error
-	next := func(queue int) uint32 {
-		errs = append(errs, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR_QUEUE, queue))
-		value, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUEUE_SEQ)
-		errs = append(errs, err)
-		return uint32(value)
-	}
-	at := sip.Sequence{Send: next(sendQueue), Receive: next(receiveQueue)}
-	unread, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
-	at.Receive -= uint32(unread)
-	err = errors.Join(append(errs, err,
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), // Leaving repair mode clears it.
-	)...)
-	if err != nil {
-		return sip.Sequence{}, err
-	}
-	return at, nil
-}
+func (w *wire) repairable() bool { return w.start != sip.Sequence{} }
 
 func (w *wire) sequence() sip.Sequence {
-	if w.start == (sip.Sequence{}) {
+	if !w.repairable() {
 		return w.start
 	}
 	return sip.Sequence{Send: w.start.Send + w.written.Load(), Receive: w.start.Receive + w.read.Load()}
 }
 
+// freeze lets nothing more in. Read returns what the kernel has, and then errFrozen.
+func (w *wire) freeze() {
+	_ = tcprepair.Control(w.raw, tcprepair.Deafen)
+	w.frozen.Store(true)
+	_ = w.SetReadDeadline(time.Now())
+}
+
 func (w *wire) Read(p []byte) (int, error) {
-	n, err := w.Conn.Read(p)
+	var n int
+	var inner error
+	receive := func(fd uintptr) {
+		frozen := w.frozen.Load()
+		n, inner = unix.Read(int(fd), p)
+		switch {
+		case !errors.Is(inner, unix.EAGAIN):
+		case frozen:
+			inner = errFrozen
+		case !w.hush.over.Load() && w.stream.register.Load() == nil && w.unanswered.Swap(false):
+			w.hush.acknowledge(int(fd))
+		}
+	}
+	err := w.raw.Read(func(fd uintptr) bool {
+		receive(fd)
+		return !errors.Is(inner, unix.EAGAIN)
+	})
+	if err != nil && w.frozen.Load() {
+		err = w.raw.Control(receive)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case inner != nil:
+		return 0, inner
+	case n == 0:
+		return 0, io.EOF
+	}
 	w.read.Add(uint32(n))
-	return n, err
+	w.unanswered.Store(true)
+	w.hush.heard()
+	return n, nil
 }
 
 // Write asks the gate before each system call, since a write to a slow peer may take several. Nobody repeats
 // a message on a connection, so it waits out a short suspension. A gate that opens again means that nothing
 // was taken over; after a fence it never does.
 func (w *wire) Write(p []byte) (int, error) {
+	site := w.stream.site
 	done, giveUp := 0, time.Now().Add(writeTimeout)
+	w.unanswered.Store(false)
 	for done < len(p) {
 		var inner error
 		err := w.raw.Write(func(fd uintptr) bool {
-			if !w.site.open() {
+			if !site.open() {
 				inner = errGateClosed
 				return true
 			}
@@ -103,7 +121,7 @@ func (w *wire) Write(p []byte) (int, error) {
 			}
 			return !errors.Is(inner, unix.EAGAIN)
 		})
-		if err == nil && errors.Is(inner, errGateClosed) && time.Now().Before(giveUp) && clock.Pause(w.site.ctx, gatePoll) {
+		if err == nil && errors.Is(inner, errGateClosed) && time.Now().Before(giveUp) && clock.Pause(site.ctx, gatePoll) {
 			continue
 		}
 		if err = errors.Join(err, inner); err != nil {
@@ -113,12 +131,11 @@ func (w *wire) Write(p []byte) (int, error) {
 	return done, nil
 }
 
-// abort closes the socket with a reset or, in repair mode, without any packet at all.
+// abort closes the socket with a reset or, if it may, without any packet at all.
 func (w *wire) abort(silently bool) {
-	if silently && w.start != (sip.Sequence{}) {
-		_ = withFD(w.raw, func(fd int) error {
-			return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
-		})
+	w.hush.end()
+	if silently {
+		_ = tcprepair.Control(w.raw, tcprepair.Silence)
 	}
 	_ = w.Close()
 }

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/clock"
+	"stayline/internal/gate"
+	"stayline/internal/nettest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/tcprepair"
+)
+
+// gatedRig returns a rig behind the kernel's gate, or nil where the test need not go on.
+func gatedRig(t *testing.T) *rig {
+	if !nettest.Isolate(t) {
+		return nil
+	}
+	keeper := gate.New(gate.Config{Log: slog.New(slog.DiscardHandler)})
+	var renewing sync.WaitGroup
+	t.Cleanup(func() {
+		renewing.Wait()
+		_ = keeper.Close()
+	})
+	if err := keeper.Unavailable(); err != nil {
+		t.Skip(err)
+	}
+	renew := func() { keeper.Extend(clock.BootNow().Add(3 * time.Second)) }
+	renew()
+	renewing.Go(func() {
+		for clock.Pause(t.Context(), lull) {
+			renew()
+		}
+	})
+	return newRig(t, someIP(), Config{Gate: keeper})
+}
+
+func smallBuffer(_, _ string, raw syscall.RawConn) error {
+	return tcprepair.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 2048) })
+}
+
+func (c *client) unacknowledged() (bytes int) {
+	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	nettest.Must(c.t, err)
+	nettest.Must(c.t, tcprepair.Control(raw, func(fd int) (err error) {
+		bytes, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		return err
+	}))
+	return bytes
+}
+
+func (c *client) awaitAcknowledged() {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); c.unacknowledged() > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatal("no ACK came")
+		}
+	}
+}
+
+func TestAPhoneNoticesByItselfADeathBeforeItsBindingIsStored(t *testing.T) {
+	r := gatedRig(t)
+	if r == nil {
+		return
+	}
+	c := r.dial("tcp")
+	c.send(c.Register())
+	first := await(t, r.arrivals)
+	r.Send(sip.Reply(first.message.(*sipgo.Request), first.flow, 401, "Unauthorized"))
+	c.wantStatus(401)
+	ok := r.greet(c)
+	time.Sleep(2 * lull)
+	r.streamOf(ok.Flow).wire.abort(true)
+	c.wantReset()
+}
+
+func TestARegisteredPhoneIsAcknowledged(t *testing.T) {
+	r := gatedRig(t)
+	if r == nil {
+		return
+	}
+	c := r.dial("tcp")
+	ok := r.greet(c)
+	if time.Sleep(lull); c.unacknowledged() == 0 {
+		t.Error("its first REGISTER was acknowledged without an answer")
+	}
+	r.Send(ok)
+	c.wantStatus(200)
+	start := time.Now()
+	r.greet(c)
+	if c.awaitAcknowledged(); time.Since(start) > longestHush/2 {
+		t.Error("it stayed hushed")
+	}
+}
+
+func TestAPeerThatWaitsForEachACKIsNotHeldUp(t *testing.T) {
+	r := gatedRig(t)
+	if r == nil {
+		return
+	}
+	c := r.dial("tcp")
+	start, data := time.Now(), c.Register()
+	for _, part := range [][]byte{data[:10], data[10:20], data[20:30]} {
+		c.send(part)
+		c.awaitAcknowledged()
+	}
+	c.send(data[30:])
+	if await(t, r.arrivals); time.Since(start) > longestHush/2 {
+		t.Error("it had to wait for the end of the hush")
+	}
+}

@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/config"
+	"stayline/internal/nettest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+)
+
+func (r *rig) dialTLS(config *tls.Config) *client {
+	config.InsecureSkipVerify = true
+	conn, err := tls.Dial("tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort).String(), config)
+	nettest.Must(r.t, err)
+	return newClient(r.t, conn)
+}
+
+// pass moves the address and one connection to a new transport, and calls meanwhile when neither has the connections.
+func (r *rig) pass(meanwhile func()) *rig {
+	r.t.Helper()
+	heir, packed, unpacked := newRig(r.t, someIP(), Config{SIP: r.cfg.SIP}), make(chan [][]byte), make(chan bool)
+	r.Pack(r.ip, func(parcels [][]byte) { packed <- parcels })
+	parcels := await(r.t, packed)
+	if len(parcels) != 1 {
+		r.t.Fatalf("%d parcels, want 1", len(parcels))
+	}
+	meanwhile()
+	heir.Unpack(parcels, func() { unpacked <- true })
+	await(r.t, unpacked)
+	r.Release(r.ip)
+	heir.ip = r.ip
+	nettest.Must(r.t, heir.Hold(r.ip))
+	return heir
+}
+
+func TestConnectionsMoveWithTheirAddress(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	cfg := withCertificate(t, "server.test")
+	for name, dial := range map[string]func(*rig) *client{
+		"TCP":     func(r *rig) *client { return r.dial("tcp") },
+		"TLS 1.2": func(r *rig) *client { return r.dialTLS(&tls.Config{MaxVersion: tls.VersionTLS12}) },
+		"TLS 1.3": func(r *rig) *client { return r.dialTLS(&tls.Config{}) },
+	} {
+		r := newRig(t, someIP(), cfg)
+		c := dial(r)
+		ok := r.greet(c)
+		wantArrival := func(method sipgo.RequestMethod) {
+			t.Helper()
+			if got := await(t, r.arrivals); got.message.CSeq().MethodName != method || got.flow != ok.Flow {
+				t.Fatalf("%s: %v on %v, want %s", name, got.message.CSeq(), got.flow, method)
+			}
+		}
+
+		r = r.pass(func() {})
+		wantArrival(sipgo.REGISTER) // It had had no answer.
+		r.Send(ok)
+		c.wantStatus(200)
+
+		invite := c.Invite("101")
+		c.send(invite[:100])
+		var before sip.Sequence
+		r = r.pass(func() {
+			before = r.Sequence(ok.Flow)
+			c.send(invite[100:])
+		})
+		wantArrival(sipgo.INVITE)
+		if now := r.Sequence(ok.Flow); now.Send != before.Send || now.Receive-before.Receive > uint32(len(invite)) {
+			t.Errorf("%s: the numbers went from %v to %v", name, before, now)
+		}
+
+		// The phone gets this, but its ACK finds the connection frozen.
+		r.streamOf(ok.Flow).wire.freeze()
+		r.Send(ok)
+		r = r.pass(func() {})
+		r.Send(sip.Reply(siptest.Parse[*sipgo.Request](t, invite), ok.Flow, 180, "Ringing"))
+		c.wantStatus(200)
+		c.wantStatus(180)
+	}
+}
+
+func TestWhatThePhoneHasNotReadMovesToo(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	r := newRig(t, someIP(), Config{})
+	dialer := net.Dialer{Control: smallBuffer}
+	conn, err := dialer.Dial("tcp", netip.AddrPortFrom(r.ip, r.cfg.SIP.Port).String())
+	nettest.Must(t, err)
+	c := newClient(t, conn)
+	ok := r.greet(c)
+	ok.Data = []byte(strings.Replace(string(ok.Data), "Content-Length", "Subject: "+strings.Repeat("x", 2000)+"\r\nContent-Length", 1))
+	const count = 10
+	for range count {
+		r.Send(ok)
+	}
+	r.pass(func() {})
+	for range count {
+		c.wantStatus(200)
+	}
+}
+
+func TestAnOldCipherStaysBehind(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	r := newRig(t, someIP(), withCertificate(t, "server.test"))
+	old := r.dialTLS(&tls.Config{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA}})
+	if r.Movable(r.greet(old).Flow) || !r.Movable(r.greet(r.dial("tcp")).Flow) {
+		t.Error("the wrong one is said to be movable")
+	}
+	r.pass(func() {})
+	old.wantReset()
+}
+
+func TestAConnectionToACarrierIsPacked(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	carrier := newRig(t, someIP(), withCertificate(t, "carrier.test"))
+	r := newRig(t, someIP(), Config{SIP: config.SIP{TLSCA: carrier.cfg.SIP.TLSCert}})
+	flow := sip.Flow{Transport: sip.TLS, Local: netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort), Remote: netip.AddrPortFrom(carrier.ip, r.cfg.SIP.TLSPort)}
+	request := sip.Packet{Flow: flow, Data: (&siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}).Register(), Dial: "carrier.test"}
+	r.Send(request)
+	first, old := await(t, carrier.arrivals), r
+	// Two kernels would both have the socket for a while. In one, the first must go.
+	r = r.pass(func() { old.streamOf(flow).wire.abort(true) })
+	r.Send(request)
+	if second := await(t, carrier.arrivals); second.flow != first.flow {
+		t.Errorf("it came on %v, and then on %v", first.flow, second.flow)
+	}
+	carrier.Send(sip.Reply(first.message.(*sipgo.Request), first.flow, 200, "OK"))
+	if answer := await(t, r.arrivals); answer.flow != flow {
+		t.Error(answer.flow)
+	}
+}
+
+func TestConnectionsWhoseAddressNeverComesAreDropped(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	r, heir := newRig(t, someIP(), Config{}), newRig(t, someIP(), Config{})
+	flow, done := r.greet(r.dial("tcp")).Flow, make(chan bool)
+	r.Pack(r.ip, func(parcels [][]byte) { heir.Unpack(append(parcels, []byte("junk")), func() { done <- true }) })
+	await(t, done)
+	heir.discardUnpacked(time.Now())
+	if nettest.Must(t, heir.Hold(r.ip)); heir.Connected(flow) {
+		t.Error("it is still there")
+	}
+}

@@ -14,7 +14,8 @@ import (
 // All nodes in a network namespace share one table, whose rules never change:
 //
 //	chain egress-DEVICE:  jump gate
-//	chain gate:           unless the mark is ours, take the one that @addresses gives for the IP or ARP source
+//	chain gate:           for UDP, which is nearly every packet, the rule on @slots below
+//	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
 //	                      drop a bare ACK whose TTL is NoBareACKs
 //	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
@@ -74,23 +75,15 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 		}
 	}
 	gate := r.fill(conn, &nftables.Chain{Name: "gate"},
+		append([]expr.Any{
+			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
+			&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
+		}, r.acceptLeased()...),
 		r.markBySource(unix.ETH_P_IP, 12),
 		r.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
 		dropBareACKs(),
-		[]expr.Any{
-			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
-			&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},
-			&expr.Lookup{SourceRegister: register, SetName: r.barred.Name, SetID: r.barred.ID, Invert: true},
-			&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
-			&expr.Meta{Key: metaTime, Register: nextRegister},
-			&expr.Bitwise{
-				SourceRegister: nextRegister, DestRegister: nextRegister, Len: 8,
-				Mask: binary.NativeEndian.AppendUint64(nil, ^uint64(slot-1)), Xor: make([]byte, 8),
-			},
-			&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID},
-			&expr.Verdict{Kind: expr.VerdictAccept},
-		},
+		r.acceptLeased(),
 		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
 	)
 	for _, l := range links {
@@ -109,6 +102,21 @@ func (r ruleset) fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]exp
 		conn.AddRule(&nftables.Rule{Table: r.table, Chain: chain, Exprs: rule})
 	}
 	return chain
+}
+
+func (r ruleset) acceptLeased() []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: register},
+		&expr.Lookup{SourceRegister: register, SetName: r.leased.Name, SetID: r.leased.ID},
+		&expr.Lookup{SourceRegister: register, SetName: r.barred.Name, SetID: r.barred.ID, Invert: true},
+		&expr.Meta{Key: metaTime, Register: nextRegister},
+		&expr.Bitwise{
+			SourceRegister: nextRegister, DestRegister: nextRegister, Len: 8,
+			Mask: binary.NativeEndian.AppendUint64(nil, ^uint64(slot-1)), Xor: make([]byte, 8),
+		},
+		&expr.Lookup{SourceRegister: register, SetName: r.slots.Name, SetID: r.slots.ID},
+		&expr.Verdict{Kind: expr.VerdictAccept},
+	}
 }
 
 // markBySource gives a packet that the kernel made the mark of the incarnation that holds its source address.

@@ -1,6 +1,7 @@
 package ring
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
@@ -52,24 +53,38 @@ func intact(b []byte) bool {
 	return checksum(0, b[:ipSize]) == 0 && (binary.BigEndian.Uint16(b[26:]) == 0 || udpChecksum(b) == 0)
 }
 
-// build writes a packet as an IP datagram, and returns its size.
+// build writes a packet as an IP datagram, and returns its size. UDP's checksum covers only the pseudo-header,
+// for the network card or the kernel to finish.
 func build(b []byte, p *engine.Packet) int {
-	size := headersSize + copy(b[headersSize:], p.Data)
-	b[0], b[1], b[8], b[9] = plainIPv4, engine.ExpeditedTOS, timeToLive, unix.IPPROTO_UDP
-	binary.BigEndian.PutUint16(b[2:], uint16(size))
-	binary.BigEndian.PutUint32(b[4:], dontFragment) // Such a datagram needs no id (RFC 6864).
-	*(*[4]byte)(b[12:]), *(*[4]byte)(b[16:]) = p.Local.Addr().As4(), p.Remote.Addr().As4()
-	binary.BigEndian.PutUint16(b[20:], p.Local.Port())
-	binary.BigEndian.PutUint16(b[22:], p.Remote.Port())
-	binary.BigEndian.PutUint16(b[24:], uint16(size-ipSize))
-	b[10], b[11], b[26], b[27] = 0, 0, 0, 0
-	binary.BigEndian.PutUint16(b[10:], checksum(0, b[:ipSize]))
-	sum := udpChecksum(b)
-	if sum == 0 {
-		sum = 0xffff // Zero would mean that there is none.
+	size := uint32(headersSize + len(p.Data))
+	from, to := wordOf(p.Local.Addr()), wordOf(p.Remote.Addr())
+	first := uint32(plainIPv4<<24|engine.ExpeditedTOS<<16) | size
+	const third = timeToLive<<24 | unix.IPPROTO_UDP<<16
+	addresses := uint64(from) + uint64(to)
+	header := [...]uint32{
+		first,
+		dontFragment, // Such a datagram needs no id (RFC 6864).
+		third | uint32(^fold(uint64(first)+dontFragment+third+addresses)),
+		from,
+		to,
+		uint32(p.Local.Port())<<16 | uint32(p.Remote.Port()),
+		(size-ipSize)<<16 | uint32(fold(addresses+unix.IPPROTO_UDP+uint64(size-ipSize))),
 	}
-	binary.BigEndian.PutUint16(b[26:], sum)
-	return size
+	for i, word := range header {
+		binary.BigEndian.PutUint32(b[4*i:], word)
+	}
+	return headersSize + copy(b[headersSize:], p.Data)
+}
+
+func wordOf(ip netip.Addr) uint32 {
+	bytes := ip.As4()
+	return binary.BigEndian.Uint32(bytes[:])
+}
+
+// finish completes the UDP checksum of what build wrote.
+func finish(b []byte) {
+	sum := checksum(0, b[ipSize:])
+	binary.BigEndian.PutUint16(b[26:], cmp.Or(sum, 0xffff)) // Zero would mean that there is none.
 }
 
 // udpChecksum covers the pseudo-header too, whose addresses lie just before UDP's header.
@@ -89,9 +104,13 @@ func checksum(sum uint64, b []byte) uint16 {
 		tail |= uint64(last) << (56 - 8*i)
 	}
 	sum, carry = bits.Add64(sum, tail, carry)
-	sum = sum>>32 + sum&0xffffffff + carry
+	return ^fold(sum>>32 + sum&0xffffffff + carry)
+}
+
+// fold adds a number's 16-bit words in ones' complement.
+func fold(sum uint64) uint16 {
 	for sum > 0xffff {
 		sum = sum>>16 + sum&0xffff
 	}
-	return ^uint16(sum)
+	return uint16(sum)
 }

@@ -24,6 +24,7 @@ func FuzzDatagram(f *testing.F) {
 		sent := engine.Packet{Local: netip.MustParseAddrPort("192.0.2.1:10000"), Remote: netip.MustParseAddrPort("198.51.100.1:4000"), Data: data[:min(len(data), engine.MaxPayload)]}
 		b := make([]byte, 1500)
 		b = b[:build(b, &sent)]
+		finish(b)
 		got, ok := parse(b)
 		if want := (engine.Packet{Local: sent.Remote, Remote: sent.Local, Data: append([]byte{}, sent.Data...)}); !ok || !intact(b) || !reflect.DeepEqual(got, want) {
 			t.Fatalf("%x was read as %v", b, got)

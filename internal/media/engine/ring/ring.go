@@ -99,7 +99,7 @@ func (e *Engine) openLanes() error {
 			return err
 		}
 		e.lanes = append(e.lanes, l)
-		outlet, err := e.openSocket(0)
+		outlet, err := e.openSocket(0, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VNET_HDR, Value: 1})
 		if err != nil {
 			return err
 		}

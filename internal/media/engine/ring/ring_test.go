@@ -73,6 +73,7 @@ func speak(t *testing.T, from, to netlink.Link, anchor netip.AddrPort) (stop fun
 			build(frame[ethernetSize:], &engine.Packet{
 				Local: netip.MustParseAddrPort("198.18.0.2:4000"), Remote: anchor, Data: binary.BigEndian.AppendUint32(nil, number),
 			})
+			finish(frame[ethernetSize:])
 			if err := unix.Sendto(fd, frame, 0, &unix.SockaddrLinklayer{Ifindex: from.Attrs().Index}); err != nil {
 				t.Error(err)
 				return

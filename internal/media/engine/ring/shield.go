@@ -49,9 +49,10 @@ func newShield(c Config) (*shield, error) {
 	})
 	err = conn.AddSet(s.held, nil)
 	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: 1},
-		&expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP)},
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+		// The kernel runs short loads and comparisons inline, and meta by a call. Only IP has a transport header.
+		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Len: 1, DestRegister: 1},
+		&expr.Cmp{Register: 1, Data: []byte{plainIPv4}},
+		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1, DestRegister: 1},
 		&expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_UDP}},
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
 		&expr.Range{Register: 1, FromData: binary.BigEndian.AppendUint16(nil, c.FirstPort), ToData: binary.BigEndian.AppendUint16(nil, c.LastPort)},

@@ -26,6 +26,11 @@ Forcing one member to go on alone, or founding again, reuses revisions. The stor
 The first version did that before it collected anything. If every archive has to, nobody trims and a large archive would fill the store. Such rows are now marked, stay readable,
 and go back at the archives' own pace.
 
+**The order can break without reusing a revision.** A member can apply the write that removes records from the store before its own archive has taken them, since two others make the majority.
+Forced to go on alone, it found them on no disk, logged the loss and raised its number past them. When a former member came back with those records, they lay before the fork, so it did not submit them, and
+nobody asked for them. A test hit this rarely, when it stopped that member within half a second of the first write. An archive now never raises its number past what it lacks. It makes a fork at the last revision that anyone holds,
+and a returning disk goes back to the earliest fork since its own.
+
 ## "Complete until"
 
 "Now, less a few seconds" is wrong. A call whose ends vanished is recorded later with the time of its last audio, which can be any time after its start. The sound bound is the

@@ -16,7 +16,27 @@ A and C elect each other, and the write is gone with no error. Nothing on A's di
 
 Two things remain after that write. The leader may remember that the member had more, and would never send it again; so members tell each other
 their index five times a second or more, and one whose log is shorter than anyone saw rejoins. And with five members a silent one may be a candidate that holds a
-forgotten vote; then too the member rejoins.
+forgotten vote.
+
+## The forgotten vote
+
+At first the member waited 2 s for the silent one, and then gave up its disk. That was safe, and it cost a run of random faults its majority: joining asks every member for its version,
+and waits for the silent one again.
+
+A candidate that holds a forgotten vote began its campaign before the others' write, so its log lacks that write. In any later term than the write's it cannot win, since every majority has a member
+that holds it. Only the terms up to the write's are in doubt. So the member writes a vote for itself in that term into its log, and resumes. This is an argument, with a test of what is written; no model checks it.
+
+The other delay was a leader that had lost its majority. Raft takes 1 to 2 s to notice, its followers went on naming it, and a returning member waited 3 s for a write that needed its own vote.
+Now only the leader's own word counts, and it says when it hears no majority.
+
+`BenchmarkReturn` times from the start of killed members' processes until a client sees one vote and has made a write. Median (worst) of five, in ms, on a shared 32-core machine at a load of 70 to 280:
+
+| Members | Killed | Frozen | Before | After |
+|---|---|---|---|---|
+| 3 | 1 | 0 | 198 (206) | 209 (255) |
+| 5 | 1 | 1 | 10,906 (11,149) | 286 (453) |
+| 3 | 2 | 0 | 3,492 (3,693) | 237 (516) |
+| 5 | 2 | 1 | 5,522 (5,577) | 669 (765) |
 
 ## With no majority
 
@@ -47,7 +67,14 @@ etcd ends the process when a write fails, and that process carries calls. A chil
 Every such exit goes through etcd's logger, so a hook parks the goroutine for good, locks and all, and the member rejoins in a new folder. That leaks the old server's
 memory and open files. The usual cause, a full disk, is headed off: the archive stops at 192 MiB free, and the member stops cleanly at 64.
 
-## An open fault
+A parked goroutine may hold etcd's lock on the list of members. The supervisor then hung on that lock and never restarted the member, and a grantor that reported a lost leader could have hung too.
+We saw it only with etcd's own status handler put back, for a test. The supervisor now waits for the failure as well, and the grantor takes no lock.
 
-On two cores, `TestKamailioNeverHoldsTwoContactsOrAStaleOne` failed once. A member that had just been restarted stopped, twice, with Raft's "error scanning unapplied entries [1, 114): requested index is unavailable due to compaction",
-and the next fault then left no majority. Raft makes that scan when it starts a campaign, and it had applied nothing although its log began after a snapshot. Whether our own `MsgHup` or Raft's timeout started the campaign is not known.
+## A campaign during a replay
+
+On two cores a restarted member once stopped with Raft's "error scanning unapplied entries [1, 114): requested index is unavailable due to compaction". We read it as a log that began after a snapshot.
+It was a log with no snapshot at all. After 100 entries etcd compacts its copy in memory, to 5,000 entries back or else to index 1, and it can do so before it tells Raft what it has applied.
+A campaign in that moment scans from index 1. Raft's own timeout is ticked by the goroutine that does the telling, but our `MsgHup` can come at any time. Sending it in a loop during restarts broke the member in three runs of three.
+
+etcd does not show when Raft has been told, so the window is made harmless. A new disk takes a snapshot at once, and later ones come every 2,500 entries, so a replay neither starts at 1 nor spans 5,000.
+What remains is a follower that is handed over 5,000 entries in one megabyte and campaigns in that same moment. It would rejoin as a learner.

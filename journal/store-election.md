@@ -38,3 +38,6 @@ itself, and each false alarm doubles its patience for a while. The same tests th
 
 **A slow disk cannot hand over.** With 500 ms syncs, the leader took 1.5 s to be sure of it and 1.3 s more to transfer, and calls took 2.8 s to set up. Followers now replace a leader that reports one write stuck for 250 ms.
 Resigning is kept for a disk that is only somewhat slow, and only after 2 s, since members that shared a busy disk passed the leadership back and forth.
+
+**When every disk is slow.** A vote waits for two syncs in a row, and the next campaign came sooner and undid it. With 150 ms syncs on three members, the first write after the leader was killed took 1.8 to 7.3 s in five tries.
+Campaigns are now as far apart as an election takes on the quickest majority's disks: 1.1 to 1.4 s. A leader also resigned to one quick follower although each commit still needed a slow one; it now compares itself with a majority.

@@ -191,13 +191,24 @@ func (s *step) resendRequests(l *leg) {
 		l.Ack.Repeat = true
 		s.repeatAcks(l)
 	}
-	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
-		out.Insist(s.Now, l.Flow.Transport)
-		s.sendInvite(l)
+	// The older goes first.
+	invitedFirst := l.Out != nil && (len(l.Queue) == 0 || l.Out.Seq <= l.Queue[0].Seq)
+	if invitedFirst {
+		s.resendInvite(l)
 	}
 	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
 		l.Queue[0].Insist(s.Now, l.Flow.Transport)
 		s.sendRequest(l)
+	}
+	if !invitedFirst {
+		s.resendInvite(l)
+	}
+}
+
+func (s *step) resendInvite(l *leg) {
+	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
+		out.Insist(s.Now, l.Flow.Transport)
+		s.sendInvite(l)
 	}
 }
 

@@ -18,8 +18,6 @@ const longOutage = 1500 * time.Millisecond
 // outage is a time in which ends could reach nobody.
 type outage struct{ from, to time.Time }
 
-func (o outage) length() time.Duration { return o.to.Sub(o.from) }
-
 // endOutage notes an outage of the whole call that is over.
 func (s *step) endOutage(o outage) {
 	s.lostAt, s.backAt = o.from, o.to
@@ -31,11 +29,13 @@ func (s *step) endOutage(o outage) {
 // lostTouch notes an outage of one end. Until then it was there, since we would have had its BYE.
 func (s *step) lostTouch(l *leg, o outage) {
 	if l.unconfirmed() {
-		l.In.Excused += o.length()
+		l.In.Excused += s.Now.Sub(o.from)
 	} else if !l.missing() {
 		l.Alive = latest(l.Alive, o.from)
 	}
-	if l.State == up && o.length() > longOutage {
+	// No wait for a turn is long, so a long one was another outage. A BYE to an address that is gone never comes.
+	long := max(o.to.Sub(o.from), s.Now.Sub(o.to)) > longOutage || !s.View.Reachable(l.Flow.Local.Addr())
+	if l.State == up && long {
 		l.Doubted, l.DoubtedSeq, s.out.SaveSoon = txn.Earliest(l.Doubted, o.to), l.Seq, true
 	}
 }
@@ -100,15 +100,20 @@ func (s *step) allowForStall(event Event) {
 func (s *step) resumed(since time.Time) {
 	s.endOutage(outage{since, s.Now})
 	lost := s.Now.Sub(since)
+	forgotten := lost > txn.Timeout-txn.T2 // The ends' transactions may have run out.
 	if at := s.Record.AnsweredAt; at != nil && at.After(since) {
 		s.redateAnswer(s.Now)
-	} else if at == nil && lost > txn.Timeout-txn.T2 {
+	} else if at == nil && forgotten {
 		s.end(serverLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
 	}
 	s.askJoin()
 	for _, l := range s.Legs {
 		if l.In != nil {
 			l.In.Doubtful = true
+		}
+		if forgotten && l.State == clearing && l.Out.first() && s.Now.Sub(s.SentAt) > longOutage {
+			l.Out.cancelAnew()
+			l.Out.sent = false // Another copy would ring the phone again.
 		}
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)

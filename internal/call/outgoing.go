@@ -50,7 +50,7 @@ type outgoing struct {
 	// Missed says that the CANCEL found no INVITE, which may yet arrive.
 	Missed bool `cbor:"15,keyasint,omitempty"`
 
-	sent bool // By this owner.
+	sent bool // By this owner, and lately.
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }

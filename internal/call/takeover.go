@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -180,9 +181,7 @@ func (s *step) moved(e Moved) {
 // afterDeath returns the outage that a server's death caused. It takes the middle of the second in which that was,
 // which halves the error.
 func (s *step) afterDeath(lastAlive, back time.Time) outage {
-	if s.Now.Sub(back) > longOutage { // No wait for a turn is that long.
-		back = s.Now
-	}
+	back = cmp.Or(back, s.Now)
 	return outage{txn.Earliest(lastAlive.Add(time.Second/2), back), back}
 }
 

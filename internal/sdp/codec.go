@@ -21,7 +21,8 @@ var (
 	PCMA = Codec{Type: 8}
 )
 
-const firstDynamic = 96
+// lastStatic is the highest number that RFC 3551 §6 gives to an audio codec. Any higher one may be bound dynamically.
+const lastStatic = 18
 
 // usualNames holds RFC 3551's static types, and the dynamic one that nearly every end gives to DTMF.
 var usualNames = map[uint8]string{
@@ -48,7 +49,7 @@ func (c Codec) ClockRate() uint32 {
 
 // Is reports whether two codecs are the same, whatever their numbers.
 func (c Codec) Is(other Codec) bool {
-	if c.Type < firstDynamic && c.Type == other.Type {
+	if c.Type <= lastStatic && c.Type == other.Type {
 		return true // Ends spell static types in many ways, such as G729a.
 	}
 	return strings.EqualFold(c.Format(), other.Format())

@@ -157,7 +157,7 @@ func parseCodecs(media *pion.MediaDescription) (Codecs, error) {
 		if !strings.EqualFold(name, usualNames[codec.Type]) {
 			codec.Name = name
 		}
-		if named := name != "" || codec.Type < firstDynamic && codec.Format() != ""; named && len(codecs) < maxCodecs {
+		if named := name != "" || codec.Type <= lastStatic && codec.Format() != ""; named && len(codecs) < maxCodecs {
 			codecs = append(codecs, codec)
 		}
 	}

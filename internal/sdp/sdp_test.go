@@ -104,3 +104,12 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAStaticNumberNamesACodec(t *testing.T) {
+	if opus, speex := (Codec{Type: 46, Name: "opus/48000/2"}), (Codec{Type: 46, Name: "speex/8000"}); opus.Is(speex) {
+		t.Error("two codecs under one dynamic number are taken for the same")
+	}
+	if !(Codec{Type: 18, Name: "G729a/8000"}).Is(Codec{Type: 18}) {
+		t.Error("a static type is not known under another spelling")
+	}
+}

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -110,6 +112,7 @@ func (s *Server) forgetRoutes() {
 func (s *Server) lookUp(message peer.ToOwner) {
 	l := s.lookups[message.Call]
 	switch {
+	case l != nil && slices.ContainsFunc(l.waiting, func(earlier peer.ToOwner) bool { return repeats(message, earlier) }):
 	case message.Hops >= maxHops || l == nil && len(s.lookups) >= maxLookups || l != nil && len(l.waiting) >= maxWaiting:
 		s.undelivered(message)
 	case l != nil:
@@ -119,6 +122,12 @@ func (s *Server) lookUp(message peer.ToOwner) {
 		s.lookups[message.Call] = l
 		s.readHead(message.Call, l)
 	}
+}
+
+// repeats reports whether a message is a retransmission of another.
+func repeats(a, b peer.ToOwner) bool {
+	return a.SIP != nil && b.SIP != nil && a.SIP.Flow == b.SIP.Flow && a.SIP.Rerouted == b.SIP.Rerouted && !a.SIP.At.Before(b.SIP.At) &&
+		bytes.Equal(a.SIP.Text(), b.SIP.Text())
 }
 
 func (s *Server) readHead(id ident.CallID, l *lookup) {

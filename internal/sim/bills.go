@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/media"
 	"stayline/internal/records"
 )
 
@@ -45,7 +46,8 @@ func (j *judge) audit() {
 }
 
 // checkBills holds a record's lengths against its ends' own times. A call starts between the callee's 200 and the
-// caller's. A leg may end with the call or with its own BYE, and what happens in an outage may count from its start.
+// caller's, and a callee's leg between its 200 and our ACK. A leg may end with the call, its transfer or its BYE, and
+// what happens in an outage may count from its start.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var billed []int64
@@ -79,11 +81,17 @@ func (j *judge) checkBills(record records.Record) {
 	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
 	j.checkBill(record.ID, record.BillableMS, answering, span{over, over})
 	for i, e := range ends {
-		start := span{sinceStart(e.Answered), sinceStart(e.Answered)}
+		start := span{sinceStart(e.Answered), max(sinceStart(e.Answered), e.confirmedAt)}
 		if i == caller {
 			start = answering
 		}
-		j.checkBill(e, billed[i], start, span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended)})
+		end := span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended)}
+		for _, transfer := range record.Transfers {
+			if transfer.By == e.party.User {
+				end.from = min(end.from, transfer.At.Sub(epoch))
+			}
+		}
+		j.checkBill(e, billed[i], start, end)
 	}
 }
 
@@ -92,6 +100,7 @@ func (j *judge) checkBill(what any, ms int64, start, end span) {
 	allowed := billingError
 	if w.plan.Rough { // A lost BYE or 200, and a slow hop between servers.
 		allowed += 500*time.Millisecond + lateCommit
+		end.from -= media.ReportEvery // If its 481 comes before the BYE's next copy, the last report dates the end.
 	}
 	for _, fault := range w.plan.Faults {
 		if fault.Kind == Stall || fault.For <= 2*time.Second && len(w.plan.Faults) > 1 {

@@ -122,8 +122,8 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
-	case !repeated && m.Sequence < d.highest:
-		w.fail("%v sends %s with CSeq %d after CSeq %d", in, m.Method, m.Sequence, d.highest)
+	case !repeated && m.Sequence>>16 < d.highest>>16:
+		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
 	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
 }

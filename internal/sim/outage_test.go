@@ -20,9 +20,15 @@ import (
 // tell plays a story that strikes its own faults, on four servers that are not members of the store.
 func tell(t *testing.T, story func(*stage)) {
 	t.Helper()
+	tellIn(t, Plan{}, story)
+}
+
+func tellIn(t *testing.T, plan Plan, story func(*stage)) {
+	t.Helper()
+	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, lease.Default, []string{t.Name()}
 	stories[t.Name()] = story
 	defer delete(stories, t.Name())
-	if outcome := play(Plan{Servers: 4, Separate: true, Lease: lease.Default, Calls: []string{t.Name()}}); outcome.Broken != nil || outcome.Told != 1 {
+	if outcome := play(plan); outcome.Broken != nil || outcome.Told != 1 {
 		t.Errorf("%+v", outcome)
 	}
 }
@@ -187,4 +193,28 @@ func TestStaleNonceOfAnUnknownCallIsChallenged(t *testing.T) {
 		s.mustRing(caller, s.bob)
 		caller.Cancel()
 	})
+}
+
+// The end's own re-INVITE is on its way to the lost address, so it refuses ours.
+func TestEndWhoseReinviteWentToALostFixedAddressKeepsItsCall(t *testing.T) {
+	for _, who := range []string{"phone", "carrier"} {
+		t.Run(who, func(t *testing.T) {
+			tellIn(t, Plan{Fixed: true}, func(s *stage) {
+				w := s.world
+				stranded, other := s.call(s.alice, outside, s.carrier)
+				if who == "carrier" {
+					stranded, other = other, stranded
+				}
+				w.faults.strike(Fault{Kind: Crash}, w.routes[stranded.Server().Addr()].node)
+				stranded.Refresh(func(int) {})
+				s.pause(time.Second)
+				if !s.hears(stranded, other) || !s.hears(other, stranded) || stranded.DialogID() == stranded.SIPCallID {
+					s.broken("the audio is not back in a new dialog")
+				}
+				s.pause(40 * time.Second)
+				s.hold(stranded, other, true)
+				s.hangUp(stranded, other)
+			})
+		})
+	}
 }

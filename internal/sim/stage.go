@@ -29,8 +29,8 @@ type stage struct {
 	carrier, alice, bob, carol *party
 
 	yield func(struct{}) bool
-	// stranded says that a party's INVITE or REFER went to a fixed address that was out of service. Nobody
-	// can answer that, and the party hangs up when it times out.
+	// stranded says that a party's REFER went to a fixed address that was out of service. Nobody learns of
+	// that, and the party hangs up when it times out.
 	stranded bool
 	over     bool
 }

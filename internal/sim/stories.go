@@ -142,7 +142,7 @@ func blindTransfer(s *stage, react func(*end)) {
 // mayRingAgain reports whether a fixed address has been lost, or an outage has outlasted a callee's memory of its INVITE.
 func (s *stage) mayRingAgain() bool {
 	w := s.world
-	return w.plan.Fixed && slices.ContainsFunc(w.store.view.SortedAddresses(), func(a cluster.Address) bool { return a.Epoch > 1 }) ||
+	return w.plan.Fixed && slices.ContainsFunc(w.store.view.SortedAddresses(), func(a cluster.Address) bool { return a.Epoch > 1 || !w.store.view.Reachable(a.IP) }) ||
 		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
 }
 

@@ -98,15 +98,21 @@ type party struct {
 // end is one dialog of a party.
 type end struct {
 	*ua.Leg
-	party    *party
-	anchor   netip.AddrPort
-	notified int
-	severed  bool
+	party       *party
+	anchor      netip.AddrPort
+	notified    int
+	confirmedAt time.Duration
+	severed     bool
 }
 
-func (*end) Changed()       {}
 func (*end) Ended()         {}
 func (*end) Prompted() bool { return true }
+
+func (e *end) Changed() {
+	if e.confirmedAt == 0 && e.Leg != nil && e.Confirmed() {
+		e.confirmedAt = e.party.stage.world.now
+	}
+}
 
 // Notified leaves out the 503 that stands for a broken connection, since the REFER may have been accepted.
 func (e *end) Notified(status int) {
@@ -251,9 +257,9 @@ func (s *street) end(id trace.EndID) *end {
 	return s.ends[slices.IndexFunc(s.ends, func(e *end) bool { return e.ID == id })]
 }
 
-// over reports whether an end has left the dialog.
+// over reports whether no end is in the dialog.
 func (s *street) over(callID string) bool {
-	return slices.ContainsFunc(s.ends, func(e *end) bool { return e.SIPCallID == callID && e.Over() })
+	return !slices.ContainsFunc(s.ends, func(e *end) bool { return e.DialogID() == callID && !e.Over() })
 }
 
 // senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.

@@ -99,6 +99,9 @@ func (l *Leg) open(use Use) error {
 	return nil
 }
 
+// DialogID is the Call-ID of the leg's present dialog.
+func (l *Leg) DialogID() string { return l.callID }
+
 // Up says whether the leg is answered and not over.
 func (l *Leg) Up() bool { return l.state == answered || l.state == confirmed }
 

@@ -98,7 +98,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case AnchorLost:
 		s.anchorLost(e.Anchor)
 	case Resumed:
-		s.resumed(e.Since)
+		s.resumed(e)
 	case HangUp:
 		s.end(byOperator, s.Now)
 	case JoinFailed:
@@ -136,7 +136,10 @@ func (s *step) settle() Effects {
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg).cleared)
 	s.out.Done = s.Ended && len(s.Legs) == 0
 	if s.out.Save {
-		s.Admitted, s.saved = true, s.Uses()
+		s.Admitted, s.saved, s.out.SaveSoon = true, s.Uses(), false
+		for _, l := range s.Legs {
+			l.savedSeq = l.Seq
+		}
 	}
 	return s.out
 }

@@ -114,8 +114,8 @@ type (
 	}
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }
-	// Resumed says that the server could send nothing from Since until now. It comes before any event of that time.
-	Resumed struct{ Since time.Time }
+	// Resumed says that the server could send nothing from Since until Until, or else until now. It comes before any event of that time.
+	Resumed struct{ Since, Until time.Time }
 	// HangUp is an operator's order.
 	HangUp struct{}
 	// JoinFailed answers an Effects.Join whose other call could not be had.

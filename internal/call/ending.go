@@ -67,7 +67,7 @@ func (s *step) leave(l *leg, at time.Time) {
 	if l.State == clearing {
 		return
 	}
-	if l.missing() {
+	if l.unproven() {
 		at = l.Alive
 	}
 	if l.State == preparing || l.Out != nil && l.Out.Unsent {
@@ -141,7 +141,7 @@ func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 		wait = 0
 	case l.Out.Deaf || l.Out.sent && !res.IsSuccess():
 		// If the first copy is merely late, only the response to another can tell us that it rings.
-		wait = txn.Timeout
+		wait, s.out.Save = txn.Timeout, true
 		s.startInvite(l)
 	}
 	l.Out.Missed, l.Out.Expires = !res.IsSuccess(), s.Now.Add(wait)

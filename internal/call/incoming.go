@@ -16,7 +16,7 @@ import (
 const (
 	// severedPatience is how long a callee is left with a caller who may be gone.
 	severedPatience = 5 * time.Second
-	// crossPatience is how long a phone's re-INVITE waits for the end of one of ours that it crossed.
+	// crossPatience is how long a re-INVITE waits for the end of one of ours that it crossed.
 	crossPatience = 2 * time.Second
 )
 
@@ -195,14 +195,14 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 }
 
 // mayOffer returns the refusal of a re-INVITE or UPDATE that comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2).
-// A phone's re-INVITE that crosses ours waits until the phone has refused ours: linphone and pjsua drop a hold
-// that gets 491, and the far end would go on hearing the room.
+// A re-INVITE that crosses ours waits until the end has refused ours. With 491, linphone and pjsua would drop a
+// hold, and an end that needs a new anchor would be silent through the back-off.
 func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
 	in := l.In
 	switch {
 	case !invite && !offer.Known():
 		return reply{}
-	case l.Out != nil && !(invite && l.isPhone() && l.State == up && !l.Out.replacing()) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
+	case l.Out != nil && !(invite && l.State == up && !l.Out.replacing()) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
 		return reply{Status: sipgo.StatusRequestPending}
 	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
 		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}

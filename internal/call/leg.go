@@ -88,7 +88,8 @@ type leg struct {
 	Rehomed bool `cbor:"37,keyasint,omitempty"`
 	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
 	Unpaced bool `cbor:"38,keyasint,omitempty"`
-	// Doubted is the end of the long outage in which the end went missing. DoubtedSeq is our CSeq after the last one.
+	// Doubted is the end of the long outage in which the end went missing. DoubtedSeq is our CSeq after the last
+	// one, until a later request is answered.
 	Doubted    time.Time `cbor:"39,keyasint,omitzero"`
 	DoubtedSeq uint32    `cbor:"40,keyasint,omitempty"`
 	// Astray says that the end still sends its requests to an address that is gone.
@@ -99,6 +100,7 @@ type leg struct {
 	// FirstCallID names the leg in the record, once its dialog has been replaced.
 	FirstCallID string `cbor:"44,keyasint,omitempty"`
 
+	savedSeq   uint32    // Seq, as of the last save that anything waited for.
 	audioAt    time.Time // When its audio last came.
 	probes     int       // Since then.
 	allocateAt time.Time // When to ask for an anchor again.

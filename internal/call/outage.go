@@ -1,10 +1,12 @@
 package call
 
 import (
+	"cmp"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/media"
 	"stayline/internal/sip/txn"
 )
 
@@ -33,8 +35,8 @@ func (s *step) lostTouch(l *leg, o outage) {
 	} else if !l.missing() {
 		l.Alive = latest(l.Alive, o.from)
 	}
-	// No wait for a turn is long, so a long one was another outage. A BYE to an address that is gone never comes.
-	long := max(o.to.Sub(o.from), s.Now.Sub(o.to)) > longOutage || !s.View.Reachable(l.Flow.Local.Addr())
+	// No wait for a turn is long, so a long one was another outage.
+	long := max(o.to.Sub(o.from), s.Now.Sub(o.to)) > longOutage
 	if l.State == up && long {
 		l.Doubted, l.DoubtedSeq, s.out.SaveSoon = txn.Earliest(l.Doubted, o.to), l.Seq, true
 	}
@@ -42,24 +44,29 @@ func (s *step) lostTouch(l *leg, o outage) {
 
 func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 
-// dates reports whether a message's arrival says when the end sent it. One that came well before an outage's end
-// was taken by a server that was running.
-func (l *leg) dates(arrival time.Time) bool {
-	return !l.missing() || l.Doubted.Sub(arrival) > longOutage
-}
+// unproven reports whether the end may have left the call without our knowing when.
+func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() }
 
-// noteSign takes a message for a sign of life, if its time is good.
-func (l *leg) noteSign(arrival time.Time) {
-	if l.dates(arrival) {
-		l.Alive = latest(l.Alive, arrival)
+// dates reports whether a request's arrival says when the end sent it.
+func (l *leg) dates(arrival time.Time) bool {
+	switch {
+	case l.missing(): // One that came well before the outage's end was taken by a server that was running.
+		return l.Doubted.Sub(arrival) > longOutage
+	case l.DoubtedSeq != 0: // Only its audio is back, and its connection may still be backing off.
+		return arrival.Sub(l.Alive) < media.ReportEvery+time.Second
 	}
+	return !l.Astray // Earlier copies would have gone to the address that is gone.
 }
 
 // found saves a missing end's return, of which an heir would not know.
 func (s *step) found(l *leg) {
-	if l.missing() {
-		l.Doubted, l.DoubtedSeq, s.out.SaveSoon = time.Time{}, 0, s.out.SaveSoon || !s.Ended
+	if !l.missing() {
+		return
 	}
+	if l.Ack.Answers && l.Ack.sentNear(l.Doubted) {
+		s.sendAck(l, l.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
+	}
+	l.Doubted, s.out.SaveSoon = time.Time{}, s.out.SaveSoon || !s.Ended
 }
 
 func (s *step) settleDoubt(l *leg) {
@@ -71,7 +78,7 @@ func (s *step) settleDoubt(l *leg) {
 // lastTogether returns when a call that ends at the given time is last known to have had both its ends.
 func (s *step) lastTogether(at time.Time) time.Time {
 	for _, l := range s.Legs {
-		if l.State == up && s.peer(l) != nil && l.missing() {
+		if l.State == up && s.peer(l) != nil && l.unproven() {
 			at = txn.Earliest(at, l.Alive)
 		}
 	}
@@ -97,8 +104,9 @@ func (s *step) allowForStall(event Event) {
 	}
 }
 
-func (s *step) resumed(since time.Time) {
-	s.endOutage(outage{since, s.Now})
+func (s *step) resumed(e Resumed) {
+	since := e.Since
+	s.endOutage(outage{since, cmp.Or(e.Until, s.Now)})
 	lost := s.Now.Sub(since)
 	forgotten := lost > txn.Timeout-txn.T2 // The ends' transactions may have run out.
 	if at := s.Record.AnsweredAt; at != nil && at.After(since) {

@@ -66,3 +66,20 @@ func TestEndThatAnswersAfterALongOutageIsBilledToItsBye(t *testing.T) {
 		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }
+
+func TestCalleeIsSoonFreedOfACallerWhoKnowsNoDialog(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		desk.Off = true
+		b.Answer()
+		w.wait(time.Second)
+		a.State, desk.Calls, desk.Off = calltest.Down, nil, false // It has given up, and never had the 200.
+		w.crash(gap)
+		w.wait(10 * time.Second)
+		desk.Calls = append(desk.Calls, a)
+		expect(w, "the carrier's call is over", b.State == calltest.Down, true)
+		near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+	})
+}

@@ -17,6 +17,8 @@ const (
 	maxRetryAfter = 10 * time.Second
 	// maxTries bounds the re-INVITEs that an end may refuse in a row for a passing reason.
 	maxTries = 30
+	// maxEarlyTries bounds those to a caller who may not have had our 200 yet.
+	maxEarlyTries = 5
 )
 
 // displaced reports whether the end sends its audio to an anchor, or with a key, that we no longer have.
@@ -62,15 +64,19 @@ func (s *step) settleOffer(l *leg) {
 	}
 	s.repeatAcks(l)
 	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same, and a later copy would be out of order.
-	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.In != nil && l.In.First}
+	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
+		s.sendRequest(l) // So would this one's, if the first was lost.
+	}
+	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.unconfirmed() && l.Tries < maxEarlyTries}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
-	s.out.Save = s.out.Save || s.mayGoUnheard(l) && !opensEpoch(l.Out.Seq)
+	s.out.Save = s.out.Save || s.mayGoUnheard(l) && l.Out.Seq != l.savedSeq+1 && !opensEpoch(l.Out.Seq)
 	s.startInvite(l)
 }
 
 // mayGoUnheard reports whether the end's 200 would never reach an heir, because its fixed address or its
-// connection dies with a server. The heir must then know the re-INVITE's CSeq, to ACK it unseen.
+// connection dies with a server. The heir must then know the re-INVITE's CSeq, to ACK it unseen. It guesses the one
+// after the stored one.
 func (s *step) mayGoUnheard(l *leg) bool {
 	return s.View.Addresses[l.Flow.Local.Addr()].Fixed || l.Flow.Transport != sip.UDP
 }

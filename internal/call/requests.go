@@ -49,11 +49,10 @@ func (s *step) received(e Received) {
 		s.request(l, req, e)
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
-			if res.CSeq().SeqNo > l.DoubtedSeq {
+			if l.search = (search{}); res.CSeq().SeqNo > l.DoubtedSeq {
+				l.Alive, l.DoubtedSeq = latest(l.Alive, e.At), 0
 				s.found(l)
 			}
-			l.noteSign(e.At)
-			l.search = search{}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
 			s.inviteResponse(l, res, e.Flow)
@@ -127,7 +126,9 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		l.Rehomed = false
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e.At)
-		l.noteSign(e.At) // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+		if l.dates(e.At) { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+			l.Alive = latest(l.Alive, e.At)
+		}
 	}
 }
 

@@ -41,8 +41,9 @@ func (s *step) adopted(e Adopted) {
 	}
 	for _, l := range s.Legs {
 		if !e.Planned && l.State == up && s.mayGoUnheard(l) {
+			l.Ack.addUnseen(l.Seq + 1)
 			for epoch := range raised {
-				if first := (ident.Epoch(l.Seq>>16) + epoch).Sequence(1); first > l.Seq && opensEpoch(first) {
+				if first := (ident.Epoch(l.Seq>>16) + epoch).Sequence(1); first > l.Seq+1 && opensEpoch(first) {
 					l.Ack.addUnseen(first)
 				}
 			}

@@ -72,7 +72,7 @@ func (s *Server) resumeCalls(since time.Time) {
 	}
 	for _, c := range s.sortedCalls() {
 		first := slices.IndexFunc(c.queue, opensCall) + 1
-		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since}))
+		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since, Until: s.now()}))
 		s.cfg.Loop.Post(func() { s.run(c) })
 	}
 }

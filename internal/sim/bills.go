@@ -79,7 +79,11 @@ func (j *judge) checkBills(record records.Record) {
 	}
 	slices.Sort(left)
 	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
-	j.checkBill(record.ID, record.BillableMS, answering, span{over, over})
+	ending := span{over, over}
+	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
+		ending.to = left[len(left)-1] // A transferee waits while the transferor is rung back.
+	}
+	j.checkBill(record.ID, record.BillableMS, answering, ending)
 	for i, e := range ends {
 		start := span{sinceStart(e.Answered), max(sinceStart(e.Answered), e.confirmedAt)}
 		if i == caller {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,7 @@ type judge struct {
 }
 
 type dialog struct {
+	toTag    string
 	highest  uint32
 	requests map[uint32]string
 }
@@ -110,9 +112,15 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	if m.Method == "REGISTER" {
 		key = m.SIPCallID
 	}
+	// An end that rings again for a copy of an INVITE does so in a dialog of its own.
+	if first := j.dialogs[key]; first != nil && m.ToTag != "" {
+		if first.toTag = cmp.Or(first.toTag, m.ToTag); first.toTag != m.ToTag {
+			key += " " + m.ToTag
+		}
+	}
 	d := j.dialogs[key]
 	if d == nil {
-		d = &dialog{requests: map[uint32]string{}}
+		d = &dialog{toTag: m.ToTag, requests: map[uint32]string{}}
 		j.dialogs[key] = d
 	}
 	// Branches are derived from the CSeq, so the branch alone would take a second request for a repeat.

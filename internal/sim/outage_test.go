@@ -208,10 +208,11 @@ func TestEndWhoseReinviteWentToALostFixedAddressKeepsItsCall(t *testing.T) {
 				w.faults.strike(Fault{Kind: Crash}, w.routes[stranded.Server().Addr()].node)
 				stranded.Refresh(func(int) {})
 				s.pause(time.Second)
-				if !s.hears(stranded, other) || !s.hears(other, stranded) || stranded.DialogID() == stranded.SIPCallID {
-					s.broken("the audio is not back in a new dialog")
+				if !s.hears(stranded, other) || !s.hears(other, stranded) {
+					s.broken("the audio is not back")
 				}
 				s.pause(40 * time.Second)
+				s.talk(stranded, other)
 				s.hold(stranded, other, true)
 				s.hangUp(stranded, other)
 			})

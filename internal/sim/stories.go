@@ -27,8 +27,9 @@ var stories = map[string]func(*stage){
 	"encrypted": func(s *stage) {
 		s.alice.Party.SRTP, s.alice.Quirks.LateOffer = true, false
 		s.hangUp(s.call(s.alice, outside, s.carrier))
-		s.alice.User, s.alice.Quirks.LateOffer = secure, true
-		s.hangUp(s.call(s.alice, outside, s.carrier))
+		late := s.world.street.newParty(s, 4, secure)
+		late.Flows, late.stream, late.Party.SRTP, late.Quirks.LateOffer = []ua.Flow{late}, nil, true, true
+		s.hangUp(s.call(late, outside, s.carrier))
 	},
 	"both-hang-up": func(s *stage) {
 		caller, callee := s.call(s.alice, bob, s.bob)

@@ -5,6 +5,7 @@ import (
 
 	"stayline/internal/config"
 	"stayline/internal/lab/network"
+	"stayline/internal/nettest"
 )
 
 // newParty starts a phone or, without a model, the carrier.
@@ -117,4 +118,26 @@ func (how transfer) test(s *site) {
 	if transfers != 3 {
 		s.t.Errorf("the records show %d transfers", transfers)
 	}
+}
+
+// The hold is on its way to the lost address, so linphone refuses every re-INVITE until it gives the call up.
+func TestLinphoneWhoseHoldWentToALostFixedAddressKeepsItsCall(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeFixed)
+	ann, bob := s.newPhone(linphone, setup{server: 0}), s.newPhone(baresip, setup{server: 1})
+	ann.call(bob)
+	s.takeOver(func(s *site, host network.Host) {
+		undo, err := s.net.Cut(network.Cut{Hosts: []network.Host{ann.host}, Cluster: true, Outgoing: true, Loss: 1})
+		nettest.Must(t, err)
+		ann.say("%s", ann.hold)
+		ann.expect("Pausing call")
+		lose(s, host)
+		nettest.Must(t, undo())
+	})
+	ann.expect(ann.connected)
+	ann.talksWith(bob)
+	bob.hangUpOn(ann)
+	s.recorded(1)
 }

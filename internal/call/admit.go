@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -62,6 +63,9 @@ func (s *step) invited(e Invited) {
 	l.Trunk, l.Dialog = e.Caller.Trunk, dialog.Accept(req, l.LocalTag)
 	l.Seq, l.TakesReplaces = s.Epoch.Sequence(0), sip.HasOption(req, "Supported", "replaces")
 	l.In = &incoming{Server: s.accept(l, req, e.Flow), First: true, Reliable: sip.HasOption(req, "Require", "100rel")}
+	if seconds, _ := readInterval(req, "Expires"); seconds > 0 {
+		l.In.Lapses = s.Now.Add(time.Duration(seconds) * time.Second)
+	}
 	s.followDialog(l)
 	s.Pair[0], s.Emergency = l.ID, target.Emergency
 	s.openRecord(l, target, sip.User(req.Recipient))

@@ -297,3 +297,26 @@ func TestHoldThatCrossesATakeoversReinviteIsNotRefused(t *testing.T) {
 		w.holds(a, b)
 	})
 }
+
+func TestInviteEndsWhenItsExpiresRunsOut(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.phone("100"), w.phone("101")
+		desk.Headers = "Expires: 5\r\n"
+		a := desk.Dial("101")
+		b := w.rings(other)
+		w.wait(6 * time.Second)
+		expect(w, "the caller's response", a.Status, 487)
+		w.clears(b)
+	})
+}
+
+func TestLongRingingIsRepeatedEachMinute(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a := desk.Dial(outside)
+		w.rings(carrier)
+		w.wait(61 * time.Second)
+		expect(w, "the caller's 180s", strings.Count(w.log.String(), "100 <- SIP/2.0 180"), 2)
+		a.HangUp()
+	})
+}

@@ -16,8 +16,8 @@ import (
 const (
 	// severedPatience is how long a callee is left with a caller who may be gone.
 	severedPatience = 5 * time.Second
-	// crossPatience is how long a re-INVITE waits for the end of one of ours that it crossed.
-	crossPatience = 2 * time.Second
+	// ringingEvery repeats a provisional response, without which a proxy may cancel the call (RFC 3261 §13.3.1.1).
+	ringingEvery = time.Minute
 )
 
 // incoming is an INVITE from the end, until its final response is acknowledged.
@@ -44,9 +44,14 @@ type incoming struct {
 	Asked   bool `cbor:"12,keyasint,omitempty"`
 	// Excused sums the outages since a first INVITE's 200, in which its ACK could not have come.
 	Excused time.Duration `cbor:"13,keyasint,omitempty"`
+	// Lapses is the end of a first INVITE's Expires (RFC 3261 §13.3.1).
+	Lapses time.Time `cbor:"14,keyasint,omitzero"`
+	// Before is what a refusal of a re-INVITE restores (RFC 3261 §12.2.2).
+	Before *refreshable `cbor:"15,keyasint,omitempty"`
 
-	grace   time.Time
-	crossed time.Time // Until when it waits for our own re-INVITE.
+	remindAt time.Time
+	grace    time.Time
+	crossed  time.Time // Until when it waits for our own re-INVITE.
 }
 
 // accept begins the transaction of an end's request. A carrier that does not ask for symmetric responses
@@ -88,8 +93,14 @@ func (s *step) sendResponse(l *leg) {
 }
 
 func (s *step) finish(l *leg, status int) {
-	l.In.Status, l.In.Offer, l.In.Unacked = status, sdp.Description{}, false
-	l.In.AwaitAck(s.Now)
+	in := l.In
+	if in.Before != nil && status >= 300 {
+		l.Target, l.Session = in.Before.Target, in.Before.Session
+		s.followDialog(l)
+	}
+	in.Status, in.Offer, in.Unacked, in.Before = status, sdp.Description{}, false, nil
+	in.Lapses, in.remindAt, in.crossed = time.Time{}, time.Time{}, time.Time{}
+	in.AwaitAck(s.Now)
 	s.sendResponse(l)
 }
 
@@ -138,10 +149,10 @@ func (s *step) answerCaller(l *leg) {
 	switch {
 	case answered:
 		s.answerCall(l)
-	case s.Hunt == nil || s.Hunt.Progress == 0 || s.Hunt.Progress == in.Status && !news:
+	case s.Hunt == nil || s.Hunt.Progress == 0 || s.Hunt.Progress == in.Status && !news && !in.remindAt.IsZero():
 	case in.Reliable && in.Late: // The first reliable response would need an offer, and we have none yet.
 	default:
-		if in.Status = s.Hunt.Progress; in.Reliable {
+		if in.Status, in.remindAt = s.Hunt.Progress, s.Now.Add(ringingEvery); in.Reliable {
 			in.RSeq, in.Unacked = in.RSeq+1, true
 			in.AwaitAck(s.Now)
 		}
@@ -172,106 +183,6 @@ func (s *step) answerCall(l *leg) {
 
 // unconfirmed reports whether the leg is a caller's that has not acknowledged its 200.
 func (l *leg) unconfirmed() bool { return l.In != nil && l.In.First && l.State == up }
-
-// reinvited takes an end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
-func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
-	offer, refusal := readOffer(req)
-	if refusal.Status == 0 {
-		refusal = s.mayOffer(l, offer, true)
-	}
-	if refusal.Status != 0 {
-		s.reply(l, server, refusal)
-		return
-	}
-	l.In = &incoming{Server: server, Offer: offer, Late: !offer.Known()}
-	if l.Out != nil {
-		l.In.crossed = s.Now.Add(crossPatience)
-	}
-	l.Astray = false // Our 200 has the new Contact.
-	s.refreshed(l, req)
-	if peer := s.peer(l); peer != nil {
-		peer.Stubborn = false
-	}
-}
-
-// mayOffer returns the refusal of a re-INVITE or UPDATE that comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2).
-// A re-INVITE that crosses ours waits until the end has refused ours. With 491, linphone and pjsua would drop a
-// hold, and an end that needs a new anchor would be silent through the back-off.
-func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
-	in := l.In
-	switch {
-	case !invite && !offer.Known():
-		return reply{}
-	case l.Out != nil && !(invite && l.State == up && !l.Out.replacing()) && (invite || l.State == up || !l.Heard.Known()) || l.Ack.Waiting:
-		return reply{Status: sipgo.StatusRequestPending}
-	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
-		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
-	case offer.Known() && l.Heard.Crypto.Suite != "" && offer.Crypto.Suite == "":
-		return reply{Status: sipgo.StatusNotAcceptableHere} // An encrypted call stays encrypted.
-	}
-	return reply{}
-}
-
-// refreshed takes the target and the session timer of a re-INVITE or UPDATE.
-func (s *step) refreshed(l *leg, req *sipgo.Request) {
-	target, session := l.Target, l.Session
-	l.Refresh(&req.MessageData)
-	s.followDialog(l)
-	if l.State == up {
-		l.Session = requestedSession(req)
-		l.Session.restart(s.Now)
-	}
-	s.out.SaveSoon = true
-	s.out.Save = s.out.Save || l.Target != target || l.Session.Seconds != session.Seconds || l.Session.Ours != session.Ours
-}
-
-func (s *step) answerReinvite(l *leg) {
-	in, peer := l.In, s.peer(l)
-	switch {
-	case in.Late:
-		offer := s.reoffer(l)
-		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
-		s.tell(l, offer)
-		s.out.Save = true
-	case s.takeOffer(l, in.Offer):
-	case peer.Stubborn || peer.State != up:
-		s.out.Save = true
-		s.finish(l, sipgo.StatusNotAcceptableHere)
-		return
-	default:
-		return
-	}
-	in.Described = true
-	s.finish(l, sipgo.StatusOK)
-}
-
-// takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.
-func (s *step) takeOffer(l *leg, offer sdp.Description) bool {
-	answer, ok := s.answerTo(l, offer)
-	if !ok {
-		return false
-	}
-	s.out.Save = s.out.Save || !offer.Equal(&l.Heard) || !answer.Equal(&l.Told)
-	s.hear(l, offer)
-	s.tell(l, answer)
-	l.Holding, l.Stubborn = l.State == up && !offer.Direction.Receives(), false
-	return true
-}
-
-func (s *step) updated(l *leg, req *sipgo.Request) reply {
-	offer, refusal := readOffer(req)
-	if refusal.Status == 0 {
-		refusal = s.mayOffer(l, offer, false)
-	}
-	if refusal.Status != 0 {
-		return refusal
-	}
-	if offer.Known() && !s.takeOffer(l, offer) {
-		return reply{Status: sipgo.StatusNotAcceptableHere}
-	}
-	s.refreshed(l, req)
-	return reply{Status: sipgo.StatusOK, Refreshes: true, Described: offer.Known()}
-}
 
 func (s *step) acked(l *leg, req *sipgo.Request) {
 	in := l.In
@@ -335,7 +246,11 @@ func (s *step) tickIncoming(l *leg) {
 		s.vanish(l)
 	}
 	s.expired(&in.grace)
-	if s.expired(&in.crossed) && !in.Final() {
+	s.expired(&in.remindAt)
+	if s.expired(&in.Lapses) {
+		s.end(byCaller, s.Now)
+	}
+	if s.expired(&in.crossed) {
 		s.out.Save = true
 		s.finish(l, sipgo.StatusRequestPending)
 	}

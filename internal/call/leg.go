@@ -138,7 +138,7 @@ func (l *leg) cleared() bool {
 func (l *leg) deadline() time.Time {
 	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at)
 	if l.In != nil {
-		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed)
+		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed, l.In.remindAt, l.In.Lapses)
 	}
 	if l.Out != nil {
 		next = txn.Earliest(next, l.Out.Deadline(), l.Out.GiveUp)

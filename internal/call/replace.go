@@ -25,6 +25,9 @@ func (l *leg) mayReplace() bool {
 func (s *step) replace(l *leg) {
 	fresh := l.Dialog
 	fresh.CallID, fresh.RemoteTag, fresh.NextRemote, fresh.Ours = s.newCallID(), "", 0, true
+	if l.isPhone() { // linphone answers 486 to a party with whom it already has a call, so the host differs.
+		fresh.Local = "<" + sipURI(l.LocalUser(), s.advertised(l.Flow.Local).Addr().String()) + ">"
+	}
 	fields := txn.Fields("").With("Require", "replaces").With("Replaces", l.CallID+";to-tag="+l.RemoteTag+";from-tag="+l.LocalTag)
 	l.Out = &outgoing{Offer: s.reoffer(l), Fresh: &fresh, Fields: fields}
 	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)

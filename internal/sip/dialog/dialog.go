@@ -118,6 +118,11 @@ func parseURI(text string) (uri sipgo.Uri) {
 	return uri
 }
 
+// LocalUser returns the user under which the end knows us.
+func (d *Dialog) LocalUser() string {
+	return sip.User(parseURI(strings.TrimSuffix(d.Local[strings.LastIndexByte(d.Local, '<')+1:], ">")))
+}
+
 // Next takes the CSeq of a new request.
 func (d *Dialog) Next() uint32 {
 	d.Seq++

@@ -29,6 +29,10 @@ func (a *Agent) replace(s *server) {
 		s.respond(sip.StatusCallTransactionDoesNotExists, "")
 		return
 	}
+	if from := m.From().Address; a.Party.Trunk < 0 && strings.Contains(l.remote, "<"+from.String()+">") {
+		s.respond(sip.StatusBusyHere, "") // As linphone does to a party with whom it already has a call.
+		return
+	}
 	a.send(l.request("BYE", ""), func(*client, reply) {})
 	l.stopAckWait()
 	delete(a.legs, l.localTag)

@@ -129,7 +129,8 @@ type Relay interface {
 	SetView(view *cluster.View)
 	// Hold starts to serve an address.
 	Hold(ip netip.Addr) error
-	// Release stops sending from an address for good. What still arrives for it is passed to its next holder.
+	// Release takes no more orders for an address. Its anchors relay on through a planned move, for a second
+	// at most. What arrives for it after that is passed to its next holder.
 	Release(ip netip.Addr)
 	// Reserve keeps Allocate from anchors that stored calls name, for a minute.
 	Reserve(anchors []netip.AddrPort)

@@ -7,8 +7,8 @@
 //
 // An entry is:
 //
-//	byte 0      1    7      13     17           21           25         29       31
-//	     kind | to | from | call | call epoch | from epoch | to epoch | length | packet
+//	byte 0              1    7      13     17           21           25         29       31
+//	     detour, kind | to | from | call | call epoch | from epoch | to epoch | length | packet
 package link
 
 import (
@@ -46,9 +46,23 @@ const (
 	Arrival
 )
 
+// Detour says whether an entry may go back to the last holder of its address. It is the high half of a byte.
+type Detour uint8
+
+// The detours.
+const (
+	// Unknown leaves it to the view of the server that has the entry.
+	Unknown Detour = iota
+	// Allowed says that ToEpoch began with a planned move.
+	Allowed
+	// Spent says that the entry has been to the last holder.
+	Spent
+)
+
 // Entry is one packet on its way through the cluster.
 type Entry struct {
 	Kind     Kind
+	Detour   Detour
 	To, From netip.AddrPort
 	// For Audio: a digest of the call's id, and the epochs of the call and of From's address.
 	Call             uint32
@@ -59,7 +73,7 @@ type Entry struct {
 }
 
 func (e *Entry) appendTo(b []byte) []byte {
-	b = append(b, byte(e.Kind))
+	b = append(b, byte(e.Detour)<<4|byte(e.Kind))
 	b = appendAddrPort(appendAddrPort(b, e.To), e.From)
 	b = binary.BigEndian.AppendUint32(b, e.Call)
 	b = binary.BigEndian.AppendUint32(b, uint32(e.Epoch))
@@ -77,7 +91,7 @@ func appendEntries(entries []Entry, b []byte) []Entry {
 			break
 		}
 		entries = append(entries, Entry{
-			Kind: Kind(b[0]), To: readAddrPort(b[1:]), From: readAddrPort(b[7:]),
+			Kind: Kind(b[0] & 0x0f), Detour: Detour(b[0] >> 4), To: readAddrPort(b[1:]), From: readAddrPort(b[7:]),
 			Call:      binary.BigEndian.Uint32(b[13:]),
 			Epoch:     ident.Epoch(binary.BigEndian.Uint32(b[17:])),
 			FromEpoch: ident.Epoch(binary.BigEndian.Uint32(b[21:])),

@@ -11,8 +11,9 @@ import (
 
 // tenure is this relay's time with an address.
 type tenure struct {
-	held  bool
-	since time.Duration // Of the Hold, or of the Release.
+	held     bool
+	since    time.Duration // Of the Hold, or of the Release.
+	released ident.Epoch   // That of the address at the Release.
 }
 
 // SetView implements media.Relay.
@@ -38,6 +39,7 @@ func (r *Relay) Hold(ip netip.Addr) error {
 		return nil
 	}
 	if _, lingers := r.tenures[ip]; lingers {
+		r.endYield(ip)
 		r.discardReleased(ip) // On loopback, only a socket newer than the last holder's gets the packets.
 	}
 	if err := r.engine.Hold(ip); err != nil {
@@ -54,14 +56,24 @@ func (r *Relay) Hold(ip netip.Addr) error {
 // Release implements media.Relay.
 func (r *Relay) Release(ip netip.Addr) {
 	r.mu.Lock()
-	if r.tenures[ip].held {
-		r.tenures[ip] = tenure{since: r.now()}
-		r.publishRoutes()
-		for a := range r.anchors.On(ip) {
+	defer r.mu.Unlock()
+	if !r.tenures[ip].held {
+		return
+	}
+	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip)}
+	r.publishRoutes()
+	for a := range r.anchors.On(ip) {
+		if a.state != installed {
 			r.retire(a, released, lingerTime)
 		}
 	}
-	r.mu.Unlock()
-	r.crew.awaitPasses()
-	r.musician.awaitPass()
+}
+
+// endYield retires the anchors that went on relaying after their address's Release.
+func (r *Relay) endYield(ip netip.Addr) {
+	for a := range r.anchors.On(ip) {
+		if a.state == installed {
+			r.retire(a, released, lingerTime)
+		}
+	}
 }

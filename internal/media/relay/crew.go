@@ -129,15 +129,3 @@ func (c *crew) resize(t *thread, active int, load load) {
 		}
 	}
 }
-
-// awaitPasses returns once every pass that had begun has finished.
-func (c *crew) awaitPasses() {
-	for _, t := range c.threads {
-		t.awaitPass()
-	}
-}
-
-func (w *worker) awaitPass() {
-	w.passing.Lock()
-	defer w.passing.Unlock()
-}

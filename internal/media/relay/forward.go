@@ -18,8 +18,8 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			return true
 		case lot.waitsFor(e):
 			return false
-		case !place.held:
-			return w.passOn(e, place)
+		case !place.held && !place.yields(w.now):
+			return w.passOn(e, place) || w.handBack(e, place)
 		}
 		a := w.relay.anchorFor(e)
 		if from != nil && from.partner.Load() != a {
@@ -31,11 +31,11 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 				noAnchor.Inc()
 				return true
 			}
-			return false
+			return w.unready(e, place)
 		}
 		switch w.visit(a, e) {
 		case accepted:
-			e.FromEpoch, e.ToEpoch = place.epoch, 0
+			e.FromEpoch, e.ToEpoch, e.Detour = cmp.Or(place.released, place.epoch), 0, link.Unknown
 			from = a
 		case delivered:
 			w.send()
@@ -44,11 +44,19 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			lot.gathered = cmp.Or(lot.gathered, w.now+gatherTime)
 			return false
 		case early:
-			return false
+			return w.unready(e, place)
 		case dropped:
 			return true
 		}
 	}
+}
+
+// unready deals with a packet whose anchor is not open here.
+func (w *worker) unready(e *link.Entry, place *place) (settled bool) {
+	if place.held {
+		return w.handBack(e, place)
+	}
+	return w.passOn(e, place)
 }
 
 func (r *Relay) anchorFor(e *link.Entry) *anchor {
@@ -62,6 +70,12 @@ func (w *worker) passOn(e *link.Entry, place *place) (settled bool) {
 		return false
 	}
 	e.ToEpoch = place.epoch
+	switch {
+	case place.released != 0:
+		e.Detour = link.Spent
+	case place.planned && e.Detour == link.Unknown:
+		e.Detour = link.Allowed
+	}
 	w.servers.Send(place.holder, e)
 	return true
 }

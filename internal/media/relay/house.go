@@ -55,7 +55,11 @@ func (r *Relay) sweep() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ip, t := range r.tenures {
-		if !t.held && r.now()-t.since > lingerTime {
+		if t.held || r.routes.Load().place(ip).yields(r.now()) {
+			continue
+		}
+		r.endYield(ip)
+		if r.now()-t.since > lingerTime {
 			r.engine.Forget(ip)
 			delete(r.tenures, ip)
 			r.publishRoutes()

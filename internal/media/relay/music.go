@@ -68,6 +68,9 @@ func (a *anchor) play(frame int64, w *worker) bool {
 	if !a.relays(w) || !a.spec.Music.On || a.spec.Mute || a.player == nil {
 		return false
 	}
+	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
+		return false // Music is not handed back, so the next holder's would play over it.
+	}
 	p := a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType)
 	return p != nil && a.prepare(p, fromMusic, w)
 }

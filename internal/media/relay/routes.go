@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"net/netip"
 
 	"stayline/internal/cluster"
@@ -16,6 +17,7 @@ type place struct {
 	planned bool
 	// confirmed says that the view names this server as the holder, so that epoch is this tenure's.
 	confirmed bool
+	handover  handover
 }
 
 // routes is what packets need to know of the cluster. It is never changed once published.
@@ -28,6 +30,7 @@ type routes struct {
 
 func (r *Relay) publishRoutes() {
 	next := &routes{config: &r.config, view: r.view, places: map[[4]byte]*place{}, public: map[netip.Addr]bool{}}
+	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	for ip, address := range r.view.Addresses {
 		if !ip.Is4() {
 			continue
@@ -36,6 +39,7 @@ func (r *Relay) publishRoutes() {
 		if !p.confirmed && r.view.Live(address.Holder) {
 			p.holder = link.Peer{Incarnation: address.Holder, Port: r.view.Servers[address.Holder].Endpoint.For(ident.MediaLink)}
 		}
+		p.follow(before.place(ip), next, now)
 		next.places[ip.As4()], next.public[address.Public] = p, true
 	}
 	for ip, t := range r.tenures {

@@ -72,8 +72,6 @@ type worker struct {
 	ends    engine.Sender
 	servers *link.Sender
 
-	// passing is held from begin to finish, while packets may leave under the routes of that time.
-	passing sync.Mutex
 	began   time.Duration
 	flushed time.Duration // The senders hold nothing from before it.
 	flushes atomic.Uint64
@@ -99,7 +97,6 @@ func (w *worker) maySend() bool {
 }
 
 func (w *worker) begin() {
-	w.passing.Lock()
 	w.began, w.changes = w.relay.now(), w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
 	w.flushed, w.now, w.routes = w.began, w.began, w.relay.routes.Load()
 }
@@ -118,7 +115,6 @@ func (w *worker) flush() {
 
 func (w *worker) finish() {
 	w.flush()
-	w.passing.Unlock()
 	relayed.Add(float64(w.sent))
 	w.sent = 0
 }

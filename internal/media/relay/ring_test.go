@@ -131,13 +131,17 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 		a.control.send(report, above(a.spec.Anchor))
 		return report
 	})
-	for _, size := range []int{13, 1472} {
-		b.carry(b.spec.Anchor, func() []byte {
-			data := append(a.next(), make([]byte, size)...)[:size]
-			a.send(data, a.spec.Anchor)
-			return data
-		})
+	carriesEverySize := func() {
+		for _, size := range []int{13, 404, 405, 1472} {
+			b.carry(b.spec.Anchor, func() []byte {
+				a.send(make([]byte, 1000), above(a.spec.Anchor)) // A long frame that is not relayed.
+				data := append(a.next(), make([]byte, size)...)[:size]
+				a.send(data, a.spec.Anchor)
+				return data
+			})
+		}
 	}
+	carriesEverySize()
 
 	survivesFreeze(a, b, w.server)
 
@@ -169,6 +173,7 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 	check(t, w.near.LinkSetUp(w.nearLink))
 	check(t, w.near.RouteAdd(&netlink.Route{Gw: neighbourIP.AsSlice()}))
 	w.bypasses(t, a, b)
+	carriesEverySize()
 }
 
 func TestRingIsBoundByTheKernelsGate(t *testing.T) {

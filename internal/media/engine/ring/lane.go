@@ -13,10 +13,12 @@ import (
 // The ring is TPACKET_V2, whose frames are ours one by one. V3 hands over whole blocks on a timer
 // that is as coarse as the kernel's tick.
 const (
-	frameSize      = 1600 // The ring's header and a frame of 1,514 bytes.
+	// A slot holds the ring's header and 400 bytes of RTP, which is 40 ms of G.711 under SRTP. Small slots share
+	// pages, and so the kernel finds the next one sooner. Of a longer frame, the socket's queue gets a whole copy.
+	frameSize      = 512
 	blockSize      = 1 << 15
 	framesPerBlock = blockSize / frameSize
-	blocks         = 128
+	blocks         = 40
 	frames         = blocks * framesPerBlock
 )
 
@@ -28,6 +30,7 @@ type lane struct {
 	// The frames from first to next are lent to the caller of Receive.
 	first, next int
 	packets     [engine.BatchSize]engine.Packet
+	long        [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
 }
 
 // slot is the start of a frame in the ring.
@@ -38,7 +41,9 @@ type slot struct {
 
 func newLane(e *Engine) (*lane, error) {
 	// Only a socket for all protocols sees a frame before the shield drops it.
-	fd, err := e.openSocket(unix.ETH_P_ALL, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2})
+	fd, err := e.openSocket(unix.ETH_P_ALL,
+		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2},
+		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_COPY_THRESH, Value: 1})
 	if err != nil {
 		return nil, err
 	}
@@ -101,11 +106,15 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 		if status&unix.TP_STATUS_LOSING != 0 {
 			l.countOverflow()
 		}
+		frame := memory[s.Mac:][:s.Snaplen]
+		if status&unix.TP_STATUS_COPY != 0 {
+			frame = l.readCopy(l.long[len(packets)][:])
+		}
 		otherVLAN := status&unix.TP_STATUS_VLAN_VALID != 0 && s.Vlan_tci&0xfff != 0
 		if s.from.Pkttype != unix.PACKET_HOST || s.from.Protocol != engine.NetworkOrder(unix.ETH_P_IP) || otherVLAN {
 			continue
 		}
-		datagram := memory[s.Net:max(uint32(s.Net), uint32(s.Mac)+s.Snaplen)]
+		datagram := frame[min(int(s.Net-s.Mac), len(frame)):]
 		p, ok := parse(datagram)
 		if port := p.Local.Port(); !ok || port < c.FirstPort || port > c.LastPort || !held[p.Local.Addr().As4()] {
 			continue
@@ -119,6 +128,18 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 		packets = append(packets, p)
 	}
 	return packets, l.first == l.next
+}
+
+// readCopy takes the oldest long frame from the socket's queue. Each must be taken, whether it is audio or not.
+func (l *lane) readCopy(buffer []byte) []byte {
+	n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(l.fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	if errno == unix.ENETDOWN { // The socket reports once that its interface went down, in place of a frame.
+		return l.readCopy(buffer)
+	}
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:n]
 }
 
 var (

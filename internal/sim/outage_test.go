@@ -219,3 +219,16 @@ func TestEndWhoseReinviteWentToALostFixedAddressKeepsItsCall(t *testing.T) {
 		})
 	}
 }
+
+func TestReferThatItsSenderGaveUpIsNotCarriedOut(t *testing.T) {
+	tell(t, func(s *stage) {
+		customer, transferor := s.call(s.carrier, alice, s.alice)
+		s.loseMajority(40 * time.Second)
+		s.pause(time.Second)
+		transferor.Refer(bob, nil)
+		s.await(5*time.Second, customer.Over)
+		if !customer.Over() || len(s.bob.offered) > 0 {
+			s.world.fail("the customer was not cleared, or the target was rung")
+		}
+	})
+}

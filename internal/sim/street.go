@@ -91,6 +91,7 @@ type party struct {
 	address, server netip.AddrPort
 	registration    *ua.Registration // Nil for a carrier.
 	offered         []*end           // Incoming calls that the story has not taken up.
+	unregistered    bool             // A carrier's only contact has been removed at some time.
 	rtt             time.Duration
 	stream          *stream // Nil unless it uses TCP.
 }
@@ -324,6 +325,7 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 		p.stage.world.fail("a server's message does not parse: %v", err)
 	case message.Method == "REGISTER" && message.Status == 0:
 		p.server = from
+		p.unregistered = p.unregistered || message.Expiry(message.Contacts()[0], 1) == 0 && len(message.Contacts()) == 1
 		p.Send(ua.Response(message, 200, "registrar", "", "Contact: "+message.Header("Contact")), from)
 	default:
 		w := p.stage.world

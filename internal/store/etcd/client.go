@@ -68,6 +68,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		dialer:  &net.Dialer{LocalAddr: source, Timeout: time.Second},
 		changed: make(chan struct{}),
 	}
+	c.fleeting.full = make(chan struct{}, 1)
 	c.probe = probe.NewClient(c.dialer, tlsConfig.Clone())
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	c.Introduce(append(c.recall(), config.Members...)...)

@@ -8,41 +8,60 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"stayline/internal/clock"
 	"stayline/internal/store"
 )
 
 // Fleeting keys hang on an etcd lease that is never renewed. The client takes a new one in the background,
 // so that no write waits for it, and stops using each while it still has store.FleetingLife to run.
+// A lease's end stops every write while it deletes its keys and syncs the database, so leases are few and small.
 const (
-	fleetingEvery  = 5 * time.Second
-	fleetingUsable = 20 * time.Second
+	fleetingEvery  = 30 * time.Second
+	fleetingKeys   = 1000
+	fleetingUsable = fleetingEvery + 10*time.Second
 	fleetingTTL    = store.FleetingLife + fleetingUsable + 6*time.Second
 )
 
-type fleeting struct{ current atomic.Pointer[grant] }
+type fleeting struct {
+	current atomic.Pointer[grant]
+	full    chan struct{} // The current lease has fleetingKeys.
+}
 
 type grant struct {
 	id    int64
 	asked time.Time
+	keys  atomic.Int64
 }
 
 func (c *Client) keepFleetingLease() {
-	for {
+	for c.ctx.Err() == nil {
 		if _, err := c.grantLease(c.ctx); err != nil && c.ctx.Err() == nil {
 			c.config.Log.Warn("the store refused a lease", "err", err)
 		}
-		if !clock.Pause(c.ctx, fleetingEvery) {
-			return
+		select {
+		case <-c.ctx.Done():
+		case <-c.fleeting.full:
+		case <-time.After(fleetingEvery):
 		}
 	}
 }
 
-func (c *Client) fleetingLease(ctx context.Context) (int64, error) {
-	if current := c.fleeting.current.Load(); current != nil && time.Since(current.asked) < fleetingUsable {
-		return current.id, nil
+// fleetingLease returns the lease for a batch's fleeting keys.
+func (c *Client) fleetingLease(ctx context.Context, txns []store.Txn) (int64, error) {
+	current := c.fleeting.current.Load()
+	if current == nil || time.Since(current.asked) >= fleetingUsable {
+		return c.grantLease(ctx)
 	}
-	return c.grantLease(ctx)
+	for _, txn := range txns {
+		for _, op := range txn.Then {
+			if op.Fleeting && current.keys.Add(1) == fleetingKeys {
+				select {
+				case c.fleeting.full <- struct{}{}:
+				default:
+				}
+			}
+		}
+	}
+	return current.id, nil
 }
 
 func (c *Client) grantLease(ctx context.Context) (int64, error) {

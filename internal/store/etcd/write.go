@@ -89,7 +89,7 @@ func change(op store.Op, lease int64) *pb.RequestOp {
 func (c *Client) write(ctx context.Context, g guard, txns []store.Txn) []store.Result {
 	defer func(start time.Time) { writeSeconds.Observe(time.Since(start).Seconds()) }(time.Now())
 	for {
-		lease, err := c.fleetingLease(ctx)
+		lease, err := c.fleetingLease(ctx, txns)
 		if err != nil {
 			return failed(txns, err)
 		}

@@ -149,7 +149,7 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 				greeters.Go(func() { m.greetSeat(ctx, r, s) })
 			}
 		}
-		if !clock.Pause(ctx, retryEvery) {
+		if !clock.Pause(ctx, reconcileEvery) {
 			return
 		}
 	}

@@ -6,17 +6,20 @@ import (
 	"errors"
 	"time"
 
-	"stayline/internal/clock"
-
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"stayline/internal/clock"
 )
 
 const (
 	tidyEvery      = 100 * time.Millisecond
 	defaultHistory = 5 * time.Minute
-	// History is dropped in this many slices. A store that has grown past crowded keeps only the last two.
+	// The store's size and revision are noted this many times in the length of its history.
 	historySlices = 30
-	crowded       = 512 << 20
+	// A compaction reads every key and syncs the database for each thousand, so one is due only every few slices,
+	// or when a crowded store has grown by half. A crowded store keeps only the last two slices.
+	compactEvery = 6
+	crowded      = 512 << 20
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much. That must
 	// have lasted as long as history is kept: a busy store soon fills again what a compaction has freed.
 	minWaste = 64 << 20
@@ -32,10 +35,35 @@ type checkpoint struct {
 	rev int64
 }
 
+// compactor decides when history is dropped. Followers keep one too, so that elections do not put that off.
+type compactor struct {
+	slice       time.Duration
+	checkpoints []checkpoint // Those that are still to be compacted.
+	last        time.Time
+	least       int64 // The store's least size since then.
+}
+
+// due notes the store's state, and returns the revision to compact to, or 0.
+func (c *compactor) due(now checkpoint, size int64) (rev int64) {
+	c.checkpoints, c.least = append(c.checkpoints, now), min(c.least, size)
+	keep := historySlices * c.slice
+	if size > crowded {
+		keep = 2 * c.slice
+	}
+	if now.at.Sub(c.last) < compactEvery*c.slice && size <= max(crowded, c.least*3/2) {
+		return 0
+	}
+	for now.at.Sub(c.checkpoints[0].at) >= keep {
+		rev, c.checkpoints = c.checkpoints[0].rev, c.checkpoints[1:]
+		c.last, c.least = now.at, size
+	}
+	return rev
+}
+
 // tidy keeps the store small, and its leadership on a quick disk.
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
-	var checkpoints []checkpoint
 	history := cmp.Or(m.config.History, defaultHistory)
+	past := compactor{slice: history / historySlices}
 	for last, quick, snug := time.Now(), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
@@ -45,9 +73,11 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
 			err, quick = m.Resign(step), time.Now()
 		}
-		if time.Since(last) >= history/historySlices && err == nil {
+		if time.Since(last) >= past.slice && err == nil {
 			last = time.Now()
-			checkpoints, err = compact(step, r, history, append(checkpoints, checkpoint{last, r.KV().Rev()}))
+			if rev := past.due(checkpoint{last, r.KV().Rev()}, r.Backend().SizeInUse()); r.leads() && rev > max(r.KV().FirstRev(), 0) {
+				_, err = r.Compact(step, &pb.CompactionRequest{Revision: rev})
+			}
 			switch {
 			case !m.couldShrink(r):
 				snug, err = last, errors.Join(err, liftAlarm(step, r))
@@ -69,23 +99,6 @@ func (m *Member) leadsSlowly(r *raftServer) bool {
 	}
 	others := m.majoritySync(r, r.id())
 	return others > 0 && own > slowRatio*others
-}
-
-// compact drops old history, and returns the checkpoints that are still to come. Followers keep theirs too,
-// so that elections do not put compaction off.
-func compact(ctx context.Context, r *raftServer, keep time.Duration, checkpoints []checkpoint) ([]checkpoint, error) {
-	if r.Backend().SizeInUse() > crowded {
-		keep = 2 * keep / historySlices
-	}
-	var rev int64
-	for len(checkpoints) > 0 && time.Since(checkpoints[0].at) > keep {
-		rev, checkpoints = checkpoints[0].rev, checkpoints[1:]
-	}
-	if !r.leads() || rev <= max(r.KV().FirstRev(), 0) {
-		return checkpoints, nil
-	}
-	_, err := r.Compact(ctx, &pb.CompactionRequest{Revision: rev})
-	return checkpoints, err
 }
 
 func (m *Member) couldShrink(r *raftServer) bool {

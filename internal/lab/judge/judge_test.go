@@ -151,6 +151,17 @@ func TestAFailureComesWithItsTimeline(t *testing.T) {
 	}
 }
 
+func TestABootLastsFromPowerOnToTheFirst200(t *testing.T) {
+	y := newStory(t)
+	y.log(9, trace.Event{PowerOn: &trace.Power{Phone: 7}})
+	y.log(10, trace.Event{Registration: &trace.Registration{Phone: 7, Reason: trace.Boot, Started: at(9.1), Status: 503}})
+	y.log(21, trace.Event{Registration: &trace.Registration{Phone: 7, Server: sip(1), Reason: trace.Reconnect, Started: at(20.9), Status: 200}})
+	y.log(40, trace.Event{PowerOn: &trace.Power{Phone: 8}})
+	if got, want := y.judge().Traffic.Boot, (judge.Spread{Count: 2, P50: 12_000, P99: 30_000, Worst: 30_000}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestMissedGoalsAreOnlyReported(t *testing.T) {
 	for _, tc := range []doctored{
 		{"slow takeover", scenario.SilenceWorst, func(y *story) { y.gap(movedEnd, 11, 12) }},

@@ -38,7 +38,6 @@ func (j *judge) judgeProbes() {
 func (j *judge) judgeRegistrations() {
 	j.judgeBindings()
 	refreshes := make([]int, int(j.scenario.Run))
-	var boots []time.Duration
 	for _, event := range j.events {
 		if b := event.TrunkBinding; b != nil && (b.Displaced != "" || len(b.Held) > 1 || b.Status == statusForbidden) {
 			j.count(scenario.DoubleRegistrations, "trunk %d at %v: status %d, holds %v, displaced %q", b.Trunk, event.At, b.Status, b.Held, b.Displaced)
@@ -54,8 +53,6 @@ func (j *judge) judgeRegistrations() {
 			continue
 		}
 		switch second := int(j.second(r.Started)); r.Reason {
-		case trace.Boot:
-			boots = append(boots, event.At.Sub(r.Started))
 		case trace.Refresh:
 			if second < len(refreshes) {
 				refreshes[second]++
@@ -64,12 +61,30 @@ func (j *judge) judgeRegistrations() {
 			j.judgeEarly(r)
 		}
 	}
-	j.traffic.Boot = summarize(boots)
+	j.traffic.Boot = summarize(j.boots())
 	var sum int
 	for _, count := range refreshes {
 		sum += count
 	}
 	j.traffic.RefreshesMean, j.traffic.RefreshesPeak = float64(sum)/float64(len(refreshes)), slices.Max(refreshes)
+}
+
+// boots returns the time from each power-on after the warm-up to the phone's first 200, or to the run's end.
+func (j *judge) boots() (times []time.Duration) {
+	booting := map[int]trace.Time{}
+	for _, event := range j.events {
+		if event.PowerOn != nil && event.At >= j.runStart {
+			booting[event.PowerOn.Phone] = event.At
+		}
+		if r := event.Registration; r != nil && accepted(r.Status) && booting[r.Phone] != 0 {
+			times = append(times, event.At.Sub(booting[r.Phone]))
+			delete(booting, r.Phone)
+		}
+	}
+	for _, on := range booting {
+		times = append(times, j.events[len(j.events)-1].At.Sub(on))
+	}
+	return times
 }
 
 // judgeBindings allows a phone one binding for each flow. One that lost power came back as another device, and

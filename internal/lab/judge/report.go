@@ -90,7 +90,7 @@ type Traffic struct {
 	RingingDropped    int      `json:"ringing_dropped"`
 	Records           int      `json:"records"`
 	Setup             Spread   `json:"setup_ms"`
-	Boot              Spread   `json:"boot_ms"` // Of phones that booted after the warm-up.
+	Boot              Spread   `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
 	RegistersRefused  int      `json:"registers_refused"`
 	EarlyUDPRegisters int      `json:"early_udp_registers"`
 	RefreshesMean     float64  `json:"refreshes_per_s_mean"`

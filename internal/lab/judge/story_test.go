@@ -143,7 +143,7 @@ func (y *story) bind(devices ...string) {
 }
 
 func (y *story) reboot(phone int) {
-	y.log(40, trace.Event{PowerOff: &trace.PowerOff{Phone: phone}})
+	y.log(40, trace.Event{PowerOff: &trace.Power{Phone: phone}})
 }
 
 func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observed, y.events) }

@@ -41,7 +41,8 @@ type Event struct {
 	Source       *Source       `json:"source,omitempty"`
 	OddAudio     *OddAudio     `json:"odd_audio,omitempty"`
 	Registration *Registration `json:"registration,omitempty"`
-	PowerOff     *PowerOff     `json:"power_off,omitempty"`
+	PowerOn      *Power        `json:"power_on,omitempty"`
+	PowerOff     *Power        `json:"power_off,omitempty"`
 	TrunkBinding *TrunkBinding `json:"trunk_binding,omitempty"`
 	Progress     *Progress     `json:"progress,omitempty"`
 }
@@ -159,7 +160,7 @@ type Counts struct {
 type Path struct {
 	End    EndID          `json:"end"`
 	Call   CallID         `json:"call"`
-	Signal netip.AddrPort `json:"signal"` // Where the end sends its requests.
+	Signal netip.AddrPort `json:"signal"` // Where the end sends its requests; on TCP and TLS, the connection last used.
 	Anchor netip.AddrPort `json:"anchor"` // The negotiated audio address.
 }
 
@@ -260,8 +261,8 @@ type Registration struct {
 	Expires int            `json:"expires,omitempty"` // Seconds granted.
 }
 
-// PowerOff is a phone being switched off by a power cycle.
-type PowerOff struct {
+// Power is a phone being switched on, or off by a power cycle.
+type Power struct {
 	Phone int `json:"phone"`
 }
 

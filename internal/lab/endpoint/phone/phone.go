@@ -85,6 +85,7 @@ func (p *Phone) keepAlive() {
 // Boot switches the phone on. Like a real one, it remembers no Call-ID from before.
 func (p *Phone) Boot() {
 	p.on = true
+	p.World.Log(trace.Event{PowerOn: &trace.Power{Phone: p.Party.Phone}})
 	for i, l := range p.lines {
 		registration := p.NewRegistration(i, p.interval)
 		p.registrations = append(p.registrations, registration)
@@ -95,7 +96,7 @@ func (p *Phone) Boot() {
 // PowerOff stops a phone that has booted, without a word.
 func (p *Phone) PowerOff() {
 	p.on = false
-	p.World.Log(trace.Event{PowerOff: &trace.PowerOff{Phone: p.Party.Phone}})
+	p.World.Log(trace.Event{PowerOff: &trace.Power{Phone: p.Party.Phone}})
 	for i, l := range p.lines {
 		p.registrations[i].Stop()
 		l.close()

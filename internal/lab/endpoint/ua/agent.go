@@ -129,6 +129,9 @@ func (a *Agent) Handle(m *Message) {
 	}
 	if m.Status != 0 {
 		if c := a.clients[m.Branch+m.Method]; c != nil {
+			if leg := a.legs[m.FromTag]; leg != nil {
+				leg.hear(m.Flow)
+			}
 			c.receive(m)
 		}
 		return
@@ -136,6 +139,9 @@ func (a *Agent) Handle(m *Message) {
 	leg := a.legs[m.ToTag]
 	if leg != nil && (leg.callID != m.SIPCallID || leg.remoteTag != m.FromTag) {
 		leg = nil
+	}
+	if leg != nil {
+		leg.hear(m.Flow)
 	}
 	invite := a.servers[m.Branch+"INVITE"]
 	if m.Method == "ACK" {

@@ -42,6 +42,7 @@ type Leg struct {
 	user  User
 	state state
 	path  trace.Path
+	heard Flow
 
 	// RFC 3261 §12.
 	callID              string // The end's SIPCallID, until the dialog is replaced.
@@ -191,13 +192,30 @@ func (l *Leg) apply(d *description) {
 
 // changed logs a new path, and tells the user.
 func (l *Leg) changed() {
-	if l.Up() && l.session.remote != nil {
-		if path := (trace.Path{End: l.ID, Call: l.Call, Signal: l.Server(), Anchor: l.session.remote.address}); path != l.path {
-			l.path = path
-			l.agent.World.Log(trace.Event{Path: &path})
-		}
-	}
+	l.logPath()
 	l.user.Changed()
+}
+
+// hear notes the connection that brought a message of the dialog. The cluster may use either of a phone's two.
+func (l *Leg) hear(flow Flow) {
+	if flow.Transport() != scenario.UDP {
+		l.heard = flow
+		l.logPath()
+	}
+}
+
+func (l *Leg) logPath() {
+	if !l.Up() || l.session.remote == nil {
+		return
+	}
+	path := trace.Path{End: l.ID, Call: l.Call, Signal: l.Server(), Anchor: l.session.remote.address}
+	if l.heard != nil {
+		path.Signal = l.heard.Server()
+	}
+	if path != l.path {
+		l.path = path
+		l.agent.World.Log(trace.Event{Path: &path})
+	}
 }
 
 // LogError logs a dialog error.

@@ -23,7 +23,7 @@ const (
 func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 	r.collect()
 	held := r.holding(flow.Local.Addr())
-	if held == nil {
+	if held == nil || r.waiting[transactionOf(message, flow)] { // In a stampede most requests are retransmissions.
 		return
 	}
 	now := r.cfg.Loop.Now()
@@ -45,19 +45,13 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 			req.contacts[i].Sequence = r.cfg.Flows.Sequence(flow)
 		}
 	}
-	switch {
-	case p.unchanged(req):
-		fromMemory.Inc()
-		p.find(&req.contacts[0].Binding).unchecked = now
-		r.grant(p, req)
-	case p != nil && slices.ContainsFunc(p.jobs, func(j *job) bool { return j.request.repeats(req) }):
-	default:
+	if !p.unchanged(req) {
 		r.store(held, req)
+		return
 	}
-}
-
-func (req *request) repeats(other *request) bool {
-	return req != nil && req.callID == other.callID && req.cseq == other.cseq
+	fromMemory.Inc()
+	p.find(&req.contacts[0].Binding).unchecked = now
+	r.grant(p, req)
 }
 
 // unchanged reports whether a refresh can be granted from memory. Had the phone registered at another address
@@ -84,7 +78,7 @@ func (r *Registrar) store(held *holding, req *request) {
 	p := r.phone(req.path)
 	var fault *refusal
 	accepted := r.enqueue(p, &job{
-		held: held, request: req, expectNone: len(p.entries) == 0,
+		held: held, request: req,
 		change: func(stored []Binding) (next []Binding) {
 			if next, fault = p.apply(req, stored); fault != nil {
 				return stored

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxRunning fills the store's batches, yet leaves calls only a short queue to wait behind.
-	maxRunning = 512
+	// maxRunning makes batches worth their while, yet leaves calls only a short queue to wait behind when every
+	// server has a stampede at once.
+	maxRunning = 128
 	// maxJobs holds a stampede. Past it, or past maxPhoneJobs for one extension, a job is dropped.
 	maxJobs      = 1 << 17
 	maxPhoneJobs = 2 * MaxBindings
@@ -22,8 +23,6 @@ const (
 type job struct {
 	held    *holding // The address on whose authority it writes.
 	request *request // Nil for upkeep.
-	// expectNone skips the read, on the guess that the extension has no binding yet.
-	expectNone bool
 	// change may be called again after a conflict, and does not alter its argument.
 	change func(stored []Binding) []Binding
 	// done is called once the store is known to hold the bindings, unless the address has been lost. It may be nil.
@@ -35,7 +34,9 @@ func (r *Registrar) enqueue(p *phone, j *job) bool {
 		r.tidy(p)
 		return false
 	}
-	r.jobs++
+	if r.jobs++; j.request != nil {
+		r.waiting[j.request.transaction] = true
+	}
 	if p.jobs = append(p.jobs, j); len(p.jobs) == 1 {
 		r.ready = append(r.ready, p)
 		r.startJobs()
@@ -48,9 +49,11 @@ func (r *Registrar) startJobs() {
 		p := r.ready[0]
 		r.ready[0], r.ready = nil, r.ready[1:]
 		r.running++
-		if j := p.jobs[0]; j.expectNone {
-			if next := j.change(nil); len(next) > 0 {
-				r.write(p, nil, 0, next)
+		// A request guesses that the store is as last seen, which its write checks. Upkeep reads first, so that
+		// it decides after an outage and not in one.
+		if j := p.jobs[0]; j.request != nil && (p.rev != 0 || len(p.entries) == 0) {
+			if next := j.change(p.stored); !slices.Equal(next, p.stored) {
+				r.write(p, p.stored, p.rev, next)
 				continue
 			}
 		}
@@ -75,7 +78,7 @@ func (r *Registrar) read(p *phone, failed *attempt) {
 			return
 		}
 		if next := j.change(stored); slices.Equal(next, stored) {
-			r.succeed(p, stored)
+			r.succeed(p, stored, rev)
 		} else {
 			r.write(p, stored, rev, next)
 		}
@@ -107,10 +110,13 @@ func (r *Registrar) write(p *phone, stored []Binding, rev store.Revision, next [
 	}
 	tried := attempt{rev, held.Rev}
 	r.step(p, txn, func(result store.Result) {
-		if result.OK {
-			r.succeed(p, next)
-		} else {
+		switch {
+		case !result.OK:
 			r.read(p, &tried)
+		case len(next) == 0:
+			r.succeed(p, nil, 0)
+		default:
+			r.succeed(p, next, result.Rev)
 		}
 	})
 }
@@ -132,7 +138,8 @@ func (r *Registrar) step(p *phone, txn store.Txn, then func(store.Result)) {
 	})
 }
 
-func (r *Registrar) succeed(p *phone, stored []Binding) {
+func (r *Registrar) succeed(p *phone, stored []Binding, rev store.Revision) {
+	p.stored, p.rev = stored, rev
 	r.follow(p, stored)
 	if done := p.jobs[0].done; done != nil {
 		done(stored)
@@ -143,6 +150,9 @@ func (r *Registrar) succeed(p *phone, stored []Binding) {
 func (r *Registrar) finish(p *phone) {
 	r.jobs--
 	r.running--
+	if request := p.jobs[0].request; request != nil {
+		delete(r.waiting, request.transaction)
+	}
 	if p.jobs = slices.Delete(p.jobs, 0, 1); len(p.jobs) > 0 {
 		r.ready = append(r.ready, p)
 	}

@@ -71,6 +71,7 @@ type Registrar struct {
 	ready   []*phone // Phones whose first job waits for its turn at the store.
 	running int
 	jobs    int
+	waiting map[transaction]bool // The requests among the jobs.
 
 	mu       sync.Mutex
 	answered []func() // At most one for each transaction in flight.
@@ -87,6 +88,9 @@ type phone struct {
 	path    string
 	entries []*entry
 	jobs    []*job
+	// stored and rev are what the last job found or left in the store.
+	stored []Binding
+	rev    store.Revision
 }
 
 // entry is what the holder knows of a binding beyond what is stored.
@@ -110,7 +114,7 @@ type entry struct {
 
 // New returns a registrar that holds no address yet.
 func New(cfg Config) *Registrar {
-	return &Registrar{cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}}
+	return &Registrar{cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}, waiting: map[transaction]bool{}}
 }
 
 // Hold starts to serve an address at once, and reads its bindings in the background. For an address that is

@@ -501,3 +501,17 @@ func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
 		w.wantFlows(stays.Flow)
 	}
 }
+
+func TestAReconnectionTakesOneWriteAndNoRead(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.register(200, p, contact)
+	p.Flow.Remote = phoneAt(x, 4001).Flow.Remote
+	if w.register(200, p, contact); w.writes != 2 || w.reads != 0 {
+		t.Errorf("%d writes and %d reads", w.writes, w.reads)
+	}
+	other := phoneAt(y, 4002)
+	w.register(200, other, "Contact: <sip:100@10.0.0.8>")
+	p.Flow.Remote = phoneAt(x, 4003).Flow.Remote
+	w.register(200, p, contact)
+	w.wantFlows(p.Flow, other.Flow)
+}

@@ -25,12 +25,22 @@ const (
 // request is a REGISTER, reduced to what is needed while it waits for the store.
 type request struct {
 	sip.Replier
+	transaction
 	path     string
-	callID   string
-	cseq     uint32
 	contacts []asked
 	wildcard bool // Remove every binding.
 	outbound bool // The phone supports RFC 5626.
+}
+
+// transaction is what a request shares with its retransmissions.
+type transaction struct {
+	flow   sip.Flow
+	callID string
+	cseq   uint32
+}
+
+func transactionOf(message *sipgo.Request, flow sip.Flow) transaction {
+	return transaction{flow, message.CallID().Value(), message.CSeq().SeqNo}
 }
 
 // asked is one contact of a request. An Interval of 0 removes it.
@@ -47,7 +57,7 @@ type refusal struct {
 }
 
 func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.Caller) (*request, *refusal) {
-	req := &request{path: pathOf(who.Tenant, who.Extension), callID: message.CallID().Value(), cseq: message.CSeq().SeqNo}
+	req := &request{path: pathOf(who.Tenant, who.Extension), transaction: transactionOf(message, flow)}
 	for _, option := range sip.Options(message, "Require") {
 		if option != "outbound" {
 			return req, &refusal{sipgo.StatusBadExtension, "Bad Extension", []sipgo.Header{sipgo.NewHeader("Unsupported", option)}}

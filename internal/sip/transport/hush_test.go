@@ -88,11 +88,15 @@ func TestARegisteredPhoneIsAcknowledged(t *testing.T) {
 	}
 	c := r.dial("tcp")
 	ok := r.greet(c)
+	c.send(ping)
 	if time.Sleep(lull); c.unacknowledged() == 0 {
 		t.Error("its first REGISTER was acknowledged without an answer")
 	}
 	r.Send(ok)
 	c.wantStatus(200)
+	if line, err := c.reader.ReadString('\n'); line != "\r\n" {
+		t.Errorf("the keep-alive got %q, %v", line, err)
+	}
 	start := time.Now()
 	r.greet(c)
 	if c.awaitAcknowledged(); time.Since(start) > longestHush/2 {

@@ -37,6 +37,7 @@ type stream struct {
 	stored  atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
 	// register is a REGISTER that has had no answer. The phone will not repeat it unless it is reset.
 	register atomic.Pointer[[]byte]
+	owesPong atomic.Bool
 	kept     atomic.Bool // It belongs to a phone or a carrier.
 	// unread is for the reader: what another holder had received, and at the end what this one has.
 	unread     []byte
@@ -159,7 +160,7 @@ func (c *stream) receive(reader *bufio.Reader) ([]byte, error) {
 	}
 	if !c.site.open() {
 		// No ACK leaves either, so the peer backs off and holds back what follows. This one leaves as the gate opens.
-		c.enqueue(sip.Packet{Flow: c.flow, Data: pong})
+		c.sendPong()
 	}
 	c.site.t.receive(data, c.flow)
 	_ = c.conn.SetReadDeadline(time.Time{})
@@ -176,11 +177,24 @@ func (c *stream) awaitMessage(reader *bufio.Reader) error {
 		case next == '\n':
 			_ = c.conn.SetReadDeadline(time.Time{})
 			if lines++; lines%2 == 0 {
-				c.enqueue(sip.Packet{Flow: c.flow, Data: pong})
+				c.sendPong()
 			}
 		case next != '\r':
 			return reader.UnreadByte()
 		}
+	}
+}
+
+// sendPong waits for the answer to a hushed connection's REGISTER, which it would otherwise acknowledge.
+func (c *stream) sendPong() {
+	if c.owesPong.Store(true); c.wire.hush.over.Load() || c.register.Load() == nil {
+		c.sendOwedPong()
+	}
+}
+
+func (c *stream) sendOwedPong() {
+	if c.owesPong.Swap(false) {
+		c.enqueue(sip.Packet{Flow: c.flow, Data: pong})
 	}
 }
 
@@ -229,6 +243,8 @@ func (c *stream) enqueue(packet sip.Packet) bool {
 	c.mu.Unlock()
 	if !taken && !packed {
 		c.close()
+	} else if c.register.Load() == nil {
+		c.sendOwedPong()
 	}
 	return taken
 }

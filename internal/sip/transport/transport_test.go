@@ -207,7 +207,8 @@ func TestWhatCameThroughAShutGateIsAcknowledgedWhenItOpens(t *testing.T) {
 	r := newRig(t, someIP(), Config{})
 	c := r.dial("tcp")
 	r.shut.Store(true)
-	r.greet(c)
+	c.send(c.Invite("101"))
+	await(t, r.arrivals)
 	r.shut.Store(false)
 	_ = c.SetReadDeadline(time.Now().Add(patience))
 	if line, err := c.reader.ReadString('\n'); line != "\r\n" {

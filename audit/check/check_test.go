@@ -93,6 +93,10 @@ var breaches = map[string][]change{
 		h.Legs = append(h.Legs, history.Leg{ID: 3, Call: 1, Party: "carrier"})
 	}, func(h *history.History) {
 		h.Setup.Fixed, h.Legs = true, append(h.Legs, history.Leg{Span: span(41, 42), ID: 3, Call: 1, Party: "carrier"})
+	}, func(h *history.History) { // the first timed out, but the outage was too short for that
+		h.Setup.Fixed, h.Faults[0].Outage = true, true
+		h.Legs = append(h.Legs, history.Leg{Span: span(1, 34), Call: 1, Party: "carrier", Answered: 2, Ending: history.TimedOut})
+		h.Legs[1].From = 35
 	}},
 	"P6: a refused call stays refused": {
 		receive(response(sip(9, "phone", "in", "2 INVITE", 503, "")), response(sip(10, "phone", "in", "2 INVITE", 200, ""))),

@@ -132,9 +132,13 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 
 // byeArrived reports whether the cluster confirmed a BYE of the call just then.
 func (c *checker) byeArrived(call history.Call, when history.Span) bool {
+	legs := slices.Clone(c.legsOf[call.ID])
+	for _, talk := range call.Talks { // an attended transfer brings in a leg of another call
+		legs = append(legs, c.legs[talk.Legs[1]])
+	}
 	return slices.ContainsFunc(c.packets, func(p packet) bool {
 		return !p.Sent && p.Status == 200 && when.Overlap(history.Span{From: p.At - 0.1, To: p.At}) >= 0 && strings.HasSuffix(p.Get("CSeq"), "BYE") &&
-			slices.ContainsFunc(c.legsOf[call.ID], func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") })
+			slices.ContainsFunc(legs, func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") })
 	})
 }
 

@@ -108,7 +108,11 @@ func (p *play) blind() {
 	}
 	p.pause(ringing)
 	if c.did(answer(c, rings, outcome)) {
-		p.talk(c, p.Talk)
+		if c.b.Seen().Ending == history.TimedOut {
+			c.Over = history.Now() // the target gave up waiting for its ACK, and the cluster has to clear the caller
+		} else {
+			p.talk(c, p.Talk)
+		}
 		p.awaitEnd(transferor)
 	}
 	transferor.HangUp(history.HungUp)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/codec"
+	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 
@@ -38,16 +39,24 @@ func (r *Registrar) enqueue(p *phone, j *job) bool {
 		r.waiting[j.request.transaction] = true
 	}
 	if p.jobs = append(p.jobs, j); len(p.jobs) == 1 {
-		r.ready = append(r.ready, p)
+		r.queue(p)
 		r.startJobs()
 	}
 	return true
 }
 
+// queue puts a phone that a call is waiting for ahead of a stampede.
+func (r *Registrar) queue(p *phone) {
+	if r.cfg.Flows != nil && slices.ContainsFunc(p.entries, func(e *entry) bool { return e.Flow.Transport != sip.UDP && r.cfg.Flows.Awaited(e.Flow) }) {
+		r.ready.PushFront(p)
+	} else {
+		r.ready.PushBack(p)
+	}
+}
+
 func (r *Registrar) startJobs() {
-	for r.running < maxRunning && len(r.ready) > 0 {
-		p := r.ready[0]
-		r.ready[0], r.ready = nil, r.ready[1:]
+	for r.running < maxRunning && r.ready.Len() > 0 {
+		p := r.ready.Remove(r.ready.Front()).(*phone)
 		r.running++
 		// A request guesses that the store is as last seen, which its write checks. Upkeep reads first, so that
 		// it decides after an outage and not in one.
@@ -154,7 +163,7 @@ func (r *Registrar) finish(p *phone) {
 		delete(r.waiting, request.transaction)
 	}
 	if p.jobs = slices.Delete(p.jobs, 0, 1); len(p.jobs) > 0 {
-		r.ready = append(r.ready, p)
+		r.queue(p)
 	}
 	r.tidy(p)
 	r.startJobs()

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"container/list"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -36,6 +37,7 @@ type Flows interface {
 	Sequence(flow sip.Flow) sip.Sequence
 	Reset(flow sip.Flow, at sip.Sequence)
 	Forget(flow sip.Flow)
+	Awaited(flow sip.Flow) bool
 	KeepAlive(flow sip.Flow, contact string) (again time.Duration)
 }
 
@@ -68,7 +70,7 @@ type Registrar struct {
 	polled     time.Time // When the last successful poll for notices was sent.
 	unanswered time.Time // When the first poll since then was sent, if any.
 
-	ready   []*phone // Phones whose first job waits for its turn at the store.
+	ready   list.List // Phones whose first job waits for its turn at the store.
 	running int
 	jobs    int
 	waiting map[transaction]bool // The requests among the jobs.

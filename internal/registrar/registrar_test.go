@@ -42,20 +42,20 @@ const (
 // world is a store, and a registrar for each address. It is their Session and their Flows.
 type world struct {
 	*looptest.Loop
-	t             *testing.T
-	store         *memory.Store
-	dir           directory.Directory
-	secret        keys.Secret
-	holders       map[netip.Addr]*registrar.Registrar
-	epoch         ident.Epoch
-	sent          []sip.Packet
-	reads, writes int
-	busy          bool
-	outageEnds    time.Time
-	sequence      sip.Sequence
-	closed        sip.Flow
-	resets        map[sip.Flow]sip.Sequence
-	keptAlive     map[string]int
+	t               *testing.T
+	store           *memory.Store
+	dir             directory.Directory
+	secret          keys.Secret
+	holders         map[netip.Addr]*registrar.Registrar
+	epoch           ident.Epoch
+	sent            []sip.Packet
+	reads, writes   int
+	busy            bool
+	outageEnds      time.Time
+	sequence        sip.Sequence
+	closed, awaited sip.Flow
+	resets          map[sip.Flow]sip.Sequence
+	keptAlive       map[string]int
 }
 
 func newWorld(t *testing.T) *world {
@@ -109,6 +109,7 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed }
 func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
 func (w *world) Reset(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
+func (w *world) Awaited(flow sip.Flow) bool           { return flow == w.awaited }
 func (w *world) Forget(flow sip.Flow)                 { delete(w.resets, flow) }
 
 func (w *world) KeepAlive(_ sip.Flow, uri string) time.Duration {
@@ -514,4 +515,21 @@ func TestAReconnectionTakesOneWriteAndNoRead(t *testing.T) {
 	p.Flow.Remote = phoneAt(x, 4003).Flow.Remote
 	w.register(200, p, contact)
 	w.wantFlows(p.Flow, other.Flow)
+}
+
+func TestAPhoneThatACallWaitsForGoesAheadOfAStampede(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	p.Flow.Transport = sip.TCP
+	w.register(200, p, contact)
+	for i := 1; i < phones; i++ {
+		other := phoneAt(x, uint16(5000+i))
+		other.Extension = strconv.Itoa(100 + i)
+		w.ask(other, contact)
+	}
+	w.awaited, p.Flow.Remote = p.Flow, phoneAt(x, 4001).Flow.Remote
+	w.ask(p, contact)
+	w.Advance(3 * storeDelay)
+	if contacts := w.lookup(); len(w.sent) > phones/2 || contacts[0].Flows[0] != p.Flow {
+		t.Errorf("after %d answers it has %v", len(w.sent), contacts)
+	}
 }

@@ -23,8 +23,8 @@ type certificates struct {
 	log    *slog.Logger
 	server *tls.Config    // Nil without a certificate.
 	roots  *x509.CertPool // Nil for the system's.
-	// cores has a place for each handshake that may compute at once.
-	cores chan struct{}
+	// cores has a place for each handshake that may compute at once. Phones that may be in a call have their own.
+	cores, coresForCalls chan struct{}
 
 	mu      sync.Mutex
 	current *tls.Certificate
@@ -33,7 +33,8 @@ type certificates struct {
 }
 
 func loadCertificates(files config.SIP, log *slog.Logger) (*certificates, error) {
-	c := &certificates{files: files, log: log, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}
+	places := max(1, runtime.GOMAXPROCS(0)/4)
+	c := &certificates{files: files, log: log, cores: make(chan struct{}, places), coresForCalls: make(chan struct{}, places)}
 	if files.TLSCA != "" {
 		pem, err := os.ReadFile(files.TLSCA)
 		if err != nil {
@@ -93,8 +94,11 @@ func (c *certificates) client(name string) *tls.Config {
 
 // accept does a server's handshake. Thousands come together when phones boot, and Go would run them all
 // ahead of calls and audio that became ready later. So they take turns on a few cores.
-func (c *certificates) accept(conn net.Conn) (net.Conn, error) {
+func (c *certificates) accept(conn net.Conn, expected bool) (net.Conn, error) {
 	turn := &turnTaker{Conn: conn, cores: c.cores}
+	if expected {
+		turn.cores = c.coresForCalls
+	}
 	secure, err := tlsrecord.Server(turn, c.server)
 	if turn.cores != nil {
 		turn.finish()

@@ -49,11 +49,17 @@ func (q *quota) expect(ip netip.Addr) {
 	q.expected.Put(ip, time.Now())
 }
 
+func (q *quota) expects(ip netip.Addr) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	since, _ := q.expected.Get(ip)
+	return time.Since(since) < expectTime
+}
+
 // admit counts a new connection, or reports that there is no room.
 func (q *quota) admit(c *stream) bool {
+	needed := c.dialled || q.expects(c.flow.Remote.Addr())
 	q.mu.Lock()
-	since, _ := q.expected.Get(c.flow.Remote.Addr())
-	needed := c.dialled || time.Since(since) < expectTime
 	var ousted *stream
 	if q.full() {
 		if ousted = q.leastNeeded(needed); ousted != nil {

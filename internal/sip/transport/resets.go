@@ -100,6 +100,12 @@ func (r *resets) hurry(flow sip.Flow) {
 	}
 }
 
+func (r *resets) hurried(flow sip.Flow) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.urgent[flow] != nil
+}
+
 func (r *resets) run(ctx context.Context) {
 	for clock.Pause(ctx, resetTick) {
 		if r.t.cfg.Gate.Open() {

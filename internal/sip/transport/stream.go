@@ -79,7 +79,7 @@ func (c *stream) serveAccepted() {
 	_ = c.wire.SetDeadline(time.Now().Add(messageTimeout))
 	if c.flow.Transport != sip.TLS {
 		c.serve(c.wire)
-	} else if conn, err := c.site.t.tls.accept(c.wire); err == nil {
+	} else if conn, err := c.site.t.tls.accept(c.wire, c.site.t.quota.expects(c.flow.Remote.Addr())); err == nil {
 		c.serve(conn)
 	} else {
 		c.close()

@@ -216,6 +216,9 @@ func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, a
 // Forget withdraws Reset, once the phone is back or its binding has ended.
 func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
 
+// Awaited reports whether a call is waiting for the phone of a connection that is gone.
+func (t *Transport) Awaited(flow sip.Flow) bool { return t.resets.hurried(flow) }
+
 func (t *Transport) streamOf(flow sip.Flow) *stream {
 	if s := t.siteOf(flow); s != nil {
 		return s.streamFor(sip.Packet{Flow: flow})

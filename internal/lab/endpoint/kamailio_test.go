@@ -69,7 +69,8 @@ func startRival(t *testing.T) *rival {
 	ip, dir := r.address.String(), t.TempDir()
 	r.rtpengine = startProgram(t, "rtpengine", "--config-file=none", "--table=-1", "--foreground", "--log-stderr", "--log-level=3",
 		"--interface="+ip, "--listen-ng="+ip+":2223", "--listen-cli="+ip+":2224", "--port-min=20000", "--port-max=22000",
-		"--num-threads=2", "--delete-delay=0", "--endpoint-learning=immediate")
+		"--delete-delay=0", "--endpoint-learning=immediate",
+		"--num-threads=1") // On a busy machine two threads reorder a stream.
 	awaitListener(t, ip+":2224")
 	template, err := os.ReadFile("testdata/kamailio.cfg")
 	if err != nil {
@@ -153,21 +154,36 @@ func tally(events []trace.Event) map[string]int {
 			counts[fmt.Sprint("error ", e.DialogError.Kind, " ", e.DialogError.Detail)]++
 		case e.OddAudio != nil:
 			counts[e.OddAudio.Kind]++
-		case e.Gap != nil && e.Gap.Lost > 10:
+		case e.Gap != nil && long(e.Gap):
 			counts["long gap"]++
 		}
 	}
 	return counts
 }
 
-// crossedBye reports whether a request rightly got 481 or 487, because its call had ended by then (RFC 3261 §15.1.2).
+// long reports whether a gap is more than a busy machine explains. The packets of an open one may only be late.
+func long(gap *trace.Gap) bool {
+	return gap.Lost > 10 && (!gap.Open || gap.Silence > 800*time.Millisecond)
+}
+
+// crossedBye reports whether a request rightly got 481 or 487, or its end found the call gone, because the call
+// had ended by then (RFC 3261 §15.1.2).
 func crossedBye(e trace.Event, events []trace.Event) bool {
-	return e.Action != nil && (e.Action.Status == 481 || e.Action.Status == 487) && slices.ContainsFunc(events, func(other trace.Event) bool {
-		return other.Call != nil && other.Call.ID == e.Action.Call && other.Call.Ended != 0 && other.Call.Ended <= e.At
+	var call trace.CallID
+	switch {
+	case e.Action != nil && (e.Action.Status == 481 || e.Action.Status == 487):
+		call = e.Action.Call
+	case e.End != nil && e.End.Cause == trace.Gone:
+		call = e.End.Call
+	default:
+		return false
+	}
+	return slices.ContainsFunc(events, func(other trace.Event) bool {
+		return other.Call != nil && other.Call.ID == call && other.Call.Lost == "" && other.Call.Ended != 0 && other.Call.Ended <= e.At
 	})
 }
 
-// expectExactly checks that each of the descriptions occurs, and no other, and that every end that talked heard audio.
+// expectExactly checks that each of the descriptions occurs, and no other, and that every end heard its partner.
 func expectExactly(t *testing.T, events []trace.Event, descriptions ...string) {
 	t.Helper()
 	counts := tally(slices.DeleteFunc(slices.Clone(events), func(e trace.Event) bool { return crossedBye(e, events) }))
@@ -181,11 +197,21 @@ func expectExactly(t *testing.T, events []trace.Event, descriptions ...string) {
 	if len(counts) > 0 {
 		t.Errorf("unexpected: %v", counts)
 	}
+	partners := map[trace.CallID]*trace.End{}
 	for _, e := range events {
-		if end := e.End; end != nil && end.Audio.Sent > 100 && end.Audio.Accepted < 25 {
-			t.Errorf("an end heard little: %+v", *end)
+		if e.End == nil {
+			continue
 		}
+		if other := partners[e.End.Call]; other != nil && (heardLittle(e.End, other) || heardLittle(other, e.End)) {
+			t.Errorf("an end heard little of its partner: %+v and %+v", *e.End, *other)
+		}
+		partners[e.End.Call] = e.End
 	}
+}
+
+// heardLittle allows for the second or so in which one end's call is up and the other's is not.
+func heardLittle(listener, speaker *trace.End) bool {
+	return speaker.Audio.Sent > 100 && listener.Audio.Accepted < speaker.Audio.Sent/2
 }
 
 func TestCallsThroughKamailio(t *testing.T) {

@@ -32,6 +32,11 @@ const (
 	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
 	// do not slow down with a busy server, and a run in which they do is void.
 	shareNiceness = -4
+	// stormNiceness holds from a power cycle until stormTail after it, when the endpoints do the work of every phone's
+	// own processor. At other times it would only make the servers' audio wait.
+	stormNiceness, stormTail = -8, 5 * time.Second
+	// shareCores leaves the audio and the loop processors of their own beside the TLS handshakes.
+	shareCores = 6
 	// overtime is how long after settling a share may take to end.
 	overtime = 30 * time.Second
 )
@@ -75,7 +80,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 	for share := range count {
 		cmd := exec.CommandContext(ctx, h.Self, "lab", "share", scenarioFile, "--layout", layoutFile,
 			"--share", strconv.Itoa(share), "--start", start.Format(time.RFC3339Nano), "--log", "-", "--orders")
-		cmd.Env = withCores(leastCores)
+		cmd.Env = withCores(shareCores)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 		orders, err := cmd.StdinPipe()
 		if err != nil {
@@ -83,7 +88,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 		}
 		s.orders = append(s.orders, json.NewEncoder(orders))
 		s.group.Go(func() error {
-			if err := h.runShare(s, share, cmd, start.Add(h.Scenario.Length()+overtime)); err != nil {
+			if err := h.runShare(ctx, s, share, cmd, start.Add(h.Scenario.Length()+overtime)); err != nil {
 				return fmt.Errorf("share %d of the endpoints: %w", share, err)
 			}
 			return nil
@@ -92,7 +97,7 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 	return s, nil
 }
 
-func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Time) error {
+func (h *harness) runShare(ctx context.Context, s *shares, share int, cmd *exec.Cmd, deadline time.Time) error {
 	log, err := os.Create(s.logs[share])
 	if err != nil {
 		return err
@@ -108,11 +113,10 @@ func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Ti
 		return err
 	}
 	defer time.AfterFunc(time.Until(deadline), func() { _ = cmd.Process.Signal(unix.SIGQUIT) }).Stop()
-	// The system call gives 20 less the niceness. Without the privilege the share stays level with the nodes.
-	if own, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
-		_ = unix.Setpriority(unix.PRIO_PGRP, cmd.Process.Pid, 20-own+shareNiceness)
-	}
+	running, ended := context.WithCancel(ctx)
+	h.background.Go(func() { h.prioritize(running, cmd.Process.Pid) })
 	readErr := s.follow(share, io.TeeReader(output, log))
+	ended()
 	_ = output.Close()
 	if err := cmd.Wait(); err != nil {
 		return fmt.Errorf("%w: %.4000s", err, complaints.Bytes())
@@ -121,6 +125,24 @@ func (h *harness) runShare(s *shares, share int, cmd *exec.Cmd, deadline time.Ti
 		o.Usage = append(o.Usage, usage(fmt.Sprint("share", share), cmd.ProcessState))
 	})
 	return readErr
+}
+
+// prioritize sets the niceness of a share's process group until ctx ends. Without the privilege the share stays level
+// with the nodes.
+func (h *harness) prioritize(ctx context.Context, group int) {
+	const every = 100 * time.Millisecond
+	rank, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // It is 20 less the niceness.
+	for last := 0; err == nil && ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(every)) {
+		niceness, at := shareNiceness, time.Since(h.runStart)
+		for _, b := range h.Scenario.Bursts {
+			if b.Kind == scenario.PowerCycle && at > b.At.Duration()-every && at < (b.At+b.Off+b.Over).Duration()+stormTail {
+				niceness = stormNiceness
+			}
+		}
+		if niceness != last {
+			last, err = niceness, unix.Setpriority(unix.PRIO_PGRP, group, 20-rank+niceness)
+		}
+	}
 }
 
 // follow decodes only the progress. The rest waits until the run no longer needs the machine.

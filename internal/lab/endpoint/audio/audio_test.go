@@ -98,6 +98,23 @@ func TestSilenceThatNeverEnds(t *testing.T) {
 	}
 }
 
+func TestGapDoesNotBeginInThePauseBeforeIt(t *testing.T) {
+	b := newBench(Habits{})
+	b.deliver(anchor, 2, packet{1, 20, 21})
+	b.speaker.counter.Store(1)
+	for at := 40 * time.Millisecond; at < 5500*time.Millisecond; at += PacketTime {
+		if at >= 5*time.Second {
+			b.speaker.counter.Add(1)
+		}
+		b.listener.speak(b.lane, b.start.Add(at))
+	}
+	b.deliver(anchor, 2, packet{27, 5500, 5501})
+	gap := b.events[len(b.events)-1].Gap
+	if span := gap.To.Sub(gap.From); gap.Silence != 520*time.Millisecond || span < gap.Silence || span > gap.Silence+4*PacketTime {
+		t.Errorf("got %v of silence in %v", gap.Silence, span)
+	}
+}
+
 func TestWrongCall(t *testing.T) {
 	b := newBench(Habits{})
 	b.deliver(anchor, 9, packet{1, 20, 21})

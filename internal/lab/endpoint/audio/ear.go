@@ -75,9 +75,15 @@ func (s *Stream) StopListening() {
 	e.source = nil
 }
 
-func (s *Stream) checkPatience() {
+// checkSilence runs while nothing is heard.
+func (s *Stream) checkSilence(now trace.Time) {
 	e := &s.ear
-	if e.impatient != nil && time.Duration(e.source.counter.Load()-e.counter)*PacketTime > e.patience {
+	missed := e.source.counter.Load() - e.counter
+	if missed == 0 {
+		// The far end pauses, so no gap has begun. The margin keeps a gap's span as long as its silence.
+		e.at = max(e.at, now.Add(-3*PacketTime))
+	}
+	if e.impatient != nil && time.Duration(missed)*PacketTime > e.patience {
 		e.impatient()
 		e.impatient = nil
 	}

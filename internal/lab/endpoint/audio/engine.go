@@ -31,6 +31,8 @@ const (
 	streamsPerLane = 1300
 	batchSize      = 64
 	maxPacketBytes = 512
+	// A server's frames leave once frameBatch wait. There is room for more, so that no port is locked meanwhile.
+	frameBatch, frameRoom = 32, 256
 	// A ring outlasts the half second of lateness that makes any run void.
 	ringPacketsPerStream, leastRingPackets = 32, 1 << 14
 )

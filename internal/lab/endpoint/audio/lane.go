@@ -38,7 +38,7 @@ func newLane(e *Engine, ports []*port) *lane {
 func (l *lane) open() (err error) {
 	e := l.engine
 	if e.config.Interface != "" {
-		if l.link, err = udp.OpenEthernet(e.config.Interface, batchSize, sealedBytes); err != nil {
+		if l.link, err = udp.OpenEthernet(e.config.Interface, frameRoom, sealedBytes); err != nil {
 			return err
 		}
 		e.links = append(e.links, l.link)
@@ -53,13 +53,12 @@ func (l *lane) open() (err error) {
 	return err
 }
 
-// keepTime calls round on every tick. A late lane takes several ticks at once, since larger batches are what lets
-// it catch up. Lateness counts to the end of a round, when the last packet has left.
-func (l *lane) keepTime(ctx context.Context, round func(ticks int)) {
+// keepTime calls round on every tick, with the number that are due, and round returns how many it has made up for.
+// Lateness counts to the end of a round, when the last packet has left.
+func (l *lane) keepTime(ctx context.Context, round func(due int) int) {
 	for due := time.Now().Add(rand.N(tick)); ctx.Err() == nil; {
 		time.Sleep(time.Until(due))
-		ticks := min(phases, 1+int(time.Since(due)/tick))
-		round(ticks)
+		ticks := round(1 + int(time.Since(due)/tick))
 		if late := int64(time.Since(due)); late > l.engine.late.Load() {
 			l.engine.late.Store(late)
 		}
@@ -76,18 +75,20 @@ func (l *lane) run(ctx context.Context) {
 		defer l.poller.Close()
 	}
 	phase := 0
-	l.keepTime(ctx, func(ticks int) {
+	l.keepTime(ctx, func(due int) int {
+		ticks := min(due, phases) // Larger batches are what lets a late lane catch up.
 		if l.poller != nil {
 			l.hearSockets()
 		}
 		if l.link != nil {
 			l.link.Refresh()
-			defer l.link.Flush()
+			defer l.link.Flush(1)
 		}
 		for _, p := range l.ports {
 			l.speak(p, phase, ticks)
 		}
 		phase = (phase + ticks) % phases
+		return ticks
 	})
 }
 
@@ -109,7 +110,7 @@ func (l *lane) hearRing(ctx context.Context) {
 			waiting[offset/2] = append(waiting[offset/2], packet)
 		}
 	}
-	l.keepTime(ctx, func(int) {
+	l.keepTime(ctx, func(due int) int {
 		for more := true; more; {
 			more = l.engine.ring.Read(PortsPerAddress*batchSize, arrived)
 			for i, packets := range waiting {
@@ -117,6 +118,7 @@ func (l *lane) hearRing(ctx context.Context) {
 				waiting[i] = packets[:0]
 			}
 		}
+		return due
 	})
 }
 
@@ -137,12 +139,14 @@ func (l *lane) hear(p *port, packets []udp.Packet) {
 }
 
 func (l *lane) speak(p *port, phase, ticks int) {
+	spoke := false
 	p.mu.Lock()
 	for i := range ticks {
 		streams := p.phases[(phase+i)%phases]
 		if len(streams) == 0 { // Most ports are idle where each stream has its own.
 			continue
 		}
+		spoke = true
 		l.warm(streams)
 		now := trace.At(time.Now())
 		for _, s := range streams {
@@ -151,6 +155,9 @@ func (l *lane) speak(p *port, phase, ticks int) {
 	}
 	p.mu.Unlock()
 	l.out.Flush(p.socket)
+	if spoke && l.link != nil {
+		l.link.Flush(frameBatch)
+	}
 }
 
 // warm reads a byte of each cache line of the streams. None is in the cache 20 ms after its last packet, and here the

@@ -68,7 +68,7 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 		v.onWire, v.delayed = v.delayed[0], v.delayed[1:]
 	}
 	if s.ear.source != nil && now.Sub(s.ear.at) > 2*PacketTime { // Else spare a look at the far stream.
-		s.checkPatience()
+		s.checkSilence(now)
 	}
 	if !v.onWire.to.IsValid() {
 		v.spoke = false

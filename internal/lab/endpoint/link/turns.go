@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// turns keeps TLS handshakes to half of the processors. Go's scheduler has no priorities, so thousands of phones that
+// turns keeps TLS handshakes to a third of the processors. Go's scheduler has no priorities, so thousands of phones that
 // boot at once would otherwise all queue ahead of the audio and the loop.
 type turns struct {
 	taken chan struct{}
@@ -18,7 +18,7 @@ type turns struct {
 	longest time.Duration // Of the waits since the last report.
 }
 
-func newTurns() *turns { return &turns{taken: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))} }
+func newTurns() *turns { return &turns{taken: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3))} }
 
 func (t *turns) take() {
 	asked := time.Now()

@@ -138,10 +138,12 @@ func (e *Ethernet) Add(payload []byte, from, to netip.AddrPort) bool {
 	return true
 }
 
-// Flush sends the queued frames.
-func (e *Ethernet) Flush() {
+// Flush sends the frames of each neighbour that has at least so many queued.
+func (e *Ethernet) Flush(least int) {
 	for _, s := range e.stations {
-		s.frames.Flush(e.socket)
+		if s.frames.queued >= least {
+			s.frames.Flush(e.socket)
+		}
 	}
 }
 

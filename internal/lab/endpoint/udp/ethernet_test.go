@@ -32,7 +32,7 @@ func TestFramesFollowTheNeighbourTable(t *testing.T) {
 	from, to := netip.MustParseAddrPort("198.18.0.9:4000"), netip.AddrPortFrom(netip.MustParseAddr("198.18.0.2"), socket.Port())
 	send := func(text string) bool {
 		link.Refresh()
-		defer link.Flush()
+		defer link.Flush(1)
 		return link.Add([]byte(text), from, to)
 	}
 	neighbour := &netlink.Neigh{LinkIndex: near.Attrs().Index, State: netlink.NUD_PERMANENT, IP: address.IP}

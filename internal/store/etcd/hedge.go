@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,18 +37,18 @@ func (l *latency) observe(took time.Duration) {
 // patience is how long to wait for one member before asking another as well. It grows with slow disks and
 // large requests, since a needless copy adds to the load that made the first one slow.
 func (l *latency) patience(txns []store.Txn) time.Duration {
-	least, work, lists := usualPatience, time.Duration(0), time.Duration(0)
+	least, work := usualPatience, time.Duration(0)
+	if lists(txns) {
+		work = patienceForLists
+	}
 	for _, txn := range txns {
 		if txn.Urgent {
 			least = urgentPatience
 		}
 		ops, bytes := txn.Size()
 		work += time.Duration(ops)*patiencePerOp + time.Duration(bytes)*patiencePerByte
-		if slices.ContainsFunc(txn.Reads, func(q store.Query) bool { return q.Prefix }) {
-			lists = patienceForLists
-		}
 	}
-	return min(max(least, 4*time.Duration(l.average.Load())), maxPatience) + work + lists
+	return min(max(least, 4*time.Duration(l.average.Load())), maxPatience) + work
 }
 
 type response interface{ GetHeader() *pb.ResponseHeader }

@@ -84,18 +84,15 @@ func (c *Client) ranked() ([]*link, <-chan struct{}) {
 	return links, changed
 }
 
-// ranking is ranked or rankedForReading.
+// ranking is ranked or followersFirst.
 type ranking func() ([]*link, <-chan struct{})
 
-// rankedForReading spreads the nodes that are not members over the healthy followers. The leader's link
-// already carries every write once for each follower, and is the first thing to fill in a large cluster.
-func (c *Client) rankedForReading() ([]*link, <-chan struct{}) {
+// followersFirst spreads the nodes over the healthy followers. The leader's link already carries every write
+// once for each follower, and is the first thing to fill in a large cluster.
+func (c *Client) followersFirst() ([]*link, <-chan struct{}) {
 	links, changed := c.ranked()
 	healthy := 0
 	for _, l := range links {
-		if l.member.Name == c.config.Name {
-			return links, changed
-		}
 		if l.heard.Load().alive && !l.doubted.Load() {
 			healthy++
 		}
@@ -105,6 +102,26 @@ func (c *Client) rankedForReading() ([]*link, <-chan struct{}) {
 		links[0], links[mine] = links[mine], links[0]
 	}
 	return links, changed
+}
+
+// orderFor chooses where reads go. The leader answers soonest, which a takeover needs and a member's few
+// lookups may have. But no write applies where a prefix is being listed, and writes are answered by the leader.
+func (c *Client) orderFor(reads []store.Txn) ranking {
+	if slices.ContainsFunc(reads, func(txn store.Txn) bool { return txn.Urgent }) {
+		return c.ranked
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !lists(reads) && slices.ContainsFunc(c.links, func(l *link) bool { return l.member.Name == c.config.Name }) {
+		return c.ranked
+	}
+	return c.followersFirst
+}
+
+func lists(txns []store.Txn) bool {
+	return slices.ContainsFunc(txns, func(txn store.Txn) bool {
+		return slices.ContainsFunc(txn.Reads, func(q store.Query) bool { return q.Prefix })
+	})
 }
 
 func (c *Client) announce() {

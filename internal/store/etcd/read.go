@@ -2,7 +2,6 @@ package etcd
 
 import (
 	"context"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,11 +25,7 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 		// Without a range, etcd would give its own revision, however stale.
 		request.Success = append(request.Success, get(store.Query{Key: receiptPrefix}, 0))
 	}
-	order := c.rankedForReading
-	if slices.ContainsFunc(txns, func(txn store.Txn) bool { return txn.Urgent }) {
-		order = c.ranked
-	}
-	answer, err := c.send(ctx, &c.readTime, order, txns, request)
+	answer, err := c.send(ctx, &c.readTime, c.orderFor(txns), txns, request)
 	if err != nil {
 		return failed(txns, err)
 	}

@@ -159,7 +159,7 @@ func (s *step) newCallID() string { return fmt.Sprintf("%016x%08x", s.Rand.Uint6
 // repeat or cancel it.
 func (s *step) prepareInvites() {
 	h := s.Hunt
-	if h == nil || !s.leg(h.For).Anchor.IsValid() {
+	if h == nil || !s.leg(h.For).Anchor.IsValid() || s.leg(h.For).missing() {
 		return
 	}
 	if !h.gather.IsZero() && (slices.ContainsFunc(h.Branches, func(b *branch) bool { return b.Looking }) ||

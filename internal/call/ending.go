@@ -153,6 +153,7 @@ func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 // clearUnheard ends the dialog of a cancelled INVITE whose final response never came, in case that was a 200.
 func (s *step) clearUnheard(l *leg) {
 	l.dropQueued(sipgo.CANCEL)
+	s.out.Save = true // An heir that repeated the INVITE could lose the end's tag.
 	// If the INVITE had no offer, the ACK would need the answer to one that we never saw.
 	if l.OwesBye = l.RemoteTag != ""; l.OwesBye && l.Out.Offer.Known() {
 		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Out.Seq})

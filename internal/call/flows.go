@@ -9,18 +9,18 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// The waits between looks for an end that has lost its connection.
+// The waits between looks for an end that has lost its connection. Most phones are back within eagerSearch.
 const (
-	firstSearch = 100 * time.Millisecond
-	lastSearch  = 2 * time.Second
+	firstSearch, quickSearch, lastSearch = 100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second
+	eagerSearch                          = 15 * time.Second
 )
 
 // search looks for a new flow to an end, while there is something to send it.
 type search struct {
-	lost    bool
-	looking bool // A Locate is in flight.
-	at      time.Time
-	wait    time.Duration
+	lost        bool
+	looking     bool // A Locate is in flight.
+	at          time.Time
+	wait, spent time.Duration
 }
 
 func (s *step) reachable(flows []sip.Flow) []sip.Flow {
@@ -39,7 +39,7 @@ func (s *step) ways(flows []sip.Flow) []sip.Flow {
 
 // findDevice looks up a caller's registration, if its flow is one that a takeover would not bring back.
 func (s *step) findDevice(l *leg) {
-	if l.isPhone() && (l.Flow.Transport != sip.UDP || s.View.Addresses[l.Flow.Local.Addr()].Fixed) {
+	if l.isPhone() && l.Device == "" && l.State != clearing && (l.Flow.Transport != sip.UDP || s.View.Addresses[l.Flow.Local.Addr()].Fixed) {
 		s.locate(l.phone())
 	}
 }
@@ -156,8 +156,12 @@ func (s *step) flowFailed(flow sip.Flow) {
 
 func (s *step) lose(l *leg) {
 	if l.search.lost = true; l.search.at.IsZero() {
-		l.search.wait = min(max(2*l.search.wait, firstSearch), lastSearch)
-		l.search.at = s.Now.Add(l.search.wait)
+		longest := quickSearch
+		if l.search.spent > eagerSearch {
+			longest = lastSearch
+		}
+		l.search.wait = min(max(2*l.search.wait, firstSearch), longest)
+		l.search.at, l.search.spent = s.Now.Add(l.search.wait), l.search.spent+l.search.wait
 	}
 }
 

@@ -190,7 +190,7 @@ func (s *step) acked(l *leg, req *sipgo.Request) {
 		return
 	}
 	l.In, s.out.SaveSoon = nil, !s.Ended
-	if in.First && l.State == up && l.Device == "" {
+	if in.First {
 		s.findDevice(l) // Its INVITE may have come before its registration was stored.
 	}
 	if !in.Late || !in.Accepted() || l.State != up {

@@ -102,6 +102,7 @@ type leg struct {
 
 	savedSeq   uint32    // Seq, as of the last save that anything waited for.
 	audioAt    time.Time // When its audio last came.
+	stopped    bool      // The last report said that none was coming.
 	probes     int       // Since then.
 	allocateAt time.Time // When to ask for an anchor again.
 	search     search

@@ -46,7 +46,7 @@ func (s *step) reported(r Reported) {
 	l.Quality.Lost += uint64(r.Lost)
 	l.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
 	if r.Heard {
-		l.audioAt = r.At.Add(-r.Quiet)
+		l.audioAt, l.stopped = r.At.Add(-r.Quiet), r.Quiet > time.Second
 		if l.Alive = latest(l.Alive, l.audioAt); l.audioAt.After(latest(l.Doubted, s.backAt)) {
 			s.found(l)
 		}

@@ -2,11 +2,12 @@ package call
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/media"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -28,11 +29,11 @@ func (s *step) endOutage(o outage) {
 	}
 }
 
-// lostTouch notes an outage of one end. Until then it was there, since we would have had its BYE.
+// lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE.
 func (s *step) lostTouch(l *leg, o outage) {
 	if l.unconfirmed() {
 		l.In.Excused += s.Now.Sub(o.from)
-	} else if !l.missing() {
+	} else if !l.missing() && !l.Owed && !l.search.lost {
 		l.Alive = latest(l.Alive, o.from)
 	}
 	// No wait for a turn is long, so a long one was another outage.
@@ -45,15 +46,15 @@ func (s *step) lostTouch(l *leg, o outage) {
 func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 
 // unproven reports whether the end may have left the call without our knowing when.
-func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() }
+func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() && !l.Alive.After(l.AnsweredAt) }
 
 // dates reports whether a request's arrival says when the end sent it.
 func (l *leg) dates(arrival time.Time) bool {
 	switch {
-	case l.missing(): // One that came well before the outage's end was taken by a server that was running.
-		return l.Doubted.Sub(arrival) > longOutage
-	case l.DoubtedSeq != 0: // Only its audio is back, and its connection may still be backing off.
-		return arrival.Sub(l.Alive) < media.ReportEvery+time.Second
+	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
+		return l.Flow.Transport == sip.UDP && l.Doubted.Sub(arrival) > longOutage
+	case l.DoubtedSeq != 0 && l.stopped: // Only its audio had come back, so its connection may have been backing off.
+		return false
 	}
 	return !l.Astray // Earlier copies would have gone to the address that is gone.
 }
@@ -78,7 +79,7 @@ func (s *step) settleDoubt(l *leg) {
 // lastTogether returns when a call that ends at the given time is last known to have had both its ends.
 func (s *step) lastTogether(at time.Time) time.Time {
 	for _, l := range s.Legs {
-		if l.State == up && s.peer(l) != nil && l.unproven() {
+		if l.State == up && slices.Contains(s.Pair[:], l.ID) && l.unproven() {
 			at = txn.Earliest(at, l.Alive)
 		}
 	}
@@ -126,7 +127,8 @@ func (s *step) resumed(e Resumed) {
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
 		}
-		if l.Ack.sentNear(since) {
+		if s.doubtAck(l); l.Ack.sentNear(since) {
+			l.Ack.At = s.Now
 			s.sendAck(l, l.Ack.Seq)
 		}
 		s.restartTimers(l)

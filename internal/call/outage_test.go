@@ -83,3 +83,21 @@ func TestCalleeIsSoonFreedOfACallerWhoKnowsNoDialog(t *testing.T) {
 		near(w, "the billed time", w.recordOf(a).BillableMS, 0)
 	})
 }
+
+func TestTransferWhoseEndsAllLeftInAnOutageRingsNobodyAndEndsAtItsStart(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		c, d := w.connect(desk, "101", w.phone("101"))
+		b.Transfer("101", c)
+		w.wait(latency + time.Millisecond)
+		began := w.now
+		w.crash(40 * time.Second)
+		a.State, b.State, c.State, d.State = calltest.Down, calltest.Down, calltest.Down, calltest.Down // Their BYEs are lost.
+		w.wait(45 * time.Second)
+		for _, caller := range []*calltest.Call{a, c} {
+			near(w, "the end's distance from the outage", w.recordOf(caller).EndedAt.Sub(began).Milliseconds(), 0)
+		}
+		expect(w, "the desk's calls", len(desk.Calls), 2)
+	})
+}

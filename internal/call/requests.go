@@ -252,7 +252,7 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 		return
 	case r.Method == sipgo.OPTIONS && l.State == ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		l.Queue = l.Queue[1:]
-		s.end(vanished, s.Now)
+		s.end(serverLost, s.Now)
 		return
 	case r.Method == sipgo.OPTIONS && dialogFailed(res.StatusCode):
 		l.Owed = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.

@@ -32,12 +32,8 @@ func (s *step) adopted(e Adopted) {
 		// Owners that died before their first save count too.
 		s.Record.Takeovers += int(raised)
 	}
-	switch {
-	case e.LastAlive.IsZero():
-	case !e.Planned:
+	if !e.Planned && !e.LastAlive.IsZero() {
 		s.endOutage(s.afterDeath(e.LastAlive, e.Back))
-	case s.Now.Sub(e.LastAlive) > longOutage:
-		s.endOutage(outage{e.LastAlive, s.Now})
 	}
 	for _, l := range s.Legs {
 		if !e.Planned && l.State == up && s.mayGoUnheard(l) {
@@ -55,7 +51,11 @@ func (s *step) adopted(e Adopted) {
 			s.doubt(l)
 		}
 	}
+	if e.Planned && !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > longOutage {
+		s.resumed(Resumed{Since: e.LastAlive})
+	}
 	for _, l := range s.Legs {
+		s.findDevice(l)
 		local := l.isPhone() && slices.Contains(e.Local, l.Flow.Local.Addr()) && slices.Contains(e.Local, l.Anchor.Addr())
 		s.repair(l, !e.Planned && !local)
 	}

@@ -206,6 +206,7 @@ func (s *Server) carryOut(st step) {
 	} else if c.rev != 0 {
 		s.syncAnchors(c, c.machine.Anchors())
 	}
+	c.sentAt = s.now()
 	for _, packet := range effects.Send {
 		packet.Call = c.id
 		if s.cfg.Trace != nil {
@@ -222,7 +223,7 @@ func (s *Server) carryOut(st step) {
 		s.saveSoon(c)
 	}
 	s.schedule(c)
-	c.busy, c.sentAt = false, s.now()
+	c.busy = false
 }
 
 // ask starts the call's lookups and allocations.

@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/lab/trace"
 	"stayline/internal/media"
 	"stayline/internal/records"
 )
 
-// billingError is how far a billed length may be from the real one.
-const billingError = time.Second
+const (
+	// billingError is how far a billed length may be from the real one.
+	billingError = time.Second
+	// probeTime is how long an end's audio may have stopped before the end is asked.
+	probeTime = 15 * time.Second
+)
 
 // audit compares the records with what the ends know.
 func (j *judge) audit() {
@@ -79,7 +84,11 @@ func (j *judge) checkBills(record records.Record) {
 	}
 	slices.Sort(left)
 	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
-	ending := span{over, over}
+	var unheard time.Duration
+	if slices.ContainsFunc(ends, j.byeDiedBeforeAFault) {
+		unheard = probeTime
+	}
+	ending := span{over, over + unheard}
 	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
 		ending.to = left[len(left)-1] // A transferee waits while the transferor is rung back.
 	}
@@ -89,7 +98,7 @@ func (j *judge) checkBills(record records.Record) {
 		if i == caller {
 			start = answering
 		}
-		end := span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended)}
+		end := span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended) + unheard}
 		for _, transfer := range record.Transfers {
 			if transfer.By == e.party.User {
 				end.from = min(end.from, transfer.At.Sub(epoch))
@@ -97,6 +106,14 @@ func (j *judge) checkBills(record records.Record) {
 		}
 		j.checkBill(e, billed[i], start, end)
 	}
+}
+
+// byeDiedBeforeAFault reports whether an end's BYE was lost with its connection, and a fault came before the cluster
+// could have missed its audio. The end is then taken to have been there until the fault.
+func (j *judge) byeDiedBeforeAFault(e *end) bool {
+	ended := sinceStart(e.End.Ended)
+	return e.party.stream != nil && e.Cause != trace.RemoteBye && !j.byes[e.DialogID()] &&
+		slices.ContainsFunc(j.world.faults.times, func(at time.Duration) bool { return at > ended && at < ended+probeTime })
 }
 
 func (j *judge) checkBill(what any, ms int64, start, end span) {

@@ -22,10 +22,11 @@ const (
 type stream struct {
 	party *party
 	// patient says that only a reset makes it connect again.
-	patient bool
-	port    uint16
-	current *connection // Nil while it connects.
-	waiting [][]byte
+	patient     bool
+	port        uint16
+	current     *connection // Nil while it connects.
+	connectedAt time.Duration
+	waiting     [][]byte
 }
 
 // connection is between a phone and one incarnation, and dies with it.
@@ -60,7 +61,7 @@ func (s *stream) connect() {
 		w.after(connectEvery, s.connect)
 		return
 	}
-	s.port++
+	s.port, s.connectedAt = s.port+1, w.now
 	s.current = &connection{stream: s, holder: holder, flow: sip.Flow{Transport: sip.TCP, Local: s.party.server, Remote: s.SentBy()}}
 	holder.connections[s.current.flow] = s.current
 	s.party.registration.Register(trace.Reconnect)

@@ -101,11 +101,12 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 
 // faults carries out the plan's faults.
 type faults struct {
-	world *world // Nil until the calls begin.
-	// struck counts the faults so far, and pending those that have not begun or not been repaired.
-	struck, pending int
-	lastAt          time.Duration // When a fault last began or ended.
-	versions        map[ident.NodeName]uint64
+	world    *world          // Nil until the calls begin.
+	times    []time.Duration // When each fault so far struck.
+	pending  int             // The faults that have not begun or not been repaired.
+	lastAt   time.Duration   // When a fault last began or ended.
+	drained  bool
+	versions map[ident.NodeName]uint64
 }
 
 func (f *faults) begin(w *world) {
@@ -141,7 +142,7 @@ func (f *faults) repair(after time.Duration, fix func()) {
 func (f *faults) strike(fault Fault, n *node) {
 	w := f.world
 	w.note("FAULT %s for %v at %s", fault.Kind, fault.For, n.name)
-	f.struck++
+	f.times = append(f.times, w.now)
 	f.lastAt = w.now
 	switch fault.Kind {
 	case Crash:
@@ -162,6 +163,7 @@ func (f *faults) strike(fault Fault, n *node) {
 	case Muteness:
 		f.cut(n, fault.For, 0, 1)
 	case Drain:
+		f.drained = true
 		f.drain(n, n.current, fault.For)
 	case Election:
 		w.store.elect()

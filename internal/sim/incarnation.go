@@ -235,6 +235,9 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 	} else if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {
 		in.registrar.Handle(request, flow)
 	} else {
+		if ok && request.Method == sipgo.BYE {
+			in.world.judge.byes[request.CallID().Value()] = true
+		}
 		in.server.Receive(message, flow)
 	}
 }

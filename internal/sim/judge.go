@@ -31,6 +31,7 @@ type judge struct {
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
 	dialogs   map[string]*dialog
 	cancelled map[string]bool // By Call-ID.
+	byes      map[string]bool // The Call-IDs of those that have reached a server.
 	records   []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
@@ -47,13 +48,13 @@ type dialog struct {
 func (j *judge) open(w *world) {
 	*j = judge{
 		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
-		dialogs: map[string]*dialog{}, cancelled: map[string]bool{},
+		dialogs: map[string]*dialog{}, cancelled: map[string]bool{}, byes: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }
 
 // disturbed says whether anything has happened that may cost a call which is not saved.
-func (w *world) disturbed() bool { return w.faults.struck > 0 || w.plan.Rough }
+func (w *world) disturbed() bool { return len(w.faults.times) > 0 || w.plan.Rough }
 
 func (j *judge) calledQuiet(inc ident.Incarnation) {
 	j.quiet[inc] = true
@@ -128,6 +129,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
+	case m.Method == "OPTIONS" && !repeated && w.faults.drained: // A handover does not wait for a probe, which changes nothing.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case !repeated && m.Sequence>>16 < d.highest>>16:
@@ -236,11 +238,11 @@ func (s span) String() string { return fmt.Sprintf("%.1f-%.1fs", s.from.Seconds(
 func sinceStart(t trace.Time) time.Duration { return t.Sub(trace.At(epoch)) }
 
 // outlasted reports whether outages covered the end's last copy of the message that it gave up on. Where copies can
-// be lost or held up, it is enough that they covered the one before.
+// be lost or held up, it is enough that they covered all but the last two, one for a lost request and one for a lost response.
 func (j *judge) outlasted(e *end) bool {
 	ended, margin := sinceStart(e.End.Ended), time.Second
 	if j.world.plan.Rough || len(j.world.plan.Faults) > 1 || e.party.stream != nil {
-		margin = ua.TransactionTimeout/2 + time.Second
+		margin = 3*ua.TransactionTimeout/4 + time.Second
 	}
 	return slices.ContainsFunc(j.outages, func(o span) bool { return o.from < ended-margin && o.to > ended-margin })
 }

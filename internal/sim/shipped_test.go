@@ -77,7 +77,7 @@ func TestInviteLeavesFromTheRegisteredAddress(t *testing.T) {
 						s.broken("the INVITE came from %v, and the REGISTER from %v", from, s.carrier.server)
 					}
 					s.hangUp(caller, callee)
-					if s.world.faults.struck == 0 {
+					if len(s.world.faults.times) == 0 {
 						s.world.faults.strike(Fault{Kind: Crash}, s.trunkNode())
 						s.pause(2 * time.Second)
 					}

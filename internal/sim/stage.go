@@ -172,6 +172,15 @@ func (s *stage) hears(listener, speaker *end) bool {
 	return heardAt == listener.Stream.Local()
 }
 
+// reconnectedFor returns when an end last connected, if the call had a late offer: its answer travels in an ACK,
+// and so may have to wait for that.
+func (e *end) reconnectedFor(other *end) time.Duration {
+	if e.party.stream == nil || !e.party.Quirks.LateOffer && !other.party.Quirks.LateOffer {
+		return 0
+	}
+	return e.party.stream.connectedAt
+}
+
 // keep runs until done, while the ends must stay up and, whenever silent says so, not be silent for too long.
 func (s *stage) keep(a, b *end, silent, done func() bool) {
 	w := s.world
@@ -183,7 +192,7 @@ func (s *stage) keep(a, b *end, silent, done func() bool) {
 		}
 		if !silent() {
 			since = w.now
-		} else if w.now-max(since, w.judge.excusedAt, w.faults.lastAt) > silenceLimit {
+		} else if w.now-max(since, w.judge.excusedAt, w.faults.lastAt, a.reconnectedFor(b), b.reconnectedFor(a)) > silenceLimit {
 			s.broken("a saved call between %v and %v has been silent since %v", a, b, since)
 		}
 		if done() {

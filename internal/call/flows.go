@@ -165,6 +165,12 @@ func (s *step) lose(l *leg) {
 	}
 }
 
+// mayReconnect reports whether a BYE or CANCEL that found no connection is worth another transaction. Without it
+// the phone would stay in the call, or ring on, once it is back.
+func (l *leg) mayReconnect() bool {
+	return l.isPhone() && l.search.lost && l.Tries < int(reconnectTime/txn.Timeout)
+}
+
 func (s *step) tickSearch(l *leg) {
 	if !s.expired(&l.search.at) || l.In == nil && l.Out == nil && len(l.Queue) == 0 && !s.ackAwaited(l) {
 		return

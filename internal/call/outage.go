@@ -51,12 +51,14 @@ func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() && !l.Aliv
 // dates reports whether a request's arrival says when the end sent it.
 func (l *leg) dates(arrival time.Time) bool {
 	switch {
+	case l.Astray: // Earlier copies would have gone to the address that is gone.
+		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
 		return l.Flow.Transport == sip.UDP && l.Doubted.Sub(arrival) > longOutage
 	case l.DoubtedSeq != 0 && l.stopped: // Only its audio had come back, so its connection may have been backing off.
 		return false
 	}
-	return !l.Astray // Earlier copies would have gone to the address that is gone.
+	return true
 }
 
 // found saves a missing end's return, of which an heir would not know.

@@ -89,7 +89,7 @@ func TestTransferWhoseEndsAllLeftInAnOutageRingsNobodyAndEndsAtItsStart(t *testi
 		desk := w.phone("100")
 		a, b := w.connect(w.carrier("first"), reception, desk)
 		c, d := w.connect(desk, "101", w.phone("101"))
-		b.Transfer("101", c)
+		b.TransferTo(c)
 		w.wait(latency + time.Millisecond)
 		began := w.now
 		w.crash(40 * time.Second)

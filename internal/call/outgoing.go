@@ -360,6 +360,11 @@ func (s *step) tickOutgoing(l *leg) {
 	case txn.Resend:
 		s.sendInvite(l)
 	case txn.TimedOut:
+		if out.Cancelled && l.mayReconnect() {
+			l.Tries++
+			out.cancelAnew()
+			return
+		}
 		if out.first() {
 			s.clearUnheard(l)
 		}

@@ -271,8 +271,8 @@ func (s *step) tickQueue(l *leg) {
 		switch l.Queue = l.Queue[1:]; {
 		case r.Method == sipgo.OPTIONS:
 			s.unanswered(l)
-		case r.Method == sipgo.BYE && l.isPhone() && l.search.lost && l.Tries < int(reconnectTime/txn.Timeout):
-			l.Tries, l.OwesBye = l.Tries+1, true // The phone would stay in the call once it has reconnected.
+		case r.Method == sipgo.BYE && l.mayReconnect():
+			l.Tries, l.OwesBye = l.Tries+1, true
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		if l.State == ringing && !l.Ours && !s.View.Addresses[from].Planned {
 			s.end(serverLost, s.Now) // Its CANCEL could no longer reach us.
 		}
-		l.Rehomed, l.Astray, reinvite = l.isPhone(), true, true
+		l.Rehomed, l.Astray, reinvite = l.isPhone(), l.State == up, true
 		// The responses to an INVITE of ours would go to the address that is gone.
 		switch out := l.Out; {
 		case out == nil || out.Unsent:

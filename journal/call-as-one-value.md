@@ -34,7 +34,7 @@ a second takeover forgot that the first ACK carried an answer; a re-INVITE overt
 The lab found a wrong guess that neither could: that TCP needs no retransmission. A message for a TCP phone travels from the owner to the connection's holder first, and the connection dies with that holder.
 A lost ACK ended such a call 32 s later, since the phone's repeated 200 was lost too. Requests are now repeated on every transport, and a recent ACK on each new connection. A run on an overloaded machine, in which
 servers were fenced over and over, showed the same for a takeover's own re-INVITE: it too is saved first when it goes over a connection. An heir's first is the exception: at full size with fixed addresses,
-2,800 of them queued for their saves on a busy machine, and its CSeq can be guessed.
+2,800 of them queued for their saves on a busy machine, and its CSeq can be guessed. So can the one after the stored CSeq, which a live owner's repair uses: an heir now acknowledges that too, unseen.
 
 One fix made things worse. With fixed addresses, an INVITE that arrives after its CANCEL rings a phone whose 180 goes to the dead address (3 seeds in 100,000). Sending the INVITE once more, to hear
 that 180, left a phone ringing in 15 seeds of 20,000: usually the first INVITE had never been sent, so the copy started the ringing, and one lost 180 was enough. Run as a whole transaction, and

@@ -19,7 +19,7 @@ func (o *outgoing) replacing() bool { return o != nil && o.Fresh != nil }
 
 // mayReplace reports whether an end's 491 is one that waiting will not cure.
 func (l *leg) mayReplace() bool {
-	return l.Astray && l.TakesReplaces && l.In == nil && l.Replacements < maxReplacements
+	return l.Astray && l.TakesReplaces && (l.In == nil || l.In.Final()) && l.Replacements < maxReplacements
 }
 
 func (s *step) replace(l *leg) {

@@ -197,13 +197,19 @@ func TestStaleNonceOfAnUnknownCallIsChallenged(t *testing.T) {
 
 // The end's own re-INVITE is on its way to the lost address, so it refuses ours.
 func TestEndWhoseReinviteWentToALostFixedAddressKeepsItsCall(t *testing.T) {
-	for _, who := range []string{"phone", "carrier"} {
+	for _, who := range []string{"phone", "carrier", "phone whose last ACK was lost"} {
 		t.Run(who, func(t *testing.T) {
 			tellIn(t, Plan{Fixed: true}, func(s *stage) {
 				w := s.world
 				stranded, other := s.call(s.alice, outside, s.carrier)
 				if who == "carrier" {
 					stranded, other = other, stranded
+				}
+				if strings.Contains(who, "ACK") {
+					w.street.dropped = "ACK "
+					s.reinvite(stranded, other, stranded.Refresh)
+					w.street.dropped = ""
+					s.pause(300 * time.Millisecond)
 				}
 				w.faults.strike(Fault{Kind: Crash}, w.routes[stranded.Server().Addr()].node)
 				stranded.Refresh(func(int) {})

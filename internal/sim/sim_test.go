@@ -97,24 +97,47 @@ func TestRunsRepeatExactly(t *testing.T) {
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for fault, seeds := range map[string][]uint64{
-		"a CANCEL overtook its INVITE, and the phone rang for ever":           {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
-		"the same, with the INVITE's responses going to a lost fixed address": {4299, 81300, 87839, 119198},
-		"a second heir forgot the ACK that carried a late answer":             {1174},
-		"that ACK was sent behind a shut gate, and not repeated":              {63452},
-		"after a freeze, a suspension was dated from the thaw":                {165982},
-		"a repeated INVITE made a phone ring, and nothing cleared it":         {133444, 154243, 168395, 169807},
-		"an heir did not go on clearing such a phone":                         {37648, 84285, 109852, 140988, 159459, 170368},
-		"a message kept for a lost fixed address followed newer ones":         {98929},
-		"a re-INVITE overtook the caller's 200, and its 481 ended the call":   {776, 2621, 5892, 8107, 10387, 17682},
-		"a re-INVITE overtook a transfer's last NOTIFY":                       {3273},
-		"an earlier owner's unsaved re-INVITE was never acknowledged":         {114991},
-		"a refused admission dropped the claimed call of the same id":         {2848},
-		"an end was moved to no address while none was reachable":             {438},
-		"restarted grantors held a takeover up for three seconds":             {7031},
-	} {
+	replaySeeds(t, Draw, map[string][]uint64{
+		"a BYE that came when a fixed address returned was taken for the first": {6650, 35023, 188318},
+		"a call was billed 7 s too much around a freeze of every node":          {37431},
+		"a call was billed too little after its fixed address was lost":         {92386},
+		"a NOTIFY was repeated after a newer re-INVITE":                         {12591},
+		"a CANCEL overtook its INVITE, and the phone rang for ever":             {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
+		"the same, with the INVITE's responses going to a lost fixed address":   {4299, 81300, 87839, 119198},
+		"a second heir forgot the ACK that carried a late answer":               {1174},
+		"that ACK was sent behind a shut gate, and not repeated":                {63452},
+		"after a freeze, a suspension was dated from the thaw":                  {165982},
+		"a repeated INVITE made a phone ring, and nothing cleared it":           {133444, 154243, 168395, 169807},
+		"an heir did not go on clearing such a phone":                           {37648, 84285, 109852, 140988, 159459, 170368},
+		"a message kept for a lost fixed address followed newer ones":           {98929},
+		"a re-INVITE overtook the caller's 200, and its 481 ended the call":     {776, 2621, 5892, 8107, 10387, 17682},
+		"a re-INVITE overtook a transfer's last NOTIFY":                         {3273},
+		"an earlier owner's unsaved re-INVITE was never acknowledged":           {114991},
+		"a refused admission dropped the claimed call of the same id":           {2848},
+		"an end was moved to no address while none was reachable":               {438},
+		"restarted grantors held a takeover up for three seconds":               {7031},
+	})
+}
+
+func TestHarshSeedsThatOnceFailed(t *testing.T) {
+	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"what was read or handed over in an outage was dated from its end": {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216},
+		"a BYE that TCP had held back was dated from its arrival":          {10248, 17747},
+		"a caller that had gone was billed, and kept its callee":           {14148, 16410, 18531},
+		"an end that was taken to be there until the outage had gone":      {15266, 37448},
+		"a call was billed too little after a fixed address was lost":      {12663},
+		"a repeated INVITE rang a phone, and nothing cleared it":           {1077, 1347, 2090, 2553, 7463, 11365, 34384},
+		"a phone reconnected too late for its BYE or CANCEL":               {1749, 9054},
+		"a caller's new connection was never found":                        {2264, 32482},
+		"the ACK with a late answer was lost around an outage":             {11901, 25448},
+	})
+}
+
+func replaySeeds(t *testing.T, draw func(uint64) Plan, faults map[string][]uint64) {
+	t.Helper()
+	for fault, seeds := range faults {
 		for _, seed := range seeds {
-			if err := play(Draw(seed)).Broken; err != nil {
+			if err := play(draw(seed)).Broken; err != nil {
 				t.Errorf("seed %d, in which %s: %v", seed, fault, err)
 			}
 		}

@@ -80,6 +80,8 @@ type street struct {
 	stops   []func()
 	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
 	lost map[string]bool
+	// dropped is the start of the datagrams that a story has the network lose, if any.
+	dropped string
 	// blindAck is set while an end takes an ACK without a body that follows our CANCEL, with fixed addresses.
 	blindAck bool
 }
@@ -276,7 +278,7 @@ func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 // cross takes a datagram between a party and the cluster, in either direction.
 func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) {
 	w := s.world
-	lost := w.mishap(0.04) && !s.lost[string(data)]
+	lost := w.mishap(0.04) && !s.lost[string(data)] || s.dropped != "" && bytes.HasPrefix(data, []byte(s.dropped))
 	s.trace(p, data, direction, at, lost)
 	if lost {
 		s.lost[string(data)] = true

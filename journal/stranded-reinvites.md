@@ -1,0 +1,34 @@
+# A re-INVITE that nobody can answer
+
+## Problem
+
+With fixed addresses, an end's re-INVITE may be on its way to the address that died. Its transaction repeats to that address for 32 s. Meanwhile the end refuses every re-INVITE of ours with 491,
+and then it hangs up. At one refresh in ten call-minutes that lost a call in two of four full-size runs.
+
+## Options
+
+| | |
+|---|---|
+| Answer the request blindly | A response needs the request's branch, which only the dead server got. |
+| UPDATE | An offer in it gets 491 too (RFC 3311), and baresip answers 501. |
+| Send audio from the new anchor meanwhile | Already done. An end that follows any source may hear it, but still hangs up at 32 s. |
+| **INVITE with `Replaces` (RFC 3891)** | Chosen. The new dialog has no pending transaction, and the old one's timeout harms nothing. |
+
+The leg stays the same and only its dialog changes, so anchors, limits and the record need nothing. An attempt that is given up becomes a clearing leg, which the usual code cancels.
+
+## What a real phone did
+
+The first version passed the simulation and failed with linphone 5.1, which answered 486: it refuses a call from a party with whom it already has one, `Replaces` or not. With our address as the host of
+From, it accepts at once and without ringing. The lab's phones, which had listed `replaces` without honouring it, now do both things as linphone does. No desk phone or carrier was tried.
+
+A lab run with 30 refreshes a call-minute then lost 1 call of 159. I had left out ends with an unacknowledged 200, expecting its next copy to cure the 491. But the ACK had gone to the dead address too.
+
+Ends without `replaces`, and a REFER to the dead address, are still lost.
+
+## Two re-INVITEs that cross
+
+`TestTransfer/attended` failed 11 times on a machine with a load of 280, 10 of them waiting for linphone to hold. Its log showed why: the hold crossed the takeover's re-INVITE, each got 491, and linphone went back to
+talking without trying again. A user would believe that the call was held. In the lab, the same crossing kept a carrier from its new anchor for 1.9 s.
+
+The end's re-INVITE now gets 100, and its answer once the end has refused ours. No two offers are open at once, so RFC 3264 holds, though RFC 3261 §14.2 asks for 491. Two servers that both did this would wait for
+each other, so after 2 s it gets the 491.

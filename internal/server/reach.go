@@ -24,7 +24,7 @@ const (
 )
 
 // reach notices that the server has lost its way to the phones while its lease still holds. It sends OPTIONS
-// to ends that it has authenticated; only the silence of those that answered before counts.
+// to the ends of its addresses' calls; only the silence of those that answered before counts.
 type reach struct {
 	witnesses  []*witness // Probed in turn, the next one first.
 	unanswered []netip.Addr
@@ -40,11 +40,11 @@ type witness struct {
 	answers bool
 }
 
-// noteEnd offers an authenticated end as a witness.
+// noteEnd offers the end of a call as a witness.
 func (s *Server) noteEnd(flow sip.Flow) {
-	if flow.Transport == sip.UDP && len(s.witnesses) < maxWitnesses &&
+	if len(s.witnesses) < maxWitnesses &&
 		!slices.ContainsFunc(s.witnesses, func(w *witness) bool { return w.flow.Remote == flow.Remote }) {
-		s.witnesses = append(s.witnesses, &witness{flow: flow, callID: fmt.Sprintf("reach-%016x", s.cfg.Rand.Uint64())})
+		s.witnesses = slices.Insert(s.witnesses, 0, &witness{flow: flow, callID: fmt.Sprintf("reach-%016x", s.cfg.Rand.Uint64())})
 	}
 }
 
@@ -65,11 +65,23 @@ func (s *Server) probe() {
 	if s.soleHolderCutOff() {
 		s.replaceCutOff()
 	}
-	if len(s.witnesses) == 0 || s.now().Sub(s.witnesses[0].askedAt) < probeRest {
+	// Silence is followed up at once, so that a few witnesses tell as soon as many. New ones take none of their turns.
+	rest := probeRest
+	if len(s.unanswered) > 0 && len(s.unanswered) < cutOffProbes {
+		rest = 0
+	}
+	s.askNext(true, rest)
+	s.askNext(false, probeRest)
+}
+
+// askNext probes the first of the witnesses that have answered before, or of the others, if it has had its rest.
+func (s *Server) askNext(answers bool, rest time.Duration) {
+	i := slices.IndexFunc(s.witnesses, func(w *witness) bool { return w.answers == answers })
+	if i < 0 || s.now().Sub(s.witnesses[i].askedAt) < rest {
 		return
 	}
-	w := s.witnesses[0]
-	s.witnesses = append(s.witnesses[1:], w)
+	w := s.witnesses[i]
+	s.witnesses = append(slices.Delete(s.witnesses, i, i+1), w)
 	w.askedAt, w.cseq, w.missed = s.now(), w.cseq+1, w.missed+1
 	if w.answers {
 		s.unanswered = append(s.unanswered[max(0, len(s.unanswered)-maxWitnesses):], w.flow.Remote.Addr())
@@ -81,7 +93,7 @@ func (w *witness) options(view *cluster.View) []byte {
 	local := netip.AddrPortFrom(view.Advertised(w.flow.Local.Addr()), w.flow.Local.Port())
 	target := "sip:" + w.flow.Remote.String()
 	return sip.Lone{
-		Method: sipgo.OPTIONS, Target: target, SentBy: local, Branch: fmt.Sprintf("z9hG4bK%s-%d", w.callID, w.cseq),
+		Method: sipgo.OPTIONS, Target: target, Transport: w.flow.Transport, SentBy: local, Branch: fmt.Sprintf("z9hG4bK%s-%d", w.callID, w.cseq),
 		From: "sip:" + local.String(), To: target, CallID: w.callID, Seq: w.cseq,
 	}.Bytes()
 }

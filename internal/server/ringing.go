@@ -49,6 +49,7 @@ func (s *Server) noteReceived(id ident.CallID, flow sip.Flow, message sipgo.Mess
 // noteSent reads only the start line, so any final response counts. That at worst ends a wait early.
 func (s *Server) noteSent(packet sip.Packet) {
 	if bytes.HasPrefix(packet.Data, []byte("INVITE ")) {
+		s.noteEnd(packet.Flow)
 		s.noteInvite(packet.Call, packet.Flow, true)
 	} else if status, ok := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); ok && !bytes.HasPrefix(status, []byte("1")) {
 		s.noteInvite(packet.Call, packet.Flow, false)

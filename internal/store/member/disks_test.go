@@ -76,18 +76,24 @@ func (s *site) raftDir(i int) string {
 	return dirs[0]
 }
 
-// expectWaiting checks that the nodes give a reason, and keep to it for longer than an election takes.
+// expectWaiting checks that the nodes give a reason, do not vote for longer than an election takes, and give it
+// again. In between, a peer that answers late may add to it.
 func (s *site) expectWaiting(reason string, nodes ...int) {
 	s.t.Helper()
-	for _, i := range nodes {
-		storetest.Eventually(s.t, "it says: "+reason, func() bool { return strings.Contains(s.Nodes[i].Waiting(), reason) })
-	}
-	time.Sleep(time.Second)
-	for _, i := range nodes {
-		if got := s.Nodes[i].Waiting(); !strings.Contains(got, reason) {
-			s.t.Fatalf("node %d says %q", i, got)
+	awaitReason := func() {
+		for _, i := range nodes {
+			storetest.Eventually(s.t, "it says: "+reason, func() bool { return strings.Contains(s.Nodes[i].Waiting(), reason) })
 		}
 	}
+	awaitReason()
+	for start := time.Now(); time.Since(start) < time.Second; time.Sleep(5 * time.Millisecond) {
+		for _, i := range nodes {
+			if s.Nodes[i].Waiting() == "" {
+				s.t.Fatalf("node %d votes", i)
+			}
+		}
+	}
+	awaitReason()
 }
 
 // oldCopy returns what puts the node's present disk back, once the node has acknowledged more.
@@ -335,7 +341,14 @@ func TestALearnersStaleLeaderDoesNotHoldUpARestart(t *testing.T) {
 	leader := s.Leader(t, s.client)
 	followers := slices.DeleteFunc([]int{1, 2, 3, 4}, func(i int) bool { return i == leader })[:2]
 	s.Launch(5)
-	storetest.Eventually(t, "it is a learner", func() bool { return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner") })
+	storetest.Eventually(t, "it is a learner", func() bool {
+		if s.Nodes[5].Waiting() == "" { // It was promoted between two looks.
+			s.Stop(5)
+			s.Wipe(t, 5)
+			s.Launch(5)
+		}
+		return strings.Contains(s.Nodes[5].Waiting(), "catching up as a learner")
+	})
 	s.Stop(followers...)
 	time.Sleep(3 * time.Second) // The leader steps down.
 	s.Launch(followers...)

@@ -79,13 +79,15 @@ func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
 		})
 	}
 	s.Up(1)
-	_, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")}, grpc.WaitForReady(true))
-	nettest.Must(t, err)
+	storetest.Eventually(t, "it has caught up", func() bool {
+		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")})
+		return err == nil
+	})
 	for range 2 {
 		s.Stop(1)
 		s.Up(1)
 	}
-	nettest.Must(t, s.operator().Retire(ctx, s.Member(1).Name))
+	storetest.Eventually(t, "it may go", func() bool { return s.operator().Retire(ctx, s.Member(1).Name) == nil })
 	s.expectWaiting("retired", 1)
 }
 

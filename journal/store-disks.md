@@ -29,12 +29,17 @@ that holds it. Only the terms up to the write's are in doubt. So the member writ
 The other delay was a leader that had lost its majority. Raft takes 1 to 2 s to notice, its followers went on naming it, and a returning member waited 3 s for a write that needed its own vote.
 Now only the leader's own word counts, and it says when it hears no majority.
 
+A member that must rejoin no longer lets etcd ask anyone. It writes its own first disk from the answer to its addition, an empty log and the list of seats, and etcd takes that for a restart.
+That gives up etcd's check of the others' versions, which matters only between builds with different minor versions of etcd.
+
 `BenchmarkReturn` times from the start of killed members' processes until a client sees one vote and has made a write. Median (worst) of five, in ms, on a shared 32-core machine at a load of 70 to 280:
 
 | Members | Killed | Frozen | Before | After |
 |---|---|---|---|---|
 | 3 | 1 | 0 | 198 (206) | 209 (255) |
 | 5 | 1 | 1 | 10,906 (11,149) | 286 (453) |
+| 3 | 1, wiped | 0 | 1,243 (1,846) | 249 (255) |
+| 5 | 1, wiped | 1 | 7,543 (9,411) | 246 (452) |
 | 3 | 2 | 0 | 3,492 (3,693) | 237 (516) |
 | 5 | 2 | 1 | 5,522 (5,577) | 669 (765) |
 
@@ -57,7 +62,7 @@ must come back as a learner.
 
 - **A learner names its last leader for ever**, since it never campaigns. A restarting member believed it, waited for a majority that needed its own vote, and deadlocked.
   The test that loses each disk in turn found it. A member now names a leader only if it has just heard from it.
-- **A joiner thinks that it votes** until it has applied its own addition.
+- **A joiner thought that it voted** until it had applied its own addition. Its first disk now says that it is a learner.
 - **etcd's readiness came 7 s late** in two joins of one test, although the member had already been promoted. We serve clients without waiting for it.
 - **Founders' IDs came from their addresses alone.** After wiping all three and founding again, a disk of the earlier cluster would have passed every check. Each founding now draws a token.
 

@@ -127,7 +127,7 @@ func (b *boot) foundCluster(answers []report) (plan, error) {
 		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
 	}
 	path, err := freshDir(b.dir)
-	return plan{path: path, members: founders, founding: cmp.Or(token, rand.Text())}, err
+	return plan{path: path, fresh: true, founders: founders, founding: cmp.Or(token, rand.Text())}, err
 }
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
@@ -185,34 +185,4 @@ func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uin
 		return err
 	})
 	return seats, term, err
-}
-
-// join gives up the member's old seat and takes a new one as a learner. The leader promotes it once it has
-// caught up. The old disk is deleted last, when a majority has committed that it no longer counts.
-func (b *boot) join(ctx context.Context, seats []seat, reason string) (plan, error) {
-	members := []cluster.Member{b.self}
-	err := b.config.Store.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) error {
-		for _, s := range seats {
-			switch {
-			case s.Member.Endpoint == b.self.Endpoint:
-				if _, err := raft.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: uint64(s.ID)}); err != nil {
-					return err
-				}
-			case s.Member.Name == b.self.Name:
-				return fmt.Errorf("the member at %s has the same name: remove it first", s.Member.Endpoint)
-			default:
-				// etcd matches them by address, and a learner may have no name yet.
-				members = append(members, cluster.Member{Name: ident.NodeName(s.Member.Endpoint.String()), Endpoint: s.Member.Endpoint})
-			}
-		}
-		_, err := raft.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL(b.self.Endpoint)}, IsLearner: true})
-		return err
-	})
-	if err != nil {
-		return plan{}, fmt.Errorf("joining the store: %w", err)
-	}
-	rejoins.Inc()
-	b.log.Warn("store member joins as a learner", "because", reason)
-	path, err := freshDir(b.dir)
-	return plan{path: path, members: members}, err
 }

@@ -34,7 +34,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
-	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/store"
@@ -64,10 +63,10 @@ func init() {
 
 // plan says how to start the etcd server.
 type plan struct {
-	path string
-	// members is set for a new disk: the founders, or the cluster that has made room for this learner.
-	members []cluster.Member
-	// founding is the token from which founders derive their IDs.
+	path  string
+	fresh bool // The disk is new: a founder's or a learner's.
+	// Founders derive their IDs from the token in founding.
+	founders []cluster.Member
 	founding string
 	alone    bool
 }
@@ -80,7 +79,6 @@ type raftServer struct {
 	fresh    bool        // It started with a new disk.
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
-	joining  atomic.Bool // It started as a learner, and its list of seats is still a guess.
 	failure  *failure
 	lost     chan ident.NodeName  // Nodes reported dead.
 	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
@@ -92,7 +90,7 @@ type raftServer struct {
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
 	r := &raftServer{
-		founding: plan.founding, fresh: plan.members != nil,
+		founding: plan.founding, fresh: plan.fresh,
 		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan ident.NodeName, maxLost),
 	}
 	defer func() {
@@ -125,7 +123,6 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		return nil, err
 	}
 	r.alone.Store(plan.alone)
-	r.joining.Store(r.fresh && plan.founding == "")
 	r.startRev = store.Revision(r.KV().Rev())
 	if r.fresh {
 		r.ForceSnapshot() // See catchUpEntries.
@@ -140,13 +137,8 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		r.clients.Stop()
 	})
 	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
-	r.serving.Go(func() {
-		// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
-		for r.joining.Load() && clock.Pause(ctx, retryEvery) {
-			r.joining.Store(!r.inTouch(ctx))
-		}
-		_ = r.clients.Serve(clientListener)
-	})
+	// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
+	r.serving.Go(func() { _ = r.clients.Serve(clientListener) })
 	r.serving.Go(func() {
 		select {
 		case <-r.failure.happened:
@@ -162,7 +154,7 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		return types.URLs{url.URL{Scheme: "https", Host: endpoint.For(service).String()}}
 	}
 	initial := types.URLsMap{}
-	for _, member := range plan.members {
+	for _, member := range plan.founders {
 		initial[string(member.Name)] = urls(member.Endpoint, ident.StorePeer)
 	}
 	return config.ServerConfig{
@@ -243,8 +235,7 @@ func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
 // status answers a client's poll without etcd's own handler. That needs the database, which a snapshot may be
 // replacing, and gives up if the member has no seat.
 func (r *raftServer) status() *pb.StatusResponse {
-	votes := slices.ContainsFunc(voters(r.seats()), func(s seat) bool { return s.ID == r.id() })
-	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes}
+	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !r.votes()}
 }
 
 // abandonAtElection fails a request when the leader that it was passed to is replaced. Raft drops such a
@@ -318,7 +309,7 @@ func (r *raftServer) seats() []seat {
 }
 
 func (r *raftServer) votes() bool {
-	return !r.joining.Load() && slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
+	return slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
 }
 
 func voters(seats []seat) []seat {

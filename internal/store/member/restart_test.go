@@ -106,12 +106,12 @@ func TestAKeptDiskResumesBesideASilentMember(t *testing.T) {
 }
 
 // BenchmarkReturn times from the start of killed members until a client sees one vote and has made a write.
-// The silent members are frozen. With "majority", the others can commit meanwhile.
+// The silent members are frozen. With "none", the others have no majority meanwhile.
 func BenchmarkReturn(b *testing.B) {
 	for _, c := range []struct {
 		name                    string
 		members, silent, killed int
-	}{{"majority", 3, 0, 1}, {"majority", 5, 1, 1}, {"none", 3, 0, 2}, {"none", 5, 1, 2}} {
+	}{{"majority", 3, 0, 1}, {"majority", 5, 1, 1}, {"wiped", 3, 0, 1}, {"wiped", 5, 1, 1}, {"none", 3, 0, 2}, {"none", 5, 1, 2}} {
 		b.Run(fmt.Sprint(c.name, "/members=", c.members), func(b *testing.B) {
 			p := storetest.NewSite(b, c.members).Processes(b)
 			client := p.Client(b)
@@ -127,6 +127,9 @@ func BenchmarkReturn(b *testing.B) {
 				}
 				for _, i := range killed {
 					p.Kill(i)
+					if c.name == "wiped" {
+						p.Wipe(b, i)
+					}
 				}
 				time.Sleep(700 * time.Millisecond) // Until the client has missed them.
 				start := time.Now()

@@ -169,10 +169,12 @@ func (b *boot) proveMajority(ctx context.Context) ([]seat, uint64, error) {
 		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", b.self.Name)
 	}
 	proof.Then = []store.Op{{Key: proofKey(b.self.Name), Fleeting: true}}
-	if result, err := client.Do(ctx, proof); err != nil || !result.OK {
-		return nil, 0, errors.New("waiting for a majority of the other members")
+	if result, err := client.Do(ctx, proof); err == nil && result.OK {
+		if seats, term, err := listSeats(ctx, client); err == nil {
+			return seats, term, nil
+		}
 	}
-	return listSeats(ctx, client)
+	return nil, 0, errors.New("waiting for a majority of the other members")
 }
 
 func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {

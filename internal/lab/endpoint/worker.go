@@ -11,18 +11,20 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"time"
 
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/link"
 	"stayline/internal/lab/endpoint/traffic"
 	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 	"stayline/internal/loop"
 )
 
-// Config describes one share. All shares of a run have the same one, but for Share, Log and Orders.
+// Config describes one share. All shares of a run have the same one, but for Share, RingSocket, Log and Orders.
 type Config struct {
 	Scenario      *scenario.Scenario
 	Population    *scenario.Population
@@ -37,6 +39,8 @@ type Config struct {
 	// Interface, if set, is a link on which all the cluster's addresses are neighbours. Audio is then sent as whole
 	// frames, which costs less and needs CAP_NET_RAW.
 	Interface string
+	// RingSocket, if set, is the share's from RingSockets.
+	RingSocket *os.File
 	// Start is when the warm-up begins.
 	Start time.Time
 	// Roots and ServerName verify the servers' certificates. Without a name, the service address is checked.
@@ -62,6 +66,16 @@ type Order struct {
 // a NAT's dropping of TCP segments is left to the connection tracking of their network namespace.
 func Unsupported(*scenario.Scenario) []string { return nil }
 
+// RingSockets opens a socket for each share's audio, which costs less than if shares on one machine open their own.
+// The caller keeps them all open until the run ends.
+func RingSockets(config Config) ([]*os.File, error) {
+	var rings []udp.RingConfig
+	for config.Share = range config.Shares {
+		rings = append(rings, newLayout(&config).audio().Ring())
+	}
+	return udp.RingSockets(rings...)
+}
+
 // Run plays the share from Start until its calls are cleared after the run, or the time for settling is up.
 func Run(ctx context.Context, config Config) (err error) {
 	if err := config.check(); err != nil {
@@ -73,7 +87,7 @@ func Run(ctx context.Context, config Config) (err error) {
 
 	home := newLayout(&config)
 	sound := home.audio()
-	sound.Log = log.Log
+	sound.Log, sound.RingSocket = log.Log, config.RingSocket
 	engine, err := audio.Start(sound)
 	if err != nil {
 		return err

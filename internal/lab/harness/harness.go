@@ -120,10 +120,19 @@ func (h *harness) play(ctx context.Context) (err error) {
 	if h.observer, err = observer.Start(ctx, h.ask()); err != nil {
 		return err
 	}
+	var rings []*os.File
+	if h.layout.InheritsRing = h.network != nil; h.layout.InheritsRing {
+		if rings, err = h.layout.RingSockets(h.Scenario, h.population); err != nil {
+			return err
+		}
+		for _, ring := range rings {
+			defer ring.Close()
+		}
+	}
 	start := time.Now().Add(shareStartup(h.Scenario))
 	h.runStart = start.Add(h.Scenario.Warmup.Duration())
 	h.observed.Start, h.observed.Shares = trace.At(start), len(h.layout.Shares)
-	if h.shares, err = h.startShares(ctx, start); err != nil {
+	if h.shares, err = h.startShares(ctx, start, rings); err != nil {
 		return err
 	}
 	playing, over := context.WithCancel(ctx)

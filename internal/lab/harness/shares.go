@@ -62,7 +62,7 @@ type shares struct {
 	latest []trace.Progress
 }
 
-func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, error) {
+func (h *harness) startShares(ctx context.Context, start time.Time, rings []*os.File) (*shares, error) {
 	scenarioFile, err := h.writeYAML("scenario.yaml", h.Scenario)
 	if err != nil {
 		return nil, err
@@ -82,6 +82,9 @@ func (h *harness) startShares(ctx context.Context, start time.Time) (*shares, er
 			"--share", strconv.Itoa(share), "--start", start.Format(time.RFC3339Nano), "--log", "-", "--orders")
 		cmd.Env = withCores(shareCores)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+		if rings != nil {
+			cmd.ExtraFiles = rings[share : share+1]
+		}
 		orders, err := cmd.StdinPipe()
 		if err != nil {
 			return nil, err

@@ -27,6 +27,8 @@ type Layout struct {
 	// Interface, if set, is a link of each share's machine on which all servers are neighbours. Audio is then sent
 	// as whole frames, which costs less.
 	Interface string `yaml:"interface,omitempty"`
+	// InheritsRing is set by the harness, which gives each share its socket from RingSockets as a first extra file.
+	InheritsRing bool `yaml:"inherits_ring,omitempty"`
 	// AudioOn, if set, limits audio to calls with a party that begins on one of the first AudioOn servers, and to
 	// the share AudioSample of the other calls. It is for a cluster that is larger than its network.
 	AudioOn     int     `yaml:"audio_on,omitempty"`
@@ -83,6 +85,11 @@ func (l *Layout) Directory(s *scenario.Scenario) directory.File {
 	return population.Directory(endpoint.TrunkHosts(population, l.Shares), l.Addresses())
 }
 
+// RingSockets is endpoint.RingSockets for shares that all run on this machine.
+func (l *Layout) RingSockets(s *scenario.Scenario, population *scenario.Population) ([]*os.File, error) {
+	return endpoint.RingSockets(endpoint.Config{Scenario: s, Population: population, Shares: len(l.Shares), Nets: l.Shares, Interface: l.Interface})
+}
+
 // gcPercent spends memory so that the collector seldom makes a share late.
 const gcPercent = 400
 
@@ -91,6 +98,10 @@ func (l *Layout) Play(ctx context.Context, s *scenario.Scenario, share int, star
 	config := endpoint.Config{
 		Scenario: s, Population: scenario.Populate(s), Share: share, Shares: len(l.Shares), Servers: l.Addresses(), Nets: l.Shares,
 		Interface: l.Interface, Start: start, ServerName: l.TLSName, Log: log, Orders: orders,
+	}
+	if l.InheritsRing {
+		const firstExtraFile = 3
+		config.RingSocket = os.NewFile(firstExtraFile, "ring")
 	}
 	config.AudioSample = l.AudioSample
 	for server := range l.AudioOn {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,8 +48,18 @@ type Config struct {
 	// Network, if set with Interface, holds the addresses of all streams and of no other engine's. Audio then arrives
 	// in a packet ring.
 	Network netip.Prefix
-	Loss    float64 // Simulated, each way.
-	Log     func(trace.Event)
+	// RingSocket, if set, is one made for Ring, which the engine takes over.
+	RingSocket *os.File
+	Loss       float64 // Simulated, each way.
+	Log        func(trace.Event)
+}
+
+// Ring describes the packet ring of an engine with an Interface and a Network.
+func (c Config) Ring() udp.RingConfig {
+	return udp.RingConfig{
+		Interface: c.Interface, Network: c.Network, FirstPort: FirstRingPort, LastPort: LastRingPort,
+		Packets: max(leastRingPackets, ringPacketsPerStream*c.Streams),
+	}
 }
 
 // Engine runs all the streams of one share.
@@ -121,11 +132,14 @@ func (e *Engine) openPorts() (err error) {
 	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.Open(udp.AnyAddress) }
 	if c.Interface != "" && c.Network.IsValid() {
 		count, open = PortsPerAddress, func(i int) (*udp.Socket, error) { return udp.OpenDeaf(uint16(FirstRingPort + 2*i)) }
-		e.ring, err = udp.OpenRing(udp.RingConfig{
-			Interface: c.Interface, Network: c.Network, FirstPort: FirstRingPort, LastPort: LastRingPort,
-			Packets: max(leastRingPackets, ringPacketsPerStream*c.Streams),
-		})
-		if err != nil {
+		if c.RingSocket == nil {
+			sockets, err := udp.RingSockets(c.Ring())
+			if err != nil {
+				return err
+			}
+			c.RingSocket = sockets[0]
+		}
+		if e.ring, err = udp.MapRing(c.RingSocket, c.Ring()); err != nil {
 			return err
 		}
 	}

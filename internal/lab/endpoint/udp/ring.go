@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -22,12 +23,14 @@ const (
 	cellBytes     = 384
 	blockBytes    = 1 << 16
 	cellsPerBlock = blockBytes / cellBytes
+
+	destinationAt = 16 // In the IPv4 header, where the kernel's programs begin to count.
 )
 
 // Ring receives the datagrams for a range of ports of a network as they arrive on a link, without a system call.
 // The kernel's own copy goes on its way, so something else must drop it. It needs CAP_NET_RAW.
 type Ring struct {
-	fd     int
+	socket *os.File
 	memory []byte
 	cells  int
 	// The cells from first to next are lent to the caller of Read.
@@ -43,51 +46,88 @@ type RingConfig struct {
 	Packets             int // It holds at least so many. The rest are dropped, and counted.
 }
 
-// OpenRing starts to receive.
-func OpenRing(config RingConfig) (*Ring, error) {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err == nil {
-		r := &Ring{fd: fd}
-		if err = r.attach(config); err == nil {
-			return r, nil
+func (c RingConfig) blocks() int { return c.Packets/cellsPerBlock + 1 }
+
+// RingSockets starts to receive for several rings on one link, which other processes may then map. The kernel shows
+// each frame to only one of them, where sockets that were opened apart would all have to look at it. They must stay
+// open together, since the kernel knows them by their order.
+func RingSockets(configs ...RingConfig) (sockets []*os.File, err error) {
+	for _, config := range configs {
+		fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+		if err == nil {
+			sockets = append(sockets, os.NewFile(uintptr(fd), "ring"))
+			err = config.attach(fd)
 		}
-		r.Close()
+		if err == nil && len(configs) > 1 {
+			err = join(fd, int(sockets[0].Fd()), configs)
+		}
+		if err != nil {
+			for _, socket := range sockets {
+				_ = socket.Close()
+			}
+			return nil, fmt.Errorf("receive frames on %s: %w", config.Interface, err)
+		}
 	}
-	return nil, fmt.Errorf("receive frames on %s: %w", config.Interface, err)
+	return sockets, nil
 }
 
-func (r *Ring) attach(config RingConfig) error {
-	link, err := net.InterfaceByName(config.Interface)
+func (c RingConfig) attach(fd int) error {
+	link, err := net.InterfaceByName(c.Interface)
 	if err != nil {
 		return err
 	}
-	blocks := config.Packets/cellsPerBlock + 1
-	r.cells = blocks * cellsPerBlock
-	err = errors.Join(
-		setFilter(r.fd, config.filter()),
-		unix.SetsockoptInt(r.fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
-		unix.SetsockoptInt(r.fd, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
-		unix.SetsockoptTpacketReq(r.fd, unix.SOL_PACKET, unix.PACKET_RX_RING,
-			&unix.TpacketReq{Block_size: blockBytes, Block_nr: uint32(blocks), Frame_size: cellBytes, Frame_nr: uint32(r.cells)}),
+	return errors.Join(
+		setProgram(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, c.filter()),
+		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
+		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VERSION, unix.TPACKET_V2),
+		unix.SetsockoptTpacketReq(fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &unix.TpacketReq{
+			Block_size: blockBytes, Block_nr: uint32(c.blocks()), Frame_size: cellBytes, Frame_nr: uint32(c.blocks() * cellsPerBlock),
+		}),
+		// Only a socket for all protocols sees a frame before a firewall can drop it.
+		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ethernetType(unix.ETH_P_ALL), Ifindex: link.Index}),
 	)
-	if err != nil {
-		return err
-	}
-	if r.memory, err = unix.Mmap(r.fd, 0, blocks*blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-		return err
-	}
-	// Only a socket for all protocols sees a frame before a firewall can drop it.
-	return unix.Bind(r.fd, &unix.SockaddrLinklayer{Protocol: ethernetType(unix.ETH_P_ALL), Ifindex: link.Index})
 }
 
-// filter begins with the address, since most frames on a link that several rings share are for another.
+// join adds a socket to the first one's group, in which a frame goes to the member whose network it is for.
+func join(fd, first int, configs []RingConfig) error {
+	const mode = unix.PACKET_FANOUT_CBPF | unix.PACKET_FANOUT_FLAG_IGNORE_OUTGOING
+	if fd != first {
+		group, err := unix.GetsockoptInt(first, unix.SOL_PACKET, unix.PACKET_FANOUT)
+		return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, mode<<16|group&0xffff))
+	}
+	program := []bpf.Instruction{bpf.LoadAbsolute{Off: destinationAt, Size: 4}, bpf.TAX{}}
+	for i, config := range configs {
+		mask, network := config.network()
+		program = append(program, bpf.TXA{}, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: mask},
+			bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: network, SkipTrue: 1}, bpf.RetConstant{Val: uint32(i)})
+	}
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, (mode|unix.PACKET_FANOUT_FLAG_UNIQUEID)<<16),
+		setProgram(fd, unix.SOL_PACKET, unix.PACKET_FANOUT_DATA, append(program, bpf.RetConstant{})),
+	)
+}
+
+// MapRing takes over the socket that RingSockets made for config.
+func MapRing(socket *os.File, config RingConfig) (*Ring, error) {
+	memory, err := unix.Mmap(int(socket.Fd()), 0, config.blocks()*blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("map the packet ring: %w", err)
+	}
+	return &Ring{socket: socket, memory: memory, cells: config.blocks() * cellsPerBlock}, nil
+}
+
+func (c RingConfig) network() (mask, network uint32) {
+	return math.MaxUint32 << (32 - c.Network.Bits()), binary.BigEndian.Uint32(c.Network.Masked().Addr().AsSlice())
+}
+
 func (c RingConfig) filter() []bpf.Instruction {
 	const fragmentBits = 0x3fff
-	network := c.Network.Masked().Addr().As4()
+	mask, network := c.network()
 	program := []bpf.Instruction{
-		bpf.LoadAbsolute{Off: 16, Size: 4},
-		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: math.MaxUint32 << (32 - c.Network.Bits())},
-		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: binary.BigEndian.Uint32(network[:])},
+		bpf.LoadAbsolute{Off: destinationAt, Size: 4},
+		bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: mask},
+		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: network},
 		bpf.LoadExtension{Num: bpf.ExtProto},
 		bpf.JumpIf{Cond: bpf.JumpNotEqual, Val: unix.ETH_P_IP},
 		bpf.LoadExtension{Num: bpf.ExtType},
@@ -142,7 +182,7 @@ func (r *Ring) Read(limit int, arrived func(packet Packet, port uint16)) (more b
 
 // Drops counts the datagrams lost because the ring was full. Any goroutine may call it.
 func (r *Ring) Drops() uint64 {
-	if stats, err := unix.GetsockoptTpacketStats(r.fd, unix.SOL_PACKET, unix.PACKET_STATISTICS); err == nil {
+	if stats, err := unix.GetsockoptTpacketStats(int(r.socket.Fd()), unix.SOL_PACKET, unix.PACKET_STATISTICS); err == nil {
 		r.drops.Add(uint64(stats.Drops)) // Asking resets the kernel's count.
 	}
 	return r.drops.Load()
@@ -150,6 +190,6 @@ func (r *Ring) Drops() uint64 {
 
 // Close must not run during any other use of the ring.
 func (r *Ring) Close() {
-	_ = unix.Munmap(r.memory) // It fails only if nothing was mapped.
-	_ = unix.Close(r.fd)
+	_ = unix.Munmap(r.memory) // It fails only for memory that is not mapped.
+	_ = r.socket.Close()
 }

@@ -18,7 +18,14 @@ func TestRingTakesOnlyItsOwnSoundDatagrams(t *testing.T) {
 		return
 	}
 	near, far := nettest.Wire(t, "near", "far")
-	ring, err := OpenRing(RingConfig{Interface: "far", Network: netip.MustParsePrefix("100.64.0.0/16"), FirstPort: 100, LastPort: 102, Packets: 100})
+	config := RingConfig{Interface: "far", Network: netip.MustParsePrefix("100.64.0.0/16"), FirstPort: 100, LastPort: 102, Packets: 100}
+	before, after := config, config
+	before.Network, after.Network = netip.MustParsePrefix("100.66.0.0/24"), netip.MustParsePrefix("100.65.0.0/16")
+	sockets, err := RingSockets(before, config, after)
+	nettest.Must(t, err)
+	defer sockets[0].Close()
+	defer sockets[2].Close()
+	ring, err := MapRing(sockets[1], config)
 	nettest.Must(t, err)
 	defer ring.Close()
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0)

@@ -37,7 +37,8 @@ func Open(address netip.AddrPort) (*Socket, error) {
 // same. While it is open the kernel does not answer them with ICMP.
 func OpenDeaf(port uint16) (*Socket, error) {
 	socket, err := open(netip.AddrPortFrom(netip.IPv4Unspecified(), port), func(fd int) error {
-		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), setFilter(fd, []bpf.Instruction{bpf.RetConstant{}}))
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			setProgram(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, []bpf.Instruction{bpf.RetConstant{}}))
 	})
 	if err == nil {
 		socket.deaf = true
@@ -45,13 +46,13 @@ func OpenDeaf(port uint16) (*Socket, error) {
 	return socket, err
 }
 
-func setFilter(fd int, program []bpf.Instruction) error {
+func setProgram(fd, level, option int, program []bpf.Instruction) error {
 	raw, err := bpf.Assemble(program)
 	if err != nil {
 		return err
 	}
 	filter := unix.SockFprog{Len: uint16(len(raw)), Filter: (*unix.SockFilter)(unsafe.Pointer(&raw[0]))}
-	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
+	return unix.SetsockoptSockFprog(fd, level, option, &filter)
 }
 
 func open(address netip.AddrPort, prepare func(fd int) error) (*Socket, error) {

@@ -206,7 +206,10 @@ func TestABusyTokenIsRefusedAndOthersAreNot(t *testing.T) {
 	other, _ := h.issue(api.Grant{Name: "other"})
 	busy, other = busy.At(h.nodes[0].admin()), other.At(h.nodes[0].admin())
 	status := func(client *api.Client) int {
-		response := must(client.RoundTrip(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/token", nil))))
+		response, err := client.RoundTrip(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/token", nil)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer response.Body.Close()
 		return response.StatusCode
 	}

@@ -2668,6 +2668,34 @@ paths:
       security:
         - token: []
       summary: Get a call's SIP messages at the answering node
+  /v1/self/profiles/{kind}:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-self-profiles-by-kind
+      parameters:
+        - description: A cpu profile takes 30 s.
+          in: path
+          name: kind
+          required: true
+          schema:
+            description: A cpu profile takes 30 s.
+            enum:
+              - cpu
+              - heap
+              - goroutine
+            type: string
+      responses:
+        "200":
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Get a profile of the answering node, for `go tool pprof`
   /v1/status:
     get:
       description: Not for a tenant's token.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -245,6 +247,15 @@ func TestAnAllowanceLimitsTheRate(t *testing.T) {
 			t.Errorf("%d requests ran in 10 s, not %d", granted, want)
 		}
 	})
+}
+
+func TestAProfileIsInTheFormatOfPprof(t *testing.T) {
+	h := newHarness(t)
+	unpacked := must(gzip.NewReader(strings.NewReader(must(h.text(h.client, "GET", "/v1/self/profiles/heap", "")))))
+	if !bytes.Contains(must(io.ReadAll(unpacked)), []byte("inuse_space")) {
+		t.Error("it is not a heap profile")
+	}
+	h.expect(h.client, "", []exchange{{"GET /v1/self/profiles/cmdline", "", 422, "cpu, heap, goroutine"}})
 }
 
 func TestHangUpReachesTheOwner(t *testing.T) {

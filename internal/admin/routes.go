@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -59,6 +60,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self)
 	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.hangUpHere)
 	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.messagesHere)
+	register(r, route{pattern: "GET /v1/self/profiles/{kind}", summary: "Get a profile of the answering node, for `go tool pprof`", timeout: time.Minute}, s.profile)
 	console.Mount(r.mux)
 	return r.mux, r.api.OpenAPI()
 }

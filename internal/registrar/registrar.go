@@ -130,10 +130,10 @@ func (r *Registrar) Hold(address cluster.Address) {
 	held := &holding{Address: address}
 	r.addresses = append(r.addresses, held)
 	r.cfg.Loop.After(inheritDelay, func() { r.readBindings(held, "", r.adopt) })
-	r.cfg.Loop.After(orphanCheck, func() { r.checkOrphans(held) })
 	if !r.ticking {
 		r.ticking = true
 		r.cfg.Loop.After(sweepTick, r.sweep)
+		r.cfg.Loop.After(retiredCheck, r.checkRetired)
 	}
 }
 

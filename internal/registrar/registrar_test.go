@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -97,7 +96,7 @@ func (w *world) Submit(txn store.Txn, done func(store.Result)) {
 	}
 	if len(txn.Then) > 0 {
 		w.writes++
-	} else if strings.HasPrefix(txn.Reads[0].Key, registrar.Prefix) {
+	} else if !txn.Reads[0].Prefix {
 		w.reads++
 	}
 	w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), func() {
@@ -490,16 +489,17 @@ func TestANewPasswordEndsTheBindingsOfTheOld(t *testing.T) {
 }
 
 func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
-	for _, ips := range [][2]netip.Addr{{x, y}, {y, x}} {
-		w, left, stays := newWorld(t), phoneAt(ips[0], 4000), phoneAt(ips[1], 4001)
-		w.register(200, left, "Contact: <sip:100@10.0.0.9>")
-		w.register(200, stays, "Contact: <sip:100@10.0.0.8>")
-		w.holders[ips[0]].Release(ips[0])
-		w.Advance(time.Minute)
-		w.wantFlows(stays.Flow, left.Flow)
-		_, _ = w.store.Do(t.Context(), store.Txn{Then: []store.Op{{Key: cluster.Address{IP: ips[0]}.Key(), Delete: true}}})
-		w.Advance(31 * time.Second)
-		w.wantFlows(stays.Flow)
+	w, left, stays := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+	w.register(200, left, "Contact: <sip:100@10.0.0.9>")
+	w.register(200, stays, "Contact: <sip:100@10.0.0.8>")
+	w.holders[x].Release(x)
+	// The second has been brought back since.
+	retire := []store.Op{{Key: cluster.Address{IP: x}.Key(), Delete: true}, registrar.Retire(x), registrar.Retire(y)}
+	_, _ = w.store.Do(t.Context(), store.Txn{Then: retire})
+	w.Advance(time.Minute)
+	w.wantFlows(stays.Flow)
+	if result, _ := w.store.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: retire[1].Key}, {Key: retire[2].Key}}}); len(result.Pages[0].Entries)+len(result.Pages[1].Entries) > 0 {
+		t.Errorf("still listed: %v", result.Pages)
 	}
 }
 

@@ -215,12 +215,7 @@ func (r *Registrar) heed(held *holding, stored store.Entry, lastPoll time.Time) 
 	if err != nil || held.released {
 		return
 	}
-	remove := func([]Binding) {
-		r.submit(store.Txn{
-			If:   []store.Cond{{Key: stored.Key, Rev: stored.Rev}},
-			Then: []store.Op{{Key: stored.Key, Delete: true}},
-		}, func(store.Result) {}) // If it fails, the next poll finds the notice again.
-	}
+	remove := func([]Binding) { r.remove(stored) }
 	e := r.phones[displaced.Binding.path()].find(&displaced.Binding)
 	if e == nil {
 		remove(nil)
@@ -234,4 +229,9 @@ func (r *Registrar) heed(held *holding, stored store.Entry, lastPoll time.Time) 
 		others := slices.DeleteFunc(slices.Clone(bindings), func(b Binding) bool { return b.ID == e.ID })
 		return slices.Insert(others, 0, e.Binding)
 	}})
+}
+
+// remove deletes a key that polls look for, unless it has changed. If that fails, the next poll finds it again.
+func (r *Registrar) remove(entry store.Entry) {
+	r.submit(store.Txn{If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}}, Then: []store.Op{{Key: entry.Key, Delete: true}}}, func(store.Result) {})
 }

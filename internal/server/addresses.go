@@ -10,6 +10,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
+	"stayline/internal/registrar"
 	"stayline/internal/store"
 )
 
@@ -58,7 +59,7 @@ func (s *Server) claimAddresses() {
 		case address.Holder != s.self:
 		case s.retired(address):
 			s.release(address.IP)
-			s.write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}}})
+			s.write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP)}})
 		case address.Epoch <= s.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
 			s.passAddress(address, s.plan.Holder(address.IP), true)

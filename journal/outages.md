@@ -39,6 +39,7 @@ Two tests that held the whole record to such a BYE now hold that leg to it, with
 | 2785 | An owner resumed, wrote a heartbeat and died before it had saved the outage. Its heir saw none. For 2 s the heartbeat now gives the outage's start. |
 | 14148 | A caller that had gone answered 481 thirty times, each taken for "our 200 is late". Its callee waited and was billed 32 s. |
 | 10248, 17747 | A BYE came late through TCP's back-off, from an end whose audio had come back or whose holder was running again. |
+| 51997 | An anchor's report waited 40 s for a read of the store, and was dated from its delivery. |
 
 ## Wrong turns
 

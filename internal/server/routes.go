@@ -40,6 +40,7 @@ type route struct {
 
 type lookup struct {
 	waiting []peer.ToOwner
+	began   time.Time
 	tries   int // Counted, since one read may wait for the whole of an outage.
 }
 
@@ -57,6 +58,9 @@ func (s *Server) forwarded(message peer.ToOwner) {
 }
 
 func (s *Server) toOwner(message peer.ToOwner) {
+	if message.SIP != nil && isBye(message.SIP.Message) && s.thawing() && !message.SIP.At.Before(s.thawedAt) {
+		message.SIP.At = s.stalledAt // It may have lain unread since then.
+	}
 	if message.SIP != nil && s.suspended() {
 		s.keepForReplay(message, 0)
 		return
@@ -118,7 +122,7 @@ func (s *Server) lookUp(message peer.ToOwner) {
 	case l != nil:
 		l.waiting = append(l.waiting, message)
 	default:
-		l = &lookup{waiting: []peer.ToOwner{message}}
+		l = &lookup{waiting: []peer.ToOwner{message}, began: s.now()}
 		s.lookups[message.Call] = l
 		s.readHead(message.Call, l)
 	}
@@ -172,7 +176,10 @@ func (s *Server) endLookup(id ident.CallID, each func(peer.ToOwner)) {
 	if l := s.lookups[id]; l != nil {
 		delete(s.lookups, id)
 		for _, message := range l.waiting {
-			each(message)
+			// A report is dated from its delivery, so one that has waited long would show an end as alive now.
+			if message.Report == nil || s.now().Sub(l.began) < stallTime {
+				each(message)
+			}
 		}
 	}
 }

@@ -19,8 +19,9 @@ const (
 // suspension follows the times in which the server can send nothing. Its calls then take no steps and the ends'
 // messages wait. Afterwards each call hears of the outage before anything that happened in it.
 type suspension struct {
-	suspendedAt       time.Time // Zero unless the lease has lapsed.
-	awakeAt, thawedAt time.Time // When the loop last ran, and when it last did so after a stall.
+	suspendedAt         time.Time // Zero unless the lease has lapsed.
+	awakeAt             time.Time // When the loop last ran.
+	stalledAt, thawedAt time.Time // The start and end of its last stall.
 	// awaySince and backAt bound the last outage, with those that ran into it.
 	awaySince, backAt time.Time
 }
@@ -44,7 +45,7 @@ func (s *Server) resume() {
 func (s *Server) noticeStall() {
 	since := s.awakeAt
 	if s.awakeAt = s.now(); !since.IsZero() && s.awakeAt.Sub(since) > stallTime && !s.suspended() {
-		s.thawedAt = s.awakeAt
+		s.stalledAt, s.thawedAt = since, s.awakeAt
 		s.resumeCalls(since)
 	}
 }

@@ -121,7 +121,6 @@ func (j *judge) checkBill(what any, ms int64, start, end span) {
 	allowed := billingError
 	if w.plan.Rough { // A lost BYE or 200, and a slow hop between servers.
 		allowed += 500*time.Millisecond + lateCommit
-		end.from -= media.ReportEvery // If its 481 comes before the BYE's next copy, the last report dates the end.
 	}
 	for _, fault := range w.plan.Faults {
 		if fault.Kind == Stall || fault.For <= 2*time.Second && len(w.plan.Faults) > 1 {
@@ -135,6 +134,9 @@ func (j *judge) checkBill(what any, ms int64, start, end span) {
 		if outage.from-billingError < start.to && start.to < outage.to {
 			start.to = outage.to + 4*time.Second
 		}
+	}
+	if w.plan.Rough || w.plan.Connected { // The last report dates an end whose BYE was lost, or that could not be reached.
+		end.from -= media.ReportEvery
 	}
 	if billed := time.Duration(ms) * time.Millisecond; billed > max(0, end.to-start.from)+allowed {
 		w.fail("%v was billed %v too much: %v for %v to %v", what, billed-(end.to-start.from), billed, start, end)

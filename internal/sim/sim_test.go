@@ -121,7 +121,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
-		"what was read or handed over in an outage was dated from its end": {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216},
+		"what was read or handed over in an outage was dated from its end": {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216, 51997, 64587},
 		"a BYE that TCP had held back was dated from its arrival":          {10248, 17747},
 		"a caller that had gone was billed, and kept its callee":           {14148, 16410, 18531},
 		"an end that was taken to be there until the outage had gone":      {15266, 37448},

@@ -129,7 +129,7 @@ func recordCommand() *cobra.Command {
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("servers"), command.MarkFlagRequired("local")))
 	command.RunE = func(command *cobra.Command, args []string) error {
 		for _, ip := range *servers {
-			options.Servers = append(options.Servers, netip.AddrPortFrom(netip.MustParseAddr(ip.String()), 5060))
+			options.Servers = append(options.Servers, netip.AddrPortFrom(netip.MustParseAddr(ip.String()), traffic.SIPPort))
 		}
 		for _, ip := range *locals {
 			options.Locals = append(options.Locals, netip.MustParseAddr(ip.String()))

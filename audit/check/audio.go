@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -15,8 +14,6 @@ const (
 	calmSilence history.Time = 2
 	// handOver is how long a drained address may pass on audio that was on its way.
 	handOver history.Time = 0.3
-	// longestLease is how far slow renewals may stretch a lease.
-	longestLease = 4
 )
 
 // gaps returns the spans of a talk in which the listener did not hear the speaker.
@@ -126,37 +123,4 @@ func (c *checker) order(run history.Audio, earlier []history.Audio) {
 	if last.SSRC == run.SSRC && step <= 0 && !swapped {
 		c.broken("P7: RTP sequence numbers rise", run.From, "%s saw a step of %d", c.describe(run.Leg), step)
 	}
-}
-
-// senders checks from the wire that one node at a time sends from an address, and none after its lease.
-func (c *checker) senders() {
-	byAddress := map[string][]history.Burst{}
-	for _, burst := range slices.SortedStableFunc(slices.Values(c.Bursts), func(a, b history.Burst) int { return cmp.Compare(a.From, b.From) }) {
-		byAddress[burst.Address] = append(byAddress[burst.Address], burst)
-		for _, f := range c.Faults {
-			forbidden := history.Span{From: f.From + longestLease*c.Setup.Lease, To: f.To}
-			if f.Kind == history.Cut && slices.Contains(f.Nodes, burst.Node) && burst.Overlap(forbidden) >= 0 {
-				c.broken("P4: a server that is cut off stops within its lease", burst.To, "%s sent from %s", burst.Node, burst.Address)
-			}
-		}
-	}
-	for _, bursts := range byAddress {
-		for i := 1; i < len(bursts); i++ {
-			if other := bursts[i-1].Node; bursts[i].Node != other && c.intrudes(bursts[i], other, bursts[i+1:]) {
-				c.broken("P3, P8: one node at a time sends from an address", bursts[i].From, "%s sent from %s between packets of %s", bursts[i].Node, bursts[i].Address, other)
-			}
-		}
-	}
-}
-
-// intrudes reports whether the node that sent before a burst goes on within a second. An address that has really
-// changed hands comes back that soon only if its new holder is lost too.
-func (c *checker) intrudes(burst history.Burst, before string, later []history.Burst) bool {
-	i := slices.IndexFunc(later, func(b history.Burst) bool { return b.Node == before })
-	if i < 0 || later[i].From-burst.From > 1 {
-		return false
-	}
-	return !slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
-		return slices.Contains(f.Nodes, burst.Node) && burst.From < f.From && f.From < later[i].From
-	})
 }

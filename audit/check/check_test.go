@@ -33,6 +33,14 @@ func response(p history.Packet) history.Packet {
 	return p
 }
 
+// overlap moves the address from s2 to s3 at 30 s, and has s2 send once more.
+func overlap(late history.Burst) change {
+	return func(h *history.History) {
+		h.Bursts[1].To, late.Address, late.Node = 30, "a", "s2"
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.01, 30.1), Address: "a", Node: "s3"}, late, history.Burst{Span: span(late.To, 40), Address: "a", Node: "s3"})
+	}
+}
+
 var good = callRecord("r1", "in", "t", 30000, 30000)
 
 // breaches has, for each rule, the ways to break it.
@@ -61,6 +69,18 @@ var breaches = map[string][]change{
 			history.Burst{Span: span(26.1, 40), Address: "a", Node: "s2"})
 	}, func(h *history.History) {
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.301, 20.301), Address: "a", Node: "s1"})
+	}, func(h *history.History) { // s1 has rejoined, but the address has not come home
+		h.Bursts[1].To = 20.6
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.7, 20.7), Address: "a", Node: "s1"}, history.Burst{Span: span(20.71, 40), Address: "a", Node: "s2"})
+		h.Commands = append(h.Commands,
+			command("status", 20, false, `{"nodes":[{"name":"s1","incarnation":1}]}`), command("status", 21, false, `{"nodes":[{"name":"s1","incarnation":4}]}`))
+	}, overlap(history.Burst{Span: span(30.1, 30.2), SIP: true}), overlap(history.Burst{Span: span(30.1, 31.1)}), func(h *history.History) {
+		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
+		h.Faults = append(h.Faults, history.Fault{Span: span(29.8, 30.1), Kind: history.Freeze, Nodes: []string{"s2"}})
+	}, func(h *history.History) {
+		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
+		h.Commands = append(h.Commands,
+			command("status", 29.5, false, `{"nodes":[{"name":"s2","incarnation":2}]}`), command("status", 30.5, false, `{"nodes":[{"name":"s2","incarnation":4}]}`))
 	}},
 	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
 	"P3, P6: a trunk has one registration": {
@@ -153,8 +173,9 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a drain while the recorder stalls": func(h *history.History) {
 			h.Faults[0].Kind, h.Stalls = history.Drain, []history.Span{span(20, 20.2)}
 		},
-		"a retransmission":   func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
-		"a trunk that moves": receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
+		"audio from both holders in a planned move": overlap(history.Burst{Span: span(30.1, 30.3)}),
+		"a retransmission":                          func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
+		"a trunk that moves":                        receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
 	} {
 		h := sample()
 		change(h)

@@ -130,13 +130,18 @@ func (c *checker) reinvites() {
 	c.note("  %d re-INVITEs; %d times a server came back as a new incarnation", total, len(rebirths))
 }
 
-// rebirths are the spans in which a server became a new incarnation, whether or not the audit caused that.
-func (c *checker) rebirths() []history.Span {
+// rebirth is a span in which a server became a new incarnation, whether or not the audit caused that.
+type rebirth struct {
+	history.Span
+	node string
+}
+
+func (c *checker) rebirths() []rebirth {
 	type sighting struct {
 		incarnation int
 		at          history.Time
 	}
-	var spans []history.Span
+	var spans []rebirth
 	last := map[string]sighting{}
 	for _, r := range replies[struct {
 		Nodes []struct {
@@ -148,7 +153,7 @@ func (c *checker) rebirths() []history.Span {
 			for _, n := range status.Nodes {
 				old := last[n.Name]
 				if old.incarnation != 0 && n.Incarnation > old.incarnation {
-					spans = append(spans, history.Span{From: old.at, To: r.To})
+					spans = append(spans, rebirth{history.Span{From: old.at, To: r.To}, n.Name})
 				}
 				if n.Incarnation != 0 && n.Incarnation >= old.incarnation {
 					last[n.Name] = sighting{n.Incarnation, r.From}

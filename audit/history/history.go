@@ -57,6 +57,7 @@ type Setup struct {
 // Kinds of fault that have promises of their own. Any other kind is judged as a crash.
 const (
 	Drain    = "drain"
+	Blip     = "blip" // cut off from everything
 	Freeze   = "freeze"
 	Cut      = "cut"       // from the other nodes, but not from the phones
 	NoPhones = "no-phones" // cut off from the phones, but not from the other nodes
@@ -98,6 +99,7 @@ type Burst struct {
 	Span
 	Address string `json:"address"`
 	Node    string `json:"node"`
+	SIP     bool   `json:"sip,omitempty"` // not all of it was audio
 }
 
 // Ending says why a leg ended.

@@ -42,7 +42,7 @@ var faults = map[string]func(*strike) error{
 	"cut":          func(s *strike) error { return s.cut(history.Cut, fromNodes, 2*time.Second, 8*time.Second) },
 	"short-cut":    func(s *strike) error { return s.cut(history.Cut, fromNodes, s.lease/2, 2*s.lease) },
 	"deaf":         func(s *strike) error { return s.cut(history.Cut, deafToNodes, 2*time.Second, 8*time.Second) },
-	"blip":         func(s *strike) error { return s.cut("blip", fromAll, 2*time.Second, 2100*time.Millisecond) },
+	"blip":         func(s *strike) error { return s.cut(history.Blip, fromAll, 2*time.Second, 2100*time.Millisecond) },
 	"no-phones":    func(s *strike) error { return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second) },
 	"drain":        (*strike).drain,
 	"broken-drain": (*strike).brokenDrain,

@@ -87,7 +87,7 @@ func (n *node) configure(i int, options *traffic.Options) error {
 	var list []string
 	for _, a := range own {
 		list = append(list, a.String())
-		options.Servers = append(options.Servers, netip.AddrPortFrom(a, 5060))
+		options.Servers = append(options.Servers, netip.AddrPortFrom(a, traffic.SIPPort))
 	}
 	text := fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: ../secret\nendpoint: %s:7400\nserver: true\nmember: %t\nlease: %v\naddresses: {mode: %s, own: [%s]}\nmembers:\n",
 		n.name, n.endpoint, i <= members, options.Lease, mode, strings.Join(list, ", "))

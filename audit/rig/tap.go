@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/audit/history"
+	"stayline/audit/traffic"
 )
 
 // burstPause is the longest pause within one history.Burst.
@@ -69,7 +70,7 @@ func (r *Rig) watchWire() {
 			}
 			burst = history.Burst{Span: history.Span{From: at}, Address: source.String(), Node: name}
 		}
-		burst.To = at
+		burst.To, burst.SIP = at, burst.SIP || binary.BigEndian.Uint16(frame[34:]) == traffic.SIPPort
 		bursts[source] = burst
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"stayline/audit/history"
 )
 
+// SIPPort is the port of every service address.
+const SIPPort = 5060
+
 // Options describe the cluster and the load.
 type Options struct {
 	Client  Client

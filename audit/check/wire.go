@@ -1,0 +1,93 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"stayline/audit/history"
+)
+
+const (
+	// longestLease is how far slow renewals may stretch a lease.
+	longestLease = 4
+	// longestOverlap is how long the last holder of an address may go on relaying audio in a planned move.
+	longestOverlap history.Time = 1
+)
+
+// senders checks from the wire that one node at a time sends from an address, and none after its lease.
+func (c *checker) senders() {
+	byAddress := map[string][]history.Burst{}
+	for _, burst := range slices.SortedStableFunc(slices.Values(c.Bursts), func(a, b history.Burst) int { return cmp.Compare(a.From, b.From) }) {
+		byAddress[burst.Address] = append(byAddress[burst.Address], burst)
+		for _, f := range c.Faults {
+			forbidden := history.Span{From: f.From + longestLease*c.Setup.Lease, To: f.To}
+			if f.Kind == history.Cut && slices.Contains(f.Nodes, burst.Node) && burst.Overlap(forbidden) >= 0 {
+				c.broken("P4: a server that is cut off stops within its lease", burst.To, "%s sent from %s", burst.Node, burst.Address)
+			}
+		}
+	}
+	rebirths := c.rebirths()
+	var longest history.Time
+	for _, bursts := range byAddress {
+		longest = max(longest, c.turns(bursts, rebirths))
+	}
+	c.note("  longest overlap in a planned move of an address: %.0f ms", float64(longest*1000))
+}
+
+// turns follows one address from holder to holder, and returns the longest overlap that it allowed.
+// An address that has really changed hands comes back within a second only if its new holder is lost too, or if the old one has rejoined.
+func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest history.Time) {
+	holder, since := "", history.Time(0)
+	overlapping := map[string]history.Span{} // for each earlier holder, from its successor's first frame to its own last
+	for i, burst := range bursts {
+		overlap, held := overlapping[burst.Node]
+		away := history.Span{From: since, To: burst.From}
+		switch {
+		case burst.Node == holder:
+		case !held || burst.From-max(overlap.From, overlap.To) > 1,
+			overlap.To == 0 && (c.struck(holder, away) || reborn(rebirths, burst.Node, away) && keeps(bursts[i:])):
+			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
+			delete(overlapping, holder)
+		case burst.SIP || burst.To-overlap.From > longestOverlap || !c.planned(burst, rebirths):
+			c.broken("P3, P8: one node at a time sends from an address", burst.From,
+				"%s sent from %s %.3f s after %s had begun (SIP: %t)", burst.Node, burst.Address, float64(burst.To-overlap.From), holder, burst.SIP)
+			fallthrough
+		default:
+			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
+		}
+	}
+	return longest
+}
+
+func reborn(rebirths []rebirth, node string, span history.Span) bool {
+	return slices.ContainsFunc(rebirths, func(r rebirth) bool { return r.node == node && r.Overlap(span) >= 0 })
+}
+
+// keeps reports whether the first burst's sender is still the one that sends when any overlap must be over.
+func keeps(bursts []history.Burst) bool {
+	next, _ := slices.BinarySearchFunc(bursts, bursts[0].From+longestOverlap, func(b history.Burst, at history.Time) int { return cmp.Compare(b.From, at) })
+	return bursts[next-1].Node == bursts[0].Node
+}
+
+// struck reports whether a fault of the node began within a span.
+func (c *checker) struck(node string, span history.Span) bool {
+	return slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+		return slices.Contains(f.Nodes, node) && span.From < f.From && f.From < span.To
+	})
+}
+
+// planned reports whether a burst's sender can have given its address up of its own accord. It cannot around a fault
+// that its process outlives, nor when it was replaced without any fault.
+func (c *checker) planned(burst history.Burst, rebirths []rebirth) bool {
+	faults := func(span history.Span) []history.Fault {
+		return slices.DeleteFunc(slices.Clone(c.Faults), func(f history.Fault) bool {
+			return !slices.Contains(f.Nodes, burst.Node) || span.Overlap(history.Span{From: f.From, To: f.To + longestOverlap}) < 0
+		})
+	}
+	outlived := slices.ContainsFunc(faults(burst.Span), func(f history.Fault) bool {
+		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind)
+	})
+	return !outlived && !slices.ContainsFunc(rebirths, func(r rebirth) bool {
+		return r.node == burst.Node && r.Overlap(burst.Span) >= 0 && len(faults(r.Span)) == 0
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -78,10 +79,12 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 			if rev := past.due(checkpoint{last, r.KV().Rev()}, r.Backend().SizeInUse()); r.leads() && rev > max(r.KV().FirstRev(), 0) {
 				_, err = r.Compact(step, &pb.CompactionRequest{Revision: rev})
 			}
+			// Members find the same waste at the same time, and must not all stop applying together.
+			turn := 2 * past.slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))
 			switch {
 			case !m.couldShrink(r):
 				snug, err = last, errors.Join(err, liftAlarm(step, r))
-			case time.Since(snug) > history || len(r.Alarms()) > 0:
+			case time.Since(snug) > history+turn || len(r.Alarms()) > 0:
 				err = errors.Join(err, m.defragment(step, r))
 			}
 		}

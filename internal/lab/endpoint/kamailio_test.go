@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -101,8 +102,30 @@ ring_s: [0.2, 0.6]
 call_mix: {inbound: 0, outbound: 0, internal: 1, ring_group: 0, forwarded: 0}
 `
 
-// play runs one share, and calls during when the run begins.
-func (r *rival) play(t *testing.T, fields string, during func(orders chan<- endpoint.Order)) []trace.Event {
+// play runs one share on a network of so many bits against a new rival, and calls during when the run begins.
+// As in the lab, a starved run is void whatever it shows. It is played again, but the last one counts in any case.
+func play(t *testing.T, bits int, fields string, during func(*rival)) (events []trace.Event) {
+	t.Helper()
+	const plays, starved = 4, 120 * time.Millisecond
+	for range plays {
+		r := startRival(t)
+		r.phones = netip.PrefixFrom(r.phones.Addr().Next(), bits)
+		events = r.play(t, fields, during)
+		var late time.Duration
+		for _, e := range events {
+			if e.Progress != nil {
+				late = max(late, e.Progress.AudioLate, e.Progress.SignalLate)
+			}
+		}
+		if late < starved {
+			break
+		}
+		t.Logf("the endpoints ran %v late", late)
+	}
+	return events
+}
+
+func (r *rival) play(t *testing.T, fields string, during func(*rival)) []trace.Event {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
 	if err := os.WriteFile(path, []byte(internalCalls+fields), 0o600); err != nil {
@@ -117,12 +140,15 @@ func (r *rival) play(t *testing.T, fields string, during func(orders chan<- endp
 		population.Phones[i].Password = password
 	}
 	var log bytes.Buffer
-	orders := make(chan endpoint.Order, 1)
-	timer := time.AfterFunc(s.Warmup.Duration(), func() { during(orders) })
-	defer timer.Stop()
+	var disturbing sync.WaitGroup
+	defer disturbing.Wait()
+	disturbing.Go(func() {
+		time.Sleep(s.Warmup.Duration())
+		during(r)
+	})
 	err = endpoint.Run(context.Background(), endpoint.Config{
 		Scenario: s, Population: population, Shares: 1, Servers: [][]netip.Addr{{r.address}}, Nets: []netip.Prefix{r.phones},
-		Start: time.Now(), Log: &log, Orders: orders,
+		Start: time.Now(), Log: &log,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -216,7 +242,7 @@ func heardLittle(listener, speaker *trace.End) bool {
 
 func TestCallsThroughKamailio(t *testing.T) {
 	t.Parallel()
-	events := startRival(t).play(t, `
+	events := play(t, 22, `
 run_s: 9
 nat_share: 0.5
 transports: {udp: 0.7, tcp: 0.3, tls: 0}
@@ -228,7 +254,7 @@ call_length: {distribution: lognormal, median_s: 5, sigma: 0.3, max_s: 20}
 actions_per_call_minute: {dtmf: 10, refresh: 10}
 quirks: {strict_source: 0.5, follows_any_source: 0.2, slow_reinvite: 0.2, near_wrap: 0.3, outbound_proxy_only: 0.3}
 bursts: [{at_s: 1, kind: power_cycle, share: 0.2, off_s: 1, over_s: 1}]
-`, func(chan<- endpoint.Order) {})
+`, func(*rival) {})
 	// A call that still rings when the run ends is cancelled, whatever its plan.
 	for _, e := range events {
 		if e.Call != nil && e.Call.Status == 487 && !e.Call.Refused {
@@ -249,12 +275,12 @@ call_length: {distribution: lognormal, median_s: 100000, sigma: 0, max_s: 100000
 
 func TestEncryptedHoldIsNoSilence(t *testing.T) {
 	t.Parallel()
-	events := startRival(t).play(t, longCalls+`
+	events := play(t, 22, longCalls+`
 run_s: 12
 srtp_share: 1
 quirks: {silence_suppression: 0.5, late_offer: 0.3, near_wrap: 0.5}
 bursts: [{at_s: 0, kind: holds, share: 1, over_s: 0.5}]
-`, func(chan<- endpoint.Order) {})
+`, func(*rival) {})
 	expectExactly(t, events, "register boot 200", "hold 200", "resume 200", "end hung_up", "end remote_bye", "call answer 200 lost= refused=false")
 }
 
@@ -263,24 +289,22 @@ func TestFrozenRelayIsSilence(t *testing.T) {
 	for _, bits := range []int{22, 32} {
 		t.Run(fmt.Sprint("network of /", bits), func(t *testing.T) {
 			t.Parallel()
-			r := startRival(t)
-			r.phones = netip.PrefixFrom(r.phones.Addr().Next(), bits)
-			freezeRelay(t, r)
+			freezeRelay(t, bits)
 		})
 	}
 }
 
-func freezeRelay(t *testing.T, r *rival) {
-	frozen := make(chan time.Duration, 1)
-	events := r.play(t, longCalls+"run_s: 3\n", func(chan<- endpoint.Order) {
-		time.Sleep(500 * time.Millisecond)
+func freezeRelay(t *testing.T, bits int) {
+	var length time.Duration
+	events := play(t, bits, longCalls+"run_s: 4\n", func(r *rival) {
+		time.Sleep(time.Second)
 		_ = r.rtpengine.Signal(syscall.SIGSTOP)
 		start := time.Now()
 		time.Sleep(600 * time.Millisecond)
-		frozen <- time.Since(start)
+		length = time.Since(start)
 		_ = r.rtpengine.Signal(syscall.SIGCONT)
 	})
-	length, worst := <-frozen, map[trace.EndID]time.Duration{}
+	worst := map[trace.EndID]time.Duration{}
 	for _, e := range events {
 		if e.Gap != nil {
 			worst[e.Gap.End] = max(worst[e.Gap.End], e.Gap.Silence)
@@ -298,8 +322,10 @@ func freezeRelay(t *testing.T, r *rival) {
 
 func TestDeadRelayLosesCalls(t *testing.T) {
 	t.Parallel()
-	r := startRival(t)
-	events := r.play(t, longCalls+"run_s: 4\npatience_s: [1, 2]\n", func(chan<- endpoint.Order) { _ = r.rtpengine.Kill() })
+	events := play(t, 22, longCalls+"run_s: 5\npatience_s: [1.5, 2]\n", func(r *rival) {
+		time.Sleep(time.Second) // For the warm-up's last calls.
+		_ = r.rtpengine.Kill()
+	})
 	counts := tally(events)
 	if counts["call answer 200 lost=patience refused=false"] != 15 || counts["long gap"] != 30 {
 		t.Errorf("want 15 calls lost and 30 gaps, got %v", counts)

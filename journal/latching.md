@@ -23,7 +23,23 @@ a source has talked for a second. It is the end of the hold and not its start, o
 The first version let any source replace a loosened one that had paused for 100 ms. A test found that a stranger could then take the latch back from a phone whose port matched the SDP.
 Now a source never gives way to one that fits the SDP worse.
 
-Without SRTP, a neighbour who sprays the audio ports before the phone's first packet still wins, unless the NAT kept the phone's port. Drawing anchors at random makes that a guess among 2,846.
+## The neighbour who comes first
+
+Drawing anchors at random makes a port a guess among 2,846, and we took that for enough. It was not: an anchor is open for the whole time that a call rings. Two packets a second apart
+made a source final, so a neighbour who sent one packet a second to each port won every call that rang for two seconds, unless the NAT kept the phone's port.
+
+| Rule | Verdict |
+|---|---|
+| Latch only after several packets in sequence, always | A phone that opens its NAT with one packet and then keeps silent would hear nothing. |
+| The later of two streams wins, since it cannot have learnt the port from our audio | A stream left over from another call would then beat a phone that came first. |
+| Distrust an IP address that sends to closed ports | The socket engine cannot see closed ports, and one faulty phone would mark its whole office. |
+| **Take an early packet at the anchor itself as the evidence** | Chosen. |
+
+No phone sends long before its call connects, so an early packet gives the sweep away, and only that anchor asks for a steady stream. A phone's own packets do run ahead of its 200 OK,
+hence the 300 ms. When that answer is lost and repeated, the phone itself is early; it is streaming by then, so it keeps the latch and loses nothing. All but the last row were weighed on paper.
+
+What remains cannot be closed without a key: two hosts behind one address, who both know the port at the same moment, look alike. A sweep must now be slow enough to miss the ringing and lucky enough
+to hit the moment of the answer, or send a stream to every port.
 
 ## Streams that outlive their call
 

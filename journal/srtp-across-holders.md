@@ -33,6 +33,20 @@ on the peer's side or already under a repeated keystream there.
 
 A property test sends zeros through random transfers, key changes, restarts and takeovers from any earlier record, and looks for two equal ciphertexts.
 
+## Whose ciphers
+
+At first all of it was pion's. With 8,000 calls and a fifth of the phones encrypted, that took 1.0 of 32 cores, about 4 µs a packet, and most of it waiting for memory:
+an end's keys lie behind a dozen pointers, and are cold after 20 ms. RTP is now protected by 120 lines over the standard library's AES and SHA-1, with the keys in one piece that is read ahead.
+A property test compares every suite with pion, which still does SRTCP.
+
+| µs for each packet, one end of each call encrypted; 8 cores, alternately | 700 calls | 2,000 calls |
+|---|---|---|
+| pion | 11.0, 12.2, 13.3 | 10.2, 10.6, 11.4 |
+| Keys in one piece | 7.8, 9.0, 9.4 | 8.1, 8.8, 9.4 |
+
+Reading RFC 3711 §3.4 beside the code found a fault. A context was made afresh after 64 unknown SSRCs, to bound its memory, and forged packets counted. That also emptied the SRTCP replay list,
+so 65 forgeries made an old report new. A test showed it. Only authentic streams count now.
+
 ## Music
 
 Music inside the peer's stream would shift the peer's numbers when it resumes, and that shift would have to be stored before the next packet, or an heir would step back and mute the phone.

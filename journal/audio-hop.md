@@ -3,9 +3,25 @@
 ## The choice
 
 Each end is anchored at the server that holds its own address. Either server can then take a call over without touching its own phone, and an heir reopens exactly the anchors of the
-address that it inherits. The price is a hop for a call whose ends are on two servers. The other way, both ends at the owner, has no hop, but an owner's death silences both ends, and any end that is not local needs a re-INVITE.
+address that it inherits. The price is a hop for a call whose ends are on two servers. The other way, both ends at the owner, has no hop, but leaves no phone local to a survivor.
 
-`experiments/hop/run` measures the audio's side of that: 12 servers on a bridge, 4,000 calls, three runs of 2 s on an otherwise idle 32-core virtual machine. The whole cluster with both ends at the owner was not built, so its silence was not measured.
+A carrier's anchor goes beside its phone's either way, so the two differ only in calls between phones, about three in ten. `experiments/owner-anchors/run` builds the whole server both ways and runs a scenario with each.
+These runs had Harborline's traffic cut to 6 servers, 6,000 phones and 1,400 calls, on 8 cores, alternately with three seeds. Every one passed.
+
+| Loss of the busiest server | At each phone's own server | Both at the owner |
+|---|---|---|
+| Re-INVITEs for each call that it owned | 1.73, 1.77, 1.81 | 2.00 in each |
+| Ends left alone | 64, 57, 49 | none |
+| Worst silence, ms | 206, 205, 206 | 204, 223, 203 |
+| Seconds of the servers' CPU in the whole run | 152, 154, 151 | 148, 150, 145 |
+| Worst silence with fixed addresses and 3% slow phones, ms | 1,259, 1,160, 1,060 | 1,159, 1,221, 1,119 |
+
+We expected the owner's way to silence far fewer calls, and it does not silence fewer ends: a lost server takes its share of the anchors wherever they are put. It saves 3% of the servers' CPU and costs 13% more re-INVITEs,
+just when the cluster is busiest. It would also end the rule that a takeover leaves a local phone alone. So anchors stay at each phone's server.
+
+## Bundling
+
+`experiments/hop/run` measures the hop alone: 12 servers on a bridge, 4,000 calls, three runs of 2 s on an otherwise idle 32-core virtual machine.
 
 | | µs for each packet | Added p99, ms |
 |---|---|---|
@@ -28,5 +44,20 @@ and a new one that did not know yet, and had no hops left once it did. Now a pac
 In the lab, at 400 calls, a few ends still counted two packets lost. Our reading was that a packet sent straight to the new holder overtook those passed on by the old. An anchor that opens in mid-pass now waits for the next pass, which serves the link first.
 Three runs after that had no gap with a lost packet, and worst gaps of 34, 41 and 48 ms.
 
-That gap is the store's write. We tried hiding it, by letting the old holder relay until it saw the next epoch. One run showed no gap at the moves, but the three runs alternated with those above had worst gaps of 71, 75 and 84 ms,
-and we did not find why. It also bent the rule that a server gives a thing up before it writes. So it was taken out.
+That gap was the store's write, and then each owner's order to the new holder. At full size it reached 294 ms, and packets that had waited 80 ms were lost.
+
+## A move without a gap
+
+| Option | Result |
+|---|---|
+| The old holder relays until it sees the next epoch | Worst gaps of 71, 75 and 84 ms at 400 calls, and taken out. It hides the write, but not the wait for the orders, nor servers that see the move at different moments. |
+| The old holder sends its anchors to the new one | Not built. It hides the orders, not the write, and adds a second source of them. |
+| **The old holder relays on, and the new one hands back what it cannot relay yet** | Chosen. |
+
+At every moment one of the two has the anchor, and a packet finds it in two extra hops at most. Nothing is copied and nobody waits for anybody. A flag in the packet says that it has been to the old holder, so it cannot circle.
+A test takes the steps of a move in three orders, and wants each packet delivered before the next step.
+
+This bends, for audio alone, the rule that a server gives a thing up before it writes. That is safe because each packet passes one holder only, so nothing is doubled and no SRTP index is used twice, and because the lease's gate still binds the old holder.
+The price is that a hold or transfer which comes during the write takes effect when the write ends, or after 1 s. Music is the exception to handing back: the old holder stops it when it sees the move.
+
+With 1,400 calls on 4 servers and 8 cores, a drain and the addresses' return lost no packet. The worst gap was 52 ms, in a second in which untouched calls had the same and the lab's own phones ran 18 ms late.

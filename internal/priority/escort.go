@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// escortSteps of niceness give a thread three times the weight of the others, and leave it behind a raised one.
-const escortSteps = 5
+// escortSteps of niceness give a thread nine times the weight of the others, and leave it behind a raised one.
+const escortSteps = 10
 
 var (
 	usualNice = niceOf(0)

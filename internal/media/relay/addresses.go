@@ -47,6 +47,9 @@ func (r *Relay) Hold(ip netip.Addr) error {
 	}
 	r.tenures[ip] = tenure{held: true, since: r.now()}
 	r.publishRoutes()
+	if r.view.Addresses[ip].Epoch > 1 {
+		r.crew.brace()
+	}
 	for a := range r.anchors.On(ip) {
 		r.openSoon(a)
 	}

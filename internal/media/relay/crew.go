@@ -22,6 +22,7 @@ type crew struct {
 	lanes   []*lane
 	threads []*thread
 	active  atomic.Int32 // Thread i serves the lanes whose number is i modulo this.
+	braced  atomic.Int64 // Until then, by Relay.now, the threads are not halved.
 }
 
 type thread struct {
@@ -63,7 +64,6 @@ func (c *crew) work(ctx context.Context, t *thread) {
 	for ctx.Err() == nil {
 		t.pace = newPace(c.relay.now(), t.escort.CPUTime())
 		for active := int(c.active.Load()); t.number < active && ctx.Err() == nil; active = int(c.active.Load()) {
-			t.escort.Follow()
 			c.turn(t, active)
 		}
 		t.escort.Leave()
@@ -80,6 +80,7 @@ func (c *crew) turn(t *thread, active int) {
 	t.polled = t.polled[:0]
 	t.begin()
 	for i := t.number; i < len(c.lanes); i += active {
+		t.escort.Follow()
 		n, more, waits := t.serve(c.lanes[i])
 		count, behind, parked = count+n, behind || more, parked || waits
 		t.polled = append(t.polled, unix.PollFd{Fd: int32(c.lanes[i].fd), Events: unix.POLLIN})
@@ -112,13 +113,24 @@ func (t *thread) awaitPackets() {
 
 // resize doubles the threads when any one needs help, and halves them when the first has long had room.
 func (c *crew) resize(t *thread, active int, load load) {
-	next := active
 	switch {
 	case load == heavy:
-		next = min(2*active, len(c.threads))
-	case load == light && t.number == 0:
-		next = (active + 1) / 2
+		c.enlist(active, 2*active)
+	case load == light && t.number == 0 && c.relay.now() > time.Duration(c.braced.Load()):
+		c.enlist(active, (active+1)/2)
 	}
+}
+
+// brace doubles the threads ahead of a load that is about to arrive all at once, unless it has just done so.
+func (c *crew) brace() {
+	if now, active := c.relay.now(), int(c.active.Load()); now > time.Duration(c.braced.Swap(int64(now+calmTime))) {
+		c.enlist(active, 2*active)
+	}
+}
+
+// enlist changes the number of threads, unless another has changed it first.
+func (c *crew) enlist(active, wanted int) {
+	next := min(wanted, len(c.threads))
 	if next == active || !c.active.CompareAndSwap(int32(active), int32(next)) {
 		return
 	}

@@ -33,7 +33,7 @@ type pace struct {
 	start, cpu time.Duration // The clock and the thread's CPU time at the window's start.
 	busy, late time.Duration // In passes, and overslept.
 	calmSince  time.Duration
-	strained   bool // The last window was heavy. One alone may be a hiccup.
+	strained   bool // The last window was heavy. One alone may be a hiccup, if it left any rest.
 	stretch    time.Duration
 }
 
@@ -65,7 +65,7 @@ func (p *pace) review(now, cpu time.Duration) load {
 	switch {
 	case used >= lightBelow || p.strained:
 		p.calmSince = now
-		if strained && p.strained {
+		if busy > swampedAbove || strained && p.strained {
 			return heavy
 		}
 	case now-p.calmSince > calmTime:

@@ -51,7 +51,8 @@ type incarnation struct {
 	loop   *loop.Real // Runs server and trunks.
 	server *server.Server
 	trunks *trunk.Manager
-	view   *cluster.View // The server's.
+	view   *cluster.View                // The server's.
+	unseen atomic.Pointer[cluster.View] // The newest that the server has not had.
 	// The registrar has a loop of its own, so that a crowd of phones delays no call.
 	registrarLoop *loop.Real
 	registrar     *registrar.Registrar

@@ -54,12 +54,15 @@ func (in *incarnation) setView(view *cluster.View) {
 	}
 	in.relay.SetView(view)
 	in.link.SetView(view)
-	in.loop.Post(func() {
-		in.view = view
-		in.server.SetView(view)
-		in.updateTrunks()
-		in.noteServing()
-	})
+	// A loop that is behind goes straight to the newest view, which may give it an address that is silent until then.
+	if in.unseen.Swap(view) == nil {
+		in.loop.Post(func() {
+			in.view = in.unseen.Swap(nil)
+			in.server.SetView(in.view)
+			in.updateTrunks()
+			in.noteServing()
+		})
+	}
 	in.holder.Load().SetView(view)
 	if view.Servers[in.self.Incarnation].Draining && !in.draining.Swap(true) {
 		go in.node.resign(in.ctx)

@@ -51,7 +51,7 @@ type Keeper struct {
 	wanted atomic.Int64 // The lease's deadline, as a clock.Boot.
 	until  atomic.Int64 // The deadline that the kernel has too; Open goes by it.
 	closed atomic.Bool
-	wake   chan struct{}
+	bell   *priority.Bell // Rings for keep.
 	stop   chan struct{}
 	done   sync.WaitGroup
 	close  func() error
@@ -63,9 +63,13 @@ type Keeper struct {
 
 // New returns a gate, which the kernel enforces too unless Unavailable says otherwise. Close frees it.
 func New(config Config) *Keeper {
-	k := &Keeper{config: config, mark: markTag | max(1, rand.Uint32()&^markMask), wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	k := &Keeper{config: config, mark: markTag | max(1, rand.Uint32()&^markMask), stop: make(chan struct{})}
 	k.close = sync.OnceValue(k.shut)
+	if k.bell, k.unavailable = priority.NewBell(); k.unavailable != nil {
+		return k
+	}
 	if k.kernel, k.unavailable = openKernel(k.mark, config.Interface); k.unavailable != nil {
+		k.bell.Close()
 		k.unavailable = explain(k.unavailable)
 		return k
 	}
@@ -106,10 +110,7 @@ func (k *Keeper) Extend(until clock.Boot) {
 		k.refresh()
 		k.mu.Unlock()
 	default:
-		select {
-		case k.wake <- struct{}{}:
-		default:
-		}
+		k.bell.Ring()
 	}
 }
 
@@ -151,7 +152,9 @@ func (k *Keeper) shut() error {
 		return k.unavailable
 	}
 	close(k.stop)
+	k.bell.Ring()
 	k.done.Wait()
+	k.bell.Close()
 	return k.withKernel(k.kernel.bar)
 }
 
@@ -170,15 +173,12 @@ func (k *Keeper) withKernel(f func() error) error {
 
 func (k *Keeper) keep() {
 	priority.Raise()
-	for {
-		select {
-		case <-k.stop:
-			return
-		case <-k.wake:
-			k.mu.Lock()
+	for k.bell.Wait(nil); !k.closed.Load(); k.bell.Wait(nil) {
+		k.mu.Lock()
+		if k.wanted.Load() > k.until.Load()+int64(slot) { // Otherwise a signal ended the wait.
 			k.refresh()
-			k.mu.Unlock()
 		}
+		k.mu.Unlock()
 	}
 }
 

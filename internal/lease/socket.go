@@ -3,18 +3,17 @@ package lease
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"hash"
 	"math/rand/v2"
 	"net/netip"
-	"os"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/clock"
 	"stayline/internal/codec"
 	"stayline/internal/keys"
+	"stayline/internal/priority"
 )
 
 const (
@@ -26,12 +25,10 @@ const (
 )
 
 // socket carries messages as CBOR followed by a truncated HMAC, with a key for each direction.
-// It is polled directly rather than through Go's poller, which a busy process may consult only every 10 ms.
 // All but wake is for one goroutine.
 type socket[In, Out Renewal | Status] struct {
 	fd      int
-	event   *os.File // An eventfd; as a File it is safe to write after close.
-	eventFD int
+	bell    *priority.Bell
 	in, out hash.Hash
 	buffer  []byte
 }
@@ -48,17 +45,16 @@ func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret) 
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, networkControl)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, 6)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)
-	var eventFD int
+	var bell *priority.Bell
 	if err = unix.Bind(fd, sockaddr(local)); err == nil {
-		eventFD, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+		bell, err = priority.NewBell(fd)
 	}
 	if err != nil {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("lease socket on %s: %w", local, err)
 	}
 	return &socket[In, Out]{
-		fd: fd, event: os.NewFile(uintptr(eventFD), "eventfd"), eventFD: eventFD,
-		in: macFor[In](secret), out: macFor[Out](secret), buffer: make([]byte, 1<<16),
+		fd: fd, bell: bell, in: macFor[In](secret), out: macFor[Out](secret), buffer: make([]byte, 1<<16),
 	}, nil
 }
 
@@ -102,15 +98,10 @@ func (s *socket[In, Out]) wait(deadline clock.Boot) {
 	if deadline != 0 {
 		timeout = new(unix.NsecToTimespec(int64(max(0, deadline.Sub(clock.BootNow())))))
 	}
-	fds := []unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLIN}, {Fd: int32(s.eventFD), Events: unix.POLLIN}}
-	if _, err := unix.Ppoll(fds, timeout, nil); err == nil && fds[1].Revents != 0 {
-		_, _ = unix.Read(s.eventFD, s.buffer[:8]) // Resets the counter.
-	}
+	s.bell.Wait(timeout)
 }
 
-func (s *socket[In, Out]) wake() {
-	_, _ = s.event.Write(binary.NativeEndian.AppendUint64(nil, 1)) // Fails only after close.
-}
+func (s *socket[In, Out]) wake() { s.bell.Ring() }
 
 // receive passes on the authentic messages that wait.
 func (s *socket[In, Out]) receive(handle func(from netip.AddrPort, message In)) {
@@ -135,5 +126,5 @@ func (s *socket[In, Out]) receive(handle func(from netip.AddrPort, message In)) 
 
 func (s *socket[In, Out]) close() {
 	_ = unix.Close(s.fd)
-	_ = s.event.Close()
+	s.bell.Close()
 }

@@ -73,26 +73,28 @@ func watch(pid int) (last orders, err error) {
 		return last, err
 	}
 	defer server.stat.Close()
+	bell, err := priority.NewBell(line)
+	if err != nil {
+		return last, err
+	}
+	defer bell.Close()
 	for {
 		var timeout *unix.Timespec
 		if last.Lease > 0 {
 			timeout = new(unix.NsecToTimespec(int64(last.Lease / looksPerLease)))
 		}
-		ready, err := unix.Ppoll([]unix.PollFd{{Fd: line, Events: unix.POLLIN}}, timeout, nil)
-		switch {
-		case errors.Is(err, unix.EINTR):
-		case err != nil:
-			return last, err
-		case ready > 0:
-			n, err := unix.Read(line, buffer)
-			if n <= 0 {
-				return last, err
+		bell.Wait(timeout)
+		switch n, _, err := unix.Recvfrom(line, buffer, unix.MSG_DONTWAIT); {
+		case errors.Is(err, unix.EAGAIN):
+			if server.over(buffer) {
+				return last, nil
 			}
+		case n <= 0:
+			return last, err
+		default:
 			if last, err = codec.Decode[orders](buffer[:n]); err != nil {
 				return last, err
 			}
-		case server.over(buffer):
-			return last, nil
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package model checks the lease protocol's Promela model with spin.
+// Package model checks the Promela models of the lease and of the takeover's audio with spin.
 package model
 
 import (
@@ -9,9 +9,9 @@ import (
 )
 
 // search explores every state of the model, or stops at the first in which a claim fails.
-func search(t *testing.T, defines ...string) string {
+func search(t *testing.T, model string, defines ...string) string {
 	t.Parallel()
-	source, err := filepath.Abs("lease.pml")
+	source, err := filepath.Abs(model)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,8 +36,11 @@ func search(t *testing.T, defines ...string) string {
 	return string(output)
 }
 
-func TestProtocolIsSafe(t *testing.T) {
-	output := search(t)
+func TestProtocolIsSafe(t *testing.T) { wantSafe(t, search(t, "lease.pml")) }
+
+func TestNoStaleListBridgesACall(t *testing.T) { wantSafe(t, search(t, "reopen.pml")) }
+
+func wantSafe(t *testing.T, output string) {
 	if !strings.Contains(output, "errors: 0") || strings.Contains(output, "not completed") || strings.Contains(output, "depth too small") {
 		t.Fatal(output)
 	}
@@ -51,7 +54,17 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		"VERSION": "2", "WAITING": "2", "OUTWAITING": "2",
 	} {
 		t.Run(rule, func(t *testing.T) {
-			if output := search(t, "-DWITHOUT_"+rule, "-DCHANGES="+changes); !strings.Contains(output, "assertion violated  !((takenOver&&(lease>0)))") {
+			if output := search(t, "lease.pml", "-DWITHOUT_"+rule, "-DCHANGES="+changes); !strings.Contains(output, "assertion violated  !((takenOver&&(lease>0)))") {
+				t.Fatal(output)
+			}
+		})
+	}
+}
+
+func TestEveryRuleOfReopeningIsNeeded(t *testing.T) {
+	for _, rule := range []string{"LAST_WRITE", "CONDITION", "OFFERED", "GIVING_WAY", "NOTING_REMOVALS"} {
+		t.Run(rule, func(t *testing.T) {
+			if output := search(t, "reopen.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
 				t.Fatal(output)
 			}
 		})

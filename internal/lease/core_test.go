@@ -21,6 +21,9 @@ func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
 		if warned := b.machines[1].silent["n0"].Sub(died); warned < lease/3 || warned > lease/2+overhead {
 			t.Errorf("lease %v: warned of the silence after %v", lease, warned)
 		}
+		if suspected := b.machines[3].verdicts[about{Suspected, 1}].Sub(died); suspected < lease/3 || suspected > lease/2+overhead {
+			t.Errorf("lease %v: suspected after %v", lease, suspected)
+		}
 		if unheard := b.machines[3].unheard; unheard < lease || unheard > lease+overhead {
 			t.Errorf("lease %v: reported as unheard for %v", lease, unheard)
 		}

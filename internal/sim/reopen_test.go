@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/lease"
+	"stayline/internal/peer"
+	"stayline/internal/takeover"
+)
+
+func (s *stage) owner() *incarnation { return s.world.incarnations[s.owned().Owner] }
+
+// suspect has servers list the incarnation's calls, as they do when it is silent for half a lease.
+func (s *stage) suspect(in *incarnation, by ...*node) {
+	for _, n := range by {
+		n.current.server.Suspected(in.self.Incarnation)
+	}
+	s.pause(20 * time.Millisecond)
+}
+
+// throughout breaks the story unless the condition holds at each millisecond of the next second.
+func (s *stage) throughout(what string, holds func() bool) {
+	for at := time.Duration(0); at < time.Second; at += time.Millisecond {
+		s.world.after(at, func() {
+			if !holds() {
+				s.world.fail("it is no longer so that %s", what)
+			}
+		})
+	}
+	s.pause(time.Second)
+}
+
+// The heir of one anchor is slow to hear of the claim, which the other anchor's holder makes.
+func TestAudioIsBackBeforeTheClaimAndDoesNotNoticeIt(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		lost := s.owner()
+		flows := func() bool { return s.hears(caller, callee) && s.hears(callee, caller) }
+		w.faults.strike(Fault{Kind: Crash}, lost.node)
+		if !s.await(lease.Default+40*time.Millisecond, flows) || s.owner() != lost {
+			s.broken("the audio was not back before the claim")
+		}
+		heir := w.routes[caller.anchor.Addr()]
+		heir.loop.freeze(300 * time.Millisecond)
+		s.throughout("the ends hear each other", flows)
+		if s.owner() == lost || s.owner() == heir {
+			s.broken("%v owns the call", s.owner())
+		}
+		accounts := w.store.core.List(cluster.TakeoverPrefix)
+		for _, entry := range accounts {
+			if account := decode[cluster.Takeover](entry.Value); !account.ListedAt.Equal(account.QuietAt) {
+				s.broken("%s waited %v for its list", account.SurvivorName, account.ListedAt.Sub(account.QuietAt))
+			}
+		}
+		if len(accounts) == 0 {
+			s.broken("nobody gave an account")
+		}
+		s.hangUp(caller, callee)
+	})
+}
+
+// One survivor, or none, lists again after the hold, and is the first to fence.
+func TestListFromBeforeAHoldBridgesNothing(t *testing.T) {
+	for again := range 4 {
+		t.Run(fmt.Sprint(again), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, bob, s.bob)
+				lost := s.owner()
+				s.suspect(lost, w.nodes[:4]...)
+				s.hold(caller, callee, true)
+				s.suspect(lost, w.nodes[again])
+				for _, n := range w.nodes[:4] {
+					if n != w.nodes[again] {
+						n.current.loop.freeze(20 * time.Millisecond)
+					}
+				}
+				lost.leave()
+				s.throughout("the callee does not hear the caller", func() bool { return !w.destination(caller.Stream.Local(), caller.anchor).IsValid() })
+				if s.owner() == lost {
+					s.broken("the call was not taken over")
+				}
+				s.hangUp(caller, callee)
+			})
+		})
+	}
+}
+
+// An offered call is claimed and ends with no further write by the server that offered it.
+func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		s.call(s.alice, outside, s.carrier)
+		lost := s.owner()
+		lost.node.lagUntil = w.now + 2*time.Second
+		lost.server.Drain()
+		if !s.await(time.Second, func() bool { return s.owned().Offered }) {
+			s.broken("the call was not offered")
+		}
+		s.pause(5 * time.Millisecond)
+		lost.loop.freeze(time.Minute)
+		s.suspect(lost, w.nodes[:4]...)
+		// As in a transfer, it goes to another server than its heir, which so hears nothing of it.
+		entry := w.store.core.List(cluster.OwnedPrefix)[0]
+		heir := takeover.NewPlan(w.store.view).Adopter(s.owned())
+		taker := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.current != lost && n.current.self.Incarnation != heir })].current
+		taker.server.FromPeer(lost.self.Incarnation, peer.Message{Offer: &peer.Offer{Call: s.owned(), Rev: entry.Rev}})
+		if !s.await(time.Second, func() bool { return s.owner() == taker }) {
+			s.broken("the offer was not taken")
+		}
+		taker.server.HangUp(s.owned().ID)
+		s.record()
+		lost.leave()
+		s.throughout("no anchor is reopened", func() bool {
+			for _, in := range w.incarnations {
+				for _, a := range in.relay.anchors {
+					if a.Unclaimed {
+						return false
+					}
+				}
+			}
+			return true
+		})
+	})
+}

@@ -260,6 +260,7 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 		c.askers[inc] = now
 	}
 	maps.DeleteFunc(c.askers, func(_ ident.Incarnation, at clock.Boot) bool { return now.Sub(at) > aloneFor })
+	lapsed := c.agreed(reported)
 	if len(c.askers) == 1 && !c.askedWithin(now, sympathyFor) {
 		reported = append(reported, asking...)
 	}
@@ -272,7 +273,9 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 	for _, inc := range c.agreed(reported) {
 		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {
 			c.reportedAt[inc] = now
-			effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Reported, Incarnation: inc, Unheard: c.unheard(inc)})
+			effects.Verdicts = append(effects.Verdicts, Verdict{
+				Kind: Reported, Incarnation: inc, Unheard: c.unheard(inc), Asked: !slices.Contains(lapsed, inc),
+			})
 		}
 	}
 	for _, inc := range c.agreed(quiet) {

@@ -122,6 +122,8 @@ type Verdict struct {
 	// Unheard, with Reported, is how long ago a reporting grantor last had its renewal; zero if none says.
 	// It is for operators.
 	Unheard time.Duration
+	// Asked, with Reported, says that the report rests on the incarnation's own request to be replaced.
+	Asked bool
 	// Late, with Suspended, is how long ago the lease ran out. After a freeze that is most of the freeze.
 	Late time.Duration
 }

@@ -94,7 +94,7 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
-		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
+		in.loop.Post(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
 		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
 	}

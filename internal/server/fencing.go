@@ -8,6 +8,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
+	"stayline/internal/lease"
 	"stayline/internal/store"
 )
 
@@ -15,6 +16,9 @@ const (
 	heartbeatEvery = time.Second
 	// A server that holds its lease while a write waits this long asks to be replaced.
 	stallAfter = 3 * time.Second
+	// One whose own write has waited for sharedAfter grants no such request, nor for sharedFor after that write is done.
+	sharedAfter = time.Second
+	sharedFor   = 4 * time.Second
 	// A report that has brought no fence in this time was of an earlier trouble, and does not date a takeover.
 	reportLifetime = 3 * time.Second
 )
@@ -25,8 +29,9 @@ type standing struct {
 	leaseSince time.Time // Zero while suspended.
 	reported   map[ident.Incarnation]report
 
-	beatSent time.Time // Zero unless a heartbeat is in flight.
-	askedFor time.Time // The heartbeat for which the server last asked to be replaced.
+	beatSent   time.Time // Zero unless a heartbeat is in flight.
+	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
+	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
 }
 
 type report struct {
@@ -49,14 +54,15 @@ func (s *Server) Suspended(at time.Time) {
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
-func (s *Server) Reported(inc ident.Incarnation, unheard time.Duration) {
-	if inc == s.self || !s.view.Live(inc) {
+func (s *Server) Reported(verdict lease.Verdict) {
+	inc := verdict.Incarnation
+	if inc == s.self || !s.view.Live(inc) || verdict.Asked && s.sharesStall() {
 		return
 	}
 	r := s.reported[inc]
 	first := s.now().Sub(r.at) > reportLifetime
 	if r.last = s.now(); first {
-		r.at, r.unheard = r.last, unheard
+		r.at, r.unheard = r.last, verdict.Unheard
 	}
 	s.reported[inc] = r
 	// A fence without the list would spoil the others' lists too. They are about to come, since both need the same store.
@@ -93,6 +99,9 @@ func (s *Server) heartbeat() {
 	s.beatSent = s.now()
 	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.lastAlive())}}, Urgent: true}, func(store.Result) {
 		quick := s.now().Sub(s.beatSent) < quickWrite
+		if s.now().Sub(s.beatSent) > sharedAfter {
+			s.slowBeatAt = s.now()
+		}
 		s.beatSent = time.Time{}
 		if quick {
 			s.moveAddress()
@@ -103,6 +112,12 @@ func (s *Server) heartbeat() {
 		s.write(cluster.Update(self))
 	}
 	s.reconcile()
+}
+
+// sharesStall reports whether the store, and not the server that asks, may be at fault. A fence would wait for the
+// store too, and strike a healthy server once the trouble was over.
+func (s *Server) sharesStall() bool {
+	return !s.beatSent.IsZero() && s.now().Sub(s.beatSent) > sharedAfter || s.now().Sub(s.slowBeatAt) < sharedFor
 }
 
 // askIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.

@@ -162,7 +162,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 	case lease.Suspected:
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
-		in.loop.Post(func() { in.server.Reported(verdict.Incarnation, verdict.Unheard) })
+		in.loop.Post(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
 		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })

@@ -95,7 +95,7 @@ func TestListFromBeforeAHoldBridgesNothing(t *testing.T) {
 func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 	tell(t, func(s *stage) {
 		w := s.world
-		s.call(s.alice, outside, s.carrier)
+		s.call(s.carol, outside, s.carrier)
 		lost := s.owner()
 		lost.node.lagUntil = w.now + 2*time.Second
 		lost.server.Drain()

@@ -8,6 +8,13 @@ import (
 	"time"
 
 	"stayline/internal/clock"
+	"stayline/internal/priority"
+)
+
+const (
+	// A loop that is backlog functions behind goes ahead of the process's other work, most of which only adds to that.
+	backlog     = 2048
+	followEvery = 16
 )
 
 // Loop runs functions one at a time, in the order posted.
@@ -72,6 +79,7 @@ func (l *Real) After(d time.Duration, f func()) func() {
 // Run serves the loop until ctx ends. What still waits then is dropped, and so is everything posted later.
 func (l *Real) Run(ctx context.Context) {
 	var batch []func()
+	var escort priority.Escort
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -80,10 +88,17 @@ func (l *Real) Run(ctx context.Context) {
 		l.mu.Lock()
 		batch, l.queue = l.queue, batch[:0]
 		l.mu.Unlock()
-		for _, f := range batch {
+		behind := len(batch) >= backlog
+		for i, f := range batch {
+			if behind && i%followEvery == 0 {
+				escort.Follow()
+			}
 			if ctx.Err() == nil {
 				f()
 			}
+		}
+		if behind {
+			escort.Leave()
 		}
 		clear(batch)
 	}

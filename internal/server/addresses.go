@@ -31,6 +31,9 @@ type holding struct {
 	// writing has, for each key of the view that is being written, the revision from which the view shows the outcome.
 	writing map[string]store.Revision
 	movedAt time.Time
+	// home is homeAddress under homeView, which is nil once the held addresses have changed.
+	home     netip.Addr
+	homeView *cluster.View
 }
 
 type heldAddress struct {
@@ -91,6 +94,7 @@ func (s *Server) release(ip netip.Addr) {
 	if held, holds := s.held[ip]; holds {
 		s.given[ip] = held.epoch
 		delete(s.held, ip)
+		s.homeView = nil
 		delete(s.wantedSince, ip)
 		s.cfg.Addresses.Release(ip)
 		s.cfg.Log.Info("address released", "address", ip, "epoch", held.epoch)
@@ -106,7 +110,7 @@ func (s *Server) holdAddresses() {
 		if address.Epoch > 1 {
 			held.inherited = s.now()
 		}
-		s.held[address.IP] = held
+		s.held[address.IP], s.homeView = held, nil
 		s.cfg.Addresses.Hold(address)
 		s.noteInherited(address.IP)
 		s.cfg.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
@@ -165,6 +169,13 @@ func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
 // homeAddress returns an address of this server for ends that have none. One that has just rejoined may hold
 // none yet, and borrows another's.
 func (s *Server) homeAddress() netip.Addr {
+	if s.homeView != s.view { // Every step of a call asks, and a last server holds all addresses.
+		s.home, s.homeView = s.chooseHome(), s.view
+	}
+	return s.home
+}
+
+func (s *Server) chooseHome() netip.Addr {
 	var home netip.Addr
 	for ip := range s.held {
 		if s.lasting(ip) && (!home.IsValid() || s.held[ip].inherited.Before(s.held[home].inherited) ||

@@ -16,8 +16,9 @@ import (
 
 const (
 	// maxQueued bounds the messages and reports that wait for a call's save. Past it they are dropped, the reports first.
-	maxQueued    = 64
-	saveSoonTime = 250 * time.Millisecond
+	maxQueued       = 64
+	saveSoonTime    = 250 * time.Millisecond
+	longestSaveWait = 5 * time.Second
 )
 
 // hosted is a call that this server runs.
@@ -252,11 +253,21 @@ func (s *Server) order(c *hosted, ip netip.Addr, order peer.ToHolder) peer.ToHol
 
 func (s *Server) saveSoon(c *hosted) {
 	if !c.saveSoon.running() {
-		s.start(&c.saveSoon, saveSoonTime, func() {
-			c.saveDue = true
-			s.run(c)
-		})
+		s.saveWhenIdle(c, s.now().Add(longestSaveWait))
 	}
+}
+
+// saveWhenIdle waits again while the loop is behind: ends are waiting for the rest of its work, and not for this.
+func (s *Server) saveWhenIdle(c *hosted, latest time.Time) {
+	due := s.now().Add(saveSoonTime)
+	s.start(&c.saveSoon, saveSoonTime, func() {
+		if s.now().Sub(due) > saveSoonTime && s.now().Before(latest) {
+			s.saveWhenIdle(c, latest)
+			return
+		}
+		c.saveDue = true
+		s.run(c)
+	})
 }
 
 func (s *Server) schedule(c *hosted) {

@@ -48,7 +48,7 @@ readiness. 4,000 handshakes (ECDSA P-256) at one transport with `GOMAXPROCS=4`, 
 | 2 | 1.2 to 2.7 ms | 0.63 to 0.68 s |
 | 1 | 0.5 to 4.0 ms | 1.05 to 1.47 s |
 
-The first row is as long as a lease. Handshakes now get a quarter of the cores, and hold their place only from the client's hello to the answer, so that
+The first row is as long as a lease. Handshakes now get half of the cores, and hold their place only from the client's hello to the answer, so that
 a peer which stalls in the middle of one holds up nobody. Hosts that a call is waiting for have places of their own.
 
 ## Connections that no binding names

@@ -23,7 +23,7 @@ which it used a moment before.
 ## Layout
 
 One key holds all of an extension's bindings, so that a call needs one read and two addresses cannot both add the same contact. Each binding is copied under
-its address, for the heir to list. A first registration guesses that the key does not exist, and takes one round trip.
+its address, for the heir to list. A request guesses that the key is as its holder last saw it, or absent, and so takes one round trip.
 
 ## What went wrong
 
@@ -39,3 +39,7 @@ its address, for the heir to list. A first registration guesses that the key doe
 - Grants were first cut by up to a half for a new binding and a fifth for a refresh, to save traffic. But a restarted phone on UDP asks for the very binding
   that it had. In `scenarios/boot-storm.yaml` scaled down to 8,000 phones and 5 servers, the busiest second of refreshes was 6.4 times the mean. With every
   grant cut by up to a half it was 2.8 times (one run each; the second was void for the lab's own lateness on an overloaded machine).
+- A retired address has no holder to expire its bindings. Each holder first looked, every 30 s, at the one key after its own address's. But etcd walks a whole
+  range to count it, whatever the limit, and all holders looked at once. In a boot storm of 60,000 phones, writes then waited over 3 s, a server asked to be replaced, and
+  booting took 16 s and more. I blamed the storm's own writes and cut those in flight from 512 to 128 a server, and the next run was worse. The profile
+  showed the walk. Now the deletion of an address leaves a key that says so, and the same storm took 10.2 s. The cut stayed; its effect alone was not measured.

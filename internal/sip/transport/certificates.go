@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
 	"stayline/internal/config"
+	"stayline/internal/priority"
 	"stayline/internal/sip/tlsrecord"
 )
 
@@ -33,8 +33,10 @@ type certificates struct {
 }
 
 func loadCertificates(files config.SIP, log *slog.Logger) (*certificates, error) {
-	places := max(1, runtime.GOMAXPROCS(0)/4)
-	c := &certificates{files: files, log: log, cores: make(chan struct{}, places), coresForCalls: make(chan struct{}, places)}
+	c := &certificates{
+		files: files, log: log,
+		cores: make(chan struct{}, max(1, priority.Cores/2)), coresForCalls: make(chan struct{}, max(1, priority.Cores/4)),
+	}
 	if files.TLSCA != "" {
 		pem, err := os.ReadFile(files.TLSCA)
 		if err != nil {

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"runtime"
 	"slices"
@@ -105,6 +106,8 @@ func TestAKeptDiskResumesBesideASilentMember(t *testing.T) {
 	s.expectAll()
 }
 
+var pastCalls = flag.Int("calls", 0, "how many calls BenchmarkReturn's store has in its history, at 7 KB each")
+
 // BenchmarkReturn times from the start of killed members until a client sees one vote and has made a write.
 // The silent members are frozen. With "none", the others have no majority meanwhile.
 func BenchmarkReturn(b *testing.B) {
@@ -115,6 +118,16 @@ func BenchmarkReturn(b *testing.B) {
 		b.Run(fmt.Sprint(c.name, "/members=", c.members), func(b *testing.B) {
 			p := storetest.NewSite(b, c.members).Processes(b)
 			client := p.Client(b)
+			var calls sync.WaitGroup
+			session := newSession(b, client, 1)
+			for w := range *pastCalls / 100 {
+				calls.Go(func() {
+					for id := range 100 {
+						wholeCall(b, session, 1, 100*w+id)
+					}
+				})
+			}
+			calls.Wait()
 			var times []time.Duration
 			for b.Loop() {
 				time.Sleep(time.Second)

@@ -106,7 +106,9 @@ func (s *site) whole() {
 	eventually(s.t, "every server serves", func() bool {
 		status, err := s.api.Status(s.t.Context())
 		// A node is ready before its member votes again.
-		waiting := func(node api.Node) bool { return node.State != "serving" || node.Self == nil || node.Self.Waiting != "" }
+		waiting := func(node api.Node) bool {
+			return node.State != "serving" || node.Self == nil || node.Self.Waiting != ""
+		}
 		return err == nil && len(status.Nodes) == servers && !slices.ContainsFunc(status.Nodes, waiting) && !slices.ContainsFunc(s.cluster.Addresses(), func(address string) bool {
 			return s.api.At(address).Ready(s.t.Context()) != nil
 		})

@@ -77,6 +77,8 @@ func (s *site) pack() (parcels [][]byte) {
 			c.close()
 		} else {
 			parcels = append(parcels, data)
+			c.hasLeft.Store(true)
+			s.anyLeft.Store(true)
 		}
 	}
 	moved.WithLabelValues("packed").Add(float64(len(parcels)))

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,17 +34,18 @@ var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Int
 
 // site is one held address: its UDP socket, its listeners and its connections.
 type site struct {
-	t      *Transport
-	local  netip.AddrPort // For UDP and TCP.
-	since  time.Time
-	ctx    context.Context
-	cancel context.CancelFunc
-	udp    *net.UDPConn
-	raw    syscall.RawConn
+	t       *Transport
+	local   netip.AddrPort // For UDP and TCP.
+	since   time.Time
+	ctx     context.Context
+	cancel  context.CancelFunc
+	udp     *net.UDPConn
+	raw     syscall.RawConn
+	anyLeft atomic.Bool // A connection goes on at the next holder.
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
-	packed    bool // Its connections have left, or are leaving, for the next holder.
+	packed    bool // It takes no new connection.
 	streams   map[sip.Flow]*stream
 	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
@@ -96,10 +98,15 @@ func (s *site) close() {
 	s.cancel()
 	_ = s.udp.Close()
 	s.t.group.Go(func() {
-		s.awaitDeparture()
 		s.mu.Lock()
 		streams := slices.Collect(maps.Values(s.streams))
 		s.mu.Unlock()
+		for _, c := range streams {
+			if !c.hasLeft.Load() { // Its reset must leave while the address is still here.
+				c.close()
+			}
+		}
+		s.awaitDeparture()
 		for _, c := range streams {
 			c.close()
 		}
@@ -108,10 +115,7 @@ func (s *site) close() {
 
 // awaitDeparture returns when the sockets of a closed site are needed no more.
 func (s *site) awaitDeparture() {
-	s.mu.Lock()
-	packed := s.packed
-	s.mu.Unlock()
-	if packed {
+	if s.anyLeft.Load() {
 		clock.Pause(s.t.ctx, deafTime)
 	}
 }

@@ -38,6 +38,7 @@ type stream struct {
 	// register is a REGISTER that has had no answer. The phone will not repeat it unless it is reset.
 	register atomic.Pointer[[]byte]
 	owesPong atomic.Bool
+	hasLeft  atomic.Bool // It goes on at the next holder.
 	kept     atomic.Bool // It belongs to a phone or a carrier.
 	// unread is for the reader: what another holder had received, and at the end what this one has.
 	unread     []byte

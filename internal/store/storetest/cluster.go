@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
+	"stayline/internal/nettest"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
@@ -28,19 +28,20 @@ const Patience = 40 * time.Second
 type Site struct {
 	Dir      string
 	Secret   string
-	Network  [2]byte
+	Network  netip.Prefix
 	Founders int
 	History  time.Duration
 }
 
 // NewSite picks a folder, a secret and a network.
 func NewSite(t testing.TB, founders int) Site {
-	return Site{Dir: t.TempDir(), Secret: keys.NewSecret().Reveal(), Network: [2]byte{byte(128 + rand.N(127)), byte(rand.N(256))}, Founders: founders}
+	return Site{Dir: t.TempDir(), Secret: keys.NewSecret().Reveal(), Network: nettest.Loopback24(t), Founders: founders}
 }
 
 // Member names node i.
 func (s Site) Member(i int) cluster.Member {
-	ip := netip.AddrFrom4([4]byte{127, s.Network[0], s.Network[1], byte(i)})
+	network := s.Network.Addr().As4()
+	ip := netip.AddrFrom4([4]byte{network[0], network[1], network[2], byte(i)})
 	return cluster.Member{Name: ident.NodeName(fmt.Sprintf("m%d", i)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
 }
 

@@ -40,6 +40,8 @@ Two tests that held the whole record to such a BYE now hold that leg to it, with
 | 14148 | A caller that had gone answered 481 thirty times, each taken for "our 200 is late". Its callee waited and was billed 32 s. |
 | 10248, 17747 | A BYE came late through TCP's back-off, from an end whose audio had come back or whose holder was running again. |
 | 51997 | An anchor's report waited 40 s for a read of the store, and was dated from its delivery. |
+| 61882 | A lease flapped as an outage ended, and the call heard of the short outage before the long one. |
+| 4163, 76579 | A restarted holder took a late copy of a BYE, and a second fault delayed the heir, so the copy seemed to be from well inside the outage. The holder now says when it is only just back. |
 
 ## Wrong turns
 

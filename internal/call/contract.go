@@ -61,6 +61,8 @@ type (
 		Message sipgo.Message
 		Flow    sip.Flow
 		At      time.Time // When it reached the cluster, which may be long before the step.
+		// Late says that earlier copies may have been lost, or that it lay unread, in an outage that was just over.
+		Late bool
 	}
 	// Tick says that the call's Deadline has come.
 	Tick struct{}

@@ -102,17 +102,17 @@ func (l *leg) record(at time.Time) records.Leg {
 }
 
 // hungUp takes an end's BYE.
-func (s *step) hungUp(l *leg, at time.Time) {
+func (s *step) hungUp(l *leg, e Received) {
 	switch {
 	case l.Out.replacing():
 		return // The end clears the old dialog as it accepts the new. If it has hung up, it refuses that.
 	case l.calling():
 		s.legFailed(l, routing.NoAnswer, false)
 	case l.State == ringing:
-		s.end(byCaller, at)
+		s.end(byCaller, e.At)
 	case l.State == up:
-		if l.dates(at) {
-			l.Alive = at // No end outlives its own BYE, whatever audio followed it.
+		if l.dates(e) {
+			l.Alive = e.At // No end outlives its own BYE, whatever audio followed it.
 		}
 		s.departed(l, completed, l.Alive)
 	}

@@ -49,12 +49,12 @@ func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() && !l.Alive.After(l.AnsweredAt) }
 
 // dates reports whether a request's arrival says when the end sent it.
-func (l *leg) dates(arrival time.Time) bool {
+func (l *leg) dates(e Received) bool {
 	switch {
 	case l.Astray: // Earlier copies would have gone to the address that is gone.
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
-		return l.Flow.Transport == sip.UDP && l.Doubted.Sub(arrival) > longOutage
+		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage
 	case l.DoubtedSeq != 0 && l.stopped: // Only its audio had come back, so its connection may have been backing off.
 		return false
 	}

@@ -63,6 +63,7 @@ func (s *step) dropReinvite(l *leg) {
 	orphan := s.addLeg(clearing, l.Party, l.Flow)
 	orphan.Dialog, orphan.Trunk, orphan.Device, orphan.Dial, orphan.Out = *out.Fresh, l.Trunk, l.Device, l.Dial, out
 	orphan.Seq, out.URI, out.Fresh, out.SentBy = l.Seq, out.Fresh.Target, nil, s.advertised(l.Flow.Local)
+	orphan.Origin, out.sent = l.Origin, false
 	out.cancelAnew()
 	l.Next() // The orphan's BYE, whose branch would be that of the leg's own.
 }

@@ -2,7 +2,6 @@ package call
 
 import (
 	"slices"
-	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -125,19 +124,19 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		l.NextRemote = server.Seq + 1
 		l.Rehomed = false
 		s.followPhone(l, e.Flow)
-		s.newRequest(l, req, server, e.At)
-		if l.dates(e.At) { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+		s.newRequest(l, req, server, e)
+		if l.dates(e) { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
 			l.Alive = latest(l.Alive, e.At)
 		}
 	}
 }
 
-func (s *step) newRequest(l *leg, req *sipgo.Request, server txn.Server, at time.Time) {
+func (s *step) newRequest(l *leg, req *sipgo.Request, server txn.Server, e Received) {
 	ok := reply{Status: sipgo.StatusOK}
 	switch {
 	case req.Method == sipgo.BYE:
 		s.reply(l, server, ok)
-		s.hungUp(l, at)
+		s.hungUp(l, e)
 	case req.Method == sipgo.PRACK:
 		s.reply(l, server, s.pracked(l, req))
 	case l.State == clearing:

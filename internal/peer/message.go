@@ -74,6 +74,8 @@ type SIP struct {
 	// At is when it reached the cluster. Between servers, whose clocks differ, it travels as Age.
 	At  time.Time     `cbor:"-"`
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
+	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
+	Late bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Parse sets Message from Data, unless it is set.

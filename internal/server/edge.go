@@ -20,7 +20,7 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 		return
 	}
 	id, known := call.Identify(s.cfg.CallKey, message)
-	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: s.now()}}
+	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: s.now(), Late: s.justBack(flow.Local.Addr())}}
 	switch {
 	case known && request != nil && isFirstInvite(request):
 		s.screen(request, received)

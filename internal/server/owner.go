@@ -87,7 +87,7 @@ func (s *Server) drop(c *hosted) {
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:
-			s.lookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At}})
+			s.lookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late}})
 		case call.HangUp:
 			s.lookUp(peer.ToOwner{Call: c.id, HangUp: true})
 		}
@@ -128,7 +128,7 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 	received := message.SIP
 	feed := func() {
 		s.trace(c, received)
-		s.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At})
+		s.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At, Late: received.Late})
 	}
 	switch {
 	case c.machine.Claims(received.Message):

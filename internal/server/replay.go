@@ -90,10 +90,5 @@ func (s *Server) replay() {
 // abandoned reports whether an end has given up a request that would start something.
 func abandoned(received *peer.SIP, now time.Time) bool {
 	request, ok := received.Message.(*sipgo.Request)
-	return ok && !request.IsAck() && !request.IsCancel() && !isBye(request) && now.Sub(received.At) >= txn.Timeout
-}
-
-func isBye(message sipgo.Message) bool {
-	request, ok := message.(*sipgo.Request)
-	return ok && request.Method == sipgo.BYE
+	return ok && !request.IsAck() && !request.IsCancel() && request.Method != sipgo.BYE && now.Sub(received.At) >= txn.Timeout
 }

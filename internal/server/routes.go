@@ -58,9 +58,6 @@ func (s *Server) forwarded(message peer.ToOwner) {
 }
 
 func (s *Server) toOwner(message peer.ToOwner) {
-	if message.SIP != nil && isBye(message.SIP.Message) && s.thawing() && !message.SIP.At.Before(s.thawedAt) {
-		message.SIP.At = s.stalledAt // It may have lain unread since then.
-	}
 	if message.SIP != nil && s.suspended() {
 		s.keepForReplay(message, 0)
 		return

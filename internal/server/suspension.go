@@ -1,11 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"net/netip"
 	"slices"
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -19,9 +22,9 @@ const (
 // suspension follows the times in which the server can send nothing. Its calls then take no steps and the ends'
 // messages wait. Afterwards each call hears of the outage before anything that happened in it.
 type suspension struct {
-	suspendedAt         time.Time // Zero unless the lease has lapsed.
-	awakeAt             time.Time // When the loop last ran.
-	stalledAt, thawedAt time.Time // The start and end of its last stall.
+	suspendedAt time.Time // Zero unless the lease has lapsed.
+	awakeAt     time.Time // When the loop last ran.
+	thawedAt    time.Time // The end of its last stall.
 	// awaySince and backAt bound the last outage, with those that ran into it.
 	awaySince, backAt time.Time
 }
@@ -45,7 +48,7 @@ func (s *Server) resume() {
 func (s *Server) noticeStall() {
 	since := s.awakeAt
 	if s.awakeAt = s.now(); !since.IsZero() && s.awakeAt.Sub(since) > stallTime && !s.suspended() {
-		s.stalledAt, s.thawedAt = since, s.awakeAt
+		s.thawedAt = s.awakeAt
 		s.resumeCalls(since)
 	}
 }
@@ -54,6 +57,14 @@ func (s *Server) noticeStall() {
 func (s *Server) thawing() bool {
 	s.noticeStall()
 	return s.now().Sub(s.thawedAt) < wakeEvery
+}
+
+// justBack reports whether the ends at an address had not been heard for a whole retransmission interval yet, now or
+// when the present suspension began.
+func (s *Server) justBack(ip netip.Addr) bool {
+	s.noticeStall()
+	since := cmp.Or(s.suspendedAt, s.now()).Add(-txn.T2 - txn.T1)
+	return s.backAt.After(since) || s.held[ip].inherited.After(since)
 }
 
 // lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.
@@ -72,15 +83,19 @@ func (s *Server) resumeCalls(since time.Time) {
 		s.backAt = s.now()
 	}
 	for _, c := range s.sortedCalls() {
-		first := slices.IndexFunc(c.queue, opensCall) + 1
+		first := 0
+		for first < len(c.queue) && precedesOutage(c.queue[first]) {
+			first++
+		}
 		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since, Until: s.now()}))
 		s.cfg.Loop.Post(func() { s.run(c) })
 	}
 }
 
-func opensCall(event call.Event) bool {
+// precedesOutage reports whether an event opens its call, or tells of an earlier outage.
+func precedesOutage(event call.Event) bool {
 	switch event.(type) {
-	case call.Invited, call.Adopted:
+	case call.Invited, call.Adopted, call.Resumed:
 		return true
 	}
 	return false

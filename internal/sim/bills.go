@@ -84,11 +84,14 @@ func (j *judge) checkBills(record records.Record) {
 	}
 	slices.Sort(left)
 	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
-	var unheard time.Duration
+	least, unheard := over, time.Duration(0)
 	if slices.ContainsFunc(ends, j.byeDiedBeforeAFault) {
 		unheard = probeTime
 	}
-	ending := span{over, over + unheard}
+	if slices.ContainsFunc(ends, func(e *end) bool { return e.reconnectedSince(record.EndedAt.Sub(epoch)) }) {
+		least = min(least, record.EndedAt.Sub(epoch))
+	}
+	ending := span{least, over + unheard}
 	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
 		ending.to = left[len(left)-1] // A transferee waits while the transferor is rung back.
 	}
@@ -98,7 +101,7 @@ func (j *judge) checkBills(record records.Record) {
 		if i == caller {
 			start = answering
 		}
-		end := span{min(over, sinceStart(e.End.Ended)), sinceStart(e.End.Ended) + unheard}
+		end := span{min(least, sinceStart(e.End.Ended)), sinceStart(e.End.Ended) + unheard}
 		for _, transfer := range record.Transfers {
 			if transfer.By == e.party.User {
 				end.from = min(end.from, transfer.At.Sub(epoch))
@@ -106,6 +109,13 @@ func (j *judge) checkBills(record records.Record) {
 		}
 		j.checkBill(e, billed[i], start, end)
 	}
+}
+
+// reconnectedSince reports whether the end had no connection from the given time until about its own end. It could
+// then neither show that it was there nor be told that the call was over.
+func (e *end) reconnectedSince(at time.Duration) bool {
+	s, ended := e.party.stream, sinceStart(e.End.Ended)
+	return s != nil && s.registeredAt > at && (s.registeredAt-ended).Abs() < 2*time.Second
 }
 
 // byeDiedBeforeAFault reports whether an end's BYE was lost with its connection, and a fault came before the cluster

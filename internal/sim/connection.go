@@ -22,11 +22,11 @@ const (
 type stream struct {
 	party *party
 	// patient says that only a reset makes it connect again.
-	patient     bool
-	port        uint16
-	current     *connection // Nil while it connects.
-	connectedAt time.Duration
-	waiting     [][]byte
+	patient      bool
+	port         uint16
+	current      *connection   // Nil while it connects.
+	registeredAt time.Duration // On the current connection; zero until then.
+	waiting      [][]byte
 }
 
 // connection is between a phone and one incarnation, and dies with it.
@@ -61,7 +61,7 @@ func (s *stream) connect() {
 		w.after(connectEvery, s.connect)
 		return
 	}
-	s.port, s.connectedAt = s.port+1, w.now
+	s.port, s.registeredAt = s.port+1, 0
 	s.current = &connection{stream: s, holder: holder, flow: sip.Flow{Transport: sip.TCP, Local: s.party.server, Remote: s.SentBy()}}
 	holder.connections[s.current.flow] = s.current
 	s.party.registration.Register(trace.Reconnect)
@@ -127,7 +127,9 @@ func (c *connection) deliver(data []byte) {
 			delete(c.holder.connections, c.flow) // The phone's reset.
 			return
 		}
-		c.heardAt = w.now
+		if c.heardAt = w.now; c.registeredAt == 0 && bytes.HasPrefix(data, []byte("SIP/2.0 200")) && bytes.Contains(data, []byte(" REGISTER\r\n")) {
+			c.registeredAt = w.now
+		}
 		c.flush() // The segment acknowledges what the holder has read, which ends the back-off.
 		c.party.take(data, c.flow.Local, c.stream)
 	})

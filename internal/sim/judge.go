@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -129,7 +131,8 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == "OPTIONS" && !repeated && w.faults.drained: // A handover does not wait for a probe, which changes nothing.
+	case m.Method == string(sipgo.OPTIONS) && !repeated && w.faults.drained: // A handover does not wait for a probe, which changes nothing.
+	case m.Method == "BYE" && strings.HasSuffix(earlier, "BYE"): // A stateless answer to a stray response cannot know of the first.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case !repeated && m.Sequence>>16 < d.highest>>16:

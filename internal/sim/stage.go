@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -184,7 +185,7 @@ func (s *stage) lateAnswerDue(ends ...*end) (due time.Duration) {
 	}
 	for _, e := range ends {
 		if e.party.stream != nil {
-			due = max(due, e.party.stream.connectedAt)
+			due = max(due, cmp.Or(e.party.stream.registeredAt, s.world.now))
 		}
 	}
 	return due

@@ -69,18 +69,18 @@ var breaches = map[string][]change{
 			history.Burst{Span: span(26.1, 40), Address: "a", Node: "s2"})
 	}, func(h *history.History) {
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.301, 20.301), Address: "a", Node: "s1"})
-	}, func(h *history.History) { // s1 has rejoined, but the address has not come home
+	}, func(h *history.History) { // s1 rejoins, but the address has not come home
 		h.Bursts[1].To = 20.6
+		h.Commands = h.Commands[:len(h.Commands)-2]
+		rejoin(h, "s1", 20)
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.7, 20.7), Address: "a", Node: "s1"}, history.Burst{Span: span(20.71, 40), Address: "a", Node: "s2"})
-		h.Commands = append(h.Commands,
-			command("status", 20, false, `{"nodes":[{"name":"s1","incarnation":1}]}`), command("status", 21, false, `{"nodes":[{"name":"s1","incarnation":4}]}`))
 	}, overlap(history.Burst{Span: span(30.1, 30.2), SIP: true}), overlap(history.Burst{Span: span(30.1, 31.1)}), func(h *history.History) {
 		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
 		h.Faults = append(h.Faults, history.Fault{Span: span(29.8, 30.1), Kind: history.Freeze, Nodes: []string{"s2"}})
+		rejoin(h, "s2", 31)
 	}, func(h *history.History) {
 		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
-		h.Commands = append(h.Commands,
-			command("status", 29.5, false, `{"nodes":[{"name":"s2","incarnation":2}]}`), command("status", 30.5, false, `{"nodes":[{"name":"s2","incarnation":4}]}`))
+		rejoin(h, "s2", 29.5)
 	}},
 	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
 	"P3, P6: a trunk has one registration": {

@@ -33,6 +33,13 @@ func callRecord(id, callID, tenant string, ms, legMS int) string {
 		id, callID, tenant, ms, legMS)
 }
 
+// rejoin shows a node as a new incarnation one second after a time.
+func rejoin(h *history.History, node string, at history.Time) {
+	for i := range 2 {
+		h.Commands = append(h.Commands, command("status", at+history.Time(i), false, fmt.Sprintf(`{"nodes":[{"name":%q,"incarnation":%d}]}`, node, i+1)))
+	}
+}
+
 // Places in the sample's commands.
 const (
 	earlyCalls = iota
@@ -73,6 +80,7 @@ func sample() *history.History {
 			imported,
 		},
 	}
+	rejoin(h, "s1", 25)
 	for leg := range history.LegID(2) {
 		h.Audio = append(h.Audio,
 			history.Audio{Span: span(10, 20), Leg: leg + 1, Speaker: 2 - leg, Packets: 500},

@@ -76,8 +76,8 @@ func (c *checker) struck(node string, span history.Span) bool {
 	})
 }
 
-// planned reports whether a burst's sender can have given its address up of its own accord. It cannot around a fault
-// that its process outlives, nor when it was replaced without any fault.
+// planned reports whether a burst's sender can have given its address up of its own accord. It cannot have if it was
+// replaced while its process ran on: in a freeze or a cut, or without any fault.
 func (c *checker) planned(burst history.Burst, rebirths []rebirth) bool {
 	faults := func(span history.Span) []history.Fault {
 		return slices.DeleteFunc(slices.Clone(c.Faults), func(f history.Fault) bool {
@@ -85,7 +85,8 @@ func (c *checker) planned(burst history.Burst, rebirths []rebirth) bool {
 		})
 	}
 	outlived := slices.ContainsFunc(faults(burst.Span), func(f history.Fault) bool {
-		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind)
+		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind) &&
+			reborn(rebirths, burst.Node, history.Span{From: f.From, To: f.To + crashSilence})
 	})
 	return !outlived && !slices.ContainsFunc(rebirths, func(r rebirth) bool {
 		return r.node == burst.Node && r.Overlap(burst.Span) >= 0 && len(faults(r.Span)) == 0

@@ -12,8 +12,9 @@ const escortSteps = 10
 
 var (
 	usualNice = niceOf(0)
-	escorts   sync.Mutex
-	escorted  = map[int]*Escort{} // By thread.
+	// escorted holds each thread's latest Escort. A mutex would have one wait for another that is on an ordinary
+	// thread. Without, two that swap threads at one instant may leave one ordinary until its next move.
+	escorted sync.Map
 )
 
 // Escort puts whichever thread runs one busy goroutine ahead of the rest of the process, where the process is
@@ -35,9 +36,7 @@ func (e *Escort) Follow() {
 	}
 	e.Leave()
 	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
-	escorts.Lock()
-	defer escorts.Unlock()
-	escorted[thread] = e
+	escorted.Store(thread, e)
 	renice(thread, usualNice, usualNice-escortSteps)
 }
 
@@ -45,10 +44,7 @@ func (e *Escort) Follow() {
 func (e *Escort) Leave() {
 	thread := e.thread
 	e.used, e.thread = e.CPUTime(), 0
-	escorts.Lock()
-	defer escorts.Unlock()
-	if escorted[thread] == e {
-		delete(escorted, thread)
+	if escorted.CompareAndDelete(thread, e) {
 		renice(thread, usualNice-escortSteps, usualNice)
 	}
 }

@@ -75,7 +75,10 @@ func (h *hops) close() { h.routes.Close() }
 
 // find sets next[i] to the hop of flows[i], or to nil.
 func (h *hops) find(flows []flow, next []*hop) {
-	h.mu.RLock()
+	if !h.mu.TryRLock() { // The writer may be waiting for a core.
+		clear(next)
+		return
+	}
 	defer h.mu.RUnlock()
 	for i, f := range flows {
 		var found bool

@@ -23,6 +23,9 @@ var (
 // Raise would not do. The runtime preempts such a goroutine every 10 ms, and one that is locked to its thread
 // then waits until an ordinary thread has had a core and has handed its processor back.
 type Escort struct {
+	// Level leaves the thread level with the others, and only counts its time.
+	Level bool
+
 	thread int // 0 for none.
 	// The goroutine's CPU time is the thread's plus offset. It was used when it last left a thread.
 	offset, used time.Duration
@@ -36,8 +39,10 @@ func (e *Escort) Follow() {
 	}
 	e.Leave()
 	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
-	escorted.Store(thread, e)
-	renice(thread, usualNice, usualNice-escortSteps)
+	if !e.Level {
+		escorted.Store(thread, e)
+		renice(thread, usualNice, usualNice-escortSteps)
+	}
 }
 
 // Leave makes the thread an ordinary one again. It comes before the goroutine blocks or ends.

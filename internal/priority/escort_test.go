@@ -46,6 +46,8 @@ func TestEscortMovesFromThreadToThread(t *testing.T) {
 	want("after another took its last thread", ahead, ahead)
 	other.Leave()
 	want("after that one left", ahead, usualNice)
+	onSecond((&Escort{Level: true}).Follow)
+	want("under a level one", ahead, usualNice)
 	raised := ahead
 	onFirst(func() { Raise(); raised = niceOf(first) })
 	e.Leave()

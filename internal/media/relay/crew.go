@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,9 @@ func newCrew(r *Relay) *crew {
 	}
 	for i, l := range r.engine.Lanes() {
 		c.lanes = append(c.lanes, arrivals(l))
-		c.threads = append(c.threads, &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)})
+		// A flood must leave half of the cores to the calls and the store.
+		escort := priority.Escort{Level: i >= max(1, runtime.NumCPU()/2)}
+		c.threads = append(c.threads, &thread{worker: newWorker(r), escort: escort, number: i, wake: make(chan struct{}, 1)})
 	}
 	for _, l := range c.lanes {
 		l.drained = r.now()

@@ -1365,7 +1365,7 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Error
-      summary: Check that the node reaches the store and, if a server, takes calls
+      summary: Check that the node reaches the store, votes if it is a member, and takes calls if it is a server
   /v1/calls:
     get:
       description: A tenant's token sees only that tenant.

@@ -258,6 +258,12 @@ func TestAProfileIsInTheFormatOfPprof(t *testing.T) {
 	h.expect(h.client, "", []exchange{{"GET /v1/self/profiles/cmdline", "", 422, "cpu, heap, goroutine"}})
 }
 
+func TestAMemberIsNotReadyUntilItVotes(t *testing.T) {
+	h := newHarness(t)
+	h.nodes[0].learning.Store(true)
+	h.expect(h.client.At(h.nodes[0].admin()), "", []exchange{{"GET /readyz", "", 503, "does not vote"}})
+}
+
 func TestHangUpReachesTheOwner(t *testing.T) {
 	h := newHarness(t)
 	h.addCall("c1", "acme", h.nodes[1])

@@ -44,11 +44,14 @@ type testNode struct {
 	stop         func()
 	capture      capture.Recorder
 	hungUp       chan ident.CallID
+	learning     atomic.Bool
 }
 
 func (n *testNode) HangUp(id ident.CallID) bool { n.hungUp <- id; return true }
 func (*testNode) Serving() bool                 { return true }
 func (n *testNode) admin() string               { return n.Endpoint.For(ident.Admin).String() }
+
+func (n *testNode) waiting() string { return map[bool]string{true: "catching up"}[n.learning.Load()] }
 
 func (h *harness) CompleteUntil(context.Context) (time.Time, error) { return time.Unix(1.8e9, 0), nil }
 
@@ -103,7 +106,7 @@ func newHarness(t *testing.T) *harness {
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
 				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, View: h.view.Load, Records: h,
-				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Log: log,
+				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Log: log,
 			}); err != nil {
 				t.Error(err)
 			}

@@ -34,7 +34,18 @@ func (s *service) ready(ctx context.Context, _ *none) (none, error) {
 			return none{}, refuse(http.StatusServiceUnavailable, "the server is starting, draining or without a lease")
 		}
 	}
+	// Whoever restarts nodes in turn goes on when this one is ready, and the next stop must leave a majority.
+	if s.waiting() != "" {
+		return none{}, refuse(http.StatusServiceUnavailable, "the member does not vote; `stayline status` says why")
+	}
 	return s.health(ctx, &healthInput{Store: true})
+}
+
+func (s *service) waiting() string {
+	if s.Waiting == nil {
+		return ""
+	}
+	return s.Waiting()
 }
 
 func liveServer(view *cluster.View, name ident.NodeName) (cluster.Server, bool) {
@@ -54,13 +65,9 @@ func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
-	self := api.Self{
+	return api.Self{
 		Build: version.String(), OpenFiles: files.Cur,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
-		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()),
-	}
-	if s.Waiting != nil {
-		self.Waiting = s.Waiting()
-	}
-	return self, err
+		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(),
+	}, err
 }

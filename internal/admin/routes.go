@@ -16,7 +16,7 @@ import (
 func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	r := newRouter(s)
 	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.health)
-	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store and, if a server, takes calls", access: anyone}, s.ready)
+	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store, votes if it is a member, and takes calls if it is a server", access: anyone}, s.ready)
 	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(s.metrics()))
 	handle(r, route{pattern: "GET /v1/openapi.json", summary: "Get this description", access: tenants}, func(context.Context, *none) (any, error) {
 		return r.api.OpenAPI(), nil

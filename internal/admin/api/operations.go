@@ -92,7 +92,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return Fetch[Status](ctx, c, Request{Path: "/v1/status"})
 }
 
-// Ready reports whether the client's node could take calls or, if it is only a member, reaches the store.
+// Ready reports whether the client's node reaches the store, votes if it is a member, and takes calls if it is a server.
 func (c *Client) Ready(ctx context.Context) error {
 	return c.Do(ctx, Request{Path: "/readyz"}, nil)
 }

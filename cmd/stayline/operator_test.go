@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -16,6 +14,7 @@ import (
 
 	"stayline/internal/admin/api"
 	"stayline/internal/localcluster"
+	"stayline/internal/nettest"
 )
 
 const asProgram = "STAYLINE_TEST_AS_PROGRAM"
@@ -112,7 +111,7 @@ func (o *operator) up(flags string) (stop func()) {
 
 func TestALocalClusterFromStartToRestart(t *testing.T) {
 	o := newOperator(t)
-	stop := o.up(fmt.Sprintf("--lease 1s --net 127.%d.0.0/16", 100+rand.IntN(150)))
+	stop := o.up("--lease 1s --net " + nettest.Loopback16(t).String())
 	o.run("cluster up --dir c", 1, "is up already")
 	o.run("cluster up --dir c --servers 5", 2, "another --servers")
 

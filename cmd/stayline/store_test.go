@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,11 +14,12 @@ import (
 	"stayline/internal/admin/api"
 	"stayline/internal/ident"
 	"stayline/internal/localcluster"
+	"stayline/internal/nettest"
 	"stayline/internal/records"
 )
 
 func upAnywhere(o *operator) (stop func()) {
-	return o.up(fmt.Sprintf("--lease 1s --net 127.%d.0.0/16", 100+rand.IntN(150)))
+	return o.up("--lease 1s --net " + nettest.Loopback16(o).String())
 }
 
 func TestBackupAndRestore(t *testing.T) {

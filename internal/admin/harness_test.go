@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +20,7 @@ import (
 	"stayline/internal/directory"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
+	"stayline/internal/nettest"
 	"stayline/internal/provision"
 	"stayline/internal/records"
 	"stayline/internal/store"
@@ -86,7 +87,7 @@ func newHarness(t *testing.T) *harness {
 	go h.store.Mirror(t.Context(), cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
 		h.view.Store(must(h.view.Load().With(rev, changes)))
 	})
-	network := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(150), rand.IntN(256))
+	network := strings.TrimSuffix(nettest.Loopback24(t).Addr().String(), "0")
 	var addresses []string
 	var members cluster.Members
 	for i := 1; i <= 3; i++ {

@@ -30,6 +30,9 @@ type Loop interface {
 // Real is a Loop on the machine's clock.
 type Real struct {
 	wake chan struct{}
+	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
+	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
+	timers map[*time.Timer]struct{}
 
 	mu      sync.Mutex
 	queue   []func()
@@ -37,7 +40,9 @@ type Real struct {
 }
 
 // New returns a loop that runs nothing until Run is called.
-func New() *Real { return &Real{wake: make(chan struct{}, 1)} }
+func New() *Real {
+	return &Real{wake: make(chan struct{}, 1), timers: map[*time.Timer]struct{}{}}
+}
 
 // Now implements Loop.
 func (*Real) Now() time.Time { return clock.Now() }
@@ -62,16 +67,18 @@ func (l *Real) Offer(f func(), limit int) bool {
 
 // After implements Loop.
 func (l *Real) After(d time.Duration, f func()) func() {
-	cancelled := false
-	timer := time.AfterFunc(d, func() {
+	var timer *time.Timer
+	timer = time.AfterFunc(d, func() {
 		l.Post(func() {
-			if !cancelled {
+			if _, pending := l.timers[timer]; pending {
+				delete(l.timers, timer)
 				f()
 			}
 		})
 	})
+	l.timers[timer] = struct{}{}
 	return func() {
-		cancelled = true
+		delete(l.timers, timer)
 		timer.Stop()
 	}
 }
@@ -102,6 +109,11 @@ func (l *Real) Run(ctx context.Context) {
 		}
 		clear(batch)
 	}
+	for timer := range l.timers {
+		// Stop alone would leave it in the runtime's heap, with its function, until that is next tidied.
+		timer.Reset(0)
+	}
+	clear(l.timers)
 	l.mu.Lock()
 	l.stopped, l.queue = true, nil
 	l.mu.Unlock()

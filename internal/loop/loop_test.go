@@ -2,7 +2,10 @@ package loop
 
 import (
 	"context"
+	"runtime"
 	"testing"
+	"time"
+	"weak"
 )
 
 func TestABacklogRunsInOrderAndOfferIsBounded(t *testing.T) {
@@ -24,4 +27,21 @@ func TestABacklogRunsInOrderAndOfferIsBounded(t *testing.T) {
 	if ran != 2*backlog || l.Offer(func() {}, 1) {
 		t.Errorf("%d functions ran, or the stopped loop took another", ran)
 	}
+}
+
+func TestAnEndedLoopLetsGoOfWhatItsTimersReach(t *testing.T) {
+	l := New()
+	ctx, stop := context.WithCancel(t.Context())
+	state := new([1024]byte)
+	watched := weak.Make(state)
+	l.After(time.Hour, func() { t.Error("a timer ran after its loop had ended", state[0]) })
+	l.After(0, func() { t.Error("a cancelled timer ran") })()
+	l.After(time.Millisecond, stop)
+	l.Run(ctx)
+	for deadline := time.Now().Add(30 * time.Second); watched.Value() != nil; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatal("it is still in memory")
+		}
+	}
+	runtime.KeepAlive(l)
 }

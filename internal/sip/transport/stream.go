@@ -298,16 +298,16 @@ func (c *stream) fail(packet sip.Packet) {
 
 // close may be called many times. Nothing that is still queued, here or in the kernel, is sent afterwards.
 func (c *stream) close() {
+	c.site.forget(c) // First, so that whoever is refused by it can dial anew.
 	c.mu.Lock()
 	wire, queue, again := c.wire, c.queue, c.closed
-	settled := c.stored.Load() && c.register.Load() == nil && c.writerDone == nil
+	settled := c.stored.Load() && c.register.Load() == nil && len(queue) == 0
 	c.closed, c.queue = true, nil
 	c.mu.Unlock()
 	c.site.t.quota.release(c)
 	if again {
 		return
 	}
-	c.site.forget(c)
 	if wire != nil {
 		wire.abort(c.site.ctx.Err() != nil && c.site.t.cfg.Floating && settled)
 	}

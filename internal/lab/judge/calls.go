@@ -122,18 +122,24 @@ func (j *judge) readCalls() {
 			c.owners = j.history.calls[c.records[0].ID]
 		}
 	}
-	// An attended transfer makes one call of two, but the ends keep the call that they began in.
+	// Each attended transfer makes one call of two, but the ends keep the call that they began in.
 	joined := map[*call][]*call{}
 	for _, c := range j.calls {
-		if parent := calls[c.Parent]; c.Joined && parent != nil {
-			joined[c], joined[parent] = append(joined[c], parent), append(joined[parent], c)
+		first := c
+		for first.Joined && calls[first.Parent] != nil {
+			first = calls[first.Parent]
 		}
+		joined[first] = append(joined[first], c)
 	}
-	for _, c := range j.calls {
+	for _, group := range joined {
+		var faults []*fault
 		for _, f := range j.faults {
-			if touches := func(c *call) bool { return j.touches(f, c) }; touches(c) || slices.ContainsFunc(joined[c], touches) {
-				c.faults = append(c.faults, f)
+			if slices.ContainsFunc(group, func(c *call) bool { return j.touches(f, c) }) {
+				faults = append(faults, f)
 			}
+		}
+		for _, c := range group {
+			c.faults = faults
 		}
 	}
 }

@@ -162,6 +162,16 @@ func TestABootLastsFromPowerOnToTheFirst200(t *testing.T) {
 	}
 }
 
+func TestAFaultTouchesEveryCallThatTransfersHaveJoined(t *testing.T) {
+	y := newStory(t)
+	y.calls[1].Parent, y.calls[1].Joined = 2, true
+	y.calls[3].Parent, y.calls[3].Joined = 2, true
+	y.gap(bystanderEnd, 10, 10.1)
+	if report := y.judge(); !report.Goal[scenario.BystanderGap].OK {
+		t.Error(report.Summary())
+	}
+}
+
 func TestMissedGoalsAreOnlyReported(t *testing.T) {
 	for _, tc := range []doctored{
 		{"slow takeover", scenario.SilenceWorst, func(y *story) { y.gap(movedEnd, 11, 12) }},

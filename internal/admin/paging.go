@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"stayline/internal/admin/api"
 	"stayline/internal/codec"
@@ -39,8 +40,12 @@ func (q search) in(fields ...string) bool {
 	return q == "" || slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(strings.ToLower(field), wanted) })
 }
 
-// A filtered page ends after this many entries, however few matched, so that no request ties up the store.
-const maxScanned = 20_000
+const (
+	// A filtered page ends after this many entries, however few matched, so that no request ties up the store.
+	maxScanned = 20_000
+	// A page begins no read after this long, so that one of many reads from a distant store ends in time.
+	pageTime = 2 * time.Second
+)
 
 // scanStore returns a page of the values that pick accepts, under some prefixes in order. A read costs the store
 // time for every key up to the end of its prefix, whatever its limit, so several small prefixes beat one large one.
@@ -50,13 +55,17 @@ func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []str
 	if err != nil {
 		return page, err
 	}
-	for scanned := 0; len(prefixes) > 0; {
+	for scanned, began := 0, time.Now(); len(prefixes) > 0; {
 		prefix := prefixes[0]
 		if after > prefix && !strings.HasPrefix(after, prefix) {
 			prefixes = prefixes[1:]
 			continue
 		}
-		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: max(after, prefix), Limit: min(p.Limit+4*scanned, api.MaxPage)})
+		if after = max(after, prefix); time.Since(began) > pageTime {
+			page.Next = cursorAfter(after)
+			return page, nil
+		}
+		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: after, Limit: min(p.Limit+4*scanned, api.MaxPage)})
 		if err != nil {
 			return page, err
 		}

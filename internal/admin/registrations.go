@@ -65,6 +65,7 @@ func (s *service) bindingsByAddress(ctx context.Context, view *cluster.View, fil
 	if err != nil && at != "" {
 		return nil, "", errBadCursor
 	}
+	began := time.Now()
 	for _, address := range view.SortedAddresses() {
 		if address.IP.Less(from) {
 			continue
@@ -72,7 +73,7 @@ func (s *service) bindingsByAddress(ctx context.Context, view *cluster.View, fil
 		if address.IP != from {
 			after = ""
 		}
-		if len(all) < filter.Limit {
+		if len(all) < filter.Limit && time.Since(began) < pageTime {
 			var found []registrar.Binding
 			found, after, err = registrar.List(ctx, s.Store, registrar.Filter{Address: address.IP, After: after, Limit: filter.Limit - len(all)})
 			if all = append(all, found...); err == nil && after == "" {

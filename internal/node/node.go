@@ -115,6 +115,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		api.Local = n
 	}
 	group.Go(func() error { return admin.Serve(ctx, api) })
+	group.Go(func() error { return n.paceCollector(ctx) })
 	if err := n.provisioning.Follow(ctx); err != nil {
 		return err
 	}

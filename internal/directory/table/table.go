@@ -158,3 +158,11 @@ func (c *Chunk) split() Table {
 	}
 	return pieces
 }
+
+// Size returns the bytes that the table takes in memory.
+func (t Table) Size() (bytes int) {
+	for _, chunk := range t {
+		bytes += len(chunk.data) + 4*len(chunk.starts)
+	}
+	return bytes
+}

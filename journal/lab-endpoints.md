@@ -47,8 +47,7 @@ The last two are one run each, on a machine so overloaded by other work that bot
 reason to try frames was a profile of the full size, in which routing and the IP layer took about 11 of the 26 points that the
 endpoints spent sending. What remains is mostly the bridge and the servers' receiving, which run inside the sender's system call.
 
-Receiving from a packet ring was not built: each share would see every other share's frames, unless it had a filter or an
-interface of its own.
+A packet ring came later: see [the lab's audio path](lab-audio-path.md).
 
 ## Wrong guesses
 

@@ -15,6 +15,8 @@ const (
 	shortestConsultation, longestConsultation = time.Second, 4 * time.Second
 	// transferorWaits is how long a transferor waits for the result of its REFER.
 	transferorWaits = 15 * time.Second
+	// referDoubt is how long the lab waits to see whether a REFER whose connection broke had arrived.
+	referDoubt = 2 * time.Second
 	// joinGrace lets a slow end answer the re-INVITE that a transfer may need.
 	joinGrace = time.Second
 )
@@ -30,6 +32,7 @@ type transfer struct {
 	stopTimer    func()
 
 	referred    bool
+	rang        bool // The colleague has been invited.
 	reported    bool // The cluster has said that the transfer is done, or has hung up on the transferor.
 	hangUpAfter bool
 }
@@ -63,6 +66,7 @@ func (x *transfer) ring(e *end) {
 	if e.Accept(e.use(), false); e.Over() {
 		return
 	}
+	x.rang = true
 	audio.Introduce(x.call.other(x.by).Stream, e.Stream)
 	t.after(t.World.Between(shortestTransferRing, longestTransferRing), func() {
 		if e.Ringing() && x.current() && x.target == nil {
@@ -138,12 +142,19 @@ func (x *transfer) refer() {
 }
 
 func (x *transfer) notified(status int) {
-	if status >= 300 || status == 0 {
+	switch {
+	case status == 0: // The cluster may have taken the REFER all the same, and then the transfer goes on.
+		x.call.traffic.after(referDoubt, func() {
+			if !x.rang && !x.reported {
+				x.fail(sip.StatusServiceUnavailable)
+			}
+		})
+	case status >= 300:
 		x.fail(status)
-		return
+	default:
+		x.reported = true
+		x.check()
 	}
-	x.reported = true
-	x.check()
 }
 
 // excuses says whether an end's going is part of the transfer: the cluster may hang up on the transferor first.

@@ -162,7 +162,7 @@ func (l *Leg) endedBy(r reply) bool {
 }
 
 // Refer transfers the far end to a colleague, in place of the consultation leg if there is one (RFC 3515, RFC 3891).
-// The user is notified of the result, a refusal included.
+// The user is notified of the result, a refusal included, or of 0 if the connection broke before any answer.
 func (l *Leg) Refer(extension string, consultation *Leg) {
 	a := l.agent
 	target := "sip:" + extension + "@" + a.Domain
@@ -171,7 +171,11 @@ func (l *Leg) Refer(extension string, consultation *Leg) {
 	}
 	headers := append(l.dialogHeaders(), "Refer-To: <"+target+">", "Referred-By: <sip:"+a.User+"@"+a.Domain+">")
 	a.send(l.request("REFER", "", headers...), func(_ *client, r reply) {
-		if final(r.status) && !success(r.status) && !l.endedBy(r) {
+		switch {
+		case !final(r.status) || success(r.status) || l.endedBy(r):
+		case r.Message == nil:
+			l.user.Notified(0)
+		default:
 			l.user.Notified(r.status)
 		}
 	})

@@ -84,12 +84,14 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 			in.noteServing()
 		})
 	case lease.Suspended:
+		in.transport.MakeWay()
 		at := in.loop.Now().Add(-verdict.Late)
 		in.loop.Post(func() {
 			in.log.Warn("lease lapsed")
 			in.server.Suspended(at)
 		})
 	case lease.Suspected:
+		in.transport.MakeWay()
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:

@@ -59,6 +59,9 @@ func (s *Server) noteSent(packet sip.Packet) {
 // lull reports whether the address should move now. A busy address is never free of INVITEs, so the longer
 // it has waited, the more it may cut.
 func (s *Server) lull(ip netip.Addr) bool {
+	if !s.view.Reachable(ip) { // Nothing rings on a fixed address that is away from home.
+		return true
+	}
 	if s.wantedSince[ip].IsZero() {
 		s.wantedSince[ip] = s.now()
 	}

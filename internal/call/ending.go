@@ -38,10 +38,10 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		if l.In != nil && l.In.First && !l.In.Final() {
 			s.finish(l, why.Status)
 		}
-		if l.Alive.After(at) {
+		if l.Alive.After(at) && l.DoubtedSeq == 0 {
 			s.leave(l, s.Now) // It outlived the end that went, and its carrier bills until our BYE.
 		} else {
-			s.leave(l, at)
+			s.leave(l, latest(at, l.Alive))
 		}
 	}
 	s.Ended, s.Hunt, s.Transfer, s.Until = true, nil, nil, time.Time{}

@@ -112,7 +112,7 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 		s.reinviteTimedOut(l)
 	case l.Tries > maxTries:
 		s.reinviteRefused(l)
-	case status == sipgo.StatusRequestPending && l.mayReplace():
+	case status == sipgo.StatusRequestPending && s.mayReplace(l):
 		s.replace(l)
 	case status == sipgo.StatusRequestPending:
 		s.owe(l, s.glareWait(l))

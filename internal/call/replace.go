@@ -12,14 +12,20 @@ import (
 // times out. Nobody can answer that request, so an end that supports it is given a new dialog in place of the old
 // (RFC 3891). The leg stays the same.
 
-// maxReplacements allows for a carrier that takes no new dialog until its trunk has registered again.
-const maxReplacements = 5
+const (
+	// maxReplacements allows for a carrier that takes no new dialog until its trunk has registered again.
+	maxReplacements = 5
+	// stuckTries take longer than the first retransmission of a request that was merely lost.
+	stuckTries = 4
+)
 
 func (o *outgoing) replacing() bool { return o != nil && o.Fresh != nil }
 
-// mayReplace reports whether an end's 491 is one that waiting will not cure.
-func (l *leg) mayReplace() bool {
-	return l.Astray && l.TakesReplaces && (l.In == nil || l.In.Final()) && l.Replacements < maxReplacements
+// mayReplace reports whether an end's 491 is one that waiting will not cure, or not before a long silence: after an
+// outage, the next copy of its request may be 16 s away.
+func (s *step) mayReplace(l *leg) bool {
+	stuck := l.Astray || s.displaced(l) && l.Tries >= stuckTries
+	return stuck && l.TakesReplaces && (l.In == nil || l.In.Final()) && l.Replacements < maxReplacements
 }
 
 func (s *step) replace(l *leg) {

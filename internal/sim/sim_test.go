@@ -121,18 +121,20 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
-		"what was read or handed over in an outage was dated from its end":    {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216, 51997, 64587},
-		"a BYE's late copy at a restarted holder was taken for the first":     {4163, 76579},
-		"a call heard of a short outage before the long one that preceded it": {61882},
-		"an abandoned replacing INVITE was repeated with another body":        {39170},
-		"a BYE that TCP had held back was dated from its arrival":             {10248, 17747},
-		"a caller that had gone was billed, and kept its callee":              {14148, 16410, 18531},
-		"an end that was taken to be there until the outage had gone":         {15266, 37448},
-		"a call was billed too little after a fixed address was lost":         {12663},
-		"a repeated INVITE rang a phone, and nothing cleared it":              {1077, 1347, 2090, 2553, 7463, 11365, 34384},
-		"a phone reconnected too late for its BYE or CANCEL":                  {1749, 9054},
-		"a caller's new connection was never found":                           {2264, 32482},
-		"the ACK with a late answer was lost around an outage":                {11901, 25448},
+		"what was read or handed over in an outage was dated from its end":         {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216, 51997, 64587},
+		"a BYE's late copy at a restarted holder was taken for the first":          {4163, 76579},
+		"a call heard of a short outage before the long one that preceded it":      {61882},
+		"an abandoned replacing INVITE was repeated with another body":             {39170},
+		"an end whose re-INVITE was backing off could not be given its new anchor": {14297},
+		"an end was billed until our BYE, though only its audio had come back":     {18770},
+		"a BYE that TCP had held back was dated from its arrival":                  {10248, 17747},
+		"a caller that had gone was billed, and kept its callee":                   {14148, 16410, 18531},
+		"an end that was taken to be there until the outage had gone":              {15266, 37448},
+		"a call was billed too little after a fixed address was lost":              {12663},
+		"a repeated INVITE rang a phone, and nothing cleared it":                   {1077, 1347, 2090, 2553, 7463, 11365, 34384},
+		"a phone reconnected too late for its BYE or CANCEL":                       {1749, 9054},
+		"a caller's new connection was never found":                                {2264, 32482},
+		"the ACK with a late answer was lost around an outage":                     {11901, 25448},
 	})
 }
 

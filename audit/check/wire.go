@@ -41,11 +41,11 @@ func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest his
 	overlapping := map[string]history.Span{} // for each earlier holder, from its successor's first frame to its own last
 	for i, burst := range bursts {
 		overlap, held := overlapping[burst.Node]
-		away := history.Span{From: since, To: burst.From}
 		switch {
 		case burst.Node == holder:
 		case !held || burst.From-max(overlap.From, overlap.To) > 1,
-			overlap.To == 0 && (c.struck(holder, away) || reborn(rebirths, burst.Node, away) && keeps(bursts[i:])):
+			c.struck(holder, history.Span{From: since, To: burst.To}),
+			overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:]):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
 			delete(overlapping, holder)
 		case burst.SIP || burst.To-overlap.From > longestOverlap || !c.planned(burst, rebirths):

@@ -29,7 +29,7 @@ const (
 
 	phases         = 5
 	tick           = PacketTime / phases
-	streamsPerLane = 1300
+	streamsPerLane = 1050
 	batchSize      = 64
 	maxPacketBytes = 512
 	// A server's frames leave once frameBatch wait. There is room for more, so that no port is locked meanwhile.

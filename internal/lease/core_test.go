@@ -35,6 +35,32 @@ func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
 	}
 }
 
+func TestExcusesPutOffAReportAndGrantNothing(t *testing.T) {
+	const lease = 50 * time.Millisecond
+	stall := func(d time.Duration) *bench {
+		b := newBench(t, 4, 3, lease)
+		late, began := b.machines[3], b.now
+		for b.freeze(true, 3); b.now.Sub(began) < d; {
+			b.run(lease / 4)
+			late.held(HolderEffects{Send: late.holder.Excuse()})
+		}
+		for _, m := range b.machines[:3] {
+			if g := find(m.grantor.grants, 4); g.until > began.Add(lease+overhead) {
+				t.Errorf("a grant runs until %v after the stall began", g.until.Sub(began))
+			}
+		}
+		return b
+	}
+	b := stall(longestExcuse - lease)
+	b.freeze(false, 3)
+	b.expectServing()
+	if b.machines[0].verdicts[about{Suspected, 4}] != 0 {
+		t.Error("an excused server was suspected")
+	}
+	stall(2*lease).expectQuiet(lease+overhead, 0, 3) // Its machine is lost meanwhile.
+	stall(longestExcuse).expectQuiet(overhead, 0, 3)
+}
+
 func TestLastSurvivorFencesAllTheOthers(t *testing.T) {
 	b := newBench(t, 12, 3, Default)
 	b.cut = func(from, _ int) bool { return from > 2 && from < 11 }

@@ -11,8 +11,13 @@ import (
 	"stayline/internal/ident"
 )
 
-// firstRenewal is how long an incarnation has, once a grantor knows of it, to say that it holds a lease.
-const firstRenewal = 2 * time.Second
+const (
+	// firstRenewal is how long an incarnation has, once a grantor knows of it, to say that it holds a lease.
+	firstRenewal = 2 * time.Second
+	// longestExcuse is how long after its last renewal excuses can keep a server from being reported. Since they
+	// are sealed in advance, it is also all that replaying them gains.
+	longestExcuse = 4 * Default
+)
 
 // GrantorEffects is what a step of a grantor asks for.
 type GrantorEffects struct {
@@ -48,7 +53,7 @@ type grant struct {
 	server cluster.Server
 	// until is the end of this run's last grant, and assumed that of any which an earlier run may have made.
 	until, assumed clock.Boot
-	excusedUntil   clock.Boot // Zero once the server has held a lease.
+	excusedUntil   clock.Boot // While it starts, or is late with an excuse. Zero once it holds a lease.
 	lackingSince   clock.Boot // Since when every renewal has said that it holds no lease; else zero.
 	last           Renewal    // The newest that was not a probe.
 	from           netip.AddrPort
@@ -93,6 +98,12 @@ func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects
 func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) GrantorEffects {
 	if c.view == nil {
 		return GrantorEffects{}
+	}
+	if r.Excused {
+		if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
+			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Base), g.heardAt.Add(longestExcuse)))
+		}
+		return c.Tick(now)
 	}
 	var granted time.Duration
 	if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {

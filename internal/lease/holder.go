@@ -33,13 +33,27 @@ type HolderConfig struct {
 	// CloseGate, if set, closes the gate for good when the holder stops. If it succeeds the holder surrenders
 	// the lease, and a takeover need not wait for it to run out.
 	CloseGate func() error
-	// Bequeath, if set, is given the datagrams that surrender the lease, whenever they change.
-	Bequeath func(Will)
-	Log      *slog.Logger
+	// Warden may be nil.
+	Warden Warden
+	Log    *slog.Logger
 }
 
-// Will is a datagram for each grantor, which another process may send once it has closed the gate for good.
-type Will map[netip.AddrPort][]byte
+// Warden is another process, which speaks for the holder when that cannot. Its methods must not block.
+type Warden interface {
+	// Bequeath is called whenever the will changes.
+	Bequeath(Will)
+	// Pulse is called with each round of renewals.
+	Pulse()
+}
+
+// Will holds the sealed messages of HolderCore's Surrender and Excuse.
+type Will struct {
+	Surrender Datagrams `cbor:"1,keyasint"`
+	Excuse    Datagrams `cbor:"2,keyasint"`
+}
+
+// Datagrams has one for each grantor.
+type Datagrams map[netip.AddrPort][]byte
 
 // Holder keeps one incarnation's lease. Its methods may be called from any goroutine.
 type Holder struct {
@@ -130,15 +144,18 @@ func (h *Holder) noteLength(now clock.Boot, lease time.Duration) {
 
 func (h *Holder) bequeath(core *HolderCore) {
 	surrender := core.Surrender()
-	if h.config.Bequeath == nil || slices.Equal(surrender, h.bequeathed) {
-		return
+	if h.config.Warden != nil && !slices.Equal(surrender, h.bequeathed) {
+		h.bequeathed = surrender
+		h.config.Warden.Bequeath(Will{Surrender: h.seal(surrender), Excuse: h.seal(core.Excuse())})
 	}
-	h.bequeathed = surrender
-	will := Will{}
-	for _, m := range surrender {
-		will[m.To] = h.socket.seal(m.Message)
+}
+
+func (h *Holder) seal(messages []Addressed[Renewal]) Datagrams {
+	sealed := Datagrams{}
+	for _, m := range messages {
+		sealed[m.To] = h.socket.seal(m.Message)
 	}
-	h.config.Bequeath(will)
+	return sealed
 }
 
 func (h *Holder) carryOut(effects HolderEffects) {
@@ -151,6 +168,9 @@ func (h *Holder) carryOut(effects HolderEffects) {
 		h.extendedAt = now
 	}
 	h.socket.send(effects.Send)
+	if len(effects.Send) > 0 && h.config.Warden != nil {
+		h.config.Warden.Pulse()
+	}
 	for _, verdict := range effects.Verdicts {
 		verdicts.WithLabelValues(verdict.Kind.String()).Inc()
 		h.config.OnVerdict(verdict)

@@ -155,11 +155,17 @@ func (c *HolderCore) AskReplacement(now clock.Boot) { c.askedAt = now }
 // Surrender returns the messages that tell the grantors not to wait for the lease to run out. They may be
 // sent at any later time, by anyone, once the gate is closed for good.
 func (c *HolderCore) Surrender() []Addressed[Renewal] {
-	var messages []Addressed[Renewal]
+	return c.toAll(Renewal{Sent: math.MaxInt64, Surrendered: true})
+}
+
+// Excuse returns the messages that ask the grantors to wait one more lease before they report. They may be sent
+// at any later time, by anyone who sees that the holder is late and that its process lives.
+func (c *HolderCore) Excuse() []Addressed[Renewal] { return c.toAll(Renewal{Excused: true}) }
+
+func (c *HolderCore) toAll(r Renewal) (messages []Addressed[Renewal]) {
 	for _, g := range c.grantors {
-		messages = append(messages, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: Renewal{
-			Incarnation: c.self, HolderRun: c.run, GrantorRun: g.last.GrantorRun, Sent: math.MaxInt64, Base: c.base, Surrendered: true,
-		}})
+		r.Incarnation, r.HolderRun, r.GrantorRun, r.Base = c.self, c.run, g.last.GrantorRun, c.base
+		messages = append(messages, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
 	}
 	return messages
 }

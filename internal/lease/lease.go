@@ -53,6 +53,9 @@ type Renewal struct {
 	Asking  bool          `cbor:"9,keyasint,omitempty"` // To be replaced.
 	// Surrendered says that the incarnation's gate is closed for good, so nobody need wait for its grant.
 	Surrendered bool `cbor:"10,keyasint,omitempty"`
+	// Excused says that the holder is late although its process lives. It gets no grant and no answer, and only
+	// puts off a report.
+	Excused bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.

@@ -137,19 +137,19 @@ func (in *incarnation) open(closers *[]func()) error {
 	}
 	*closers = append(*closers, in.transport.Close)
 
-	var bequeath func(lease.Will)
+	var standIn lease.Warden
 	if in.gate.Unavailable() == nil {
 		second, err := warden.Start(warden.Config{Gate: in.gate.Key(), From: cfg.Endpoint.Addr(), Lease: cfg.Lease, OnSurrender: in.end, Log: in.log})
 		if err != nil {
 			in.log.Warn("running without a warden: the takeover of a dead process will wait for its lease", "reason", err)
 		} else {
-			bequeath, *closers = second.Bequeath, append(*closers, second.Close)
+			standIn, *closers = second, append(*closers, second.Close)
 		}
 	}
 
 	holder, err := lease.StartHolder(in.ctx, lease.HolderConfig{
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Lease: cfg.Lease,
-		Extend: in.gate.Extend, CloseGate: in.gate.Close, Bequeath: bequeath, OnVerdict: in.onVerdict, Log: in.log,
+		Extend: in.gate.Extend, CloseGate: in.gate.Close, Warden: standIn, OnVerdict: in.onVerdict, Log: in.log,
 	})
 	if err != nil {
 		return err

@@ -2,7 +2,8 @@
 //
 // The warden is a second, small process. When the server's is gone, or has been stopped, the
 // warden shuts its gate in the kernel for good and then surrenders its lease, so that nobody waits for the
-// lease to run out. No promise rests on it: without a warden, or with a slow one, the lease decides.
+// lease to run out. When the server is only late, the warden asks the grantors to wait a little for it.
+// No promise rests on it: without a warden, or with a slow one, the lease decides.
 package warden
 
 import (
@@ -33,6 +34,9 @@ type Config struct {
 	OnSurrender func()
 	Log         *slog.Logger
 }
+
+// word is a pulse from the server, and from the warden the news that it has surrendered.
+var word = []byte{1}
 
 // orders is what the warden is told, each time in full.
 type orders struct {
@@ -90,10 +94,15 @@ func (w *Warden) surrendered() bool {
 	}
 }
 
-// Bequeath hands over the datagrams that surrender the lease. It never blocks; a warden that misses them
-// has older ones, which grantors may ignore.
+// Bequeath implements lease.Warden. A warden that misses a will has an older one, which grantors may ignore.
 func (w *Warden) Bequeath(will lease.Will) {
-	message := codec.Encode(orders{Gate: w.config.Gate, From: w.config.From, Lease: w.config.Lease, Will: will})
+	w.send(codec.Encode(orders{Gate: w.config.Gate, From: w.config.From, Lease: w.config.Lease, Will: will}))
+}
+
+// Pulse implements lease.Warden.
+func (w *Warden) Pulse() { w.send(word) }
+
+func (w *Warden) send(message []byte) {
 	if raw, err := w.line.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.Send(int(fd), message, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL) })
 	}

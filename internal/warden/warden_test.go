@@ -42,7 +42,7 @@ func stubbornServer(to netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	w.Bequeath(lease.Will{to: []byte("surrender")})
+	w.Bequeath(lease.Will{Surrender: lease.Datagrams{to: []byte("surrender")}, Excuse: lease.Datagrams{to: []byte("excuse")}})
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { _ = keeper.Mark(fd) })
 	}}
@@ -56,19 +56,21 @@ func stubbornServer(to netip.AddrPort) error {
 	}
 	for ; ; time.Sleep(pause) {
 		keeper.Extend(clock.BootNow().Add(lease.Max))
+		w.Pulse()
 		_, _ = conn.Write([]byte("audio"))
 	}
 }
 
 type scene struct {
 	*testing.T
-	server *exec.Cmd
-	says   *bufio.Reader
-	conn   *net.UDPConn
+	server  *exec.Cmd
+	says    *bufio.Reader
+	conn    *net.UDPConn
+	excuses int
 }
 
 // newScene returns once the server has sent the packets without a surrender.
-func newScene(t *testing.T, packets int) scene {
+func newScene(t *testing.T, packets int) *scene {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice()})
 	nettest.Must(t, err)
 	server := exec.CommandContext(t.Context(), os.Args[0])
@@ -77,7 +79,7 @@ func newScene(t *testing.T, packets int) scene {
 	nettest.Must(t, err)
 	nettest.Must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
-	s := scene{t, server, bufio.NewReader(says), conn}
+	s := &scene{T: t, server: server, says: bufio.NewReader(says), conn: conn}
 	for range packets {
 		if got := s.next(time.Minute); got != "audio" {
 			t.Fatalf("from a healthy server: %q", got)
@@ -86,14 +88,19 @@ func newScene(t *testing.T, packets int) scene {
 	return s
 }
 
-func (s scene) next(limit time.Duration) string {
+// next counts excuses, which a busy machine may bring about for any server.
+func (s *scene) next(limit time.Duration) string {
 	nettest.Must(s, s.conn.SetReadDeadline(time.Now().Add(limit)))
 	buffer := make([]byte, 64)
 	n, _ := s.conn.Read(buffer)
-	return string(buffer[:max(n, 0)])
+	if got := string(buffer[:max(n, 0)]); got != "excuse" {
+		return got
+	}
+	s.excuses++
+	return s.next(limit)
 }
 
-func (s scene) expectSurrender() {
+func (s *scene) expectSurrender() {
 	for got := ""; got != "surrender"; {
 		if got = s.next(20 * time.Second); got == "" {
 			s.Fatal("no surrender")
@@ -129,10 +136,12 @@ func TestFrozenServerSendsNothingAfterTheSurrender(t *testing.T) {
 }
 
 // A process whose threads all sleep looks just like one whose virtual processor has been taken away.
-func TestServerThatOnlySleepsKeepsItsLease(t *testing.T) {
+func TestServerThatOnlySleepsIsExcused(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
 	t.Setenv(sluggishVariable, "1")
-	newScene(t, 6)
+	if s := newScene(t, 6); s.excuses == 0 {
+		t.Error("no excuse came")
+	}
 }

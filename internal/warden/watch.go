@@ -2,6 +2,7 @@ package warden
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -14,14 +15,19 @@ import (
 
 	"stayline/internal/codec"
 	"stayline/internal/gate"
+	"stayline/internal/lease"
 	"stayline/internal/priority"
 )
 
 const (
 	programName   = "stayline-warden"
 	looksPerLease = 16
-	repeats       = 3
-	line          = 0 // The descriptor that leads to the server.
+	// A server that has sent no pulse for lateLooks has missed two renewals.
+	lateLooks = 4
+	// firstPause is between looks until the lease is known.
+	firstPause = 10 * time.Millisecond
+	repeats    = 3
+	line       = 0 // The descriptor that leads to the server.
 )
 
 // init makes any program that can start a warden able to be one, a test included.
@@ -41,61 +47,80 @@ func serve(server int) error {
 	signal.Ignore(unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
 	_ = os.WriteFile("/proc/self/comm", []byte(programName), 0) // Only for ps, which would show "exe".
 	priority.Raise()
-	last, err := watch(server)
-	if err != nil || last.Will == nil {
+	w := watcher{buffer: make([]byte, 1<<16), server: watched{pid: server}}
+	if err := w.watch(); err != nil || w.conn == nil {
 		return err
 	}
 	// The server is told first. It must not go on renewing a lease behind a gate that is barred.
-	if err := unix.Send(line, []byte{1}, unix.MSG_NOSIGNAL); err != nil && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.ECONNRESET) {
+	if err := unix.Send(line, word, unix.MSG_NOSIGNAL); err != nil && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.ECONNRESET) {
 		return err
 	}
-	if err := gate.Bar(last.Gate); err != nil {
-		return err
-	}
-	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: last.From.AsSlice()})
-	if err != nil {
+	if err := gate.Bar(w.Gate); err != nil {
 		return err
 	}
 	for range repeats {
-		for to, datagram := range last.Will {
-			_, _ = conn.WriteToUDPAddrPort(datagram, to) // If all are lost, the lease runs out.
-		}
-		time.Sleep(last.Lease / looksPerLease)
+		w.send(w.Will.Surrender)
+		time.Sleep(w.Lease / looksPerLease)
 	}
 	return nil
 }
 
-// watch returns the last orders when the server has died or been stopped.
-func watch(pid int) (last orders, err error) {
-	buffer := make([]byte, 1<<16)
-	server := watched{pid: pid}
-	if server.stat, err = os.Open(fmt.Sprintf("/proc/%d/task/%[1]d/stat", pid)); err != nil {
-		return last, err
+// watcher is the warden's process.
+type watcher struct {
+	orders              // The last.
+	conn   *net.UDPConn // Nil until the first orders.
+	buffer []byte
+	server watched
+	// unheard counts the looks since the last pulse, and not the time, so that a stall of the whole machine counts once.
+	unheard int
+}
+
+// watch returns when the server has died or been stopped.
+func (w *watcher) watch() (err error) {
+	if w.server.stat, err = os.Open(fmt.Sprintf("/proc/%d/task/%[1]d/stat", w.server.pid)); err != nil {
+		return err
 	}
-	defer server.stat.Close()
-	bell, err := priority.NewBell(line)
+	bell, err := priority.NewBell()
 	if err != nil {
-		return last, err
+		return err
 	}
-	defer bell.Close()
 	for {
-		var timeout *unix.Timespec
-		if last.Lease > 0 {
-			timeout = new(unix.NsecToTimespec(int64(last.Lease / looksPerLease)))
+		bell.Wait(new(unix.NsecToTimespec(int64(cmp.Or(w.Lease/looksPerLease, firstPause)))))
+		w.unheard++
+		if open, err := w.listen(); !open || w.server.over(w.buffer) {
+			return err
 		}
-		bell.Wait(timeout)
-		switch n, _, err := unix.Recvfrom(line, buffer, unix.MSG_DONTWAIT); {
+		if w.unheard%lateLooks == 0 && w.unheard > 0 && w.server.stoppedAt == 0 {
+			w.send(w.Will.Excuse)
+		}
+	}
+}
+
+// listen takes all that the server has sent, and reports whether it can send more.
+func (w *watcher) listen() (open bool, err error) {
+	for {
+		n, _, err := unix.Recvfrom(line, w.buffer, unix.MSG_DONTWAIT)
+		switch {
 		case errors.Is(err, unix.EAGAIN):
-			if server.over(buffer) {
-				return last, nil
-			}
+			return true, nil
 		case n <= 0:
-			return last, err
-		default:
-			if last, err = codec.Decode[orders](buffer[:n]); err != nil {
-				return last, err
-			}
+			return false, err
+		case n == len(word):
+			w.unheard = 0
+			continue
 		}
+		if w.orders, err = codec.Decode[orders](w.buffer[:n]); err == nil && w.conn == nil {
+			w.conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: w.From.AsSlice()})
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+}
+
+func (w *watcher) send(datagrams lease.Datagrams) {
+	for to, datagram := range datagrams {
+		_, _ = w.conn.WriteToUDPAddrPort(datagram, to) // If all are lost, the lease decides.
 	}
 }
 

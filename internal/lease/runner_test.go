@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -23,8 +22,8 @@ import (
 
 const patience = 30 * time.Second
 
-func randomEndpoint() ident.Endpoint {
-	ip := netip.AddrFrom4([4]byte{127, byte(128 + rand.N(100)), byte(rand.N(256)), byte(1 + rand.N(254))})
+func randomEndpoint(t *testing.T) ident.Endpoint {
+	ip := nettest.Loopback24(t).Addr().Next()
 	return ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7000)}
 }
 
@@ -48,7 +47,7 @@ func TestTakeoverOverSockets(t *testing.T) {
 
 	members := cluster.Members{Version: 1}
 	for i := range 3 {
-		members.List = append(members.List, cluster.Member{Name: ident.NodeName(fmt.Sprint("m", i)), Endpoint: randomEndpoint()})
+		members.List = append(members.List, cluster.Member{Name: ident.NodeName(fmt.Sprint("m", i)), Endpoint: randomEndpoint(t)})
 	}
 	do(store.Txn{Then: []store.Op{{Key: cluster.MembersKey, Value: codec.Encode(members)}}})
 	for _, member := range members.List {
@@ -81,7 +80,7 @@ func TestTakeoverOverSockets(t *testing.T) {
 		server, join := current().Join(cluster.Server{Name: name})
 		do(join)
 		holder, err := StartHolder(ctx, HolderConfig{
-			Incarnation: server.Incarnation, Endpoint: randomEndpoint(), Secret: secret, Lease: time.Second,
+			Incarnation: server.Incarnation, Endpoint: randomEndpoint(t), Secret: secret, Lease: time.Second,
 			Extend: extend, OnVerdict: func(v Verdict) { verdicts <- v }, Log: slog.Default(),
 		})
 		nettest.Must(t, err)
@@ -106,7 +105,7 @@ func TestTakeoverOverSockets(t *testing.T) {
 }
 
 func TestSocketTakesOnlyAuthenticMessages(t *testing.T) {
-	secret, address := keys.NewSecret(), randomEndpoint().AddrPort
+	secret, address := keys.NewSecret(), randomEndpoint(t).AddrPort
 	receiver, err := listen[Renewal, Status](address, secret)
 	nettest.Must(t, err)
 	defer receiver.close()

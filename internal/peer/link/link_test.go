@@ -2,7 +2,6 @@ package link_test
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/keys"
+	"stayline/internal/nettest"
 	"stayline/internal/peer"
 	"stayline/internal/peer/link"
 )
@@ -34,8 +34,8 @@ type side struct {
 	gaps chan ident.Incarnation
 }
 
-func endpoint() ident.Endpoint {
-	ip := netip.AddrFrom4([4]byte{127, byte(100 + rand.IntN(100)), byte(rand.IntN(256)), byte(1 + rand.IntN(250))})
+func endpoint(t *testing.T) ident.Endpoint {
+	ip := nettest.Loopback24(t).Addr().Next()
 	return ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}
 }
 
@@ -85,7 +85,7 @@ func (s *side) expect(t *testing.T, ticket uint64) {
 
 func TestMessagesArriveInOrderAndNonePassesAShutGate(t *testing.T) {
 	secret := keys.NewSecret()
-	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint()}, cluster.Server{Incarnation: 2, Endpoint: endpoint()}
+	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
 	receiver := start(t, secret, two)
 	sender := start(t, secret, one, two)
 	const count = 5000
@@ -104,11 +104,11 @@ func TestMessagesArriveInOrderAndNonePassesAShutGate(t *testing.T) {
 
 func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {
 	secret := keys.NewSecret()
-	successor := cluster.Server{Incarnation: 5, Endpoint: endpoint()}
+	successor := cluster.Server{Incarnation: 5, Endpoint: endpoint(t)}
 	predecessor := cluster.Server{Incarnation: 4, Endpoint: successor.Endpoint}
 	receiver := start(t, secret, successor)
-	sender := start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()}, predecessor, successor)
-	stranger := start(t, keys.NewSecret(), cluster.Server{Incarnation: 2, Endpoint: endpoint()}, successor)
+	sender := start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, predecessor, successor)
+	stranger := start(t, keys.NewSecret(), cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}, successor)
 	sender.send(4, 1)
 	stranger.send(5, 2)
 	time.Sleep(300 * time.Millisecond)
@@ -118,8 +118,8 @@ func TestOnlyTheNamedIncarnationOfTheSameClusterIsReached(t *testing.T) {
 
 func TestNothingIsDialledBeforeTheLease(t *testing.T) {
 	secret := keys.NewSecret()
-	two := cluster.Server{Incarnation: 2, Endpoint: endpoint()}
-	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()})
+	two := cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint(t)})
 	sender.gate.shut.Store(true)
 	sender.know(two)
 	time.Sleep(100 * time.Millisecond)
@@ -133,8 +133,8 @@ func TestNothingIsDialledBeforeTheLease(t *testing.T) {
 
 func TestABrokenConnectionIsReportedOnceItIsBack(t *testing.T) {
 	secret := keys.NewSecret()
-	two := cluster.Server{Incarnation: 2, Endpoint: endpoint()}
-	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint()}, two)
+	two := cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	receiver, sender := start(t, secret, two), start(t, secret, cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, two)
 	sender.send(2, 1)
 	receiver.expect(t, 1)
 	receiver.Close()

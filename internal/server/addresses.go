@@ -117,17 +117,20 @@ func (s *Server) holdAddresses() {
 	}
 }
 
-// moveAddress sends one inherited address home.
+// moveAddress sends one inherited address home, and all those that serve nobody here.
 func (s *Server) moveAddress() {
-	if s.leaseSince.IsZero() || len(s.lost) > 0 || s.now().Sub(s.movedAt) < moveEvery {
+	if s.leaseSince.IsZero() || len(s.lost) > 0 {
 		return
 	}
 	for _, ip := range s.heldAddresses() {
 		address := s.view.Addresses[ip]
-		if home, fit := s.plan.Home(address); fit && home != s.self && s.lull(ip) {
+		switch home, fit := s.plan.Home(address); {
+		case !fit || home == s.self:
+		case !s.view.Reachable(ip):
+			s.giveAddress(address, home)
+		case s.now().Sub(s.movedAt) >= moveEvery && s.lull(ip):
 			s.handAddress(address, home)
 			s.movedAt = s.now()
-			return
 		}
 	}
 }

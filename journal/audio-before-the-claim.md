@@ -11,19 +11,42 @@ writes one after another, so batching gained under 10%. On a machine with no idl
 | Option | Effect | Verdict |
 |---|---|---|
 | One put for each claim, in place of two puts and a delete | Claims in 20 ms, measured in the store's benchmark | Halves the step but keeps it, and needs another way to list a server's calls. |
-| Read the calls ahead while the lease runs out | Hides the list, not the claim | Not built. A false suspicion becomes a burst of reads. |
-| Name heirs in advance, and start audio before the fence | Would also hide the fence's write, about 5 ms | Not built. It was meant to avoid the election, which [no longer adds to the silence](store-election.md), and it needs warm copies that can be stale. |
+| Read the calls ahead while the lease runs out | Hides the list, not the claim | Added later ([warm-heirs.md](warm-heirs.md)). |
 | **Put the anchors in the ownership record, and reopen them from the list** | Takes the claim and the decoding out of the silence | Chosen. |
 
 ## Why it is safe
 
-The list is read after the owner is fenced and quiet, so it is the last that the owner saved, and a hold, transfer or end is saved before it takes effect. The anchors are reopened under the
-call's *present* epoch, not the next: two survivors that disagree about the plan then install the same thing, and whoever wins the claim installs a newer epoch that holders
-prefer. Using the next epoch would have let a loser's late order overwrite a winner's hold.
+The list is read after the owner is fenced and quiet, so it is the last that the owner saved, and a hold, transfer or end is saved before it takes effect. Two survivors that disagree about the plan
+install the same thing, and their orders give way to those of whoever wins the claim.
 
 The cost is a larger ownership record. With fixed addresses there is no gain, since an end must first be told of its new anchor.
 
-## Result
+## The tail that was left
 
-With 3 servers and about 30 calls on the lost one, the worst silence was 200 and 232 ms in two runs before, and 182 in one run after, in which the claims landed at 194 ms: after the audio was back.
-Those are single runs on a busy machine. The change is in `baseline`, so the full-size figures have no run without it on the same machine.
+With 3 servers and about 30 calls on the lost one, the worst silence fell from 200 and 232 ms to 182. At full size it was still 238 to 294, though the anchors were open by 190.
+I sorted every gap of one run (768 calls lost, worst 309 ms) by where its two anchors were, by whether packets were lost or only late, and by when it began. There were three causes.
+
+**The claim cut the audio again.** Anchors were reopened under the call's present epoch, since I feared that under the next a loser's late order would overwrite a winner's hold. The claim then raised
+the epoch at one anchor at once, and at the other only when that server's loop got to the order. In between, the first refused the second's audio. About 130 streams had a second gap with lost packets, of up to 157 ms,
+and where it began before the first packet was through, the two gaps were one.
+
+| Option | Verdict |
+|---|---|
+| Accept the epoch before, as after a handover | It gives up part of "one epoch is accepted". |
+| Switch in two rounds | Twice the orders, and both epochs are accepted in between. |
+| **Reopen every anchor under the next epoch, by an order that bears the present one** | Chosen. Whoever wins, the claim brings that same epoch. The order's own epoch, and a mark on the anchor, make it give way. |
+
+**The claims held up the addresses.** A server that inherited no address had its list first and claimed at once, and, as I read it, the heirs' address writes queued behind those claims. One took 45 ms, where the fence had taken 3.
+
+**The re-INVITEs took the audio's cores.** 2,800 of them, half of them from owners that lived, made the heirs' packets 30 to 90 ms late. With a moved address none of them is urgent.
+Claims and re-INVITEs now start 60 ms after the list, at 800 calls a second for each server.
+
+| Worst silence in ms, one run each, alternately, on a quiet machine | Before | After |
+|---|---|---|
+| About 850 calls, sampled audio | 329 | 230 |
+| About 770 calls, all audio | 387 | 255 |
+| About 2,100 calls, sampled audio | 342 | 255 |
+
+The price is that the last claim lands later: at 515 ms and not 305, or at 978 and not 590 with 2,100 calls. A hang-up or hold on such a call waits as long.
+
+My first pacer set its next turn 10 ms after it had run the last. A lone survivor's loop is full of re-INVITEs, so 7,323 claims took 9.2 s in place of 3. It now takes the turns that it has missed.

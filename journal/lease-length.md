@@ -37,3 +37,22 @@ A renewal thread that returns from `ppoll` must queue for one of Go's processors
 to `GOMAXPROCS` for each such thread, in four runs beside those above. Fixed leases lapsed much less under overload (160 ms: 2 and 6 times, against 94 and 474). But with
 lengthening, which is what ships, lapses at 160 ms were the same (4 and 4) and false reports appeared (4 and 3, against none); at 60 ms there were 4 to 6 in each run, against 0 or 1.
 My reading is that steady small delays keep the lease long and the grantors wary, while rare ones find neither. One run each on a noisy machine does not settle it, so the plainer code stayed.
+
+## What the renewals cost
+
+An idle node that is both server and member used 42 to 55% of a core on an 8-core virtual machine, with 10,000 context switches a second. The renewals' own code was under a fifth of that. Whenever a thread waits in a
+system call for over 10 ms, Go's monitor takes its processor, and then wakes some sixty times before it slows down again.
+
+Two ways of waiting were each run beside the old one, for 40 s on four cores each. Lapses / false reports at a fixed 160 ms, old then new:
+
+| Way to wait | Idle, share of a core | Overloaded from within | 48 spinning processes on the 8 cores |
+|---|---|---|---|
+| Keep the processor, on no locked thread, as the audio does | 28 to 35% | 95 / 2, then 31 / 12 | not measured |
+| **Hand the processor back before the wait** (chosen) | 28 to 38% | 60 / 1, then 36 / 2 | 34 / 13, then 5 / 2 |
+
+The second needs two of the runtime's unexported functions, which it keeps for such programs. With the gate's thread waiting in the same way, an idle node uses 25 to 30%.
+Leaving that thread unlocked gave 21 to 29%, but then the kernel's deadline moves at ordinary priority.
+
+## The default, reconsidered
+
+With the takeover's own work down to about 20 ms, 160 ms gives a worst silence near 225, and 140 would give 20 ms more room. It stayed: a lapse is a gap in every call of a healthy server, and under starvation even 160 ms lapses.

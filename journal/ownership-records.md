@@ -22,7 +22,7 @@ the same member: about 2 MB in one burst, into a link with a queue of 2,000 pack
 20 to 250 ms when the lost server had led the store; the member's link counted drops, and TCP timeouts. On one machine the same step took 4 ms, so I had not seen it.
 At 100 servers it would have been 19 MB.
 
-- **Read ahead while the lease runs out** would hide the list, but makes every false suspicion a burst of reads on a cluster that is already slow.
+- **Read ahead while the lease runs out** hides the list, but does not make it smaller. It was [added later](warm-heirs.md).
 - **File each call under the address whose holder will take it** (chosen). The owner picks the address at each save. A survivor lists only the
   prefixes of addresses that it holds or inherits, so each record is read once, whatever the number of servers. What is lost: a call whose first local end dies
   with its owner goes to that end's heir, even if the other end is local elsewhere, which costs one more re-INVITE.

@@ -40,3 +40,8 @@ later. Slowness is now the age of the last renewal that a majority granted.
 **Three seconds after a restart.** A restarted grantor first assumed the longest lease that any server may have, 3 s, and shortened that when it heard from
 the server. A dead server is never heard. In the simulation, restarts in a row kept an address unserved for 4.4 s (seed 7031). The lease is now in the server's
 entry in the store, and the assumption is four times that.
+
+## A fence that waited out the stall
+
+A server whose writes hang for 3 s asks to be replaced, and the request counts only while no other asks. But heartbeats are up to a second apart, so when the whole store stalled, the first to ask was alone for a moment.
+Its fence hung with every other write, and struck a healthy server as the store came back. A survivor now ignores requests while a write of its own has lately waited a second: in a common stall it has waited two by then.

@@ -41,19 +41,18 @@ func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest his
 	overlapping := map[string]history.Span{} // for each earlier holder, from its successor's first frame to its own last
 	for i, burst := range bursts {
 		overlap, held := overlapping[burst.Node]
+		recent := held && burst.From-max(overlap.From, overlap.To) <= 1
 		switch {
 		case burst.Node == holder:
-		case !held || burst.From-max(overlap.From, overlap.To) > 1,
-			c.struck(holder, history.Span{From: since, To: burst.To}),
+		case recent && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, rebirths):
+			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
+		case !recent || c.struck(holder, history.Span{From: since, To: burst.To}),
 			overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:]):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
-			delete(overlapping, holder)
-		case burst.SIP || burst.To-overlap.From > longestOverlap || !c.planned(burst, rebirths):
+		default:
 			c.broken("P3, P8: one node at a time sends from an address", burst.From,
 				"%s sent from %s %.3f s after %s had begun (SIP: %t)", burst.Node, burst.Address, float64(burst.To-overlap.From), holder, burst.SIP)
-			fallthrough
-		default:
-			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
+			overlapping[burst.Node] = history.Span{From: overlap.From, To: burst.To}
 		}
 	}
 	return longest

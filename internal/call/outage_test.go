@@ -101,3 +101,16 @@ func TestTransferWhoseEndsAllLeftInAnOutageRingsNobodyAndEndsAtItsStart(t *testi
 		expect(w, "the desk's calls", len(desk.Calls), 2)
 	})
 }
+
+func TestByeThatDiedWithAHolderOfUnknownLastHeartbeatIsBilledToTheLoss(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.wait(8 * time.Second)
+		a.State = calltest.Down // Its BYE went to the holder.
+		lost := w.now
+		w.wait(gap)
+		w.move(desk.Flow.Local.Addr())
+		near(w, "the end's distance from the loss", w.recordOf(a).EndedAt.Sub(lost).Milliseconds(), 0)
+	})
+}

@@ -171,8 +171,13 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		if !e.Planned && !e.LastAlive.IsZero() {
+		switch {
+		case e.Planned:
+		case !e.LastAlive.IsZero():
 			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
+		case s.audible(l) && !l.stopped && !l.missing():
+			// The holder's last heartbeat is unknown. Had the audio stopped before the next report, we would know.
+			l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-time.Second/2), l.audioAt.Add(media.ReportEvery)))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -115,7 +115,7 @@ func (j *judge) checkBills(record records.Record) {
 // then neither show that it was there nor be told that the call was over.
 func (e *end) reconnectedSince(at time.Duration) bool {
 	s, ended := e.party.stream, sinceStart(e.End.Ended)
-	return s != nil && s.registeredAt > at && (s.registeredAt-ended).Abs() < 2*time.Second
+	return s != nil && s.workedAt < at+media.ReportEvery+billingError && s.registeredAt > at && (s.registeredAt-ended).Abs() < 2*time.Second
 }
 
 // byeDiedBeforeAFault reports whether an end's BYE was lost with its connection, and a fault came before the cluster

@@ -25,6 +25,7 @@ type stream struct {
 	patient      bool
 	port         uint16
 	current      *connection   // Nil while it connects.
+	workedAt     time.Duration // When an earlier connection, on which it had registered, last brought a message.
 	registeredAt time.Duration // On the current connection; zero until then.
 	waiting      [][]byte
 }
@@ -140,6 +141,9 @@ func (c *connection) reset() {
 	if w := c.party.stage.world; c.current == c {
 		w.note("%s@%s loses its connection", c.party.User, c.party.Domain)
 		c.current = nil
+		if c.registeredAt != 0 {
+			c.workedAt = c.heardAt
+		}
 		c.party.registration.Stop()
 		c.party.FlowFailed(c.stream)
 		w.after(w.between(100*time.Millisecond, 500*time.Millisecond), c.connect)

@@ -125,6 +125,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 				b := s.Hunt.Branches[l.Branch]
 				b.Next, b.Flows = 0, nil // The branch starts again.
 				s.leave(l, s.Now)
+				s.out.Save = true // An heir would take the callee's 487 for a refusal.
 			}
 		}
 	}

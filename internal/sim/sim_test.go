@@ -98,24 +98,25 @@ func TestRunsRepeatExactly(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
-		"a BYE that came when a fixed address returned was taken for the first": {6650, 35023, 188318},
-		"a call was billed 7 s too much around a freeze of every node":          {37431},
-		"a call was billed too little after its fixed address was lost":         {92386},
-		"a NOTIFY was repeated after a newer re-INVITE":                         {12591},
-		"a CANCEL overtook its INVITE, and the phone rang for ever":             {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
-		"the same, with the INVITE's responses going to a lost fixed address":   {4299, 81300, 87839, 119198},
-		"a second heir forgot the ACK that carried a late answer":               {1174},
-		"that ACK was sent behind a shut gate, and not repeated":                {63452},
-		"after a freeze, a suspension was dated from the thaw":                  {165982},
-		"a repeated INVITE made a phone ring, and nothing cleared it":           {133444, 154243, 168395, 169807},
-		"an heir did not go on clearing such a phone":                           {37648, 84285, 109852, 140988, 159459, 170368},
-		"a message kept for a lost fixed address followed newer ones":           {98929},
-		"a re-INVITE overtook the caller's 200, and its 481 ended the call":     {776, 2621, 5892, 8107, 10387, 17682},
-		"a re-INVITE overtook a transfer's last NOTIFY":                         {3273},
-		"an earlier owner's unsaved re-INVITE was never acknowledged":           {114991},
-		"a refused admission dropped the claimed call of the same id":           {2848},
-		"an end was moved to no address while none was reachable":               {438},
-		"restarted grantors held a takeover up for three seconds":               {7031},
+		"a BYE that came when a fixed address returned was taken for the first":      {6650, 35023, 188318},
+		"a call was billed 7 s too much around a freeze of every node":               {37431},
+		"a call was billed too little after its fixed address was lost":              {92386},
+		"a NOTIFY was repeated after a newer re-INVITE":                              {12591},
+		"an heir failed a transfer whose target had been cancelled, to be rung anew": {111922},
+		"a CANCEL overtook its INVITE, and the phone rang for ever":                  {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
+		"the same, with the INVITE's responses going to a lost fixed address":        {4299, 81300, 87839, 119198},
+		"a second heir forgot the ACK that carried a late answer":                    {1174},
+		"that ACK was sent behind a shut gate, and not repeated":                     {63452},
+		"after a freeze, a suspension was dated from the thaw":                       {165982},
+		"a repeated INVITE made a phone ring, and nothing cleared it":                {133444, 154243, 168395, 169807},
+		"an heir did not go on clearing such a phone":                                {37648, 84285, 109852, 140988, 159459, 170368},
+		"a message kept for a lost fixed address followed newer ones":                {98929},
+		"a re-INVITE overtook the caller's 200, and its 481 ended the call":          {776, 2621, 5892, 8107, 10387, 17682},
+		"a re-INVITE overtook a transfer's last NOTIFY":                              {3273},
+		"an earlier owner's unsaved re-INVITE was never acknowledged":                {114991},
+		"a refused admission dropped the claimed call of the same id":                {2848},
+		"an end was moved to no address while none was reachable":                    {438},
+		"restarted grantors held a takeover up for three seconds":                    {7031},
 	})
 }
 
@@ -146,5 +147,15 @@ func replaySeeds(t *testing.T, draw func(uint64) Plan, faults map[string][]uint6
 				t.Errorf("seed %d, in which %s: %v", seed, fault, err)
 			}
 		}
+	}
+}
+
+// An heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder. Nothing but the callee's next
+// provisional response can tell that it rings, and the lab's ends send none.
+func TestCalleeWhoseRingingWasNeverHeardIsClearedAtItsReminder(t *testing.T) {
+	plan := Draw(60574)
+	plan.Reminding = true
+	if err := play(plan).Broken; err != nil {
+		t.Error(err)
 	}
 }

@@ -339,6 +339,13 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 
 func (p *party) Send(data []byte, to netip.AddrPort) {
 	w := p.stage.world
+	if w.plan.Reminding && bytes.HasPrefix(data, []byte("SIP/2.0 18")) {
+		w.after(time.Minute, func() {
+			if slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.Ringing() && bytes.Contains(data, []byte(e.SIPCallID)) }) {
+				p.Send(data, to)
+			}
+		})
+	}
 	w.street.cross(p, data, "->", to, func() {
 		in := w.routes[to.Addr()]
 		if w.plan.Fixed && (in == nil || !in.loop.running() || !in.open() || !in.held[to.Addr()]) {

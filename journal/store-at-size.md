@@ -13,11 +13,26 @@ deleted or not. The loop also waits whenever something else holds the index or t
 |---|---|---|
 | A range holds the index while it walks, past deleted keys, and to its end even with a limit. | Every archive listed the pending records at the leader, twice a second. | Prefixes are listed at followers. |
 | The end of a lease deletes from the database, which forces a synced commit. | Each node took a lease every 5 s: 21 commits a second with 105 nodes. | One every 30 s, or every 1,000 keys. |
-| A compaction reads every older key, live or not, and forces a synced commit for each thousand. | One every 10 s. With 600,000 registrations it would hardly have stopped. | One a minute, or when a large store has grown by half. |
+| A compaction reads every older key, live or not, and forces a synced commit for each thousand. | One every 10 s. With 600,000 registrations it would hardly have stopped. | One every 90 s, or when a large store has grown by half. |
 
 Only the first can show in a run of 30 s. The other two come from the source and were not measured. The rarer leases broke a test, which had relied on their writes without our knowing: etcd counts pages as free only after later commits.
 
-RESULTS
+`bench/calls` at 2,000 a second, on 12 cores of a machine that others kept at a load of 80 to 290, so that the runs compare badly. No call failed and no lease was lost in any:
+
+| | Length | Set-up p50, p99 in ms |
+|---|---|---|
+| Before | 30 s | 414, 3,753; and 207, 1,864 |
+| After | 20 s | 55, 214 |
+| After, at a load of 150 to 200 | 30 s | 165, 2,409 |
+
+So **2,000 a second for 30 s is still not shown**, and neither is the changes' worth. On a quiet virtual machine with two cores for each node, 500 a second held for six minutes, through compactions, with a p99 of 183 ms and a store that stopped at about 550 MB.
+Set-up p99 at 50 a second was 18 and 22 ms. A lone write takes 3 ms even on that quiet machine, and set-up waits for two and a read.
+
+## History that was never dropped
+
+Each member remembered in memory which revision was five minutes old, so only a leader that had run that long ever compacted. Under a restart every few seconds none had. The store grew, a member reads all of it to start,
+and after eleven minutes of random faults a kept disk took 4 s to vote and an empty one 11.6 s, until three of five were out at once. The checkpoint is now a key in the store, dated by the wall clock.
+A clock that jumps only brings one compaction forward. History was cut to 90 s as well: with 10,000 calls of it, a member took 0.6 s to resume and 0.7 s to rejoin.
 
 ## Tried and dropped
 

@@ -63,6 +63,7 @@ must come back as a learner.
 - **A learner names its last leader for ever**, since it never campaigns. A restarting member believed it, waited for a majority that needed its own vote, and deadlocked.
   The test that loses each disk in turn found it. A member now names a leader only if it has just heard from it.
 - **A joiner thought that it voted** until it had applied its own addition. Its first disk now says that it is a learner.
+- **A short wait for silent members shut out distant ones.** With 80 ms between sites, a connection and one request take longer than the 200 ms that we allowed, and giving up closed the connection. A greeting now outlives the try, and the next try waits for as long as the slowest took.
 - **etcd's readiness came 7 s late** in two joins of one test, although the member had already been promoted. We serve clients without waiting for it.
 - **Founders' IDs came from their addresses alone.** After wiping all three and founding again, a disk of the earlier cluster would have passed every check. Each founding now draws a token.
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,11 +35,12 @@ type boot struct {
 	began time.Time
 	// patience is for the others' write. It grows while they stay too slow for it.
 	patience time.Duration
+	slowest  atomic.Int64 // The longest that a member has taken to answer.
 }
 
 // decide returns once the member may start, and says how.
 func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
-	b := boot{Member: m, found: found, began: time.Now(), patience: quickPatience}
+	b := &boot{Member: m, found: found, began: time.Now(), patience: quickPatience}
 	for pause := retryEvery; ; {
 		plan, err := b.try(ctx)
 		if err == nil {
@@ -62,7 +64,7 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	answers := b.greet(ctx, quickPatience, b.acquaintances()...)
+	answers := b.canvass(ctx)
 	if slices.ContainsFunc(answers, report.commits) {
 		return b.besideMajority(ctx, own, answers)
 	}
@@ -78,6 +80,35 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 		return plan{}, errors.New(reason)
 	}
 	return plan{path: b.found.Path}, nil
+}
+
+// canvass greets every other member, and waits for no more once a leader and a majority have answered.
+// The greetings outlive it, so that a distant member is waited for the next time.
+func (b *boot) canvass(ctx context.Context) (answers []report) {
+	members, start := b.acquaintances(), time.Now()
+	arrivals := make(chan report, len(members))
+	over := time.After(quickPatience + time.Duration(b.slowest.Load()))
+	b.tasks.Go(func() {
+		defer close(arrivals)
+		b.greet(ctx, func(answer report) {
+			b.slowest.Store(max(b.slowest.Load(), int64(time.Since(start))))
+			arrivals <- answer
+		}, members...)
+	})
+	for {
+		select {
+		case <-over:
+			return answers
+		case answer, more := <-arrivals:
+			if !more {
+				return answers
+			}
+			answers = append(answers, answer)
+		}
+		if i := slices.IndexFunc(answers, report.commits); i >= 0 && len(answers) >= store.Majority(len(voters(answers[i].Seats))) {
+			return answers
+		}
+	}
 }
 
 // acquaintances lists every other member that this one has heard of, from any source.

@@ -36,7 +36,7 @@ type Config struct {
 	Founders []cluster.Member
 	DataDir  string
 	Archive  Archive // Optional.
-	// History is how long the store keeps past changes: five minutes if 0.
+	// History is how long the store keeps past changes at least, and half of the most: 90 s if 0.
 	History time.Duration
 	Log     *slog.Logger
 }

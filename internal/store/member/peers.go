@@ -121,20 +121,16 @@ func (m *Member) answer(_ context.Context, asker report) (report, error) {
 	return own, err
 }
 
-// greet exchanges reports with several members. It waits for no more once a leader and a majority have answered.
-func (m *Member) greet(ctx context.Context, patience time.Duration, members ...cluster.Member) (answers []report) {
+// greet exchanges reports with several members, and passes on each answer as it comes.
+func (m *Member) greet(ctx context.Context, each func(report), members ...cluster.Member) {
 	own, err := m.report()
 	if err != nil {
-		return nil
+		return
 	}
-	for _, answer := range exchange.Each(ctx, m.config.Store.Probe(), members, patience, own) {
+	for _, answer := range exchange.Each(ctx, m.config.Store.Probe(), members, greetPatience, own) {
 		m.peers.note(answer)
-		answers = append(answers, answer)
-		if i := slices.IndexFunc(answers, report.commits); i >= 0 && len(answers) >= store.Majority(len(voters(answers[i].Seats))) {
-			break
-		}
+		each(answer)
 	}
-	return answers
 }
 
 // greetPeers keeps one exchange going with each other member, so that a dead one delays no other.
@@ -158,7 +154,7 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
 	for !r.IsIDRemoved(uint64(s.ID)) && ctx.Err() == nil {
 		elected := r.LeaderChangedNotify()
-		m.greet(ctx, greetPatience, s.Member)
+		m.greet(ctx, func(report) {}, s.Member)
 		pause := greetEvery
 		if raftID(r.Lead()) == s.ID {
 			pause = greetLeaderEvery

@@ -1,7 +1,9 @@
 package member_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"stayline/internal/lab/slowdisk"
 	"stayline/internal/nettest"
 	"stayline/internal/store"
+	"stayline/internal/store/etcd"
 	"stayline/internal/store/storetest"
 )
 
@@ -106,6 +109,23 @@ func TestALeaderWithASlowDiskResigns(t *testing.T) {
 	disks[slow].SetDelay(100 * time.Millisecond) // It still answers its followers, so none calls an election.
 	storetest.Eventually(t, "another leads", func() bool { return site.Leader(t, client) != slow })
 	storetest.Do(t, client, storetest.Put("key", ""))
+}
+
+func TestHistoryIsDroppedThoughNoMemberRunsForLong(t *testing.T) {
+	t.Parallel()
+	s := &site{Cluster: storetest.New(t, 1), t: t}
+	s.History = 5 * time.Second
+	s.Up(1)
+	s.client = s.Client(t)
+	s.write()
+	storetest.Eventually(t, "the first revisions are gone", func() bool {
+		s.Stop(1)
+		s.Up(1)
+		s.write()
+		time.Sleep(s.History / 5)
+		err := s.client.History(t.Context(), "", 2, func(store.Entry) error { return io.EOF })
+		return errors.Is(err, etcd.ErrCompacted)
+	})
 }
 
 func TestTheStoreShrinksAgain(t *testing.T) {

@@ -10,62 +10,64 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"stayline/internal/clock"
+	"stayline/internal/codec"
+	"stayline/internal/store"
 )
 
 const (
-	tidyEvery      = 100 * time.Millisecond
-	defaultHistory = 5 * time.Minute
-	// The store's size and revision are noted this many times in the length of its history.
-	historySlices = 30
-	// A compaction reads every key and syncs the database for each thousand, so one is due only every few slices,
-	// or when a crowded store has grown by half. A crowded store keeps only the last two slices.
-	compactEvery = 6
-	crowded      = 512 << 20
+	tidyEvery = 100 * time.Millisecond
+	// A member reads all history when it starts, and a learner is sent it, so it is short.
+	defaultHistory = 90 * time.Second
+	// Upkeep is considered this many times in the length of the history.
+	historySlices = 9
+	// A compaction reads every key and syncs the database for each thousand. So one comes early, and keeps only two
+	// slices, only when the store is past this size and has grown by half.
+	crowded = 512 << 20
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much. That must
-	// have lasted as long as history is kept: a busy store soon fills again what a compaction has freed.
-	minWaste = 64 << 20
+	// have lasted for several histories: a busy store soon fills again what a compaction has freed.
+	minWaste       = 64 << 20
+	wasteHistories = 3
 	// A leader resigns when its disk is this slow, and several times slower than a majority's, for a while.
 	slowSync  = 15 * time.Millisecond
 	slowRatio = 4
 	slowFor   = 2 * time.Second
 )
 
-// checkpoint is the store's revision at one time.
-type checkpoint struct {
-	at  time.Time
-	rev int64
+// checkpointKey holds the time of the last compaction, and its revision is where the next one cuts. It is in
+// the store, since no member need run for as long as history is kept.
+const checkpointKey = "member/checkpoint"
+
+// compactionDue judges by the checkpoint's age, and the store's size now and at its least since then.
+func compactionDue(history, age time.Duration, size, least int64) bool {
+	return age < 0 || age >= history || age >= 2*history/historySlices && size > max(crowded, least*3/2)
 }
 
-// compactor decides when history is dropped. Followers keep one too, so that elections do not put that off.
-type compactor struct {
-	slice       time.Duration
-	checkpoints []checkpoint // Those that are still to be compacted.
-	last        time.Time
-	least       int64 // The store's least size since then.
-}
-
-// due notes the store's state, and returns the revision to compact to, or 0.
-func (c *compactor) due(now checkpoint, size int64) (rev int64) {
-	c.checkpoints, c.least = append(c.checkpoints, now), min(c.least, size)
-	keep := historySlices * c.slice
-	if size > crowded {
-		keep = 2 * c.slice
+// compact drops the history before the checkpoint and sets the next, if that is due, and reports whether it was.
+func (m *Member) compact(ctx context.Context, r *raftServer, history time.Duration, least int64) (bool, error) {
+	found, err := m.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: checkpointKey}}})
+	if err != nil {
+		return false, err
 	}
-	if now.at.Sub(c.last) < compactEvery*c.slice && size <= max(crowded, c.least*3/2) {
-		return 0
+	for _, last := range found.Pages[0].Entries {
+		at, err := codec.Decode[time.Time](last.Value)
+		if err != nil || !compactionDue(history, clock.Now().Sub(at), r.Backend().SizeInUse(), least) {
+			return false, err
+		}
+		if int64(last.Rev) > r.KV().FirstRev() {
+			if _, err := r.Compact(ctx, &pb.CompactionRequest{Revision: int64(last.Rev)}); err != nil {
+				return false, err
+			}
+		}
 	}
-	for now.at.Sub(c.checkpoints[0].at) >= keep {
-		rev, c.checkpoints = c.checkpoints[0].rev, c.checkpoints[1:]
-		c.last, c.least = now.at, size
-	}
-	return rev
+	_, err = m.config.Store.Do(ctx, store.Txn{Then: []store.Op{{Key: checkpointKey, Value: codec.Encode(clock.Now())}}})
+	return true, err
 }
 
 // tidy keeps the store small, and its leadership on a quick disk.
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	history := cmp.Or(m.config.History, defaultHistory)
-	past := compactor{slice: history / historySlices}
-	for last, quick, snug := time.Now(), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
+	slice, least := history/historySlices, r.Backend().SizeInUse()
+	for last, quick, snug := (time.Time{}), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
 		if !m.leadsSlowly(r) {
@@ -74,17 +76,21 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
 			err, quick = m.Resign(step), time.Now()
 		}
-		if time.Since(last) >= past.slice && err == nil {
+		if time.Since(last) >= slice && err == nil && r.Lead() != 0 {
 			last = time.Now()
-			if rev := past.due(checkpoint{last, r.KV().Rev()}, r.Backend().SizeInUse()); r.leads() && rev > max(r.KV().FirstRev(), 0) {
-				_, err = r.Compact(step, &pb.CompactionRequest{Revision: rev})
+			least = min(least, r.Backend().SizeInUse())
+			if r.leads() {
+				var compacted bool
+				if compacted, err = m.compact(step, r, history, least); compacted {
+					least = r.Backend().SizeInUse()
+				}
 			}
 			// Members find the same waste at the same time, and must not all stop applying together.
-			turn := 2 * past.slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))
+			turn := 2 * slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))
 			switch {
 			case !m.couldShrink(r):
 				snug, err = last, errors.Join(err, liftAlarm(step, r))
-			case time.Since(snug) > history+turn || len(r.Alarms()) > 0:
+			case time.Since(snug) > wasteHistories*history+turn || len(r.Alarms()) > 0:
 				err = errors.Join(err, m.defragment(step, r))
 			}
 		}

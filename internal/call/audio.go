@@ -196,7 +196,7 @@ func (s *step) anchored(e Anchored) {
 	case l == nil || l.State == clearing:
 	case l.Anchor.IsValid():
 		if e.Err == nil && s.needsOnward(l) && !s.View.Leaving(e.Anchor.Addr()) {
-			l.Onward, l.allocateAt = e.Anchor, time.Time{}
+			l.Onward, l.allocateAt, s.out.Save = e.Anchor, time.Time{}, true
 		}
 	case e.Err == nil:
 		l.Anchor, l.allocateAt = e.Anchor, time.Time{}

@@ -38,10 +38,9 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	saved     []Scope   // The Uses of the last save that anything waited for.
-	counting  bool      // A Counted is on its way, and first INVITEs wait for it.
-	backAt    time.Time // The end of the last outage.
-	answering bool      // The caller's 200 was given in the last step.
+	saved     []Scope // The Uses of the last save that anything waited for.
+	counting  bool    // A Counted is on its way, and first INVITEs wait for it.
+	answering bool    // The caller's 200 was given in the last step.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.

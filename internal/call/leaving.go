@@ -51,13 +51,15 @@ func (s *step) offerOnward(l *leg, offer *sdp.Description) {
 	}
 }
 
-// moveOnward follows an end that has accepted an offer.
-func (s *step) moveOnward(l *leg, offer sdp.Description) {
-	if l.Onward.IsValid() && offer.RTP == s.advertised(l.Onward) {
+// moveOnward follows an end that has accepted an offer, and reports whether that was of its onward anchor.
+func (s *step) moveOnward(l *leg, offer sdp.Description) bool {
+	moved := l.Onward.IsValid() && offer.RTP == s.advertised(l.Onward)
+	if moved {
 		l.Anchor, l.Onward, l.Key, l.Learnt = l.Onward, netip.AddrPort{}, offer.Crypto.Key, media.Learnt{}
 	}
 	if s.redirected(l) {
 		s.useFlow(l, sip.Flow{Local: s.Home, Remote: l.Flow.Remote})
 		l.Rehomed = l.isPhone()
 	}
+	return moved
 }

@@ -99,8 +99,11 @@ type leg struct {
 	Replacements  int  `cbor:"43,keyasint,omitempty"`
 	// FirstCallID names the leg in the record, once its dialog has been replaced.
 	FirstCallID string `cbor:"44,keyasint,omitempty"`
+	// Unreached says that the end has answered nothing since a fault that may have taken its BYE.
+	Unreached bool `cbor:"45,keyasint,omitempty"`
 
 	savedSeq   uint32    // Seq, as of the last save that anything waited for.
+	backAt     time.Time // The end of its last outage.
 	audioAt    time.Time // When its audio last came.
 	stopped    bool      // The last report said that none was coming.
 	probes     int       // Since then.

@@ -47,7 +47,7 @@ func (s *step) reported(r Reported) {
 	l.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
 	if r.Heard {
 		l.audioAt, l.stopped = r.At.Add(-r.Quiet), r.Quiet > time.Second
-		if l.Alive = latest(l.Alive, l.audioAt); l.audioAt.After(latest(l.Doubted, s.backAt)) {
+		if l.Alive = latest(l.Alive, l.audioAt); l.audioAt.After(latest(l.Doubted, l.backAt)) {
 			s.found(l)
 		}
 		s.out.SaveSoon = s.out.SaveSoon || l.unconfirmed() // An heir would know of no other sign from it.

@@ -23,7 +23,7 @@ type outage struct{ from, to time.Time }
 
 // endOutage notes an outage of the whole call that is over.
 func (s *step) endOutage(o outage) {
-	s.lostAt, s.backAt = o.from, o.to
+	s.lostAt = o.from
 	for _, l := range s.Legs {
 		s.lostTouch(l, o)
 	}
@@ -31,9 +31,9 @@ func (s *step) endOutage(o outage) {
 
 // lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE.
 func (s *step) lostTouch(l *leg, o outage) {
-	if l.unconfirmed() {
+	if l.backAt = o.to; l.unconfirmed() {
 		l.In.Excused += s.Now.Sub(o.from)
-	} else if !l.missing() && !l.Owed && !l.search.lost {
+	} else if !l.missing() && !l.Unreached && !l.search.lost {
 		l.Alive = latest(l.Alive, o.from)
 	}
 	// No wait for a turn is long, so a long one was another outage.
@@ -55,6 +55,8 @@ func (l *leg) dates(e Received) bool {
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
 		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage
+	case e.Late && l.Unreached && l.Flow.Transport != sip.UDP && !l.audioAt.After(l.backAt):
+		return false // It has reconnected to repeat the request, and has sent no audio since the fault.
 	case l.DoubtedSeq != 0 && l.stopped: // Only its audio had come back, so its connection may have been backing off.
 		return false
 	}

@@ -114,3 +114,17 @@ func TestByeThatDiedWithAHolderOfUnknownLastHeartbeatIsBilledToTheLoss(t *testin
 		near(w, "the end's distance from the loss", w.recordOf(a).EndedAt.Sub(lost).Milliseconds(), 0)
 	})
 }
+
+func TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
+		w.crash(gap)
+		w.after(gap, func() { b.Hold(true) })
+		w.wait(2 * time.Second)
+		began := w.now
+		w.crash(10 * time.Second)
+		b.State = calltest.Down // Its BYE is lost.
+		w.wait(11 * time.Second)
+		near(w, "the end's distance from the outage", w.recordOf(a).EndedAt.Sub(began).Milliseconds(), 0)
+	})
+}

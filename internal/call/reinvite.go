@@ -138,7 +138,10 @@ func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	told, heard, target := l.Told, l.Heard, l.Target
 	l.Refresh(&res.MessageData)
 	l.Astray = false
-	s.moveOnward(l, out.Offer)
+	if s.moveOnward(l, out.Offer) {
+		// The end sends there already, so the anchors must not wait for a save. An heir would offer it again.
+		told.RTP, told.Crypto.Key = out.Offer.RTP, out.Offer.Crypto.Key
+	}
 	s.followDialog(l)
 	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(l, out.Offer, out.Version, answer) {
 		// An end that accepts with no usable answer goes on as before, at our new address.

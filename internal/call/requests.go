@@ -49,7 +49,7 @@ func (s *step) received(e Received) {
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
 			if l.search = (search{}); res.CSeq().SeqNo > l.DoubtedSeq {
-				l.Alive, l.DoubtedSeq = latest(l.Alive, e.At), 0
+				l.Alive, l.DoubtedSeq, l.Unreached = latest(l.Alive, e.At), 0, false
 				s.found(l)
 			}
 		}

@@ -139,7 +139,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		l.Owed = true // It may have answered already.
 	}
 	if reinvite && l.State == up {
-		l.Ack.Repeat, l.Tries = true, 0
+		l.Ack.Repeat, l.Tries, l.Unreached = true, 0, true
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
 		if !l.Owed || l.Out == nil && (l.OfferAt.IsZero() || !l.Anchor.IsValid() && l.Unpaced) {
 			s.owe(l, wait)

@@ -202,6 +202,9 @@ func TestDrainWithFixedAddressesKeepsTheOldAnchorUntilTheEndHasMoved(t *testing.
 		w.handOver()
 		w.wait(latency - time.Millisecond)
 		expect(w, "audio while the re-INVITEs travel", w.hears(a, b) && w.hears(b, a), true)
+		saves := w.saves
+		w.wait(4 * latency)
+		expect(w, "the saves for which the new anchors waited", w.saves-saves, 0)
 		w.talks(a, b)
 		server.Fenced = true
 		w.view.Servers[1] = server

@@ -102,6 +102,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a call was billed 7 s too much around a freeze of every node":               {37431},
 		"a call was billed too little after its fixed address was lost":              {92386},
 		"a NOTIFY was repeated after a newer re-INVITE":                              {12591},
+		"an ACK with a late answer was lost when the callee had backed off":          {170814},
 		"an heir failed a transfer whose target had been cancelled, to be rung anew": {111922},
 		"a CANCEL overtook its INVITE, and the phone rang for ever":                  {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
 		"the same, with the INVITE's responses going to a lost fixed address":        {4299, 81300, 87839, 119198},

@@ -42,4 +42,5 @@ its address, for the heir to list. A request guesses that the key is as its hold
 - A retired address has no holder to expire its bindings. Each holder first looked, every 30 s, at the one key after its own address's. But etcd walks a whole
   range to count it, whatever the limit, and all holders looked at once. In a boot storm of 60,000 phones, writes then waited over 3 s, a server asked to be replaced, and
   booting took 16 s and more. I blamed the storm's own writes and cut those in flight from 512 to 128 a server, and the next run was worse. The profile
-  showed the walk. Now the deletion of an address leaves a key that says so, and the same storm took 10.2 s. The cut stayed; its effect alone was not measured.
+  showed the walk. Now the deletion of an address leaves a key that says so, and the same storm took 10.2 s. With 128 in flight a later run took 14.7 s: requests had all arrived within 4 s and then queued for the store, one
+  slow round trip for each 128. It is now 384.

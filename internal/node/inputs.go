@@ -35,15 +35,16 @@ func offer(to *loop.Real, kind string, backlog int, f func()) {
 }
 
 // offerFairly is offer for requests from anyone, of which no one source may have more than share waiting.
-func offerFairly(to *loop.Real, kind string, backlog int, sources *transport.Backlog, share int, flow sip.Flow, f func()) {
+func offerFairly(to *loop.Real, kind string, backlog int, sources *transport.Backlog, share int, flow sip.Flow, f func()) (taken bool) {
 	source := flow.Remote.Addr()
 	if sources.Enter(source, share) {
 		if to.Offer(func() { sources.Leave(source); f() }, backlog) {
-			return
+			return true
 		}
 		sources.Leave(source)
 	}
 	shed.WithLabelValues(kind).Inc()
+	return false
 }
 
 // setView is called under the node's lock.
@@ -108,7 +109,10 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 	case request != nil && request.Method == sipgo.REGISTER:
 		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
-		offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow) })
+		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow) })
+		if !taken && flow.Transport != sip.UDP && request.IsInvite() { // Nobody repeats it on a connection.
+			in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
+		}
 	default:
 		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow) })
 	}

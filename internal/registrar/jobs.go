@@ -13,7 +13,7 @@ import (
 const (
 	// maxRunning makes batches worth their while, yet leaves calls only a short queue to wait behind when every
 	// server has a stampede at once.
-	maxRunning = 128
+	maxRunning = 384
 	// maxJobs holds a stampede. Past it, or past maxPhoneJobs for one extension, a job is dropped.
 	maxJobs      = 1 << 17
 	maxPhoneJobs = 2 * MaxBindings
@@ -45,18 +45,23 @@ func (r *Registrar) enqueue(p *phone, j *job) bool {
 	return true
 }
 
-// queue puts a phone that a call is waiting for ahead of a stampede.
 func (r *Registrar) queue(p *phone) {
-	if r.cfg.Flows != nil && slices.ContainsFunc(p.entries, func(e *entry) bool { return e.Flow.Transport != sip.UDP && r.cfg.Flows.Awaited(e.Flow) }) {
-		r.ready.PushFront(p)
-	} else {
-		r.ready.PushBack(p)
+	p.place = r.ready.PushBack(p)
+	r.hurry(p)
+}
+
+// hurry puts a phone that a call is waiting for ahead of a stampede.
+func (r *Registrar) hurry(p *phone) {
+	awaited := func(e *entry) bool { return e.Flow.Transport != sip.UDP && r.cfg.Flows.Awaited(e.Flow) }
+	if p.place != nil && r.cfg.Flows != nil && slices.ContainsFunc(p.entries, awaited) {
+		r.ready.MoveToFront(p.place)
 	}
 }
 
 func (r *Registrar) startJobs() {
 	for r.running < maxRunning && r.ready.Len() > 0 {
 		p := r.ready.Remove(r.ready.Front()).(*phone)
+		p.place = nil
 		r.running++
 		// A request guesses that the store is as last seen, which its write checks. Upkeep reads first, so that
 		// it decides after an outage and not in one.

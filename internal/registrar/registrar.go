@@ -90,6 +90,7 @@ type phone struct {
 	path    string
 	entries []*entry
 	jobs    []*job
+	place   *list.Element // In Registrar.ready, or nil.
 	// stored and rev are what the last job found or left in the store.
 	stored []Binding
 	rev    store.Revision

@@ -82,6 +82,7 @@ func (r *Registrar) sweep() {
 		r.cursor--
 		switch e := r.entries[r.cursor]; {
 		case len(e.phone.jobs) > 0:
+			r.hurry(e.phone) // Its REGISTER may have come before its binding was read, or before the call.
 		case r.due(e, now):
 			r.amend(e, func(stored []Binding, i int) []Binding {
 				if !r.due(e, r.cfg.Loop.Now()) { // The job has waited through an outage.

@@ -29,6 +29,9 @@ func (s *step) mayReplace(l *leg) bool {
 }
 
 func (s *step) replace(l *leg) {
+	if l.Trunk != "" { // A carrier takes a new dialog only from where the trunk is registered by now.
+		s.takeTrunkFlow(l)
+	}
 	fresh := l.Dialog
 	fresh.CallID, fresh.RemoteTag, fresh.NextRemote, fresh.Ours = s.newCallID(), "", 0, true
 	if l.isPhone() { // linphone answers 486 to a party with whom it already has a call, so the host differs.

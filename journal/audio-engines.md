@@ -48,6 +48,36 @@ The first version was 3.4 times rtpengine. We expected system calls to dominate.
 A profile at 2,000 calls, before the last packing of fields: the kernel's receive path on veth 32%, the kernel's gate about 12%, the rest of `sendmmsg` 21%, our Go code about 23%, scheduling about 10%.
 So two thirds is the kernel's. Not tried: a transmit ring; and `PACKET_QDISC_BYPASS`, which would hide audio from `tcpdump` and from traffic shaping for a few percent.
 
+## A second round
+
+The aim was to halve the relay's cost, because all of Harborline's audio filled the lab's machine. **It fell by about a seventh there**, from 7.9 cores to 6.8, leaving out the phones' receiving (one profile each).
+
+| Change | Effect in the profile |
+|---|---|
+| [SRTP keys in one piece](srtp-across-holders.md#whose-ciphers) | From 9% of the relay to about 3%, with a fifth of the phones encrypted. |
+| UDP's checksum left to the card, by `PACKET_VNET_HDR` | 4% less in Go, and 1% more in the kernel. |
+| Sockets that only send | The kernel's accounting of sent memory fell from 1.7% to 0.5%. |
+| Slots of 512 bytes in place of 1,600, with long frames read from the socket's queue | 10 MB of rings in place of 32. The kernel's share hardly moved, and reading bundles from the queue costs 1.7%. |
+| The gate's accepting rule first, and inline loads in the shield | Next to none: nftables was 22% before, and 19 to 21% after. |
+
+Then three rounds of `bench/relay -rounds 1 -length 3s` on 24 of the 32 cores, each followed by the ring as it was. The other 8 were compiling all the while, and every figure is worse than in the first table. Microseconds for each packet:
+
+| | 700 calls | 4,000 calls | 700, SRTP | 4,000, SRTP |
+|---|---|---|---|---|
+| rtpengine | 31.3, 32.5, 36.0 | 18.6, 19.1, 21.7 | 30.3, 33.6, 35.6 | 18.7, 20.0, 22.4 |
+| Sockets | 18.1, 20.3, 21.0 | 14.8, 15.2, 18.1 | 17.2, 19.8, 24.7 | 15.3, 15.8, 19.8 |
+| The ring before | 8.5, 8.8, 9.6 | 7.8, 8.0, 8.5 | 11.8, 12.1, 14.0 | 12.1, 13.2, 15.0 |
+| **The ring** | 8.1, 9.2, 9.4 | 7.6, 7.9, 8.6 | 7.3, 8.6, 15.5 | 8.4, 8.6, 9.9 |
+
+SRTP became a third cheaper. **Plain RTP gained nothing that this benchmark can show**, and is 3.6 and 2.4 times rtpengine here. An 8-core machine agreed: 5.3, 5.8 and 8.2 µs before at 2,500 calls, and 5.5, 5.6 and 7.0 after.
+The ring lost no packet and added at most 1.7 ms at p99. At 4,000 calls rtpengine added 35 to 61 ms, so it does not meet the 2 ms under which it is being compared.
+Sockets with SRTP lost 0.23% in one run at 4,000 calls, where they need nearly all of their 8 threads.
+
+Three quarters or more of what is left is the kernel's: receiving on veth, the two nftables chains, and making each packet's buffer. Only forwarding in the kernel would remove much of it, so that was weighed again,
+as a cache of the relay's own choice for settled plain streams on one server. In the experiment it costs 1.9 µs against the ring's 3.9 at 2,500 calls, and 5.5 against 6.0 at 700.
+It would carry a little over half of Harborline's packets, and by the profile save 2 to 3 cores of 32. But the relay would see only samples of those streams, so loss in call records would become an estimate,
+and every hold and transfer would have to race a transaction in the kernel. It was not built.
+
 ## Reopening
 
 1,400 anchors open in 5 to 8 ms with the ring (once 16), and in 20 to 30 ms with sockets. Opening RTCP ports alongside, and not afterwards, had made that 42 on a busy machine. Sockets of reserved anchors are opened while the calls are still being claimed.

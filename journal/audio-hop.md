@@ -60,4 +60,7 @@ A test takes the steps of a move in three orders, and wants each packet delivere
 This bends, for audio alone, the rule that a server gives a thing up before it writes. That is safe because each packet passes one holder only, so nothing is doubled and no SRTP index is used twice, and because the lease's gate still binds the old holder.
 The price is that a hold or transfer which comes during the write takes effect when the write ends, or after 1 s. Music is the exception to handing back: the old holder stops it when it sees the move.
 
-With 1,400 calls on 4 servers and 8 cores, a drain and the addresses' return lost no packet. The worst gap was 52 ms, in a second in which untouched calls had the same and the lab's own phones ran 18 ms late.
+With 1,400 calls on 4 servers and 8 cores, four runs of a drain and the addresses' return lost no packet. The worst gaps were 52, 52, 41 and 41 ms, and in each run untouched calls had the same within 2 ms.
+
+One fault remains. In a run with 5,000 calls on those 8 cores, whose own phones were up to 5 s late, one packet of 15 million arrived after ten newer ones, during the drain.
+We did not trace it. During the overlap no one anchor sees the whole of a stream, so neither can drop a packet that the other's have overtaken.

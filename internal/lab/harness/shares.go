@@ -31,10 +31,10 @@ const (
 	connectionsPerShare = 8000
 	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
 	// do not slow down with a busy server, and a run in which they do is void.
-	shareNiceness = -6
+	shareNiceness = -8
 	// stormNiceness holds from a power cycle until stormTail after it, when the endpoints do the work of every phone's
 	// own processor. At other times it would only make the servers' audio wait.
-	stormNiceness, stormTail = -8, 5 * time.Second
+	stormNiceness, stormTail = -10, 5 * time.Second
 	// shareCores leaves the audio and the loop processors of their own beside the TLS handshakes.
 	shareCores = 6
 	// overtime is how long after settling a share may take to end.

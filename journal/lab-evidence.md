@@ -29,9 +29,19 @@ until before it is lifted, so that its own delays never accuse a server. For a f
   to the server that then took its calls. The judge wanted 21 re-INVITEs for phones that were local by then. An end now must get one
   only if it was not local at the fault and not made so by a planned move before the fence.
 - **An attended transfer hides a fault.** The target's end keeps the id of the consultation, so its parent call read as a
-  bystander with a gap of 219 ms. Joined calls now share their faults.
+  bystander with a gap of 219 ms. Joined calls now share their faults, through any number of transfers.
 - **Counting bindings by extension was wrong.** A TCP phone that loses power comes back as a new contact, and two bindings are legal
-  until the old connection is found dead. Bindings are counted by device.
+  until the old connection is found dead. Counting by the server's name for the device then let a server pass that took one phone for two.
+  Now an extension may have one more device for each time that its phone lost power. I first inferred that from a second boot in the log,
+  which missed a boot whose connection was reset; the phones now log the loss of power itself.
+- **A phone with two flows has two signalling addresses.** When one connection broke, the server moved the dialog to the other with no more than an ACK.
+  The phone's log still named the first, so a right re-INVITE read as needless, about once in 200 faults. The earlier guess, that the fence was dated late, explains
+  only runs in which the history was followed from a partition's minority; it is now followed from the majority. The path is the connection that the dialog last used.
+- **A pause in speech moved a gap out of its fault.** A gap began at the last packet heard, up to 8 s before a `safety_only` outage, and was charged to that time: 5.3 s.
+  It now begins at most 60 ms before the first packet that was lost.
+- **A broken connection does not undo a REFER.** The lab took the transfer for failed while the cluster carried it out, and the target rang until the end of the run.
+- **A full server's 503 is right.** Dropping the limit on refusals from `last-server` excused too much. A late 503 is excused only while the history shows
+  every live server with `max_calls`. The count includes calls that came and went within 250 ms of the refusal, so a server a few calls short can pass.
 - **Two scenarios judged too early.** Random faults placed a crash 1 s after the probes of the fault before it, which cleared 29
   probes before they rang; it is now 3 s. With fixed addresses, settling for 15 s was shorter than Timer B, so an INVITE to the dead
   address read as stuck; it is now 35 s.

@@ -31,7 +31,7 @@ const (
 	connectionsPerShare = 8000
 	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
 	// do not slow down with a busy server, and a run in which they do is void.
-	shareNiceness = -8
+	shareNiceness = -6
 	// stormNiceness holds from a power cycle until stormTail after it, when the endpoints do the work of every phone's
 	// own processor. At other times it would only make the servers' audio wait.
 	stormNiceness, stormTail = -10, 5 * time.Second

@@ -60,7 +60,28 @@ then made up for ticks five at a time, although one round empties the ring. And 
 processors and their weight with the audio.
 
 With the first two mended, handshakes held to a third of six processors, and the shares 12 steps ahead for the storm, the lab was 61 ms
-late in the storm, and the nodes so starved that silence reached 4.4 s. At 4 steps signalling had been 1.1 s late. It is now 8.
+late in the storm, and the nodes so starved that silence reached 4.4 s. At 4 steps signalling had been 1.1 s late. At 8, one run
+passed with signalling 377 ms late; once the servers' audio threads had moved to 10, two were void at 624 and 764 ms. It is now 10.
+
+## Every run of `harborline`
+
+Unchanged, with all audio, on the machine above. "Other" is the cores that other work took, where it was measured. The limits are 200 ms
+for the drain and 100 ms for the lab. The goal for untouched calls, 60 ms, holds in most steady seconds and in no whole run: the worst
+gaps come in the seconds in which a fault's calls are claimed.
+
+| Commit | Seed | Shares' niceness | Other | Verdict | Drain gap, ms | Worst silence, ms | Untouched, ms | Lab late, ms |
+|---|---|---|---|---|---|---|---|---|
+| c2fb40a | 1 | -4 | 6.8 | void | 294 | 443 | 300 | 610 |
+| 456ff98 with the fanout group | 1 | -4 | 3.5 | fail | 276 | 403 | 334 | 52 |
+| db6b628 | 2 | -4 | 3 or more | **pass** | 113 | 291 | 157 | 80 |
+| 296c0d2 | 3 | -8 | 3 or more | **pass** | 101 | 368 | 188 | 59 |
+| f4d2fcf | 4 | -6 | 3 or more | **pass** | 132 | 344 | 148 | 91 |
+| 7cbbf11 | 1 | -6 | 3.4 | **pass** | 149 | 323 | 144 | 99 |
+| 3995da0 | 5 | -8 | 3 or more | **pass** | 173 | 621 | 621 | 90 |
+
+In the failure two servers that had just taken an address stopped relaying for up to 280 ms. The first guess was Go's collector, but
+traces of a later drain showed no audio goroutine waiting more than 10 ms in the runtime. It has not recurred since the servers' audio
+threads went to -10. At -8 the lost server's addresses moved after 300 and 353 ms, against 213 to 226 at -4 and -6, so the shares stay at -6.
 
 ## Tests against Kamailio on a busy machine
 
@@ -72,4 +93,4 @@ Four copies of the package on two cores beside 14 spinning shells failed 4 times
 | Stale audio | Presumably two rtpengine threads reordering a stream. It has one now. |
 | An end heard little | It had held a new call at once, so its partner had sent little. |
 | A gap still open at a hang-up | rtpengine was starved for up to 333 ms. The limit for such a gap went from 200 to 800 ms, the one check that is looser. |
-| Anything, when the endpoints were late themselves | Such a play is void, as in the lab, and is repeated up to three times. |
+| Anything, when the endpoints were late themselves | Such a play is void, as in the lab, and is repeated up to three times. They still fail when starved for seconds in all four. |

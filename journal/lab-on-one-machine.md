@@ -7,6 +7,8 @@ each way, and every packet crosses the kernel four times. The machine (32 virtua
 threads and 300,000 or more context switches a second. The profile was flat: relays 38%, endpoints 35%, Go's scheduler and task
 switches 13%, the store and SIP 10%.
 
+This page is about the first attempts. [The lab's audio path](lab-audio-path.md) has what made `harborline` pass.
+
 ## What was tried
 
 Each line is one run with a shortened warm-up unless it is in the table of full-size runs, so differences of a few tens of percent

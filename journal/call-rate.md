@@ -63,7 +63,7 @@ The rival keeps no records, runs rtpengine in user space, and was not tuned for 
 but with 400 phones in place of 4,000 it was no faster. We did not find what it waits for.
 
 **2,000 a second was not held for long.** The one longer run failed within its first 30 s: 126 of 60,000 calls got no answer, and p99 was 5.5 s. A lease lapsed and the store's leader was replaced.
-The cores waited 72 s for the host in that run, so we cannot say how much of it is ours. Compaction and the expiry of ended calls' heads were never reached at this rate.
+The cores waited 72 s for the host in that run, so we cannot say how much of it is ours. Compaction and the expiry of ended calls' heads were never reached at this rate. [Later runs](store-at-size.md) lost no call, and still missed the p99.
 
 **The 15 ms was missed, and the changes did not help.** We had expected the rarer syncs and listings to shorten the tail. It was longer in two pairs of three, on 600 calls a run.
 Set-up waits in turn for a linearizable read of the callee's bindings and for two commits. In a profile at this rate half of the CPU is in system calls, much of it waking threads, and little in the call itself.

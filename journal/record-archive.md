@@ -31,6 +31,9 @@ Forced to go on alone, it found them on no disk, logged the loss and raised its 
 nobody asked for them. A test hit this rarely, when it stopped that member within half a second of the first write. An archive now never raises its number past what it lacks. It makes a fork at the last revision that anyone holds,
 and a returning disk goes back to the earliest fork since its own.
 
+One gap is known, from reading the code. A forced member takes its fork's revision from its own start. If it takes writes and crashes before it has stored the fork, the next start names a later revision, and a returning disk keeps
+the records of those few revisions to itself. With every other node stopped first, as the procedure says, there are next to no such writes.
+
 ## "Complete until"
 
 "Now, less a few seconds" is wrong. A call whose ends vanished is recorded later with the time of its last audio, which can be any time after its start. The sound bound is the

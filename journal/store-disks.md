@@ -43,6 +43,8 @@ That gives up etcd's check of the others' versions, which matters only between b
 | 3 | 2 | 0 | 3,492 (3,693) | 237 (516) |
 | 5 | 2 | 1 | 5,522 (5,577) | 669 (765) |
 
+On a quiet machine of 8 cores the medians were 154 to 387, and the worst 408. These stores were nearly empty; [a full one takes longer](store-at-size.md#history-that-was-never-dropped).
+
 ## With no majority
 
 The first idea was to start everyone and make the most advanced member campaign first. That is a race, and two laggards can win it.

@@ -174,8 +174,20 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			h.Faults[0].Kind, h.Stalls = history.Drain, []history.Span{span(20, 20.2)}
 		},
 		"audio from both holders in a planned move": overlap(history.Burst{Span: span(30.1, 30.3)}),
-		"a retransmission":                          func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
-		"a trunk that moves":                        receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
+		"an address that comes home at once": func(h *history.History) {
+			h.Commands, h.Bursts[1].To, h.Faults[0].Kind = h.Commands[:len(h.Commands)-2], 20.9, "kill"
+			rejoin(h, "s1", 20)
+			h.Bursts = append(h.Bursts, history.Burst{Span: span(20.91, 20.91), Address: "a", Node: "s1"},
+				history.Burst{Span: span(20.92, 20.92), Address: "a", Node: "s2"}, history.Burst{Span: span(20.93, 40), Address: "a", Node: "s1", SIP: true})
+		},
+		"an address whose new holder is lost at once": func(h *history.History) {
+			overlap(history.Burst{Span: span(30.1, 30.2)})(h)
+			h.Bursts[len(h.Bursts)-1].To = 30.5
+			h.Faults = append(h.Faults, history.Fault{Span: span(30.5, 33), Kind: "kill", Nodes: []string{"s3"}})
+			h.Bursts = append(h.Bursts, history.Burst{Span: span(30.6, 40), Address: "a", Node: "s2", SIP: true})
+		},
+		"a retransmission":   func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
+		"a trunk that moves": receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),
 	} {
 		h := sample()
 		change(h)

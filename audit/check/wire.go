@@ -42,12 +42,12 @@ func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest his
 	for i, burst := range bursts {
 		overlap, held := overlapping[burst.Node]
 		recent := held && burst.From-max(overlap.From, overlap.To) <= 1
+		home := recent && overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
 		switch {
 		case burst.Node == holder:
-		case recent && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, rebirths):
+		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, rebirths):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
-		case !recent || c.struck(holder, history.Span{From: since, To: burst.To}),
-			overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:]):
+		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
 		default:
 			c.broken("P3, P8: one node at a time sends from an address", burst.From,

@@ -156,3 +156,14 @@ func TestByeReachesAPhoneThatReconnectsAfterAMinute(t *testing.T) {
 		w.clears(b)
 	})
 }
+
+func TestResponseThatASuspensionStoppedIsRepeatedOnAConnection(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, _ := w.connect(w.overTLS(w.phone("100")), outside, w.carrier("first"))
+		a.Request("OPTIONS", "", "")
+		w.wait(latency + latency/2)
+		w.suspend(gap)
+		w.wait(2 * gap)
+		expect(w, "the responses", strings.Count(w.log.String(), "100 <- SIP/2.0 200 OK (2 OPTIONS)"), 2)
+	})
+}

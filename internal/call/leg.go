@@ -102,8 +102,10 @@ type leg struct {
 	// Unreached says that the end has answered nothing since a fault that may have taken its BYE.
 	Unreached bool `cbor:"45,keyasint,omitempty"`
 
-	savedSeq   uint32    // Seq, as of the last save that anything waited for.
-	backAt     time.Time // The end of its last outage.
+	savedSeq uint32    // Seq, as of the last save that anything waited for.
+	backAt   time.Time // The end of its last outage.
+	// replied is our last answer to a request over a connection, which the end will not repeat.
+	replied    sentReply
 	audioAt    time.Time // When its audio last came.
 	stopped    bool      // The last report said that none was coming.
 	probes     int       // Since then.

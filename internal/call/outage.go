@@ -135,6 +135,9 @@ func (s *step) resumed(e Resumed) {
 			l.Ack.At = s.Now
 			s.sendAck(l, l.Ack.Seq)
 		}
+		if last := l.replied; since.Sub(last.at) < 2*time.Second {
+			s.sendReply(l, last.server, last.reply)
+		}
 		s.restartTimers(l)
 		s.resend(l)
 	}

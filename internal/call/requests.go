@@ -2,6 +2,7 @@ package call
 
 import (
 	"slices"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -32,6 +33,12 @@ type reply struct {
 	// Refreshes adds our Contact and the session timer, and Described the leg's Told.
 	Refreshes bool `cbor:"4,keyasint,omitempty"`
 	Described bool `cbor:"5,keyasint,omitempty"`
+}
+
+type sentReply struct {
+	server txn.Server
+	reply  reply
+	at     time.Time
 }
 
 func (s *step) received(e Received) {
@@ -160,6 +167,9 @@ func (s *step) reply(l *leg, server txn.Server, r reply) {
 	r.Seq = server.Seq
 	l.Replies = append(l.Replies[max(0, len(l.Replies)-keptReplies+1):], r)
 	s.sendReply(l, server, r)
+	if server.Flow.Transport != sip.UDP {
+		l.replied = sentReply{server, r, s.Now}
+	}
 }
 
 func (s *step) sendReply(l *leg, server txn.Server, r reply) {

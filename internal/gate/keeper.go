@@ -191,8 +191,11 @@ func (k *Keeper) refresh() {
 	err := k.kernel.extend(until)
 	refreshTime.Observe(time.Since(start).Seconds())
 	if err == nil {
-		k.until.Store(int64(until.Add(-slot)))
+		shutAt := clock.Boot(k.until.Swap(int64(until.Add(-slot))))
 		k.failing = false
+		if shut := clock.BootNow().Sub(shutAt); shut > 0 && shut < time.Since(start) { // No lapse of the lease tells of this.
+			k.config.Log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", shut.Milliseconds(), "took_ms", time.Since(start).Milliseconds())
+		}
 		return
 	}
 	refreshFailures.Inc()

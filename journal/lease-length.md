@@ -56,3 +56,8 @@ Leaving that thread unlocked gave 21 to 29%, but then the kernel's deadline move
 ## The default, reconsidered
 
 With the takeover's own work down to about 20 ms, 160 ms gives a worst silence near 225, and 140 would give 20 ms more room. It stayed: a lapse is a gap in every call of a healthy server, and under starvation even 160 ms lapses.
+
+Seven servers with 500 calls on one 8-core machine, with 1% loss between them for 30 minutes, had no lapse and no fence at 160 ms, and a lease lengthened five times.
+
+For the tuned setting, 60 ms missed 120 even with sampled audio (124). 40 ms was no better than 50 for the lost server's calls, and had more false takeovers before the [warden's excuses](warden.md#excuses).
+50 ms gave 103, 104 and 107 with sampled audio. With all the audio of 8,000 calls on the one machine it gave 133, and 235 and worse when that machine's host was crowded.

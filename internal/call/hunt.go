@@ -57,13 +57,15 @@ type branch struct {
 	Failure  routing.Failure `cbor:"11,keyasint,omitzero"`
 
 	askAt time.Time
+	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
+	pause time.Time
 }
 
 func (h *hunt) deadline() time.Time {
 	next := h.gather
 	for _, b := range h.Branches {
 		if !b.Closed {
-			next = txn.Earliest(next, b.Until, b.askAt)
+			next = txn.Earliest(next, b.Until, b.askAt, b.pause)
 		}
 	}
 	return next
@@ -145,7 +147,10 @@ func (s *step) advance(i int) bool {
 		s.look(b)
 		return false
 	}
-	if s.occupied(i) {
+	if s.expired(&b.pause); s.findLeg(func(l *leg) bool { return l.Branch == i && l.Out != nil && l.Out.Deaf }) == nil {
+		b.pause = time.Time{}
+	}
+	if s.occupied(i) || !b.pause.IsZero() {
 		return false
 	}
 	if s.tryNext(i) {

@@ -123,7 +123,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 			out.Deaf = true
 			if out.cancelAnew(); l.calling() {
 				b := s.Hunt.Branches[l.Branch]
-				b.Next, b.Flows = 0, nil // The branch starts again.
+				b.Next, b.Flows, b.pause = 0, nil, s.Now.Add(askAgain) // The branch starts again.
 				s.leave(l, s.Now)
 				s.out.Save = true // An heir would take the callee's 487 for a refusal.
 			}

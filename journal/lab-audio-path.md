@@ -78,10 +78,13 @@ gaps come in the seconds in which a fault's calls are claimed.
 | f4d2fcf | 4 | -6 | 3 or more | **pass** | 132 | 344 | 148 | 91 |
 | 7cbbf11 | 1 | -6 | 3.4 | **pass** | 149 | 323 | 144 | 99 |
 | 3995da0 | 5 | -8 | 3 or more | **pass** | 173 | 621 | 621 | 90 |
+| 3a61389 | 6 | -6 | less | **pass** | 51 | 270 | 117 | 90 |
 
 In the failure two servers that had just taken an address stopped relaying for up to 280 ms. The first guess was Go's collector, but
 traces of a later drain showed no audio goroutine waiting more than 10 ms in the runtime. It has not recurred since the servers' audio
-threads went to -10. At -8 the lost server's addresses moved after 300 and 353 ms, against 213 to 226 at -4 and -6, so the shares stay at -6.
+threads went to -10. At -8 the lost server's addresses moved after 300 and 353 ms, against 205 to 226 at -4 and -6, so the shares stay at -6.
+
+The lab's lateness is the narrowest margin. In the last run, 15% to 54% of the machine was idle at the same load.
 
 ## Tests against Kamailio on a busy machine
 

@@ -69,7 +69,7 @@ Unchanged, with all audio, on the machine above. "Other" is the cores that other
 for the drain and 100 ms for the lab. The goal for untouched calls, 60 ms, holds in most steady seconds and in no whole run: the worst
 gaps come in the seconds in which a fault's calls are claimed.
 
-| Commit | Seed | Shares' niceness | Other | Verdict | Drain gap, ms | Worst silence, ms | Untouched, ms | Lab late, ms |
+| Commit | Seed | Shares' niceness | Other | Verdict | Drain gap, ms | Worst silence, ms | Untouched, ms | Lab's audio late, ms |
 |---|---|---|---|---|---|---|---|---|
 | c2fb40a | 1 | -4 | 6.8 | void | 294 | 443 | 300 | 610 |
 | 456ff98 with the fanout group | 1 | -4 | 3.5 | fail | 276 | 403 | 334 | 52 |
@@ -78,7 +78,7 @@ gaps come in the seconds in which a fault's calls are claimed.
 | f4d2fcf | 4 | -6 | 3 or more | **pass** | 132 | 344 | 148 | 91 |
 | 7cbbf11 | 1 | -6 | 3.4 | **pass** | 149 | 323 | 144 | 99 |
 | 3995da0 | 5 | -8 | 3 or more | **pass** | 173 | 621 | 621 | 90 |
-| 3a61389 | 6 | -6 | less | **pass** | 51 | 270 | 117 | 90 |
+| 3a61389 | 6 | -6 | less | **pass** | 51 | 270 | 117 | 59 |
 
 In the failure two servers that had just taken an address stopped relaying for up to 280 ms. The first guess was Go's collector, but
 traces of a later drain showed no audio goroutine waiting more than 10 ms in the runtime. It has not recurred since the servers' audio

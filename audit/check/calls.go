@@ -70,7 +70,22 @@ func (c *checker) mayGoUnanswered(caller history.Leg) bool {
 // excused reports whether a failed step falls under the documented limit of fixed addresses, or its request found nobody.
 func (c *checker) excused(call history.Call) bool {
 	step := history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over}
-	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 || c.timedOutIn(step)
+	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 || c.timedOutIn(step) || c.swallowed(call, step)
+}
+
+// swallowed reports whether a step's request was repeated to the end, and each copy was sent in one outage or another.
+func (c *checker) swallowed(call history.Call, step history.Span) bool {
+	var copies []history.Time
+	for _, p := range c.packets {
+		if p.Sent && (p.Method == "INVITE" || p.Method == "REFER") && step.From <= p.At && p.At <= step.To &&
+			slices.ContainsFunc(c.legsOf[call.ID], func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") }) {
+			if !slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.Outage && f.From <= p.At && p.At <= f.To }) {
+				return false
+			}
+			copies = append(copies, p.At)
+		}
+	}
+	return len(copies) > 0 && slices.Max(copies)-slices.Min(copies) > 31
 }
 
 // timedOutIn reports whether an outage can have swallowed every copy of a message, which go on for 31.5 s (RFC 3261 §17.1).

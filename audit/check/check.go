@@ -82,8 +82,8 @@ func Check(h *history.History) Report {
 		c.heard[run.Leg] = append(c.heard[run.Leg], run)
 	}
 	for _, rule := range []func(){
-		c.coverage, c.silence, c.streams, c.senders, c.outcomes, c.endings, c.limits,
-		c.readPackets, c.dialogs, c.reinvites, c.trunk, c.registrations,
+		c.readPackets, c.coverage, c.silence, c.streams, c.senders, c.outcomes, c.endings, c.limits,
+		c.dialogs, c.reinvites, c.trunk, c.registrations,
 		c.records, c.owners, c.provisioning,
 	} {
 		rule()

@@ -41,6 +41,19 @@ func overlap(late history.Burst) change {
 	}
 }
 
+// unanswered has a hold fail whose copies were sent at those times, with outages from 40 to 44 s and from 50 to 75 s.
+func unanswered(copies ...history.Time) change {
+	return func(h *history.History) {
+		h.Calls[0].Trouble, h.Calls[0].Over = "no answer", 72.5
+		h.Faults = append(h.Faults, history.Fault{Span: span(40, 44), Outage: true}, history.Fault{Span: span(50, 75), Outage: true})
+		for _, at := range copies {
+			p := sip(at, "phone", "in", "3 INVITE", 0, "")
+			p.Sent = true
+			h.Packets = append(h.Packets, p)
+		}
+	}
+}
+
 var good = callRecord("r1", "in", "t", 30000, 30000)
 
 // breaches has, for each rule, the ways to break it.
@@ -81,6 +94,10 @@ var breaches = map[string][]change{
 	}, func(h *history.History) {
 		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
 		rejoin(h, "s2", 29.5)
+	}, func(h *history.History) { // it froze as it handed over, and sends when it wakes
+		overlap(history.Burst{Span: span(30.4, 30.41)})(h)
+		h.Faults = append(h.Faults, history.Fault{Span: span(30.1, 30.4), Kind: history.Freeze, Nodes: []string{"s2"}})
+		rejoin(h, "s2", 30)
 	}},
 	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
 	"P3, P6: a trunk has one registration": {
@@ -144,7 +161,7 @@ var breaches = map[string][]change{
 	"routing: a forbidden call is refused":         {func(h *history.History) { h.Calls[0].Expect = history.Refusal }},
 	"limits: max_calls holds in the whole cluster": {func(h *history.History) { h.Setup.Limits["t"] = 0 }},
 	"calls: an INVITE gets a final response":       {refused(0)},
-	"calls: holds and transfers survive":           {func(h *history.History) { h.Calls[0].Trouble = "488" }},
+	"calls: holds and transfers survive":           {func(h *history.History) { h.Calls[0].Trouble = "488" }, unanswered(40.5, 48, 72)},
 	"calls: every end is cleared":                  {func(h *history.History) { h.Legs[1].Ending = history.Abandoned }},
 	"calls: none outlives its ends":                {endWith(finalCalls, "calls", `{"id":"r1","owner":"s2","epoch":2}`)},
 	"provisioning: a replaced password is refused": {func(h *history.History) { h.Registrations[1].Status = 200 }},
@@ -185,6 +202,12 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			h.Bursts[len(h.Bursts)-1].To = 30.5
 			h.Faults = append(h.Faults, history.Fault{Span: span(30.5, 33), Kind: "kill", Nodes: []string{"s3"}})
 			h.Bursts = append(h.Bursts, history.Burst{Span: span(30.6, 40), Address: "a", Node: "s2", SIP: true})
+		},
+		"a hold whose every copy fell in an outage": unanswered(40.5, 56, 72),
+		"a holder that freezes as it hands over": func(h *history.History) {
+			overlap(history.Burst{Span: span(30.1, 30.11)})(h)
+			h.Faults = append(h.Faults, history.Fault{Span: span(30.1, 30.4), Kind: history.Freeze, Nodes: []string{"s2"}})
+			rejoin(h, "s2", 30)
 		},
 		"a retransmission":   func(h *history.History) { h.Packets = append(h.Packets, h.Packets[1]) },
 		"a trunk that moves": receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>;expires=0, <sip:u@b>;expires=60")),

@@ -45,7 +45,7 @@ func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest his
 		home := recent && overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
 		switch {
 		case burst.Node == holder:
-		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, rebirths):
+		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From, rebirths):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
 		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
@@ -76,8 +76,9 @@ func (c *checker) struck(node string, span history.Span) bool {
 }
 
 // planned reports whether a burst's sender can have given its address up of its own accord. It cannot have if it was
-// replaced while its process ran on: in a freeze or a cut, or without any fault.
-func (c *checker) planned(burst history.Burst, rebirths []rebirth) bool {
+// replaced while its process ran on: in a freeze or a cut, or without any fault. A move that began before the fault
+// may go on for the rest of the lease.
+func (c *checker) planned(burst history.Burst, began history.Time, rebirths []rebirth) bool {
 	faults := func(span history.Span) []history.Fault {
 		return slices.DeleteFunc(slices.Clone(c.Faults), func(f history.Fault) bool {
 			return !slices.Contains(f.Nodes, burst.Node) || span.Overlap(history.Span{From: f.From, To: f.To + longestOverlap}) < 0
@@ -85,6 +86,7 @@ func (c *checker) planned(burst history.Burst, rebirths []rebirth) bool {
 	}
 	outlived := slices.ContainsFunc(faults(burst.Span), func(f history.Fault) bool {
 		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind) &&
+			(began > f.From || burst.To > f.From+c.Setup.Lease) &&
 			reborn(rebirths, burst.Node, history.Span{From: f.From, To: f.To + crashSilence})
 	})
 	return !outlived && !slices.ContainsFunc(rebirths, func(r rebirth) bool {

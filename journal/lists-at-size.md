@@ -19,10 +19,27 @@ So `stayline calls` asks for all of them in one read, and only the web page's pa
 
 ## A failed attempt: slices of time
 
-A full export runs at about 20,000 records a second, which makes a month of 50 million take some 40 minutes. SQL is a sixth of that; the rest is one chain of encoding and decoding,
+A full export ran at about 20,000 records a second, which made a month of 50 million take some 40 minutes. SQL is a sixth of that; the rest is one chain of encoding and decoding,
 member to node to command, and the next page's cursor is known only at its end. So I cut the period into slices of time, sized from the last page to hold about one page each,
 and fetched four at once.
 
 The output was byte for byte the same, and it was slower: 11.7 and 17.4 s against 4.9 and 6.4 s, on 100,000 records in four bursts 30 hours apart. I did not profile it. The likely cause is that
 each query has a fixed cost of some 60 ms, and crossing a quiet spell takes dozens of empty slices. Evenly spread records might have gained, but nights and small tenants are quiet, so I took it out.
-Slices whose bounds come from the index, every 5,000th end time, would have no empty ones. Until then, export large months by tenant, side by side, or use PostgreSQL.
+
+## What worked: not decoding on the way
+
+Each record was decoded by the member, encoded, decoded by the node, made JSON, and parsed by the command. I weighed three ways out:
+
+| Way | |
+|---|---|
+| Slices whose bounds come from the index, or the next cursor sent ahead of its page | Both spread the same work over more cores of machines that carry calls. Not built. |
+| One stream from the node, as `/v1/records.csv` is | It cannot move to another node halfway, as pages can. |
+| **Pass the stored bytes through, and decode once, in the command** | Chosen. The member decodes one record a page, for the cursor, and the node none. |
+
+A search by text still decodes at the node, since that saves sending what does not match.
+
+EXPORTS
+
+## Pages that take too long
+
+Reading one address at a time had a second price. With sites 150 ms apart, 24 reads did not fit in a request's 10 s, and the list failed. A page now begins no read after 2 s, and returns what it has with a cursor.

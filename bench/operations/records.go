@@ -56,8 +56,13 @@ func fillArchives(ctx context.Context, c *localcluster.Cluster) error {
 	}
 	sqlite.MustRegisterScalarFunction("cell", 2, func(_ *sqlite.FunctionContext, args []driver.Value) (driver.Value, error) {
 		if n := args[0].(int64); last.values == nil || n != last.n {
-			r := record(int(n))
-			last.n, last.values = n, []driver.Value{string(r.ID), r.Tenant, r.EndedAt.UnixMicro(), codec.Encode(r)}
+			body := codec.Encode(record(int(n)))
+			// As in a member, the columns come from the body, whose times are rounded. A cursor relies on that.
+			r, err := codec.Decode[records.Record](body)
+			if err != nil {
+				return nil, err
+			}
+			last.n, last.values = n, []driver.Value{string(r.ID), r.Tenant, r.EndedAt.UnixMicro(), body}
 		}
 		return last.values[args[1].(int64)], nil
 	})

@@ -38,7 +38,18 @@ Each record was decoded by the member, encoded, decoded by the node, made JSON, 
 
 A search by text still decodes at the node, since that saves sending what does not match.
 
-EXPORTS
+On one 8-core machine that also ran 15 nodes, 100,000 records then came at 55,000 a second, and a million just after their restore at 21,000 to 36,000. I did not time the old way on that machine.
+A month of 50 million took 27 minutes at low priority beside other work.
+
+That export had one record too many, and I had deleted the data before I read the count. The benchmark filled the archive's column of end times from the time before it was encoded, and a cursor takes it from
+the decoded record, which can be a microsecond less; the page's last record then comes again. A model of that gave no repeat for half of all starting times, and exactly one for 3%. A member fills the column from the decoded record, and the benchmark now does too.
+CONFIRM
+
+## Restoring
+
+A restore passes every record through the store. A million took 5 min 41 s, at 2,900 a second, where 100,000 went at 6,400. It counted the waiting records after every 500 and then 40 times a second, and each count walks
+past all that have left since the last compaction. Counting once for 10,000, and twice a second while it waits, gave 3 min 43 s on another machine of the same size; one run each. The archives' own lists still make that walk.
+Writing straight to the archives would avoid it, but would be a second way for a record to become durable, and calls do not wait for a restore's records.
 
 ## Pages that take too long
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	restoreBatch  = 2000
+	restoreBatch  = 10_000
 	progressEvery = 100_000
 )
 

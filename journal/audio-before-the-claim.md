@@ -16,7 +16,7 @@ writes one after another, so batching gained under 10%. On a machine with no idl
 
 ## Why it is safe
 
-The list is read after the owner is fenced and quiet, so it is the last that the owner saved, and a hold, transfer or end is saved before it takes effect. Two survivors that disagree about the plan
+The list is read after the owner is fenced and quiet (or [the fence vouches for an earlier one](warm-heirs.md)), so it is the last that the owner saved, and a hold, transfer or end is saved before it takes effect. Two survivors that disagree about the plan
 install the same thing, and their orders give way to those of whoever wins the claim.
 
 The cost is a larger ownership record. With fixed addresses there is no gain, since an end must first be told of its new anchor.

@@ -11,5 +11,5 @@ One run each, with seed 1, on an otherwise idle virtual machine with 32 AMD EPYC
 | `leader-loss` | pass | 1,185 | 472 ms |
 | `fixed-addresses` | **fail** | 844 | 1,461 ms against a limit of 1,000; 28 stuck ends; 1 dialog error |
 
-It was meant to be the first commit that passes all three. No commit has passed the third at this size, and waiting for one would have left nothing to compare with.
+It was meant to be the first commit that passes all three. No commit had then passed the third at this size, and waiting for one would have left nothing to compare with.
 [Every full-size run](lab-on-one-machine.md#every-full-size-run) lists the attempts.

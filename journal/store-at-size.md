@@ -17,7 +17,7 @@ deleted or not. The loop also waits whenever something else holds the index or t
 
 Only the first can show in a run of 30 s. The other two come from the source and were not measured. The rarer leases broke a test, which had relied on their writes without our knowing: etcd counts pages as free only after later commits.
 
-`bench/calls` at 2,000 a second, on 12 cores of a machine that others kept at a load of 80 to 290, so that the runs compare badly. No call failed and no lease was lost in any:
+`bench/calls` at 2,000 a second, on 12 cores of a machine that other work kept at a load of 80 to 290, so that the runs compare badly. No call failed and no lease was lost in any:
 
 | | Length | Set-up p50, p99 in ms |
 |---|---|---|

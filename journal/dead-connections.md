@@ -79,6 +79,8 @@ Two things went wrong. The rule first matched the socket's priority, which a con
 the client's own TCP keep-alive drew the reset. It now matches a TTL. And in a boot storm about 200 phones of a fenced server still took 30 s, one keep-alive
 interval. The likely cause was the answer to their last keep-alive, which acknowledged the REGISTER before it. That answer now waits for the REGISTER's.
 
+After these changes, one run of 200 random faults passed, in which all 19,600 phones that were called rang.
+
 ## At the connection limit
 
 When one server inherits a whole cluster, more phones want it than it has files. Idle ones filled the quota, and phones in a call were refused. If any newcomer could

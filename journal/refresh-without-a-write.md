@@ -43,4 +43,5 @@ its address, for the heir to list. A request guesses that the key is as its hold
   range to count it, whatever the limit, and all holders looked at once. In a boot storm of 60,000 phones, writes then waited over 3 s, a server asked to be replaced, and
   booting took 16 s and more. I blamed the storm's own writes and cut those in flight from 512 to 128 a server, and the next run was worse. The profile
   showed the walk. Now the deletion of an address leaves a key that says so, and the same storm took 10.2 s. With 128 in flight a later run took 14.7 s: requests had all arrived within 4 s and then queued for the store, one
-  slow round trip for each 128. It is now 384.
+  slow round trip for each 128. With 384, as now, it took 11.9 s, and 14 TLS phones gave up waiting and reconnected. Each figure is one run with all audio, on 32 cores
+  that the servers share with the phones, which leaves none idle in the first seconds. The last two were void for the lab's own lateness, and the aim of 10 s is not met.

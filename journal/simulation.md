@@ -39,6 +39,21 @@ None gave two owners or two records. A seed names a run only together with the c
 Seeds 0 to 199,999 were run twice. The first run had 7 failures, all with fixed addresses. The second, after their fixes, had 1 (84285, a carrier left ringing), which passes since a later
 change to calls. It played 399,862 stories, 87% of them to their end, and took over 104,820 calls. The stricter check of CSeq below came after it, and has passed seeds 0 to 29,999.
 
+Later runs checked every bill and every transfer's result, and added the [harsh seeds](outages.md). Each took 6 to 9 minutes on 8 cores.
+
+| Commit | Seeds | Failed | Harsh seeds | Failed |
+|---|---|---|---|---|
+| 1c0b023 | 200,000 | 0 | 40,000 | 15 |
+| e485db6 | | | 80,000 | 8 |
+| 5cd4ce5 | | | 100,000 | 10 |
+| a645a29 | | | 100,000 | 3 |
+| 3995da0 | 200,000 | 1 | 40,000 | 0 |
+| c0f7637 | 200,000 | 1 | 40,000 | 0 |
+
+All start from seed 0, so the last runs repeat seeds from which the fixes came. The one that fails is 60574, with four faults: an heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder.
+The callee rings until its next provisional response, which the lab's ends never send. Its test has them send one each minute, as RFC 3261 asks. Repeating the INVITE after every refused CANCEL would
+mend it, but would also ring callees whose INVITE had never left.
+
 ## Where the judge was wrong
 
 Four of its checks were too strict at first, and were narrowed:
@@ -48,6 +63,9 @@ Four of its checks were too strict at first, and were narrowed:
 - A transfer's target may ring twice when a fixed address is lost, and the story answered only once.
 - An SRTP phone that makes no offer was offered plain audio, rightly, since it was not provisioned for SRTP.
 
-One was too lax, and only a mutant showed it. With the epoch taken out of CSeq, every test still passed. No single fault catches that, since the old owner saves before it sends;
+Each excused more than it had to, and was narrowed again: to a BYE alone; to that ACK, with fixed addresses; to a lost fixed address or an outage of over 32 s; and a phone that is provisioned for SRTP
+now makes a late offer. [Proofs](../docs/proofs.md) lists what the harsh seeds made me excuse.
+
+One check was too lax, and only a mutant showed it. With the epoch taken out of CSeq, every test still passed. No single fault catches that, since the old owner saves before it sends;
 it takes a second, after an heir's unsaved re-INVITE. The seeds had such cases, but the judge told a new request from a repeat by its branch, and the second request had the
 same branch. It now compares the method and body too.

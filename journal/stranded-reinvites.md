@@ -32,3 +32,6 @@ talking without trying again. A user would believe that the call was held. In th
 
 The end's re-INVITE now gets 100, and its answer once the end has refused ours. No two offers are open at once, so RFC 3264 holds, though RFC 3261 §14.2 asks for 491. Two servers that both did this would wait for
 each other, so after 2 s it gets the 491.
+
+After that change the two attended cases passed more than 100 runs and failed 5, none waiting for a hold. One killed a member before another had its vote back, a fault of the test. In the other four the cluster itself
+did not come up or recover within 30 s, while running at idle priority on overloaded cores; its leases kept lapsing.

@@ -40,7 +40,7 @@ The first version was 3.4 times rtpengine. We expected system calls to dominate.
 | Tried | Result |
 |---|---|
 | Waiting by a blocking system call, `time.Sleep`, or a timerfd in Go's poller | 9.8 to 10.6, 10.9 to 11.1 and 11.6 to 12.6 µs of the process's own CPU, on a busy machine. `time.Sleep` also put p99 at 2.5 ms. |
-| A raw wait on a locked thread that keeps its processor | 8.5 to 8.9. Kept, with `GOMAXPROCS` raised to match. |
+| A raw wait on a locked thread that keeps its processor | 8.5 to 8.9. Kept, with `GOMAXPROCS` raised to match; the thread was [later unlocked](audio-under-load.md#what-was-done). |
 | The same, to quiet an idle node's 10,000 wake-ups a second | No change. They were not the relay's. |
 | Reading a batch's anchors ahead, and packing their hot fields | Most of the misses moved to the read-ahead. The gain is below the benchmark's noise. |
 | Adding threads when a pass took long by the clock | On a starved machine that made more threads, more bundles and more starvation. It now goes by the thread's CPU time, and a starved thread rests longer first. |

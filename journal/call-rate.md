@@ -72,7 +72,7 @@ A nearly idle node uses about one core, so CPU per call means something only at 
 ## Where the limit is now
 
 At 2,800 calls a second the call loops take 24% of the CPU and the apply loops 19%. A seventh of the loops' time goes to choosing ports. A freed port rests for 10 s, so at this rate
-few in an epoch's share are free, and an allocation can make 256 probes before it takes any port. That cost appears only after some seconds, and is the next thing to remove.
+few in an epoch's share are free, and an allocation can make 256 probes before it takes any port. That cost appears only after some seconds. The probes remain, but the search after them has since been given a bitmap.
 
 ## Not done
 

@@ -31,7 +31,7 @@ its address, for the heir to list. A request guesses that the key is as its hold
   A test with 3,000 bindings found 39 still there several seconds late. It now goes backwards, by a stride fixed for the round.
 - The lab's rebooted TCP phones come back with a new Call-ID and port, and so look like second devices. Replacing by IP address and Contact host at once
   would stop one of two real devices behind a NAT from ringing. The old binding goes only once its connection is known to be closed.
-- 60,000 phones booting within a second at one two-core server took 26 s. At most 512 writes are in flight, so that calls wait behind few, and the answers
+- 60,000 phones booting within a second at one two-core server took 26 s. At most 512 writes were in flight, so that calls waited behind few, and the answers
   to each round went to the back of the loop's queue, which retransmissions kept long. Now the answers are taken before each request, and the same start
   took 10.1 to 11.7 s in four runs. The queue's bound was cut and the credentials' parser replaced between the two measurements, and the machine's load
   differed, so that gain is not this change's alone. What remains is CPU: each phone's two requests and nearly four retransmissions, at about 260 µs a phone.

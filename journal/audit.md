@@ -118,8 +118,9 @@ RFCs 3515, 3891, 4028 and 4568 were not to be had, and are still from memory.
 | A40 | **P2**: gaps of 228 and 249 ms in a drain with fixed addresses | An end sends to its new anchor as it answers, and that anchor waited for the answer's save | Fixed. It can still wait for a save that the call has in flight. |
 | A41 | With fixed addresses a phone rang twice at once, and the later call got BYE; in 2 runs of 15 | Its INVITE had been lost with the address. It was rung anew, and then the old INVITE was repeated so that it could be cleared. | Fixed: the new attempt waits for that, up to 1 s. No test asserts the order. |
 | A42 | A call of 19.7 s was billed 13.4 s | A leg that a transfer had brought in 3 s before an outage hung up in it. The call ended at the transfer, though the leg was heard until the outage. Not traced inside the server. | **Open** |
-| A43 | **P2**: two calls began with 202 and 233 ms of silence in one direction | They were answered just after the caller's address had moved, and its audio came when the overlap of the two holders ended. Probably the old holder latched onto the caller and the new one did not; that was not confirmed. | **Open** |
+| A43 | **P2**: three calls began with 202 to 233 ms of silence in one direction | Each was answered within 60 ms of the move of one end's address, and that end's audio came when the overlap of the two holders ended. Probably the old holder latched onto the end and the new one did not; that was not confirmed. | **Open** |
 | A44 | A call of 4.5 s was billed 16 ms, with fixed addresses | Its BYE's second copy reached a server that had just restarted. It was taken for a late copy, and the last report dated the end, though the anchor had lived and heard more. | **Open** |
+| A45 | **P1**: 18 ends heard nothing for 5.0 to 5.5 s, until the fault was undone | A restarted server was cut off from the phones while it held no address. Two addresses then went home to it, and it never noticed. Probably it had nobody to probe, as in A25. | **Open** |
 
 "Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12, A21 and A36 to A41 are too rare for that to prove much.
 
@@ -217,9 +218,15 @@ The last change to the product is in 14ec3b7. Every run on it:
 | 3 | 26 | 4,017 | Nothing |
 | 101 | 25 | 3,978 | A43 |
 | 102 | 26 | 4,336 | Nothing |
+| 104 | 26 | 3,903 | A43, A45 |
+| 109 | 26 | 3,889 | Nothing |
 | 1, `--fixed` | 26 | 3,924 | Nothing |
 | 2, `--fixed` | 24 | 4,150 | Nothing |
 | 3, `--fixed` | 25 | 4,188 | A44 |
+| 104, `--fixed` | 24 | 4,055 | Nothing |
+| 109, `--fixed` | 26 | 3,947 | Nothing |
+
+**Nine of the twelve were clean.** A25 and A42 to A45 are open.
 
 No run lost a record or a confirmed import.
 

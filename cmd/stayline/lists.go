@@ -39,7 +39,7 @@ func init() {
 			return client.HangUp(cmd.Context(), ident.CallID(args[0]))
 		})
 
-	list := &cobra.Command{Use: "list", Short: "List tenants, phones, numbers, trunks or routes"}
+	list := &cobra.Command{Use: "list", Short: "List tenants, phones, groups, numbers, trunks or routes"}
 	root.AddCommand(list)
 	scoped := []string{"tenant", "q"}
 	listCommand(list, "tenants", "List tenants", "/v1/tenants", []string{"q"},

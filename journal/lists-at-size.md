@@ -43,7 +43,7 @@ A month of 50 million took 27 minutes at low priority beside other work.
 
 That export had one record too many, and I had deleted the data before I read the count. The benchmark filled the archive's column of end times from the time before it was encoded, and a cursor takes it from
 the decoded record, which can be a microsecond less; the page's last record then comes again. A model of that gave no repeat for half of all starting times, and exactly one for 3%. A member fills the column from the decoded record, and the benchmark now does too.
-CONFIRM
+With that, an export of 15 million had exactly 15 million lines. I did not run 50 million again.
 
 ## Restoring
 

@@ -53,6 +53,6 @@ A connection with a CBC cipher stays with `crypto/tls` and cannot move. For thos
 
 Four drains and restarts among 6 servers with 12,000 phones, 45% of them on TCP or TLS, and 900 calls, on 8 cores: no phone reconnected, no ringing call was
 dropped and no call was refused. At full size (`scenarios/rolling-restart.yaml`: twelve drains, 60,000 phones, 8,000 calls) no phone reconnected and no ringing
-call was dropped either, and the worst gap was 165 ms. That run was void, since the lab's own audio ran 113 ms late where it may run 100.
+call was dropped either, and the worst gap was 165 ms. That run was void, since the lab's own audio ran 113 ms late where it may run 100. On an idle machine, at 14ec3b7 with seed 11, it passed with 144 ms.
 
 baresip and linphone, behind NAT on TCP and on TLS, keep their connections and a call that rings between them.

@@ -3,7 +3,7 @@
 ## The problem
 
 The lab was written together with the server, so the two could share a misreading of SIP or of a promise. `audit/` is a second recorder and checker.
-It was written from the requirements, `docs/` and `--help`, before any of the server's or the lab's code was read. Like the rest, it is a model's work.
+It was written from the ten promises, `docs/` and `--help`, before any of the server's or the lab's code was read. Like the rest, it is a model's work.
 [audit/README.md](../audit/README.md) says how to run it.
 
 Three choices did most of the finding:
@@ -293,6 +293,7 @@ One is uneven, and is unchanged: it excuses a 480 for a grant that ran out in an
 | Store: the test of compaction lets a large store reach 1,900 MiB, not 1,300, and a busy one 1,400, not 800; it no longer checks how much history is kept | **Weaker**. The limits follow a new way to compact, which survives restarts; a quiet store's limit fell from 420 to 230. |
 | Simulation: a call may be billed to the time when a TCP phone lost its connection | It first took the record's own end time on trust. It now needs the connection to have been dead since then. |
 | Lab: a fault explains a gap in every call that transfers have joined to its victim's | **Slightly weaker** for `bystander_gap_ms`, and right: they are one call. |
+| Lab: no watch on the link of a machine that is off; the history is read from the majority's side | As strict. That link is down, and no rule changed. |
 | Lab: a REFER whose connection broke is followed for 2 s more | As strict. Unless its target rang or the cluster reported, it fails as before. |
 
 These were judged weaker, and have since been mended:

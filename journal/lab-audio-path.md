@@ -61,7 +61,8 @@ processors and their weight with the audio.
 
 With the first two mended, handshakes held to a third of six processors, and the shares 12 steps ahead for the storm, the lab was 61 ms
 late in the storm, and the nodes so starved that silence reached 4.4 s. At 4 steps signalling had been 1.1 s late. At 8, one run
-passed with signalling 377 ms late; once the servers' audio threads had moved to 10, two were void at 624 and 764 ms. It is now 10.
+passed with signalling 377 ms late; once the servers' audio threads had moved to 10, two were void at 624 and 764 ms. It is now 10. With that,
+one run beside other work was void at 829 ms and took 11.9 s to boot. On an idle machine, at 14ec3b7 with seed 12, it passed: 248 ms late, and every phone registered within 7.4 s.
 
 ## Every run of `harborline`
 
@@ -79,6 +80,7 @@ gaps come in the seconds in which a fault's calls are claimed.
 | 7cbbf11 | 1 | -6 | 3.4 | **pass** | 149 | 323 | 144 | 99 |
 | 3995da0 | 5 | -8 | 3 or more | **pass** | 173 | 621 | 621 | 90 |
 | 3a61389 | 6 | -6 | less | **pass** | 51 | 270 | 117 | 59 |
+| 14ec3b7 | 13 | -6 | little | **pass** | 63 | 230 | 98 | 44 |
 
 In the failure two servers that had just taken an address stopped relaying for up to 280 ms. The first guess was Go's collector, but
 traces of a later drain showed no audio goroutine waiting more than 10 ms in the runtime. It has not recurred since the servers' audio

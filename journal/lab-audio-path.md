@@ -63,6 +63,8 @@ With the first two mended, handshakes held to a third of six processors, and the
 late in the storm, and the nodes so starved that silence reached 4.4 s. At 4 steps signalling had been 1.1 s late. At 8, one run
 passed with signalling 377 ms late; once the servers' audio threads had moved to 10, two were void at 624 and 764 ms. It is now 10. With that,
 one run beside other work was void at 829 ms and took 11.9 s to boot. On an idle machine, at 14ec3b7 with seed 12, it passed: 248 ms late, and every phone registered within 7.4 s.
+On a shared host, alternately with 05c209a under this lab, the slowest boot took 9.4, 7.9 and 11.1 s against 31.9, 30.7 and 31.5. Silence was no better: 2.7 to 3.7 s against 2.5 to 3.2.
+The first of those runs was void at 543 ms and lost one saved call. Its report was not kept, so the cause is not known; an earlier void storm had lost one to a TLS phone's request that was never answered.
 
 ## Every run of `harborline`
 

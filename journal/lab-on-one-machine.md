@@ -79,3 +79,5 @@ With all audio and fresh seeds, dbb8d32 against `baseline`, alternately on an ot
 Both failures were stale actions, 1 and 5. Their reports were not kept, but `harborline` at 851767c had 45 packets of audio that 10 newer ones had overtaken, some before any fault. Reading the relay showed a way: when it changed its number
 of threads, one that was descheduled could still hold a lane's packets while another sent newer ones. A lane now waits until its last thread has sent, and an anchor drops a packet that 8 have overtaken.
 The same comparison at 3e11889 passed three times on each side: `baseline` 684, 737 and 913 ms, against 623, 518 and 536. Median silence went the other way, from 84 to 87 ms to 90 to 111.
+
+Under today's lab, which costs a third less, the same comparison at 14ec3b7 gave 427, 328 and 488 ms for `baseline` against 306, 207 and 209, with fresh seeds, and all six passed. So part of what had looked like the server's silence was the lab's.

@@ -286,7 +286,7 @@ One is uneven, and is unchanged: it excuses a 480 for a grant that ran out in an
 | Simulation: billing is judged in every run, not only in those with one fault and no loss | Stricter than before. Excuses were then added seed by seed: 5 s too little with loss or TCP, 15 s too much when a BYE dies with its connection just before a fault. Both are [documented errors](../docs/call-records.md#end-time). |
 | Simulation: an end may time out if an outage covered all but its last two copies, and its story is then not judged | **Weak**, in the runs with long outages only, which are new. Any promise of that story is excused, not only that end's. |
 | Simulation: a call with a late offer may be silent until its TCP phone reconnects | An **exception to P1**, found when phones on TCP were added. |
-| Tests against Kamailio: an open gap may last 800 ms, not 200; a run in which the endpoints were 120 ms late is played again, up to four times; rtpengine has one thread | **Weaker**, for a busy machine. They test the lab's endpoints, not the server, and the replay does not depend on the result. |
+| Tests against Kamailio: rtpengine has one thread, and its faults come a second later, when the warm-up's last calls are up | An open gap of up to 800 ms, a longer patience and a replay of a run whose endpoints were late came with them, for a busy machine. Those were **weaker**, and have been taken out again. |
 | Store: a waiting member's reason may change for a moment; a removal and a read are tried until they work; two pollers, not eight | **Slightly weaker** in the retries. A member must now not vote at any moment of the second, and a poll must never read the database, which are stricter. |
 | Store: `TestALearnersStaleLeaderDoesNotHoldUpARestart` wipes a learner that was promoted between two looks, and starts it again | As strict. Only the set-up is repeated, before the fault. |
 | Store: `TestTheStoreShrinksAgain` writes while it waits | **Slightly weaker**: it no longer shows that an idle store shrinks. |

@@ -103,30 +103,10 @@ call_mix: {inbound: 0, outbound: 0, internal: 1, ring_group: 0, forwarded: 0}
 `
 
 // play runs one share on a network of so many bits against a new rival, and calls during when the run begins.
-// As in the lab, a starved run is void whatever it shows. It is played again, but the last one counts in any case.
-func play(t *testing.T, bits int, fields string, during func(*rival)) (events []trace.Event) {
+func play(t *testing.T, bits int, fields string, during func(*rival)) []trace.Event {
 	t.Helper()
-	const plays, starved = 4, 120 * time.Millisecond
-	for range plays {
-		r := startRival(t)
-		r.phones = netip.PrefixFrom(r.phones.Addr().Next(), bits)
-		events = r.play(t, fields, during)
-		var late time.Duration
-		for _, e := range events {
-			if e.Progress != nil {
-				late = max(late, e.Progress.AudioLate, e.Progress.SignalLate)
-			}
-		}
-		if late < starved {
-			break
-		}
-		t.Logf("the endpoints ran %v late", late)
-	}
-	return events
-}
-
-func (r *rival) play(t *testing.T, fields string, during func(*rival)) []trace.Event {
-	t.Helper()
+	r := startRival(t)
+	r.phones = netip.PrefixFrom(r.phones.Addr().Next(), bits)
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
 	if err := os.WriteFile(path, []byte(internalCalls+fields), 0o600); err != nil {
 		t.Fatal(err)
@@ -180,16 +160,11 @@ func tally(events []trace.Event) map[string]int {
 			counts[fmt.Sprint("error ", e.DialogError.Kind, " ", e.DialogError.Detail)]++
 		case e.OddAudio != nil:
 			counts[e.OddAudio.Kind]++
-		case e.Gap != nil && long(e.Gap):
+		case e.Gap != nil && e.Gap.Lost > 10:
 			counts["long gap"]++
 		}
 	}
 	return counts
-}
-
-// long reports whether a gap is more than a busy machine explains. The packets of an open one may only be late.
-func long(gap *trace.Gap) bool {
-	return gap.Lost > 10 && (!gap.Open || gap.Silence > 800*time.Millisecond)
 }
 
 // crossedBye reports whether a request rightly got 481 or 487, or its end found the call gone, because the call
@@ -322,7 +297,7 @@ func freezeRelay(t *testing.T, bits int) {
 
 func TestDeadRelayLosesCalls(t *testing.T) {
 	t.Parallel()
-	events := play(t, 22, longCalls+"run_s: 5\npatience_s: [1.5, 2]\n", func(r *rival) {
+	events := play(t, 22, longCalls+"run_s: 5\npatience_s: [1, 2]\n", func(r *rival) {
 		time.Sleep(time.Second) // For the warm-up's last calls.
 		_ = r.rtpengine.Kill()
 	})

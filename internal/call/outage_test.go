@@ -69,18 +69,7 @@ func TestEndThatAnswersAfterALongOutageIsBilledToItsBye(t *testing.T) {
 
 func TestCalleeIsSoonFreedOfACallerWhoKnowsNoDialog(t *testing.T) {
 	scripted(t, func(w *world) {
-		desk := w.phone("100")
-		a := desk.Dial(outside)
-		b := w.rings(w.carrier("first"))
-		desk.Off = true
-		b.Answer()
-		w.wait(time.Second)
-		a.State, desk.Calls, desk.Off = calltest.Down, nil, false // It has given up, and never had the 200.
-		w.crash(gap)
-		w.wait(10 * time.Second)
-		desk.Calls = append(desk.Calls, a)
-		expect(w, "the carrier's call is over", b.State == calltest.Down, true)
-		near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+		w.callerNeverHasThe200(true, 1)
 	})
 }
 
@@ -127,4 +116,22 @@ func TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage(t *testing.T) {
 		w.wait(11 * time.Second)
 		near(w, "the end's distance from the outage", w.recordOf(a).EndedAt.Sub(began).Milliseconds(), 0)
 	})
+}
+
+// callerNeverHasThe200 checks that such a call is cleared and not billed, after so many takeovers 10 s apart.
+func (w *world) callerNeverHasThe200(reachable bool, takeovers int) {
+	desk := w.phone("100")
+	a := desk.Dial(outside)
+	b := w.rings(w.carrier("first"))
+	desk.Off = true
+	b.Answer()
+	w.wait(time.Second)
+	a.State, desk.Calls, desk.Off = calltest.Down, nil, !reachable // It has given up, and never had the 200.
+	for range takeovers {
+		w.crash(gap)
+		w.wait(10 * time.Second)
+	}
+	desk.Calls = append(desk.Calls, a)
+	expect(w, "the carrier's call is over", b.State == calltest.Down, true)
+	near(w, "the billed time", w.recordOf(a).BillableMS, 0)
 }

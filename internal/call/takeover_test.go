@@ -424,20 +424,7 @@ func TestEventsThatWaitedForASaveKeepTheirTimes(t *testing.T) {
 func TestCallerWhoNeverAcknowledgesIsClearedThroughManyTakeovers(t *testing.T) {
 	for _, reachable := range []bool{false, true} {
 		scripted(t, func(w *world) {
-			desk := w.phone("100")
-			a := desk.Dial(outside)
-			b := w.rings(w.carrier("first"))
-			desk.Off = true
-			b.Answer()
-			w.wait(time.Second)
-			a.State, desk.Calls, desk.Off = calltest.Down, nil, !reachable // It has given up, and never had the 200.
-			for range 4 {
-				w.crash(gap)
-				w.wait(10 * time.Second)
-			}
-			desk.Calls = append(desk.Calls, a)
-			expect(w, "the carrier's call is over", b.State == calltest.Down, true)
-			near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+			w.callerNeverHasThe200(reachable, 4)
 		})
 	}
 }

@@ -240,6 +240,23 @@ func TestEveryMemberIsReplaced(t *testing.T) {
 	s.expectAll()
 }
 
+// forceAndExpectAll has node 1 go on alone and take new records, and then brings node 2 back with the old ones.
+func (s *site) forceAndExpectAll() {
+	s.t.Helper()
+	if err := member.Force(s.DataDir(1)); err != nil {
+		s.t.Fatal(err)
+	}
+	s.Up(1)
+	s.client.Close()
+	s.client = s.Client(s.t)
+	s.write(10)
+	s.awaitTrim()
+	s.Up(2)
+	s.awaitAllAt(1)
+	s.awaitAllAt(2)
+	s.expectAll()
+}
+
 func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	s := newSite(t, nil)
 	s.write(10)
@@ -250,18 +267,7 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	}
 	s.awaitTrim()
 	s.Stop(2, 3)
-	if err := member.Force(s.DataDir(1)); err != nil {
-		t.Fatal(err)
-	}
-	s.Up(1)
-	s.client.Close()
-	s.client = s.Client(t)
-	s.write(10)
-	s.awaitTrim()
-	s.Up(2)
-	s.awaitAllAt(1)
-	s.awaitAllAt(2)
-	s.expectAll()
+	s.forceAndExpectAll()
 }
 
 // The forced member's store says that records have left it, but its archive never took them.
@@ -275,19 +281,8 @@ func TestRecordsThatAForcedMemberNeverArchivedReturnWithAnotherDisk(t *testing.T
 	s.awaitTrim()
 	time.Sleep(time.Second) // Node 1 learns that the trim is committed.
 	s.Stop(1, 2, 3)
-	if err := member.Force(s.DataDir(1)); err != nil {
-		t.Fatal(err)
-	}
 	s.Archive = withArchive
-	s.Up(1)
-	s.client.Close()
-	s.client = s.Client(t)
-	s.write(10)
-	s.awaitTrim()
-	s.Up(2)
-	s.awaitAllAt(1)
-	s.awaitAllAt(2)
-	s.expectAll()
+	s.forceAndExpectAll()
 }
 
 func TestArchivesOutliveTheLossOfTheWholeStore(t *testing.T) {

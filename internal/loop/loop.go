@@ -4,11 +4,11 @@ package loop
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"stayline/internal/clock"
 	"stayline/internal/priority"
+	"stayline/internal/queue"
 )
 
 const (
@@ -29,41 +29,25 @@ type Loop interface {
 
 // Real is a Loop on the machine's clock.
 type Real struct {
-	wake chan struct{}
+	waiting *queue.Queue[func()]
 	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
 	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
 	timers map[*time.Timer]struct{}
-
-	mu      sync.Mutex
-	queue   []func()
-	stopped bool
 }
 
 // New returns a loop that runs nothing until Run is called.
 func New() *Real {
-	return &Real{wake: make(chan struct{}, 1), timers: map[*time.Timer]struct{}{}}
+	return &Real{waiting: queue.New[func()](), timers: map[*time.Timer]struct{}{}}
 }
 
 // Now implements Loop.
 func (*Real) Now() time.Time { return clock.Now() }
 
 // Post implements Loop.
-func (l *Real) Post(f func()) { l.Offer(f, int(^uint(0)>>1)) }
+func (l *Real) Post(f func()) { l.Offer(f, queue.NoLimit) }
 
 // Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
-func (l *Real) Offer(f func(), limit int) bool {
-	l.mu.Lock()
-	accepted := !l.stopped && len(l.queue) < limit
-	if accepted {
-		l.queue = append(l.queue, f)
-	}
-	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-	return accepted
-}
+func (l *Real) Offer(f func(), limit int) bool { return l.waiting.Add(f, limit) }
 
 // After implements Loop.
 func (l *Real) After(d time.Duration, f func()) func() {
@@ -90,11 +74,9 @@ func (l *Real) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case <-l.wake:
+		case <-l.waiting.Ready():
 		}
-		l.mu.Lock()
-		batch, l.queue = l.queue, batch[:0]
-		l.mu.Unlock()
+		batch = l.waiting.Take(batch)
 		behind := len(batch) >= backlog
 		for i, f := range batch {
 			if behind && i%followEvery == 0 {
@@ -114,7 +96,5 @@ func (l *Real) Run(ctx context.Context) {
 		timer.Reset(0)
 	}
 	clear(l.timers)
-	l.mu.Lock()
-	l.stopped, l.queue = true, nil
-	l.mu.Unlock()
+	l.waiting.Close()
 }

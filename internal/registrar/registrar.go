@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +15,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/loop"
+	"stayline/internal/queue"
 	"stayline/internal/sip"
 	"stayline/internal/store"
 )
@@ -75,8 +75,7 @@ type Registrar struct {
 	jobs    int
 	waiting map[transaction]bool // The requests among the jobs.
 
-	mu       sync.Mutex
-	answered []func() // At most one for each transaction in flight.
+	answered *queue.Queue[func()] // At most one for each transaction in flight.
 }
 
 // holding is one spell of holding an address.
@@ -117,7 +116,10 @@ type entry struct {
 
 // New returns a registrar that holds no address yet.
 func New(cfg Config) *Registrar {
-	return &Registrar{cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}, waiting: map[transaction]bool{}}
+	return &Registrar{
+		cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}, waiting: map[transaction]bool{},
+		answered: queue.New[func()](),
+	}
 }
 
 // Hold starts to serve an address at once, and reads its bindings in the background. For an address that is
@@ -248,9 +250,7 @@ func (r *Registrar) follow(p *phone, stored []Binding) {
 // submit calls done on the loop.
 func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
 	r.cfg.Store.Submit(txn, func(result store.Result) {
-		r.mu.Lock()
-		r.answered = append(r.answered, func() { done(result) })
-		r.mu.Unlock()
+		r.answered.Add(func() { done(result) }, queue.NoLimit)
 		r.cfg.Loop.Post(r.collect)
 	})
 }
@@ -258,11 +258,7 @@ func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
 // collect takes the store's answers. Handle calls it too: in a stampede the loop's queue is thousands of
 // requests long, and if each round of writes waited behind it, retransmissions would keep it so.
 func (r *Registrar) collect() {
-	r.mu.Lock()
-	answered := r.answered
-	r.answered = nil
-	r.mu.Unlock()
-	for _, f := range answered {
+	for _, f := range r.answered.Take(nil) {
 		f()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -26,6 +27,7 @@ import (
 	"stayline/internal/gate"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
+	"stayline/internal/rawconn"
 )
 
 const (
@@ -228,15 +230,10 @@ func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 	defer cancel()
 	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: &net.Dialer{
 		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(cfg.Self.Endpoint.Addr(), 0)),
-		Control: func(_, _ string, raw syscall.RawConn) (err error) {
-			if closed := raw.Control(func(fd uintptr) {
-				if err = cfg.Gate.Mark(fd); err == nil {
-					err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds()))
-				}
-			}); closed != nil {
-				return closed
-			}
-			return err
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			return rawconn.Control(raw, func(fd int) error {
+				return errors.Join(cfg.Gate.Mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
+			})
 		},
 	}}
 	dialled, err := dialer.DialContext(ctx, "tcp4", o.to.Endpoint.For(ident.PeerLink).String())

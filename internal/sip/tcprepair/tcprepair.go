@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/rawconn"
 	"stayline/internal/sip"
 )
 
@@ -146,7 +147,7 @@ func Save(conn *net.TCPConn) (State, error) {
 	state := State{Local: conn.LocalAddr().(*net.TCPAddr).AddrPort(), Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort()}
 	raw, err := conn.SyscallConn()
 	if err == nil {
-		err = Control(raw, state.read)
+		err = rawconn.Control(raw, state.read)
 	}
 	return state, err
 }
@@ -184,7 +185,7 @@ func Restore(ctx context.Context, dialer net.Dialer, state State) (*net.TCPConn,
 		if err := control(network, address, raw); err != nil {
 			return err
 		}
-		return Control(raw, state.prepare)
+		return rawconn.Control(raw, state.prepare)
 	}
 	conn, err := dialer.DialTCP(ctx, "tcp4", state.Local, state.Remote)
 	if err != nil {
@@ -192,7 +193,7 @@ func Restore(ctx context.Context, dialer net.Dialer, state State) (*net.TCPConn,
 	}
 	raw, err := conn.SyscallConn()
 	if err == nil {
-		err = Control(raw, state.complete)
+		err = rawconn.Control(raw, state.complete)
 	}
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
@@ -239,11 +240,4 @@ func (state *State) complete(fd int) error {
 		rest = rest[n:]
 	}
 	return s.leaveRepair()
-}
-
-// Control calls use with the socket's descriptor.
-func Control(raw syscall.RawConn, use func(fd int) error) error {
-	var inner error
-	outer := raw.Control(func(fd uintptr) { inner = use(int(fd)) })
-	return errors.Join(outer, inner)
 }

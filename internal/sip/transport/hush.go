@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/gate"
-	"stayline/internal/sip/tcprepair"
+	"stayline/internal/rawconn"
 )
 
 const (
@@ -82,7 +82,7 @@ func (h *hush) end() {
 	defer h.mu.Unlock()
 	if !h.over.Swap(true) {
 		h.timer.Stop()
-		_ = tcprepair.Control(h.raw, func(fd int) error {
+		_ = rawconn.Control(h.raw, func(fd int) error {
 			setHushed(fd, false)
 			return nil
 		})

@@ -14,8 +14,8 @@ import (
 	"stayline/internal/clock"
 	"stayline/internal/gate"
 	"stayline/internal/nettest"
+	"stayline/internal/rawconn"
 	"stayline/internal/sip"
-	"stayline/internal/sip/tcprepair"
 )
 
 // gatedRig returns a rig behind the kernel's gate, or nil where the test need not go on.
@@ -43,13 +43,13 @@ func gatedRig(t *testing.T) *rig {
 }
 
 func smallBuffer(_, _ string, raw syscall.RawConn) error {
-	return tcprepair.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 2048) })
+	return rawconn.Control(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 2048) })
 }
 
 func (c *client) unacknowledged() (bytes int) {
 	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
 	nettest.Must(c.t, err)
-	nettest.Must(c.t, tcprepair.Control(raw, func(fd int) (err error) {
+	nettest.Must(c.t, rawconn.Control(raw, func(fd int) (err error) {
 		bytes, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 		return err
 	}))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/codec"
+	"stayline/internal/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
@@ -188,7 +189,7 @@ func (t *Transport) unpack(data []byte) error {
 
 func (u unpacked) discard() {
 	if raw, err := u.conn.SyscallConn(); err == nil {
-		_ = tcprepair.Control(raw, tcprepair.Silence)
+		_ = rawconn.Control(raw, tcprepair.Silence)
 	}
 	_ = u.conn.Close()
 }

@@ -7,7 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/sip/tcprepair"
+	"stayline/internal/queue"
+	"stayline/internal/rawconn"
 )
 
 // maxOutgoing holds the re-INVITEs of a whole provider's calls. Past it, new datagrams are dropped.
@@ -16,11 +17,8 @@ const maxOutgoing = 1 << 16
 // outbox sends datagrams in order, on a goroutine of its own. The kernel's work for each is done by the thread
 // that sends it, and would otherwise take a fifth of the loop that runs all calls.
 type outbox struct {
-	wake    chan struct{}
+	waiting *queue.Queue[datagram]
 	sending sync.Mutex // Held from taking a batch until it has left.
-
-	mu      sync.Mutex
-	waiting []datagram
 }
 
 type datagram struct {
@@ -29,7 +27,7 @@ type datagram struct {
 	data []byte
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+func newOutbox() *outbox { return &outbox{waiting: queue.New[datagram]()} }
 
 func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
 	switch {
@@ -37,23 +35,9 @@ func (s *site) sendDatagram(to netip.AddrPort, data []byte) {
 		unsent.WithLabelValues("address").Inc()
 	case !s.open():
 		unsent.WithLabelValues("gate").Inc()
-	case !s.t.outbox.add(datagram{s, to, data}):
+	case !s.t.outbox.waiting.Add(datagram{s, to, data}, maxOutgoing):
 		unsent.WithLabelValues("socket").Inc()
 	}
-}
-
-func (o *outbox) add(d datagram) bool {
-	o.mu.Lock()
-	accepted := len(o.waiting) < maxOutgoing
-	if accepted {
-		o.waiting = append(o.waiting, d)
-	}
-	o.mu.Unlock()
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
-	return accepted
 }
 
 func (o *outbox) run(ctx context.Context) {
@@ -61,7 +45,7 @@ func (o *outbox) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-o.wake:
+		case <-o.waiting.Ready():
 			o.flush()
 		}
 	}
@@ -71,18 +55,14 @@ func (o *outbox) run(ctx context.Context) {
 func (o *outbox) flush() {
 	o.sending.Lock()
 	defer o.sending.Unlock()
-	o.mu.Lock()
-	batch := o.waiting
-	o.waiting = nil
-	o.mu.Unlock()
-	for _, d := range batch {
+	for _, d := range o.waiting.Take(nil) {
 		d.send()
 	}
 }
 
 // send asks the gate again, since the lease may have ended while the datagram waited.
 func (d datagram) send() {
-	err := tcprepair.Control(d.from.raw, func(fd int) error {
+	err := rawconn.Control(d.from.raw, func(fd int) error {
 		if !d.from.open() {
 			unsent.WithLabelValues("gate").Inc()
 			return nil

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/clock"
+	"stayline/internal/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/recent"
 	"stayline/internal/sip/tcprepair"
@@ -74,7 +75,7 @@ func openSite(t *Transport, ip netip.Addr) (*site, error) {
 
 // control prepares every socket before it is bound. Accepted connections inherit their listener's mark.
 func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
-	return tcprepair.Control(raw, func(fd int) error {
+	return rawconn.Control(raw, func(fd int) error {
 		if network == "udp4" {
 			// Without CAP_NET_ADMIN the kernel caps the size at its own limit.
 			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
@@ -126,7 +127,7 @@ func (s *site) stopAccepting() []*stream {
 	defer s.mu.Unlock()
 	s.packed = true
 	for _, listener := range s.listeners {
-		_ = tcprepair.Control(listener, tcprepair.Deafen)
+		_ = rawconn.Control(listener, tcprepair.Deafen)
 	}
 	return slices.Collect(maps.Values(s.streams))
 }

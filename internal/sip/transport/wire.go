@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/clock"
+	"stayline/internal/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 )
@@ -42,7 +43,7 @@ func newWire(c *stream, conn *net.TCPConn) *wire {
 	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw)}
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
-	_ = tcprepair.Control(raw, func(fd int) (err error) {
+	_ = rawconn.Control(raw, func(fd int) (err error) {
 		w.start, err = tcprepair.Sequence(fd)
 		return err
 	})
@@ -60,7 +61,7 @@ func (w *wire) sequence() sip.Sequence {
 
 // freeze lets nothing more in. Read returns what the kernel has, and then errFrozen.
 func (w *wire) freeze() {
-	_ = tcprepair.Control(w.raw, tcprepair.Deafen)
+	_ = rawconn.Control(w.raw, tcprepair.Deafen)
 	w.frozen.Store(true)
 	_ = w.SetReadDeadline(time.Now())
 }
@@ -135,7 +136,7 @@ func (w *wire) Write(p []byte) (int, error) {
 func (w *wire) abort(silently bool) {
 	w.hush.end()
 	if silently {
-		_ = tcprepair.Control(w.raw, tcprepair.Silence)
+		_ = rawconn.Control(w.raw, tcprepair.Silence)
 	}
 	_ = w.Close()
 }

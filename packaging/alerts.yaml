@@ -43,6 +43,11 @@ groups:
         expr: increase(stayline_address_failures_total[10m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} failed to move a service address"}
+      - alert: StaylineClockWrong
+        expr: abs(stayline_wall_clock_offset_seconds) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The wall clock of {{ $labels.instance }} differs from the cluster's time; check NTP"}
       - alert: StaylineStoreSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(stayline_store_write_seconds_bucket[5m]))) > 0.05
         for: 10m

@@ -24,9 +24,3 @@ func (b Boot) Add(d time.Duration) Boot { return b + Boot(d) }
 
 // Sub returns the time from earlier to b.
 func (b Boot) Sub(earlier Boot) time.Duration { return time.Duration(b - earlier) }
-
-var start = time.Now()
-
-// Now is the wall time at which the process started plus the time since. Timers and call records use it,
-// so that a step of the wall clock changes no call's length. NTP's slewing still applies.
-func Now() time.Time { return start.Add(time.Since(start)).Round(0) }

@@ -19,12 +19,12 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		return nil, err
 	}
 	records, err := archive.Start(ctx, archive.Config{
-		Store: n.store, DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, Log: n.log,
+		Store: n.store, DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	voter, err := member.Start(ctx, member.Config{Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Log: n.log})
+	voter, err := member.Start(ctx, member.Config{Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Serve: n.time.Serve, Log: n.log})
 	if err != nil {
 		records.Close()
 		return nil, err

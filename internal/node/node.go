@@ -10,11 +10,14 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/admin"
 	"stayline/internal/capture"
+	"stayline/internal/clock"
+	"stayline/internal/clock/agree"
 	"stayline/internal/cluster"
 	"stayline/internal/config"
 	"stayline/internal/directory"
@@ -38,6 +41,7 @@ type node struct {
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
+	time         *agree.Keeper
 
 	// mu orders the views that the running incarnation is given.
 	mu      sync.Mutex
@@ -90,6 +94,10 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	defer client.Close()
 	n.store = client
+	n.time = &agree.Keeper{
+		Calendar: clock.Node, Wall: time.Now, Probe: client.Probe(), Log: n.log,
+		Members: func() []cluster.Member { return n.view.Load().Members.List },
+	}
 	if n.cfg.Member {
 		stop, err := n.startMember(ctx, group)
 		if err != nil {
@@ -119,10 +127,29 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if err := n.provisioning.Follow(ctx); err != nil {
 		return err
 	}
+	if err := n.keepTime(ctx, group); err != nil {
+		return err
+	}
 	if n.cfg.Server {
 		return n.serve(ctx)
 	}
 	<-ctx.Done()
+	return nil
+}
+
+// keepTime returns once the node has asked the members for the time, which must come before its first call.
+func (n *node) keepTime(ctx context.Context, group *errgroup.Group) (err error) {
+	for view := new(cluster.View); len(view.Members.List) == 0; {
+		if view, err = n.awaitView(ctx, view.Rev); err != nil {
+			return err
+		}
+	}
+	asked := make(chan struct{})
+	group.Go(func() error {
+		n.time.Run(ctx, func() { close(asked) })
+		return nil
+	})
+	<-asked
 	return nil
 }
 

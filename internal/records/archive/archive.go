@@ -39,6 +39,8 @@ type Config struct {
 	DataDir string
 	// Retention, if set, deletes the records that ended longer ago and that every sink has taken.
 	Retention time.Duration
+	// KnowsDate, if set, says whether the node's time is the cluster's yet. Until then no record expires.
+	KnowsDate func() bool
 	Sinks     []Sink
 	Log       *slog.Logger
 }

@@ -121,7 +121,7 @@ func (e *exporter) deliver(ctx context.Context, rows []row, current progress, re
 }
 
 func (a *Archive) expire(ctx context.Context) error {
-	if a.held.Load() == nil {
+	if a.held.Load() == nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
 		return nil
 	}
 	below := store.Revision(math.MaxInt64)

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,6 +130,21 @@ func TestRetentionWaitsForEverySink(t *testing.T) {
 	r.refuse(func(int) int { return 0 })
 	r.await(t, 11)
 	storetest.Eventually(t, "only the recent record is left", func() bool { return fmt.Sprint(s.list(records.Query{})) == fmt.Sprint(ids(1000)) })
+}
+
+func TestRetentionWaitsForTheClustersTime(t *testing.T) {
+	var agreed atomic.Bool
+	s := newSite(t, func(config *archive.Config) {
+		config.Retention, config.KnowsDate = time.Since(epoch)-time.Hour, agreed.Load
+	})
+	s.write(10)
+	s.awaitTrim()
+	time.Sleep(3 * time.Second) // Retention has run.
+	if got := s.list(records.Query{}); len(got) != 10 {
+		t.Fatalf("%d of 10 records are left", len(got))
+	}
+	agreed.Store(true)
+	storetest.Eventually(t, "no record is left", func() bool { return len(s.list(records.Query{})) == 0 })
 }
 
 func TestPostgresThroughOutagesAndCrashes(t *testing.T) {

@@ -36,6 +36,8 @@ type Config struct {
 	Founders []cluster.Member
 	DataDir  string
 	Archive  Archive // Optional.
+	// Serve, if set, adds further methods to the probe port.
+	Serve func(*http.ServeMux)
 	// History is how long the store keeps past changes at least, and half of the most: 90 s if 0.
 	History time.Duration
 	Log     *slog.Logger
@@ -81,6 +83,9 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	exchange.Serve(mux, m.answer)
 	if config.Archive != nil {
 		config.Archive.Serve(mux)
+	}
+	if config.Serve != nil {
+		config.Serve(mux)
 	}
 	server := m.httpServer(mux)
 	ctx, m.cancel = context.WithCancel(ctx)

@@ -62,10 +62,6 @@ type Order struct {
 	Tag   string       `json:"tag"`
 }
 
-// Unsupported lists the parts of a scenario that the endpoints cannot play. They play every field of today's format;
-// a NAT's dropping of TCP segments is left to the connection tracking of their network namespace.
-func Unsupported(*scenario.Scenario) []string { return nil }
-
 // RingSockets opens a socket for each share's audio, which costs less than if shares on one machine open their own.
 // The caller keeps them all open until the run ends.
 func RingSockets(config Config) ([]*os.File, error) {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"stayline/internal/admin/api"
-	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
@@ -75,7 +74,6 @@ type harness struct {
 func Run(ctx context.Context, options Options) (*judge.Report, error) {
 	began, s := time.Now(), options.Scenario
 	h := &harness{Options: options, population: scenario.Populate(s), faults: map[string]*fault{}, disksCopied: make(chan struct{})}
-	h.observed.NotRun = endpoint.Unsupported(s)
 	if !h.Loopback.IsValid() {
 		err := h.buildNetwork(ctx)
 		if err == nil {

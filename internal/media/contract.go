@@ -129,9 +129,9 @@ type Relay interface {
 	SetView(view *cluster.View)
 	// Hold starts to serve an address.
 	Hold(ip netip.Addr) error
-	// Release takes no more orders for an address. Its anchors relay on through a planned move, for a second
-	// at most. What arrives for it after that is passed to its next holder.
-	Release(ip netip.Addr)
+	// Release takes no more orders for an address, and passes what arrives for it to the heir, if there is one.
+	// For a second at most, its anchors relay on what the heir cannot relay yet.
+	Release(ip netip.Addr, heir ident.Incarnation)
 	// Reserve keeps Allocate from anchors that stored calls name, for a minute.
 	Reserve(anchors []netip.AddrPort)
 	// Allocate returns a free anchor, which is freed again if no Install follows in a minute.

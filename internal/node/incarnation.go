@@ -217,10 +217,10 @@ func (in *incarnation) Hold(held cluster.Address) {
 }
 
 // Release implements server.Addresses.
-func (in *incarnation) Release(ip netip.Addr) {
+func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	in.transport.Release(ip)
-	in.relay.Release(ip)
+	in.relay.Release(ip, heir)
 	in.mover.Release(ip)
 	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
 }

@@ -61,7 +61,7 @@ func (s *Server) claimAddresses() {
 			s.passAddress(address, s.self, false)
 		case address.Holder != s.self:
 		case s.retired(address):
-			s.release(address.IP)
+			s.release(address.IP, 0)
 			s.write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP)}})
 		case address.Epoch <= s.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
@@ -86,17 +86,17 @@ func (s *Server) passAddress(address cluster.Address, to ident.Incarnation, plan
 
 // giveAddress stops using the address before the write is sent, since the write may commit at any later time.
 func (s *Server) giveAddress(address cluster.Address, to ident.Incarnation) {
-	s.release(address.IP)
+	s.release(address.IP, to)
 	s.passAddress(address, to, true)
 }
 
-func (s *Server) release(ip netip.Addr) {
+func (s *Server) release(ip netip.Addr, heir ident.Incarnation) {
 	if held, holds := s.held[ip]; holds {
 		s.given[ip] = held.epoch
 		delete(s.held, ip)
 		s.homeView = nil
 		delete(s.wantedSince, ip)
-		s.cfg.Addresses.Release(ip)
+		s.cfg.Addresses.Release(ip, heir)
 		s.cfg.Log.Info("address released", "address", ip, "epoch", held.epoch)
 	}
 }

@@ -71,7 +71,8 @@ type Guard interface {
 // the relay, the registrations and the trunks.
 type Addresses interface {
 	Hold(address cluster.Address)
-	Release(ip netip.Addr)
+	// Release has no heir for an address that is retired.
+	Release(ip netip.Addr, heir ident.Incarnation)
 }
 
 // Trunks is the trunk manager.

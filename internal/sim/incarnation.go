@@ -190,11 +190,11 @@ func (in *incarnation) Hold(address cluster.Address) {
 }
 
 // Release implements server.Addresses.
-func (in *incarnation) Release(ip netip.Addr) {
+func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
 	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
-	in.relay.Release(ip)
+	in.relay.Release(ip, heir)
 	in.loop.Post(func() { in.registrar.Release(ip) })
 }
 

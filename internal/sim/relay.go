@@ -44,7 +44,7 @@ func (r *relay) SetView(view *cluster.View) { r.view = view }
 
 func (r *relay) Hold(netip.Addr) error { return nil }
 
-func (r *relay) Release(ip netip.Addr) {
+func (r *relay) Release(ip netip.Addr, _ ident.Incarnation) {
 	maps.DeleteFunc(r.anchors, func(at netip.AddrPort, _ *anchor) bool { return at.Addr() == ip })
 }
 

@@ -14,6 +14,7 @@ type tenure struct {
 	held     bool
 	since    time.Duration // Of the Hold, or of the Release.
 	released ident.Epoch   // That of the address at the Release.
+	heir     ident.Incarnation
 }
 
 // SetView implements media.Relay.
@@ -57,13 +58,13 @@ func (r *Relay) Hold(ip netip.Addr) error {
 }
 
 // Release implements media.Relay.
-func (r *Relay) Release(ip netip.Addr) {
+func (r *Relay) Release(ip netip.Addr, heir ident.Incarnation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.tenures[ip].held {
 		return
 	}
-	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip)}
+	r.tenures[ip] = tenure{since: r.now(), released: r.routes.Load().ownEpoch(ip), heir: heir}
 	r.publishRoutes()
 	for a := range r.anchors.On(ip) {
 		if a.state != installed {

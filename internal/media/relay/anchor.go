@@ -93,11 +93,13 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	if err := a.setKeys(spec.SRTP); err != nil {
 		return err
 	}
-	old, first := &a.spec, a.state == reserved
+	old, first := &a.spec, !a.spec.Anchor.IsValid()
 	a.latch.Expect(spec)
 	if first {
 		a.inherit(spec.Learnt)
 		a.reopened = !a.allocated
+	} else if a.heard == 0 && !a.allocated {
+		a.latch.Inherit(spec.Learnt) // The last holder may have found the source in its last moments.
 	}
 	resumes := old.Mute && !spec.Mute || old.Music.On && !spec.Music.On || !old.Peer.IsValid() && spec.Peer.IsValid()
 	if first && a.allocated || !first && resumes {

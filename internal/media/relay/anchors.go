@@ -139,7 +139,10 @@ func (r *Relay) Install(spec media.Spec) error {
 func (r *Relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if a := r.anchors.Get(at); a != nil && a.state == installed && a.spec.Call == call && a.spec.Epoch <= epoch {
+	switch a := r.anchors.Get(at); {
+	case a == nil && r.isAnchor(at) && r.tenures[at.Addr()].held:
+		r.remove(r.reserve(at)) // It may be open at the last holder, to which its packets must not be handed back.
+	case a != nil && a.state == installed && a.spec.Call == call && a.spec.Epoch <= epoch:
 		r.remove(a)
 	}
 }

@@ -20,6 +20,8 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 			return false
 		case !place.held && !place.yields(w.now):
 			return w.passOn(e, place) || w.handBack(e, place)
+		case !place.held && w.offer(e, place):
+			return true
 		}
 		a := w.relay.anchorFor(e)
 		if from != nil && from.partner.Load() != a {

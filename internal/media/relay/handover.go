@@ -6,10 +6,11 @@ import (
 	"stayline/internal/media/link"
 )
 
-// A planned move of an address makes no gap. Its last holder relays on while the store is written, and its
-// next holder hands back what comes for an anchor that it has yet to open. Each packet passes one of the two.
+// A planned move of an address makes no gap. Every packet goes to its next holder, which hands back those for an
+// anchor that it has had no order for, and the last holder relays only these. So each packet passes one of the two,
+// and the first order that the next holder gets, be it an answer, a hold or a hang-up, ends the old anchor's work.
 const (
-	// overlapTime is how long both do so, from when each sees the move.
+	// overlapTime is how long packets are handed back, from when each server sees the move.
 	overlapTime = 250 * time.Millisecond
 	// yieldTime bounds the last holder's part, since it takes no more orders and its anchors grow stale.
 	yieldTime = time.Second
@@ -41,6 +42,20 @@ func (p *place) yields(now time.Duration) bool {
 		return false
 	}
 	return p.epoch == p.released || p.epoch == p.released+1 && now < p.handover.until
+}
+
+// offer sends a packet for a released address to the heir, unless that has handed it back or there is none.
+func (w *worker) offer(e *link.Entry, p *place) (settled bool) {
+	heir := p.holder
+	if p.epoch == p.released {
+		heir = w.routes.peer(p.heir)
+	}
+	if e.Detour == link.Spent || heir.Incarnation == 0 {
+		return false
+	}
+	e.Detour, e.ToEpoch = link.Allowed, p.released+1
+	w.servers.Send(heir, e)
+	return true
 }
 
 // handBack sends a packet that this server cannot relay yet to the address's last holder, if that one still does.

@@ -23,7 +23,7 @@ func drainSteps(s *site, x, y, z *server, a *end) map[string]func() {
 		}
 	}
 	return map[string]func(){
-		"release": func() { x.Release(x.ip) }, "x": sees(x), "y": sees(y), "z": sees(z),
+		"release": func() { x.Release(x.ip, z.config.Incarnation) }, "x": sees(x), "y": sees(y), "z": sees(z),
 		"hold": func() { check(s.t, z.Hold(x.ip)) }, "reserve": func() { z.Reserve([]netip.AddrPort{a.spec.Anchor}) },
 		"install": func() { a.reopenAt(z) },
 	}
@@ -80,7 +80,7 @@ func TestReleasedAnchorsStop(t *testing.T) {
 			if data, _ := listener.receive(patience); data == nil {
 				t.Fatal("no music")
 			}
-			x.Release(x.ip)
+			x.Release(x.ip, z.config.Incarnation)
 			end(s, x, z)
 			a.misses(b)
 			eventually(t, "the music stopped", func() bool {
@@ -89,4 +89,79 @@ func TestReleasedAnchorsStop(t *testing.T) {
 			})
 		})
 	}
+}
+
+// overlap is a call in the middle of a planned move. The anchor of moved has gone from x to z, which has had no order
+// for it yet. That of stayed is on another address of x, whose view does not show the move unless seen.
+type overlap struct {
+	z             *server
+	moved, stayed *end
+}
+
+func inOverlap(t *testing.T, edit func(moved, stayed *media.Spec), story func(*testing.T, overlap)) {
+	t.Helper()
+	for name, seen := range map[string]bool{"the old holder has seen the move": true, "it has not": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			x, z := s.server(), s.server()
+			moved, leaving := s.end(x, 101), x.ip
+			x.ip = s.ip(50)
+			s.change(move(x.ip, x, false))
+			check(t, x.Hold(x.ip))
+			_, stayed := connect(moved, s.end(x, 102), edit)
+			x.Release(leaving, z.config.Incarnation)
+			if s.change(move(leaving, z, true), z); seen {
+				x.SetView(s.view)
+			}
+			check(t, z.Hold(leaving))
+			story(t, overlap{z, moved, stayed})
+		})
+	}
+}
+
+// carries sends one packet, which must arrive unless the machine is too busy for it.
+func (o overlap) carries(t *testing.T, speaker, listener *end) {
+	t.Helper()
+	late := count(stale) + count(engine.Withheld)
+	sent := speaker.speak()
+	if got, _ := listener.receive(time.Second); !bytes.Equal(got, sent) {
+		if count(stale)+count(engine.Withheld) > late {
+			t.Skip("the machine is too busy")
+		}
+		t.Fatal("a packet was not relayed")
+	}
+}
+
+func TestACallAnsweredInAMoveIsHeardAtOnce(t *testing.T) {
+	ringing := func(moved, _ *media.Spec) { moved.Peer = netip.AddrPort{} }
+	inOverlap(t, ringing, func(t *testing.T, o overlap) {
+		o.moved.spec.Peer = o.stayed.spec.Anchor
+		o.moved.reopenAt(o.z)
+		o.carries(t, o.stayed, o.moved)
+	})
+}
+
+func TestAnOrderToTheHeirEndsTheOldAnchor(t *testing.T) {
+	for name, order := range map[string]func(overlap){
+		"hold":     func(o overlap) { o.moved.spec.Mute = true; o.moved.reopenAt(o.z) },
+		"transfer": func(o overlap) { o.moved.spec.Peer = above(above(o.stayed.spec.Anchor)); o.moved.reopenAt(o.z) },
+		"hang-up":  func(o overlap) { o.z.Remove(o.moved.spec.Anchor, o.moved.spec.Call, o.moved.spec.Epoch) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOverlap(t, func(_, _ *media.Spec) {}, func(_ *testing.T, o overlap) {
+				order(o)
+				o.stayed.misses(o.moved)
+			})
+		})
+	}
+}
+
+// The end has opened its NAT with a packet that only the old holder took, and is silent since.
+func TestTheHeirLearnsASourceThatIsReportedLate(t *testing.T) {
+	inOverlap(t, behindNAT, func(t *testing.T, o overlap) {
+		o.moved.reopenAt(o.z)
+		o.moved.spec.Learnt = media.Learnt{Source: o.moved.at(), SSRC: o.moved.ssrc, Remote: o.moved.spec.Remote}
+		o.moved.install()
+		o.carries(t, o.stayed, o.moved)
+	})
 }

@@ -182,7 +182,7 @@ func TestDrainLosesNoPacket(t *testing.T) {
 	first, late := map[*end]uint16{a: b.sequence + 1, b: a.sequence + 1}, count(stale)+count(unclaimed)
 	began := time.Now()
 	for _, step := range []func(){
-		func() { x.Release(x.ip) },
+		func() { x.Release(x.ip, 0) },
 		func() { s.change(move(x.ip, z, true), x) },
 		func() { z.SetView(s.view) },
 		func() { check(t, z.Hold(x.ip)) },
@@ -274,7 +274,7 @@ func TestAnchorsLife(t *testing.T) {
 	if got := must(x.Allocate(x.ip)); got != spec.Anchor {
 		t.Fatalf("allocated %s, want the freed anchor", got)
 	}
-	x.Release(x.ip)
+	x.Release(x.ip, 0)
 	want("a released address", x.Install(spec), media.ErrNotHeld)
 }
 

@@ -36,9 +36,7 @@ func (r *Relay) publishRoutes() {
 			continue
 		}
 		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == r.config.Incarnation}
-		if !p.confirmed && r.view.Live(address.Holder) {
-			p.holder = link.Peer{Incarnation: address.Holder, Port: r.view.Servers[address.Holder].Endpoint.For(ident.MediaLink)}
-		}
+		p.holder = next.peer(address.Holder)
 		p.follow(before.place(ip), next, now)
 		next.places[ip.As4()], next.public[address.Public] = p, true
 	}
@@ -50,6 +48,14 @@ func (r *Relay) publishRoutes() {
 	}
 	r.routes.Store(next)
 	r.changes.Add(1)
+}
+
+// peer is unset for this server, and for one that is not live.
+func (r *routes) peer(inc ident.Incarnation) link.Peer {
+	if inc == r.config.Incarnation || !r.view.Live(inc) {
+		return link.Peer{}
+	}
+	return link.Peer{Incarnation: inc, Port: r.view.Servers[inc].Endpoint.For(ident.MediaLink)}
 }
 
 // place returns nil for any IP but a service address.

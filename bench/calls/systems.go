@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"sync"
 	"time"
 
 	"stayline/bench/pair"
@@ -47,6 +50,7 @@ type cluster struct {
 	servers int
 	dir     string
 	client  *api.Client
+	admins  []string
 	running []*exec.Cmd
 }
 
@@ -81,9 +85,26 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox
 	if err := errors.Join(sandbox.MoveTo(cores.Phones), local.WaitReady(ctx)); err != nil {
 		return nil, err
 	}
-	c.client = local.Client()
+	c.client, c.admins = local.Client(), local.Addresses()
 	_, err = c.client.Change(ctx, directory.Change{File: population.Directory(nil, servers)})
 	return servers, err
+}
+
+// profile starts a CPU profile of each node, and returns what waits for them.
+func (c *cluster) profile(ctx context.Context, dir string) (wait func()) {
+	var group sync.WaitGroup
+	for i, address := range c.admins {
+		group.Go(func() {
+			err := c.client.At(address).Stream(ctx, api.Request{Method: "GET", Path: "/v1/self/profiles/cpu"}, func(body io.Reader) error {
+				data, err := io.ReadAll(body)
+				return errors.Join(err, os.WriteFile(filepath.Join(dir, fmt.Sprint("cpu", i+1, ".pprof")), data, 0o600))
+			})
+			if err != nil {
+				fmt.Fprintln(os.Stderr, "no profile:", err)
+			}
+		})
+	}
+	return group.Wait
 }
 
 // audit wants one right record for each completed call, at most one for a failed call, and no other.

@@ -31,8 +31,10 @@ Forced to go on alone, it found them on no disk, logged the loss and raised its 
 nobody asked for them. A test hit this rarely, when it stopped that member within half a second of the first write. An archive now never raises its number past what it lacks. It makes a fork at the last revision that anyone holds,
 and a returning disk goes back to the earliest fork since its own.
 
-One gap is known, from reading the code. A forced member takes its fork's revision from its own start. If it takes writes and crashes before it has stored the fork, the next start names a later revision, and a returning disk keeps
-the records of those few revisions to itself. With every other node stopped first, as the procedure says, there are next to no such writes.
+**A forced member wrote its fork as a client**, beside everyone else's writes. If it took some and crashed first, its next start named a later revision, and a returning disk kept the records of
+the revisions between to itself. Keeping the revision in a file would have mended that, but not the other half: until the fork is stored, a returning archive takes the two histories for one, and
+vouches for revisions whose records it never had. So the member now stores the fork through its own etcd server before it opens its port to clients, and the order to force is synced, so that it cannot be lost while its effect stays.
+`TestRecordsOutliveACrashOfTheForcedMember` lost records before.
 
 ## "Complete until"
 

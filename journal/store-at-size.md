@@ -13,7 +13,7 @@ deleted or not. The loop also waits whenever something else holds the index or t
 |---|---|---|
 | A range holds the index while it walks, past deleted keys, and to its end even with a limit. | Every archive listed the pending records at the leader, twice a second. | Prefixes are listed at followers. |
 | The end of a lease deletes from the database, which forces a synced commit. | Each node took a lease every 5 s: 21 commits a second with 105 nodes. | One every 30 s, or every 1,000 keys. |
-| A compaction reads every older key, live or not, and forces a synced commit for each thousand. | One every 10 s. With 600,000 registrations it would hardly have stopped. | One every 90 s, or when a large store has grown by half. |
+| A compaction reads every older key, live or not, and forces a synced commit for each thousand. | One every 10 s. With 600,000 registrations it would hardly have stopped. | One every 90 s; in a large store every 60 s, or when it has grown by half. |
 
 Only the first can show in a run of 30 s. The other two come from the source and were not measured. The rarer leases broke a test, which had relied on their writes without our knowing: etcd counts pages as free only after later commits.
 
@@ -33,6 +33,9 @@ Set-up p99 at 50 a second was 18 and 22 ms. A lone write takes 3 ms even on that
 Each member remembered in memory which revision was five minutes old, so only a leader that had run that long ever compacted. Under a restart every few seconds none had. The store grew, a member reads all of it to start,
 and after eleven minutes of random faults a kept disk took 4 s to vote and an empty one 11.6 s, until three of five were out at once. The checkpoint is now a key in the store, dated by the wall clock.
 A clock that jumps only brings one compaction forward. History was cut to 90 s as well: with 10,000 calls of it, a member took 0.6 s to resume and 0.7 s to rejoin.
+
+One checkpoint was too few. A compaction could only cut at the one before, so a crowded store held two whole periods: 1,900 MiB where it had been 1,300, and 1,400 for 800, in the test's model.
+The key now holds a checkpoint for every 10 s, which restores those sizes at 60 compactions an hour for a large store, not 45. Writing it also gives an idle store the commits after which etcd counts pages as free.
 
 ## Tried and dropped
 

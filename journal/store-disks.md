@@ -85,4 +85,11 @@ It was a log with no snapshot at all. After 100 entries etcd compacts its copy i
 A campaign in that moment scans from index 1. Raft's own timeout is ticked by the goroutine that does the telling, but our `MsgHup` can come at any time. Sending it in a loop during restarts broke the member in three runs of three.
 
 etcd does not show when Raft has been told, so the window is made harmless. A new disk takes a snapshot at once, and later ones come every 2,500 entries, so a replay neither starts at 1 nor spans 5,000.
-What remains is a follower that is handed over 5,000 entries in one megabyte and campaigns in that same moment. It would rejoin as a learner.
+That left a follower that is handed over 5,000 entries in one megabyte. Raft hands over more only once it has been told of the last, so the member notes where each handout ends, and starts no campaign
+while the last was longer than that. It still votes, and Raft's own timeout still runs.
+
+We could not provoke this case: nine catch-ups of 5,000 lease grants, with campaigns in a tight loop, broke nothing without the rule. Applying that many entries takes longer than saving them, so Raft is told first unless the disk is slow
+and its goroutine then loses a race too. It could not have lost a write either. A member that fails keeps its files until a majority has committed its removal, and counts as having no disk meanwhile.
+
+The same holds for an emptied member, which takes 1 to 2 s to vote when the store is full. That is the time to copy the store as a learner, which no majority counts. A second fault in that time stops the store, and loses nothing
+(`TestABadDiskAndALaggardWaitForTheThird`).

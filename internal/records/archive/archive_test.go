@@ -15,6 +15,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
+	"stayline/internal/nettest"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
 	"stayline/internal/store"
@@ -222,12 +223,13 @@ func TestEveryMemberIsReplaced(t *testing.T) {
 	s := newSite(t, nil)
 	s.write(5000)
 	roles := func() string {
-		states, _ := s.operator().List(t.Context()) // An election may fail it.
+		states, err := s.operator().List(t.Context())
+		nettest.Must(t, err)
 		return fmt.Sprint(states)
 	}
 	for i := 1; i <= 3; i++ {
 		s.Up(i + 3)
-		storetest.Eventually(t, "the old member may go", func() bool { return s.operator().Retire(t.Context(), s.Member(i).Name) == nil })
+		nettest.Must(t, s.operator().Retire(t.Context(), s.Member(i).Name))
 		s.write(100)
 		storetest.Eventually(t, "the old member has gone", func() bool {
 			now := roles()
@@ -267,6 +269,26 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	}
 	s.awaitTrim()
 	s.Stop(2, 3)
+	s.forceAndExpectAll()
+}
+
+func TestRecordsOutliveACrashOfTheForcedMember(t *testing.T) {
+	s := newSite(t, nil)
+	s.write(10)
+	s.awaitTrim()
+	s.Stop(1)
+	for range 20 {
+		s.write(1)
+	}
+	s.awaitTrim()
+	s.Stop(2, 3)
+	nettest.Must(t, member.Force(s.DataDir(1)))
+	s.Launch(1)
+	s.Nodes[1].Client.Close() // Whatever the node writes as a client comes too late.
+	for range 20 {
+		s.write(1) // These take the revisions of the records that it lacks.
+	}
+	s.Stop(1)
 	s.forceAndExpectAll()
 }
 

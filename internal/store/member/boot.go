@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
@@ -74,12 +72,16 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 		return b.foundCluster(append(answers, own))
 	case forced(b.dir):
 		b.log.Warn("store member starts as the only one, on the operator's order")
-		return plan{path: b.found.Path, alone: true}, nil
+		return b.resume(true), nil
 	}
 	if reason := coldStart(own, answers); reason != "" {
 		return plan{}, errors.New(reason)
 	}
-	return plan{path: b.found.Path}, nil
+	return b.resume(false), nil
+}
+
+func (b *boot) resume(alone bool) plan {
+	return plan{path: b.found.Path, logStart: b.found.start.GetIndex(), alone: alone}
 }
 
 // canvass greets every other member, and waits for no more once a leader and a majority have answered.
@@ -187,7 +189,7 @@ func (b *boot) besideMajority(ctx context.Context, own report, answers []report)
 	if err := b.found.spendVotes(term, b.log); err != nil {
 		return b.join(ctx, seats, err.Error())
 	}
-	return plan{path: b.found.Path}, nil
+	return b.resume(false), nil
 }
 
 // proveMajority has the others commit a write, and returns their seats and term from after it.
@@ -209,13 +211,9 @@ func (b *boot) proveMajority(ctx context.Context) ([]seat, uint64, error) {
 }
 
 func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {
-	err = client.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) error {
-		list, err := raft.MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
-		for _, m := range list.GetMembers() {
-			seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
-		}
-		term = list.GetHeader().GetRaftTerm()
-		return err
-	})
-	return seats, term, err
+	list, err := client.Seats(ctx)
+	for _, m := range list.GetMembers() {
+		seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
+	}
+	return seats, list.GetHeader().GetRaftTerm(), err
 }

@@ -12,6 +12,7 @@ import (
 
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
+	"stayline/internal/nettest"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
@@ -60,7 +61,8 @@ func (s *site) expectAll() {
 func (s *site) awaitRoles(count int) {
 	s.t.Helper()
 	storetest.Eventually(s.t, fmt.Sprint(count, " members vote"), func() bool {
-		states, _ := s.operator().List(s.t.Context()) // An election may fail it.
+		states, err := s.operator().List(s.t.Context())
+		nettest.Must(s.t, err)
 		all := fmt.Sprint(states)
 		return len(states) == count && strings.Count(all, "follower")+strings.Count(all, "leader") == count
 	})
@@ -310,7 +312,6 @@ func TestAChangeWaitsForTheGrantors(t *testing.T) {
 func TestRemovalThatWouldLoseTheMajorityIsRefused(t *testing.T) {
 	s := newSite(t, 3)
 	s.Stop(3)
-	storetest.Eventually(t, "the client misses the member", func() bool { return !s.client.Status()[2].Alive })
 	for _, i := range []int{1, 9} {
 		if err := s.operator().Retire(t.Context(), s.Member(i).Name); !errors.Is(err, member.ErrRefused) {
 			t.Errorf("retiring node %d gave %v", i, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -64,6 +65,7 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		case reported = <-r.lost:
 		case <-ticker.C:
 		}
+		r.strides.note(r.CommittedIndex())
 		leader, known := r.leader()
 		// Time in which this process did not run is no evidence against the leader.
 		if leader.ID != current || time.Since(checked) > leaderSilence/2 {
@@ -120,9 +122,34 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 		case <-hope:
 			return // To start again with short turns, now that there may be a majority.
 		case <-time.After(wait):
-			r.step(ctx, raftpb.MsgHup)
+			r.campaign(ctx)
 			wait = electionTime(sync) // Another campaign would undo one that waits for slow disks.
 		}
+	}
+}
+
+// strides follows the end of the entries that Raft has handed to etcd. It hands over more only once it has been told
+// that the last are applied, so it knows of all up to from.
+type strides struct {
+	mu       sync.Mutex
+	from, to uint64
+}
+
+// note returns how many of the entries handed over Raft may still take for unapplied.
+func (s *strides) note(handed uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if handed > s.to {
+		s.from, s.to = s.to, handed
+	}
+	return s.to - s.from
+}
+
+// campaign starts a pre-vote, unless Raft might then look for compacted entries (see catchUpEntries). The member
+// still votes, and Raft's own timeout is safe.
+func (r *raftServer) campaign(ctx context.Context) {
+	if r.strides.note(r.CommittedIndex()) <= catchUpEntries {
+		r.step(ctx, raftpb.MsgHup)
 	}
 }
 

@@ -1,10 +1,6 @@
 package member
 
-import (
-	"context"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "context"
 
 // CatchUpEntries is how far a member may be behind and need no snapshot.
 const CatchUpEntries = catchUpEntries
@@ -13,7 +9,7 @@ const CatchUpEntries = catchUpEntries
 func (m *Member) Campaign(ctx context.Context) bool {
 	r := m.raft.Load()
 	if r != nil {
-		r.step(ctx, raftpb.MsgHup)
+		r.campaign(ctx)
 	}
 	return r != nil
 }

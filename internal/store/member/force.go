@@ -1,8 +1,16 @@
 package member
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/store"
 )
 
 func forcePath(dir string) string { return filepath.Join(dir, "force") }
@@ -10,7 +18,17 @@ func forcePath(dir string) string { return filepath.Join(dir, "force") }
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
 // this data directory, running or not, becomes the only one as soon as it finds no leader. Writes that it
 // does not hold are lost. Every other member is removed, and so can come back only as a learner.
-func Force(dataDir string) error { return os.WriteFile(forcePath(storeDir(dataDir)), nil, 0o600) }
+func Force(dataDir string) error {
+	if err := writeSynced(forcePath(storeDir(dataDir)), nil); err != nil {
+		return err
+	}
+	// The order must outlast a loss of power: without it, the member could go on alone and store no fork.
+	dir, err := os.Open(storeDir(dataDir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
 
 func forced(dir string) bool {
 	_, err := os.Stat(forcePath(dir))
@@ -18,3 +36,25 @@ func forced(dir string) bool {
 }
 
 func clearForce(dir string) { _ = os.Remove(forcePath(dir)) } // Usually there is none.
+
+// storeFork makes a forced member the only one in the list, and says where its history parts from the others'.
+func (r *raftServer) storeFork(ctx context.Context, self cluster.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	found, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
+	if err != nil {
+		return err
+	}
+	var before cluster.Members
+	for _, kv := range found.Kvs {
+		if before, err = codec.Decode[cluster.Members](kv.Value); err != nil {
+			return err
+		}
+	}
+	txn := &pb.TxnRequest{}
+	for _, op := range []store.Op{store.Fork(r.startRev), nextMembers(before, []cluster.Member{self})} {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(op.Key), Value: op.Value}}})
+	}
+	_, err = r.Txn(ctx, txn)
+	return err
+}

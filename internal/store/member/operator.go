@@ -29,13 +29,7 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 		return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
 	}
 	rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
-	alive := 0
-	for _, status := range o.Client.Status() {
-		if status.Alive && slices.Contains(rest, status.Member) {
-			alive++
-		}
-	}
-	if alive < store.Majority(len(rest)) {
+	if alive := o.Client.CountVoters(ctx, rest, store.Majority(len(rest))); alive < store.Majority(len(rest)) {
 		return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
 	}
 	_, err = o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})

@@ -34,6 +34,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/store"
@@ -47,7 +48,7 @@ const (
 
 	// etcd compacts its log to this far behind what it has applied, or to index 1, and only then tells Raft what
 	// that is. A campaign in between looks for the compacted entries, and Raft gives up. So a restart must replay
-	// fewer entries than this, and never the first.
+	// fewer entries than this, and never the first, and no campaign is started after a longer leap.
 	catchUpEntries = 5000
 	snapshotEvery  = catchUpEntries / 2
 
@@ -69,6 +70,7 @@ type plan struct {
 	founders []cluster.Member
 	founding string
 	alone    bool
+	logStart uint64 // The index of a kept disk's last snapshot.
 }
 
 // raftServer is one run of the etcd server. It is served here and not by etcd's embed package, whose stop waits
@@ -79,6 +81,7 @@ type raftServer struct {
 	fresh    bool        // It started with a new disk.
 	alone    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
+	strides  strides
 	failure  *failure
 	lost     chan ident.NodeName  // Nodes reported dead.
 	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
@@ -90,7 +93,7 @@ type raftServer struct {
 
 func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
 	r := &raftServer{
-		founding: plan.founding, fresh: plan.fresh,
+		founding: plan.founding, fresh: plan.fresh, strides: strides{from: plan.logStart, to: plan.logStart},
 		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan ident.NodeName, maxLost),
 	}
 	defer func() {
@@ -137,8 +140,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		r.clients.Stop()
 	})
 	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
-	// etcd's own sign of readiness comes seven seconds late when it misses the answer to its first proposal.
-	r.serving.Go(func() { _ = r.clients.Serve(clientListener) })
+	r.serving.Go(func() { m.serveClients(ctx, r, clientListener) })
 	r.serving.Go(func() {
 		select {
 		case <-r.failure.happened:
@@ -147,6 +149,19 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		}
 	})
 	return r, nil
+}
+
+// serveClients does not wait for etcd's own sign of readiness, which comes seven seconds late when it misses the
+// answer to its first proposal. A forced member first stores its fork: until then a write would reuse a revision
+// of the old history unannounced, and an archive would take the two histories for one.
+func (m *Member) serveClients(ctx context.Context, r *raftServer, listener net.Listener) {
+	for r.alone.Load() && r.storeFork(ctx, m.self) != nil {
+		if !clock.Pause(ctx, retryEvery) {
+			return
+		}
+	}
+	r.alone.Store(false)
+	_ = r.clients.Serve(listener)
 }
 
 func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {

@@ -46,14 +46,20 @@ func TestCampaignsDuringAReplayDoNotBreakTheMember(t *testing.T) {
 	}
 }
 
+// dial connects to one member, past the client's retries.
+func (s *site) dial(i int) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///"+s.Member(i).Endpoint.For(ident.StoreClient).String(),
+		grpc.WithTransportCredentials(credentials.NewTLS(s.client.TLS())),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}))
+	nettest.Must(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
 // etcd's own answer to a poll needs the database and a seat, and either can be gone just then.
 func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
 	s := newSite(t, 3)
-	conn, err := grpc.NewClient("passthrough:///"+s.Member(1).Endpoint.For(ident.StoreClient).String(),
-		grpc.WithTransportCredentials(credentials.NewTLS(s.client.TLS())),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}))
-	nettest.Must(t, err)
-	defer conn.Close()
+	conn := s.dial(1)
 	s.Stop(1)
 	var working sync.WaitGroup
 	for range 50 {
@@ -80,15 +86,13 @@ func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
 		})
 	}
 	s.Up(1)
-	storetest.Eventually(t, "it has caught up", func() bool {
-		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")})
-		return err == nil
-	})
+	_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")}, grpc.WaitForReady(true))
+	nettest.Must(t, err)
 	for range 2 {
 		s.Stop(1)
 		s.Up(1)
 	}
-	storetest.Eventually(t, "it may go", func() bool { return s.operator().Retire(ctx, s.Member(1).Name) == nil })
+	nettest.Must(t, s.operator().Retire(ctx, s.Member(1).Name))
 	s.expectWaiting("retired", 1)
 }
 

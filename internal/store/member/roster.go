@@ -77,13 +77,14 @@ func (r roster) without(name ident.NodeName) []cluster.Member {
 
 func byName(a, b cluster.Member) int { return cmp.Compare(a.Name, b.Name) }
 
+func nextMembers(before cluster.Members, list []cluster.Member) store.Op {
+	list = slices.SortedFunc(slices.Values(list), byName)
+	return store.Op{Key: cluster.MembersKey, Value: codec.Encode(cluster.Members{Version: before.Version + 1, List: list})}
+}
+
 // replace writes the next version, unless another leader has.
 func (r roster) replace(ctx context.Context, client store.Client, list []cluster.Member, also ...store.Op) error {
-	slices.SortFunc(list, byName)
-	_, err := client.Do(ctx, store.Txn{
-		If:   []store.Cond{{Key: cluster.MembersKey, Rev: r.rev}},
-		Then: append(also, store.Op{Key: cluster.MembersKey, Value: codec.Encode(cluster.Members{Version: r.Version + 1, List: list})}),
-	})
+	_, err := client.Do(ctx, store.Txn{If: []store.Cond{{Key: cluster.MembersKey, Rev: r.rev}}, Then: append(also, nextMembers(r.Members, list))})
 	return err
 }
 
@@ -114,13 +115,8 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 	if err != nil {
 		return err
 	}
-	switch {
-	case current.rev == 0:
-		return current.replace(ctx, client, slices.Clone(m.config.Founders), store.Fork(0))
-	case r.alone.Load():
-		err := current.replace(ctx, client, []cluster.Member{m.self}, store.Fork(r.startRev))
-		r.alone.Store(err != nil)
-		return err
+	if current.rev == 0 {
+		return current.replace(ctx, client, m.config.Founders, store.Fork(0))
 	}
 	var waits []error
 	for _, s := range r.seats() {

@@ -138,7 +138,6 @@ func TestTheStoreShrinksAgain(t *testing.T) {
 	awaitSizes := func(what string, holds func(size int64) bool) {
 		for i := range s.Nodes {
 			storetest.Eventually(t, what, func() bool {
-				storetest.Do(t, s.client, storetest.Put("pulse", "")) // etcd counts pages as free only after later writes.
 				info, err := os.Stat(filepath.Join(s.raftDir(i), "member", "snap", "db"))
 				return err == nil && holds(info.Size())
 			})

@@ -10,19 +10,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"stayline/internal/clock"
-	"stayline/internal/codec"
-	"stayline/internal/store"
 )
 
 const (
 	tidyEvery = 100 * time.Millisecond
-	// A member reads all history when it starts, and a learner is sent it, so it is short.
-	defaultHistory = 90 * time.Second
-	// Upkeep is considered this many times in the length of the history.
-	historySlices = 9
-	// A compaction reads every key and syncs the database for each thousand. So one comes early, and keeps only two
-	// slices, only when the store is past this size and has grown by half.
-	crowded = 512 << 20
 	// A file is rewritten when it is twice the size of its contents, and wastes at least this much. That must
 	// have lasted for several histories: a busy store soon fills again what a compaction has freed.
 	minWaste       = 64 << 20
@@ -33,40 +24,10 @@ const (
 	slowFor   = 2 * time.Second
 )
 
-// checkpointKey holds the time of the last compaction, and its revision is where the next one cuts. It is in
-// the store, since no member need run for as long as history is kept.
-const checkpointKey = "member/checkpoint"
-
-// compactionDue judges by the checkpoint's age, and the store's size now and at its least since then.
-func compactionDue(history, age time.Duration, size, least int64) bool {
-	return age < 0 || age >= history || age >= 2*history/historySlices && size > max(crowded, least*3/2)
-}
-
-// compact drops the history before the checkpoint and sets the next, if that is due, and reports whether it was.
-func (m *Member) compact(ctx context.Context, r *raftServer, history time.Duration, least int64) (bool, error) {
-	found, err := m.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: checkpointKey}}})
-	if err != nil {
-		return false, err
-	}
-	for _, last := range found.Pages[0].Entries {
-		at, err := codec.Decode[time.Time](last.Value)
-		if err != nil || !compactionDue(history, clock.Now().Sub(at), r.Backend().SizeInUse(), least) {
-			return false, err
-		}
-		if int64(last.Rev) > r.KV().FirstRev() {
-			if _, err := r.Compact(ctx, &pb.CompactionRequest{Revision: int64(last.Rev)}); err != nil {
-				return false, err
-			}
-		}
-	}
-	_, err = m.config.Store.Do(ctx, store.Txn{Then: []store.Op{{Key: checkpointKey, Value: codec.Encode(clock.Now())}}})
-	return true, err
-}
-
 // tidy keeps the store small, and its leadership on a quick disk.
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	history := cmp.Or(m.config.History, defaultHistory)
-	slice, least := history/historySlices, r.Backend().SizeInUse()
+	slice := history / historySlices
 	for last, quick, snug := (time.Time{}), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
@@ -78,12 +39,8 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 		}
 		if time.Since(last) >= slice && err == nil && r.Lead() != 0 {
 			last = time.Now()
-			least = min(least, r.Backend().SizeInUse())
 			if r.leads() {
-				var compacted bool
-				if compacted, err = m.compact(step, r, history, least); compacted {
-					least = r.Backend().SizeInUse()
-				}
+				err = m.compact(step, r, slice)
 			}
 			// Members find the same waste at the same time, and must not all stop applying together.
 			turn := 2 * slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))

@@ -13,6 +13,8 @@ No run showed this. It was found by reading `clock.Now` against the promise that
 
 The lab could not have found it: on one machine all processes share a wall clock, and on separate machines the clocks were set only after the start.
 
+A build that gave one server of three a clock an hour ahead confirmed it. In `small-server-loss` the calls that it took over were billed 1 h 0 min 10 s for 10 s. With the rule below, no bill was a second off.
+
 ## Options
 
 None of these was timed; the choice is about how many places must be right.

@@ -187,7 +187,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
 		},
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
-			registrar.Lookup(session, phone.Tenant, phone.Extension, done)
+			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
 		Resolve: func(host string, done func([]netip.AddrPort)) {
 			dns.Resolve(host, sip.UDP, func(remotes []netip.AddrPort, _ error) { done(remotes) })

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/auth"
 	"stayline/internal/codec"
+	"stayline/internal/directory"
 	"stayline/internal/sip"
 	"stayline/internal/store"
 )
@@ -88,6 +89,12 @@ func (b *Binding) key(prefix string) string {
 // samePlace reports whether both are one binding at one address.
 func (b *Binding) samePlace(other *Binding) bool {
 	return b.ID == other.ID && b.address() == other.address()
+}
+
+// provisioned reports whether the binding's extension exists, with the password under which the binding was made.
+func (b *Binding) provisioned(dir directory.Directory) bool {
+	phone, exists := dir.Phone(b.Tenant, b.Extension)
+	return exists && (b.Credential == 0 || b.Credential == auth.CredentialOf(phone))
 }
 
 // covers reports whether the stored binding already says all that a REGISTER asks for.

@@ -6,15 +6,20 @@ import (
 	"slices"
 
 	"stayline/internal/codec"
+	"stayline/internal/directory"
 	"stayline/internal/store"
 )
 
 // Lookup reads an extension's devices, newest first. It works on any server, and calls done from any goroutine.
-func Lookup(session store.Session, tenant, extension string, done func([]Contact, error)) {
+// It passes over those of an earlier password, which their holder may not have removed yet.
+func Lookup(session store.Session, dir directory.Directory, tenant, extension string, done func([]Contact, error)) {
 	session.Submit(store.Txn{Reads: []store.Query{{Key: Prefix + pathOf(tenant, extension)}}}, func(result store.Result) {
 		bindings, _, err := decodeRead(result)
 		var contacts []Contact
 		for _, binding := range bindings {
+			if !binding.provisioned(dir) {
+				continue
+			}
 			i := slices.IndexFunc(contacts, func(c Contact) bool { return c.Device == binding.Device })
 			if i < 0 {
 				i, contacts = len(contacts), append(contacts, Contact{URI: binding.URI, Device: binding.Device})

@@ -121,7 +121,7 @@ func (r *Registrar) pollAnswered() {
 func (r *Registrar) deprovisioned(e *entry, now time.Time) bool {
 	if e.dirVersion != r.dirVersion {
 		e.dirVersion = r.dirVersion
-		if phone, exists := r.dir.Phone(e.Tenant, e.Extension); exists && (e.Credential == 0 || e.Credential == auth.CredentialOf(phone)) {
+		if e.provisioned(r.dir) {
 			e.missing = time.Time{}
 		} else if e.missing.IsZero() {
 			e.missing = now

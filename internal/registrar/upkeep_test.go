@@ -105,6 +105,9 @@ func TestANewPasswordEndsTheBindingsOfTheOld(t *testing.T) {
 	w.wantFlows(owner.Flow, thief.Flow)
 
 	provision("changed")
+	if rung := w.lookup(); len(rung) > 0 {
+		t.Fatalf("a call would ring %v, which registered with the old password", rung)
+	}
 	w.Advance(2 * time.Second)
 	owner.Password = "changed"
 	w.register(200, owner, ownContact)

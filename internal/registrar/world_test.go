@@ -157,7 +157,7 @@ func (w *world) register(code int, p *siptest.Phone, lines ...string) *sipgo.Res
 }
 
 func (w *world) lookup() (contacts []registrar.Contact) {
-	registrar.Lookup(w.store.Session(w.t.Context(), 0), "acme", "100", func(found []registrar.Contact, err error) {
+	registrar.Lookup(w.store.Session(w.t.Context(), 0), w.dir, "acme", "100", func(found []registrar.Contact, err error) {
 		if contacts = found; err != nil {
 			w.t.Fatal(err)
 		}

@@ -90,7 +90,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
-			registrar.Lookup(store, phone.Tenant, phone.Extension, done)
+			registrar.Lookup(store, provisioned(), phone.Tenant, phone.Extension, done)
 		},
 	}, view)
 	in.setView(view)

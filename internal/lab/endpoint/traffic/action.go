@@ -110,15 +110,24 @@ func (c *call) hold() {
 		return
 	}
 	e.hold(func() {
-		var heard uint64
-		t.after(holdSettles, func() { heard = e.Stream.Counts().Accepted })
-		t.after(t.World.Between(shortestHold, longestHold), func() {
-			if more := e.Stream.Counts().Accepted - heard; more > 0 {
-				e.LogError("hold", fmt.Sprintf("%d packets of the held party came during the hold", more))
-			}
-			e.resume()
-		})
+		length := t.World.Between(shortestHold, longestHold)
+		t.after(holdSettles, func() { e.stayHeld(holdSettles, length) })
 	}, e.resume)
+}
+
+// stayHeld listens from the given time in a hold until its end, a little at a time, so that an error says when it was.
+func (e *end) stayHeld(from, length time.Duration) {
+	heard, to := e.Stream.Counts().Accepted, min(from+holdSettles, length)
+	e.talk.traffic.after(to-from, func() {
+		if more := e.Stream.Counts().Accepted - heard; more > 0 {
+			e.LogError("hold", fmt.Sprintf("%d packets of the held party came between %.1f and %.1f s of a hold", more, from.Seconds(), to.Seconds()))
+		}
+		if to < length {
+			e.stayHeld(to, length)
+		} else {
+			e.resume()
+		}
+	})
 }
 
 // hold calls one of two functions, unless the leg ends. A failure is followed by a resume, since a request that

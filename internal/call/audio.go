@@ -20,7 +20,7 @@ func (c *call) Anchors() []media.Spec {
 	}
 	specs := make([]media.Spec, 0, len(c.Legs))
 	for _, l := range c.Legs {
-		if l.State != clearing && l.Anchor.IsValid() {
+		if l.Anchor.IsValid() && (l.State != clearing || l.Heard.Known()) {
 			specs = append(specs, c.spec(l))
 		}
 	}
@@ -30,7 +30,7 @@ func (c *call) Anchors() []media.Spec {
 func (c *call) spec(l *leg) media.Spec {
 	spec := media.Spec{
 		Anchor: l.Anchor, Call: c.Record.ID, Epoch: c.Epoch, SignalIP: l.Flow.Remote.Addr(), Learnt: l.Learnt,
-		Mute: !l.Heard.Known() || !l.Heard.Direction.Receives(),
+		Mute: l.State == clearing || !l.Heard.Known() || !l.Heard.Direction.Receives(),
 	}
 	if l.Heard.RTP.IsValid() && !l.Misaimed {
 		spec.Remote, spec.RemoteRTCP = l.Heard.RTP, l.Heard.RTCP()
@@ -194,6 +194,8 @@ func (s *step) settleAnchors() {
 func (s *step) anchored(e Anchored) {
 	switch l := s.leg(e.Leg); {
 	case l == nil || l.State == clearing:
+	case e.Err == nil && s.findLeg(func(l *leg) bool { return l.Anchor == e.Anchor || l.Onward == e.Anchor }) != nil:
+		l.allocateAt = time.Time{} // An address's new holder cannot know what the last one gave out just before.
 	case l.Anchor.IsValid():
 		if e.Err == nil && s.needsOnward(l) && !s.View.Leaving(e.Anchor.Addr()) {
 			l.Onward, l.allocateAt, s.out.Save = e.Anchor, time.Time{}, true

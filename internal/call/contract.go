@@ -152,6 +152,15 @@ type Allocation struct {
 	Near netip.Addr
 }
 
+// Message is a packet for an end.
+type Message struct {
+	sip.Packet
+	// Anchor is the end's. The message may tell the end that it hears nothing more, so it follows any order to that effect.
+	Anchor netip.AddrPort
+	// Repeated marks a request that the call sends again when its address moves.
+	Repeated bool
+}
+
 // Effects are carried out in this order: save, bring the anchors in line with Anchors, then the rest.
 // If the save is refused the call is dropped in silence, and nothing else happens.
 type Effects struct {
@@ -164,7 +173,7 @@ type Effects struct {
 	// Done removes the call. A call that was never saved may be done without a record.
 	Done bool
 
-	Send     []sip.Packet
+	Send     []Message
 	Locate   []Phone
 	Resolve  []string // Hosts of SIP URIs, with a port if they have one.
 	Allocate []Allocation
@@ -184,7 +193,7 @@ type Machine interface {
 	Claims(message sipgo.Message) bool
 	// Deadline is when the call next needs a Tick; zero for never.
 	Deadline() time.Time
-	// Anchors are the anchors that the call needs now. One that has left the list is removed.
+	// Anchors are the anchors that the call needs now, and those of ends that are being cleared, muted. One that has left the list is removed.
 	Anchors() []media.Spec
 	// Uses lists the limited scopes that the call counts against, once for each use.
 	Uses() []Scope

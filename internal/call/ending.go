@@ -139,7 +139,7 @@ func (s *step) cancelAnswered(l *leg, res *sipgo.Response) {
 	switch {
 	case l.Out.Deaf && res.IsSuccess():
 		wait = 0
-	case l.Out.Deaf || l.Out.sent && !res.IsSuccess():
+	case !res.IsSuccess():
 		// If the first copy is merely late, only the response to another can tell us that it rings.
 		wait, s.out.Save = txn.Timeout, true
 		s.startInvite(l)

@@ -201,24 +201,14 @@ func (s *step) resendRequests(l *leg) {
 		l.Ack.Repeat = true
 		s.repeatAcks(l)
 	}
-	// The older goes first.
-	invitedFirst := l.Out != nil && (len(l.Queue) == 0 || l.Out.Seq <= l.Queue[0].Seq)
-	if invitedFirst {
-		s.resendInvite(l)
-	}
-	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
-		l.Queue[0].Insist(s.Now, l.Flow.Transport)
-		s.sendRequest(l)
-	}
-	if !invitedFirst {
-		s.resendInvite(l)
-	}
-}
-
-func (s *step) resendInvite(l *leg) {
-	if out := l.Out; out != nil && !out.Unsent && (!out.first() || !out.Proceeding) {
+	// An INVITE that a later request has followed had its provisional response, and is not sent again.
+	if out := l.Out; out != nil && !out.Unsent && (!out.Proceeding || !out.first() && out.Seq == l.Seq) {
 		out.Insist(s.Now, l.Flow.Transport)
 		s.sendInvite(l)
+	}
+	if l.requesting() {
+		l.Queue[0].Insist(s.Now, l.Flow.Transport)
+		s.sendRequest(l)
 	}
 }
 

@@ -83,6 +83,18 @@ func TestCallWithoutAnAnchorIsRefused(t *testing.T) {
 	}
 }
 
+func TestTwoEndsNeverShareAnAnchor(t *testing.T) {
+	w := newWorld(t, none, -1)
+	desk, _ := w.phone("100"), w.carrier("first")
+	machine, anchor := call.New("0123456789abcdef01234567"), netip.AddrPortFrom(address(1).Addr(), 20000)
+	invite := request(t, "INVITE", outside, "", "application/sdp", offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n"))
+	machine.Step(w.env(), call.Invited{Request: invite, Flow: desk.Flow, Caller: desk.caller})
+	machine.Step(w.env(), call.Anchored{Leg: 1, Anchor: anchor})
+	if effects := machine.Step(w.env(), call.Anchored{Leg: 2, Anchor: anchor}); len(effects.Allocate) != 1 || effects.Save {
+		t.Errorf("the callee was given the caller's anchor: %+v", effects)
+	}
+}
+
 // BenchmarkCall is the owner's work for one call from a phone to a carrier: every step, with the parsing of
 // each message and the encoding of each save. The carrier's responses are made by cutting up our requests.
 func BenchmarkCall(b *testing.B) {
@@ -103,7 +115,7 @@ func BenchmarkCall(b *testing.B) {
 			machine.Deadline()
 			return effects
 		}
-		respond := func(to sip.Packet, status, body string) call.Effects {
+		respond := func(to call.Message, status, body string) call.Effects {
 			_, rest, _ := strings.Cut(string(to.Data), "\r\n")
 			head, _, _ := strings.Cut(rest, "Content-")
 			if !strings.Contains(head, ";tag=b") {

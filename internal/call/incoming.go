@@ -73,7 +73,7 @@ func (s *step) sendResponse(l *leg) {
 		return
 	}
 	if in.Status == sipgo.StatusTrying || in.Status >= 300 {
-		s.respond(&in.Server, txn.Content{Fields: in.Fields})
+		s.respond(l, &in.Server, txn.Content{Fields: in.Fields})
 		return
 	}
 	fields := s.introduction(l)
@@ -86,9 +86,9 @@ func (s *step) sendResponse(l *leg) {
 		fields = fields.With("Require", "100rel").With("RSeq", strconv.FormatUint(uint64(in.RSeq), 10))
 	}
 	if in.Described {
-		s.respond(&in.Server, l.body(fields, &l.Told, l.Origin.Version))
+		s.respond(l, &in.Server, l.body(fields, &l.Told, l.Origin.Version))
 	} else {
-		s.respond(&in.Server, txn.Content{Fields: fields})
+		s.respond(l, &in.Server, txn.Content{Fields: fields})
 	}
 }
 
@@ -228,7 +228,7 @@ func (s *step) cancelled(l *leg, server txn.Server, at time.Time) {
 	}
 	pending := in != nil && in.Seq == server.Seq && !in.Final()
 	if s.Admitted || pending {
-		s.respond(&server, txn.Content{})
+		s.respond(l, &server, txn.Content{})
 	}
 	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
 	if pending && in.First {

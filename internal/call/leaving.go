@@ -28,7 +28,7 @@ func (s *step) redirected(l *leg) bool {
 }
 
 func (s *step) settleLeaving(l *leg) {
-	if l.Out != nil || s.needsOnward(l) {
+	if l.Out != nil || l.requesting() || s.needsOnward(l) { // A request on the new flow could overtake one on the old.
 		return
 	}
 	if s.View.Leaving(l.Flow.Local.Addr()) && s.mayLeave(l) {

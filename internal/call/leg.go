@@ -178,7 +178,19 @@ func (s *step) origin(flow sip.Flow) dialog.Origin {
 	return dialog.Origin{Transport: flow.Transport, Address: s.advertised(flow.Local)}
 }
 
+// send is for a request that has no transaction, and so is sent once.
 func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
+	s.out.Send = append(s.out.Send, s.write(l, d, r))
+}
+
+// sendCopy is for the request of a transaction.
+func (s *step) sendCopy(l *leg, d *dialog.Dialog, r dialog.Request) {
+	m := s.write(l, d, r)
+	m.Repeated = true
+	s.out.Send = append(s.out.Send, m)
+}
+
+func (s *step) write(l *leg, d *dialog.Dialog, r dialog.Request) Message {
 	if l.search.lost && !s.View.Reachable(l.Flow.Local.Addr()) {
 		s.lose(l) // No FlowFailed comes from an address that is gone.
 	}
@@ -186,7 +198,7 @@ func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
 	if l.Out.first() && r.Seq == l.Out.Seq {
 		via.Address = l.Out.SentBy
 	}
-	s.out.Send = append(s.out.Send, sip.Packet{Flow: l.Flow, Data: d.Write(via, r), Dial: l.Dial})
+	return Message{Packet: sip.Packet{Flow: l.Flow, Data: d.Write(via, r), Dial: l.Dial}, Anchor: l.Anchor}
 }
 
 func (s *step) begin(l *leg, method sipgo.RequestMethod, seq uint32) txn.Client {
@@ -195,8 +207,8 @@ func (s *step) begin(l *leg, method sipgo.RequestMethod, seq uint32) txn.Client 
 	return client
 }
 
-func (s *step) respond(server *txn.Server, content txn.Content) {
-	s.out.Send = append(s.out.Send, sip.Packet{Flow: server.Flow, Data: server.Response(content)})
+func (s *step) respond(l *leg, server *txn.Server, content txn.Content) {
+	s.out.Send = append(s.out.Send, Message{Packet: sip.Packet{Flow: server.Flow, Data: server.Response(content)}, Anchor: l.Anchor})
 }
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, NOTIFY"

@@ -126,7 +126,6 @@ func (s *step) resumed(e Resumed) {
 		}
 		if forgotten && l.State == clearing && l.Out.first() && s.Now.Sub(s.SentAt) > longOutage {
 			l.Out.cancelAnew()
-			l.Out.sent = false // Another copy would ring the phone again.
 		}
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)

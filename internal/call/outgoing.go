@@ -49,8 +49,6 @@ type outgoing struct {
 	Deaf bool `cbor:"14,keyasint,omitempty"`
 	// Missed says that the CANCEL found no INVITE, which may yet arrive.
 	Missed bool `cbor:"15,keyasint,omitempty"`
-
-	sent bool // By this owner, and lately.
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }
@@ -115,6 +113,12 @@ func (l *leg) inviteDialog() *dialog.Dialog {
 	return &d
 }
 
+// nextInvite numbers an INVITE, which does not wait in the queue.
+func (l *leg) nextInvite() uint32 {
+	l.withdraw()
+	return l.Next()
+}
+
 func (s *step) startInvite(l *leg) {
 	l.Out.Client = s.begin(l, sipgo.INVITE, l.Out.Seq)
 	s.sendInvite(l)
@@ -122,12 +126,16 @@ func (s *step) startInvite(l *leg) {
 
 func (s *step) sendInvite(l *leg) {
 	out, supported := l.Out, "timer, replaces"
-	out.sent = true
 	if out.first() && out.Offer.Known() {
 		supported += ", 100rel"
 	}
 	fields := s.introduction(l).With("Supported", supported) + l.Session.requestFields() + out.Fields + out.Credentials.Fields
-	s.send(l, l.inviteDialog(), dialog.Request{Method: sipgo.INVITE, Seq: out.Seq, MaxForwards: out.Hops, Content: l.body(fields, &out.Offer, out.Version)})
+	if l.State == clearing {
+		// An end that has the INVITE takes this for a copy, and repeats its response. Any other refuses it without
+		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
+		fields = fields.With("Require", "x-cancelled")
+	}
+	s.sendCopy(l, l.inviteDialog(), dialog.Request{Method: sipgo.INVITE, Seq: out.Seq, MaxForwards: out.Hops, Content: l.body(fields, &out.Offer, out.Version)})
 }
 
 func (s *step) sendAck(l *leg, seq uint32) {
@@ -191,9 +199,6 @@ func (s *step) settleAck(l *leg) {
 	if !l.Ack.Waiting || l.State == up && (peer == nil || !peer.Heard.Known() || !l.Anchor.IsValid()) {
 		return
 	}
-	if !l.Anchor.IsValid() {
-		l.Anchor = s.Home // Any address will do in an answer that BYE follows.
-	}
 	answer, ok := s.answerTo(l, l.Heard)
 	if !ok {
 		s.end(routing.Incompatible, s.Now)
@@ -201,6 +206,9 @@ func (s *step) settleAck(l *leg) {
 	}
 	if l.State == clearing {
 		answer.Direction = sdp.Inactive
+	}
+	if !l.Anchor.IsValid() {
+		answer.RTP = s.advertised(s.Home) // Any address will do in an answer that BYE follows.
 	}
 	s.tell(l, answer)
 	l.Ack.Waiting, s.out.Save = false, true
@@ -234,7 +242,7 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 	case res.IsProvisional():
 		s.proceeding(l, res)
 	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:
-		out.Seq, out.RSeq, s.out.Save = l.Next(), 0, s.out.Save || out.first() || out.replacing()
+		out.Seq, out.RSeq, s.out.Save = l.nextInvite(), 0, s.out.Save || out.first() || out.replacing()
 		s.startInvite(l)
 	case out.replacing():
 		l.Out = nil
@@ -331,6 +339,8 @@ func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 func (s *step) calleeRefused(l *leg, res *sipgo.Response) {
 	if l.State != clearing {
 		s.refusedBy(l, res)
+	} else if l.Out.Missed && res.StatusCode == sipgo.StatusBadExtension {
+		s.clearUnheard(l) // It may have answered the original, and forgotten that transaction.
 	}
 	l.Out, l.Queue = nil, nil
 }

@@ -62,14 +62,14 @@ func (s *step) settleOffer(l *leg) {
 	if !l.Owed && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
 		return
 	}
-	s.repeatAcks(l)
-	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same, and a later copy would be out of order.
-	if len(l.Queue) > 0 && l.Queue[0].Seq != 0 {
-		s.sendRequest(l) // So would this one's, if the first was lost.
+	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same.
+	if l.requesting() && !s.displaced(l) {
+		return // Only an end without audio is worth withdrawing a request for.
 	}
+	s.repeatAcks(l)
 	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.unconfirmed() && l.Tries < maxEarlyTries}
 	s.offerOnward(l, &l.Out.Offer)
-	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
+	l.Out.Seq, l.Out.Version = l.nextInvite(), s.version(l, &l.Out.Offer)
 	s.out.Save = s.out.Save || s.mayGoUnheard(l) && l.Out.Seq != l.savedSeq+1 && !opensEpoch(l.Out.Seq)
 	s.startInvite(l)
 }

@@ -39,7 +39,7 @@ func (s *step) replace(l *leg) {
 	}
 	fields := txn.Fields("").With("Require", "replaces").With("Replaces", l.CallID+";to-tag="+l.RemoteTag+";from-tag="+l.LocalTag)
 	l.Out = &outgoing{Offer: s.reoffer(l), Fresh: &fresh, Fields: fields}
-	l.Out.Seq, l.Out.Version = l.Next(), s.version(l, &l.Out.Offer)
+	l.Out.Seq, l.Out.Version = l.nextInvite(), s.version(l, &l.Out.Offer)
 	l.Replacements++
 	s.out.Save = true
 	s.startInvite(l)
@@ -72,7 +72,7 @@ func (s *step) dropReinvite(l *leg) {
 	orphan := s.addLeg(clearing, l.Party, l.Flow)
 	orphan.Dialog, orphan.Trunk, orphan.Device, orphan.Dial, orphan.Out = *out.Fresh, l.Trunk, l.Device, l.Dial, out
 	orphan.Seq, out.URI, out.Fresh, out.SentBy = l.Seq, out.Fresh.Target, nil, s.advertised(l.Flow.Local)
-	orphan.Origin, out.sent = l.Origin, false
+	orphan.Origin = l.Origin
 	out.cancelAnew()
 	l.Next() // The orphan's BYE, whose branch would be that of the leg's own.
 }

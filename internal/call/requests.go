@@ -70,7 +70,7 @@ func (s *step) received(e Received) {
 
 // Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
 // ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
-func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []sip.Packet {
+func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
 	s := step{Env: &Env{View: view}}
 	switch m := m.(type) {
 	case *sipgo.Request:
@@ -79,7 +79,7 @@ func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []sip.Packet {
 			server.Status = sipgo.StatusOK
 		}
 		if !m.IsAck() {
-			s.respond(&server, txn.Content{})
+			s.respond(&leg{}, &server, txn.Content{})
 		}
 	case *sipgo.Response:
 		if m.CSeq().MethodName == sipgo.INVITE {
@@ -181,7 +181,7 @@ func (s *step) sendReply(l *leg, server txn.Server, r reply) {
 		content = l.body(content.Fields, &l.Told, l.Origin.Version)
 	}
 	server.Status = r.Status
-	s.respond(&server, content)
+	s.respond(l, &server, content)
 }
 
 // informed passes DTMF on to the peer. It is not saved: a digit sent twice is worse than one lost.
@@ -208,8 +208,24 @@ func (l *leg) dropQueued(methods ...sipgo.RequestMethod) {
 	l.Queue = slices.DeleteFunc(l.Queue, func(r *request) bool { return slices.Contains(methods, r.Method) })
 }
 
+// requesting reports whether one of the queue's requests is in flight.
+func (l *leg) requesting() bool { return len(l.Queue) > 0 && l.Queue[0].Seq != 0 }
+
+// withdraw gives up the request in flight, of which no copy may follow a higher CSeq. What must arrive goes again
+// under a new number. A digit sent twice is worse than one lost.
+func (l *leg) withdraw() {
+	if !l.requesting() {
+		return
+	}
+	if r := l.Queue[0]; r.Method == sipgo.INFO || r.Method == sipgo.OPTIONS {
+		l.Queue = l.Queue[1:]
+	} else {
+		r.Client, r.Credentials = txn.Client{Method: r.Method}, credentials{}
+	}
+}
+
 func (s *step) settleQueue(l *leg) {
-	if len(l.Queue) == 0 || l.Queue[0].Seq != 0 {
+	if len(l.Queue) == 0 || l.requesting() {
 		return
 	}
 	if l.Out != nil && !l.Out.first() && !l.Out.Proceeding {
@@ -239,7 +255,7 @@ func (s *step) sendRequest(l *leg) {
 	case sipgo.NOTIFY:
 		content.Fields += s.contact(l)
 	}
-	s.send(l, d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
+	s.sendCopy(l, d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
 }
 
 func (s *step) response(l *leg, res *sipgo.Response) {
@@ -256,9 +272,6 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 		return
 	case r.Method == sipgo.CANCEL:
 		s.cancelAnswered(l, res)
-	case res.StatusCode == sipgo.StatusInternalServerError && r.Seq < l.Seq:
-		r.Client = txn.Client{Method: r.Method} // A re-INVITE of ours overtook it.
-		return
 	case r.Method == sipgo.OPTIONS && l.State == ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		l.Queue = l.Queue[1:]
 		s.end(serverLost, s.Now)

@@ -89,9 +89,7 @@ func (s *step) doubt(l *leg) {
 	}
 	// What is left goes again under the new epoch, since the end may have seen a higher CSeq than the stored one.
 	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
-	if len(l.Queue) > 0 {
-		l.Queue[0].Client, l.Queue[0].Credentials = txn.Client{Method: l.Queue[0].Method}, credentials{}
-	}
+	l.withdraw()
 }
 
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,

@@ -342,7 +342,7 @@ func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]in
 	return counted
 }
 
-func (w *world) send(h *hosted, packets []sip.Packet) {
+func (w *world) send(h *hosted, packets []call.Message) {
 	for _, p := range packets {
 		switch e := w.connected(p.Flow); {
 		case !w.view.Reachable(p.Flow.Local.Addr()):

@@ -70,9 +70,8 @@ var mutants = []struct {
 	{
 		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0
 			if st.call.rev != 0 && st.call.machine.Summary().Answered && !st.call.machine.Summary().Ended {
-				for _, packet := range st.effects.Send {
-					packet.Call = st.call.id
-					s.toHolder(s.order(st.call, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet}))
+				for _, message := range st.effects.Send {
+					s.sendToEnd(st.call, message)
 				}
 				st.effects.Send = nil
 			}`}},

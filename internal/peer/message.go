@@ -41,6 +41,8 @@ type ToHolder struct {
 	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
 	// Ticket comes back in the answer to Install or Allocate. An Install without one gets no answer.
 	Ticket uint64 `cbor:"10,keyasint,omitempty"`
+	// Repeated says that the owner sends the packet again when the address moves, so that it need not follow the address.
+	Repeated bool `cbor:"11,keyasint,omitempty"`
 }
 
 // ToOwner is for whoever owns the call now; a server that does not passes it on. It has one of the fields

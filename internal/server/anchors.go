@@ -37,6 +37,7 @@ type anchor struct {
 	spec         media.Spec
 	addressEpoch ident.Epoch // Of the holder that was last sent the spec; 0 if none was.
 	ticket       uint64      // Of the Install that has no answer yet, else 0.
+	muting                   // telling.go
 }
 
 type allocation struct {
@@ -52,13 +53,13 @@ type watchedAddress struct {
 }
 
 func (s *Server) syncAnchors(c *hosted, specs []media.Spec) {
-	c.anchors = slices.DeleteFunc(c.anchors, func(a *anchor) bool {
-		needed := slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor })
-		if !needed {
+	for _, a := range slices.Clone(c.anchors) {
+		if !slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }) {
+			c.anchors = slices.DeleteFunc(c.anchors, func(other *anchor) bool { return other == a })
 			s.removeAnchor(c.id, c.epoch, a.spec.Anchor)
+			s.stopWithholding(c, a)
 		}
-		return !needed
-	})
+	}
 	for _, spec := range specs {
 		spec.Call, spec.Epoch, spec.Owner, spec.Planned = c.id, c.epoch, s.self, c.planned
 		a := c.anchorAt(spec.Anchor)
@@ -67,10 +68,12 @@ func (s *Server) syncAnchors(c *hosted, specs []media.Spec) {
 			c.anchors = append(c.anchors, a)
 		}
 		if a.spec != spec {
-			a.spec = spec
+			a.noteOrder(spec)
+			a.spec, a.addressEpoch = spec, 0
 			s.install(c, a)
 		}
 	}
+	s.tellMuted(c)
 }
 
 func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
@@ -83,16 +86,20 @@ func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
 // install leaves an anchor whose address is between holders to repairCalls.
 func (s *Server) install(c *hosted, a *anchor) {
 	address := s.view.Addresses[a.spec.Anchor.Addr()]
-	if a.addressEpoch, a.ticket = 0, 0; !s.view.Live(address.Holder) || !s.view.Reachable(address.IP) {
+	if !s.view.Live(address.Holder) || !s.view.Reachable(address.IP) {
+		a.addressEpoch, a.ticket = 0, 0
 		return
 	}
-	s.tickets++
-	a.addressEpoch, a.ticket = address.Epoch, s.tickets
+	if a.ticket == 0 || a.addressEpoch != address.Epoch { // A slow holder's answer to an earlier copy counts.
+		s.tickets++
+		a.addressEpoch, a.ticket = address.Epoch, s.tickets
+	}
 	spec := a.spec
 	s.toHolder(s.order(c, address.IP, peer.ToHolder{Install: &spec, Ticket: a.ticket}))
 	if a.ticket != 0 && !c.reinstall.running() {
 		s.start(&c.reinstall, answerTime, func() {
 			s.reinstall(c, func(a *anchor) bool { return a.ticket != 0 })
+			s.loseHope(c)
 		})
 	}
 }
@@ -104,6 +111,7 @@ func (s *Server) reinstall(c *hosted, needed func(*anchor) bool) {
 			s.install(c, a)
 		}
 	}
+	s.tellMuted(c)
 }
 
 func (s *Server) removeAnchor(id ident.CallID, epoch ident.Epoch, at netip.AddrPort) {
@@ -155,6 +163,7 @@ func (s *Server) answered(c *hosted, answer peer.Answer) {
 		s.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
 	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
 		a.ticket = 0
+		s.tellMuted(c)
 		if refusal != nil {
 			s.cfg.Log.Warn("an anchor could not be opened", "call", c.id, "epoch", c.epoch, "anchor", answer.Anchor, "error", refusal)
 			s.feed(c, call.AnchorLost{Anchor: answer.Anchor})

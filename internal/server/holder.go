@@ -57,6 +57,8 @@ func (s *Server) retryParked() {
 func (s *Server) dispatch(order peer.ToHolder) bool {
 	address := s.view.Addresses[order.IP]
 	switch {
+	case order.Repeated && order.Owner != s.self && address.Epoch > order.AddressEpoch:
+		// Passed on, it could follow a later request that went straight to the new holder.
 	case s.awaitsHeir(order):
 		return false
 	case s.holds(order.IP):

@@ -167,7 +167,7 @@ func (s *Server) run(c *hosted) {
 			c.queue = slices.Delete(c.queue, 0, 1)
 			c.busy = true
 			s.apply(step{c, c.machine.Step(s.env(c), event)})
-		case c.heir != 0 && c.rev != 0:
+		case c.heir != 0 && c.rev != 0 && !c.withholds():
 			s.handOver(c)
 		case c.saveDue && c.rev != 0:
 			s.save(step{c, call.Effects{Save: true}})
@@ -208,12 +208,8 @@ func (s *Server) carryOut(st step) {
 		s.syncAnchors(c, c.machine.Anchors())
 	}
 	c.sentAt = s.now()
-	for _, packet := range effects.Send {
-		packet.Call = c.id
-		if s.cfg.Trace != nil {
-			s.cfg.Trace(c.id, max(c.epoch, 1), packet.Flow, true, packet.Data)
-		}
-		s.toHolder(s.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet}))
+	for _, message := range effects.Send {
+		s.sendToEnd(c, message)
 	}
 	if effects.Done {
 		s.drop(c)

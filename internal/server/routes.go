@@ -192,8 +192,8 @@ func (s *Server) ownerless(message peer.ToOwner) {
 		s.undelivered(message)
 	case message.SIP != nil && !message.SIP.Rerouted:
 		s.reroute(message, func() {
-			for _, packet := range call.Stray(s.view, message.SIP.Message, message.SIP.Flow) {
-				s.reply(packet)
+			for _, answer := range call.Stray(s.view, message.SIP.Message, message.SIP.Flow) {
+				s.reply(answer.Packet)
 			}
 		})
 	}

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -34,6 +32,7 @@ type judge struct {
 	dialogs   map[string]*dialog
 	cancelled map[string]bool // By Call-ID.
 	byes      map[string]bool // The Call-IDs of those that have reached a server.
+	taken     map[string]bool // The transactions whose request has reached its end, which knows any further copy.
 	records   []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
@@ -44,13 +43,14 @@ type judge struct {
 type dialog struct {
 	toTag    string
 	highest  uint32
+	ended    bool // It has been sent BYE.
 	requests map[uint32]string
 }
 
 func (j *judge) open(w *world) {
 	*j = judge{
 		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
-		dialogs: map[string]*dialog{}, cancelled: map[string]bool{}, byes: map[string]bool{},
+		dialogs: map[string]*dialog{}, cancelled: map[string]bool{}, byes: map[string]bool{}, taken: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }
@@ -100,7 +100,7 @@ func (j *judge) obeyed(in *incarnation) {
 	}
 }
 
-// sent checks that an end never gets a request of an earlier epoch after one of a later, nor one number twice.
+// sent checks that an end is never sent a request after one with a higher CSeq, nor one number twice.
 func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	w := j.world
 	j.acted(in)
@@ -131,15 +131,17 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == string(sipgo.OPTIONS) && !repeated && w.faults.drained: // A handover does not wait for a probe, which changes nothing.
-	case m.Method == "BYE" && strings.HasSuffix(earlier, "BYE"): // A stateless answer to a stray response cannot know of the first.
+	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
-	case !repeated && m.Sequence>>16 < d.highest>>16:
-		w.fail("%v sends %s with CSeq %d of an old epoch, after CSeq %d", in, m.Method, m.Sequence, d.highest)
+	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.
+	case m.Sequence < d.highest && !j.taken[transaction(m)]:
+		w.fail("%v sends %s with CSeq %d, after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
-	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
+	d.requests[m.Sequence], d.highest, d.ended = request, max(d.highest, m.Sequence), d.ended || m.Method == "BYE"
 }
+
+func transaction(m *ua.Message) string { return m.Branch + m.Method }
 
 func (j *judge) written(by *incarnation, ops []store.Op) {
 	w := j.world
@@ -196,6 +198,7 @@ func (j *judge) watch() {
 		j.excusedAt, j.outages[len(j.outages)-1].to = w.now, w.now+recoveryTime
 	}
 	w.store.core.Advance(watchEvery)
+	w.street.checkPrivacy()
 	for _, s := range w.street.stages {
 		if s.over {
 			s.tidy()

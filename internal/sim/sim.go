@@ -32,8 +32,6 @@ type Plan struct {
 	Connected bool
 	// Hasty parties talk for longer, and go on with their stories though an outage has silenced them.
 	Hasty bool
-	// Reminding callees repeat their provisional response each minute (RFC 3261 §13.3.1.1).
-	Reminding bool
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault

@@ -106,6 +106,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"an heir failed a transfer whose target had been cancelled, to be rung anew": {111922},
 		"a CANCEL overtook its INVITE, and the phone rang for ever":                  {605, 788, 844, 1153, 1494, 1507, 3212, 4572, 4639, 7380},
 		"the same, with the INVITE's responses going to a lost fixed address":        {4299, 81300, 87839, 119198},
+		"the same, with the callee's only provisional response lost with its holder": {60574},
 		"a second heir forgot the ACK that carried a late answer":                    {1174},
 		"that ACK was sent behind a shut gate, and not repeated":                     {63452},
 		"after a freeze, a suspension was dated from the thaw":                       {165982},
@@ -148,15 +149,5 @@ func replaySeeds(t *testing.T, draw func(uint64) Plan, faults map[string][]uint6
 				t.Errorf("seed %d, in which %s: %v", seed, fault, err)
 			}
 		}
-	}
-}
-
-// An heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder. Nothing but the callee's next
-// provisional response can tell that it rings, and the lab's ends send none.
-func TestCalleeWhoseRingingWasNeverHeardIsClearedAtItsReminder(t *testing.T) {
-	plan := Draw(60574)
-	plan.Reminding = true
-	if err := play(plan).Broken; err != nil {
-		t.Error(err)
 	}
 }

@@ -243,7 +243,13 @@ func (s *stage) reinvite(by, other *end, send func(done func(status int))) {
 }
 
 func (s *stage) hold(by, other *end, hold bool) {
-	s.reinvite(by, other, func(done func(int)) { by.Hold(hold, done) })
+	by.holding = false
+	s.reinvite(by, other, func(done func(int)) {
+		by.Hold(hold, func(status int) {
+			by.holding = hold && status == 200
+			done(status)
+		})
+	})
 }
 
 // stayHeld checks that a hold lasts, through whatever happens meanwhile.

@@ -106,6 +106,7 @@ type end struct {
 	notified    int
 	confirmedAt time.Duration
 	severed     bool
+	holding     bool // Its hold was accepted, and it has not asked to resume.
 }
 
 func (*end) Ended()         {}
@@ -332,20 +333,15 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 	default:
 		w := p.stage.world
 		w.street.blindAck = w.plan.Fixed && message.Method == "ACK" && len(message.Body()) == 0 && w.judge.cancelled[message.SIPCallID]
+		w.judge.taken[transaction(message)] = true
 		p.Handle(message)
 		w.street.blindAck = false
+		w.street.checkPrivacy()
 	}
 }
 
 func (p *party) Send(data []byte, to netip.AddrPort) {
 	w := p.stage.world
-	if w.plan.Reminding && bytes.HasPrefix(data, []byte("SIP/2.0 18")) {
-		w.after(time.Minute, func() {
-			if slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.Ringing() && bytes.Contains(data, []byte(e.SIPCallID)) }) {
-				p.Send(data, to)
-			}
-		})
-	}
 	w.street.cross(p, data, "->", to, func() {
 		in := w.routes[to.Addr()]
 		if w.plan.Fixed && (in == nil || !in.loop.running() || !in.open() || !in.held[to.Addr()]) {

@@ -165,6 +165,8 @@ func (a *Agent) Handle(m *Message) {
 		leg.receive(s)
 	case m.ToTag != "" || m.Method == "CANCEL" || m.Method == "BYE":
 		s.respond(sip.StatusCallTransactionDoesNotExists, "")
+	case m.Method == "INVITE" && m.unsupported() != "":
+		s.respond(sip.StatusBadExtension, "", "Unsupported: "+m.unsupported())
 	case m.Method == "INVITE" && m.Refusal != 0:
 		s.respond(m.Refusal, "")
 	case m.Method == "INVITE" && m.Header("Replaces") != "":
@@ -174,6 +176,16 @@ func (a *Agent) Handle(m *Message) {
 	default:
 		s.respond(otherStatus(m.Method), "", allow)
 	}
+}
+
+// unsupported returns an extension that a request requires and we lack, or "" (RFC 3261 §8.2.2.3).
+func (m *Message) unsupported() string {
+	for _, header := range m.GetHeaders("Require") {
+		if header.Value() != "replaces" {
+			return header.Value()
+		}
+	}
+	return ""
 }
 
 const allow = "Allow: INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, NOTIFY"

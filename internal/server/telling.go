@@ -1,0 +1,92 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/media"
+	"stayline/internal/peer"
+)
+
+// longestMuting is how long messages wait for a holder that has its lease and does not answer. Past it the end is
+// told all the same, since it would otherwise give the call up.
+const longestMuting = 4 * time.Second
+
+// muting keeps an end from being told that it is on hold, transferred or cleared while its anchor may still pass
+// audio. The order and the message can take different ways, and the order can be lost. Only that end's messages
+// wait; the call goes on.
+type muting struct {
+	unconfirmed bool
+	source      netip.AddrPort // The anchor whose audio it passed, if that is known.
+	waited      time.Duration  // While this server could send.
+	withheld    []call.Message
+}
+
+// noteOrder comes before the anchor's spec is replaced. What an earlier owner left at the holder is unknown.
+func (a *anchor) noteOrder(spec media.Spec) {
+	open := !a.spec.Mute && (a.spec.Anchor.IsValid() || spec.Epoch > 1)
+	if open && spec.Mute && !a.unconfirmed {
+		a.unconfirmed, a.source = true, a.spec.Peer
+	}
+}
+
+// tellMuted sends the messages that need wait no longer. Audio passes two anchors, so the other's order is as good.
+func (s *Server) tellMuted(c *hosted) {
+	for _, a := range c.anchors {
+		if !a.unconfirmed {
+			continue
+		}
+		dry := s.holds(a.source.Addr())
+		if source := c.anchorAt(a.source); source != nil {
+			dry = source.ticket == 0 && source.spec.Peer != a.spec.Anchor
+		}
+		if dry || a.ticket == 0 || !a.spec.Mute {
+			s.stopWithholding(c, a)
+		}
+	}
+}
+
+func (c *hosted) withholds() bool {
+	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 })
+}
+
+func (s *Server) sendToEnd(c *hosted, message call.Message) {
+	if a := c.anchorAt(message.Anchor); a != nil && a.unconfirmed {
+		if len(a.withheld) < maxQueued { // The rest are lost, as on any network.
+			a.withheld = append(a.withheld, message)
+		}
+		return
+	}
+	packet := message.Packet
+	packet.Call = c.id
+	if s.cfg.Trace != nil {
+		s.cfg.Trace(c.id, max(c.epoch, 1), packet.Flow, true, packet.Data)
+	}
+	s.toHolder(s.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet, Repeated: message.Repeated}))
+}
+
+func (s *Server) stopWithholding(c *hosted, a *anchor) {
+	withheld := a.withheld
+	a.muting = muting{}
+	for _, message := range withheld {
+		s.sendToEnd(c, message)
+	}
+	if len(withheld) > 0 && c.heir != 0 {
+		s.cfg.Loop.Post(func() { s.run(c) })
+	}
+}
+
+// loseHope is called each answerTime while an order has no answer.
+func (s *Server) loseHope(c *hosted) {
+	for _, a := range c.anchors {
+		if !a.unconfirmed || s.suspended() {
+			continue
+		}
+		if a.waited += answerTime; a.waited > longestMuting {
+			s.cfg.Log.Warn("a holder has not confirmed that an end is muted", "call", c.id, "epoch", c.epoch, "anchor", a.spec.Anchor)
+			s.stopWithholding(c, a)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/codec"
+	"stayline/internal/lab/trace"
+	"stayline/internal/peer"
+)
+
+// choke holds back what one server sends to another, as TCP does after a loss. If the connection breaks, that is lost.
+func (s *stage) choke(from, to *incarnation, d time.Duration, breaks bool) {
+	s.pause(10 * time.Millisecond)
+	l := &link{from: from, to: to, queue: [][]byte{codec.Encode(peer.Message{})}}
+	from.links[to.self.Incarnation] = l
+	s.world.after(d, func() {
+		if breaks {
+			l.queue = l.queue[:1]
+		}
+		l.transmit()
+	})
+}
+
+// scattered returns a call whose owner holds neither anchor, and whose carrier has its signalling and its anchor on
+// different servers.
+func (s *stage) scattered() (carrier, phone *end) {
+	w := s.world
+	for _, n := range w.nodes[:w.plan.Servers] {
+		if n != s.trunkNode() && n != w.routes[s.bob.server.Addr()].node {
+			s.alice.server = netip.AddrPortFrom(n.own[0].IP, sipPort)
+		}
+	}
+	s.alice.registration.Register(trace.Retry)
+	s.pause(time.Second)
+	carrier, phone = s.call(s.carrier, alice, s.alice)
+	s.handTo(s.trunkNode())
+	if s.ownerNode() == w.routes[carrier.anchor.Addr()].node || s.ownerNode() == w.routes[phone.anchor.Addr()].node {
+		s.broken("the owner holds an anchor")
+	}
+	return carrier, phone
+}
+
+func (s *stage) handTo(n *node) {
+	s.owner().server.FromPeer(n.current.self.Incarnation, peer.Message{ToOwner: &peer.ToOwner{Call: s.owned().ID, YieldTo: n.current.self.Incarnation}})
+	s.pause(time.Second)
+}
+
+// Each story relies on checkPrivacy.
+func TestEndIsToldOnlyOnceItsAudioIsCut(t *testing.T) {
+	acts := map[string]func(s *stage, carrier, phone *end){
+		"hold": func(s *stage, carrier, phone *end) {
+			s.hold(carrier, phone, true)
+			s.stayHeld(carrier, phone)
+			s.hold(carrier, phone, false)
+			s.talk(carrier, phone)
+			s.hangUp(carrier, phone)
+		},
+		"operator's hang-up": func(s *stage, carrier, phone *end) {
+			s.owner().server.HangUp(s.owned().ID)
+			if !s.await(2*time.Second, func() bool { return carrier.Over() && phone.Over() }) {
+				s.broken("the ends were not cleared")
+			}
+		},
+	}
+	for name, act := range acts {
+		for link, breaks := range map[string]bool{"slow": false, "broken": true} {
+			t.Run(name+"/"+link, func(t *testing.T) {
+				tell(t, func(s *stage) {
+					carrier, phone := s.scattered()
+					s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], 800*time.Millisecond, breaks)
+					act(s, carrier, phone)
+				})
+			})
+		}
+	}
+}
+
+// The owner saves the end of the call and is lost before its orders leave.
+func TestHeirCutsTheAudioOfACallThatHasEnded(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		carrier, phone := s.scattered()
+		w.plan.Faults = []Fault{{Kind: Crash, Step: w.outcome.Steps + 2}}
+		s.owner().server.HangUp(s.owned().ID)
+		if !s.await(time.Second, func() bool { return carrier.Over() && phone.Over() }) || w.outcome.Takeovers != 1 {
+			s.broken("no heir cleared the ends")
+		}
+		s.pause(time.Second)
+	})
+}
+
+func TestHoldWaitsForADeadHolderOnlyUntilItIsReplaced(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		carrier, phone := s.scattered()
+		w.faults.strike(Fault{Kind: Crash}, w.routes[carrier.anchor.Addr()].node)
+		began := w.now
+		if s.hold(carrier, phone, true); w.now-began > 2*w.plan.Lease {
+			s.broken("the hold took %v", w.now-began)
+		}
+		s.stayHeld(carrier, phone)
+		s.hangUp(carrier, phone)
+	})
+}
+
+func TestHolderThatCannotBeReachedDoesNotCostTheCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		carrier, phone := s.scattered()
+		s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], 10*time.Second, false)
+		status := 0
+		carrier.Hold(true, func(final int) { status = final })
+		if !s.await(5*time.Second, func() bool { return status == 200 }) {
+			s.broken("the hold got %d", status)
+		}
+		s.pause(6 * time.Second)
+		s.hangUp(carrier, phone)
+	})
+}
+
+// The carrier's anchor is on the transferor's server, and the target's on another.
+func TestHangUpDoesNotWaitForASlowHolderOnceTheOtherHasCutTheAudio(t *testing.T) {
+	tell(t, func(s *stage) {
+		carrier, transferor := s.scattered()
+		transferor.Refer(bob, nil)
+		target := s.mustRing(carrier, s.bob)
+		target.Answer()
+		s.talk(carrier, target)
+		s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], 3*time.Second, false)
+		s.owner().server.HangUp(s.owned().ID)
+		if !s.await(100*time.Millisecond, carrier.Over) {
+			s.broken("the carrier was not cleared")
+		}
+	})
+}

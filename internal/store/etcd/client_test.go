@@ -52,6 +52,18 @@ func TestACopyOfABatchGivesItsOutcomeAndChangesNothing(t *testing.T) {
 	}
 }
 
+func TestASlowWriteIsCopiedOnlyIfTheLeaderIsGone(t *testing.T) {
+	c, client := newCluster(t)
+	leader := c.Leader(t, client)
+	if copies, err := client.CopiesOfASlowWrite(t.Context(), 600*time.Millisecond, 1800*time.Millisecond); copies != 1 || err != nil {
+		t.Errorf("a leader that answers polls was sent %d copies: %v", copies, err)
+	}
+	c.Stop(leader)
+	if copies, err := client.CopiesOfASlowWrite(t.Context(), 100*time.Millisecond, time.Second); copies < 2 || err != nil {
+		t.Errorf("%d copies were sent past a dead leader: %v", copies, err)
+	}
+}
+
 func TestAMirrorReportsTheDifferenceAfterAGap(t *testing.T) {
 	c, writer := newCluster(t)
 	storetest.Do(t, writer, store.Txn{Then: []store.Op{{Key: "k/changed"}, {Key: "k/deleted"}, {Key: "k/kept"}}})
@@ -97,7 +109,10 @@ func TestAClientRemembersMembersThatItsConfigurationLacks(t *testing.T) {
 	c.Up(1, 2)
 	client := c.Client(t)
 	operator := member.Operator{Client: client}
-	storetest.Eventually(t, "the founder may go", func() bool { return len(client.Members()) == 2 && operator.Retire(t.Context(), "m1") == nil })
+	storetest.Eventually(t, "the client knows both", func() bool { return len(client.Members()) == 2 })
+	if err := operator.Retire(t.Context(), "m1"); err != nil {
+		t.Fatal(err)
+	}
 	storetest.Eventually(t, "the founder has gone", func() bool { states, _ := operator.List(t.Context()); return len(states) == 1 })
 	c.Stop(1)
 	client.Close()

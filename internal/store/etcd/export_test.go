@@ -2,9 +2,13 @@ package etcd
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
+	"stayline/internal/clock"
 	"stayline/internal/ident"
 	"stayline/internal/store"
 )
@@ -12,6 +16,19 @@ import (
 // SendCopy sends one copy of a session's numbered batch, as a retry or the network might at any time.
 func (c *Client) SendCopy(ctx context.Context, writer ident.Incarnation, number uint64, txns ...store.Txn) []store.Result {
 	return c.write(ctx, guard{counter: store.WriterKey(writer), receipt: receiptPrefix + "test", number: number}, txns)
+}
+
+// CopiesOfASlowWrite returns how many copies are sent of a write that takes so long at every member.
+func (c *Client) CopiesOfASlowWrite(ctx context.Context, patience, takes time.Duration) (int64, error) {
+	var copies atomic.Int64
+	r := c.writing(nil)
+	r.patience = patience
+	_, err := hedge(ctx, c, r, func(ctx context.Context, _ *grpc.ClientConn) (*pb.TxnResponse, error) {
+		copies.Add(1)
+		clock.Pause(ctx, takes)
+		return &pb.TxnResponse{}, ctx.Err()
+	})
+	return copies.Load(), err
 }
 
 // Compact drops the history before a revision.

@@ -69,7 +69,7 @@ func (c *Client) grantLease(ctx context.Context) (int64, error) {
 		*pb.LeaseGrantResponse
 		asked time.Time
 	}
-	answer, err := hedge(ctx, c, &c.writeTime, c.writeTime.patience(nil), c.ranked, func(ctx context.Context, conn *grpc.ClientConn) (granted, error) {
+	answer, err := hedge(ctx, c, c.writing(nil), func(ctx context.Context, conn *grpc.ClientConn) (granted, error) {
 		asked := time.Now()
 		answer, err := pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(fleetingTTL.Seconds())})
 		return granted{answer, asked}, err

@@ -51,6 +51,24 @@ func (l *latency) patience(txns []store.Txn) time.Duration {
 	return min(max(least, 4*time.Duration(l.average.Load())), maxPatience) + work
 }
 
+// route says where a request goes, and when a copy follows.
+type route struct {
+	order    ranking
+	took     *latency
+	patience time.Duration
+	// logged requests pass through the leader wherever they are sent. While it works, a copy only adds to its queue,
+	// and is sent on to every follower.
+	logged bool
+}
+
+func (c *Client) writing(txns []store.Txn) route {
+	return route{order: c.ranked, took: &c.writeTime, patience: c.writeTime.patience(txns), logged: true}
+}
+
+func (c *Client) reading(txns []store.Txn, order ranking) route {
+	return route{order: order, took: &c.readTime, patience: c.readTime.patience(txns)}
+}
+
 type response interface{ GetHeader() *pb.ResponseHeader }
 
 // attempt is one copy of a request at one member.
@@ -58,17 +76,25 @@ type attempt[R response] struct {
 	link     *link
 	cancel   context.CancelFunc
 	started  time.Time
+	heard    *hearing // Of the member, at the start.
 	response R
 	err      error
 	failed   bool
 }
 
+// queued reports whether the copy went to a leader that has said, since a time, that it still leads in that term.
+// Another election would have put another member first.
+func (a *attempt[R]) queued(since time.Time) bool {
+	if a == nil || a.failed || time.Since(a.started) > maxPatience {
+		return false
+	}
+	now := a.link.heard.Load()
+	return a.heard.leads && now.leads && now.term == a.heard.term && !now.asked.Before(since)
+}
+
 // hedge sends a request to the best member, and to the next as well whenever one fails, is avoided or takes
-// longer than patience. It returns the first answer. Copies may all apply, at any later time.
-func hedge[R response](
-	ctx context.Context, c *Client, took *latency, patience time.Duration, order ranking,
-	call func(context.Context, *grpc.ClientConn) (R, error),
-) (R, error) {
+// longer than the route's patience. It returns the first answer. Copies may all apply, at any later time.
+func hedge[R response](ctx context.Context, c *Client, r route, call func(context.Context, *grpc.ClientConn) (R, error)) (R, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -78,13 +104,23 @@ func hedge[R response](
 		newest   *attempt[R]
 		changed  <-chan struct{}
 		pause    time.Duration
+		patience = r.patience
 		timer    = time.NewTimer(patience)
+		polled   time.Time // When the members were asked how they are, halfway through a logged request's wait.
 	)
 	defer timer.Stop()
+	wait := func() {
+		if polled = (time.Time{}); r.logged {
+			timer.Reset(patience / 2)
+		} else {
+			timer.Reset(patience)
+		}
+	}
 	launch := func() {
 		var links []*link
-		links, changed = order()
+		links, changed = r.order()
 		a := &attempt[R]{link: longestUntried(links, latest), started: time.Now()}
+		a.heard = a.link.heard.Load()
 		if earlier := latest[a.link]; earlier != nil {
 			earlier.cancel()
 		}
@@ -94,7 +130,7 @@ func hedge[R response](
 		var attemptCtx context.Context
 		attemptCtx, a.cancel = context.WithCancel(ctx)
 		latest[a.link], newest = a, a
-		timer.Reset(patience)
+		wait()
 		go func() {
 			a.response, a.err = call(attemptCtx, a.link.conn)
 			select {
@@ -110,19 +146,32 @@ func hedge[R response](
 		case <-c.ctx.Done():
 			return none, store.ErrClosed
 		case <-timer.C:
-			if !newest.failed {
-				newest.link.doubt()
-				patience = max(patience, min(patience*3/2, maxPatience))
+			if newest.failed {
+				launch()
+				continue
 			}
+			if r.logged && polled.IsZero() {
+				polled = time.Now()
+				c.pollAll()
+				timer.Reset(patience / 2)
+				continue
+			}
+			patience = max(patience, min(patience*3/2, maxPatience))
+			if links, _ := c.ranked(); r.logged && latest[links[0]].queued(polled) {
+				wait()
+				continue
+			}
+			newest.link.doubt()
 			launch()
 		case <-changed:
 			if _, changed = c.ranked(); newest.link.doubted.Load() {
 				launch()
 			}
 		case a := <-finished:
+			a.failed = a.err != nil
 			switch code := status.Code(a.err); {
 			case code == codes.OK:
-				took.observe(time.Since(a.started))
+				r.took.observe(time.Since(a.started))
 				c.noteTerm(a.link, a.response.GetHeader().GetRaftTerm())
 				return a.response, nil
 			case code == codes.InvalidArgument:
@@ -130,7 +179,6 @@ func hedge[R response](
 			case code == codes.OutOfRange || code == codes.NotFound: // A revision or a lease is gone.
 				return none, a.err
 			case a == newest:
-				a.failed = true
 				timer.Reset(pause)
 				pause = min(2*pause+time.Millisecond/2, maxRetryPause)
 			}
@@ -155,9 +203,13 @@ func longestUntried[R response](links []*link, latest map[*link]*attempt[R]) *li
 // noteTerm looks for the new leader once an answer shows that there was an election.
 func (c *Client) noteTerm(from *link, term uint64) {
 	if term > from.heard.Load().term {
-		links, _ := c.ranked()
-		for _, l := range links {
-			l.refresh()
-		}
+		c.pollAll()
+	}
+}
+
+func (c *Client) pollAll() {
+	links, _ := c.ranked()
+	for _, l := range links {
+		l.refresh()
 	}
 }

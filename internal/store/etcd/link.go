@@ -46,6 +46,7 @@ type link struct {
 type hearing struct {
 	alive, leads bool
 	term         uint64
+	asked        time.Time
 }
 
 func (c *Client) connect(member cluster.Member) (*link, error) {
@@ -102,7 +103,7 @@ func (l *link) keepWarm(log *slog.Logger) {
 func (l *link) poll() (settled bool, err error) {
 	ctx, cancel := context.WithTimeout(l.ctx, pollPatience)
 	defer cancel()
-	doubted, socket := l.doubted.Load(), l.socket.Load()
+	doubted, socket, asked := l.doubted.Load(), l.socket.Load(), time.Now()
 	answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{})
 	if err != nil {
 		// After a partition TCP may back off for as long again. A fresh connection works as soon as the network does.
@@ -111,7 +112,7 @@ func (l *link) poll() (settled bool, err error) {
 		}
 		return false, err
 	}
-	l.heard.Store(&hearing{alive: !answer.IsLearner, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm})
+	l.heard.Store(&hearing{alive: !answer.IsLearner, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked})
 	if doubted {
 		l.doubted.Store(false)
 	}

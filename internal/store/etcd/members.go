@@ -235,7 +235,7 @@ func (c *Client) CountVoters(ctx context.Context, members []cluster.Member, enou
 
 // Seats reads Raft's own list of members, linearizably.
 func (c *Client) Seats(ctx context.Context) (*pb.MemberListResponse, error) {
-	return hedge(ctx, c, &c.readTime, c.readTime.patience(nil), c.ranked, func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {
+	return hedge(ctx, c, c.reading(nil, c.ranked), func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {
 		return pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
 	})
 }

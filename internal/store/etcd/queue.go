@@ -13,6 +13,9 @@ const (
 	// Ordinary batches stay small, because another server's fence waits behind each in the Raft log.
 	usualBatchOps   = 1024
 	usualBatchBytes = 512 << 10
+	// A takeover's claims can keep the urgent queue filled for a second, so this much ordinary work rides along.
+	riderOps   = 128
+	riderBytes = 64 << 10
 	// maxDeferred bounds the search for transactions that can join a batch.
 	maxDeferred = 1024
 )
@@ -28,6 +31,7 @@ type queue struct {
 
 	mu            sync.Mutex
 	urgent, usual []submission
+	passedOver    bool // Ordinary transactions waited while the last batch, an urgent one, was taken.
 	closed        error
 }
 
@@ -54,17 +58,19 @@ func (q *queue) push(s submission) error {
 	return nil
 }
 
-// take returns the next batch. Urgent transactions go alone, so that nothing lengthens their batch.
+// take returns the next batch. An urgent one goes alone, so that nothing lengthens it, unless the last did too.
 func (q *queue) take() []submission {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	var batch []submission
-	if len(q.urgent) > 0 {
-		batch, q.urgent = independent(q.urgent, store.MaxOps, store.MaxBytes)
-	} else {
-		batch, q.usual = independent(q.usual, usualBatchOps, usualBatchBytes)
+	b := batch{touched: footprint{}}
+	urgent := len(q.urgent) > 0
+	if !urgent {
+		q.usual = b.fill(q.usual, usualBatchOps, usualBatchBytes)
+	} else if q.urgent = b.fill(q.urgent, store.MaxOps, store.MaxBytes); q.passedOver {
+		q.usual = b.fill(q.usual, riderOps, riderBytes)
 	}
-	return batch
+	q.passedOver = urgent && len(q.usual) > 0
+	return b.taken
 }
 
 // close fails what waits and what comes later.
@@ -78,31 +84,36 @@ func (q *queue) close(err error) {
 	}
 }
 
-// independent splits off the transactions that touch no key which an earlier one writes, and write no key
-// which an earlier one touches. etcd checks all of a batch's conditions before it applies any write.
-func independent(waiting []submission, maxOps, maxBytes int) (batch, rest []submission) {
+// batch is transactions that can apply together. etcd checks all of a batch's conditions before it applies any write.
+type batch struct {
+	taken   []submission
+	touched footprint // By those taken, and by those left for a later batch.
+}
+
+// fill takes the transactions that touch no key which an earlier one writes, and write no key which an earlier
+// one touches. Only a batch's first may pass the limits.
+func (b *batch) fill(waiting []submission, maxOps, maxBytes int) (rest []submission) {
 	var (
 		deferred []submission
-		earlier  = footprint{}
 		seen     int
 	)
 	for _, s := range waiting {
 		ops, bytes := s.txn.Size()
-		if len(batch) > 0 && (ops > maxOps || bytes > maxBytes || len(deferred) == maxDeferred) {
+		if len(b.taken) > 0 && (ops > maxOps || bytes > maxBytes || len(deferred) == maxDeferred) {
 			break
 		}
 		seen++
-		if earlier.conflicts(s.txn) {
+		if b.touched.conflicts(s.txn) {
 			deferred = append(deferred, s)
 		} else {
-			batch, maxOps, maxBytes = append(batch, s), maxOps-ops, maxBytes-bytes
+			b.taken, maxOps, maxBytes = append(b.taken, s), maxOps-ops, maxBytes-bytes
 		}
-		earlier.add(s.txn)
+		b.touched.add(s.txn)
 	}
 	clear(waiting[:seen])
 	rest = waiting[seen-len(deferred):]
 	copy(rest, deferred)
-	return batch, rest
+	return rest
 }
 
 // footprint holds the keys that transactions touch, and whether one of them writes each.

@@ -68,3 +68,22 @@ func TestUrgentWorkPassesAFullQueue(t *testing.T) {
 		t.Fatalf("the first batch has %d transactions", len(batch))
 	}
 }
+
+func TestAStreamOfUrgentWorkDoesNotStarveTheRest(t *testing.T) {
+	q := newQueue()
+	push := func(key string, urgent bool) {
+		if err := q.push(submission{txn: store.Txn{Then: []store.Op{{Key: key}}, Urgent: urgent}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	push("claimed", false) // It must not share a batch with the claim.
+	for i := range 3 * riderOps {
+		push(strconv.Itoa(i), false)
+	}
+	for _, want := range []int{1, 1 + riderOps, 1 + riderOps} {
+		push("claimed", true)
+		if batch := q.take(); len(batch) != want || !batch[0].txn.Urgent {
+			t.Fatalf("a batch has %d transactions, not %d", len(batch), want)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 		// Without a range, etcd would give its own revision, however stale.
 		request.Success = append(request.Success, get(store.Query{Key: receiptPrefix}, 0))
 	}
-	answer, err := c.send(ctx, &c.readTime, c.orderFor(txns), txns, request)
+	answer, err := c.send(ctx, c.reading(txns, c.orderFor(txns)), request)
 	if err != nil {
 		return failed(txns, err)
 	}
@@ -44,8 +44,8 @@ func (c *Client) read(ctx context.Context, txns []store.Txn, at store.Revision) 
 	return results
 }
 
-func (c *Client) send(ctx context.Context, took *latency, order ranking, txns []store.Txn, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return hedge(ctx, c, took, took.patience(txns), order, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+func (c *Client) send(ctx context.Context, r route, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return hedge(ctx, c, r, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(conn).Txn(ctx, request)
 	})
 }

@@ -93,7 +93,7 @@ func (c *Client) write(ctx context.Context, g guard, txns []store.Txn) []store.R
 		if err != nil {
 			return failed(txns, err)
 		}
-		answer, err := c.send(ctx, &c.writeTime, c.ranked, txns, g.request(txns, lease))
+		answer, err := c.send(ctx, c.writing(txns), g.request(txns, lease))
 		switch {
 		case errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseNotFound):
 			c.fleeting.current.Store(nil)

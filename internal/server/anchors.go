@@ -43,6 +43,8 @@ type anchor struct {
 type allocation struct {
 	ticket uint64
 	leg    call.LegID
+	holder ident.Incarnation // The live one that was asked; 0 if the request waits for an heir.
+	again  func()
 	cancel func()
 }
 
@@ -131,15 +133,21 @@ func (s *Server) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
 	}
 	s.tickets++
 	ticket := s.tickets
-	cancel := s.cfg.Loop.After(answerTime, func() {
-		c.takeAllocation(ticket)
+	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
+		if _, open := c.takeAllocation(ticket); !open {
+			return
+		}
 		if tries > 1 && s.runs(c) {
 			s.requestAnchor(c, wanted, tries-1)
 		} else {
 			s.feed(c, call.Anchored{Leg: wanted.Leg, Err: errNoAnswer})
 		}
-	})
-	c.allocations = append(c.allocations, allocation{ticket, wanted.Leg, cancel})
+	}}
+	if holder := s.view.Addresses[ip].Holder; s.view.Live(holder) {
+		asked.holder = holder
+	}
+	asked.cancel = s.cfg.Loop.After(answerTime, asked.again)
+	c.allocations = append(c.allocations, asked)
 	s.toHolder(s.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Ticket: ticket}))
 }
 
@@ -205,7 +213,7 @@ func (s *Server) repairCalls(before *cluster.View) {
 	}
 	var calls []*hosted
 	for _, c := range s.calls {
-		if slices.ContainsFunc(moved, c.usesAddress) {
+		if slices.ContainsFunc(moved, c.usesAddress) || slices.ContainsFunc(c.allocations, s.askedTheLost) {
 			calls = append(calls, c)
 		}
 	}
@@ -215,8 +223,15 @@ func (s *Server) repairCalls(before *cluster.View) {
 	}
 	for _, c := range calls {
 		s.noteMoves(c)
+		for _, asked := range c.allocations {
+			if s.askedTheLost(asked) {
+				s.cfg.Loop.Post(asked.again)
+			}
+		}
 	}
 }
+
+func (s *Server) askedTheLost(a allocation) bool { return a.holder != 0 && !s.view.Live(a.holder) }
 
 func (s *Server) noteMoves(c *hosted) {
 	for i, watched := range c.addresses {

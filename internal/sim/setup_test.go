@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/lease"
+)
+
+func TestACallToALostServersPhoneRingsAsSoonAsItHasAnHeir(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		lost := w.routes[callee.anchor.Addr()]
+		if lost == s.owner() {
+			s.broken("both phones are on %v", lost)
+		}
+		s.hangUp(caller, callee)
+		w.faults.strike(Fault{Kind: Crash}, lost.node)
+		caller = s.dial(s.alice, bob)
+		if !s.await(lease.Default+80*time.Millisecond, func() bool { return len(s.bob.offered) > 0 }) {
+			s.broken("the phone does not ring yet")
+		}
+		callee = s.mustRing(caller, s.bob)
+		callee.Answer()
+		s.connected(caller)
+		s.hangUp(caller, callee)
+	})
+}

@@ -67,7 +67,7 @@ func runCommand() *cobra.Command {
 		if err := os.Mkdir(*dir, 0o700); err != nil {
 			return err
 		}
-		options.NAT, options.TCP = !options.Fixed, !options.Fixed
+		options.NAT, options.TCP = true, true
 		path := filepath.Join(*dir, "history.jsonl")
 		plan := rig.Plan{Seed: options.Seed, Kinds: *kinds, Length: *length, Lease: options.Lease}
 		if err := logged(path, options, func() error { return run(command.Context(), *dir, *servers, options, plan) }); err != nil {

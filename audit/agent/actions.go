@@ -79,7 +79,7 @@ func (l *Leg) HangUp(why history.Ending) {
 	}
 }
 
-// Hold holds or resumes the call. A party that holds sends no audio.
+// Hold holds or resumes the call. Every second leg goes on sending while it holds, as sendonly allows.
 func (l *Leg) Hold(holding bool) error {
 	return l.reinvite(func() error {
 		l.holding = holding
@@ -88,7 +88,7 @@ func (l *Leg) Hold(holding bool) error {
 	})
 }
 
-// Move takes the party's audio to a new port. It listens on both (RFC 3264 §8.3.1).
+// Move takes the party's audio to a new port, and with SRTP to a new key. It listens on both (RFC 3264 §8.3.1).
 func (l *Leg) Move() error {
 	old := l.sockets[len(l.sockets)-1]
 	defer retire(old)
@@ -138,7 +138,7 @@ func (l *Leg) Refer(uri string, replaces *Leg) error {
 		responded <- l.ask("REFER", func(m *message.Message) {
 			if replaces != nil {
 				uri += "?Replaces=" + url.QueryEscape(fmt.Sprintf("%s;to-tag=%s;from-tag=%s",
-					replaces.seen.CallID, message.Param(replaces.remote, "tag"), message.Param(replaces.local, "tag")))
+					replaces.callID, message.Param(replaces.remote, "tag"), message.Param(replaces.local, "tag")))
 			}
 			m.Set("Refer-To", "<"+uri+">")
 		})

@@ -4,6 +4,7 @@ package agent
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -36,8 +37,15 @@ type Config struct {
 	Fixed   bool
 	// NAT makes the party name an address that does not exist, and admit SIP only from its server.
 	NAT bool
-	TCP bool
-	Log *history.Log
+	// TwoFlows makes it register with both of its first two Servers (RFC 5626), and use no other.
+	TwoFlows bool
+	TCP      bool
+	TLS      *tls.Config // over TCP, unless nil
+	// Halting makes it send the end of each write on a connection late.
+	Halting  bool
+	Suite    string // the SRTP suite that it prefers; "" for plain audio
+	Replaces bool
+	Log      *history.Log
 }
 
 // Agent is one party.
@@ -46,7 +54,7 @@ type Agent struct {
 	ctx  context.Context
 	conn *net.UDPConn
 	// stream is the last connection of a party on TCP, and else nil.
-	stream      atomic.Pointer[net.TCPConn]
+	stream      atomic.Pointer[stream]
 	reconnected chan struct{}
 
 	mu       sync.Mutex // also guards the agent's legs
@@ -55,7 +63,7 @@ type Agent struct {
 	replies  map[string]*message.Message      // the last response of each transaction
 	legs     map[string]*Leg                  // by Call-ID
 	expected map[string]*expectation
-	binding  binding
+	bindings [2]binding // by flow
 }
 
 // New opens the party's socket, until ctx ends.
@@ -68,7 +76,7 @@ func New(ctx context.Context, config Config) (*Agent, error) {
 		Config: config, ctx: ctx, conn: conn, server: config.Servers[0],
 		waiting: map[string]chan *message.Message{}, replies: map[string]*message.Message{},
 		legs: map[string]*Leg{}, expected: map[string]*expectation{},
-		binding: binding{callID: rand.Text()}, reconnected: make(chan struct{}, 1),
+		bindings: [2]binding{{callID: rand.Text()}, {callID: rand.Text()}}, reconnected: make(chan struct{}, 1),
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	if a.TCP {
@@ -96,14 +104,29 @@ func (a *Agent) advertised(conn *net.UDPConn) netip.AddrPort {
 }
 
 func (a *Agent) transport() string {
-	if a.TCP {
+	switch {
+	case a.TLS != nil:
+		return "TLS"
+	case a.TCP:
 		return "TCP"
 	}
 	return "UDP"
 }
 
 func (a *Agent) contact() string {
-	return fmt.Sprintf("<sip:%s@%s;transport=%s>", a.User, a.advertised(a.conn), a.transport())
+	outbound := ""
+	if a.TwoFlows {
+		outbound = ";ob"
+	}
+	return fmt.Sprintf("<sip:%s@%s;transport=%s%s>", a.User, a.advertised(a.conn), a.transport(), outbound)
+}
+
+// introduce adds what the party says of itself to a request or a response.
+func (a *Agent) introduce(m *message.Message) *message.Message {
+	if a.Replaces {
+		m.Set("Supported", "replaces")
+	}
+	return m.Set("Contact", a.contact())
 }
 
 func (a *Agent) via() string {
@@ -144,7 +167,7 @@ func (a *Agent) read() {
 		if err != nil {
 			return
 		}
-		if a.isServer(from) && (!a.NAT || from == a.currentServer()) {
+		if a.isServer(from) && (!a.NAT || from == a.currentServer() || a.TwoFlows && slices.Contains(a.Servers[:2], from)) {
 			a.deliver(string(buffer[:n]), from)
 		}
 	}
@@ -177,6 +200,8 @@ func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
 	case m.Method == "ACK":
 	case m.Method == "CANCEL" || message.Param(m.Get("To"), "tag") != "":
 		a.send(m.Reply(481), from)
+	case m.Method == "INVITE" && m.Get("Replaces") != "":
+		a.replace(m, from)
 	case m.Method == "INVITE":
 		a.ring(m, from)
 	case m.Method == "REGISTER":
@@ -198,7 +223,7 @@ func (a *Agent) transact(request *message.Message, to netip.AddrPort, patience t
 		delete(a.waiting, request.Transaction())
 	}()
 	again, deadline := time.After(0), time.After(patience)
-	var sentOn *net.TCPConn
+	var sentOn *stream
 	for wait := t1; ; {
 		select {
 		case <-again:

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -23,8 +26,16 @@ const (
 	runPause history.Time = 0.06
 )
 
-// openAudio gives the leg a new socket for audio. The caller holds mu.
-func (l *Leg) openAudio() error {
+// openAudio gives the leg a new socket for audio, and with SRTP a new key. The caller holds mu.
+func (l *Leg) openAudio() (err error) {
+	if old := l.keys.offered; old != nil {
+		l.keys.offered, err = newKey(old.Tag, old.Suite)
+	} else if l.agent.Suite != "" {
+		l.keys.offered, err = newKey("1", l.agent.Suite)
+	}
+	if err != nil {
+		return err
+	}
 	conn, err := listen(l.agent.Local)
 	if err != nil {
 		return err
@@ -41,9 +52,16 @@ func retire(conn *net.UDPConn) {
 	time.AfterFunc(4*timeout, func() { conn.Close() })
 }
 
+// newStream starts a stream whose sequence number, half the time, wraps after 2 to 12 s. SRTP has to count that.
+func newStream() rtp.Packet {
+	seq := []uint16{rand.N[uint16](1 << 15), -(100 + rand.N[uint16](500))}[rand.N(2)]
+	return rtp.Packet{Header: rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: seq}}
+}
+
 // speak sends marked audio until the leg ends.
 func (l *Leg) speak() {
-	packet := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: rand.Uint32(), SequenceNumber: uint16(rand.Uint32())}}
+	var key *key
+	packet := newStream()
 	ticker := time.NewTicker(frame)
 	defer ticker.Stop()
 	for count := uint32(0); ; {
@@ -54,9 +72,12 @@ func (l *Leg) speak() {
 		}
 		packet.Timestamp += payloadSize
 		l.agent.mu.Lock()
-		conn, to, holding := l.sockets[l.speaking], l.anchor, l.holding
+		conn, to, mute := l.sockets[l.speaking], l.anchors[len(l.anchors)-1], l.holding && l.ID%2 == 0
+		if key != l.keys.sending { // a new key starts a new stream, so its rollover counter is 0 by any reading
+			key, packet = l.keys.sending, newStream()
+		}
 		l.agent.mu.Unlock()
-		if holding || !l.agent.isServer(to) {
+		if mute || key == nil && l.agent.Suite != "" || !l.agent.isServer(to) {
 			continue
 		}
 		packet.Payload = make([]byte, payloadSize)
@@ -64,7 +85,10 @@ func (l *Leg) speak() {
 		binary.BigEndian.PutUint32(packet.Payload[4:], uint32(l.ID))
 		binary.BigEndian.PutUint32(packet.Payload[8:], count)
 		binary.BigEndian.PutUint64(packet.Payload[12:], math.Float64bits(float64(history.Now())))
-		data, _ := packet.Marshal()              // it has no extension that could be wrong
+		data, _ := packet.Marshal() // it has no extension that could be wrong
+		if key != nil {
+			data, _ = key.EncryptRTP(nil, data, nil) // nor can this fail for it
+		}
 		_, _ = conn.WriteToUDPAddrPort(data, to) // a failure is a lost packet
 		packet.SequenceNumber++
 		count++
@@ -86,12 +110,13 @@ func (l *Leg) hear(conn *net.UDPConn) {
 		if err != nil {
 			return
 		}
+		now := history.Now()
+		data, authentic, known := l.open(buffer[:n], from)
 		var packet rtp.Packet
-		if !l.agent.isServer(from) || packet.Unmarshal(buffer[:n]) != nil || packet.PayloadType != 0 {
+		if !known || !l.agent.isServer(from) || packet.Unmarshal(data) != nil || packet.PayloadType != 0 {
 			continue
 		}
-		now := history.Now()
-		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1}
+		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1, Forged: !authentic}
 		if p := packet.Payload; len(p) == payloadSize && string(p[:4]) == mark {
 			next.Speaker = history.LegID(binary.BigEndian.Uint32(p[4:]))
 			next.Count = binary.BigEndian.Uint32(p[8:])
@@ -106,7 +131,19 @@ func (l *Leg) hear(conn *net.UDPConn) {
 	}
 }
 
+// open decrypts a packet if the leg has SRTP. Nothing is known of an encrypted one that comes before the description
+// of its anchor, since a new anchor brings a new key (RFC 4568 §7.1.4).
+func (l *Leg) open(packet []byte, from netip.AddrPort) (plain []byte, authentic, known bool) {
+	if l.agent.Suite == "" {
+		return packet, true, true
+	}
+	l.agent.mu.Lock()
+	defer l.agent.mu.Unlock()
+	plain, authentic = l.keys.open(packet)
+	return plain, authentic, authentic || slices.Contains(l.anchors, from) || bytes.Contains(packet, []byte(mark))
+}
+
 func continues(run, next history.Audio) bool {
-	return next.From-run.To < runPause && next.Speaker == run.Speaker && next.Source == run.Source && next.SSRC == run.SSRC &&
+	return next.From-run.To < runPause && next.Speaker == run.Speaker && next.Source == run.Source && next.SSRC == run.SSRC && next.Forged == run.Forged &&
 		next.Seq == run.Seq+uint16(run.Packets) && (next.Speaker == 0 || next.Count == run.Count+run.Packets)
 }

@@ -14,27 +14,33 @@ import (
 
 var lastLeg atomic.Uint32
 
-// Leg is one dialog with its audio. Its agent's mutex guards it.
-type Leg struct {
-	ID    history.LegID
-	agent *Agent
-	seen  history.Leg
-
+// dialog is the part of a leg that an INVITE with Replaces renews.
+type dialog struct {
+	callID        string
 	local, remote string // From and To of our requests
 	early         string // the tag of a provisional response to our first INVITE, which makes a dialog (RFC 3261 §12.1)
 	target        string
-	peer          netip.AddrPort // where the first INVITE went or came from
 	cseq, theirs  int
-	invite        *message.Message            // the first INVITE, in its last version
 	invites       map[string]*message.Message // all of ours, by transaction
 	offering      bool                        // a re-INVITE of ours is pending
 	unacked       int                         // the CSeq of a 200 of ours that has no ACK yet
+}
 
-	sockets    []*net.UDPConn // the last is the one that we offer
-	speaking   int            // the socket that we send from
-	anchor     netip.AddrPort
+// Leg is one dialog with its audio. Its agent's mutex guards it.
+type Leg struct {
+	dialog
+	ID     history.LegID
+	agent  *Agent
+	seen   history.Leg
+	peer   netip.AddrPort   // the flow: where the first INVITE went or came from, or with two flows the last
+	invite *message.Message // the first INVITE, in its last version
+
+	sockets    []*net.UDPConn   // the last is the one that we offer
+	speaking   int              // the socket that we send from
+	anchors    []netip.AddrPort // all that we were given, after an invalid one; we send to the last
 	sdpVersion int
 	holding    bool
+	keys       keys
 
 	transferred chan int // the final status in a NOTIFY
 	ended       chan struct{}
@@ -46,8 +52,11 @@ func (a *Agent) newLeg(call int, callID string, peer netip.AddrPort) (*Leg, erro
 	id := history.LegID(lastLeg.Add(1))
 	l := &Leg{
 		ID: id, agent: a, peer: peer,
-		seen:    history.Leg{Span: history.Span{From: history.Now()}, ID: id, Call: call, Party: a.Name, Carrier: a.Carrier, CallID: callID},
-		invites: map[string]*message.Message{}, transferred: make(chan int, 1), ended: make(chan struct{}),
+		seen: history.Leg{
+			Span: history.Span{From: history.Now()}, ID: id, Call: call, Party: a.Name, Carrier: a.Carrier, CallID: callID,
+			Encrypted: a.Suite != "", Replaces: a.Replaces, TwoFlows: a.TwoFlows,
+		},
+		dialog: dialog{callID: callID, invites: map[string]*message.Message{}}, anchors: make([]netip.AddrPort, 1), transferred: make(chan int, 1), ended: make(chan struct{}),
 	}
 	if err := l.openAudio(); err != nil {
 		return nil, err
@@ -111,15 +120,20 @@ func (l *Leg) sdp() string {
 	if l.holding {
 		direction = "sendonly"
 	}
-	return fmt.Sprintf("v=0\r\no=- %d %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[3]s\r\nt=0 0\r\nm=audio %d RTP/AVP 0\r\na=rtpmap:0 PCMU/8000\r\na=%s\r\n",
-		l.ID, l.sdpVersion, address.Addr(), address.Port(), direction)
+	profile, crypto := "AVP", ""
+	if key := l.keys.offered; key != nil {
+		profile, crypto = "SAVP", key.String()+"\r\n"
+	}
+	return fmt.Sprintf("v=0\r\no=- %d %d IN IP4 %s\r\ns=-\r\nc=IN IP4 %[3]s\r\nt=0 0\r\nm=audio %d RTP/%s 0\r\na=rtpmap:0 PCMU/8000\r\n%sa=%s\r\n",
+		l.ID, l.sdpVersion, address.Addr(), address.Port(), profile, crypto, direction)
 }
 
-// adopt takes the target and the anchor from an INVITE or its 200.
+// adopt takes the target, the anchor and the keys from an INVITE or its 200.
 func (l *Leg) adopt(m *message.Message) {
 	l.target = message.URI(m.Get("Contact"))
 	if anchor := message.Audio(m.Body); anchor.IsValid() {
-		l.anchor = anchor
+		l.anchors = append(l.anchors, anchor)
+		l.keys.agree(m.Body, l.agent.Suite)
 	}
 }
 
@@ -132,9 +146,9 @@ func (l *Leg) nextHop() netip.AddrPort {
 }
 
 func (l *Leg) build(method string, cseq int) *message.Message {
-	return (&message.Message{Method: method, URI: l.target}).
+	return l.agent.introduce(&message.Message{Method: method, URI: l.target}).
 		Set("Via", l.agent.via()).Set("Max-Forwards", "70").Set("From", l.local).Set("To", l.remote).
-		Set("Call-ID", l.seen.CallID).Set("CSeq", fmt.Sprint(cseq, " ", method)).Set("Contact", l.agent.contact())
+		Set("Call-ID", l.callID).Set("CSeq", fmt.Sprint(cseq, " ", method))
 }
 
 // ask runs a new request of the dialog; fill may add to it, under mu.

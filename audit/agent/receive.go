@@ -59,7 +59,7 @@ func (a *Agent) ring(invite *message.Message, from netip.AddrPort) {
 }
 
 func (l *Leg) respond(request *message.Message, status int) *message.Message {
-	return request.Reply(status).Set("To", l.local).Set("Contact", l.agent.contact())
+	return l.agent.introduce(request.Reply(status).Set("To", l.local))
 }
 
 func (l *Leg) refuse(status int, why history.Ending) {
@@ -117,7 +117,9 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 	case m.Method == "INVITE" && (l.offering || l.unacked != 0 || l.seen.Caller && l.seen.Answered == 0): // RFC 3261 §14.2
 		status = 491
 	case m.Method == "INVITE":
-		l.theirs = cseq
+		if l.theirs = cseq; l.agent.TwoFlows {
+			l.peer = from
+		}
 		l.adopt(m)
 		l.accept(m, from)
 		return

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"stayline/audit/history"
@@ -21,20 +22,30 @@ type binding struct {
 }
 
 // Register asks for a binding of that many seconds, or with 0 removes it. The caller logs the result.
-func (a *Agent) Register(seconds int) history.Registration {
-	result := history.Registration{Party: a.Name}
+func (a *Agent) Register(seconds int) history.Registration { return a.register(0, seconds) }
+
+func (a *Agent) register(flow, seconds int) history.Registration {
+	result, binding := history.Registration{Party: a.Name, Flow: flow}, &a.bindings[flow]
 	result.From = history.Now()
 	server, patience := a.currentServer(), timeout
 	if a.Fixed {
 		patience = t2
 	}
+	if a.TwoFlows {
+		server = a.Servers[flow]
+	}
 	self := fmt.Sprintf("<sip:%s@%s>", a.User, a.Domain)
 	response := a.authenticate(func() *message.Message {
-		a.binding.cseq++
-		return (&message.Message{Method: "REGISTER", URI: "sip:" + a.Domain}).
+		binding.cseq++
+		request := (&message.Message{Method: "REGISTER", URI: "sip:" + a.Domain}).
 			Set("Via", a.via()).Set("Max-Forwards", "70").Set("From", self+";tag=r").Set("To", self).
-			Set("Call-ID", a.binding.callID).Set("CSeq", fmt.Sprint(a.binding.cseq, " REGISTER")).
+			Set("Call-ID", binding.callID).Set("CSeq", fmt.Sprint(binding.cseq, " REGISTER")).
 			Set("Contact", a.contact()).Set("Expires", strconv.Itoa(seconds))
+		if a.TwoFlows {
+			instance := fmt.Sprintf("00000000-0000-4000-8000-%x%04x", a.Local.As4(), a.Address().Port())
+			request.Set("Supported", "outbound").Set("Contact", fmt.Sprintf(`%s;+sip.instance="<urn:uuid:%s>";reg-id=%d`, a.contact(), instance, flow+1))
+		}
+		return request
 	}, server, patience)
 	if response.Status == 0 {
 		a.failOver(server)
@@ -48,15 +59,28 @@ func (a *Agent) Register(seconds int) history.Registration {
 func (a *Agent) failOver(silent netip.AddrPort) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	choices := a.Servers
+	if a.TwoFlows {
+		choices = choices[:2]
+	}
 	if a.Fixed && a.server == silent {
-		a.server = a.Servers[(slices.Index(a.Servers, silent)+1)%len(a.Servers)]
+		a.server = choices[(slices.Index(choices, silent)+1)%len(choices)]
 	}
 }
 
 // StayRegistered refreshes at 90% of each grant, as common phones do, until ctx ends.
 func (a *Agent) StayRegistered(ctx context.Context, seconds int) {
+	var second sync.WaitGroup
+	defer second.Wait()
+	if a.TwoFlows {
+		second.Go(func() { a.refresh(ctx, 1, seconds) })
+	}
+	a.refresh(ctx, 0, seconds)
+}
+
+func (a *Agent) refresh(ctx context.Context, flow, seconds int) {
 	for {
-		result := a.Register(seconds)
+		result := a.register(flow, seconds)
 		if ctx.Err() != nil {
 			return
 		}

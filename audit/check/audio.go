@@ -14,6 +14,8 @@ const (
 	calmSilence history.Time = 2
 	// handOver is how long a drained address may pass on audio that was on its way.
 	handOver history.Time = 0.3
+	// parting is how long audio may go on after a hold or a transfer: its response and its order to the relay travel apart.
+	parting history.Time = 0.1
 )
 
 // gaps returns the spans of a talk in which the listener did not hear the speaker.
@@ -31,7 +33,8 @@ func (c *checker) gaps(talk history.Span, listener, speaker history.LegID) []his
 
 // silence checks P1 and P2 in each direction of each talk.
 func (c *checker) silence() {
-	worst := map[string]history.Time{}
+	worst, where := map[string]history.Time{}, map[string]history.Span{}
+	calls := map[string]int{}
 	for _, call := range c.Calls {
 		for _, talk := range call.Talks {
 			if c.givenUp(talk) {
@@ -40,24 +43,25 @@ func (c *checker) silence() {
 			for i, listener := range talk.Legs {
 				for _, gap := range c.gaps(talk.Span, listener, talk.Legs[1-i]) {
 					if gap.To-gap.From > 0.04 {
-						kind, length := c.judgeGap(gap, listener)
-						worst[kind] = max(worst[kind], length)
+						if kind, length := c.judgeGap(gap, listener, talk.Legs[1-i]); length > worst[kind] {
+							worst[kind], where[kind], calls[kind] = length, gap, call.ID
+						}
 					}
 				}
 			}
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(worst)) {
-		c.note("  worst silence, %s: %.0f ms", kind, float64(worst[kind]*1000))
+		c.note("  worst silence, %s: %.0f ms (call %d at %v)", kind, float64(worst[kind]*1000), calls[kind], where[kind].From)
 	}
 }
 
-func (c *checker) judgeGap(gap history.Span, listener history.LegID) (kind string, length history.Time) {
+func (c *checker) judgeGap(gap history.Span, listener, speaker history.LegID) (kind string, length history.Time) {
 	faults := c.faultsIn(gap)
 	rule, limit, kind := "P1: audio flows without a fault", calmSilence, "no fault"
 	for _, f := range faults {
 		rule, limit, kind = "P1: audio is back within 5 s", crashSilence, f.Kind
-		if f.Outage {
+		if f.Outage || len(f.Nodes) > 1 && (c.legs[listener].TwoFlows || c.legs[speaker].TwoFlows) { // both flows can be lost
 			gap.From = max(gap.From, min(f.To, gap.To))
 		}
 	}
@@ -68,6 +72,32 @@ func (c *checker) judgeGap(gap history.Span, listener history.LegID) (kind strin
 		c.broken(rule, gap.From, "%s heard nothing for %.3f s", c.describe(listener), float64(length))
 	}
 	return kind, length
+}
+
+// privacy checks that nothing which is said after a hold or a transfer has been confirmed reaches the party that it parted from.
+func (c *checker) privacy() {
+	var worst history.Time
+	var worstCall int
+	for _, call := range c.Calls {
+		for _, apart := range call.Apart {
+			for i, listener := range apart.Legs {
+				for _, run := range c.heard[listener] {
+					said := history.Span{From: apart.From, To: min(run.To-run.Delay, apart.To)}
+					if run.Speaker != apart.Legs[1-i] || run.From > apart.To {
+						continue
+					}
+					late := said.To - said.From - c.stalled(said)
+					if late > worst {
+						worst, worstCall = late, call.ID
+					}
+					if late > parting {
+						c.broken("isolation: nobody is heard after a hold or a transfer", said.To, "%s heard leg %d from %v, and %.3f s after it", c.describe(listener), run.Speaker, run.From, float64(late))
+					}
+				}
+			}
+		}
+	}
+	c.note("  latest audio after a hold or a transfer: %.0f ms (call %d)", float64(worst*1000), worstCall)
 }
 
 // streams checks what each leg did hear.

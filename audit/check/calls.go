@@ -27,6 +27,8 @@ func (c *checker) outcomes() {
 		switch {
 		case call.Expect == history.Refusal && (caller.Answered != 0 || len(c.legsOf[call.ID]) > 1):
 			c.broken("routing: a forbidden call is refused", caller.From, "%s went through", c.describe(caller.ID))
+		case call.Expect == history.Revoked && len(c.legsOf[call.ID]) > 1:
+			c.broken("provisioning: a new password ends the old one's bindings", caller.From, "%s rang %s", c.describe(caller.ID), call.Callee)
 		case caller.Status == 0 && !c.mayGoUnanswered(caller):
 			c.broken("calls: an INVITE gets a final response", caller.From, "%s got none", c.describe(caller.ID))
 		case call.Expect == history.Answer && caller.Status != 200,
@@ -70,7 +72,7 @@ func (c *checker) mayGoUnanswered(caller history.Leg) bool {
 // excused reports whether a failed step falls under the documented limit of fixed addresses, or its request found nobody.
 func (c *checker) excused(call history.Call) bool {
 	step := history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over}
-	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 || c.timedOutIn(step) || c.swallowed(call, step)
+	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 && !c.legs[call.Reinviter].Replaces || c.timedOutIn(step) || c.swallowed(call, step)
 }
 
 // swallowed reports whether a step's request was repeated to the end, and each copy was sent in one outage or another.
@@ -78,7 +80,7 @@ func (c *checker) swallowed(call history.Call, step history.Span) bool {
 	var copies []history.Time
 	for _, p := range c.packets {
 		if p.Sent && (p.Method == "INVITE" || p.Method == "REFER") && step.From <= p.At && p.At <= step.To &&
-			slices.ContainsFunc(c.legsOf[call.ID], func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") }) {
+			slices.ContainsFunc(c.legsOf[call.ID], func(leg history.Leg) bool { return leg.ID == c.dialogOf[p.dialog()].ID }) {
 			if !slices.ContainsFunc(c.Faults, func(f history.Fault) bool { return f.Outage && f.From <= p.At && p.At <= f.To }) {
 				return false
 			}

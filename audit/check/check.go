@@ -55,18 +55,19 @@ func (r Report) String() string {
 type checker struct {
 	*history.History
 	Report
-	legs    map[history.LegID]history.Leg
-	legsOf  map[int][]history.Leg // by call
-	callers map[int]history.Leg   // by call
-	heard   map[history.LegID][]history.Audio
-	packets []packet // those that could be read
+	legs     map[history.LegID]history.Leg
+	legsOf   map[int][]history.Leg  // by call
+	callers  map[int]history.Leg    // by call
+	dialogOf map[string]history.Leg // by party and Call-ID, also of a dialog that replaced another
+	heard    map[history.LegID][]history.Audio
+	packets  []packet // those that could be read
 }
 
 // Check applies every rule.
 func Check(h *history.History) Report {
 	c := &checker{
 		History: h, legs: map[history.LegID]history.Leg{}, legsOf: map[int][]history.Leg{},
-		callers: map[int]history.Leg{}, heard: map[history.LegID][]history.Audio{},
+		callers: map[int]history.Leg{}, dialogOf: map[string]history.Leg{}, heard: map[history.LegID][]history.Audio{},
 	}
 	if h.Setup == nil || h.Finished == 0 {
 		c.broken("run: complete", 0, "the history has no start or no end")
@@ -74,6 +75,10 @@ func Check(h *history.History) Report {
 	}
 	for _, leg := range h.Legs {
 		c.legs[leg.ID], c.legsOf[leg.Call] = leg, append(c.legsOf[leg.Call], leg)
+		c.dialogOf[leg.Party+" "+leg.CallID] = leg
+		for _, later := range leg.Later {
+			c.dialogOf[leg.Party+" "+later.CallID] = leg
+		}
 		if leg.Caller {
 			c.callers[leg.Call] = leg
 		}
@@ -82,7 +87,7 @@ func Check(h *history.History) Report {
 		c.heard[run.Leg] = append(c.heard[run.Leg], run)
 	}
 	for _, rule := range []func(){
-		c.readPackets, c.coverage, c.silence, c.streams, c.senders, c.outcomes, c.endings, c.limits,
+		c.readPackets, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
 		c.dialogs, c.reinvites, c.trunk, c.registrations,
 		c.records, c.owners, c.provisioning,
 	} {

@@ -54,6 +54,55 @@ func unanswered(copies ...history.Time) change {
 	}
 }
 
+// encrypted gives both legs SRTP, and the carrier's descriptions a key.
+func encrypted(then change) change {
+	return func(h *history.History) {
+		h.Legs[0].Encrypted, h.Legs[1].Encrypted = true, true
+		h.Packets[1], h.Packets[3] = sip(9, "carrier", "out", "1 INVITE", 0, sdp(1)+savp("a")), sip(21, "carrier", "out", "65537 INVITE", 0, sdp(65537)+savp("a"))
+		then(h)
+	}
+}
+
+func savp(key string) string {
+	return "m=audio 1 RTP/SAVP 0\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + key + "|2^31\r\n"
+}
+
+func broke(conn history.Connection) change {
+	return func(h *history.History) { h.Connections = append(h.Connections, conn) }
+}
+
+// held has the call on hold from then until 22 s. Audio stops at 20 s, and is not back.
+func held(from history.Time) change {
+	return func(h *history.History) {
+		h.Calls[0].Apart = []history.Talk{{Span: span(from, 22), Legs: [2]history.LegID{1, 2}}}
+		h.Audio[1].From, h.Audio[3].From = 22.01, 22.01
+	}
+}
+
+// replaced has the carrier's dialog replaced at 20.5 s, in place of its re-INVITE.
+func replaced(then change) change {
+	return func(h *history.History) {
+		h.Legs[1].Later = []history.Dialog{{From: 20.5, CallID: "new"}}
+		h.Packets[3], h.Packets[4] = sip(20.5, "carrier", "new", "9 INVITE", 0, sdp(1)), sip(20.5, "carrier", "new", "9 INVITE", 200, "")
+		then(h)
+	}
+}
+
+// lostHold has a hold fail near a fault, with fixed addresses.
+func lostHold(replaces bool) change {
+	return func(h *history.History) {
+		h.Setup.Fixed, h.Legs[0].Replaces, h.Calls[0].Trouble, h.Calls[0].Reinviter = true, replaces, "no answer", 1
+		h.Faults = append(h.Faults, history.Fault{Span: span(40, 41), Kind: "kill"})
+	}
+}
+
+// flows has a phone with two flows silent for 6 s, in a fault of those nodes.
+func flows(nodes ...string) change {
+	return func(h *history.History) { h.Legs[0].TwoFlows, h.Faults[0].Nodes, h.Audio[1].From = true, nodes, 26 }
+}
+
+func nothing(*history.History) {}
+
 var good = callRecord("r1", "in", "t", 30000, 30000)
 
 // breaches has, for each rule, the ways to break it.
@@ -66,6 +115,7 @@ var breaches = map[string][]change{
 	"P1: audio is back within 5 s": {
 		func(h *history.History) { h.Audio[1].From = 25.1 },
 		func(h *history.History) { h.Audio = h.Audio[:3] },
+		flows("s1"),
 		func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 30.1 },
 	},
 	"P1: audio flows without a fault":       {func(h *history.History) { h.Audio[1].To = 37 }},
@@ -99,7 +149,21 @@ var breaches = map[string][]change{
 		h.Faults = append(h.Faults, history.Fault{Span: span(30.1, 30.4), Kind: history.Freeze, Nodes: []string{"s2"}})
 		rejoin(h, "s2", 30)
 	}},
-	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, ""))},
+	"P3, P7: CSeq rises": {receive(sip(22, "carrier", "out", "2 BYE", 0, "")), replaced(receive(sip(22, "carrier", "new", "2 BYE", 0, "")))},
+	"P2, P9: a connection breaks only with its server": {
+		broke(history.Connection{Span: span(1, 15), Address: "a"}), broke(history.Connection{Span: span(1, 21), Address: "b"}),
+		func(h *history.History) {
+			h.Faults[0].Kind = history.Drain
+			broke(history.Connection{Span: span(1, 26), Address: "a"})(h)
+		},
+	},
+	"TLS: every record can be read":                            {broke(history.Connection{Span: span(1, 21), Address: "a", Garbled: true})},
+	"SRTP: every packet is authentic":                          {encrypted(func(h *history.History) { h.Audio[1].Forged = true })},
+	"SRTP: no index is used twice":                             {encrypted(func(h *history.History) { h.Audio[1].Seq = 499 }), encrypted(func(h *history.History) { h.Audio[1].Seq = 65000 })},
+	"SRTP: it is never dropped":                                {encrypted(receive(sip(22, "carrier", "out", "65538 INVITE", 0, sdp(65538)+"m=audio 1 RTP/AVP 0\r\n")))},
+	"SRTP: each leg has its own keys":                          {encrypted(receive(response(sip(10, "phone", "in", "1 INVITE", 200, sdp(1)+savp("a")))))},
+	"isolation: nobody is heard after a hold or a transfer":    {held(19.8), func(h *history.History) { held(20)(h); h.Audio[1].From = 21 }},
+	"provisioning: a new password ends the old one's bindings": {func(h *history.History) { h.Calls[0].Expect = history.Revoked }},
 	"P3, P6: a trunk has one registration": {
 		receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@b>;expires=60")),
 		receive(sip(21, "carrier", "trunk", "2 REGISTER", 0, "", "Contact: <sip:u@a>", "Expires: 0")),
@@ -143,7 +207,7 @@ var breaches = map[string][]change{
 		receive(sip(22, "carrier", "out", "65538 INVITE", 0, sdp(2))),
 		receive(sip(22, "carrier", "out", "65538 INVITE", 0, sdp(65537)+"a=sendonly\r\n")),
 	},
-	"P7: one re-INVITE for each takeover": {receive(sip(22, "carrier", "out", "65538 INVITE", 200, ""))},
+	"P7: one re-INVITE for each takeover": {receive(sip(22, "carrier", "out", "65538 INVITE", 200, "")), replaced(receive(sip(22, "carrier", "new", "10 INVITE", 200, "")))},
 	"P8: no stale audio":                  {func(h *history.History) { h.Audio[1].Delay = 2 }},
 	"P9: phones do not all register at once": {func(h *history.History) {
 		h.Registrations = slices.Repeat([]history.Registration{{Span: span(21, 21), Status: 200}}, 30)
@@ -161,7 +225,7 @@ var breaches = map[string][]change{
 	"routing: a forbidden call is refused":         {func(h *history.History) { h.Calls[0].Expect = history.Refusal }},
 	"limits: max_calls holds in the whole cluster": {func(h *history.History) { h.Setup.Limits["t"] = 0 }},
 	"calls: an INVITE gets a final response":       {refused(0)},
-	"calls: holds and transfers survive":           {func(h *history.History) { h.Calls[0].Trouble = "488" }, unanswered(40.5, 48, 72)},
+	"calls: holds and transfers survive":           {func(h *history.History) { h.Calls[0].Trouble = "488" }, unanswered(40.5, 48, 72), lostHold(true)},
 	"calls: every end is cleared":                  {func(h *history.History) { h.Legs[1].Ending = history.Abandoned }},
 	"calls: none outlives its ends":                {endWith(finalCalls, "calls", `{"id":"r1","owner":"s2","epoch":2}`)},
 	"provisioning: a replaced password is refused": {func(h *history.History) { h.Registrations[1].Status = 200 }},
@@ -184,9 +248,16 @@ func TestEachBreachIsFound(t *testing.T) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
-		"the sample":             func(*history.History) {},
-		"silence just under 5 s": func(h *history.History) { h.Audio[1].From = 24.9 },
-		"silence in an outage":   func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 29.9 },
+		"the sample":                 nothing,
+		"SRTP":                       encrypted(nothing),
+		"a dialog that is replaced":  replaced(nothing),
+		"a hold that parts the ends": held(19.99),
+		"a hold that went to a lost fixed address, without Replaces": lostHold(false),
+		"the loss of both flows":                                     flows("s1", "s3"),
+		"a connection whose server is lost":                          broke(history.Connection{Span: span(1, 21), Address: "a"}),
+		"a connection that cannot move":                              broke(history.Connection{Span: span(1, 15), Address: "a", Suite: "TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA"}),
+		"silence just under 5 s":                                     func(h *history.History) { h.Audio[1].From = 24.9 },
+		"silence in an outage":                                       func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 29.9 },
 		"a drain while the recorder stalls": func(h *history.History) {
 			h.Faults[0].Kind, h.Stalls = history.Drain, []history.Span{span(20, 20.2)}
 		},

@@ -138,7 +138,7 @@ func (c *checker) byeArrived(call history.Call, when history.Span) bool {
 	}
 	return slices.ContainsFunc(c.packets, func(p packet) bool {
 		return !p.Sent && p.Status == 200 && when.Overlap(history.Span{From: p.At - 0.1, To: p.At}) >= 0 && strings.HasSuffix(p.Get("CSeq"), "BYE") &&
-			slices.ContainsFunc(legs, func(leg history.Leg) bool { return leg.CallID == p.Get("Call-ID") })
+			slices.ContainsFunc(legs, func(leg history.Leg) bool { return leg.ID == c.dialogOf[p.dialog()].ID })
 	})
 }
 

@@ -15,6 +15,9 @@ type packet struct {
 	*message.Message
 }
 
+// dialog is the key of the packet's dialog.
+func (p packet) dialog() string { return p.Party + " " + p.Get("Call-ID") }
+
 func (c *checker) readPackets() {
 	for _, p := range c.Packets {
 		m, err := message.Parse(p.Text)
@@ -39,7 +42,11 @@ type dialog struct {
 func (c *checker) dialogs() {
 	dialogs, ended := map[string]*dialog{}, map[string]history.Time{}
 	for _, leg := range c.Legs {
-		ended[leg.Party+" "+leg.CallID] = leg.To
+		callID := leg.CallID
+		for _, later := range leg.Later {
+			ended[leg.Party+" "+callID], callID = later.From, later.CallID
+		}
+		ended[leg.Party+" "+callID] = leg.To
 	}
 	refused := map[string]bool{} // requests whose offer is no part of the session (RFC 3261 §14.1)
 	for _, p := range c.packets {
@@ -51,7 +58,7 @@ func (c *checker) dialogs() {
 		if p.Sent {
 			continue
 		}
-		key := p.Party + " " + p.Get("Call-ID")
+		key := p.dialog()
 		if dialogs[key] == nil {
 			dialogs[key] = &dialog{transactions: map[string]bool{}}
 		}
@@ -96,23 +103,23 @@ func follows(d *dialog, origin []string, sdp string) bool {
 
 // reinvites checks that each loss of a server costs an end one re-INVITE at most.
 func (c *checker) reinvites() {
-	accepted := map[string]map[int]bool{}
+	accepted := map[history.LegID]map[string]bool{}
 	for _, p := range c.packets {
 		if cseq, method := p.CSeq(); p.Sent && p.Status == 200 && method == "INVITE" {
-			key := p.Party + " " + p.Get("Call-ID")
-			if accepted[key] == nil {
-				accepted[key] = map[int]bool{}
+			id := c.dialogOf[p.dialog()].ID
+			if accepted[id] == nil {
+				accepted[id] = map[string]bool{}
 			}
-			accepted[key][cseq] = true
+			accepted[id][p.dialog()+" "+strconv.Itoa(cseq)] = true
 		}
 	}
-	rebirths, total := c.rebirths(), 0
+	rebirths, total, replaced := c.rebirths(), 0, 0
 	for _, leg := range c.Legs {
-		count := len(accepted[leg.Party+" "+leg.CallID])
+		count := len(accepted[leg.ID])
 		if !leg.Caller && count > 0 {
 			count--
 		}
-		total += count
+		total, replaced = total+count, replaced+len(leg.Later)
 		planned, seen := 0, 0
 		for _, f := range c.faultsIn(leg.Span) {
 			planned += len(f.Nodes)
@@ -127,7 +134,15 @@ func (c *checker) reinvites() {
 			c.broken("P7: one re-INVITE for each takeover", leg.From, "%s got %d for %d lost servers", c.describe(leg.ID), count, allowed)
 		}
 	}
-	c.note("  %d re-INVITEs; %d times a server came back as a new incarnation", total, len(rebirths))
+	c.note("  %d re-INVITEs, %d of them with Replaces; %d times a server came back as a new incarnation", total, replaced, len(rebirths))
+}
+
+type status struct {
+	Nodes []struct {
+		Name               string
+		Incarnation, Calls int
+		Addresses          []string
+	}
 }
 
 // rebirth is a span in which a server became a new incarnation, whether or not the audit caused that.
@@ -143,12 +158,7 @@ func (c *checker) rebirths() []rebirth {
 	}
 	var spans []rebirth
 	last := map[string]sighting{}
-	for _, r := range replies[struct {
-		Nodes []struct {
-			Name        string
-			Incarnation int
-		}
-	}](c, "status") {
+	for _, r := range replies[status](c, "status") {
 		for _, status := range r.items {
 			for _, n := range status.Nodes {
 				old := last[n.Name]

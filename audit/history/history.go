@@ -38,6 +38,7 @@ type History struct {
 	Packets       []Packet       `json:"packets,omitempty"`
 	Audio         []Audio        `json:"audio,omitempty"`
 	Bursts        []Burst        `json:"bursts,omitempty"`
+	Connections   []Connection   `json:"connections,omitempty"`
 	Legs          []Leg          `json:"legs,omitempty"`
 	Calls         []Call         `json:"calls,omitempty"`
 	Registrations []Registration `json:"registrations,omitempty"`
@@ -91,7 +92,8 @@ type Audio struct {
 	Seq     uint16 `json:"seq"`   // of the first packet
 	Count   uint32 `json:"count"` // how many the speaker had sent before the first
 	Packets uint32 `json:"packets"`
-	Delay   Time   `json:"delay"` // the longest
+	Delay   Time   `json:"delay"`            // the longest
+	Forged  bool   `json:"forged,omitempty"` // SRTP refused them
 }
 
 // Burst is a run of frames from one service address that all left one node, as seen on the wire.
@@ -100,6 +102,16 @@ type Burst struct {
 	Address string `json:"address"`
 	Node    string `json:"node"`
 	SIP     bool   `json:"sip,omitempty"` // not all of it was audio
+}
+
+// Connection is one by TCP or TLS that broke. From is 0 if its handshake did.
+type Connection struct {
+	Span
+	Party   string `json:"party"`
+	Address string `json:"address"`
+	Suite   string `json:"suite,omitempty"` // of TLS
+	Error   string `json:"error"`
+	Garbled bool   `json:"garbled,omitempty"` // one side could not read the other's TLS
 }
 
 // Ending says why a leg ended.
@@ -118,16 +130,26 @@ const (
 // Leg is one dialog, or attempt at one, as its party saw it.
 type Leg struct {
 	Span
-	ID       LegID  `json:"id"`
-	Call     int    `json:"call"` // 0 if nobody had dialled this party
-	Party    string `json:"party"`
-	Carrier  bool   `json:"carrier,omitempty"`
-	Caller   bool   `json:"caller,omitempty"`
-	CallID   string `json:"call_id"`
-	Admitted bool   `json:"admitted,omitempty"` // the caller got a provisional response
-	Status   int    `json:"status"`             // the final response to the first INVITE
-	Answered Time   `json:"answered,omitempty"`
-	Ending   Ending `json:"ending"`
+	ID        LegID    `json:"id"`
+	Call      int      `json:"call"` // 0 if nobody had dialled this party
+	Party     string   `json:"party"`
+	Carrier   bool     `json:"carrier,omitempty"`
+	Caller    bool     `json:"caller,omitempty"`
+	CallID    string   `json:"call_id"`
+	Admitted  bool     `json:"admitted,omitempty"` // the caller got a provisional response
+	Status    int      `json:"status"`             // the final response to the first INVITE
+	Answered  Time     `json:"answered,omitempty"`
+	Ending    Ending   `json:"ending"`
+	Encrypted bool     `json:"encrypted,omitempty"`
+	Replaces  bool     `json:"replaces,omitempty"`  // the party supports that header
+	TwoFlows  bool     `json:"two_flows,omitempty"` // it is behind NAT, and reaches only the two servers that it registers with
+	Later     []Dialog `json:"later,omitempty"`
+}
+
+// Dialog has replaced a leg's earlier one.
+type Dialog struct {
+	From   Time   `json:"from"`
+	CallID string `json:"call_id"`
 }
 
 // Expectation is what must come of dialling.
@@ -138,19 +160,22 @@ const (
 	MayShed  Expectation = "answer or 503"
 	Answer   Expectation = "answer"
 	Refusal  Expectation = "refusal"
+	Revoked  Expectation = "refusal, since the callee has a new password"
 	Anything Expectation = "anything"
 )
 
 // Call is what a caller tried.
 type Call struct {
-	ID      int         `json:"id"`
-	Script  string      `json:"script"`
-	Tenant  string      `json:"tenant"`
-	Callee  string      `json:"callee"`
-	Expect  Expectation `json:"expect"`
-	Talks   []Talk      `json:"talks,omitempty"`
-	Over    Time        `json:"over,omitempty"`    // when the parties ended the answered call
-	Trouble string      `json:"trouble,omitempty"` // a hold or transfer that failed
+	ID        int         `json:"id"`
+	Script    string      `json:"script"`
+	Tenant    string      `json:"tenant"`
+	Callee    string      `json:"callee"`
+	Expect    Expectation `json:"expect"`
+	Talks     []Talk      `json:"talks,omitempty"`
+	Apart     []Talk      `json:"apart,omitempty"`     // spans in which the legs must not hear each other
+	Over      Time        `json:"over,omitempty"`      // when the parties ended the answered call
+	Trouble   string      `json:"trouble,omitempty"`   // a hold or transfer that failed
+	Reinviter LegID       `json:"reinviter,omitempty"` // whose re-INVITE that was, if it was one
 }
 
 // Talk is a span in which two legs must hear each other.
@@ -165,6 +190,7 @@ type Registration struct {
 	Party   string `json:"party"`
 	Status  int    `json:"status"` // 0 for none
 	Granted Time   `json:"granted"`
+	Flow    int    `json:"flow,omitempty"`  // from 0
 	Wrong   bool   `json:"wrong,omitempty"` // with a password that has been replaced
 }
 

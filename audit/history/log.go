@@ -76,6 +76,7 @@ func (h *History) read(path string) error {
 		h.Packets = append(h.Packets, line.Packets...)
 		h.Audio = append(h.Audio, line.Audio...)
 		h.Bursts = append(h.Bursts, line.Bursts...)
+		h.Connections = append(h.Connections, line.Connections...)
 		h.Legs = append(h.Legs, line.Legs...)
 		h.Calls = append(h.Calls, line.Calls...)
 		h.Registrations = append(h.Registrations, line.Registrations...)

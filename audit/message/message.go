@@ -153,6 +153,25 @@ func Audio(sdp string) netip.AddrPort {
 	return address
 }
 
+// Crypto is an a=crypto line (RFC 4568 §9.1), without its key's lifetime.
+type Crypto struct{ Tag, Suite, Key string }
+
+func (c Crypto) String() string {
+	return fmt.Sprintf("a=crypto:%s %s inline:%s", c.Tag, c.Suite, c.Key)
+}
+
+// Cryptos returns the keys in an SDP.
+func Cryptos(sdp string) (all []Crypto) {
+	for line := range strings.Lines(sdp) {
+		if value, found := strings.CutPrefix(line, "a=crypto:"); found {
+			if fields := strings.Fields(value); len(fields) > 2 {
+				all = append(all, Crypto{fields[0], fields[1], before(strings.TrimPrefix(fields[2], "inline:"), "|")})
+			}
+		}
+	}
+	return all
+}
+
 func before(text, stops string) string {
 	if i := strings.IndexAny(text, stops); i >= 0 {
 		return text[:i]

@@ -51,6 +51,7 @@ var faults = map[string]func(*strike) error{
 	"long-outage":  func(s *strike) error { return s.noMajority(36*time.Second, 40*time.Second) },
 	"kill-all":     (*strike).killAll,
 	"amnesia":      (*strike).amnesia,
+	"new-member":   (*strike).newMember,
 }
 
 // Faults are the names of all faults.
@@ -208,6 +209,38 @@ func (s *strike) cascade() error {
 	}
 	s.wait(time.Second, 7*time.Second)
 	return startAll(victims)
+}
+
+// newMember gives a member's seat to a server that has none, or with only three servers back to the same one.
+// The member that leaves loses its disk, so its records must be on the others by then.
+func (s *strike) newMember() error {
+	seat, place := s.random.IntN(members), members+s.random.IntN(max(1, len(s.nodes)-members))
+	if place == len(s.nodes) {
+		place = seat
+	}
+	leaver, joiner := s.nodes[seat], s.nodes[place]
+	s.fault.Nodes = []string{leaver.name}
+	change := func(verb string, n *node) {
+		if command := s.client.Run(s.ctx, history.Command{Args: []string{"members", verb, n.name}}); command.Error != "" {
+			s.fault.Error += command.Error
+		}
+	}
+	if joiner != leaver {
+		joiner.kill()
+		if err := errors.Join(s.writeConfig(joiner, true), joiner.start()); err != nil {
+			return err
+		}
+		s.log(history.Fault{Span: history.Span{From: s.fault.From, To: history.Now()}, Kind: "kill", Nodes: []string{joiner.name}})
+		change("add", joiner)
+	}
+	change("remove", leaver)
+	s.nodes[seat], s.nodes[place], s.fault.From = joiner, leaver, history.Now()
+	leaver.kill()
+	err := errors.Join(os.RemoveAll(leaver.disk()), s.writeConfigs(), leaver.start())
+	if joiner == leaver {
+		change("add", joiner)
+	}
+	return err
 }
 
 // noMajority leaves one member running, and the servers that are none.

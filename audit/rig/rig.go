@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ const members = 3
 
 // Rig is a running cluster.
 type Rig struct {
-	nodes    []*node
+	nodes    []*node // the members first
 	client   traffic.Client
 	tap      *os.File
 	watching sync.WaitGroup
@@ -37,6 +38,7 @@ type node struct {
 	name, dir, binary string
 	mac               net.HardwareAddr
 	endpoint          netip.Addr
+	settings          string // all of its configuration but what concerns the members
 	machine, process  *exec.Cmd
 }
 
@@ -51,20 +53,27 @@ func Start(ctx context.Context, dir string, servers int, options *traffic.Option
 		return nil, err
 	}
 	r := &Rig{}
+	var err error
+	if options.TLS, err = certify(dir); err != nil {
+		return nil, err
+	}
 	for i := 1; i <= servers; i++ {
 		name := fmt.Sprint("s", i)
 		n := &node{name: name, dir: filepath.Join(dir, name), binary: options.Client.Binary, mac: net.HardwareAddr{2, 0, 0, 0, 0, byte(i)}, endpoint: address(i)}
 		r.nodes = append(r.nodes, n)
-		if err := errors.Join(n.configure(i, options), n.boot(), n.start()); err != nil {
+		if err := errors.Join(n.configure(i, options), n.boot()); err != nil {
 			return nil, err
 		}
 	}
+	if err := errors.Join(r.writeConfigs(), startAll(r.nodes)); err != nil {
+		return nil, err
+	}
 	r.client = options.Client
-	var err error
 	if r.tap, err = openTap(); err != nil {
 		return nil, err
 	}
-	r.watching.Go(r.watchWire)
+	senders := slices.Clone(r.nodes)
+	r.watching.Go(func() { r.watchWire(senders) })
 	return r, r.awaitWhole(ctx)
 }
 
@@ -89,13 +98,27 @@ func (n *node) configure(i int, options *traffic.Options) error {
 		list = append(list, a.String())
 		options.Servers = append(options.Servers, netip.AddrPortFrom(a, traffic.SIPPort))
 	}
-	text := fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: ../secret\nendpoint: %s:7400\nserver: true\nmember: %t\nlease: %v\naddresses: {mode: %s, own: [%s]}\nmembers:\n",
-		n.name, n.endpoint, i <= members, options.Lease, mode, strings.Join(list, ", "))
-	for m := 1; m <= members; m++ {
-		text += fmt.Sprintf("  - {name: s%d, endpoint: \"%s:7400\"}\n", m, address(m))
-	}
+	n.settings = fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: ../secret\nendpoint: %s:7400\nserver: true\nlease: %v\naddresses: {mode: %s, own: [%s]}\nsip: {tls_cert: ../cert.pem, tls_key: ../key.pem}\n",
+		n.name, n.endpoint, options.Lease, mode, strings.Join(list, ", "))
 	options.Client.Configs = append(options.Client.Configs, n.config())
-	return errors.Join(os.Mkdir(n.dir, 0o700), os.WriteFile(n.config(), []byte(text), 0o600))
+	return os.Mkdir(n.dir, 0o700)
+}
+
+// writeConfigs names the present members in every node's file.
+func (r *Rig) writeConfigs() (err error) {
+	for i, n := range r.nodes {
+		err = errors.Join(err, r.writeConfig(n, i < members))
+	}
+	return err
+}
+
+func (r *Rig) writeConfig(n *node, member bool) error {
+	text := fmt.Sprintf("%smember: %t\nmembers:\n", n.settings, member)
+	for _, m := range r.nodes[:members] {
+		text += fmt.Sprintf("  - {name: %s, endpoint: \"%s:7400\"}\n", m.name, m.endpoint)
+	}
+	// A command may be reading the file.
+	return errors.Join(os.WriteFile(n.config()+".new", []byte(text), 0o600), os.Rename(n.config()+".new", n.config()))
 }
 
 func (n *node) start() error {

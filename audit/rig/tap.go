@@ -42,7 +42,7 @@ func openTap() (*os.File, error) {
 }
 
 // watchWire logs which node sends UDP from which service address, until the tap is closed. A phone cannot tell; the sender's MAC address does.
-func (r *Rig) watchWire() {
+func (r *Rig) watchWire(nodes []*node) {
 	bursts := map[netip.Addr]history.Burst{}
 	defer func() {
 		for _, burst := range bursts {
@@ -56,7 +56,7 @@ func (r *Rig) watchWire() {
 		return err == nil
 	}
 	for raw.Read(read) == nil {
-		sender := slices.IndexFunc(r.nodes, func(n *node) bool { return slices.Equal(n.mac, frame[6:12]) })
+		sender := slices.IndexFunc(nodes, func(n *node) bool { return slices.Equal(n.mac, frame[6:12]) })
 		source := netip.AddrFrom4([4]byte(frame[26:30]))
 		if sender < 0 || frame[23] != unix.IPPROTO_UDP {
 			continue
@@ -64,7 +64,7 @@ func (r *Rig) watchWire() {
 		stamp := control[unix.CmsgLen(0):]
 		at := history.Time(binary.NativeEndian.Uint64(stamp)) + history.Time(binary.NativeEndian.Uint64(stamp[8:]))/1e9
 		burst, seen := bursts[source]
-		if name := r.nodes[sender].name; burst.Node != name || at-burst.To > burstPause {
+		if name := nodes[sender].name; burst.Node != name || at-burst.To > burstPause {
 			if seen {
 				r.client.Log.Add(history.History{Bursts: []history.Burst{burst}})
 			}

@@ -160,6 +160,19 @@ func (c *call) talked(from history.Time) {
 	c.Talks = append(c.Talks, history.Talk{Span: history.Span{From: from, To: history.Now()}, Legs: [2]history.LegID{c.a.ID, c.b.ID}})
 }
 
+// apart notes that two legs have had to be deaf to each other since then.
+func (c *call) apart(from history.Time, a, b *agent.Leg) {
+	c.Apart = append(c.Apart, history.Talk{Span: history.Span{From: from, To: history.Now()}, Legs: [2]history.LegID{a.ID, b.ID}})
+}
+
+// reinvited notes the failure of a leg's re-INVITE.
+func (c *call) reinvited(leg *agent.Leg, err error) bool {
+	if err != nil {
+		c.Reinviter = leg.ID
+	}
+	return c.did(err)
+}
+
 // did notes the failure of a step in the call.
 func (c *call) did(err error) bool {
 	if err != nil {

@@ -48,7 +48,7 @@ func (r *Recorder) newAgent(n int, config agent.Config) (*agent.Agent, error) {
 	first := n % len(r.Servers)
 	config.Servers = slices.Concat(r.Servers[first:], r.Servers[:first])
 	config.Local, config.Fixed, config.Log = r.Locals[n%len(r.Locals)], r.Fixed, r.Client.Log
-	config.NAT = r.NAT && !config.Carrier && n%5 != 0
+	config.NAT = config.NAT || r.NAT && !r.Fixed && !config.Carrier && n%5 != 0
 	a, err := agent.New(r.life, config)
 	if err == nil {
 		r.mu.Lock()
@@ -74,9 +74,7 @@ func (r *Recorder) provision(ctx context.Context) error {
 		for n := range max(10, r.Phones>>(i+1)) {
 			extension := fmt.Sprint(firstExtension + n)
 			config := t.phone(extension, "secret-"+t.name+extension)
-			if config.TCP = r.TCP && n%5 == 3; config.TCP {
-				config.Name += "/tcp"
-			}
+			r.equip(&config, n)
 			// The modulus puts more phones at the first addresses.
 			phone, err := r.newAgent(n%(2*len(r.Servers)+2), config)
 			if err != nil {
@@ -84,7 +82,7 @@ func (r *Recorder) provision(ctx context.Context) error {
 			}
 			t.phones = append(t.phones, phone)
 			setup.Phones++
-			fmt.Fprintf(&phones, "      - {extension: %q, password: %q}\n", extension, phone.Password)
+			fmt.Fprintf(&phones, "      - {extension: %q, password: %q, srtp: %t}\n", extension, phone.Password, phone.Suite != "")
 			fmt.Fprintf(&numbers, "      - {number: %q, destination: %q}\n", t.number(extension), extension)
 		}
 		fmt.Fprintf(&file, "  - name: %s\n    domain: %s\n    caller_id: %q\n    max_calls: %d\n    phones:\n%s    numbers:\n%s",
@@ -94,7 +92,7 @@ func (r *Recorder) provision(ctx context.Context) error {
 	file.WriteString("trunks:\n")
 	for i, prefix := range carrierPrefixes {
 		name := fmt.Sprint("carrier", i)
-		carrier, err := r.newAgent(i, agent.Config{Name: name, User: name, Domain: name + ".example", Carrier: true})
+		carrier, err := r.newAgent(i, agent.Config{Name: name, User: name, Domain: name + ".example", Carrier: true, Replaces: i == 0})
 		if err != nil {
 			return err
 		}

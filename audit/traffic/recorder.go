@@ -3,6 +3,7 @@ package traffic
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -23,8 +24,9 @@ type Options struct {
 	Servers []netip.AddrPort
 	Locals  []netip.Addr // this machine's addresses, dealt out to the parties
 	Fixed   bool
-	NAT     bool // most phones are behind NAT
-	TCP     bool // a fifth of the phones use TCP
+	NAT     bool        // most phones are behind NAT; if Fixed, a fifth are, and have two flows
+	TCP     bool        // a fifth of the phones use TCP
+	TLS     *tls.Config // unless nil, a fifth use TLS
 	Lease   time.Duration
 	Seed    uint64
 	Phones  int

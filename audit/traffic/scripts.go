@@ -11,6 +11,8 @@ import (
 const (
 	ringing = 2 * time.Second
 	moment  = 3 * time.Second // a short step in a call
+	// revocation is how long a binding may outlive its password.
+	revocation = 5 * time.Second
 )
 
 // scripts have weights that add up to 100.
@@ -61,11 +63,13 @@ func (p *play) hold() {
 	}
 	p.talk(c, moment)
 	holder := p.eitherEnd(c)
-	if !c.did(holder.Hold(true)) {
+	if !c.reinvited(holder, holder.Hold(true)) {
 		return
 	}
+	held := history.Now()
 	p.pause(p.Talk / 2)
-	if p.random.IntN(4) > 0 && c.did(holder.Hold(false)) {
+	c.apart(held, c.a, c.b)
+	if p.random.IntN(4) > 0 && c.reinvited(holder, holder.Hold(false)) {
 		p.talk(c, p.Talk)
 	}
 }
@@ -77,7 +81,7 @@ func (p *play) move() {
 		return
 	}
 	p.talk(c, p.Talk/2)
-	if c.did(p.eitherEnd(c).Move()) {
+	if mover := p.eitherEnd(c); c.reinvited(mover, mover.Move()) {
 		p.talk(c, p.Talk)
 	}
 }
@@ -108,11 +112,14 @@ func (p *play) blind() {
 	}
 	p.pause(ringing)
 	if c.did(answer(c, rings, outcome)) {
+		transferred := history.Now()
 		if c.b.Seen().Ending == history.TimedOut {
-			c.Over = history.Now() // the target gave up waiting for its ACK, and the cluster has to clear the caller
+			c.Over = transferred // the target gave up waiting for its ACK, and the cluster has to clear the caller
 		} else {
 			p.talk(c, p.Talk)
 		}
+		c.apart(transferred, c.a, transferor)
+		c.apart(transferred, c.b, transferor)
 		p.awaitEnd(transferor)
 	}
 	transferor.HangUp(history.HungUp)
@@ -128,15 +135,16 @@ func (p *play) attended() {
 	}
 	p.talk(c, moment)
 	consultation := p.internal(t, c.callee, p.anyPhone(t))
-	if consultation == nil || !c.did(c.b.Hold(true)) {
+	if consultation == nil || !c.reinvited(c.b, c.b.Hold(true)) {
 		return
 	}
+	transferor := c.b
+	defer c.apart(history.Now(), c.a, transferor)
 	if !p.connect(consultation, ringing) {
 		p.scripts.Go(func() { p.newPlay(p.load, 0).finish(consultation) })
 		return
 	}
 	p.talk(consultation, p.Talk/2)
-	transferor := c.b
 	if !c.did(transferor.Refer(consultation.uri, consultation.a)) {
 		consultation.Trouble = c.Trouble
 		p.scripts.Go(func() { p.newPlay(p.load, 0).finish(consultation) })
@@ -145,6 +153,7 @@ func (p *play) attended() {
 	consultation.Over = history.Now()
 	c.b, consultation.b = consultation.b, nil
 	p.talk(c, p.Talk)
+	c.apart(consultation.Over, consultation.a, c.b)
 	p.scripts.Go(func() {
 		p.awaitEnd(transferor)
 		p.finish(consultation)
@@ -215,7 +224,7 @@ func (p *play) forbidden() {
 	p.finish(c)
 }
 
-// newcomer is a phone's whole life: imported, registered, called, given a new password, and switched off.
+// newcomer is a phone's whole life: imported, registered, called, perhaps switched off, and given a new password.
 func (p *play) newcomer() {
 	t := p.anyTenant()
 	extension := fmt.Sprint(100000 + p.lastCall.Add(1))
@@ -248,15 +257,24 @@ func (p *play) newcomer() {
 	p.pause(p.Talk / 2)
 	called(first, history.MayShed)
 	p.pause(moment)
-	if !registered(first, 0, false) {
+	switchedOff := p.random.IntN(2) == 0
+	if switchedOff {
+		if !registered(first, 0, false) {
+			return
+		}
+		p.pause(moment)
+		called(first, history.Refusal)
+	}
+	if !imported(second) {
 		return
 	}
-	p.pause(moment)
-	called(first, history.Refusal)
-	if imported(second) {
-		registered(thief, 600, true)
-		registered(second, 600, false)
+	registered(thief, 600, true)
+	if !switchedOff {
+		agent.Sleep(p.life, revocation)
+		p.pause(moment)
+		called(first, history.Revoked)
 	}
+	registered(second, 600, false)
 }
 
 // insist repeats a call that is shed, and requires an answer to its last try. It leaves an answered call to the caller.

@@ -202,6 +202,8 @@ func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
 		a.send(m.Reply(481), from)
 	case m.Method == "INVITE" && m.Get("Replaces") != "":
 		a.replace(m, from)
+	case m.Method == "INVITE" && m.Get("Require") != "": // RFC 3261 §8.2.2.3
+		a.reply(m.Reply(420).Set("To", m.Get("To")+";tag=r").Set("Unsupported", m.Get("Require")), from)
 	case m.Method == "INVITE":
 		a.ring(m, from)
 	case m.Method == "REGISTER":

@@ -149,6 +149,19 @@ func (c *checker) limits() {
 	}
 }
 
+// reconnecting reports whether a phone had to register, because its connection had broken since it last did.
+func (c *checker) reconnecting(r history.Registration) bool {
+	var broke history.Time
+	for _, conn := range c.Connections {
+		if conn.Party == r.Party && conn.To < r.From {
+			broke = max(broke, conn.To)
+		}
+	}
+	return broke > 0 && !slices.ContainsFunc(c.Registrations, func(old history.Registration) bool {
+		return old.Party == r.Party && old.Status == 200 && broke < old.From && old.From < r.From
+	})
+}
+
 // registrations checks the answers to REGISTER, and that no fault bunches them.
 func (c *checker) registrations() {
 	perSecond := map[int64]int{}
@@ -164,12 +177,16 @@ func (c *checker) registrations() {
 		case !r.Wrong && r.Status != 200:
 			c.broken("P5, P9: a provisioned phone can register", r.From, "%s got %d after %.3f s", r.Party, r.Status, float64(r.To-r.From))
 		}
-		if r.From > first && r.Status == 200 {
+		if r.From > first && r.Status == 200 && !c.reconnecting(r) {
 			perSecond[int64(r.From)]++
 		}
 	}
+	crowd := c.Setup.Phones / 8
+	if c.Setup.Fixed { // those phones try again every 5 s, so an outage bunches them
+		crowd = c.Setup.Phones / 3
+	}
 	for second, count := range perSecond {
-		if count > max(20, c.Setup.Phones/3) {
+		if count > max(20, crowd) {
 			c.broken("P9: phones do not all register at once", history.Time(second), "%d of %d did in one second", count, c.Setup.Phones)
 		}
 	}

@@ -211,6 +211,11 @@ var breaches = map[string][]change{
 	"P8: no stale audio":                  {func(h *history.History) { h.Audio[1].Delay = 2 }},
 	"P9: phones do not all register at once": {func(h *history.History) {
 		h.Registrations = slices.Repeat([]history.Registration{{Span: span(21, 21), Status: 200}}, 30)
+	}, func(h *history.History) { // a broken connection accounts for one
+		broke(history.Connection{Span: span(1, 20.5), Address: "a"})(h)
+		for i := range 30 {
+			h.Registrations = append(h.Registrations, history.Registration{Span: span(21+history.Time(i)/100, 22), Status: 200})
+		}
 	}},
 	"P10: nodes recover and drains finish":    {func(h *history.History) { h.Faults[0].Error = "stuck" }},
 	"P10: a record once shown stays as it is": {endWith(finalRecords, "records"), endWith(finalRecords, "records", callRecord("r1", "in", "t", 30001, 30000))},

@@ -11,8 +11,6 @@ import (
 const (
 	ringing = 2 * time.Second
 	moment  = 3 * time.Second // a short step in a call
-	// revocation is how long a binding may outlive its password.
-	revocation = 5 * time.Second
 )
 
 // scripts have weights that add up to 100.
@@ -270,7 +268,6 @@ func (p *play) newcomer() {
 	}
 	registered(thief, 600, true)
 	if !switchedOff {
-		agent.Sleep(p.life, revocation)
 		p.pause(moment)
 		called(first, history.Revoked)
 	}

@@ -17,6 +17,8 @@ import (
 type Mover interface {
 	// Hold fails only for an address that this mode can never serve.
 	Hold(ip netip.Addr) error
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
 	// Release stops speaking for the address at once. Packets for it are still received for a moment.
 	Release(ip netip.Addr)
 	// Close releases every address, and returns when they are off the machine.
@@ -65,8 +67,9 @@ func (b bound) Hold(ip netip.Addr) error {
 	return checkIPv4(ip)
 }
 
-func (bound) Release(netip.Addr) {}
-func (bound) Close()             {}
+func (bound) Drawn(netip.Addr) bool { return true }
+func (bound) Release(netip.Addr)    {}
+func (bound) Close()                {}
 
 func checkIPv4(ip netip.Addr) error {
 	if !ip.Is4() {

@@ -44,7 +44,7 @@ func newARP(c Config) (Mover, error) {
 		return nil, fmt.Errorf("the arp mode needs CAP_NET_RAW: %w", err)
 	}
 	f.closed = func() { _ = conn.Close() }
-	f.attract = func(ctx context.Context, ip netip.Addr) {
+	f.attract = func(ctx context.Context, ip netip.Addr, drawn func()) {
 		for pause := firstRepeat; ctx.Err() == nil; pause = min(2*pause, lastRepeat) {
 			if !f.gate.Open() {
 				pause = firstRepeat
@@ -52,7 +52,9 @@ func newARP(c Config) (Mover, error) {
 			if !f.awaitGate(ctx) {
 				return
 			}
-			if err := announce(conn, link.HardwareAddr, ip); err != nil && f.gate.Open() {
+			if err := announce(conn, link.HardwareAddr, ip); err == nil {
+				drawn()
+			} else if f.gate.Open() {
 				f.failed("announce", ip, err)
 			}
 			clock.Pause(ctx, pause)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/clock"
@@ -32,8 +33,8 @@ type floating struct {
 	gate   Gate
 	log    *slog.Logger
 	device *device // Nil if the addresses are not put on an interface.
-	// attract draws the address's traffic to this machine. It runs until ctx ends.
-	attract func(ctx context.Context, ip netip.Addr)
+	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
+	attract func(ctx context.Context, ip netip.Addr, drawn func())
 	// released and closed may be nil.
 	released func(ip netip.Addr)
 	closed   func()
@@ -50,6 +51,7 @@ type tenure struct {
 	ctx, stay  context.Context
 	end, leave context.CancelFunc
 	done       chan struct{}
+	drawn      atomic.Bool
 }
 
 func newFloating(c Config) (*floating, error) {
@@ -90,6 +92,12 @@ func (f *floating) Hold(ip netip.Addr) error {
 	return nil
 }
 
+func (f *floating) Drawn(ip netip.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tenures[ip] != nil && f.tenures[ip].drawn.Load()
+}
+
 func (f *floating) Release(ip netip.Addr) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -116,7 +124,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	if f.device != nil {
 		f.retry(t.ctx, "add", ip, func() error { return f.device.add(ip) })
 	}
-	f.attract(t.ctx, ip)
+	f.attract(t.ctx, ip, func() { t.drawn.Store(true) })
 	if f.device != nil {
 		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
 			clock.Pause(t.stay, linger)

@@ -49,9 +49,12 @@ func newHook(c Config) (Mover, error) {
 	return f, nil
 }
 
-func (h hook) hold(ctx context.Context, ip netip.Addr) {
+func (h hook) hold(ctx context.Context, ip netip.Addr, drawn func()) {
 	for pause := reassertAfter; ctx.Err() == nil; pause = reassertEvery {
 		h.retry(ctx, "move", ip, func() error { return h.runUnderLease(ctx, ip) })
+		if ctx.Err() == nil {
+			drawn()
+		}
 		clock.Pause(ctx, pause)
 	}
 }

@@ -42,7 +42,9 @@ type Server struct {
 	Lease time.Duration `cbor:"9,keyasint,omitempty"`
 	// LastWrite, if the fence gives it, is the revision of the incarnation's last write.
 	LastWrite store.Revision `cbor:"10,keyasint,omitempty"`
-	Rev       store.Revision `cbor:"-"`
+	// Untested, with CutOff, says that the server has never had an answer, so its ends may just ignore probes.
+	Untested bool           `cbor:"11,keyasint,omitempty"`
+	Rev      store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

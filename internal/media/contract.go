@@ -45,6 +45,9 @@ func (s *Spec) Outranks(later *Spec) bool {
 	return s.Epoch > later.Epoch || s.Epoch == later.Epoch && later.Unclaimed && !s.Unclaimed
 }
 
+// Bridges reports whether the anchor joins an end to a peer.
+func (s *Spec) Bridges() bool { return s.Remote.IsValid() && s.Peer.IsValid() }
+
 // Renumbering turns the peer's payload type into the end's. The zero value changes nothing.
 type Renumbering struct {
 	From uint8 `cbor:"1,keyasint,omitempty"`
@@ -138,6 +141,8 @@ type Relay interface {
 	Allocate(ip netip.Addr) (netip.AddrPort, error)
 	// Install opens, reopens or changes an anchor. One whose Owner has been fenced for a minute is removed.
 	Install(spec Spec) error
+	// Bridging reports whether any anchor on a held address joins an end to a peer.
+	Bridging() bool
 	// Remove closes an anchor if it is the call's and has no newer epoch.
 	Remove(anchor netip.AddrPort, call ident.CallID, epoch ident.Epoch)
 }

@@ -189,6 +189,9 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
+		SamplePhones: func(n int, done func([]sip.Flow)) {
+			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
+		},
 		Resolve: func(host string, done func([]netip.AddrPort)) {
 			dns.Resolve(host, sip.UDP, func(remotes []netip.AddrPort, _ error) { done(remotes) })
 		},
@@ -215,6 +218,9 @@ func (in *incarnation) Hold(held cluster.Address) {
 	in.registrarLoop.Post(func() { in.registrar.Hold(held) })
 	in.trunks.Hold(held)
 }
+
+// Drawn implements server.Addresses.
+func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
 
 // Release implements server.Addresses.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// moveEvery paces addresses that go home: each has its connections to move.
-	moveEvery = 2 * time.Second
 	// An address is silent until the write that moves it commits, so it goes home only just after a quick write.
 	quickWrite = 80 * time.Millisecond
 	// settleTime keeps new calls off an inherited address until its old anchors have been reopened.
@@ -30,7 +28,6 @@ type holding struct {
 	given map[netip.Addr]ident.Epoch
 	// writing has, for each key of the view that is being written, the revision from which the view shows the outcome.
 	writing map[string]store.Revision
-	movedAt time.Time
 	// home is homeAddress under homeView, which is nil once the held addresses have changed.
 	home     netip.Addr
 	homeView *cluster.View
@@ -114,24 +111,6 @@ func (s *Server) holdAddresses() {
 		s.cfg.Addresses.Hold(address)
 		s.noteInherited(address.IP)
 		s.cfg.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
-	}
-}
-
-// moveAddress sends one inherited address home, and all those that serve nobody here.
-func (s *Server) moveAddress() {
-	if s.leaseSince.IsZero() || len(s.lost) > 0 {
-		return
-	}
-	for _, ip := range s.heldAddresses() {
-		address := s.view.Addresses[ip]
-		switch home, fit := s.plan.Home(address); {
-		case !fit || home == s.self:
-		case !s.view.Reachable(ip):
-			s.giveAddress(address, home)
-		case s.now().Sub(s.movedAt) >= moveEvery && s.lull(ip):
-			s.handAddress(address, home)
-			s.movedAt = s.now()
-		}
 	}
 }
 

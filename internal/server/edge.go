@@ -26,6 +26,7 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 		s.screen(request, received)
 	case known:
 		s.noteReceived(id, flow, message)
+		s.noteReply(id, flow, message)
 		s.toOwner(received)
 	case request == nil || request.IsAck():
 	case request.To().Params.Has("tag"):
@@ -62,7 +63,7 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 		return
 	}
 	invite.SIP.Caller = &caller
-	s.noteEnd(invite.SIP.Flow)
+	s.noteEnd(invite.Call, invite.SIP.Flow)
 	s.noteInvite(invite.Call, invite.SIP.Flow, true)
 	if caller.Trunk == "" {
 		invite.SIP.Near = invite.SIP.Flow.Local.Addr()

@@ -104,7 +104,7 @@ func (s *Server) heartbeat() {
 		}
 		s.beatSent = time.Time{}
 		if quick {
-			s.moveAddress()
+			s.sendHome()
 		}
 	})
 	if self := s.view.Servers[s.self]; s.view.Live(s.self) && !self.Steady && s.now().Sub(s.leaseSince) >= s.cfg.SteadyAfter {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -65,12 +66,9 @@ func (s *Server) drain() {
 		s.emptySince = s.now()
 		return
 	}
-	for _, ip := range s.heldAddresses() {
-		if s.lull(ip) && (!s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime) {
-			s.handAddress(s.view.Addresses[ip], s.plan.Holder(ip))
-			return
-		}
-	}
+	s.moveOne(func(address cluster.Address) ident.Incarnation { return s.plan.Holder(address.IP) }, func(ip netip.Addr) bool {
+		return s.lull(ip) && (!s.view.Leaving(ip) || s.now().Sub(s.emptySince) > leaveTime)
+	})
 }
 
 func (s *Server) yield(c *hosted, heir ident.Incarnation) {

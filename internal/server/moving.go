@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// moveEvery paces addresses that go home: each has its connections to move.
+	moveEvery = 2 * time.Second
 	// unpackTime is how long an address waits for its heir to have the connections. What is missing then is reset.
 	unpackTime = time.Second
 	// shipmentSize is where a shipment is cut, so that with its last parcel it still fits one message.
@@ -26,13 +28,47 @@ type Connections interface {
 
 // moving is the planned passing of an address with its connections. They go ahead of it, so that no segment
 // reaches the heir before its socket, and the audio waits for none of this. One address moves at a time.
-type moving struct{ departure *departure }
+type moving struct {
+	departure  *departure
+	sentHomeAt time.Time
+}
 
 type departure struct {
 	ip          netip.Addr
 	heir        ident.Incarnation
 	ticket      uint64
 	unconfirmed int
+}
+
+// sendHome gives inherited addresses back to the servers that brought them.
+func (s *Server) sendHome() {
+	if s.leaseSince.IsZero() || len(s.lost) > 0 {
+		return
+	}
+	home := func(address cluster.Address) ident.Incarnation {
+		inc, _ := s.plan.Home(address)
+		return inc
+	}
+	if s.moveOne(home, func(ip netip.Addr) bool { return s.now().Sub(s.sentHomeAt) >= moveEvery && s.lull(ip) }) {
+		s.sentHomeAt = s.now()
+	}
+}
+
+// moveOne hands over the first address that has another heir and is ready, and reports whether there was one.
+// A fixed address that is away from home serves nobody, and waits for nothing.
+func (s *Server) moveOne(heirOf func(cluster.Address) ident.Incarnation, ready func(netip.Addr) bool) (moved bool) {
+	for _, ip := range s.heldAddresses() {
+		address := s.view.Addresses[ip]
+		switch heir := heirOf(address); {
+		case heir == 0 || heir == s.self:
+		case !s.view.Reachable(ip):
+			s.giveAddress(address, heir)
+		case !moved && ready(ip):
+			s.handAddress(address, heir)
+			moved = true
+		}
+	}
+	return moved
 }
 
 // handAddress gives an address to a live server, unless another is on its way.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -9,34 +10,96 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
 	"stayline/internal/loop/looptest"
+	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
+	"stayline/internal/store"
 )
 
-func TestACutOffIsNoticedSoonAfterTheFirstCalls(t *testing.T) {
-	for _, ends := range []int{cutOffHosts, maxWitnesses} {
-		loop, ip := looptest.New(), netip.MustParseAddr("192.0.2.1")
-		connected, probes := true, 0
-		s := &Server{view: &cluster.View{}}
-		s.cfg = Config{Loop: loop, Rand: rand.New(rand.NewPCG(1, 2)), SendSIP: func(probe sip.Packet) {
-			if probes++; connected {
+// prober is a server that has just inherited an address, and all of its ports that probes use.
+type prober struct {
+	*Server
+	Addresses
+	loop                       *looptest.Loop
+	connected, bridging, drawn bool
+	probes                     int
+	saidCutOff                 bool
+}
+
+func newProber(t *testing.T, ends int) *prober {
+	p, ip := &prober{loop: looptest.New(), connected: true, drawn: true}, netip.MustParseAddr("192.0.2.1")
+	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {Incarnation: 1, Steady: true}}}
+	p.Server = New(Config{
+		Self: view.Servers[1], Loop: p.loop, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+		Store: p, Relay: bridge{p: p}, Addresses: p, AskReplacement: func() {},
+		SendSIP: func(probe sip.Packet) {
+			if p.probes++; p.connected {
 				answer := sip.Reply(siptest.Parse[*sipgo.Request](t, probe.Data), probe.Flow, sipgo.StatusOK, "OK")
-				loop.After(30*time.Millisecond, func() { s.probeAnswered(siptest.Parse[*sipgo.Response](t, answer.Data)) })
+				p.loop.After(30*time.Millisecond, func() { p.probeAnswered(siptest.Parse[*sipgo.Response](t, answer.Data)) })
 			}
-		}}
-		s.held, s.invites, s.leaseSince = map[netip.Addr]heldAddress{ip: {}}, map[connectedCall]time.Time{}, loop.Now()
-		s.every(probeEvery, s.probe)
-		for i := range ends { // As after a takeover, they have sent no INVITE of their own.
-			remote := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 5060)
-			s.noteSent(sip.Packet{Flow: sip.Flow{Transport: sip.Transport(i % 2), Local: netip.AddrPortFrom(ip, 5060), Remote: remote}, Data: []byte("INVITE ")})
+		},
+	}, view)
+	p.held[ip], p.leaseSince = heldAddress{inherited: p.loop.Now()}, p.loop.Now()
+	for i := range ends { // As after a takeover, they have sent no INVITE of their own.
+		remote := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 5060)
+		p.noteSent(sip.Packet{Flow: sip.Flow{Transport: sip.Transport(i % 2), Local: netip.AddrPortFrom(ip, 5060), Remote: remote}, Data: []byte("INVITE ")})
+	}
+	return p
+}
+
+// bridge is the prober's relay.
+type bridge struct {
+	media.Relay
+	p *prober
+}
+
+func (b bridge) Bridging() bool { return b.p.bridging }
+
+func (p *prober) Drawn(netip.Addr) bool { return p.drawn }
+
+func (p *prober) Submit(txn store.Txn, _ func(store.Result)) {
+	if txn.Then[0].Key == p.cfg.Self.Key() {
+		self, _ := codec.Decode[cluster.Server](txn.Then[0].Value)
+		p.saidCutOff = self.CutOff
+	}
+}
+
+func TestACutOffIsNoticedSoonAfterTheFirstCalls(t *testing.T) {
+	for _, ends := range []int{1, cutOffHosts, maxWitnesses} {
+		p := newProber(t, ends)
+		p.bridging = ends < cutOffHosts
+		if p.loop.Advance(time.Second); p.saidCutOff || p.probes > 2*min(ends, 10) {
+			t.Fatalf("%d ends that answer got %d probes in a second; cut off: %t", ends, p.probes, p.saidCutOff)
 		}
-		if loop.Advance(time.Second); s.cutOff() || probes > 2*min(ends, 10) {
-			t.Fatalf("%d ends that answer got %d probes in a second; cut off: %t", ends, probes, s.cutOff())
-		}
-		connected = false
-		if loop.Advance(probeRest + cutOffProbes*probeEvery); !s.cutOff() {
+		p.connected = false
+		if p.loop.Advance(probeRest + cutOffProbes*probeEvery); !p.saidCutOff {
 			t.Errorf("with %d ends it has not noticed", ends)
 		}
+	}
+}
+
+func TestAFewIdlePhonesMayBeSwitchedOff(t *testing.T) {
+	p := newProber(t, cutOffHosts-1)
+	p.loop.Advance(2 * time.Second)
+	p.connected = false
+	p.loop.Advance(5 * time.Second)
+	probes := p.probes
+	if p.loop.Advance(time.Minute); p.saidCutOff || p.probes > probes {
+		t.Errorf("cut off: %t; %d more probes", p.saidCutOff, p.probes-probes)
+	}
+}
+
+func TestSilenceCountsOnceTheHookHasMovedTheAddress(t *testing.T) {
+	p := newProber(t, 1)
+	p.connected, p.bridging, p.drawn = false, true, false
+	if p.loop.Advance(time.Minute); p.saidCutOff {
+		t.Fatal("it gave up while the hook ran")
+	}
+	p.drawn = true
+	if p.loop.Advance(arrivalTime + (cutOffProbes+1)*probeEvery); !p.saidCutOff {
+		t.Error("it has not noticed")
 	}
 }

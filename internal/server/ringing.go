@@ -49,7 +49,7 @@ func (s *Server) noteReceived(id ident.CallID, flow sip.Flow, message sipgo.Mess
 // noteSent reads only the start line, so any final response counts. That at worst ends a wait early.
 func (s *Server) noteSent(packet sip.Packet) {
 	if bytes.HasPrefix(packet.Data, []byte("INVITE ")) {
-		s.noteEnd(packet.Flow)
+		s.noteEnd(packet.Call, packet.Flow)
 		s.noteInvite(packet.Call, packet.Flow, true)
 	} else if status, ok := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); ok && !bytes.HasPrefix(status, []byte("1")) {
 		s.noteInvite(packet.Call, packet.Flow, false)
@@ -59,9 +59,6 @@ func (s *Server) noteSent(packet sip.Packet) {
 // lull reports whether the address should move now. A busy address is never free of INVITEs, so the longer
 // it has waited, the more it may cut.
 func (s *Server) lull(ip netip.Addr) bool {
-	if !s.view.Reachable(ip) { // Nothing rings on a fixed address that is away from home.
-		return true
-	}
 	if s.wantedSince[ip].IsZero() {
 		s.wantedSince[ip] = s.now()
 	}

@@ -55,7 +55,9 @@ type Config struct {
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
-	Resolve     func(host string, done func([]netip.AddrPort))
+	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
+	SamplePhones func(n int, done func([]sip.Flow))
+	Resolve      func(host string, done func([]netip.AddrPort))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Trace sees each message of a call that this server owns. It may be nil.
@@ -71,6 +73,8 @@ type Guard interface {
 // the relay, the registrations and the trunks.
 type Addresses interface {
 	Hold(address cluster.Address)
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
 	// Release has no heir for an address that is retired.
 	Release(ip netip.Addr, heir ident.Incarnation)
 }
@@ -117,6 +121,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		routing:  routing{routes: map[ident.CallID]*route{}, lookups: map[ident.CallID]*lookup{}},
 		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}, ahead: map[ident.Incarnation]*listAhead{}},
 		ringing:  ringing{invites: map[connectedCall]time.Time{}, wantedSince: map[netip.Addr]time.Time{}},
+		reach:    reach{travelling: map[netip.Addr]time.Time{}},
 		calls:    map[ident.CallID]*hosted{},
 		joins:    map[ident.CallID]*hosted{},
 	}

@@ -64,7 +64,7 @@ func (s *Server) thawing() bool {
 func (s *Server) justBack(ip netip.Addr) bool {
 	s.noticeStall()
 	since := cmp.Or(s.suspendedAt, s.now()).Add(-txn.T2 - txn.T1)
-	return s.backAt.After(since) || s.held[ip].inherited.After(since)
+	return s.backAt.After(since) || s.doubtedAt.After(since) || s.held[ip].inherited.After(since)
 }
 
 // lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.

@@ -107,6 +107,9 @@ type faults struct {
 	lastAt   time.Duration   // When a fault last began or ended.
 	drained  bool
 	versions map[ident.NodeName]uint64
+	// unheard nodes reach no end, and unhearing ones are reached by none. Only stories set them.
+	unheard, unhearing []*node
+	unplugged          *party // It gets nothing.
 }
 
 func (f *faults) begin(w *world) {

@@ -89,6 +89,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Directory: provisioned,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
+		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(store, provisioned(), phone.Tenant, phone.Extension, done)
 		},
@@ -189,6 +190,13 @@ func (in *incarnation) Hold(address cluster.Address) {
 	in.trunks.Hold(address)
 }
 
+// Drawn implements server.Addresses.
+func (in *incarnation) Drawn(ip netip.Addr) bool { return in.world.routes[ip] == in }
+
+func (r *relay) Bridging() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(r.anchors)), func(a *anchor) bool { return a.Bridges() })
+}
+
 // Release implements server.Addresses.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
@@ -214,7 +222,8 @@ func (in *incarnation) send(packet sip.Packet) {
 		case !in.held[packet.Flow.Local.Addr()]:
 		case packet.Flow.Transport != sip.UDP && c == nil:
 			in.loop.Post(func() { in.server.FlowFailed(packet) })
-		case !in.open():
+		case !in.open() || slices.Contains(in.world.faults.unheard, in.node):
+		case in.world.faults.unplugged != nil && in.world.faults.unplugged.address == packet.Flow.Remote:
 		case c != nil:
 			in.world.judge.sent(in, packet)
 			c.deliver(packet.Data)
@@ -226,7 +235,7 @@ func (in *incarnation) send(packet sip.Packet) {
 }
 
 func (in *incarnation) receive(data []byte, flow sip.Flow) {
-	if !in.held[flow.Local.Addr()] {
+	if !in.held[flow.Local.Addr()] || slices.Contains(in.world.faults.unhearing, in.node) {
 		return
 	}
 	message, err := sip.Parse(data)

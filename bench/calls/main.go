@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -28,7 +29,7 @@ var (
 	coreCount    = flag.Int("cores", 12, "the cores that all of a system's servers have together; the phones get the rest")
 	rateList     = flag.String("rates", "250,500,1000,1500,2000,3000,4000,5000,6000,8000", "the calls a second to offer in turn, until one rate is not sustained")
 	period       = flag.Duration("for", 5*time.Second, "how long each rate is offered")
-	profiles     = flag.String("profiles", "", "a folder for a CPU profile of each node, over the first 30 s of calls")
+	profiles     = flag.String("profiles", "", "a folder for a CPU profile of each node, over the first 30 s of each rate")
 	keep         = flag.Bool("keep", false, "keep the servers' files and logs")
 )
 
@@ -98,14 +99,16 @@ func measure(ctx context.Context, sys system, lan *network.Network, cores sandbo
 		return err
 	}
 	made := town.offer(rates[0], time.Second) // A warm-up.
-	if c, ours := sys.(*cluster); ours && *profiles != "" {
-		defer c.profile(ctx, *profiles)()
-	}
 	best := 0.0
 	for _, rate := range rates {
+		profiled := func() {}
+		if c, ours := sys.(*cluster); ours && *profiles != "" {
+			profiled = c.profile(ctx, filepath.Join(*profiles, fmt.Sprint(rate)))
+		}
 		before := othersCPU()
 		outcomes := town.offer(rate, *period)
 		step := summarize(outcomes, othersCPU()-before)
+		profiled()
 		fmt.Printf("%6.0f/s: %s\n", rate, step)
 		if made = append(made, outcomes...); !step.sustained() {
 			break

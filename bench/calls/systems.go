@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -91,13 +90,13 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox
 }
 
 // profile starts a CPU profile of each node, and returns what waits for them.
-func (c *cluster) profile(ctx context.Context, dir string) (wait func()) {
+func (c *cluster) profile(ctx context.Context, prefix string) (wait func()) {
 	var group sync.WaitGroup
 	for i, address := range c.admins {
 		group.Go(func() {
 			err := c.client.At(address).Stream(ctx, api.Request{Method: "GET", Path: "/v1/self/profiles/cpu"}, func(body io.Reader) error {
 				data, err := io.ReadAll(body)
-				return errors.Join(err, os.WriteFile(filepath.Join(dir, fmt.Sprint("cpu", i+1, ".pprof")), data, 0o600))
+				return errors.Join(err, os.WriteFile(fmt.Sprintf("%s-node%d.pprof", prefix, i+1), data, 0o600))
 			})
 			if err != nil {
 				fmt.Fprintln(os.Stderr, "no profile:", err)

@@ -11,18 +11,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"stayline/internal/admin/api"
+	"stayline/internal/config"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/observer"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/site"
 	"stayline/internal/lab/trace"
+	"stayline/internal/setup"
 	"stayline/internal/yamlfile"
 )
 
 // These commands are the parts of `lab run`, for a cluster that is already up on other machines.
 func init() {
-	labCommand.AddCommand(labProvisionCommand(), labShareCommand(), labJudgeCommand())
+	labCommand.AddCommand(labProvisionCommand(), labShareCommand(), labWatchCommand(), labJudgeCommand())
 	addLabObserveCommand()
 }
 
@@ -111,6 +113,36 @@ func readOrders(in io.Reader, orders chan<- endpoint.Order) {
 	}
 }
 
+func labWatchCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "watch SCENARIO", Short: "Print what this machine's server sends around the faults that cut it off", Args: cobra.ExactArgs(1)}
+	load, start, flags := layoutFlag(cmd), startFlag(cmd), cmd.Flags()
+	nodeFile := flags.String("config", setup.InstalledConfig, "the server's configuration")
+	link := flags.String("interface", "", "the interface by which the server sends")
+	_ = cmd.MarkFlagRequired("interface")
+	nodeLog := flags.String("node-log", "", "a file with the server's log, which tells when it lengthened its lease")
+	faultSpecs := flags.StringArray("fault", nil, faultUsage)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s, layout, err := load(args[0])
+		if err != nil {
+			return err
+		}
+		node, err := config.Load(*nodeFile)
+		if err != nil {
+			return err
+		}
+		faults, err := site.ParseInjected(s, *start, *faultSpecs)
+		if err != nil {
+			return badInput(err)
+		}
+		links, err := layout.Watch(cmd.Context(), s, faults, site.Watched{Node: node, Interface: *link, Log: *nodeLog})
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(links)
+	}
+	return cmd
+}
+
 func addLabObserveCommand() {
 	cmd := &cobra.Command{Use: "observe SCENARIO", Short: "Follow a cluster through a run, and print its history and records", Args: cobra.ExactArgs(1)}
 	start := startFlag(cmd)
@@ -142,6 +174,7 @@ func labJudgeCommand() *cobra.Command {
 	load, flags := layoutFlag(cmd), cmd.Flags()
 	observedFile := flags.String("observed", "", "what `lab observe` printed, or the observed.json of a kept run")
 	_ = cmd.MarkFlagRequired("observed")
+	linkFiles := flags.StringArray("link", nil, "what `lab watch` printed on a victim's machine; may be repeated")
 	report := flags.String("report", "", reportUsage)
 	faultSpecs := flags.StringArray("fault", nil, faultUsage)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -157,12 +190,16 @@ func labJudgeCommand() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
+		links, err := site.LoadLinks(*linkFiles)
+		if err != nil {
+			return badInput(err)
+		}
 		events, err := judge.LoadLogs(args[1:])
 		if err != nil {
 			return badInput(err)
 		}
 		observed.Shares = len(layout.Shares)
-		layout.AddFaults(s, faults, observed)
+		layout.AddFaults(s, faults, links, observed)
 		return deliver(cmd, judge.Judge(s, observed, events), *report)
 	}
 	return cmd

@@ -13,9 +13,6 @@ import (
 	"stayline/internal/lab/trace"
 )
 
-// afterglow is how long a faulted node's link is watched after the fault, for what it had queued.
-const afterglow = 3 * time.Second
-
 // fault is one of the scenario's faults as it runs.
 type fault struct {
 	plan scenario.Fault
@@ -128,7 +125,7 @@ func (h *harness) fire(ctx, playing context.Context, f *fault) (end func() error
 	return func() error {
 		defer stopWatching()
 		err := h.endFault(playing, f, injected)
-		sleepUntil(playing, time.Now().Add(afterglow))
+		sleepUntil(playing, time.Now().Add(site.Afterglow))
 		return err
 	}, nil
 }

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const captureBuffer = 16 << 20
+
 // Frame is something that a host sent, at the kernel's time.
 type Frame struct {
 	At       time.Time
@@ -21,21 +23,33 @@ type Frame struct {
 
 // Capture reports what the host sends, before any cut drops it, until stop is called and has returned.
 func (n *Network) Capture(host Host, seen func(Frame)) (stop func(), err error) {
-	port, err := net.InterfaceByName(host.port())
+	return capture(host.port(), false, seen)
+}
+
+// CaptureOutgoing is Capture on a machine's own interface. It sees what has passed the machine's packet filter.
+func CaptureOutgoing(name string, seen func(Frame)) (stop func(), err error) {
+	return capture(name, true, seen)
+}
+
+func capture(name string, outgoing bool, seen func(Frame)) (stop func(), err error) {
+	port, err := net.InterfaceByName(name)
 	if err != nil {
 		return nil, err
 	}
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	all := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
+	if !outgoing {
+		err = unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1)
+	}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, captureBuffer)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, captureBuffer) // Past the system's limit, for root.
 	err = errors.Join(
-		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
+		err,
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 16<<20),
 		unix.SetsockoptTimeval(fd, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 50_000}),
-		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: all, Ifindex: port.Index}),
+		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: networkOrder(unix.ETH_P_ALL), Ifindex: port.Index}),
 	)
 	if err != nil {
 		_ = unix.Close(fd)
@@ -48,11 +62,12 @@ func (n *Network) Capture(host Host, seen func(Frame)) (stop func(), err error) 
 		defer unix.Close(fd)
 		buffer, control := make([]byte, 128), make([]byte, unix.CmsgSpace(16))
 		for !stopped.Load() {
-			size, controlSize, _, _, err := unix.Recvmsg(fd, buffer, control, 0)
-			if err != nil || controlSize < len(control) {
+			size, controlSize, _, from, err := unix.Recvmsg(fd, buffer, control, 0)
+			link, ok := from.(*unix.SockaddrLinklayer)
+			if err != nil || !ok || controlSize < len(control) {
 				continue // A timeout, or the link going down, which is reported once.
 			}
-			if frame, ok := parseFrame(buffer[:size]); ok {
+			if frame, ok := parseFrame(networkOrder(link.Protocol), buffer[:size]); ok && outgoing == (link.Pkttype == unix.PACKET_OUTGOING) {
 				stamp := control[unix.CmsgLen(0):]
 				frame.At = time.Unix(int64(binary.NativeEndian.Uint64(stamp)), int64(binary.NativeEndian.Uint64(stamp[8:])))
 				seen(frame)
@@ -62,14 +77,18 @@ func (n *Network) Capture(host Host, seen func(Frame)) (stop func(), err error) 
 	return func() { stopped.Store(true); <-done }, nil
 }
 
-// parseFrame reads the headers of Ethernet, and of ARP (RFC 826) or IPv4 with UDP or TCP.
-func parseFrame(frame []byte) (Frame, bool) {
-	const ethernetSize, arpSize = 14, 28
-	if len(frame) < ethernetSize+arpSize {
+// networkOrder converts in either direction.
+func networkOrder(n uint16) uint16 {
+	return binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, n))
+}
+
+// parseFrame reads the headers of ARP (RFC 826), or of IPv4 with UDP or TCP.
+func parseFrame(etherType uint16, packet []byte) (Frame, bool) {
+	const arpSize = 28
+	if len(packet) < arpSize {
 		return Frame{}, false
 	}
-	packet := frame[ethernetSize:]
-	switch binary.BigEndian.Uint16(frame[12:]) {
+	switch etherType {
 	case unix.ETH_P_ARP:
 		return Frame{Protocol: "arp", From: netip.AddrPortFrom(netip.AddrFrom4([4]byte(packet[14:])), 0)}, true
 	case unix.ETH_P_IP:

@@ -76,8 +76,8 @@ func (l *Layout) OrderProbes(ctx context.Context, faults []Injected, share int, 
 	}
 }
 
-// AddFaults tells the judge of the operator's faults, and of what the lab could not watch during them.
-func (l *Layout) AddFaults(s *scenario.Scenario, faults []Injected, observed *judge.Observed) {
+// AddFaults tells the judge of the operator's faults, of what their victims' links carried, and of what nobody watched.
+func (l *Layout) AddFaults(s *scenario.Scenario, faults []Injected, links []Link, observed *judge.Observed) {
 	population := scenario.Populate(s)
 	for _, injected := range faults {
 		plan, length := injected.Plan, injected.Plan.Length(s.Lease)
@@ -89,9 +89,33 @@ func (l *Layout) AddFaults(s *scenario.Scenario, faults []Injected, observed *ju
 			fault.Probed = l.PhonesAt(population, l.addressesOf(injected.Nodes))
 		}
 		observed.Faults = append(observed.Faults, fault)
-		outlivesLease := slices.Contains([]scenario.FaultKind{scenario.Pause, scenario.Partition, scenario.OneWayPartition}, plan.Kind)
-		if _, limited := s.Pass[scenario.ActionsAfterLease]; limited && outlivesLease {
-			observed.NotRun = append(observed.NotRun, fmt.Sprintf("actions_after_lease: the lab does not see the links of %s's victims", plan.ID))
+		for _, node := range injected.Nodes {
+			if _, limited := s.Pass[scenario.ActionsAfterLease]; limited && injected.isolates() {
+				addIsolation(s, fault, node, links, observed)
+			}
 		}
 	}
+	for _, link := range links {
+		observed.Emissions = append(observed.Emissions, link.Emissions...)
+	}
+}
+
+// isolates reports whether the victims live on, and cannot renew their leases.
+func (f Injected) isolates() bool {
+	cut := f.Plan.Kind == scenario.Partition || f.Plan.Kind == scenario.OneWayPartition
+	return f.Plan.Kind == scenario.Pause || cut && f.Plan.Peer != scenario.Endpoints
+}
+
+// addIsolation trusts a watch only if it covered the fault and saw the server send, as one on the wrong link does not.
+func addIsolation(s *scenario.Scenario, fault judge.Fault, node ident.NodeName, links []Link, observed *judge.Observed) {
+	i := slices.IndexFunc(links, func(link Link) bool {
+		return link.Node == node && link.From < fault.At && link.To >= fault.End.Add(Afterglow) && len(link.Emissions) > 0
+	})
+	if i < 0 {
+		observed.NotRun = append(observed.NotRun, fmt.Sprintf("actions_after_lease: no `lab watch` saw the link of %s throughout %s", node, fault.ID))
+		return
+	}
+	observed.Isolations = append(observed.Isolations, judge.Isolation{
+		Node: node, From: fault.At, To: fault.End, Lengthened: links[i].Lengthenings.At(fault.At, s.Lease.Duration()),
+	})
 }

@@ -129,7 +129,7 @@ func (e *Engine) start(ctx context.Context) error {
 
 func (e *Engine) openPorts() (err error) {
 	c := &e.config
-	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.Open(udp.AnyAddress) }
+	count, open := max(PortsPerAddress, c.Ports), func(int) (*udp.Socket, error) { return udp.OpenSpare(netip.IPv4Unspecified()) }
 	if c.Interface != "" && c.Network.IsValid() {
 		count, open = PortsPerAddress, func(i int) (*udp.Socket, error) { return udp.OpenDeaf(uint16(FirstRingPort + 2*i)) }
 		if c.RingSocket == nil {

@@ -131,7 +131,11 @@ func (n *Network) SharedPort(index int) uint16 { return n.sockets[index%PortsPer
 
 // Bind returns a port with a socket of its own. Port 0 takes a free one.
 func (n *Network) Bind(address netip.AddrPort, conditions Conditions) (*Port, error) {
-	socket, err := udp.Open(address)
+	open := udp.Open
+	if address.Port() == 0 {
+		open = func(netip.AddrPort) (*udp.Socket, error) { return udp.OpenSpare(address.Addr()) }
+	}
+	socket, err := open(address)
 	if err != nil {
 		return nil, err
 	}

@@ -33,6 +33,22 @@ func Open(address netip.AddrPort) (*Socket, error) {
 	return open(address, func(int) error { return nil })
 }
 
+// spare counts the ports that OpenSpare has tried.
+var spare atomic.Uint32
+
+// OpenSpare binds a socket to a free port, from the highest down. A machine with one address needs a port for each
+// phone and stream, which is more than the kernel keeps for connections, and would leave those none.
+func OpenSpare(address netip.Addr) (*Socket, error) {
+	const ports = 1<<16 - 10000
+	for range ports {
+		socket, err := Open(netip.AddrPortFrom(address, -uint16(spare.Add(1)%ports)-1))
+		if !errors.Is(err, unix.EADDRINUSE) {
+			return socket, err
+		}
+	}
+	return nil, fmt.Errorf("%s has no free UDP port", address)
+}
+
 // OpenDeaf binds a socket that only sends, for a port whose datagrams a Ring receives. Other processes may do the
 // same. While it is open the kernel does not answer them with ICMP.
 func OpenDeaf(port uint16) (*Socket, error) {

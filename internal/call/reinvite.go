@@ -55,7 +55,8 @@ func (s *step) settleOffer(l *leg) {
 	if l.State != up || l.Out != nil || l.Ack.Waiting || !l.Anchor.IsValid() || !l.OfferAt.IsZero() {
 		return
 	}
-	if in := l.In; in != nil && (!in.Final() || in.Accepted() && (!in.Doubtful || !in.grace.IsZero())) {
+	// An end that has no audio is given no time for a doubtful ACK, which may be bound for a lost address as well.
+	if in := l.In; in != nil && (!in.Final() || in.Accepted() && (!in.Doubtful || !in.grace.IsZero() && !s.displaced(l))) {
 		return
 	}
 	// Codecs change at one end at a time, or the two could swap for ever.

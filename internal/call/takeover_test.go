@@ -443,3 +443,19 @@ func TestCallerWhoseAckWasLostOutlivesALongOutage(t *testing.T) {
 		})
 	}
 }
+
+// The ACK of a call that was answered just before the fault is not saved yet, and its next copy goes to the lost address.
+func TestAFreshCallOnALostFixedAddressWaitsForNoAck(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a := desk.Dial(outside)
+		b := w.rings(carrier)
+		b.Answer()
+		w.wait(5 * latency)
+		lost := a.Server.Anchor
+		w.strike(crashFixed)
+		w.wait(gap + 5*latency)
+		expect(w, "a new anchor", a.Server.Anchor != lost, true)
+		w.talks(a, b)
+	})
+}

@@ -29,7 +29,7 @@ var mutants = []struct {
 		"sim", "EveryStep/internal/freeze", "the store took a write from",
 	},
 	{
-		"store takes a claim without its revision", []cut{{"server/claim.go", `If: +\[\]store.Cond\{\{Key: was.Key\(\), Rev: was.Rev\}\},`, ""}},
+		"store takes a claim without its revision", []cut{{"server/claim.go", `txn.If = append\(txn.If, store.Cond\{Key: was.Key\(\), Rev: was.Rev\}\)`, ""}},
 		"sim", "EveryStep/internal/drain", "takes call|revives call",
 	},
 	{

@@ -91,12 +91,12 @@ func (s *Server) handOver(c *hosted) {
 		offer := peer.Offer{Call: part.owned, Rev: part.owned.Rev}
 		s.cfg.SendPeer(c.heir, peer.Message{Offer: &offer})
 		s.cfg.Loop.After(offerTime, func() {
-			s.claim(part.owned, call.Adopted{Planned: true, LastAlive: began}, func(bool) { s.offers-- })
+			s.claim(bid{part.owned, call.Adopted{Planned: true, LastAlive: began}, func(bool) { s.offers-- }})
 		})
 	})
 }
 
 func (s *Server) offered(offer peer.Offer) {
 	offer.Call.Rev = offer.Rev
-	s.claim(offer.Call, call.Adopted{Planned: true, LastAlive: offer.Call.LastAlive}, func(bool) {})
+	s.claim(bid{offer.Call, call.Adopted{Planned: true, LastAlive: offer.Call.LastAlive}, func(bool) {}})
 }

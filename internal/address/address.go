@@ -15,6 +15,9 @@ import (
 // Mover is one incarnation's way to take addresses. Hold and Release never wait: they are carried out in
 // the background, in order for each address, and tried again until they succeed.
 type Mover interface {
+	// Expect tells the network once, where that costs one packet, to deliver an address here that nobody serves.
+	// The machine does not answer for it, and a holder's announcements undo it.
+	Expect(ip netip.Addr)
 	// Hold fails only for an address that this mode can never serve.
 	Hold(ip netip.Addr) error
 	// Drawn reports whether the network has been told to deliver a held address here.
@@ -28,6 +31,7 @@ type Mover interface {
 // Gate is the part of an incarnation's gate that addresses need.
 type Gate interface {
 	Open() bool
+	Mark(fd uintptr) error
 	Guard(ip netip.Addr) error
 	Mute(ip netip.Addr) error
 	Unguard(ip netip.Addr) error
@@ -68,6 +72,7 @@ func (b bound) Hold(ip netip.Addr) error {
 }
 
 func (bound) Drawn(netip.Addr) bool { return true }
+func (bound) Expect(netip.Addr)     {}
 func (bound) Release(netip.Addr)    {}
 func (bound) Close()                {}
 

@@ -123,6 +123,29 @@ func TestARPSpeaksOnlyUnderTheLease(t *testing.T) {
 	}
 }
 
+// carelessGate is a process that froze just after it saw the gate open.
+type carelessGate struct{ *gate.Keeper }
+
+func (carelessGate) Open() bool { return true }
+
+func TestAnExpectedAddressIsAnnouncedOnceUnderTheLeaseAndNotServed(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
+	nettest.Must(t, keeper.Unavailable())
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{keeper}, Log: slog.Default()})
+	nettest.Must(t, err)
+	for want := range 2 {
+		mover.Expect(service)
+		if answers, announcements := l.ask(service); answers != 0 || announcements != want || l.has(service.String()) {
+			t.Fatalf("%d answers and %d announcements, want none and %d", answers, announcements, want)
+		}
+		keeper.Extend(clock.BootNow().Add(3 * time.Second))
+	}
+}
+
 func TestReleasedAddressLingersInSilence(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
@@ -162,6 +185,7 @@ func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
 type switchGate struct{ open atomic.Bool }
 
 func (g *switchGate) Open() bool             { return g.open.Load() }
+func (*switchGate) Mark(uintptr) error       { return nil }
 func (*switchGate) Guard(netip.Addr) error   { return nil }
 func (*switchGate) Mute(netip.Addr) error    { return nil }
 func (*switchGate) Unguard(netip.Addr) error { return nil }

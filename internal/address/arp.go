@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/clock"
+	"stayline/internal/rawconn"
 
 	"github.com/mdlayher/arp"
 	"github.com/mdlayher/packet"
@@ -43,7 +44,16 @@ func newARP(c Config) (Mover, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the arp mode needs CAP_NET_RAW: %w", err)
 	}
+	// The mark puts an address that is only expected, and so not yet guarded, behind the gate.
+	raw, err := conn.SyscallConn()
+	if err == nil {
+		err = rawconn.Control(raw, func(fd int) error { return c.Gate.Mark(uintptr(fd)) })
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("mark the ARP socket: %w", err), conn.Close())
+	}
 	f.closed = func() { _ = conn.Close() }
+	f.expected = func(ip netip.Addr) { _ = announce(conn, link.HardwareAddr, ip) } // Hold announces it again.
 	f.attract = func(ctx context.Context, ip netip.Addr, drawn func()) {
 		for pause := firstRepeat; ctx.Err() == nil; pause = min(2*pause, lastRepeat) {
 			if !f.gate.Open() {

@@ -35,7 +35,8 @@ type floating struct {
 	device *device // Nil if the addresses are not put on an interface.
 	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
 	attract func(ctx context.Context, ip netip.Addr, drawn func())
-	// released and closed may be nil.
+	// expected, released and closed may be nil.
+	expected func(ip netip.Addr)
 	released func(ip netip.Addr)
 	closed   func()
 
@@ -62,6 +63,12 @@ func newFloating(c Config) (*floating, error) {
 	var err error
 	f.device, err = openDevice(c.Interface, c.Gate)
 	return f, err
+}
+
+func (f *floating) Expect(ip netip.Addr) {
+	if f.expected != nil && f.gate.Open() {
+		f.expected(ip)
+	}
 }
 
 func (f *floating) Hold(ip netip.Addr) error {

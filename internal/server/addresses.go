@@ -55,7 +55,7 @@ func (s *Server) claimAddresses() {
 	for _, address := range s.view.SortedAddresses() {
 		switch {
 		case s.quiet(address.Holder) && s.plan.Holder(address.IP) == s.self:
-			s.passAddress(address, s.self, false)
+			s.inheritAddress(address)
 		case address.Holder != s.self:
 		case s.retired(address):
 			s.release(address.IP, 0)
@@ -63,6 +63,21 @@ func (s *Server) claimAddresses() {
 		case address.Epoch <= s.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
 			s.passAddress(address, s.plan.Holder(address.IP), true)
+		}
+	}
+}
+
+// inheritAddress writes this server in for a holder that is quiet.
+func (s *Server) inheritAddress(address cluster.Address) {
+	switch account := s.lost[address.Holder].account; {
+	case s.writes(address.Key()):
+	case address.Fixed: // No audio waits for it, so it goes behind the claims.
+		s.cfg.Loop.Post(func() { s.passAddress(address, s.self, false) })
+	default:
+		s.passAddress(address, s.self, false)
+		// The ends' next packets come while the write is under way. They would not keep until a slow one is done.
+		if s.now().Sub(account.ReportedAt) < quickWrite {
+			s.cfg.Addresses.Expect(address.IP)
 		}
 	}
 }

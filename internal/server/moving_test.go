@@ -47,6 +47,7 @@ func newMover(parcels int) *mover {
 	return m
 }
 
+func (m *mover) Expect(netip.Addr)                      {}
 func (m *mover) Hold(cluster.Address)                   {}
 func (m *mover) Release(netip.Addr, ident.Incarnation)  {}
 func (m *mover) Drawn(netip.Addr) bool                  { return true }

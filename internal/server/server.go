@@ -72,6 +72,8 @@ type Guard interface {
 // Addresses starts and stops everything else that serves a service address: the IP itself, the SIP sockets,
 // the relay, the registrations and the trunks.
 type Addresses interface {
+	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
+	Expect(ip netip.Addr)
 	Hold(address cluster.Address)
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn(ip netip.Addr) bool
@@ -99,7 +101,7 @@ type Server struct {
 	routing    // routes.go
 	replaying  // replay.go
 	suspension // suspension.go
-	adopting   // claim.go
+	adopting   // losses.go
 	pacing     // pacing.go
 	handing    // handover.go
 	moving     // moving.go
@@ -190,9 +192,12 @@ func (s *Server) submit(txn store.Txn, done func(store.Result)) {
 // reconcile tries again if it must.
 func (s *Server) write(txn store.Txn) { s.writeThen(txn, func(store.Result) {}) }
 
+// writes reports whether the view has yet to show the outcome of a write to the key.
+func (s *Server) writes(key string) bool { return s.writing[key] > s.view.Rev }
+
 func (s *Server) writeThen(txn store.Txn, done func(store.Result)) {
 	key, seen := txn.Then[0].Key, s.view.Rev
-	if s.writing[key] > seen {
+	if s.writes(key) {
 		return
 	}
 	s.writing[key] = math.MaxInt64

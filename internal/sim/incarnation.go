@@ -179,6 +179,20 @@ func (in *incarnation) act(forCall bool, f func()) {
 	in.loop.do(f)
 }
 
+// Expect implements server.Addresses. If another server holds the address by then, its next announcement undoes this one.
+func (in *incarnation) Expect(ip netip.Addr) {
+	w := in.world
+	in.renewer.later(w.delay(20*time.Millisecond), func() {
+		if !in.open() || in.held[ip] {
+			return
+		}
+		if last := w.routes[ip]; last != nil && last.held[ip] && last.open() {
+			last.renewer.later(time.Second, func() { last.announce(ip) })
+		}
+		w.routes[ip] = in
+	})
+}
+
 // Hold implements server.Addresses.
 func (in *incarnation) Hold(address cluster.Address) {
 	if in.view.Reachable(address.IP) {

@@ -128,3 +128,28 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 		})
 	})
 }
+
+// The ends' packets are on their way to the heir while it writes itself in, but it serves nothing until that is done.
+func TestAnHeirDrawsItsAddressDuringTheWrite(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		ip := caller.anchor.Addr()
+		lost := w.routes[ip]
+		w.faults.strike(Fault{Kind: Crash}, lost.node)
+		var watch func()
+		watch = func() {
+			switch heir := w.routes[ip]; {
+			case heir == lost:
+				w.after(10*time.Microsecond, watch)
+			case !w.judge.quiet[lost.self.Incarnation]:
+				w.fail("the address was drawn before its holder was quiet")
+			case heir.held[ip]:
+				w.fail("%v drew the address only once it held it", heir)
+			}
+		}
+		watch()
+		s.pause(time.Second)
+		s.hangUp(caller, callee)
+	})
+}

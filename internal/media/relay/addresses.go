@@ -12,7 +12,7 @@ import (
 // tenure is this relay's time with an address.
 type tenure struct {
 	held     bool
-	since    time.Duration // Of the Hold, or of the Release.
+	since    time.Duration // Of the Expect, the Hold or the Release.
 	released ident.Epoch   // That of the address at the Release.
 	heir     ident.Incarnation
 }
@@ -23,6 +23,19 @@ func (r *Relay) SetView(view *cluster.View) {
 	defer r.mu.Unlock()
 	r.view = view
 	r.publishRoutes()
+}
+
+// Expect takes in the audio of an address that is likely to be held soon, and treats it like that of one which has
+// left: it waits, or goes to the server that the view names.
+func (r *Relay) Expect(ip netip.Addr) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.tenures[ip]; known || r.closed || !ip.Is4() || r.engine.Hold(ip) != nil {
+		return
+	}
+	r.tenures[ip] = tenure{since: r.now()}
+	r.publishRoutes()
+	r.crew.brace()
 }
 
 // Hold implements media.Relay.

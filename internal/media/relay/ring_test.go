@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -174,6 +175,32 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 	check(t, w.near.RouteAdd(&netlink.Route{Gw: neighbourIP.AsSlice()}))
 	w.bypasses(t, a, b)
 	carriesEverySize()
+}
+
+// Each try takes a new address, since a starved machine may keep the packet waiting for too long.
+func TestAudioForAnExpectedAddressWaitsForItsAnchor(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	w := newWired(t, &testGate{})
+	heir := &server{Relay: w.Relay, ip: netip.MustParseAddr("198.18.0.100")}
+	eventually(t, "a packet from before the Hold was relayed", func() bool {
+		heir.ip = heir.ip.Next()
+		check(t, netlink.NeighSet(&netlink.Neigh{
+			LinkIndex: w.farLink.Attrs().Index, State: netlink.NUD_PERMANENT, IP: heir.ip.AsSlice(), HardwareAddr: w.nearLink.Attrs().HardwareAddr,
+		}))
+		a, b := w.call(t)
+		a.reaches(b)
+		a.spec.Anchor = netip.AddrPortFrom(heir.ip, a.spec.Anchor.Port())
+		b.spec.Peer = a.spec.Anchor
+		b.install()
+		w.Expect(heir.ip)
+		sent := a.speak()
+		time.Sleep(parkTime / 4)
+		a.reopenAt(heir)
+		got, _ := b.receive(hush)
+		return bytes.Equal(got, sent)
+	})
 }
 
 func TestRingIsBoundByTheKernelsGate(t *testing.T) {

@@ -4,6 +4,7 @@ package loop
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/clock"
@@ -33,6 +34,10 @@ type Real struct {
 	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
 	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
 	timers map[*time.Timer]struct{}
+	// running numbers the function that the loop is in, and is 0 while it is idle. seen and looks are Look's.
+	running atomic.Uint64
+	seen    uint64
+	looks   int
 }
 
 // New returns a loop that runs nothing until Run is called.
@@ -67,10 +72,20 @@ func (l *Real) After(d time.Duration, f func()) func() {
 	}
 }
 
+// Look returns how many earlier looks found the loop in the function that it is in now. It is for one goroutine.
+func (l *Real) Look() int {
+	running := l.running.Load()
+	if l.looks++; running == 0 || running != l.seen {
+		l.seen, l.looks = running, 0
+	}
+	return l.looks
+}
+
 // Run serves the loop until ctx ends. What still waits then is dropped, and so is everything posted later.
 func (l *Real) Run(ctx context.Context) {
 	var batch []func()
 	var escort priority.Escort
+	var count uint64
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
@@ -83,9 +98,12 @@ func (l *Real) Run(ctx context.Context) {
 				escort.Follow()
 			}
 			if ctx.Err() == nil {
+				count++
+				l.running.Store(count)
 				f()
 			}
 		}
+		l.running.Store(0)
 		if behind {
 			escort.Leave()
 		}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,7 +58,6 @@ type incarnation struct {
 	// What each source has waiting on the two loops.
 	registering, calling transport.Backlog
 
-	workers  sync.WaitGroup
 	serving  atomic.Bool
 	draining atomic.Bool
 }
@@ -74,7 +72,6 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		_ = in.gate.Close() // First of all, and the holder reports a failure.
 		in.end()
 		n.running.Store(nil)
-		in.workers.Wait()
 		for _, closer := range closers {
 			closer()
 		}
@@ -103,8 +100,10 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	n.running.Store(in)
 	in.setView(in.view)
 	n.mu.Unlock()
-	in.workers.Go(func() { in.registrarLoop.Run(in.ctx) })
-	in.loop.Run(in.ctx)
+	if err := runWatched(in.ctx, in.askReplacement, in.log, in.loop, in.registrarLoop); err != nil {
+		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.
+		return nil, err
+	}
 	return in, nil
 }
 

@@ -82,6 +82,8 @@ type street struct {
 	lost map[string]bool
 	// dropped is the start of the datagrams that a story has the network lose, if any.
 	dropped string
+	// detain, if a story sets it, sees each datagram and reports whether it has taken its delivery over.
+	detain func(data []byte, deliver func()) bool
 	// blindAck is set while an end takes an ACK without a body that follows our CANCEL, with fixed addresses.
 	blindAck bool
 }
@@ -283,6 +285,9 @@ func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPor
 	s.trace(p, data, direction, at, lost)
 	if lost {
 		s.lost[string(data)] = true
+		return
+	}
+	if s.detain != nil && s.detain(data, deliver) {
 		return
 	}
 	w.after(p.rtt/2+w.delay(100*time.Millisecond), deliver)

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+	"stayline/internal/lease"
+)
+
+// detainInvite takes the cluster's next first INVITE to the party out of the network, and returns its delivery.
+func (s *stage) detainInvite(to *party) (deliver func()) {
+	street := &s.world.street
+	street.detain = func(data []byte, arrive func()) bool {
+		taken := bytes.HasPrefix(data, []byte("INVITE sip:"+to.User+"@"+to.address.String()))
+		if taken {
+			deliver, street.detain = arrive, nil
+		}
+		return taken
+	}
+	s.await(patience, func() bool { return deliver != nil })
+	return deliver
+}
+
+func (s *stage) ringingAt(p *party) int {
+	return len(slices.DeleteFunc(slices.Clone(s.world.street.ends), func(e *end) bool { return e.party != p || !e.Ringing() }))
+}
+
+// The lost owner's INVITE arrives after its heir's CANCEL, and the callee's response to it is lost.
+func TestCalleeWhoseInviteCameAfterItsCancelDoesNotRingOn(t *testing.T) {
+	for _, after := range []time.Duration{0, 20 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				s.dial(s.alice, bob)
+				deliver, refused := s.detainInvite(s.bob), false
+				w.street.detain = func(data []byte, _ func()) bool {
+					if !refused && bytes.HasPrefix(data, []byte("SIP/2.0 481")) {
+						refused = true
+						w.after(after, func() {
+							w.street.dropped = "SIP/2.0 180"
+							deliver()
+							w.street.dropped = ""
+						})
+					}
+					return false
+				}
+				w.faults.strike(Fault{Kind: Crash}, s.ownerNode())
+				if s.pause(2 * time.Second); !refused || s.ringingAt(s.bob) > 0 {
+					s.broken("the CANCEL was refused: %v; %d calls ring", refused, s.ringingAt(s.bob))
+				}
+			})
+		})
+	}
+}
+
+// The callee's fixed address dies with the INVITE, or just after it, and the CANCEL is slow.
+func TestCalleeOnALostFixedAddressRingsOnceAtATime(t *testing.T) {
+	for name, arrives := range map[string]bool{"lost INVITE": false, "delivered INVITE": true} {
+		t.Run(name, func(t *testing.T) {
+			tellIn(t, Plan{Fixed: true}, func(s *stage) {
+				w := s.world
+				caller := s.dial(s.alice, bob)
+				if deliver := s.detainInvite(s.bob); arrives {
+					deliver()
+				}
+				w.street.detain = func(data []byte, deliver func()) bool {
+					slow := bytes.HasPrefix(data, []byte("CANCEL"))
+					if slow {
+						w.after(300*time.Millisecond, deliver)
+					}
+					return slow
+				}
+				w.faults.strike(Fault{Kind: Crash}, w.routes[s.bob.server.Addr()].node)
+				s.throughout("at most one call rings", func() bool { return s.ringingAt(s.bob) <= 1 })
+				rung := s.bob.offered
+				if wanted := map[bool]int{false: 1, true: 2}[arrives]; len(rung) != wanted || !rung[wanted-1].Ringing() {
+					s.broken("the phone rang %d times, and %d calls ring now", len(rung), s.ringingAt(s.bob))
+				}
+				callee := rung[len(rung)-1]
+				callee.Answer()
+				s.connected(caller)
+				s.talk(caller, callee)
+				s.hangUp(caller, callee)
+			})
+		})
+	}
+}
+
+// The transferor's address is lost while its NOTIFY does not get through. The judge checks the order.
+func TestNotifyIsNeitherOvertakenNorLost(t *testing.T) {
+	for name, plan := range map[string]Plan{"floating": {}, "fixed": {Fixed: true}} {
+		t.Run(name, func(t *testing.T) {
+			tellIn(t, plan, func(s *stage) {
+				w := s.world
+				customer, transferor := s.call(s.carol, alice, s.alice)
+				w.street.dropped = "NOTIFY"
+				transferor.Refer(bob, nil)
+				s.mustRing(customer, s.bob).Reject(486)
+				w.faults.strike(Fault{Kind: Crash}, w.routes[s.alice.server.Addr()].node)
+				s.pause(500 * time.Millisecond)
+				if !s.hears(customer, transferor) || !s.hears(transferor, customer) {
+					s.broken("the audio waits for the NOTIFY")
+				}
+				w.street.dropped = ""
+				if s.transferred(transferor); transferor.notified != 486 {
+					s.broken("the transferor was notified of %d", transferor.notified)
+				}
+				s.hangUp(transferor, customer)
+			})
+		})
+	}
+}
+
+// A probe is held up on its way to the address's holder. The BYE after it goes straight to the next holder.
+func TestRequestDoesNotFollowItsAddressPastALaterOne(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		phone, carrier := s.call(s.alice, outside, s.carrier)
+		s.hold(carrier, phone, true)
+		holder := w.routes[carrier.Server().Addr()]
+		s.choke(s.owner(), holder, 38*time.Second, false)
+		s.pause(36 * time.Second)
+		phone.HangUp(trace.HungUp)
+		holder.server.Drain()
+		if s.pause(time.Second); !carrier.Over() {
+			s.broken("the BYE did not follow the address")
+		}
+		s.pause(2 * time.Second)
+	})
+}
+
+// The hold's copies come 0.5, 1.5, 3.5, 7.5, 15.5 and 31.5 s after it, and the last leaves half a second for an answer.
+// Restarted grantors assume that the longest lease is outstanding, so no address is served before that has run out.
+func TestHoldSentAsEveryNodeDiesIsAnsweredAtItsFirstCopyAfterwards(t *testing.T) {
+	for _, copyAt := range []time.Duration{15500 * time.Millisecond, 31500 * time.Millisecond} {
+		for back := 4*lease.Default + 10*time.Millisecond; back <= 2*time.Second; back += 100 * time.Millisecond {
+			for name, plan := range map[string]Plan{"floating": {}, "fixed": {Fixed: true}} {
+				t.Run(fmt.Sprint(name, copyAt, "-", back), func(t *testing.T) {
+					tellIn(t, plan, func(s *stage) {
+						w := s.world
+						caller, callee := s.call(s.alice, bob, s.bob)
+						w.faults.strike(Fault{Kind: PowerCut, For: copyAt - back}, w.nodes[0])
+						status := 0
+						callee.Hold(true, func(final int) { status = final })
+						if s.pause(copyAt + 500*time.Millisecond); status == 0 {
+							w.fail("the hold has no answer")
+						}
+						s.hold(callee, caller, false)
+						s.talk(caller, callee)
+						s.hangUp(caller, callee)
+					})
+				})
+			}
+		}
+	}
+}

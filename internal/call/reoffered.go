@@ -32,6 +32,9 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 	l.In = &incoming{Server: server, Offer: offer, Late: !offer.Known(), Before: &refreshable{l.Target, l.Session}}
 	if l.Out != nil {
 		l.In.crossed = s.Now.Add(crossPatience)
+		if !l.Out.Proceeding { // Ours or its refusal may be lost, and this may be the end's last copy.
+			s.sendInvite(l)
+		}
 	}
 	l.Astray = false // Our 200 has the new Contact.
 	s.refreshed(l, req)

@@ -47,6 +47,12 @@ func (s *stream) SentBy() netip.AddrPort      { return netip.AddrPortFrom(s.part
 func (s *stream) Server() netip.AddrPort      { return s.party.server }
 func (s *stream) Up() bool                    { return s.current != nil }
 
+// disconnected reports whether the party uses TCP, and has no connection on which the cluster could reach it.
+func (p *party) disconnected() bool {
+	s := p.stream
+	return s != nil && (s.current == nil || s.registeredAt == 0 || s.current.holder != s.answering())
+}
+
 // answering returns the incarnation whose kernel would answer a segment now, or nil.
 func (s *stream) answering() *incarnation {
 	ip := s.party.server.Addr()

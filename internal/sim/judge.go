@@ -242,15 +242,3 @@ type span struct{ from, to time.Duration }
 func (s span) String() string { return fmt.Sprintf("%.1f-%.1fs", s.from.Seconds(), s.to.Seconds()) }
 
 func sinceStart(t trace.Time) time.Duration { return t.Sub(trace.At(epoch)) }
-
-// outlasted reports whether outages covered the end's last copy of the message that it gave up on. Where copies can
-// be lost or held up, it is enough that they, or a later fault, covered all but the last two, one for a lost request and one for a lost response.
-func (j *judge) outlasted(e *end) bool {
-	ended, margin := sinceStart(e.End.Ended), time.Second
-	if j.world.plan.Rough || len(j.world.plan.Faults) > 1 || e.party.stream != nil {
-		margin = 3*ua.TransactionTimeout/4 + time.Second
-	}
-	covers := func(o span) bool { return o.from < ended-margin && o.to > ended-margin }
-	return slices.ContainsFunc(j.outages, covers) || j.world.plan.Rough && len(j.outages) > 0 &&
-		slices.ContainsFunc(j.world.faults.times, func(at time.Duration) bool { return covers(span{at - time.Second, at + time.Second}) })
-}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -31,10 +30,9 @@ type stage struct {
 	carrier, alice, bob, carol *party
 
 	yield func(struct{}) bool
-	// stranded says that a party's REFER went to a fixed address that was out of service. Nobody learns of
-	// that, and the party hangs up when it times out.
-	stranded bool
-	over     bool
+	// aside is a call that goes on while the story is busy with another.
+	aside [2]*end
+	over  bool
 }
 
 // curtain unwinds a story.
@@ -57,19 +55,19 @@ func (s *stage) script(story func(*stage)) iter.Seq[struct{}] {
 	}
 }
 
-func (s *stage) strand(data []byte) {
-	s.stranded = s.stranded || bytes.HasPrefix(data, []byte("REFER"))
-}
-
 func (s *stage) wait() {
 	if !s.yield(struct{}{}) {
 		panic(curtain{})
 	}
 }
 
-// overdue reports whether the cluster has had that long since the given time, and since its last outage.
+// overdue reports whether the cluster has had that long since the given time, not counting its outages.
 func (s *stage) overdue(since, limit time.Duration) bool {
-	return s.world.now-max(since, s.world.judge.excusedAt) >= limit
+	now := s.world.now
+	for _, o := range s.world.judge.outages {
+		limit += max(0, min(o.to, now)-max(o.from, since))
+	}
+	return now-since >= limit
 }
 
 // await reports whether the condition came true in time.
@@ -90,16 +88,26 @@ func (s *stage) pause(d time.Duration) {
 
 // gaveUp reports whether an outage has outlasted the retransmissions of one of the story's ends.
 func (s *stage) gaveUp() bool {
-	return slices.ContainsFunc(s.world.street.ends, func(e *end) bool {
-		return e.party.stage == s && e.Over() && e.Cause == trace.Timeout && s.world.judge.outlasted(e)
-	})
+	return slices.ContainsFunc(s.world.street.ends, func(e *end) bool { return e.party.stage == s && s.world.judge.gaveUp(e) })
 }
 
 // broken ends the story with a broken promise.
 func (s *stage) broken(format string, args ...any) {
-	if !s.stranded && !s.gaveUp() {
-		s.world.fail(format, args...)
+	s.world.fail(format, args...)
+	panic(curtain{})
+}
+
+// excuse ends the story if one of the ends has timed out through no fault of the cluster's. The story's other calls must go on.
+func (s *stage) excuse(ends ...*end) {
+	if !slices.ContainsFunc(ends, s.world.judge.gaveUp) {
+		return
 	}
+	if a, b := s.aside[0], s.aside[1]; a != nil && !slices.Contains(ends, a) {
+		s.aside = [2]*end{}
+		until := s.world.now + silenceLimit
+		s.keep(a, b, func() bool { return a.TwoWay() && !s.hears(a, b) }, func() bool { return s.world.now > until })
+	}
+	s.world.note("story %d ends early, since an end gave up", s.tenant)
 	panic(curtain{})
 }
 
@@ -197,6 +205,7 @@ func (s *stage) keep(a, b *end, silent, done func() bool) {
 	for since := w.now; ; s.wait() {
 		for _, e := range []*end{a, b} {
 			if e.Over() {
+				s.excuse(a, b)
 				s.broken("a saved call was lost: %v ended with %s", e, e.Cause)
 			}
 		}
@@ -263,10 +272,23 @@ func (s *stage) stayHeld(by, other *end) {
 	})
 }
 
-// hangUp ends a call, and the judge sees to it that the other end is cleared.
+// hangUp ends a call. The other end must be cleared as promptly as audio must return, once a server has had the BYE
+// and the end has a connection. Without a BYE, the cluster must first miss the end and ask it.
 func (s *stage) hangUp(e, other *end) {
+	w := s.world
 	e.HangUp(trace.HungUp)
-	s.await(runLimit, other.Over)
+	for since, heard := w.now, false; !other.Over(); s.wait() {
+		if !heard && w.judge.byes[e.DialogID()] || !e.Over() || other.party.disconnected() {
+			since, heard = w.now, w.judge.byes[e.DialogID()]
+		}
+		limit := silenceLimit
+		if !heard {
+			limit = patience
+		}
+		if w.now-max(since, w.judge.excusedAt, w.faults.lastAt) > limit {
+			s.broken("%v is not cleared, though %v has hung up", other, e)
+		}
+	}
 }
 
 // tidy hangs up what an unfinished story has left of answered calls, as people would. A callee whose caller
@@ -279,7 +301,7 @@ func (s *stage) tidy() {
 		if e.Caller {
 			e.Cancel()
 		}
-		if e.Up() && (e.Caller || s.stranded) {
+		if e.Up() && e.Caller {
 			e.HangUp(trace.HungUp)
 		}
 	}

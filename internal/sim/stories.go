@@ -75,11 +75,13 @@ func ringGroup(s *stage) {
 
 // survivor returns the one of several callees that keeps the call.
 func (s *stage) survivor(callees ...*end) *end {
+	all := slices.Clone(callees)
 	s.await(patience, func() bool {
 		callees = slices.DeleteFunc(callees, (*end).Over)
 		return len(callees) <= 1
 	})
 	if len(callees) != 1 {
+		s.excuse(all...)
 		s.broken("a saved call was left with %d callees", len(callees))
 	}
 	return callees[0]
@@ -134,6 +136,7 @@ func blindTransfer(s *stage, react func(*end)) {
 		return
 	}
 	s.talk(customer, transferor)
+	s.excuse(rung...)
 	if !slices.ContainsFunc(rung, func(e *end) bool { return e.Status == 486 }) {
 		s.transferFailed(transferor)
 	}
@@ -159,7 +162,9 @@ func (s *stage) transferFailed(transferor *end) {
 func attendedTransfer(s *stage) {
 	customer, transferor := s.call(s.carol, alice, s.alice)
 	s.hold(transferor, customer, true)
+	s.aside = [2]*end{transferor, customer}
 	consulting, target := s.call(s.alice, bob, s.bob)
+	s.aside = [2]*end{}
 	transferor.Refer(bob, consulting.Leg)
 	if s.transferred(transferor) {
 		transferor.HangUp(trace.Transferred)
@@ -184,5 +189,6 @@ func (s *stage) transferred(transferor *end) bool {
 	if !s.await(patience, func() bool { return transferor.notified != 0 || transferor.Over() }) && !transferor.severed {
 		s.broken("%v never learnt the result of its transfer", transferor)
 	}
+	s.excuse(transferor)
 	return transferor.notified == 200 || transferor.notified == 0 && transferor.Over()
 }

@@ -79,7 +79,8 @@ type street struct {
 	stages  []*stage
 	stops   []func()
 	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
-	lost map[string]bool
+	lost      map[string]bool
+	datagrams []*datagram
 	// dropped is the start of the datagrams that a story has the network lose, if any.
 	dropped string
 	// detain, if a story sets it, sees each datagram and reports whether it has taken its delivery over.
@@ -279,21 +280,23 @@ func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 }
 
 // cross takes a datagram between a party and the cluster, in either direction.
-func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) {
+func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) *datagram {
 	w := s.world
 	lost := w.mishap(0.04) && !s.lost[string(data)] || s.dropped != "" && bytes.HasPrefix(data, []byte(s.dropped))
 	s.trace(p, data, direction, at, lost)
-	if lost {
+	d := &datagram{at: w.now, data: data, lost: lost}
+	if s.datagrams = append(s.datagrams, d); lost {
 		s.lost[string(data)] = true
-		return
+		return d
 	}
 	if s.detain != nil && s.detain(data, deliver) {
-		return
+		return d
 	}
 	w.after(p.rtt/2+w.delay(100*time.Millisecond), deliver)
 	if w.mishap(0.02) {
 		w.after(w.between(p.rtt, time.Second), deliver)
 	}
+	return d
 }
 
 func (s *street) trace(p *party, data []byte, direction string, at netip.AddrPort, lost bool) {
@@ -347,15 +350,17 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 
 func (p *party) Send(data []byte, to netip.AddrPort) {
 	w := p.stage.world
-	w.street.cross(p, data, "->", to, func() {
+	var d *datagram
+	d = w.street.cross(p, data, "->", to, func() {
 		in := w.routes[to.Addr()]
 		if w.plan.Fixed && (in == nil || !in.loop.running() || !in.open() || !in.held[to.Addr()]) {
-			p.stage.strand(data)
+			d.lost = d.lost || bytes.HasPrefix(data, []byte("REFER")) || w.judge.down(w.now-takeoverTime)
 		}
 		if in != nil {
 			in.loop.do(func() { in.receive(data, sip.Flow{Local: to, Remote: p.address}) })
 		}
 	})
+	d.from = p
 }
 
 func (*party) Transport() scenario.Transport { return scenario.UDP }

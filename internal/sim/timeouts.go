@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"stayline/internal/lab/endpoint/ua"
+	"stayline/internal/lab/trace"
+)
+
+const (
+	// takeoverTime is how long after a fault a message may still find no server: the longest fault, and its repair.
+	takeoverTime = 3 * time.Second
+	// lastRetransmission is when TCP last repeats a segment within a transaction's time.
+	lastRetransmission = 127 * firstRetransmission
+)
+
+// datagram is one that entered the network.
+type datagram struct {
+	at   time.Duration
+	data []byte
+	from *party // Nil for the cluster's.
+	// lost is also set for one that went to a fixed address which was out of service, if it is a REFER, of which nobody
+	// can then learn, or if the address was not yet home from an outage.
+	lost bool
+}
+
+// gaveUp reports whether the end timed out, and the cluster could not have prevented that.
+func (j *judge) gaveUp(e *end) bool {
+	if !e.Over() || e.Cause != trace.Timeout {
+		return false
+	}
+	began := sinceStart(e.End.Ended) - ua.TransactionTimeout
+	if e.party.stream != nil {
+		return j.down(began+lastRetransmission) || j.down(began+lastRetransmission-connectEvery)
+	}
+	sent := j.world.street.datagrams
+	i := slices.IndexFunc(sent, func(d *datagram) bool { return d.from == e.party && d.at == began && e.has(d) })
+	if i < 0 {
+		return false
+	}
+	return !slices.ContainsFunc(sent[i:], func(d *datagram) bool { return bytes.Equal(d.data, sent[i].data) && j.answerable(e, d) })
+}
+
+func (e *end) has(d *datagram) bool { return bytes.Contains(d.data, []byte(e.DialogID())) }
+
+// answerable reports whether a copy of an end's message reached a working cluster, and the network lost no answer to it.
+func (j *judge) answerable(e *end, sent *datagram) bool {
+	w := j.world
+	struck := func(at time.Duration) bool { return sent.at > at-lateCommit && sent.at < at+takeoverTime }
+	lostAnswer := func(d *datagram) bool {
+		return d.from == nil && d.lost && d.at > sent.at && d.at < sent.at+time.Second && e.has(d)
+	}
+	return !sent.lost && !j.down(sent.at) && !slices.ContainsFunc(w.faults.times, struck) && !slices.ContainsFunc(w.street.datagrams, lostAnswer)
+}
+
+func (j *judge) down(at time.Duration) bool {
+	return slices.ContainsFunc(j.outages, func(o span) bool { return o.from <= at && at < o.to })
+}

@@ -22,10 +22,11 @@ type call struct {
 	Epoch  ident.Epoch    `cbor:"2,keyasint"`
 	// Admitted is set by the first save. Nothing is sent before it.
 	Admitted bool `cbor:"3,keyasint,omitempty"`
-	// Ended is set when the record is given. Every leg is then clearing.
-	Ended   bool   `cbor:"4,keyasint,omitempty"`
-	Legs    []*leg `cbor:"5,keyasint,omitempty"`
-	LastLeg LegID  `cbor:"6,keyasint,omitempty"`
+	// Ended says that every leg is clearing. The record is given, and Recorded set, once their bills are closed.
+	Ended    bool   `cbor:"60,keyasint,omitempty"`
+	Recorded bool   `cbor:"4,keyasint,omitempty"`
+	Legs     []*leg `cbor:"5,keyasint,omitempty"`
+	LastLeg  LegID  `cbor:"6,keyasint,omitempty"`
 	// Pair holds the legs that hear each other; 0 is nobody.
 	Pair     [2]LegID  `cbor:"7,keyasint"`
 	Hunt     *hunt     `cbor:"8,keyasint,omitempty"`
@@ -52,7 +53,7 @@ func Decode(data []byte) (Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stored call: %w", err)
 	}
-	c.saved = c.Uses()
+	c.saved, c.Ended = c.Uses(), c.Ended || c.Recorded // An older release sets only Recorded.
 	return &c, nil
 }
 
@@ -125,9 +126,10 @@ func (s *step) settle() Effects {
 		s.settleAck(l)
 		s.settleLeaving(l)
 		s.settleOffer(l)
-		s.settleDoubt(l)
+		s.settleProbe(l)
 	}
 	s.releaseInvites()
+	s.settleBills()
 	for _, l := range s.Legs {
 		s.settleClearing(l)
 		s.settleQueue(l)
@@ -211,14 +213,14 @@ func (c *call) Summary() cluster.CallSummary {
 	r := &c.Record
 	summary := cluster.CallSummary{
 		Tenant: r.Tenant, From: r.From, To: r.To, SIPCallID: r.SIPCallID, StartedAt: r.StartedAt,
-		Answered: r.AnsweredAt != nil, Ended: c.Ended,
+		Answered: r.AnsweredAt != nil, Ended: c.Recorded,
 	}
 	// A takeover is planned around the first ends, so those that are talking come first.
 	legs := slices.Clone(c.Legs)
 	slices.SortStableFunc(legs, func(a, b *leg) int { return cmp.Compare(a.State, b.State) })
 	for _, l := range legs {
 		end := cluster.End{Signal: l.Flow.Local.Addr()}
-		if l.State != clearing {
+		if l.State != clearing || l.Bill != nil {
 			end.Anchor = l.Anchor
 		}
 		summary.Ends = append(summary.Ends, end)

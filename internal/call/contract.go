@@ -86,11 +86,8 @@ type (
 	// Counted follows each save that added to the call's Uses, with the number of uses of those scopes in the
 	// whole cluster, its own included.
 	Counted struct{ Uses map[Scope]int }
-	// Reported is an anchor's report, and when it reached the owner.
-	Reported struct {
-		media.Report
-		At time.Time
-	}
+	// Reported is an anchor's report.
+	Reported struct{ media.Report }
 	// FlowFailed says that a message found no connection on its flow. The phone is being prompted to reconnect.
 	FlowFailed struct{ Flow sip.Flow }
 	// Adopted is the first event after the call was decoded by a new owner.
@@ -177,6 +174,7 @@ type Effects struct {
 	Locate   []Phone
 	Resolve  []string // Hosts of SIP URIs, with a port if they have one.
 	Allocate []Allocation
+	Ask      []netip.AddrPort // Anchors that are to report at once.
 	// Join asks that another call be brought to this server and passed to Machine.Join.
 	Join ident.CallID
 }

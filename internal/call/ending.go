@@ -7,7 +7,6 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/records"
 	"stayline/internal/routing"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
@@ -25,34 +24,23 @@ var (
 	byOperator = routing.Failure{Status: sipgo.StatusGlobalDecline, Cause: "operator"}
 )
 
-// end gives the call's one record, and starts to clear every leg.
+// end starts to clear every leg. The call lasted until the given time, unless its legs' bills say less.
 func (s *step) end(why routing.Failure, at time.Time) {
 	if s.Ended {
 		return
 	}
-	together := s.lastTogether(at)
 	if s.Transfer != nil {
 		s.notify(sipgo.StatusRequestTerminated)
 	}
+	s.Ended, s.Record.Cause, s.Record.EndedAt, s.out.Save = true, why.Cause, at, true
 	for _, l := range s.Legs {
 		if l.In != nil && l.In.First && !l.In.Final() {
 			s.finish(l, why.Status)
 		}
-		if l.Alive.After(at) && l.DoubtedSeq == 0 {
-			s.leave(l, s.Now) // It outlived the end that went, and its carrier bills until our BYE.
-		} else {
-			s.leave(l, latest(at, l.Alive))
-		}
+		s.leave(l)
 	}
-	s.Ended, s.Hunt, s.Transfer, s.Until = true, nil, nil, time.Time{}
-	r := s.Record
-	r.Cause, r.EndedAt = why.Cause, latest(together, r.StartedAt).UTC()
-	if r.AnsweredAt != nil {
-		r.EndedAt = latest(r.EndedAt, *r.AnsweredAt).UTC()
-		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
-	}
-	s.Record.Legs, s.Record.Owners, s.Record.Transfers = nil, nil, nil
-	s.out.Record, s.out.Save = &r, true
+	// An heir of an older release, which knows no bills, gives the record at Until.
+	s.Hunt, s.Transfer, s.Until = nil, nil, s.Now.Add(txn.Timeout)
 }
 
 func latest(a, b time.Time) time.Time {
@@ -63,17 +51,14 @@ func latest(a, b time.Time) time.Time {
 }
 
 // leave takes a leg out of the call and into its record.
-func (s *step) leave(l *leg, at time.Time) {
+func (s *step) leave(l *leg) {
 	if l.State == clearing {
 		return
-	}
-	if l.unproven() {
-		at = l.Alive
 	}
 	if l.State == preparing || l.Out != nil && l.Out.Unsent {
 		l.Out = nil
 	} else {
-		s.Record.Legs = append(s.Record.Legs, l.record(at))
+		s.openBill(l)
 	}
 	if i := slices.Index(s.Pair[:], l.ID); i >= 0 {
 		s.Pair[i] = 0
@@ -85,20 +70,9 @@ func (s *step) leave(l *leg, at time.Time) {
 		s.finish(l, sipgo.StatusRequestTerminated)
 	}
 	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
-	l.Tries = 0
+	l.Tries, l.probeAt, l.answerBy = 0, time.Time{}, time.Time{}
 	l.State, l.Owed, l.OfferAt, l.Session.Due, l.allocateAt = clearing, false, time.Time{}, time.Time{}, time.Time{}
 	s.out.SaveSoon = s.Admitted
-}
-
-func (l *leg) record(at time.Time) records.Leg {
-	r := records.Leg{
-		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(),
-		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
-	}
-	if !l.AnsweredAt.IsZero() {
-		r.BillableMS = max(at.Sub(l.AnsweredAt).Milliseconds(), 0)
-	}
-	return r
 }
 
 // hungUp takes an end's BYE.
@@ -111,11 +85,9 @@ func (s *step) hungUp(l *leg, e Received) {
 	case l.State == ringing:
 		s.end(byCaller, e.At)
 	case l.State == up:
-		if l.dates(e) {
-			l.Alive = e.At // No end outlives its own BYE, whatever audio followed it.
-		}
-		s.departed(l, completed, l.Alive)
+		s.departed(l, completed, e.At)
 	}
+	l.Bill.went(e.At, l.dates(e))
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil
 	}
@@ -128,7 +100,7 @@ func (s *step) departed(l *leg, why routing.Failure, at time.Time) {
 		s.end(why, at)
 		return
 	}
-	s.leave(l, at)
+	s.leave(l)
 	s.out.Save = true
 }
 
@@ -163,7 +135,7 @@ func (s *step) clearUnheard(l *leg) {
 // settleClearing tells an end that has left the call, as soon as SIP allows.
 func (s *step) settleClearing(l *leg) {
 	switch out := l.Out; {
-	case l.State != clearing:
+	case l.State != clearing || l.Bill.awaitsEnd():
 	case out != nil:
 		if out.Proceeding && !out.Cancelled { // RFC 3261 §9.1.
 			var content txn.Content

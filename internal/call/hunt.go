@@ -189,7 +189,7 @@ func (s *step) abandon(i int) {
 	s.Hunt.Branches[i].stop()
 	for _, l := range s.Legs {
 		if l.calling() && l.Branch == i {
-			s.leave(l, s.Now)
+			s.leave(l)
 		}
 	}
 	for j, child := range s.Hunt.Branches {
@@ -239,7 +239,7 @@ func (s *step) legFailed(l *leg, failure routing.Failure, failOver bool) {
 	if b.fail(failure); !failOver {
 		b.Next, b.Flows = exhausted, nil
 	}
-	s.leave(l, s.Now)
+	s.leave(l)
 }
 
 func (s *step) huntFailed(failure routing.Failure) {
@@ -259,7 +259,7 @@ func (s *step) won(winner *leg) {
 			if l.Out != nil {
 				l.Out.Elsewhere = true
 			}
-			s.leave(l, s.Now)
+			s.leave(l)
 		}
 	}
 	s.Hunt, s.out.Save = nil, true

@@ -82,6 +82,7 @@ func (s *step) sendResponse(l *leg) {
 	}
 	if in.Final() {
 		fields += l.Session.responseFields()
+		s.noteAnswer(l)
 	} else if in.Reliable {
 		fields = fields.With("Require", "100rel").With("RSeq", strconv.FormatUint(uint64(in.RSeq), 10))
 	}
@@ -148,6 +149,7 @@ func (s *step) answerCaller(l *leg) {
 	}
 	switch {
 	case answered:
+		l.Previewed = !news
 		s.answerCall(l)
 	case s.Hunt == nil || s.Hunt.Progress == 0 || s.Hunt.Progress == in.Status && !news && !in.remindAt.IsZero():
 	case in.Reliable && in.Late: // The first reliable response would need an offer, and we have none yet.
@@ -170,7 +172,7 @@ func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 // answerCall passes the 200 OK on, after the save that makes the call one that survives.
 func (s *step) answerCall(l *leg) {
 	at := s.Now.UTC()
-	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked = up, true, at, at, true
+	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked, l.Unsure = up, true, at, at, true, true
 	s.Record.AnsweredAt, s.out.Save, s.answering = &at, true, true
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
@@ -184,13 +186,14 @@ func (s *step) answerCall(l *leg) {
 // unconfirmed reports whether the leg is a caller's that has not acknowledged its 200.
 func (l *leg) unconfirmed() bool { return l.In != nil && l.In.First && l.State == up }
 
-func (s *step) acked(l *leg, req *sipgo.Request) {
+func (s *step) acked(l *leg, req *sipgo.Request, at time.Time) {
 	in := l.In
 	if in == nil || !in.Final() || in.Seq != req.CSeq().SeqNo {
 		return
 	}
 	l.In, s.out.SaveSoon = nil, !s.Ended
 	if in.First {
+		s.answerArrived(l, at)
 		s.findDevice(l) // Its INVITE may have come before its registration was stored.
 	}
 	if !in.Late || !in.Accepted() || l.State != up {
@@ -266,6 +269,8 @@ func (s *step) tickIncoming(l *leg) {
 		// RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows has evidently had the response.
 		if in.Accepted() && l.State == up && (!l.Heard.Known() || (in.Severed || !in.Doubtful) && !s.audible(l)) {
 			s.vanish(l)
+		} else if s.audible(l) {
+			l.Unsure = false
 		}
 	}
 }

@@ -99,16 +99,23 @@ type leg struct {
 	Replacements  int  `cbor:"43,keyasint,omitempty"`
 	// FirstCallID names the leg in the record, once its dialog has been replaced.
 	FirstCallID string `cbor:"44,keyasint,omitempty"`
-	// Unreached says that the end has answered nothing since a fault that may have taken its BYE.
+	// Unreached says that the end has answered nothing since a fault that may have taken its BYE, or leaves a probe unanswered.
 	Unreached bool `cbor:"45,keyasint,omitempty"`
+	// Flowing is by its anchor's last report since an outage. It is saved while the end is Unreached.
+	Flowing bool `cbor:"60,keyasint,omitempty"`
+	// Unsure says that nothing shows yet that the caller has had its 200. Its audio does not, if it was Previewed:
+	// told of its anchor before the 200.
+	Unsure    bool  `cbor:"61,keyasint,omitempty"`
+	Previewed bool  `cbor:"62,keyasint,omitempty"`
+	Bill      *bill `cbor:"63,keyasint,omitempty"`
 
-	savedSeq uint32    // Seq, as of the last save that anything waited for.
-	backAt   time.Time // The end of its last outage.
+	savedSeq uint32 // Seq, as of the last save that anything waited for.
+	away     outage // Its last.
+	// answerRepeats are the times of the copies of its 200, while it is Unsure.
+	answerRepeats []time.Time
+	watch         // liveness.go
 	// replied is our last answer to a request over a connection, which the end will not repeat.
 	replied    sentReply
-	audioAt    time.Time // When its audio last came.
-	stopped    bool      // The last report said that none was coming.
-	probes     int       // Since then.
 	allocateAt time.Time // When to ask for an anchor again.
 	search     search
 	repaired   [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
@@ -138,11 +145,14 @@ func (l *leg) calling() bool { return l.Ours && (l.State == preparing || l.State
 func (l *leg) idle() bool { return l.Out == nil && !l.Owed && len(l.Queue) == 0 }
 
 func (l *leg) cleared() bool {
-	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye
+	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye && l.Bill == nil
 }
 
 func (l *leg) deadline() time.Time {
-	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at)
+	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.answerBy)
+	if l.Bill != nil {
+		next = txn.Earliest(next, l.Bill.Due, l.Bill.askAt)
+	}
 	if l.In != nil {
 		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed, l.In.remindAt, l.In.Lapses)
 	}

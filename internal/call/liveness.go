@@ -6,6 +6,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/media"
+	"stayline/internal/sdp"
 	"stayline/internal/sip/txn"
 )
 
@@ -13,9 +14,10 @@ const (
 	// probeAfter is how long an end may give no sign before it is asked. Silence alone never ends a call,
 	// since many phones send nothing while they hold or are muted.
 	probeAfter = 30 * time.Second
-	// The first probe comes sooner when audio has just stopped, and sooner still if the BYE would be lost.
-	probeStopped = 10 * time.Second
-	probeRehomed = 2 * time.Second
+	// An end whose audio stops for the first time is asked at once, and one that is known to pause after probePaused.
+	probePaused = 10 * time.Second
+	// probeRehomed keeps the bill of a silent end right, although its BYE may go to an address that is gone.
+	probeRehomed = 700 * time.Millisecond
 	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
 	probesPerReinvite = 10
 	// audibleFor covers the time between reports and a pause in speech.
@@ -34,8 +36,18 @@ type quality struct {
 
 func (q quality) jitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1)) / 1000 }
 
+// watch is what an owner has seen of an end's audio, and its probes.
+type watch struct {
+	audioAt time.Time // When its audio last came.
+	pauses  bool      // It has stayed in the call through a stop of its audio.
+	// probeAt is when it is next asked, and answerBy when its answer is overdue.
+	probeAt, answerBy time.Time
+	probedAt          time.Time
+	probed            time.Duration // The waits for probes since it last sent RTP or had a re-INVITE for one.
+}
+
 func (s *step) reported(r Reported) {
-	l := s.findLeg(func(l *leg) bool { return l.Anchor == r.Anchor && l.State != clearing })
+	l := s.findLeg(func(l *leg) bool { return l.Anchor == r.Anchor && (l.State != clearing || l.Bill != nil) })
 	if l == nil {
 		return
 	}
@@ -45,21 +57,59 @@ func (s *step) reported(r Reported) {
 	l.Quality.Packets += uint64(r.Packets)
 	l.Quality.Lost += uint64(r.Lost)
 	l.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
-	if r.Heard {
-		l.audioAt, l.stopped = r.At.Add(-r.Quiet), r.Quiet > time.Second
-		if l.Alive = latest(l.Alive, l.audioAt); l.audioAt.After(latest(l.Doubted, l.backAt)) {
-			s.found(l)
-		}
-		s.out.SaveSoon = s.out.SaveSoon || l.unconfirmed() // An heir would know of no other sign from it.
-	}
 	if r.Packets > 0 {
-		l.probes = 0
+		l.probed = 0
 	}
-	if l.State != up || s.Now.Sub(l.Alive) < l.probeWait() || !l.idle() {
+	if b := l.Bill; b != nil && b.Until.Sub(r.At) < closeEnough {
+		b.anchorAnswered = true
+	}
+	if r.Heard {
+		s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing())
+	}
+}
+
+func (s *step) heardAudio(l *leg, at time.Time, flowing bool) {
+	if at.Before(l.audioAt.Add(-closeEnough)) {
+		return // A later report has overtaken it.
+	}
+	back := at.After(latest(l.Doubted, l.away.to))
+	if back {
+		s.found(l)
+	}
+	if !l.Previewed {
+		s.answerArrived(l, at)
+	}
+	flowing = flowing && back
+	// An heir would know of no other sign from an end that answers nothing.
+	s.out.SaveSoon = s.out.SaveSoon || l.unconfirmed() || l.Unreached && flowing != l.Flowing
+	l.Alive, l.audioAt, l.Flowing = latest(l.Alive, at), at, flowing
+}
+
+// stopped reports whether the end's audio came once, and is not known to be coming now.
+func (l *leg) stopped() bool { return !l.Flowing && !l.audioAt.IsZero() }
+
+// paused reports whether its audio has stopped for no reason that we know.
+func (l *leg) paused() bool {
+	return l.stopped() && l.audioAt.After(l.away.to) && l.Heard.Direction == sdp.SendRecv
+}
+
+// settleProbe asks an end whether it is there, when it is missing or has given no sign for too long.
+func (s *step) settleProbe(l *leg) {
+	if s.expired(&l.answerBy) && !l.Unreached {
+		l.Unreached, s.out.SaveSoon = true, true
+	}
+	if l.probeAt = (time.Time{}); l.State != up || l.unconfirmed() || !l.idle() || l.Flowing {
 		return
 	}
-	if l.probes++; l.probes%probesPerReinvite == 0 {
-		l.Owed = true
+	wait := l.probeWait()
+	if due := latest(l.Alive, l.probedAt).Add(wait); due.After(s.Now) && !l.missing() {
+		l.probeAt = due
+		return
+	}
+	l.probedAt, l.answerBy = s.Now, s.Now.Add(txn.T1)
+	if l.probed += wait; l.probed >= probesPerReinvite*max(wait, probePaused) {
+		l.Owed, l.probed = true, 0
+		s.settleOffer(l)
 	} else {
 		l.enqueue(sipgo.OPTIONS, txn.Content{})
 	}
@@ -68,14 +118,14 @@ func (s *step) reported(r Reported) {
 // probeWait returns how long the end may give no sign before it is asked.
 func (l *leg) probeWait() time.Duration {
 	switch {
-	case l.Rehomed && l.probes == 0 && !l.Holding:
+	case l.Rehomed && uint16(l.Seq) < maxPerEpoch/2: // Each probe takes a CSeq.
 		return probeRehomed
-	case l.Rehomed:
-		return probeStopped
-	case l.probes > 0 || l.Holding || l.audioAt.IsZero():
+	case l.probed > 0 && !l.Rehomed || !l.paused() && !l.Rehomed:
 		return probeAfter
+	case l.pauses || l.Rehomed:
+		return probePaused
 	}
-	return probeStopped
+	return media.StoppedAfter
 }
 
 func (s *step) audible(l *leg) bool { return s.Now.Sub(l.audioAt) < audibleFor }
@@ -91,13 +141,17 @@ func (s *step) unanswered(l *leg) bool {
 }
 
 // vanish clears an end that went without a BYE, as of its last sign of life.
-func (s *step) vanish(l *leg) { s.departed(l, vanished, l.Alive) }
+func (s *step) vanish(l *leg) {
+	s.departed(l, vanished, s.Now)
+	l.Bill.went(s.Now, false)
+}
 
 // disowned clears an end that no longer knows the dialog. One that was there a moment ago, or until an outage,
 // hung up, and its BYE was lost.
 func (s *step) disowned(l *leg) {
 	if l.missing() || s.Now.Sub(l.Alive) < probeAfter {
-		s.departed(l, completed, l.Alive)
+		s.departed(l, completed, s.Now)
+		l.Bill.went(s.Now, false)
 	} else {
 		s.vanish(l)
 	}

@@ -2,11 +2,9 @@ package call
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
+	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -29,13 +27,20 @@ func (s *step) endOutage(o outage) {
 	}
 }
 
-// lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE.
+// lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE, or heard that its
+// audio had stopped.
 func (s *step) lostTouch(l *leg, o outage) {
-	if l.backAt = o.to; l.unconfirmed() {
+	switch {
+	case l.State == clearing:
+	case l.unconfirmed():
 		l.In.Excused += s.Now.Sub(o.from)
-	} else if !l.missing() && !l.Unreached && !l.search.lost {
+	case l.missing():
+	case !l.Unreached && !l.search.lost:
 		l.Alive = latest(l.Alive, o.from)
+	case l.Flowing:
+		l.Alive = latest(l.Alive, o.from.Add(-media.StopNoticed))
 	}
+	l.away, l.Flowing = o, false
 	// No wait for a turn is long, so a long one was another outage.
 	long := max(o.to.Sub(o.from), s.Now.Sub(o.to)) > longOutage
 	if l.State == up && long {
@@ -45,22 +50,38 @@ func (s *step) lostTouch(l *leg, o outage) {
 
 func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 
-// unproven reports whether the end may have left the call without our knowing when.
-func (l *leg) unproven() bool { return l.missing() || l.unconfirmed() && !l.Alive.After(l.AnsweredAt) }
-
 // dates reports whether a request's arrival says when the end sent it.
 func (l *leg) dates(e Received) bool {
+	udp := l.Flow.Transport == sip.UDP
 	switch {
 	case l.Astray: // Earlier copies would have gone to the address that is gone.
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
-		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage
-	case e.Late && l.Unreached && l.Flow.Transport != sip.UDP && !l.audioAt.After(l.backAt):
-		return false // It has reconnected to repeat the request, and has sent no audio since the fault.
-	case l.DoubtedSeq != 0 && l.stopped: // Only its audio had come back, so its connection may have been backing off.
-		return false
+		return udp && !e.Late && l.Doubted.Sub(e.At) > longOutage
+	case e.Late && !l.Alive.After(l.away.to) && (l.Unreached && !udp || l.away.mayHaveDelayed(e.At)):
+		return false // It has shown no sign since the fault, and may have reconnected to repeat the request.
+	case l.DoubtedSeq != 0 || l.Unreached && !l.pauses: // It answers nothing, so its connection may have been backing off.
+		return !l.stopped() || l.Holding && l.DoubtedSeq == 0
 	}
 	return true
+}
+
+// mayHaveDelayed reports whether a datagram may be a copy of one that the outage took, sent over T1 after the first.
+// Each wait for a copy is T1 longer than all before it (RFC 3261 §17.1.2.2).
+func (o outage) mayHaveDelayed(arrival time.Time) bool {
+	length := o.to.Sub(o.from)
+	return length > txn.T1 && arrival.Sub(o.to) < length+txn.T1
+}
+
+// answered takes an end's response to a request that was made since its last outage.
+func (s *step) answered(l *leg, at time.Time) {
+	if l.Bill.gone() {
+		return // An end goes on answering for a while after it has hung up.
+	}
+	s.out.SaveSoon = s.out.SaveSoon || l.Unreached && !s.Ended
+	l.Alive, l.DoubtedSeq, l.Unreached, l.answerBy = latest(l.Alive, at), 0, false, time.Time{}
+	l.pauses = l.pauses || l.paused()
+	s.found(l)
 }
 
 // found saves a missing end's return, of which an heir would not know.
@@ -72,22 +93,6 @@ func (s *step) found(l *leg) {
 		s.sendAck(l, l.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
 	}
 	l.Doubted, s.out.SaveSoon = time.Time{}, s.out.SaveSoon || !s.Ended
-}
-
-func (s *step) settleDoubt(l *leg) {
-	if l.missing() && l.State == up && !l.unconfirmed() && l.idle() {
-		l.enqueue(sipgo.OPTIONS, txn.Content{})
-	}
-}
-
-// lastTogether returns when a call that ends at the given time is last known to have had both its ends.
-func (s *step) lastTogether(at time.Time) time.Time {
-	for _, l := range s.Legs {
-		if l.State == up && slices.Contains(s.Pair[:], l.ID) && l.unproven() {
-			at = txn.Earliest(at, l.Alive)
-		}
-	}
-	return at
 }
 
 // allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
@@ -114,9 +119,7 @@ func (s *step) resumed(e Resumed) {
 	s.endOutage(outage{since, cmp.Or(e.Until, s.Now)})
 	lost := s.Now.Sub(since)
 	forgotten := lost > txn.Timeout-txn.T2 // The ends' transactions may have run out.
-	if at := s.Record.AnsweredAt; at != nil && at.After(since) {
-		s.redateAnswer(s.Now)
-	} else if at == nil && forgotten {
+	if s.Record.AnsweredAt == nil && forgotten {
 		s.end(serverLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
 	}
 	s.askJoin()
@@ -139,20 +142,5 @@ func (s *step) resumed(e Resumed) {
 		}
 		s.restartTimers(l)
 		s.resend(l)
-	}
-}
-
-// dateAnswer moves the answer to when the caller's 200 left, which may be long after its step.
-func (s *step) dateAnswer() {
-	if s.answering && s.SentAt.After(*s.Record.AnsweredAt) {
-		s.redateAnswer(s.SentAt)
-	}
-	s.answering = false
-}
-
-func (s *step) redateAnswer(at time.Time) {
-	if l := s.findLeg((*leg).unconfirmed); l != nil {
-		at = at.UTC()
-		l.AnsweredAt, s.Record.AnsweredAt, s.out.SaveSoon = at, &at, true
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/call/calltest"
+	"stayline/internal/sip/txn"
 )
 
 func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
@@ -29,6 +30,7 @@ func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
 					w.clears(b)
 				} else {
 					b.HangUp()
+					w.wait(txn.Timeout) // The record waits while the phone is asked.
 				}
 				r := w.recordOf(a)
 				near(w, "the end's distance from the outage", r.EndedAt.Sub(began).Milliseconds(), 0)
@@ -40,14 +42,15 @@ func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
 
 func TestLegIsNotBilledForAnOutageThatItWasNotSeenToOutlive(t *testing.T) {
 	scripted(t, func(w *world) {
-		carrier := w.carrier("first")
-		a, b := w.connect(w.phone("100"), outside, carrier)
-		a.State = calltest.Down // Its BYE is lost.
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a, b := w.connect(desk, outside, carrier)
+		a.State, desk.Off = calltest.Down, true // Its BYE is lost.
 		w.wait(10 * time.Second)
 		began := w.now
 		b.State, carrier.Off = calltest.Down, true
 		w.suspend(40 * time.Second)
-		w.wait(41 * time.Second)
+		desk.Off = false
+		w.wait(41*time.Second + txn.Timeout)
 		r := w.recordOf(a)
 		near(w, "the carrier's leg", r.Legs[1].BillableMS, began.Sub(*r.AnsweredAt))
 		carrier.Off = false

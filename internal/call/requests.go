@@ -56,8 +56,10 @@ func (s *step) received(e Received) {
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
 			if l.search = (search{}); res.CSeq().SeqNo > l.DoubtedSeq {
-				l.Alive, l.DoubtedSeq, l.Unreached = latest(l.Alive, e.At), 0, false
-				s.found(l)
+				s.answered(l, e.At)
+			}
+			if res.IsSuccess() && res.CSeq().MethodName == sipgo.INVITE {
+				s.answerArrived(l, e.At)
 			}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
@@ -107,7 +109,7 @@ func (s *step) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
 
 func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 	if req.IsAck() {
-		s.acked(l, req)
+		s.acked(l, req, e.At)
 		return
 	}
 	server := s.accept(l, req, e.Flow)
@@ -129,10 +131,12 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		s.sendReply(l, server, reply{Status: sipgo.StatusInternalServerError})
 	default:
 		l.NextRemote = server.Seq + 1
-		l.Rehomed = false
+		if l.Rehomed = false; req.Method != sipgo.PRACK {
+			s.answerArrived(l, e.At)
+		}
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e)
-		if l.dates(e) { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
+		if l.dates(e) && !l.Bill.gone() { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
 			l.Alive = latest(l.Alive, e.At)
 		}
 	}
@@ -291,7 +295,7 @@ func (s *step) tickQueue(l *leg) {
 		s.sendRequest(l)
 	case txn.TimedOut:
 		switch l.Queue = l.Queue[1:]; {
-		case r.Method == sipgo.OPTIONS:
+		case r.Method == sipgo.OPTIONS && l.State != clearing:
 			s.unanswered(l)
 		case r.Method == sipgo.BYE && l.mayReconnect():
 			l.Tries, l.OwesBye = l.Tries+1, true

@@ -122,7 +122,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 			if out.cancelAnew(); l.calling() {
 				b := s.Hunt.Branches[l.Branch]
 				b.Next, b.Flows, b.pause = 0, nil, s.Now.Add(askAgain) // The branch starts again.
-				s.leave(l, s.Now)
+				s.leave(l)
 				s.out.Save = true // An heir would take the callee's 487 for a refusal.
 			}
 		}
@@ -170,13 +170,8 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		switch {
-		case e.Planned:
-		case !e.LastAlive.IsZero():
-			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
-		case s.audible(l) && !l.stopped && !l.missing():
-			// The holder's last heartbeat is unknown. Had the audio stopped before the next report, we would know.
-			l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-time.Second/2), l.audioAt.Add(media.ReportEvery)))
+		if !e.Planned {
+			s.lostHolder(l, e)
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
@@ -188,6 +183,16 @@ func (s *step) moved(e Moved) {
 func (s *step) afterDeath(lastAlive, back time.Time) outage {
 	back = cmp.Or(back, s.Now)
 	return outage{txn.Earliest(lastAlive.Add(time.Second/2), back), back}
+}
+
+// lostHolder notes the outage of an end whose address has lost its holder.
+func (s *step) lostHolder(l *leg, e Moved) {
+	if !e.LastAlive.IsZero() {
+		s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
+	} else if l.Flowing && l.State == up {
+		// The holder's last heartbeat is unknown. Had the audio stopped before its next report, we would know.
+		l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-time.Second/2), l.audioAt.Add(media.ReportEvery)))
+	}
 }
 
 func (s *step) anchorLost(anchor netip.AddrPort) {

@@ -339,13 +339,14 @@ func TestHangUpWhileTheHolderWasLostIsBilledToTheLoss(t *testing.T) {
 			a, _ := w.connect(desk, outside, w.carrier("first"))
 			w.wait(5 * time.Second)
 			lost, moved := w.now, call.Moved{IP: desk.Flow.Local.Addr()}
-			a.State = calltest.Down // Its BYE went to the holder.
+			a.State, desk.Off = calltest.Down, true // Its BYE went to the holder, and so do our probes.
 			if suspended {
 				w.suspend(3 * time.Second)
 			} else {
 				moved.LastAlive = lost
 			}
 			w.wait(3 * time.Second)
+			desk.Off = false
 			w.feed(w.calls()[0], moved)
 			near(w, "the end's distance from the loss", w.recordOf(a).EndedAt.Sub(lost).Milliseconds(), 0)
 		})
@@ -411,7 +412,7 @@ func TestEventsThatWaitedForASaveKeepTheirTimes(t *testing.T) {
 		went := w.now
 		b.State, w.down = calltest.Down, true // Its BYE is lost.
 		w.wait(3 * time.Second)
-		report := call.Reported{Report: media.Report{Anchor: b.Server.Anchor, Heard: true, Quiet: w.now.Sub(went)}, At: w.now}
+		report := call.Reported{Report: media.Report{Anchor: b.Server.Anchor, Heard: true, Quiet: w.now.Sub(went), At: w.now}}
 		w.wait(35 * time.Second)
 		w.down = false
 		w.feed(w.calls()[0], report)

@@ -170,7 +170,7 @@ func (s *step) transferred() {
 	}
 	s.notify(sipgo.StatusOK)
 	if l := s.transferor(); l != nil {
-		s.leave(l, s.Now)
+		s.leave(l)
 	}
 	s.Transfer = nil
 }

@@ -85,7 +85,13 @@ type hosted struct {
 	machine call.Machine
 	anchors []media.Spec
 	tickAt  time.Time
-	heard   map[netip.AddrPort]time.Time
+	heard   map[netip.AddrPort]*anchor
+}
+
+// anchor is what a relay knows of one end. It is lost with the call's owner.
+type anchor struct {
+	heardAt, reportAt time.Time
+	flowing, greeted  bool
 }
 
 type stored struct {
@@ -110,7 +116,7 @@ func newWorld(t testing.TB, f fault, at int) *world {
 		w.view.Addresses[address(i).Addr()] = cluster.Address{IP: address(i).Addr(), Home: name, Holder: inc, Epoch: 1, Fixed: f == crashFixed}
 	}
 	w.provision(func(*directory.File) {})
-	w.report()
+	w.listen()
 	return w
 }
 
@@ -262,7 +268,7 @@ func (w *world) arrive(e *end, flow sip.Flow, data []byte) {
 }
 
 func (w *world) host(id ident.CallID, machine call.Machine) *hosted {
-	w.hosted[id] = &hosted{id: id, machine: machine, heard: map[netip.AddrPort]time.Time{}}
+	w.hosted[id] = &hosted{id: id, machine: machine, heard: map[netip.AddrPort]*anchor{}}
 	return w.hosted[id]
 }
 
@@ -384,6 +390,11 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 		}
 		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(allocation.Near, w.port)})
 	}
+	for _, spec := range h.anchors {
+		if slices.Contains(effects.Ask, spec.Anchor) {
+			w.after(time.Millisecond, func() { w.report(h, spec) })
+		}
+	}
 	if effects.Join != "" {
 		w.after(5*time.Millisecond, func() { w.join(h, w.hosted[effects.Join]) })
 	}
@@ -426,28 +437,48 @@ func (w *world) contacts(phone call.Phone) (contacts []registrar.Contact) {
 	return contacts
 }
 
-// report plays the anchors, which hear each end that is up, on and not silent. Reports are no steps of a sweep.
-func (w *world) report() {
-	w.after(media.ReportEvery, w.report)
-	steps := w.steps
-	w.steps = math.MinInt
+// listen plays the anchors, which hear each end that is up, on and not silent.
+func (w *world) listen() {
+	w.after(100*time.Millisecond, w.listen)
 	for _, h := range w.calls() {
 		for _, spec := range h.anchors {
-			r := media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt}
-			for _, e := range w.ends {
-				if !e.Off && !e.silent && slices.ContainsFunc(e.Calls, func(c *calltest.Call) bool {
-					return c.State == calltest.Up && c.Server.Anchor == spec.Anchor && !c.Held
-				}) {
-					h.heard[spec.Anchor], r.Packets, r.Lost, r.Jitter = w.now, 248, 2, 3*time.Millisecond
-				}
-			}
-			if heard, ok := h.heard[spec.Anchor]; ok {
-				r.Heard, r.Quiet = true, w.now.Sub(heard)
-			}
-			if !w.down {
-				w.feed(h, call.Reported{Report: r, At: w.now})
+			a := w.hear(h, spec)
+			if flowing := w.now.Sub(a.heardAt) < media.StoppedAfter; a.flowing && !flowing || flowing && !a.greeted || !w.now.Before(a.reportAt) {
+				w.report(h, spec)
 			}
 		}
 	}
-	w.steps = steps
+}
+
+func (w *world) hear(h *hosted, spec media.Spec) *anchor {
+	a := h.heard[spec.Anchor]
+	if a == nil {
+		a = &anchor{reportAt: w.now.Add(media.ReportEvery)}
+		h.heard[spec.Anchor] = a
+	}
+	for _, e := range w.ends {
+		if !e.Off && !e.silent && slices.ContainsFunc(e.Calls, func(c *calltest.Call) bool {
+			return c.State == calltest.Up && c.Server.Anchor == spec.Anchor && !c.Held
+		}) {
+			a.heardAt = w.now
+		}
+	}
+	return a
+}
+
+// report is no step of a sweep.
+func (w *world) report(h *hosted, spec media.Spec) {
+	a, r := w.hear(h, spec), media.Report{Anchor: spec.Anchor, Learnt: spec.Learnt, At: w.now}
+	if r.Heard = !a.heardAt.IsZero(); r.Heard {
+		r.Quiet = w.now.Sub(a.heardAt)
+	}
+	if r.Flowing() {
+		r.Packets, r.Lost, r.Jitter = 248, 2, 3*time.Millisecond
+	}
+	a.reportAt, a.flowing, a.greeted = w.now.Add(media.ReportEvery), r.Flowing(), r.Heard
+	if steps := w.steps; !w.down {
+		w.steps = math.MinInt
+		w.feed(h, call.Reported{Report: r})
+		w.steps = steps
+	}
 }

@@ -99,13 +99,16 @@ type Run struct {
 }
 
 // Report tells a call's owner about an anchor: when Learnt changes, when the first packet arrives after
-// an Install with a new epoch, owner or holder, and every ReportEvery.
+// an Install with a new epoch, owner or holder, when it is asked, and every ReportEvery. After one that is
+// Flowing, the next comes as soon as the audio has stopped.
 type Report struct {
 	Anchor netip.AddrPort    `cbor:"1,keyasint"`
 	Call   ident.CallID      `cbor:"2,keyasint"`
 	Owner  ident.Incarnation `cbor:"3,keyasint"`
 	Learnt Learnt            `cbor:"4,keyasint"`
-	// Heard is false if this holder has had no RTP or RTCP from the end. Otherwise the last came Quiet ago.
+	// At is when the report was made. An older release leaves it out.
+	At time.Time `cbor:"10,keyasint,omitzero"`
+	// Heard is false if this holder has had no RTP or RTCP from the end. Otherwise the last came Quiet before At.
 	Heard bool          `cbor:"5,keyasint,omitempty"`
 	Quiet time.Duration `cbor:"6,keyasint,omitempty"`
 	// Packets and Lost count since the last report.
@@ -114,8 +117,17 @@ type Report struct {
 	Jitter  time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
-// ReportEvery is the time between an anchor's regular reports.
-const ReportEvery = 5 * time.Second
+// Flowing reports whether the end's audio was still coming.
+func (r *Report) Flowing() bool { return r.Heard && r.Quiet < StoppedAfter }
+
+const (
+	// ReportEvery is the time between an anchor's regular reports.
+	ReportEvery = 5 * time.Second
+	// StoppedAfter is a silence that a few lost or late packets do not explain.
+	StoppedAfter = 200 * time.Millisecond
+	// StopNoticed is the longest time from an end's last packet to the report that it has stopped.
+	StopNoticed = 700 * time.Millisecond
+)
 
 // The refusals of a Relay.
 var (
@@ -143,6 +155,8 @@ type Relay interface {
 	Install(spec Spec) error
 	// Bridging reports whether any anchor on a held address joins an end to a peer.
 	Bridging() bool
+	// Ask has an open anchor make a Report at once.
+	Ask(anchor netip.AddrPort)
 	// Remove closes an anchor if it is the call's and has no newer epoch.
 	Remove(anchor netip.AddrPort, call ident.CallID, epoch ident.Epoch)
 }

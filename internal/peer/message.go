@@ -25,8 +25,8 @@ type Message struct {
 	Shipment *Shipment `cbor:"4,keyasint,omitempty"`
 }
 
-// ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove
-// and Allocate.
+// ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove,
+// Allocate and Ask.
 type ToHolder struct {
 	Call  ident.CallID      `cbor:"1,keyasint,omitempty"` // Empty for a stateless reply.
 	Owner ident.Incarnation `cbor:"2,keyasint"`
@@ -39,6 +39,7 @@ type ToHolder struct {
 	Install  *media.Spec     `cbor:"7,keyasint,omitempty"`
 	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
 	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
+	Ask      *netip.AddrPort `cbor:"20,keyasint,omitempty"`
 	// Ticket comes back in the answer to Install or Allocate. An Install without one gets no answer.
 	Ticket uint64 `cbor:"10,keyasint,omitempty"`
 	// Repeated says that the owner sends the packet again when the address moves, so that it need not follow the address.
@@ -73,8 +74,8 @@ type SIP struct {
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
 	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
 	Challenge *sip.Packet `cbor:"-"`
-	// At is when it reached the cluster. Between servers, whose clocks differ, it travels as Age.
-	At  time.Time     `cbor:"-"`
+	// At is when it reached the cluster. An older release sends and reads only its Age.
+	At  time.Time     `cbor:"20,keyasint,omitzero"`
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
 	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
 	Late bool `cbor:"7,keyasint,omitempty"`

@@ -185,7 +185,7 @@ func (s *Server) reportFor(c *hosted, report media.Report) {
 		s.removeAnchor(c.id, c.epoch, report.Anchor)
 		return
 	}
-	s.feed(c, call.Reported{Report: report, At: s.now()})
+	s.feed(c, call.Reported{Report: report})
 }
 
 // watchAddresses notes the epochs of addresses that the call has begun to use. An adopted call re-INVITEs

@@ -86,6 +86,8 @@ func (s *Server) obey(order peer.ToHolder) {
 		s.cfg.SendSIP(*order.Send)
 	case order.Remove != nil:
 		s.cfg.Relay.Remove(*order.Remove, order.Call, order.Epoch)
+	case order.Ask != nil:
+		s.cfg.Relay.Ask(*order.Ask)
 	case order.Install != nil:
 		err := s.cfg.Relay.Install(*order.Install)
 		if order.Ticket != 0 && !errors.Is(err, media.ErrStale) {

@@ -112,7 +112,6 @@ func (s *Server) deliver(c *hosted, message peer.ToOwner) {
 		dropped.WithLabelValues("call").Inc()
 	case message.SIP != nil:
 		s.deliverSIP(c, message)
-	case message.Report != nil && s.thawing(): // It would be dated wrongly.
 	case message.Report != nil:
 		s.reportFor(c, *message.Report)
 	case message.FlowFailed != nil:
@@ -236,6 +235,9 @@ func (s *Server) ask(c *hosted, effects call.Effects) {
 	}
 	for _, allocation := range effects.Allocate {
 		s.requestAnchor(c, allocation, allocationTries)
+	}
+	for _, anchor := range effects.Ask {
+		s.toHolder(s.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))
 	}
 	if effects.Join != "" {
 		s.startJoining(c, effects.Join)

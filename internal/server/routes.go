@@ -12,6 +12,7 @@ import (
 	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
+	"stayline/internal/sip/txn"
 	"stayline/internal/store"
 )
 
@@ -40,7 +41,6 @@ type route struct {
 
 type lookup struct {
 	waiting []peer.ToOwner
-	began   time.Time
 	tries   int // Counted, since one read may wait for the whole of an outage.
 }
 
@@ -52,7 +52,11 @@ func (s *Server) forwarded(message peer.ToOwner) {
 			s.cfg.Log.Error("a forwarded message does not parse", "call", message.Call, "error", err)
 			return
 		}
-		received.At, message.SIP = s.now().Add(-received.Age), &received
+		received.At, message.SIP = txn.Earliest(received.At, s.now().Add(-received.Age)), &received
+	}
+	if message.Report != nil {
+		report := *message.Report
+		report.At, message.Report = txn.Earliest(report.At, s.now()), &report
 	}
 	s.toOwner(message)
 }
@@ -119,7 +123,7 @@ func (s *Server) lookUp(message peer.ToOwner) {
 	case l != nil:
 		l.waiting = append(l.waiting, message)
 	default:
-		l = &lookup{waiting: []peer.ToOwner{message}, began: s.now()}
+		l = &lookup{waiting: []peer.ToOwner{message}}
 		s.lookups[message.Call] = l
 		s.readHead(message.Call, l)
 	}
@@ -173,10 +177,7 @@ func (s *Server) endLookup(id ident.CallID, each func(peer.ToOwner)) {
 	if l := s.lookups[id]; l != nil {
 		delete(s.lookups, id)
 		for _, message := range l.waiting {
-			// A report is dated from its delivery, so one that has waited long would show an end as alive now.
-			if message.Report == nil || s.now().Sub(l.began) < stallTime {
-				each(message)
-			}
+			each(message)
 		}
 	}
 }

@@ -16,6 +16,7 @@ const (
 	firstAnchor, anchorsPerAddress = 10000, 64
 	reservation                    = time.Minute
 	packetTime                     = 20 * time.Millisecond
+	listenEvery                    = 5 * packetTime
 )
 
 // relay is a media.Relay that moves no packets. The world asks it where a packet would go.
@@ -32,11 +33,12 @@ type anchor struct {
 	heardAt  time.Duration
 	reportAt time.Duration
 	greeted  bool // The first packet under this epoch has been reported.
+	flowing  bool // By its last report.
 }
 
 func newRelay(in *incarnation) *relay {
 	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}}
-	in.renewer.every(5*packetTime, r.listen)
+	in.renewer.every(listenEvery, r.listen)
 	return r
 }
 
@@ -96,25 +98,46 @@ func (r *relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) 
 	}
 }
 
+func (r *relay) Ask(at netip.AddrPort) {
+	if a := r.anchors[at]; a != nil {
+		r.hear(a)
+		r.report(a)
+	}
+}
+
 // listen makes the reports that the ends' packets would cause.
 func (r *relay) listen() {
-	in, w := r.in, r.in.world
+	now := r.in.world.now
 	for _, at := range slices.SortedFunc(maps.Keys(r.anchors), netip.AddrPort.Compare) {
 		a := r.anchors[at]
-		source, sending := w.street.senderTo(at)
-		if sending = sending && w.routes[at.Addr()] == in; sending {
-			a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
+		sending := r.hear(a)
+		// The relay's sweep notices a stop anywhere between the two bounds.
+		stopped := a.flowing && now-a.heardAt >= media.StoppedAfter+time.Duration(at.Port()/2%5)*listenEvery
+		if now >= a.reportAt || sending && !a.greeted || stopped {
+			a.greeted = a.greeted || sending
+			r.report(a)
 		}
-		if w.now < a.reportAt && (a.greeted || !sending) {
-			continue
-		}
-		a.greeted, a.reportAt = a.greeted || sending, w.now+media.ReportEvery
-		report := media.Report{Anchor: at, Call: a.Call, Owner: a.Owner, Learnt: a.Learnt, Heard: a.heard}
-		if a.heard {
-			report.Quiet = w.now - a.heardAt
-		}
-		in.loop.Post(func() { in.server.Report(report) })
 	}
+}
+
+// hear reports whether an end's packets are reaching the anchor.
+func (r *relay) hear(a *anchor) bool {
+	w := r.in.world
+	source, sending := w.street.senderTo(a.Anchor)
+	if sending = sending && w.routes[a.Anchor.Addr()] == r.in; sending {
+		a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
+	}
+	return sending
+}
+
+func (r *relay) report(a *anchor) {
+	in, now := r.in, r.in.world.now
+	report := media.Report{Anchor: a.Anchor, Call: a.Call, Owner: a.Owner, Learnt: a.Learnt, At: in.loop.Now(), Heard: a.heard}
+	if a.heard {
+		report.Quiet = now - a.heardAt
+	}
+	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
+	in.loop.Post(func() { in.server.Report(report) })
 }
 
 // forwarding returns the anchor if its holder would pass a packet on now.

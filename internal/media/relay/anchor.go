@@ -54,6 +54,7 @@ type anchor struct {
 	learnt   media.Learnt
 	player   *music.Player
 	reportAt time.Duration
+	flowing  bool          // By its last report.
 	firstAt  time.Duration // When the first packet came to it after it was reopened.
 
 	prompted int // Its calls for a report since the last sweep. Only keepHouse uses it.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/pion/srtp/v3"
 	"golang.org/x/sys/unix"
@@ -124,6 +125,25 @@ func TestReportsCountLoss(t *testing.T) {
 	a.reaches(b)
 	x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Lost >= 7 && r.Quiet > 0 })
 	x.reported(t, b.spec.Anchor, func(r media.Report) bool { return !r.Heard && r.Call == "call" && r.Owner == 1 })
+}
+
+func TestStopIsReportedAtOnceAndAnAnchorAnswersWhenAsked(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	a.reaches(b)
+	first := x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Heard })
+	stop := x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.Heard && !r.Flowing() })
+	if waited := stop.At.Sub(first.At); waited > media.ReportEvery/2 {
+		t.Errorf("the stop was reported after %v", waited)
+	}
+	began := time.Now()
+	a.reaches(b)
+	x.Ask(a.spec.Anchor)
+	answer := x.reported(t, a.spec.Anchor, func(r media.Report) bool { return r.At.Add(-r.Quiet).After(stop.At) })
+	if waited := answer.At.Sub(began); waited > media.ReportEvery/2 {
+		t.Errorf("the anchor answered after %v", waited)
+	}
 }
 
 func TestRTCPSocketsGiveWayWhenDescriptorsRunOut(t *testing.T) {

@@ -1,0 +1,135 @@
+package call
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/records"
+	"stayline/internal/sip/txn"
+)
+
+// A leg is billed until its BYE or ours. Around a fault that time is only an upper bound, since the end may have hung
+// up unheard before it, and the end's last sign of life is the lower bound. The leg's bill then stays open while the
+// witnesses are asked: its anchor, and the end itself. It is closed at the lower bound, and the record waits for that.
+
+// closeEnough is the distance between the bounds at which nobody is asked any more.
+const closeEnough = 100 * time.Millisecond
+
+// bill is what is known of an answered leg's length, from when it leaves the call until its line in the record is final.
+type bill struct {
+	Line  int       `cbor:"1,keyasint,omitempty"` // In Record.Legs.
+	Until time.Time `cbor:"2,keyasint"`
+	// Exact says that the end was in the call up to Until.
+	Exact bool `cbor:"3,keyasint,omitempty"`
+	// Gone says that the end can no longer be asked.
+	Gone bool `cbor:"4,keyasint,omitempty"`
+	// Decides says that the call lasted no longer than this leg.
+	Decides bool      `cbor:"5,keyasint,omitempty"`
+	Due     time.Time `cbor:"6,keyasint"` // When the waiting stops.
+
+	askAt                    time.Time // When to ask the anchor again.
+	anchorAnswered, endAsked bool
+}
+
+// openBill gives a leg that is about to leave its line in the record.
+func (s *step) openBill(l *leg) {
+	if !l.AnsweredAt.IsZero() {
+		l.Bill = &bill{
+			Line: len(s.Record.Legs), Until: s.Now, Exact: !l.mayHaveGone(), Gone: l.unconfirmed(),
+			Decides: s.Ended && l.State == up && slices.Contains(s.Pair[:], l.ID), Due: s.Now.Add(txn.Timeout),
+		}
+	}
+	s.Record.Legs = append(s.Record.Legs, l.line(l.Alive))
+}
+
+// mayHaveGone reports whether the end could have hung up without our hearing of it.
+func (l *leg) mayHaveGone() bool {
+	return l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure
+}
+
+// went notes that the end left the call by itself: exactly at the given time, or at some time up to it.
+func (b *bill) went(by time.Time, exact bool) {
+	if b != nil {
+		b.Until, b.Exact, b.Gone = txn.Earliest(b.Until, by), exact, true
+	}
+}
+
+// awaitsEnd reports whether the end is still being asked if it is there, which it could not say after our BYE.
+func (b *bill) awaitsEnd() bool { return b != nil && !b.Gone }
+
+func (b *bill) gone() bool { return b != nil && b.Gone }
+
+func (s *step) settleBills() {
+	for _, l := range s.Legs {
+		if l.Bill != nil && !s.inquire(l) {
+			s.closeBill(l)
+		}
+	}
+	if s.Ended && !s.Recorded && s.findLeg(func(l *leg) bool { return l.Bill != nil }) == nil {
+		s.giveRecord()
+	}
+}
+
+// inquire asks the leg's witnesses, and reports whether an answer is still worth waiting for.
+func (s *step) inquire(l *leg) bool {
+	b := l.Bill
+	if b.Exact || b.Until.Sub(l.Alive) < closeEnough || txn.Due(b.Due, s.Now) {
+		return false
+	}
+	if !b.Gone && len(l.Queue) == 0 {
+		if b.Gone = b.endAsked; !b.Gone {
+			b.endAsked = true
+			l.enqueue(sipgo.OPTIONS, txn.Content{})
+		}
+	}
+	if b.anchorAnswered || !s.View.Reachable(l.Anchor.Addr()) {
+		b.askAt = time.Time{}
+		return !b.Gone
+	}
+	if !b.askAt.After(s.Now) {
+		b.askAt, s.out.Ask = s.Now.Add(askAgain), append(s.out.Ask, l.Anchor)
+	}
+	return true
+}
+
+func (s *step) closeBill(l *leg) {
+	b, at := l.Bill, l.Bill.Until
+	switch {
+	case l.Unsure:
+		at = l.AnsweredAt
+	case !b.Exact:
+		at = txn.Earliest(at, l.Alive)
+	}
+	s.Record.Legs[b.Line] = l.line(at)
+	if b.Decides {
+		s.Record.EndedAt = txn.Earliest(s.Record.EndedAt, at)
+	}
+	l.dropQueued(sipgo.OPTIONS)
+	l.Bill, s.out.SaveSoon = nil, true
+}
+
+func (l *leg) line(endedAt time.Time) records.Leg {
+	r := records.Leg{
+		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(),
+		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
+	}
+	if !l.AnsweredAt.IsZero() {
+		r.BillableMS = max(endedAt.Sub(l.AnsweredAt).Milliseconds(), 0)
+	}
+	return r
+}
+
+func (s *step) giveRecord() {
+	r := s.Record
+	r.EndedAt = latest(r.EndedAt, r.StartedAt).UTC()
+	if r.AnsweredAt != nil {
+		r.EndedAt = latest(r.EndedAt, *r.AnsweredAt).UTC()
+		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
+	}
+	s.Recorded, s.Until = true, time.Time{}
+	s.Record.Legs, s.Record.Owners, s.Record.Transfers = nil, nil, nil
+	s.out.Record, s.out.Save = &r, true
+}

@@ -21,6 +21,9 @@ const (
 	sharedFor   = 4 * time.Second
 	// A report that has brought no fence in this time was of an earlier trouble, and does not date a takeover.
 	reportLifetime = 3 * time.Second
+	// About this many servers write a fence at its first report, and all at the next. Each write that loses
+	// passes through the store's log ahead of the claims.
+	firstFencers = 12
 )
 
 // standing is what the server knows of its own lease and health, and of the grantors' reports on others.
@@ -37,6 +40,7 @@ type standing struct {
 type report struct {
 	at, last time.Time // When it first came, and most recently.
 	unheard  time.Duration
+	standsBy bool // It leaves the first report to others.
 }
 
 // Granted says that the lease holds, for the first time or again.
@@ -64,6 +68,7 @@ func (s *Server) Reported(verdict lease.Verdict) {
 	if r.last = s.now(); first {
 		r.at, r.unheard = r.last, verdict.Unheard
 	}
+	r.standsBy = first && len(s.view.Servers) > firstFencers && s.cfg.Rand.IntN(len(s.view.Servers)) >= firstFencers
 	s.reported[inc] = r
 	// A fence without the list would spoil the others' lists too. They are about to come, since both need the same store.
 	if !first || !s.listingAhead(inc) {
@@ -73,7 +78,7 @@ func (s *Server) Reported(verdict lease.Verdict) {
 
 // fence acts on a fresh report. If the incarnation has written nothing since its calls were listed, the fence says so.
 func (s *Server) fence(inc ident.Incarnation) {
-	if !s.view.Live(inc) || s.now().Sub(s.reported[inc].last) > s.cfg.Lease {
+	if r := s.reported[inc]; !s.view.Live(inc) || r.standsBy || s.now().Sub(r.last) > s.cfg.Lease {
 		return
 	}
 	server, writer := s.view.Servers[inc], store.WriterKey(inc)

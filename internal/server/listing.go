@@ -19,7 +19,7 @@ const aheadLifetime = lease.Max
 
 // estate is what one read of the store shows of a server's calls.
 type estate struct {
-	count     int // Of all its calls.
+	settled   bool // It has no call left. Only its executor finds out.
 	calls     []orphan
 	lastAlive time.Time
 	lastWrite store.Revision // 0 once it is fenced.
@@ -43,9 +43,10 @@ func (s *Server) Suspected(inc ident.Incarnation) {
 	if inc == s.self || !s.view.Live(inc) || s.listingAhead(inc) {
 		return
 	}
-	ahead := &listAhead{prefixes: s.shareOf(inc, s.plan.Without(inc)), askedAt: s.now()}
+	plan := s.plan.Without(inc)
+	ahead := &listAhead{prefixes: s.shareOf(inc, plan), askedAt: s.now()}
 	s.ahead[inc] = ahead
-	s.list(inc, ahead.prefixes, func(found *estate) {
+	s.list(inc, ahead.prefixes, plan.Executor(inc) == s.self, func(found *estate) {
 		if ahead.found = found; found == nil {
 			delete(s.ahead, inc)
 		}
@@ -96,11 +97,12 @@ func (s *Server) shareOf(inc ident.Incarnation, plan *takeover.Plan) (prefixes [
 	return prefixes
 }
 
-// list gives done nil if the store refuses.
-func (s *Server) list(inc ident.Incarnation, prefixes []string, done func(*estate)) {
-	txn := store.Txn{Urgent: true, Reads: []store.Query{
-		{Key: cluster.OwnedBy(inc), Prefix: true, CountOnly: true}, {Key: aliveKey(inc)}, {Key: store.WriterKey(inc)},
-	}}
+// list gives done nil if the store refuses. A count holds up the store's writes for as long as a list of all the calls.
+func (s *Server) list(inc ident.Incarnation, prefixes []string, count bool, done func(*estate)) {
+	txn := store.Txn{Urgent: true, Reads: []store.Query{{Key: aliveKey(inc)}, {Key: store.WriterKey(inc)}}}
+	if count {
+		txn.Reads = append(txn.Reads, store.Query{Key: cluster.OwnedBy(inc), Prefix: true, CountOnly: true})
+	}
 	for _, prefix := range prefixes {
 		txn.Reads = append(txn.Reads, store.Query{Key: prefix, Prefix: true})
 	}
@@ -109,11 +111,11 @@ func (s *Server) list(inc ident.Incarnation, prefixes []string, done func(*estat
 			done(nil)
 			return
 		}
-		found := &estate{count: result.Pages[0].Count, calls: s.decodeOwned(result.Pages[3:])}
-		for _, entry := range result.Pages[1].Entries {
+		found := &estate{settled: count && result.Pages[2].Count == 0, calls: s.decodeOwned(result.Pages[2:])}
+		for _, entry := range result.Pages[0].Entries {
 			found.lastAlive, _ = codec.Decode[time.Time](entry.Value) // Zero if unreadable, as if it were missing.
 		}
-		for _, entry := range result.Pages[2].Entries {
+		for _, entry := range result.Pages[1].Entries {
 			found.lastWrite = entry.Rev
 		}
 		done(found)

@@ -17,7 +17,7 @@ import (
 const (
 	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
 	sweepEvery = 100 * time.Millisecond
-	// What is left after strayTime may be filed under an address that is in nobody's share, so all of it is listed.
+	// What is left after strayTime may be filed under an address that is in nobody's share, so the executor lists it all.
 	strayTime = 2 * time.Second
 )
 
@@ -144,11 +144,11 @@ func (s *Server) sweep(inc ident.Incarnation, l *loss) {
 		return
 	}
 	l.listing = true
-	prefixes := []string{cluster.OwnedBy(inc)}
-	if s.now().Sub(l.account.QuietAt) <= strayTime {
-		prefixes = s.shareOf(inc, s.plan)
+	prefixes, executor := s.shareOf(inc, s.plan), s.plan.Executor(inc) == s.self
+	if executor && s.now().Sub(l.account.QuietAt) > strayTime {
+		prefixes = []string{cluster.OwnedBy(inc)}
 	}
-	s.list(inc, prefixes, func(found *estate) {
+	s.list(inc, prefixes, executor, func(found *estate) {
 		l.listing = false
 		s.takeShare(l, found)
 		s.sweepLosses()
@@ -163,8 +163,8 @@ func (s *Server) takeShare(l *loss, found *estate) {
 		return
 	}
 	s.listed(l)
-	if found.count == 0 {
-		s.bury(l.account.Lost, l)
+	if found.settled {
+		s.bury(l.account.Lost)
 	}
 	l.lastAlive = cmp.Or(found.lastAlive, l.lastAlive)
 	share := slices.DeleteFunc(found.calls, func(o orphan) bool { return s.plan.Adopter(o.Owned) != s.self })
@@ -218,8 +218,7 @@ func (s *Server) reopen(owned orphan) {
 }
 
 // bury removes a lost server from the view once it has nothing left.
-func (s *Server) bury(inc ident.Incarnation, l *loss) {
-	s.writeAccount(l)
+func (s *Server) bury(inc ident.Incarnation) {
 	server, listed := s.view.Servers[inc]
 	if !listed || slices.ContainsFunc(s.view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc }) {
 		return

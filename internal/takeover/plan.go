@@ -129,12 +129,24 @@ func (p *Plan) Via(call cluster.Owned) netip.Addr {
 	return ends[0].Signal
 }
 
-// Adopter returns who takes the call. Should its address have been retired, any server does.
+// Adopter returns who takes the call. One whose address has been retired is in nobody's share.
 func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
-	if holder := p.Holder(call.Via); holder != 0 && holder != call.Owner {
+	switch holder := p.Holder(call.Via); {
+	case holder != 0 && holder != call.Owner:
 		return holder
+	case p.view.Fenced(call.Owner):
+		return p.Executor(call.Owner)
 	}
 	return p.Any(call.ID)
+}
+
+// Executor returns the one survivor that looks at all of a lost server's calls: it takes those that are in nobody's
+// share, and removes the server when none is left. It returns 0 if no server is live.
+func (p *Plan) Executor(lost ident.Incarnation) ident.Incarnation {
+	if len(p.candidates) == 0 {
+		return 0
+	}
+	return p.candidates[uint64(lost)%uint64(len(p.candidates))].Incarnation
 }
 
 // Share lists the addresses by which calls come to the server.

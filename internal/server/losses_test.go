@@ -1,0 +1,92 @@
+package server
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/codec"
+	"stayline/internal/ident"
+	"stayline/internal/lease"
+	"stayline/internal/loop/looptest"
+	"stayline/internal/store"
+)
+
+// tally is a store that holds one call, commits nothing, and notes which survivors ask it for what.
+type tally struct {
+	self  ident.Incarnation
+	stray cluster.Owned
+	asked map[string]map[ident.Incarnation]bool
+}
+
+func (t tally) Submit(txn store.Txn, done func(store.Result)) {
+	lost := t.stray.Owner
+	for _, op := range txn.Then {
+		switch op.Key {
+		case store.WriterKey(lost):
+			t.asked["fence"][t.self] = true
+		case cluster.HeadKey(t.stray.ID):
+			t.asked["claim"][t.self] = true
+		}
+	}
+	pages := make([]store.Page, len(txn.Reads))
+	for i, query := range txn.Reads {
+		if query.Key == cluster.OwnedBy(lost) {
+			t.asked["walk"][t.self] = true
+		}
+		if query.CountOnly {
+			pages[i].Count = 1
+		} else if strings.HasPrefix(t.stray.Key(), query.Key) {
+			pages[i].Entries = []store.Entry{{Key: t.stray.Key(), Value: codec.Encode(t.stray), Rev: 1}}
+		}
+	}
+	done(store.Result{Pages: pages})
+}
+
+func TestALossCostsTheStoreLittleMoreInALargeCluster(t *testing.T) {
+	const servers, lost = 100, ident.Incarnation(7)
+	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Last: servers}
+	for inc := range ident.Incarnation(servers) {
+		view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1, Steady: true}
+	}
+	stray := cluster.Owned{ID: "stray", Owner: lost, Epoch: 1, Via: netip.MustParseAddr("192.0.2.1")}
+	asked := map[string]map[ident.Incarnation]bool{"fence": {}, "claim": {}, "walk": {}}
+	loop, survivors := looptest.New(), []*Server{}
+	for inc, self := range view.Servers {
+		if inc != lost {
+			s := New(Config{
+				Self: self, Loop: loop, Lease: lease.Default, Rand: rand.New(rand.NewPCG(1, uint64(inc))), Log: slog.New(slog.DiscardHandler),
+				Store: tally{inc, stray, asked},
+			}, view)
+			s.granted, survivors = true, append(survivors, s)
+		}
+	}
+	all := func(wait time.Duration, f func(*Server)) {
+		for _, s := range survivors {
+			f(s)
+		}
+		loop.Advance(wait)
+	}
+	report := func(s *Server) { s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}) }
+
+	all(lease.Default/2, func(s *Server) { s.Suspected(lost) })
+	if all(lease.Default, report); len(asked["fence"]) == 0 || len(asked["fence"]) > 2*firstFencers {
+		t.Errorf("%d servers wrote the fence at the first report", len(asked["fence"]))
+	}
+	if all(0, report); len(asked["fence"]) != len(survivors) {
+		t.Errorf("only %d had written it at the second", len(asked["fence"]))
+	}
+
+	fenced := *view
+	fenced.Servers = maps.Clone(view.Servers)
+	fenced.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	all(2*strayTime, func(s *Server) { s.SetView(&fenced); s.Quiet(lost) })
+	if len(asked["walk"]) != 1 || !maps.Equal(asked["claim"], asked["walk"]) {
+		t.Errorf("%d servers had the store walk all its calls, and %v claimed the one in nobody's share", len(asked["walk"]), asked["claim"])
+	}
+}

@@ -10,54 +10,30 @@ import (
 	"stayline/internal/media/engine"
 )
 
-// The ring is TPACKET_V2, whose frames are ours one by one. V3 hands over whole blocks on a timer
-// that is as coarse as the kernel's tick.
-const (
-	// A slot holds the ring's header and 400 bytes of RTP, which is 40 ms of G.711 under SRTP. Small slots share
-	// pages, and so the kernel finds the next one sooner. Of a longer frame, the socket's queue gets a whole copy.
-	frameSize      = 512
-	blockSize      = 1 << 15
-	framesPerBlock = blockSize / frameSize
-	blocks         = 40
-	frames         = blocks * framesPerBlock
-)
+// A slot holds the ring's header and 400 bytes of RTP, which is 40 ms of G.711 under SRTP. Small slots share
+// pages, and so the kernel finds the next one sooner. Of a longer frame, the socket's queue gets a whole copy.
+var laneShape = shape{slotSize: 512, blocks: 40}
 
-// lane is one packet socket and its receive ring.
+// lane is a packet socket with a receive ring.
 type lane struct {
+	socket
 	engine *Engine
-	fd     int
-	memory []byte
-	// The frames from first to next are lent to the caller of Receive.
+	// The slots from first to next are lent to the caller of Receive.
 	first, next int
 	packets     [engine.BatchSize]engine.Packet
 	long        [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
 }
 
-// slot is the start of a frame in the ring.
-type slot struct {
+// arrival is the start of a slot.
+type arrival struct {
 	unix.Tpacket2Hdr
 	from unix.RawSockaddrLinklayer
 }
 
 func newLane(e *Engine) (*lane, error) {
 	// Only a socket for all protocols sees a frame before the shield drops it.
-	fd, err := e.openSocket(unix.ETH_P_ALL,
-		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VERSION, Value: unix.TPACKET_V2},
-		engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_COPY_THRESH, Value: 1})
-	if err != nil {
-		return nil, err
-	}
-	return &lane{engine: e, fd: fd}, nil
-}
-
-// attach maps the ring. The kernel discards the frames that the socket got before.
-func (l *lane) attach() (err error) {
-	request := unix.TpacketReq{Block_size: blockSize, Block_nr: blocks, Frame_size: frameSize, Frame_nr: frames}
-	if err = unix.SetsockoptTpacketReq(l.fd, unix.SOL_PACKET, unix.PACKET_RX_RING, &request); err != nil {
-		return err
-	}
-	l.memory, err = unix.Mmap(l.fd, 0, blockSize*blocks, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	return err
+	s, err := e.openSocket(unix.ETH_P_ALL, laneShape, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_COPY_THRESH, Value: 1})
+	return &lane{socket: s, engine: e}, err
 }
 
 // shareArrivals has the kernel give each flow to one of the lanes.
@@ -75,34 +51,21 @@ func shareArrivals(lanes []*lane) error {
 	return err
 }
 
-func (l *lane) close() {
-	if l.memory != nil {
-		_ = unix.Munmap(l.memory) // It fails only for memory that is not mapped.
-	}
-	unix.Close(l.fd)
-}
-
-func (l *lane) frame(i int) (*slot, []byte) {
-	memory := l.memory[i/framesPerBlock*blockSize+i%framesPerBlock*frameSize:][:frameSize]
-	return (*slot)(unsafe.Pointer(&memory[0])), memory
-}
-
 func (l *lane) FD() int { return l.fd }
 
 func (l *lane) Receive() ([]engine.Packet, bool) {
-	for ; l.first != l.next; l.first = (l.first + 1) % frames {
-		s, _ := l.frame(l.first)
-		atomic.StoreUint32(&s.Status, unix.TP_STATUS_KERNEL)
+	for ; l.first != l.next; l.first = l.after(l.first) {
+		atomic.StoreUint32(&l.header(l.first).Status, unix.TP_STATUS_KERNEL)
 	}
 	held, c := *l.engine.held.Load(), &l.engine.config
 	packets := l.packets[:0]
 	for range engine.BatchSize {
-		s, memory := l.frame(l.next)
+		s, memory := (*arrival)(unsafe.Pointer(l.header(l.next))), l.slot(l.next)
 		status := atomic.LoadUint32(&s.Status)
 		if status&unix.TP_STATUS_USER == 0 {
 			break
 		}
-		l.next = (l.next + 1) % frames
+		l.next = l.after(l.next)
 		if status&unix.TP_STATUS_LOSING != 0 {
 			l.countOverflow()
 		}

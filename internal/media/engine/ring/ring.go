@@ -36,7 +36,7 @@ type Engine struct {
 	raw     int // Sends through the kernel's routing, where no next hop is known.
 	hops    *hops
 	shield  *shield
-	outlets []int // Packet sockets that only send.
+	outlets []*outlet
 	senders atomic.Uint32
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
@@ -82,7 +82,7 @@ func New(c Config) (_ *Engine, err error) {
 	if e.hops, err = newHops(e.link.Index, c.Log); err != nil {
 		return nil, err
 	}
-	if err = e.openLanes(); err != nil {
+	if err = e.openRings(); err != nil {
 		return nil, fmt.Errorf("packet ring on %s: %w", c.Interface, err)
 	}
 	e.tasks.Go(func() { e.shield.follow(ctx, &e.held) })
@@ -90,43 +90,34 @@ func New(c Config) (_ *Engine, err error) {
 	return e, nil
 }
 
-// openLanes gives the lanes their rings only once they share the arrivals, since until then each gets a copy
+// openRings gives the lanes their rings only once they share the arrivals, since until then each gets a copy
 // of every frame. It makes the rings side by side, as each waits for an RCU grace period.
-func (e *Engine) openLanes() error {
+func (e *Engine) openRings() error {
 	for range e.config.Lanes {
 		l, err := newLane(e)
 		if err != nil {
 			return err
 		}
 		e.lanes = append(e.lanes, l)
-		outlet, err := e.openSocket(0, engine.Option{Level: unix.SOL_PACKET, Name: unix.PACKET_VNET_HDR, Value: 1})
+	}
+	for range e.config.Lanes + 1 { // For the thread of each lane, and for music.
+		o, err := newOutlet(e)
 		if err != nil {
 			return err
 		}
-		e.outlets = append(e.outlets, outlet)
+		e.outlets = append(e.outlets, o)
 	}
 	if err := shareArrivals(e.lanes); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	for _, l := range e.lanes {
-		group.Go(l.attach)
+		group.Go(func() error { return l.attach(unix.PACKET_RX_RING) })
+	}
+	for _, o := range e.outlets {
+		group.Go(func() error { return o.attach(unix.PACKET_TX_RING) })
 	}
 	return group.Wait()
-}
-
-// openSocket returns a packet socket on the interface that receives one protocol, or nothing if that is 0.
-func (e *Engine) openSocket(protocol uint16, options ...engine.Option) (int, error) {
-	fd, err := engine.Socket(unix.AF_PACKET, unix.SOCK_RAW, 0, e.config.Mark, options...)
-	if err != nil {
-		return -1, err
-	}
-	engine.Enlarge(fd)
-	if err := unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: engine.NetworkOrder(protocol), Ifindex: e.link.Index}); err != nil {
-		unix.Close(fd)
-		return -1, err
-	}
-	return fd, nil
 }
 
 // Hold implements engine.Engine.
@@ -156,8 +147,7 @@ func (*Engine) Shut(netip.AddrPort) {}
 // Lanes implements engine.Engine.
 func (e *Engine) Lanes() []engine.Lane { return engine.AsLanes(e.lanes) }
 
-// NewSender implements engine.Engine. Senders take turns at the outlets, so that few share one. A lane's socket
-// would do, but every arrival draws its memory to another core.
+// NewSender implements engine.Engine. Senders take turns at the outlets, so that few share one.
 func (e *Engine) NewSender(allowed func() bool) engine.Sender {
 	return newSender(e, e.outlets[int(e.senders.Add(1))%len(e.outlets)], allowed)
 }
@@ -169,8 +159,8 @@ func (e *Engine) Close() {
 	for _, l := range e.lanes {
 		e.tasks.Go(l.close)
 	}
-	for _, fd := range e.outlets {
-		e.tasks.Go(func() { unix.Close(fd) })
+	for _, o := range e.outlets {
+		e.tasks.Go(o.close)
 	}
 	if e.shield != nil {
 		e.shield.close()

@@ -2,46 +2,31 @@ package ring
 
 import (
 	"encoding/binary"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/media/engine"
 )
 
-const (
-	ethernetSize = 14
-	// Each frame follows a virtio_net_hdr, which says where the checksum is to be finished.
-	offloadSize = 10
-	datagramAt  = offloadSize + ethernetSize
-)
-
-// sender gathers frames for one sendmmsg. They pass the interface's egress hook and queueing
-// discipline like any others, so the kernel's gate and an operator's shaping apply.
+// sender gathers frames for one system call.
 type sender struct {
 	engine  *Engine
-	fd      int
+	outlet  *outlet
 	allowed func() bool
 
-	count    int
-	flows    [engine.BatchSize]flow
-	next     [engine.BatchSize]*hop
-	vectors  [engine.BatchSize]unix.Iovec
-	messages [engine.BatchSize]engine.Message
-	frames   [engine.BatchSize][datagramAt + headersSize + engine.MaxPayload]byte
+	count   int
+	flows   [engine.BatchSize]flow
+	next    [engine.BatchSize]*hop
+	frames  [engine.BatchSize][]byte
+	buffers [engine.BatchSize][ethernetSize + headersSize + engine.MaxPayload]byte
 }
 
-func newSender(e *Engine, fd int, allowed func() bool) *sender {
-	s := &sender{engine: e, fd: fd, allowed: allowed}
-	for i := range s.frames {
-		offload, ethernet := s.frames[i][:offloadSize], s.frames[i][offloadSize:]
-		offload[0] = unix.VIRTIO_NET_HDR_F_NEEDS_CSUM
-		binary.NativeEndian.PutUint16(offload[6:], ethernetSize+ipSize) // Where the sum starts,
-		binary.NativeEndian.PutUint16(offload[8:], 6)                   // and where it goes from there.
-		copy(ethernet[6:], e.link.HardwareAddr)
-		binary.BigEndian.PutUint16(ethernet[12:], unix.ETH_P_IP)
-		s.vectors[i].Base = &s.frames[i][0]
-		s.messages[i].Header.SetIovlen(1)
+func newSender(e *Engine, o *outlet, allowed func() bool) *sender {
+	s := &sender{engine: e, outlet: o, allowed: allowed}
+	for i := range s.buffers {
+		s.frames[i] = s.buffers[i][:]
+		copy(s.frames[i][6:], e.link.HardwareAddr)
+		binary.BigEndian.PutUint16(s.frames[i][12:], unix.ETH_P_IP)
 	}
 	return s
 }
@@ -52,7 +37,7 @@ func (s *sender) Send(p engine.Packet) {
 		return
 	}
 	s.flows[s.count] = flow{p.Local.Addr().As4(), p.Remote.Addr().As4()}
-	s.vectors[s.count].SetLen(datagramAt + build(s.frames[s.count][datagramAt:], &p))
+	s.frames[s.count] = s.frames[s.count][:ethernetSize+build(s.buffers[s.count][ethernetSize:], &p)]
 	if s.count++; s.count == engine.BatchSize {
 		s.Flush()
 	}
@@ -63,43 +48,37 @@ func (s *sender) Flush() {
 		return
 	}
 	s.engine.hops.find(s.flows[:s.count], s.next[:])
-	queued := 0
-	for i := range s.count {
-		if s.next[i].address(s.frames[i][offloadSize:]) {
-			s.messages[queued].Header.Iov = &s.vectors[i]
-			queued++
-			continue
+	first := 0
+	for i, frame := range s.frames[:s.count] {
+		if len(frame) > ethernetSize+maxFramed || !s.next[i].address(frame) {
+			s.sendFrames(s.frames[first:i]) // So that it overtakes none of them.
+			s.sendRouted(frame)
+			first = i + 1
 		}
-		s.sendFrames(s.messages[:queued]) // So that it overtakes none of them.
-		queued = 0
-		s.sendRouted(s.flows[i], s.frames[i][datagramAt:s.vectors[i].Len])
 	}
-	s.sendFrames(s.messages[:queued])
+	s.sendFrames(s.frames[first:s.count])
 	s.count = 0
 }
 
-func (s *sender) sendFrames(messages []engine.Message) {
-	for len(messages) > 0 {
-		if !s.allowed() {
-			engine.Withheld.Add(float64(len(messages)))
-			return
+// sendFrames tries the other way for a frame that the outlet does not take, and so learns why.
+func (s *sender) sendFrames(frames [][]byte) {
+	for len(frames) > 0 {
+		sent := s.outlet.send(frames, s.allowed)
+		if sent == 0 {
+			s.sendRouted(frames[0])
 		}
-		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
-		if errno != 0 {
-			engine.Unsent.Inc()
-			sent = 1
-		}
-		messages = messages[sent:]
+		frames = frames[max(1, sent):]
 	}
 }
 
-// sendRouted leaves a datagram to the kernel, which asks for the next hop's address if it must.
-func (s *sender) sendRouted(f flow, datagram []byte) {
+// sendRouted leaves a frame's datagram to the kernel, which asks for the next hop's address if it must.
+func (s *sender) sendRouted(frame []byte) {
+	datagram := frame[ethernetSize:]
 	finish(datagram)
-	source := unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: f.from})
+	source := unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: [4]byte(datagram[12:])})
 	if !s.allowed() {
 		engine.Withheld.Inc()
-	} else if unix.Sendmsg(s.engine.raw, datagram, source, &unix.SockaddrInet4{Addr: f.to}, unix.MSG_DONTWAIT) != nil {
+	} else if unix.Sendmsg(s.engine.raw, datagram, source, &unix.SockaddrInet4{Addr: [4]byte(datagram[16:])}, unix.MSG_DONTWAIT) != nil {
 		engine.Unsent.Inc()
 	}
 }

@@ -53,7 +53,7 @@ func TestEncryptedPhoneAndPlainCarrierThroughTakeoverAndWrap(t *testing.T) {
 			return bytes.Equal(plain[12:], said[12:])
 		})
 	}
-	for _, sequence := range []uint16{40000, 60000, 10000, 30000, 50000, 65000} {
+	for _, sequence := range []uint16{20000, 40000, 60000, 10000, 30000, 50000, 65000} {
 		talk(sequence)
 	}
 	counts(t, forged, func() { phone.misses(carrier) })

@@ -50,8 +50,9 @@ func report(sender, about uint32) packet.RTCP {
 	return append(binary.BigEndian.AppendUint32(p, about), make([]byte, 20)...)
 }
 
-// The holder changes at each of these packets, some just after a wrap of which nothing was stored.
-var takeovers = map[int]bool{65_300: true, 65_537: true, 65_540: true, 100_000: true, 131_071: true, 131_073: true}
+// The holder changes at each of these packets, some just after a wrap of which nothing was stored. A sender that
+// starts high is half a rollover away from its peer's wraps.
+var takeovers = map[int]bool{65_300: true, 65_537: true, 65_540: true, 98_305: true, 98_308: true, 100_000: true, 131_071: true, 131_073: true}
 
 func TestReceiverSurvivesTakeoverAndWrap(t *testing.T) {
 	for suite := range suites {
@@ -113,7 +114,7 @@ func TestReceiverRefusesForgeriesAndReplays(t *testing.T) {
 }
 
 func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
-	for _, start := range []int{65_000, 65_535} {
+	for _, start := range []int{32_767, 65_000, 65_535} {
 		end, s, o := phone(usual), new(Sender), origin
 		s.SetKey(usual)
 		var stored media.Run
@@ -146,6 +147,20 @@ func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
 		own := report(9, stored.Position.SSRC)
 		if s.Restore(own); !bytes.Equal(own, report(9, 7)) {
 			t.Errorf("the end's report reaches its peer as %x", own)
+		}
+	}
+}
+
+func TestAnEndThatMissesMinutesOfANewRunCanJoinIt(t *testing.T) {
+	for _, start := range []int{0, 32_767, 32_768, 60_000, 65_535} {
+		s := new(Sender)
+		s.SetKey(usual)
+		var sealed []byte
+		for n := range rollover / 2 {
+			sealed = s.RTP(nil, audio(7, start+n), origin)
+		}
+		if _, err := phone(usual).DecryptRTP(nil, sealed, nil); err != nil {
+			t.Errorf("a run from %d: %v", start, err)
 		}
 	}
 }

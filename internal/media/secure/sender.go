@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// A run that would start this near the wrap is shifted past it. An end that missed the packets before
-	// the wrap would count one rollover too few, for good.
-	wrapMargin = 256
 	// rtcpShare is the number of SRTCP indexes that a run has for each epoch of its address.
 	rtcpShare = 1 << 18
 	maxRTCP   = 1 << 31
@@ -119,9 +116,8 @@ func (s *Sender) RTP(buffer []byte, p packet.RTP, o Origin) []byte {
 	}
 	r.restarts = false
 	if !r.window.started() {
-		if p.Sequence() >= rollover-wrapMargin {
-			r.Shift = wrapMargin
-		}
+		// A run starts in the lower half (RFC 4568 §6.4): an end that missed all before a wrap would be a rollover behind for good.
+		r.Shift = p.Sequence() & (rollover / 2)
 		index = int64(p.Sequence() + r.Shift)
 	}
 	if !r.window.unused(index) {

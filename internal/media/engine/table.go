@@ -10,7 +10,7 @@ import (
 // Table maps IPv4 addresses and ports to values. Get takes no lock and may run beside anything;
 // the other methods need the caller's lock. The zero Table is empty.
 type Table[T any] struct {
-	addresses atomic.Pointer[map[[4]byte]*pages[T]] // Replaced, never changed.
+	addresses atomic.Pointer[ByIP[pages[T]]]
 }
 
 type (
@@ -19,8 +19,8 @@ type (
 )
 
 func (t *Table[T]) pagesOf(ip netip.Addr) *pages[T] {
-	if addresses := t.addresses.Load(); addresses != nil && ip.Is4() {
-		return (*addresses)[ip.As4()]
+	if addresses := t.addresses.Load(); addresses != nil {
+		return addresses.Get(ip)
 	}
 	return nil
 }
@@ -40,11 +40,11 @@ func (t *Table[T]) Set(at netip.AddrPort, value *T) {
 	all := t.pagesOf(at.Addr())
 	if all == nil {
 		all = new(pages[T])
-		next := map[[4]byte]*pages[T]{at.Addr().As4(): all}
+		next := map[netip.Addr]*pages[T]{at.Addr(): all}
 		if addresses := t.addresses.Load(); addresses != nil {
-			maps.Copy(next, *addresses)
+			maps.Insert(next, addresses.All())
 		}
-		t.addresses.Store(&next)
+		t.addresses.Store(new(NewByIP(next)))
 	}
 	slot := &all[at.Port()>>8]
 	if slot.Load() == nil {
@@ -60,8 +60,8 @@ func (t *Table[T]) All() iter.Seq[*T] {
 		if addresses == nil {
 			return
 		}
-		for ip := range *addresses {
-			for value := range t.On(netip.AddrFrom4(ip)) {
+		for ip := range addresses.All() {
+			for value := range t.On(ip) {
 				if !yield(value) {
 					return
 				}

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"stayline/internal/ident"
@@ -30,8 +29,6 @@ const (
 // The fields that every packet needs come first, and end within latch.
 type anchor struct {
 	at netip.AddrPort
-	// partner is the anchor here, if any, to which its audio last went. It is only a hint for warm.
-	partner atomic.Pointer[anchor]
 
 	mu sync.Mutex
 	// State and spec change under both Relay.mu and mu, so either is enough to read them.
@@ -45,10 +42,7 @@ type anchor struct {
 	quality  packet.Quality
 	order    order
 	heard    time.Duration // When the end's last packet came; 0 for never.
-	// The end's address as last checked against the cluster's own ports, and the routes used for that.
-	cleared   netip.AddrPort
-	clearedBy *routes
-	latch     latch.Latch
+	latch    latch.Latch
 
 	spec     media.Spec
 	learnt   media.Learnt

@@ -159,7 +159,6 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	}
 	delete(r.playing, a)
 	r.busy.set(a.at, next != resting)
-	a.partner.Store(nil)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.state, a.expires = next, r.now()+keep

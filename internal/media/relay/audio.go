@@ -107,12 +107,9 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if !to.IsValid() {
 		return false
 	}
-	if to != a.cleared || w.routes != a.clearedBy {
-		if w.routes.isOurs(to) {
-			ownPorts.Inc()
-			return false
-		}
-		a.cleared, a.clearedBy = to, w.routes
+	if w.routes.own.has(to) {
+		toOwnPort.Inc()
+		return false
 	}
 	if a.srtp != nil {
 		origin := secure.Origin{Anchor: a.at, Peer: peer, Epoch: w.routes.ownEpoch(a.at.Addr())}

@@ -10,7 +10,6 @@ import (
 // step is the one place that chooses where a packet goes. It returns false when the packet has nowhere
 // to go yet, with e as far as it has come.
 func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
-	var from *anchor
 	for {
 		place := w.routes.place(e.To.Addr())
 		switch {
@@ -23,10 +22,7 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case !place.held && w.offer(e, place):
 			return true
 		}
-		a := w.relay.anchorFor(e)
-		if from != nil && from.partner.Load() != a {
-			from.partner.Store(a)
-		}
+		a := w.relay.anchorAt(e.To)
 		if a == nil {
 			// Anyone can send to a port. Only one on an address that has just come is likely to be reopened.
 			if e.Kind == link.Arrival && w.now-place.since > lingerTime {
@@ -38,7 +34,6 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		switch w.visit(a, e) {
 		case accepted:
 			e.FromEpoch, e.ToEpoch, e.Detour = cmp.Or(place.released, place.epoch), 0, link.Unknown
-			from = a
 		case delivered:
 			w.send()
 			return true
@@ -61,8 +56,9 @@ func (w *worker) unready(e *link.Entry, place *place) (settled bool) {
 	return w.passOn(e, place)
 }
 
-func (r *Relay) anchorFor(e *link.Entry) *anchor {
-	return r.anchors.Get(netip.AddrPortFrom(e.To.Addr(), e.To.Port()&^1))
+// anchorAt takes the port of RTP or of RTCP.
+func (r *Relay) anchorAt(port netip.AddrPort) *anchor {
+	return r.anchors.Get(netip.AddrPortFrom(port.Addr(), port.Port()&^1))
 }
 
 // passOn sends a packet to the server that holds its address. It does so only on newer knowledge than the

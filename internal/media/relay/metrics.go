@@ -28,7 +28,7 @@ var (
 	forged    = engine.Dropped.WithLabelValues("srtp_refused")
 	noAnchor  = engine.Dropped.WithLabelValues("no_anchor")
 	notPeer   = engine.Dropped.WithLabelValues("not_peer")
-	ownPorts  = engine.Dropped.WithLabelValues("own_port")
+	toOwnPort = engine.Dropped.WithLabelValues("own_port")
 	unclaimed = engine.Dropped.WithLabelValues("parked_in_vain")
 	stale     = engine.Dropped.WithLabelValues("stale")
 

@@ -219,7 +219,7 @@ func TestNoAudioGoesToTheClustersOwnPorts(t *testing.T) {
 		victim := port{t, must(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(own)))}
 		b.spec.Remote = own
 		b.install()
-		counts(t, ownPorts, func() { a.speak() })
+		counts(t, toOwnPort, func() { a.speak() })
 		victim.hearsNothing()
 		victim.Close()
 	}

@@ -2,10 +2,12 @@ package relay
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
+	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
 )
 
@@ -22,49 +24,39 @@ type place struct {
 
 // routes is what packets need to know of the cluster. It is never changed once published.
 type routes struct {
-	config *Config
+	self   ident.Incarnation
 	view   *cluster.View
-	places map[[4]byte]*place
-	public map[netip.Addr]bool
+	places engine.ByIP[place]
+	own    ownPorts
 }
 
 func (r *Relay) publishRoutes() {
-	next := &routes{config: &r.config, view: r.view, places: map[[4]byte]*place{}, public: map[netip.Addr]bool{}}
+	next, places := &routes{self: r.config.Incarnation, view: r.view}, map[netip.Addr]*place{}
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	for ip, address := range r.view.Addresses {
-		if !ip.Is4() {
-			continue
-		}
-		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == r.config.Incarnation}
-		p.holder = next.peer(address.Holder)
+		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(address.Holder)}
 		p.follow(before.place(ip), next, now)
-		next.places[ip.As4()], next.public[address.Public] = p, true
+		places[ip] = p
 	}
 	for ip, t := range r.tenures {
-		if next.places[ip.As4()] == nil {
-			next.places[ip.As4()] = &place{}
-		}
-		next.places[ip.As4()].tenure = t
+		places[ip] = cmp.Or(places[ip], &place{})
+		places[ip].tenure = t
 	}
+	next.places, next.own = engine.NewByIP(places), ownPortsOf(&r.config, r.view, maps.Keys(places))
 	r.routes.Store(next)
 	r.changes.Add(1)
 }
 
 // peer is unset for this server, and for one that is not live.
 func (r *routes) peer(inc ident.Incarnation) link.Peer {
-	if inc == r.config.Incarnation || !r.view.Live(inc) {
+	if inc == r.self || !r.view.Live(inc) {
 		return link.Peer{}
 	}
 	return link.Peer{Incarnation: inc, Port: r.view.Servers[inc].Endpoint.For(ident.MediaLink)}
 }
 
 // place returns nil for any IP but a service address.
-func (r *routes) place(ip netip.Addr) *place {
-	if !ip.Is4() {
-		return nil
-	}
-	return r.places[ip.As4()]
-}
+func (r *routes) place(ip netip.Addr) *place { return r.places.Get(ip) }
 
 // ownEpoch returns the epoch under which this server holds an address, or 0 if the view does not say yet.
 func (r *routes) ownEpoch(ip netip.Addr) ident.Epoch {
@@ -72,31 +64,6 @@ func (r *routes) ownEpoch(ip netip.Addr) ident.Epoch {
 		return p.epoch
 	}
 	return 0
-}
-
-// isOurs reports whether the cluster itself listens there. Audio sent to such a port could loop, or
-// pose as a message from a server.
-func (r *routes) isOurs(to netip.AddrPort) bool {
-	port, c := to.Port(), r.config
-	if r.place(to.Addr()) != nil || r.public[to.Addr()] {
-		if overlaps(c.Media, port, 1) || port == c.SIP.Port || port == c.SIP.TLSPort {
-			return true
-		}
-	}
-	serves := func(node ident.Endpoint) bool {
-		return node.Addr() == to.Addr() && port-node.Port() < uint16(ident.PortCount)
-	}
-	for _, server := range r.view.Servers {
-		if serves(server.Endpoint) {
-			return true
-		}
-	}
-	for _, member := range r.view.Members.List {
-		if serves(member.Endpoint) {
-			return true
-		}
-	}
-	return serves(c.Endpoint)
 }
 
 // older reports whether an epoch is over. After a handover, the one before may still be in flight.

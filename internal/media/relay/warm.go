@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net/netip"
 	"unsafe"
 
 	"stayline/internal/media/engine"
@@ -16,25 +17,27 @@ const (
 
 // warm draws what a batch will need into the cache. An anchor is used once in 20 ms and is cold by then.
 // Read here, with no lock between them, the misses overlap; met one packet at a time, they add up.
+// Each loop needs only what the one before has fetched.
 func (w *worker) warm(entries []link.Entry) {
 	entries = entries[:min(len(entries), 2*engine.BatchSize)]
-	anchors := make([]*anchor, len(entries), 4*engine.BatchSize) // Those of the entries, and then their partners.
+	anchors := make([]*anchor, len(entries), 4*engine.BatchSize) // Those of the entries, and then their peers.
 	for i := range entries {
-		w.touch(entries[i].Data)
+		anchors[i] = w.relay.anchorAt(entries[i].To)
 	}
-	for i := range entries {
-		anchors[i] = w.relay.anchorFor(&entries[i])
-	}
-	for _, a := range anchors {
-		if a != nil {
+	for i, a := range anchors {
+		if w.touch(entries[i].Data); a != nil {
 			w.touch(front(a, anchorPerPacket))
-			if partner := a.partner.Load(); partner != nil {
-				anchors = append(anchors, partner)
-			}
 		}
 	}
-	for _, partner := range anchors[len(entries):] {
-		w.touch(front(partner, anchorPerPacket))
+	for i, a := range anchors {
+		if a != nil && entries[i].Kind == link.Arrival {
+			anchors = append(anchors, w.relay.anchorAt(a.likelyPeer()))
+		}
+	}
+	for _, peer := range anchors[len(entries):] {
+		if peer != nil {
+			w.touch(front(peer, anchorPerPacket))
+		}
 	}
 	for i, a := range anchors {
 		if a != nil {
@@ -42,6 +45,11 @@ func (w *worker) warm(entries []link.Entry) {
 		}
 	}
 }
+
+// likelyPeer may race as touch does, and then names some other port.
+//
+//go:norace
+func (a *anchor) likelyPeer() netip.AddrPort { return a.orders.peer }
 
 // warmKeys may race as touch does.
 //

@@ -57,7 +57,7 @@ func intact(b []byte) bool {
 // for the network card or the kernel to finish.
 func build(b []byte, p *engine.Packet) int {
 	size := uint32(headersSize + len(p.Data))
-	from, to := wordOf(p.Local.Addr()), wordOf(p.Remote.Addr())
+	from, to := engine.Word(p.Local.Addr()), engine.Word(p.Remote.Addr())
 	first := uint32(plainIPv4<<24|engine.ExpeditedTOS<<16) | size
 	const third = timeToLive<<24 | unix.IPPROTO_UDP<<16
 	addresses := uint64(from) + uint64(to)
@@ -74,11 +74,6 @@ func build(b []byte, p *engine.Packet) int {
 		binary.BigEndian.PutUint32(b[4*i:], word)
 	}
 	return headersSize + copy(b[headersSize:], p.Data)
-}
-
-func wordOf(ip netip.Addr) uint32 {
-	bytes := ip.As4()
-	return binary.BigEndian.Uint32(bytes[:])
 }
 
 // finish completes the UDP checksum of what build wrote.

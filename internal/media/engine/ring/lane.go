@@ -79,7 +79,7 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 		}
 		datagram := frame[min(int(s.Net-s.Mac), len(frame)):]
 		p, ok := parse(datagram)
-		if port := p.Local.Port(); !ok || port < c.FirstPort || port > c.LastPort || !held[p.Local.Addr().As4()] {
+		if port := p.Local.Port(); !ok || port < c.FirstPort || port > c.LastPort || held.Get(p.Local.Addr()) == nil {
 			continue
 		}
 		// A frame from this machine has no checksum yet, and a network card may have checked it.

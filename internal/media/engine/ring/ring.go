@@ -42,10 +42,10 @@ type Engine struct {
 	tasks   sync.WaitGroup
 
 	mu   sync.Mutex
-	held atomic.Pointer[addressSet] // Replaced under mu, never changed.
+	held atomic.Pointer[addressSet] // Replaced under mu.
 }
 
-type addressSet map[[4]byte]bool
+type addressSet = engine.ByIP[struct{}]
 
 // ErrUnsuitable says that the interface is not one for this engine.
 var ErrUnsuitable = errors.New("the packet ring needs an Ethernet interface")
@@ -122,19 +122,21 @@ func (e *Engine) openRings() error {
 
 // Hold implements engine.Engine.
 func (e *Engine) Hold(ip netip.Addr) error {
-	e.change(func(held addressSet) { held[ip.As4()] = true })
+	e.change(func(held map[netip.Addr]*struct{}) { held[ip] = new(struct{}) })
 	return nil
 }
 
 // Forget implements engine.Engine.
-func (e *Engine) Forget(ip netip.Addr) { e.change(func(held addressSet) { delete(held, ip.As4()) }) }
+func (e *Engine) Forget(ip netip.Addr) {
+	e.change(func(held map[netip.Addr]*struct{}) { delete(held, ip) })
+}
 
-func (e *Engine) change(edit func(addressSet)) {
+func (e *Engine) change(edit func(map[netip.Addr]*struct{})) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	next := maps.Clone(*e.held.Load())
+	next := maps.Collect(e.held.Load().All())
 	edit(next)
-	e.held.Store(&next)
+	e.held.Store(new(engine.NewByIP(next)))
 	e.shield.nudge()
 }
 

@@ -123,8 +123,8 @@ func (s *shield) follow(ctx context.Context, held *atomic.Pointer[addressSet]) {
 func (s *shield) fill(held addressSet) error {
 	s.conn.FlushSet(s.held)
 	var elements []nftables.SetElement
-	for ip := range held {
-		elements = append(elements, nftables.SetElement{Key: ip[:]})
+	for ip := range held.All() {
+		elements = append(elements, nftables.SetElement{Key: ip.AsSlice()})
 	}
 	var err error
 	if len(elements) > 0 {

@@ -1,0 +1,66 @@
+package engine
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"net/netip"
+)
+
+// ByIP is a map from IPv4 addresses that never changes. A packet needs half a dozen look-ups, and one here takes
+// a few instructions. The zero ByIP is empty.
+type ByIP[T any] struct {
+	slots []ipSlot[T] // A power of two, at most a quarter used. A collision takes the next free one.
+}
+
+type ipSlot[T any] struct {
+	ip    uint32
+	value *T
+}
+
+// NewByIP leaves out other addresses than IPv4 ones. No value may be nil.
+func NewByIP[T any](from map[netip.Addr]*T) ByIP[T] {
+	m := ByIP[T]{make([]ipSlot[T], 4<<bits.Len(uint(len(from))))}
+	for ip, value := range from {
+		if ip.Is4() {
+			*m.find(Word(ip)) = ipSlot[T]{Word(ip), value}
+		}
+	}
+	return m
+}
+
+// Get returns nil for an address without a value.
+func (m ByIP[T]) Get(ip netip.Addr) *T {
+	if len(m.slots) == 0 || !ip.Is4() {
+		return nil
+	}
+	return m.find(Word(ip)).value
+}
+
+// find returns the address's slot, or the free one where it would go.
+func (m ByIP[T]) find(ip uint32) *ipSlot[T] {
+	const golden = 0x9e3779b97f4a7c15 // It scatters consecutive addresses.
+	for i := int(uint64(ip) * golden >> 33); ; i++ {
+		if slot := &m.slots[i&(len(m.slots)-1)]; slot.ip == ip || slot.value == nil {
+			return slot
+		}
+	}
+}
+
+// All yields every address with its value.
+func (m ByIP[T]) All() iter.Seq2[netip.Addr, *T] {
+	return func(yield func(netip.Addr, *T) bool) {
+		for _, slot := range m.slots {
+			var ip [4]byte
+			if binary.BigEndian.PutUint32(ip[:], slot.ip); slot.value != nil && !yield(netip.AddrFrom4(ip), slot.value) {
+				return
+			}
+		}
+	}
+}
+
+// Word returns an IPv4 address as a number.
+func Word(ip netip.Addr) uint32 {
+	bytes := ip.As4()
+	return binary.BigEndian.Uint32(bytes[:])
+}

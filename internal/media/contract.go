@@ -84,6 +84,8 @@ type Learnt struct {
 type Position struct {
 	SSRC  uint32 `cbor:"1,keyasint,omitempty"`
 	Index uint64 `cbor:"2,keyasint,omitempty"`
+	// Key is a digest of the key under which it was received; 0 in a Run, and where that is not known.
+	Key uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // Run is one stream of a peer, as it is encrypted for the end under an SSRC of ours.

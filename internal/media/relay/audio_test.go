@@ -83,6 +83,48 @@ func TestEncryptedPhoneAndPlainCarrierThroughTakeoverAndWrap(t *testing.T) {
 	talk(200)
 }
 
+func TestReplaysAtAnHeirEndWithThePhonesFirstPacket(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	remoteKey, seal := newKey()
+	localKey, _ := newKey()
+	phone, carrier := s.call(x, y, behindNAT, func(a, _ *media.Spec) {
+		a.SRTP = media.SRTP{Suite: "AES_CM_128_HMAC_SHA1_80", RemoteKey: remoteKey, LocalKey: localKey}
+	})
+	var recorded [][]byte
+	talk := func() {
+		carrier.carry(carrier.spec.Anchor, func() []byte {
+			plain := phone.next()
+			recorded = append(recorded, must(seal.EncryptRTP(nil, plain, nil)))
+			phone.send(recorded[len(recorded)-1], phone.spec.Anchor)
+			return plain
+		})
+	}
+	for range 10 {
+		talk()
+	}
+	phone.spec.Learnt = x.reported(t, phone.spec.Anchor, func(r media.Report) bool { return r.Learnt.Source.IsValid() }).Learnt
+	x.Close()
+	s.change(move(x.ip, y, false))
+	phone.reopenAt(y)
+
+	neighbour := listen(t, phone.at().Addr())
+	neighbour.send(recorded[0], phone.spec.Anchor) // It is no newer than the stored position.
+	carrier.hearsNothing()
+	neighbour.send(recorded[len(recorded)-5], phone.spec.Anchor) // No heir can know this from the phone's next.
+	talk()
+	for _, replay := range recorded {
+		neighbour.send(replay, phone.spec.Anchor)
+	}
+	carrier.hearsNothing()
+	eventually(t, "the phone heard the carrier", func() bool {
+		carrier.speak()
+		data, _ := phone.receive(hush)
+		return data != nil
+	})
+	neighbour.hearsNothing()
+}
+
 func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
 	s := newSite(t)
 	x := s.server(func(c *Config) {

@@ -3,7 +3,9 @@
 package secure
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -46,6 +48,12 @@ func ParseKey(suite, text string) (Key, error) {
 		return Key{}, fmt.Errorf("the SRTP key has %d bytes, but %s takes %d", len(raw), suite, keySize+saltSize)
 	}
 	return Key{profile, string(raw[:keySize]), string(raw[keySize:])}, nil
+}
+
+// digest tells keys apart without giving one away.
+func (k Key) digest() uint32 {
+	sum := sha256.Sum256([]byte(k.key + k.salt))
+	return binary.BigEndian.Uint32(sum[:]) | 1
 }
 
 // session derives its keys at first use, so that reopening an anchor does not wait for that.

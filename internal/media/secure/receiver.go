@@ -7,11 +7,15 @@ import (
 	"stayline/internal/media/packet"
 )
 
+// searched is the number of rollovers in a call of a day.
+const searched = 67
+
 // Receiver decrypts what an end sends. The zero Receiver has no key, and refuses everything.
 type Receiver struct {
 	// previous serves until the end first uses a new key: it keeps to the old one until it has our answer.
 	previous *keyed
 	position media.Position
+	failures int64 // Packets for which no index was found.
 	current  keyed
 }
 
@@ -37,8 +41,14 @@ func (r *Receiver) SetKey(key Key) {
 	r.current = keyed{session: session{key: key}}
 }
 
-// Inherit takes the position that an earlier holder stored.
-func (r *Receiver) Inherit(position media.Position) { r.position = position }
+// Inherit takes the position that an earlier holder stored, and refuses the stream up to there. It follows SetKey.
+// What that holder received later is not known, and can be replayed until the end has sent something newer.
+func (r *Receiver) Inherit(position media.Position) {
+	r.position = position
+	if position.Key == r.current.key.digest() {
+		r.current.known.add(stream{position.SSRC, spentUpTo(position.Index), position.Index})
+	}
+}
 
 // Position returns what a later holder should Inherit. It changes seldom.
 func (r *Receiver) Position() media.Position { return r.position }
@@ -65,8 +75,9 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 	}
 	// The tag tells which index is right. The stream's own estimate nearly always is; the others serve a
 	// new holder whose stored position is old or missing, and a new key, at which some ends restart the count.
-	stored := nearest(r.position.Index, p.Sequence())
-	guesses := [...]int64{nearest(w.highest, p.Sequence()), stored, stored + rollover, int64(p.Sequence()), int64(p.Sequence()) + rollover}
+	// The last goes through the further rollovers, one for each packet that fails.
+	stored, lowest := nearest(r.position.Index, p.Sequence()), int64(p.Sequence())
+	guesses := [...]int64{nearest(w.highest, p.Sequence()), stored, stored + rollover, lowest, lowest + rollover, lowest + (2+r.failures%searched)*rollover}
 	for i, guess := range guesses {
 		if !w.unused(guess) || slices.Contains(guesses[:i], guess) {
 			continue
@@ -79,11 +90,12 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 			s = k.known.add(stream{ssrc: p.SSRC()})
 		}
 		if !w.started() || index >= s.published+publishEvery {
-			s.published, r.position = index, media.Position{SSRC: s.ssrc, Index: index}
+			s.published, r.position = index, media.Position{SSRC: s.ssrc, Index: index, Key: k.key.digest()}
 		}
 		s.window.use(index)
 		return plain, index == s.window.highest
 	}
+	r.failures++
 	return nil, false
 }
 

@@ -113,6 +113,61 @@ func TestReceiverRefusesForgeriesAndReplays(t *testing.T) {
 	}
 }
 
+// record returns what a phone sends in a call of over an hour, and the position that its holder stores.
+func record(t *testing.T) (packets [][]byte, stored media.Position) {
+	end, r := phone(usual), new(Receiver)
+	r.SetKey(usual)
+	for n := range 3*rollover + 1000 {
+		packets = append(packets, must(end.EncryptRTP(nil, audio(7, n), nil)))
+		if plain, _ := r.RTP(nil, packets[n]); plain == nil {
+			t.Fatalf("packet %d was refused", n)
+		}
+	}
+	return packets, r.Position()
+}
+
+func heirOf(stored media.Position) *Receiver {
+	r := new(Receiver)
+	r.SetKey(usual)
+	r.Inherit(stored)
+	return r
+}
+
+func TestAnHeirRefusesAllThatWasSentUpToTheStoredPosition(t *testing.T) {
+	packets, stored := record(t)
+	r := heirOf(stored)
+	for _, n := range []uint64{0, 5, rollover + 5, stored.Index - 100, stored.Index - 1, stored.Index} {
+		if plain, _ := r.RTP(nil, packets[n]); plain != nil || r.Position() != stored {
+			t.Errorf("a replay of packet %d gave %q, and the position %v", n, plain, r.Position())
+		}
+	}
+	if plain, newest := r.RTP(nil, packets[len(packets)-1]); plain == nil || !newest {
+		t.Error("the end's own next packet was refused")
+	}
+
+	next := keyOf("AES_CM_128_HMAC_SHA1_80", 2)
+	r = new(Receiver)
+	r.SetKey(next)
+	r.Inherit(stored)
+	if plain, _ := r.RTP(nil, must(phone(next).EncryptRTP(nil, audio(7, 5), nil))); plain == nil {
+		t.Error("the position under an old key held back a stream that began again with a new one")
+	}
+}
+
+// The stored position may be that of the end's other stream, as with DTMF under an SSRC of its own.
+func TestAnHeirFindsARolloverThatWasNotStored(t *testing.T) {
+	packets, _ := record(t)
+	r, refused := heirOf(media.Position{SSRC: 8, Index: 3}), 0
+	for _, p := range packets[len(packets)-100:] {
+		if plain, _ := r.RTP(nil, p); plain == nil {
+			refused++
+		}
+	}
+	if refused > 1 {
+		t.Errorf("%d packets of 100 were refused", refused)
+	}
+}
+
 func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
 	for _, start := range []int{32_767, 65_000, 65_535} {
 		end, s, o := phone(usual), new(Sender), origin

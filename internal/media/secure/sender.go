@@ -87,7 +87,7 @@ func (s *Sender) runOf(o Origin, ssrc uint32) *run {
 	firstRTCP := uint64(old.FirstRTCP) + uint64(o.Epoch-old.Epoch)*rtcpShare
 	if o.Epoch > old.Epoch && old.Epoch > 0 && firstRTCP+rtcpShare < maxRTCP {
 		r.Position, r.Shift, r.FirstRTCP, r.rtcp = old.Position, old.Shift, uint32(firstRTCP), uint32(firstRTCP)
-		r.window = window{highest: old.Position.Index, used: ^uint64(0)}
+		r.window = spentUpTo(old.Position.Index)
 	}
 	return r
 }

@@ -20,6 +20,8 @@ func nearest(known uint64, sequence uint16) int64 {
 	return int64(known) + int64(int16(sequence-uint16(known)))
 }
 
+func spentUpTo(index uint64) window { return window{highest: index, used: ^uint64(0)} }
+
 func (w *window) started() bool { return w.used != 0 }
 
 // tooOld reports whether the window no longer knows if the index has been used.

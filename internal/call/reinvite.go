@@ -139,8 +139,9 @@ func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	told, heard, target := l.Told, l.Heard, l.Target
 	l.Refresh(&res.MessageData)
 	l.Astray = false
-	if s.moveOnward(l, out.Offer) {
-		// The end sends there already, so the anchors must not wait for a save. An heir would offer it again.
+	if s.moveOnward(l, out.Offer) || s.View.Addresses[l.Anchor.Addr()].Fixed {
+		// Leaving a fixed anchor waits for no save, since an heir would offer another too. The end sends to the new
+		// one already, and in a takeover these saves would hold up the claims.
 		told.RTP, told.Crypto.Key = out.Offer.RTP, out.Offer.Crypto.Key
 	}
 	s.followDialog(l)

@@ -460,3 +460,18 @@ func TestAFreshCallOnALostFixedAddressWaitsForNoAck(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestLeavingALostFixedAnchorWaitsForNoSaveAndOutlivesTheHeir(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		w.wait(5 * time.Second)
+		saves := w.saves
+		w.strike(crashFixed)
+		w.wait(gap + 5*latency)
+		expect(w, "the re-INVITEs", [2]int{a.Reinvites, b.Reinvites}, [2]int{1, 1})
+		expect(w, "the saves", w.saves, saves)
+		w.crash(gap)
+		w.wait(time.Minute)
+		w.talks(a, b)
+	})
+}

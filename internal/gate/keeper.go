@@ -38,6 +38,9 @@ type Config struct {
 	// OnFailure, if set, is called from any goroutine whenever the kernel's deadline could not be moved.
 	// The gate then shuts although the lease holds, so the server should ask to be replaced.
 	OnFailure func()
+	// OnRefresh, if set, is told how long each new deadline took to reach the kernel. It must not block.
+	// The gate shuts if that takes most of a lease, so the server should then ask for a longer one.
+	OnRefresh func(took time.Duration)
 	Log       *slog.Logger
 }
 
@@ -50,11 +53,17 @@ type Keeper struct {
 
 	wanted atomic.Int64 // The lease's deadline, as a clock.Boot.
 	until  atomic.Int64 // The deadline that the kernel has too; Open goes by it.
+	dueAt  atomic.Int64 // When the first deadline came that the kernel has yet to be given; 0 if none has.
 	closed atomic.Bool
 	bell   *priority.Bell // Rings for keep.
 	stop   chan struct{}
 	done   sync.WaitGroup
 	close  func() error
+
+	// jobs takes all other work on the kernel to keep's thread, one at a time. On an ordinary thread it could
+	// lose its core while it held mu, and every refresh would wait for it and for those that queued behind it.
+	jobs chan func()
+	kept chan struct{} // Closed when keep has returned.
 
 	mu      sync.Mutex
 	kernel  *kernel // Nil if unavailable.
@@ -64,6 +73,7 @@ type Keeper struct {
 // New returns a gate, which the kernel enforces too unless Unavailable says otherwise. Close frees it.
 func New(config Config) *Keeper {
 	k := &Keeper{config: config, mark: markTag | max(1, rand.Uint32()&^markMask), stop: make(chan struct{})}
+	k.jobs, k.kept = make(chan func(), 1), make(chan struct{})
 	k.close = sync.OnceValue(k.shut)
 	if k.bell, k.unavailable = priority.NewBell(); k.unavailable != nil {
 		return k
@@ -103,6 +113,7 @@ func (k *Keeper) Mark(fd uintptr) error {
 // an open one is extended in the background, so that a slow kernel cannot hold up renewals.
 func (k *Keeper) Extend(until clock.Boot) {
 	k.wanted.Store(int64(until))
+	k.dueAt.CompareAndSwap(0, int64(clock.BootNow()))
 	switch {
 	case k.kernel == nil:
 		k.until.Store(int64(until))
@@ -162,23 +173,45 @@ func (k *Keeper) withKernel(f func() error) error {
 	if k.kernel == nil {
 		return nil
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	err := f()
-	if k.closed.Load() {
-		k.kernel.hangUp()
+	done := make(chan error, 1)
+	job := sync.OnceFunc(func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		err := f()
+		if k.closed.Load() {
+			k.kernel.hangUp()
+		}
+		done <- err
+	})
+	select {
+	case k.jobs <- job:
+		k.bell.Ring()
+	case <-k.kept:
 	}
-	return err
+	select {
+	case err := <-done:
+		return err
+	case <-k.kept:
+		job()
+		return <-done
+	}
 }
 
 func (k *Keeper) keep() {
+	defer close(k.kept)
 	priority.Raise()
-	for k.bell.Wait(nil); !k.closed.Load(); k.bell.Wait(nil) {
+	for !k.closed.Load() {
 		k.mu.Lock()
-		if k.wanted.Load() > k.until.Load()+int64(slot) { // Otherwise a signal ended the wait.
+		if k.dueAt.Load() != 0 {
 			k.refresh()
 		}
 		k.mu.Unlock()
+		select {
+		case job := <-k.jobs:
+			job()
+		default:
+			k.bell.Wait(nil)
+		}
 	}
 }
 
@@ -187,14 +220,22 @@ func (k *Keeper) refresh() {
 	if k.closed.Load() {
 		return
 	}
-	until, start := clock.Boot(k.wanted.Load()), time.Now()
+	due := clock.Boot(k.dueAt.Swap(0))
+	if due == 0 { // Another has just given the kernel this deadline.
+		return
+	}
+	until := clock.Boot(k.wanted.Load())
 	err := k.kernel.extend(until)
-	refreshTime.Observe(time.Since(start).Seconds())
+	now := clock.BootNow()
+	refreshTime.Observe(now.Sub(due).Seconds())
 	if err == nil {
 		shutAt := clock.Boot(k.until.Swap(int64(until.Add(-slot))))
 		k.failing = false
-		if shut := clock.BootNow().Sub(shutAt); shut > 0 && shut < time.Since(start) { // No lapse of the lease tells of this.
-			k.config.Log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", shut.Milliseconds(), "took_ms", time.Since(start).Milliseconds())
+		if k.config.OnRefresh != nil {
+			k.config.OnRefresh(now.Sub(due))
+		}
+		if shutAt > due && shutAt < now { // No lapse of the lease tells of this. The log may block, and this thread must not.
+			go k.config.Log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", now.Sub(shutAt).Milliseconds(), "took_ms", now.Sub(due).Milliseconds())
 		}
 		return
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -291,4 +293,51 @@ func TestWithoutPrivilegeTheGateSaysWhyAndStillShuts(t *testing.T) {
 	if err := k.Close(); err == nil || before || !during || k.Open() {
 		t.Fatalf("open before, during and after = %v, %v, %v; Close() = %v", before, during, k.Open(), err)
 	}
+}
+
+// A last server guards the addresses of a whole cluster at once.
+func TestOtherWorkOfTheKernelHoldsUpNoRefresh(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	k := newKeeper(t)
+	openFor(k, long)
+	var others sync.WaitGroup
+	var finished atomic.Int32
+	const count = 100
+	for range count {
+		others.Go(func() {
+			_ = k.withKernel(func() error { time.Sleep(5 * time.Millisecond); finished.Add(1); return nil })
+		})
+	}
+	for finished.Load() < count/10 {
+		time.Sleep(time.Millisecond)
+	}
+	for until := openFor(k, long); k.until.Load() < int64(until.Add(-slot)); {
+		time.Sleep(time.Millisecond)
+	}
+	if finished.Load() >= count-1 {
+		t.Error("the refresh waited for all of it")
+	}
+	others.Wait()
+}
+
+func TestASlowRefreshShutsTheGateAndIsTold(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	refreshes := make(chan time.Duration, 2)
+	k := New(Config{OnRefresh: func(took time.Duration) { refreshes <- took }, Log: slog.Default()})
+	defer k.Close()
+	s, until := marked(t, k), openFor(k, short)
+	<-refreshes
+	k.mu.Lock() // As the kernel holds its own lock while another program loads its rules.
+	openFor(k, long)
+	sleepUntil(until)
+	s.expect(false, "while the refresh waits")
+	k.mu.Unlock()
+	if took := <-refreshes; took < quietFor {
+		t.Errorf("it is said to have taken %v", took)
+	}
+	s.expect(true, "after the refresh")
 }

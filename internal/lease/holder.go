@@ -61,6 +61,7 @@ type Holder struct {
 	socket     *socket[Status, Renewal]
 	view       atomic.Pointer[cluster.View] // The newest that the core has not seen.
 	asked      atomic.Bool
+	gateTook   atomic.Int64 // The longest that the core has not seen.
 	extendedAt clock.Boot
 	bequeathed []Addressed[Renewal]
 	notedAt    clock.Boot
@@ -100,6 +101,9 @@ func (h *Holder) SetView(view *cluster.View) {
 // for as long as the trouble lasts. When every server asks, none is reported.
 func (h *Holder) AskReplacement() { h.asked.Store(true) }
 
+// GateTook says how long a deadline took to reach the gate. A slow gate needs a longer lease, as slow renewals do.
+func (h *Holder) GateTook(d time.Duration) { h.gateTook.Store(max(h.gateTook.Load(), int64(d))) }
+
 // Wait returns once the holder has stopped.
 func (h *Holder) Wait() { h.done.Wait() }
 
@@ -114,6 +118,9 @@ func (h *Holder) serve(ctx context.Context) {
 	for ctx.Err() == nil {
 		if h.asked.Swap(false) {
 			core.AskReplacement(clock.BootNow())
+		}
+		if took := h.gateTook.Swap(0); took != 0 {
+			core.stretch(clock.BootNow(), time.Duration(took))
 		}
 		if view := h.view.Swap(nil); view != nil {
 			h.carryOut(core.SetView(clock.BootNow(), view))

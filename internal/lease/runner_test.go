@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,7 +93,8 @@ func TestTakeoverOverSockets(t *testing.T) {
 	var deadline clock.Boot
 	victimCtx, kill := context.WithCancel(ctx)
 	victim := start(victimCtx, "victim", func(until clock.Boot) { deadline = until })
-	heir := start(ctx, "heir", func(clock.Boot) {})
+	var heirUntil atomic.Int64
+	heir := start(ctx, "heir", func(until clock.Boot) { heirUntil.Store(int64(until)) })
 	kill()
 	victim.Wait()
 	expect(about{Reported, 1})
@@ -101,6 +103,11 @@ func TestTakeoverOverSockets(t *testing.T) {
 	expect(about{Quiet, 1})
 	if now := clock.BootNow(); now < deadline {
 		t.Fatalf("quiet %v before the victim's deadline", deadline.Sub(now))
+	}
+
+	// A slow gate lengthens the lease as slow renewals do.
+	for heir.GateTook(time.Second); clock.Boot(heirUntil.Load()).Sub(clock.BootNow()) < 2*time.Second; time.Sleep(time.Millisecond) {
+		nettest.Must(t, ctx.Err())
 	}
 }
 

@@ -77,7 +77,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		}
 	}()
 
-	in.gate = n.newGate(in.askReplacement)
+	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, OnFailure: in.askReplacement, OnRefresh: in.onGateRefresh, Log: n.log})
 	var err error
 	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Log: n.log}); err != nil {
 		return nil, err
@@ -205,29 +205,10 @@ func (in *incarnation) askReplacement() {
 	}
 }
 
-// Hold implements server.Addresses.
-func (in *incarnation) Hold(held cluster.Address) {
-	if in.view.Reachable(held.IP) {
-		for _, hold := range []func(netip.Addr) error{in.mover.Hold, in.relay.Hold, in.transport.Hold} {
-			if err := hold(held.IP); err != nil {
-				in.log.Error("an address cannot be served", "address", held.IP, "error", err)
-			}
-		}
+func (in *incarnation) onGateRefresh(took time.Duration) {
+	if holder := in.holder.Load(); holder != nil {
+		holder.GateTook(took)
 	}
-	in.registrarLoop.Post(func() { in.registrar.Hold(held) })
-	in.trunks.Hold(held)
-}
-
-// Drawn implements server.Addresses.
-func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
-
-// Release implements server.Addresses.
-func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
-	in.trunks.Release(ip)
-	in.transport.Release(ip)
-	in.relay.Release(ip, heir)
-	in.mover.Release(ip)
-	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
 }
 
 // drain asks the server to drain, and reports whether it has.

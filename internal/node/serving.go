@@ -26,12 +26,8 @@ const (
 	pollEvery  = 50 * time.Millisecond
 )
 
-func (n *node) newGate(onFailure func()) *gate.Keeper {
-	return gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, OnFailure: onFailure, Log: n.log})
-}
-
 func (n *node) checkGate() error {
-	keeper := n.newGate(nil)
+	keeper := gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Log: n.log})
 	defer keeper.Close()
 	missing := keeper.Unavailable()
 	switch {

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"net/netip"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+)
+
+// Expect implements server.Addresses.
+func (in *incarnation) Expect(ip netip.Addr) {
+	in.relay.Expect(ip)
+	in.mover.Expect(ip)
+}
+
+// Hold implements server.Addresses.
+func (in *incarnation) Hold(held cluster.Address) {
+	if in.view.Reachable(held.IP) {
+		for _, hold := range []func(netip.Addr) error{in.mover.Hold, in.relay.Hold, in.transport.Hold} {
+			if err := hold(held.IP); err != nil {
+				in.log.Error("an address cannot be served", "address", held.IP, "error", err)
+			}
+		}
+	}
+	in.registrarLoop.Post(func() { in.registrar.Hold(held) })
+	in.trunks.Hold(held)
+}
+
+// Drawn implements server.Addresses.
+func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
+
+// Release implements server.Addresses.
+func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
+	in.trunks.Release(ip)
+	in.transport.Release(ip)
+	in.relay.Release(ip, heir)
+	in.mover.Release(ip)
+	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
+}

@@ -61,7 +61,8 @@ func (s *step) invited(e Invited) {
 	party, target := route(s.Directory, e.Caller, req)
 	l := s.addLeg(ringing, party, e.Flow)
 	l.Trunk, l.Dialog = e.Caller.Trunk, dialog.Accept(req, l.LocalTag)
-	l.Seq, l.TakesReplaces = s.Epoch.Sequence(0), sip.HasOption(req, "Supported", "replaces")
+	l.Seq = s.Epoch.Sequence(0)
+	l.noteAbilities(req)
 	l.In = &incoming{Server: s.accept(l, req, e.Flow), First: true, Reliable: sip.HasOption(req, "Require", "100rel")}
 	if seconds, _ := readInterval(req, "Expires"); seconds > 0 {
 		l.In.Lapses = s.Now.Add(time.Duration(seconds) * time.Second)

@@ -20,7 +20,7 @@ func (c *call) Anchors() []media.Spec {
 	}
 	specs := make([]media.Spec, 0, len(c.Legs))
 	for _, l := range c.Legs {
-		if l.Anchor.IsValid() && (l.State != clearing || l.Heard.Known()) {
+		if l.Anchor.IsValid() && (l.State != clearing || l.Heard.Known() || l.presumed()) {
 			specs = append(specs, c.spec(l))
 		}
 	}
@@ -30,7 +30,7 @@ func (c *call) Anchors() []media.Spec {
 func (c *call) spec(l *leg) media.Spec {
 	spec := media.Spec{
 		Anchor: l.Anchor, Call: c.Record.ID, Epoch: c.Epoch, SignalIP: l.Flow.Remote.Addr(), Learnt: l.Learnt,
-		Mute: l.State == clearing || !l.Heard.Known() || !l.Heard.Direction.Receives(),
+		Mute: l.State == clearing || !l.Heard.Known() && !l.presumed() || !l.Heard.Direction.Receives(),
 	}
 	if l.Heard.RTP.IsValid() && !l.Misaimed {
 		spec.Remote, spec.RemoteRTCP = l.Heard.RTP, l.Heard.RTCP()
@@ -39,7 +39,9 @@ func (c *call) spec(l *leg) media.Spec {
 		spec.SRTP = media.SRTP{Suite: crypto.Suite, RemoteKey: crypto.Key, LocalKey: l.Key}
 	}
 	// No audio passes to or from an end before we know whether it is encrypted, and with which keys.
-	ready := func(l *leg) bool { return l.Heard.Known() && (l.Heard.Crypto.Suite == "" || l.Key != "") }
+	ready := func(l *leg) bool {
+		return l.Heard.Known() && (l.Heard.Crypto.Suite == "" || l.Key != "") || l.presumed()
+	}
 	if !ready(l) {
 		spec.Mute, spec.SRTP = true, media.SRTP{}
 		return spec
@@ -57,6 +59,12 @@ func (c *call) spec(l *leg) media.Spec {
 		}
 	}
 	return spec
+}
+
+// presumed reports whether audio passes ahead of the caller's answer to the offer in our 200, to where its own packets
+// come from. An ACK that is lost comes again only for the next copy of the 200, or on the end's next connection.
+func (l *leg) presumed() bool {
+	return !l.Heard.Known() && !l.AnsweredAt.IsZero() && !l.Ours && l.Told.Crypto.Suite == ""
 }
 
 // hear takes an end's description. One that aims our audio at the cluster itself, or at an address that the
@@ -168,6 +176,13 @@ func (s *step) answerTo(l *leg, offer sdp.Description) (sdp.Description, bool) {
 	return s.describe(l, offer, codecs, ptime), true
 }
 
+// renewKey is for a new address (RFC 4568 §7.1.4), and for a new dialog, in which the end starts its counters afresh.
+func (s *step) renewKey(l *leg) {
+	if l.Key != "" {
+		l.Key = sdp.NewKey(cmp.Or(l.Heard.Crypto.Suite, sdp.DefaultSuite), s.Rand)
+	}
+}
+
 func (l *leg) body(fields txn.Fields, d *sdp.Description, version uint32) txn.Content {
 	if !d.Known() {
 		return txn.Content{Fields: fields}
@@ -202,9 +217,7 @@ func (s *step) anchored(e Anchored) {
 		}
 	case e.Err == nil:
 		l.Anchor, l.allocateAt = e.Anchor, time.Time{}
-		if l.Key != "" { // A new address needs a new key (RFC 4568 §7.1.4).
-			l.Key = sdp.NewKey(cmp.Or(l.Heard.Crypto.Suite, sdp.DefaultSuite), s.Rand)
-		}
+		s.renewKey(l)
 		s.out.SaveSoon = s.Admitted
 	case s.Record.AnsweredAt != nil || l.State == up:
 		l.allocateAt = s.Now.Add(askAgain / 10)

@@ -191,7 +191,7 @@ func (c *call) legOf(m sipgo.Message) *leg {
 	ours, theirs := tags(m)
 	return c.findLeg(func(l *leg) bool {
 		if id := m.CallID().Value(); l.CallID != id {
-			return l.Out.replacing() && l.Out.Fresh.CallID == id
+			return l.Out.replacing() && l.Out.Fresh.CallID == id || l.Callback != "" && l.State == up && l.Callback == callbackIn(m)
 		}
 		return l.LocalTag == ours || ours == "" && !l.Ours && l.RemoteTag == theirs
 	})

@@ -123,7 +123,7 @@ func (s *step) dialPhone(i int, phone Phone, contact registrar.Contact) {
 	}
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
 	l := s.dial(i, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, flows[0])
-	l.Spare, l.Device = flows[1:], contact.Device
+	l.Spare, l.Device, l.Guessed = flows[1:], contact.Device, !slices.Contains(contact.Flows, l.Flow)
 	l.Target, l.Remote = contact.URI, "<"+sipURI(phone.Extension, tenant.Domain)+">"
 }
 
@@ -181,7 +181,11 @@ func (s *step) prepareInvite(l, waiting *leg) {
 	codecs := waiting.Heard.Codecs
 	if waiting.State == up {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
-		codecs = waiting.accepts().WithG711()
+		codecs = waiting.accepts().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+	}
+	if len(codecs) == 0 && (l.Flow.Transport != sip.UDP || waiting.Flow.Transport != sip.UDP) {
+		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
+		codecs = sdp.Common
 	}
 	if len(codecs) > 0 {
 		l.Out.Offer = s.describe(l, s.firstOffer(l), codecs, waiting.Heard.Ptime)

@@ -69,7 +69,7 @@ func (s *step) leave(l *leg) {
 	if l.In != nil && !l.In.Final() {
 		s.finish(l, sipgo.StatusRequestTerminated)
 	}
-	l.dropQueued(sipgo.INFO, sipgo.OPTIONS)
+	l.dropQueued(sipgo.INFO, sipgo.OPTIONS, sipgo.REFER)
 	l.Tries, l.probeAt, l.answerBy = 0, time.Time{}, time.Time{}
 	l.State, l.Owed, l.OfferAt, l.Session.Due, l.allocateAt = clearing, false, time.Time{}, time.Time{}, time.Time{}
 	s.out.SaveSoon = s.Admitted
@@ -147,6 +147,10 @@ func (s *step) settleClearing(l *leg) {
 		}
 	case l.In != nil && l.In.First && l.In.Accepted() && (!l.In.Doubtful || !l.In.grace.IsZero()):
 		// BYE waits for the ACK (§15).
+	case s.findLeg(func(next *leg) bool {
+		return next.LocalTag == l.LocalTag && next.In != nil && next.In.Opens && next != l
+	}) != nil:
+		// An end that has called back keeps its old dialog until it has the new.
 	case l.OwesBye:
 		s.repeatAcks(l)
 		l.OwesBye = false

@@ -320,3 +320,61 @@ func TestLongRingingIsRepeatedEachMinute(t *testing.T) {
 		a.HangUp()
 	})
 }
+
+func TestRefusedRefreshIsTriedAgainBeforeTheSessionLapses(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Headers = "Supported: timer\r\nSession-Expires: 90;refresher=uas\r\nMin-SE: 90\r\n"
+		a, _ := w.connect(desk, "101", w.phone("101"))
+		desk.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() && len(desk.Requests(sipgo.INVITE)) <= 1 {
+				return 480, ""
+			}
+			return 0, ""
+		}
+		w.wait(59 * time.Second)
+		expect(w, "the refreshes", a.Reinvites, 1)
+		w.takeOver()
+		expect(w, "the minimum", calltest.Header(lastRequest(w, desk, sipgo.INVITE), "Min-SE"), "90")
+	})
+}
+
+func TestFirstInviteIsRepeatedWithTheIntervalThatAProxyDemands(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() && calltest.Header(req, "Min-SE") != "600" {
+				return 422, "Min-SE: 600\r\n"
+			}
+			return 0, ""
+		}
+		w.connect(w.phone("100"), outside, carrier)
+	})
+}
+
+func TestReferThatAsksForNoSingleCallIsRefused(t *testing.T) {
+	for headers, status := range map[string]int{
+		"Refer-To: <sip:102@acme.test>\r\nRefer-To: <sip:101@acme.test>\r\n": 400,
+		"Refer-To: <sip:102@acme.test;method=BYE>\r\n":                       403,
+		"Refer-To: <mailto:102@acme.test>\r\n":                               403,
+	} {
+		scripted(t, func(w *world) {
+			a, b := w.connect(w.phone("100"), "101", w.phone("101"))
+			a.Request("REFER", headers, "")
+			w.talks(a, b)
+			w.wait(time.Second)
+			expect(w, "the response", a.Last, status)
+		})
+	}
+}
+
+func TestLateOfferOnAConnectionReachesACodecThatTheCalleeDidNotChoose(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.overTLS(w.phone("100")), w.phone("101")
+		desk.Codecs, other.Codecs = []string{"18 G729/8000"}, []string{"0 PCMU/8000", "18 G729/8000"}
+		a := desk.DialWith("101", "")
+		b := w.rings(other)
+		b.Answer()
+		w.talks(a, b)
+	})
+}

@@ -64,7 +64,7 @@ func (s *step) relocate(l *leg, contacts []registrar.Contact) {
 	l.Spare = slices.DeleteFunc(s.reachable(contacts[i].Flows), func(f sip.Flow) bool { return f == l.Flow })
 	if l.search.looking {
 		l.search.looking = false
-		if s.takeSpare(l) || s.View.Reachable(l.Flow.Local.Addr()) {
+		if s.takeSpare(l) || !l.Guessed && s.View.Reachable(l.Flow.Local.Addr()) {
 			s.resend(l)
 		}
 	}
@@ -88,7 +88,13 @@ func (s *step) useFlow(l *leg, flow sip.Flow) {
 		l.In.Flow = flow
 	}
 	s.out.SaveSoon = s.out.SaveSoon || s.Admitted && flow != l.Flow
-	l.Flow, l.search.at = flow, time.Time{}
+	l.Flow, l.Guessed, l.search.at = flow, false, time.Time{}
+}
+
+// sendFromHome gives the end a flow from this server. A phone is looked for all the same, until it answers there.
+func (s *step) sendFromHome(l *leg) {
+	s.useFlow(l, sip.Flow{Transport: l.Flow.Transport, Local: s.Home, Remote: l.Flow.Remote})
+	l.Guessed = l.isPhone()
 }
 
 // followPhone moves a phone to the flow of its latest request: it has reconnected, or its NAT has changed.
@@ -109,7 +115,7 @@ func (s *step) leaveAddress(l *leg) {
 		return
 	}
 	if l.Flow.Transport == sip.UDP || l.Dial != "" {
-		s.useFlow(l, sip.Flow{Transport: l.Flow.Transport, Local: s.Home, Remote: l.Flow.Remote})
+		s.sendFromHome(l)
 	} else {
 		s.lose(l)
 	}

@@ -167,3 +167,25 @@ func TestResponseThatASuspensionStoppedIsRepeatedOnAConnection(t *testing.T) {
 		expect(w, "the responses", strings.Count(w.log.String(), "100 <- SIP/2.0 200 OK (2 OPTIONS)"), 2)
 	})
 }
+
+// The phone's second flow is registered only after the call's own has been lost.
+func TestPhoneBehindNATIsFoundOnAFlowThatItsCallNeverKnew(t *testing.T) {
+	for _, crashes := range []int{1, 2} {
+		w := newWorld(t, crashFixed, -1)
+		desk := w.phone("100")
+		desk.hidden, desk.FollowsContact = true, false
+		a, b := w.connect(desk, "101", w.phone("101"))
+		w.strike(crashFixed)
+		desk.Flow.Local = address(1)
+		w.wait(2 * time.Second)
+		if crashes > 1 {
+			w.crash(gap)
+			w.wait(2 * time.Second)
+		}
+		desk.Flow = sip.Flow{Local: address(2), Remote: netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)}
+		desk.flows = []sip.Flow{desk.Flow}
+		w.wait(time.Second)
+		expect(w, "the re-INVITEs", a.Reinvites, 1)
+		w.talks(a, b)
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 const idLength = 24
 
-// Identify names the call of a message without any state: from our tag, or for a first INVITE and its
+// Identify names the call of a message without any state: from our tag or a callback's URI, or for a first INVITE and its
 // CANCEL from a keyed hash, so that every server gives a retransmission the same id.
 func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
 	ours, theirs := tags(m)
@@ -25,6 +25,9 @@ func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
 	}
 	if !req.IsInvite() && !req.IsCancel() {
 		return "", false
+	}
+	if user := callbackIn(req); user != "" {
+		return callOfTag(user)
 	}
 	mac := hmac.New(sha256.New, key)
 	fmt.Fprintf(mac, "%s\n%s\n%d", req.CallID().Value(), theirs, req.CSeq().SeqNo)

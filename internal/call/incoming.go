@@ -48,6 +48,8 @@ type incoming struct {
 	Lapses time.Time `cbor:"14,keyasint,omitzero"`
 	// Before is what a refusal of a re-INVITE restores (RFC 3261 §12.2.2).
 	Before *refreshable `cbor:"15,keyasint,omitempty"`
+	// Opens says that it starts a dialog, though it is not the First: the end has called back.
+	Opens bool `cbor:"16,keyasint,omitempty"`
 
 	remindAt time.Time
 	grace    time.Time
@@ -77,7 +79,7 @@ func (s *step) sendResponse(l *leg) {
 		return
 	}
 	fields := s.introduction(l)
-	if in.First {
+	if in.First || in.Opens {
 		fields += l.RecordRoute()
 	}
 	if in.Final() {
@@ -164,7 +166,7 @@ func (s *step) answerCaller(l *leg) {
 
 func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 	if l.In.Late {
-		return s.describe(l, s.firstOffer(l), peer.Heard.Codecs, peer.Heard.Ptime), true
+		return s.describe(l, s.firstOffer(l), peer.Heard.Codecs.With(peer.Told.Codecs), peer.Heard.Ptime), true
 	}
 	return s.answerTo(l, l.Heard)
 }
@@ -267,7 +269,7 @@ func (s *step) tickIncoming(l *leg) {
 		}
 		l.In = nil
 		// RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows has evidently had the response.
-		if in.Accepted() && l.State == up && (!l.Heard.Known() || (in.Severed || !in.Doubtful) && !s.audible(l)) {
+		if in.Accepted() && l.State == up && (!l.Heard.Known() && !l.presumed() || (!l.Heard.Known() || in.Severed || !in.Doubtful) && !s.audible(l)) {
 			s.vanish(l)
 		} else if s.audible(l) {
 			l.Unsure = false

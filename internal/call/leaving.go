@@ -58,7 +58,7 @@ func (s *step) moveOnward(l *leg, offer sdp.Description) bool {
 		l.Anchor, l.Onward, l.Key, l.Learnt = l.Onward, netip.AddrPort{}, offer.Crypto.Key, media.Learnt{}
 	}
 	if s.redirected(l) {
-		s.useFlow(l, sip.Flow{Local: s.Home, Remote: l.Flow.Remote})
+		s.sendFromHome(l)
 		l.Rehomed = l.isPhone()
 	}
 	return moved

@@ -101,6 +101,11 @@ type leg struct {
 	FirstCallID string `cbor:"44,keyasint,omitempty"`
 	// Unreached says that the end has answered nothing since a fault that may have taken its BYE, or leaves a probe unanswered.
 	Unreached bool `cbor:"45,keyasint,omitempty"`
+	// TakesRefer says that the end allows REFER. Callback is the user that it has been asked to call.
+	TakesRefer bool   `cbor:"46,keyasint,omitempty"`
+	Callback   string `cbor:"47,keyasint,omitempty"`
+	// Guessed says that the phone never used Flow, and has answered nothing on it. A NAT would not admit it.
+	Guessed bool `cbor:"48,keyasint,omitempty"`
 	// Flowing is by its anchor's last report since an outage. It is saved while the end is Unreached.
 	Flowing bool `cbor:"60,keyasint,omitempty"`
 	// Unsure says that nothing shows yet that the caller has had its 200. Its audio does not, if it was Previewed:
@@ -195,6 +200,9 @@ func (s *step) send(l *leg, d *dialog.Dialog, r dialog.Request) {
 
 // sendCopy is for the request of a transaction.
 func (s *step) sendCopy(l *leg, d *dialog.Dialog, r dialog.Request) {
+	if l.Guessed {
+		s.lose(l)
+	}
 	m := s.write(l, d, r)
 	m.Repeated = true
 	s.out.Send = append(s.out.Send, m)

@@ -241,7 +241,7 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		}
 	case res.IsProvisional():
 		s.proceeding(l, res)
-	case s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) && l.State != clearing:
+	case l.State != clearing && (s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) || out.first() && l.Session.raise(res)):
 		out.Seq, out.RSeq, s.out.Save = l.nextInvite(), 0, s.out.Save || out.first() || out.replacing()
 		s.startInvite(l)
 	case out.replacing():
@@ -288,7 +288,7 @@ func (s *step) proceeding(l *leg, res *sipgo.Response) {
 	case s.Transfer != nil:
 		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer.
 		s.out.Save = s.out.Save || early && reliable
-	case early && alone:
+	case early && alone && s.leg(s.Hunt.For).Heard.Known():
 		s.Pair[1], s.Hunt.Progress = l.ID, sipgo.StatusSessionInProgress
 	case early || res.StatusCode != sipgo.StatusSessionInProgress:
 		s.Hunt.Progress = sipgo.StatusRinging
@@ -307,7 +307,7 @@ func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 	s.establish(l, res)
 	out := l.Out
 	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
-	l.TakesReplaces = sip.HasOption(res, "Supported", "replaces")
+	l.noteAbilities(res)
 	l.dropQueued(sipgo.CANCEL)
 	s.followDialog(l)
 	d, _ := readDescription(&res.MessageData)
@@ -330,8 +330,8 @@ func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 	case !l.Heard.Known():
 		s.legFailed(l, routing.Incompatible, false)
 	default:
-		l.State, l.Session = up, grantedSession(res)
-		l.Session.restart(s.Now)
+		l.State = up
+		l.Session.renew(grantedSession(res), s.Now)
 		s.won(l)
 	}
 }

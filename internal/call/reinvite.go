@@ -60,7 +60,7 @@ func (s *step) settleOffer(l *leg) {
 		return
 	}
 	// Codecs change at one end at a time, or the two could swap for ever.
-	if !l.Owed && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
+	if !l.Owed && l.Heard.Known() && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
 		return
 	}
 	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same.
@@ -68,7 +68,7 @@ func (s *step) settleOffer(l *leg) {
 		return // Only an end without audio is worth withdrawing a request for.
 	}
 	s.repeatAcks(l)
-	l.Out = &outgoing{Offer: s.reoffer(l), Early: l.unconfirmed() && l.Tries < maxEarlyTries}
+	l.Out = &outgoing{Offer: s.reoffer(l), Early: (l.unconfirmed() || l.In != nil && l.In.Opens) && l.Tries < maxEarlyTries}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.nextInvite(), s.version(l, &l.Out.Offer)
 	s.out.Save = s.out.Save || s.mayGoUnheard(l) && l.Out.Seq != l.savedSeq+1 && !opensEpoch(l.Out.Seq)
@@ -113,11 +113,10 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 		s.reinviteTimedOut(l)
 	case l.Tries > maxTries:
 		s.reinviteRefused(l)
-	case status == sipgo.StatusRequestPending && s.mayReplace(l):
-		s.replace(l)
+	case status == sipgo.StatusRequestPending && s.unstick(l):
 	case status == sipgo.StatusRequestPending:
 		s.owe(l, s.glareWait(l))
-	case status == statusIntervalTooSmall && l.Session.raise(res):
+	case l.Session.raise(res):
 		s.owe(l, 0)
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
 		s.owe(l, s.retryWait(res))
@@ -138,7 +137,7 @@ func dialogFailed(status int) bool {
 func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	told, heard, target := l.Told, l.Heard, l.Target
 	l.Refresh(&res.MessageData)
-	l.Astray = false
+	l.Astray, l.Callback = false, ""
 	if s.moveOnward(l, out.Offer) || s.View.Addresses[l.Anchor.Addr()].Fixed {
 		// Leaving a fixed anchor waits for no save, since an heir would offer another too. The end sends to the new
 		// one already, and in a takeover these saves would hold up the claims.
@@ -155,8 +154,8 @@ func (s *step) reinviteAccepted(l *leg, out *outgoing, res *sipgo.Response) {
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil
 	}
-	l.Ack, l.Owed, l.Tries, l.Session = ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, false, 0, grantedSession(res)
-	l.Session.restart(s.Now)
+	l.Ack, l.Owed, l.Tries = ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, false, 0
+	l.Session.renew(grantedSession(res), s.Now)
 	s.sendAck(l, out.Seq)
 	// Narrowing our own offer to the codecs in use is no change.
 	told.Codecs = told.Codecs.Shared(heard.Codecs)
@@ -175,7 +174,7 @@ func (s *step) reinviteRefused(l *leg) {
 		return
 	}
 	l.Owed, l.Tries, l.Stubborn, l.Onward = false, 0, true, netip.AddrPort{}
-	l.Session.restart(s.Now)
+	l.Session.refused(s.Now)
 	s.checkCodecs(l)
 }
 

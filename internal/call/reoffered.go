@@ -29,6 +29,10 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 		s.reply(l, server, refusal)
 		return
 	}
+	s.takeReinvite(l, req, server, offer)
+}
+
+func (s *step) takeReinvite(l *leg, req *sipgo.Request, server txn.Server, offer sdp.Description) {
 	l.In = &incoming{Server: server, Offer: offer, Late: !offer.Known(), Before: &refreshable{l.Target, l.Session}}
 	if l.Out != nil {
 		l.In.crossed = s.Now.Add(crossPatience)
@@ -36,7 +40,7 @@ func (s *step) reinvited(l *leg, req *sipgo.Request, server txn.Server) {
 			s.sendInvite(l)
 		}
 	}
-	l.Astray = false // Our 200 has the new Contact.
+	l.Astray, l.Callback = false, "" // Our 200 has the new Contact.
 	s.refreshed(l, req)
 	if peer := s.peer(l); peer != nil {
 		peer.Stubborn = false
@@ -55,10 +59,15 @@ func (s *step) mayOffer(l *leg, offer sdp.Description, invite bool) reply {
 		return reply{Status: sipgo.StatusRequestPending}
 	case in != nil && (!in.Final() && (invite || !in.Described) || in.Accepted() && !l.Heard.Known()), !invite && !l.Anchor.IsValid():
 		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", strconv.Itoa(s.Rand.IntN(3)))}
-	case offer.Known() && l.Heard.Crypto.Suite != "" && offer.Crypto.Suite == "":
-		return reply{Status: sipgo.StatusNotAcceptableHere} // An encrypted call stays encrypted.
+	case l.downgrades(offer):
+		return reply{Status: sipgo.StatusNotAcceptableHere}
 	}
 	return reply{}
+}
+
+// downgrades reports whether an offer would take the encryption from a leg, which keeps it for life.
+func (l *leg) downgrades(offer sdp.Description) bool {
+	return offer.Known() && l.Heard.Crypto.Suite != "" && offer.Crypto.Suite == ""
 }
 
 // refreshed takes the target and the session timer of a re-INVITE or UPDATE.
@@ -67,8 +76,7 @@ func (s *step) refreshed(l *leg, req *sipgo.Request) {
 	l.Refresh(&req.MessageData)
 	s.followDialog(l)
 	if l.State == up {
-		l.Session = requestedSession(req)
-		l.Session.restart(s.Now)
+		l.Session.renew(requestedSession(req), s.Now)
 	}
 	s.out.SaveSoon = true
 	s.out.Save = s.out.Save || l.Target != target || l.Session.Seconds != session.Seconds || l.Session.Ours != session.Ours

@@ -45,7 +45,12 @@ func (s *step) received(e Received) {
 	l := s.legOf(e.Message)
 	req, isRequest := e.Message.(*sipgo.Request)
 	res, _ := e.Message.(*sipgo.Response)
+	if l != nil && e.Flow == l.Flow {
+		l.Guessed = false
+	}
 	switch {
+	case l != nil && isRequest && l.CallID != req.CallID().Value() && req.IsInvite() && callbackIn(req) != "":
+		s.calledBack(l, req, e)
 	case l != nil && isRequest && l.CallID != req.CallID().Value(): // It has overtaken the new dialog's 200, and comes again.
 	case l == nil || isRequest && req.From().Params.GetOr("tag", "") != l.RemoteTag:
 		if s.Admitted && (l != nil || !s.GaveAway) {
@@ -256,7 +261,7 @@ func (s *step) sendRequest(l *leg) {
 	switch r.Method {
 	case sipgo.CANCEL:
 		d = l.inviteDialog()
-	case sipgo.NOTIFY:
+	case sipgo.NOTIFY, sipgo.REFER:
 		content.Fields += s.contact(l)
 	}
 	s.sendCopy(l, d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})

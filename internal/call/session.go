@@ -24,8 +24,10 @@ type sessionTimer struct {
 	Due  time.Time `cbor:"3,keyasint,omitzero"`
 	// Unaware says that the end does not support the timer; a proxy asked for it.
 	Unaware bool `cbor:"4,keyasint,omitempty"`
-	// Minimum is that of a 422, which our next request must state (§7.4).
+	// Minimum is the highest of the end's requests and 422s, which our requests must state (§7.4).
 	Minimum int `cbor:"5,keyasint,omitempty"`
+	// Lapses is when the side that does not refresh gives the session up (§10).
+	Lapses time.Time `cbor:"6,keyasint,omitzero"`
 }
 
 func readInterval(m sipgo.Message, name string) (seconds int, params string) {
@@ -43,11 +45,12 @@ func checkSession(req *sipgo.Request) (refusal reply, tooShort bool) {
 // requestedSession returns the timer for an end's request (§9).
 func requestedSession(req *sipgo.Request) sessionTimer {
 	seconds, params := readInterval(req, "Session-Expires")
+	minimum, _ := readInterval(req, "Min-SE")
 	if seconds == 0 {
-		return sessionTimer{}
+		return sessionTimer{Minimum: minimum}
 	}
 	unaware := !sip.HasOption(req, "Supported", "timer") && !sip.HasOption(req, "Require", "timer")
-	return sessionTimer{Seconds: seconds, Ours: unaware || strings.Contains(params, "refresher=uas"), Unaware: unaware}
+	return sessionTimer{Seconds: seconds, Ours: unaware || strings.Contains(params, "refresher=uas"), Unaware: unaware, Minimum: minimum}
 }
 
 // grantedSession returns the timer of a 2xx to our request. One without an interval turns it off (§7.2).
@@ -59,21 +62,42 @@ func grantedSession(res *sipgo.Response) sessionTimer {
 	return sessionTimer{Seconds: max(seconds, minSessionSeconds), Ours: !strings.Contains(params, "refresher=uas")}
 }
 
-// raise takes the minimum of a 422, and reports whether that is news.
+// raise reports whether the response is a 422 whose minimum is news, and takes that.
 func (t *sessionTimer) raise(res *sipgo.Response) bool {
 	minimum, _ := readInterval(res, "Min-SE")
-	raised := minimum > t.Minimum
-	t.Seconds, t.Minimum = max(t.Seconds, minimum), max(t.Minimum, minimum)
+	raised := res.StatusCode == statusIntervalTooSmall && minimum > t.Minimum
+	if raised {
+		t.Seconds, t.Minimum = max(t.Seconds, minimum), minimum
+	}
 	return raised
 }
 
-func (t *sessionTimer) restart(now time.Time) {
-	switch interval := time.Duration(t.Seconds) * time.Second; {
-	case interval == 0:
-	case t.Ours:
-		t.Due = now.Add(interval / 2)
+// renew takes the timer of a refresh that has succeeded.
+func (t *sessionTimer) renew(next sessionTimer, now time.Time) {
+	next.Minimum = max(next.Minimum, t.Minimum)
+	*t = next
+	t.restart(now)
+}
+
+// refused has a refresh tried again before the session lapses, since only a 2xx extends it (§10).
+func (t *sessionTimer) refused(now time.Time) {
+	switch left := t.Lapses.Sub(now); {
+	case !t.Due.IsZero(): // The re-INVITE was no refresh.
+	case left > time.Second:
+		t.Due = now.Add(left / 2)
 	default:
-		t.Due = now.Add(interval - min(txn.Timeout, interval/3)) // §10.
+		t.restart(now)
+	}
+}
+
+func (t *sessionTimer) restart(now time.Time) {
+	interval := time.Duration(t.Seconds) * time.Second
+	if interval == 0 {
+		return
+	}
+	t.Lapses = now.Add(interval - min(txn.Timeout, interval/3))
+	if t.Due = t.Lapses; t.Ours {
+		t.Due = now.Add(interval / 2)
 	}
 }
 

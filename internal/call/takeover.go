@@ -11,6 +11,7 @@ import (
 	"stayline/internal/ident"
 	"stayline/internal/media"
 	"stayline/internal/records"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -149,7 +150,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 // the leg was saved on it, or while the leg was changing calls.
 func (s *step) stranded(l *leg) bool {
 	gone := func(ip netip.Addr) bool { return s.View.Addresses[ip].Fixed && !s.View.Reachable(ip) }
-	return gone(l.Anchor.Addr()) && l.State != clearing || gone(l.Flow.Local.Addr()) && !l.search.lost
+	return gone(l.Anchor.Addr()) && l.State != clearing || gone(l.Flow.Local.Addr()) && (!l.search.lost || l.Flow.Transport == sip.UDP)
 }
 
 // heldAt returns an address with the epoch under which it works, or will once its heir has it.

@@ -73,11 +73,13 @@ func readReplaces(uri sipgo.Uri) (r replaces, found bool) {
 func (s *step) referred(l *leg, req *sipgo.Request) reply {
 	peer, referTo := s.peer(l), req.ReferTo()
 	switch {
-	case referTo == nil:
+	case referTo == nil || len(req.GetHeaders("Refer-To")) > 1: // RFC 3515 §2.4.2.
 		return reply{Status: sipgo.StatusBadRequest}
+	case !asksForCall(referTo.Address):
+		return reply{Status: sipgo.StatusForbidden}
 	case !l.isPhone() || s.Emergency || s.LastLeg >= maxLegs || len(l.Queue) >= maxQueued:
 		return reply{Status: sipgo.StatusForbidden} // A carrier's REFER would place calls at the tenant's cost.
-	case s.Transfer != nil || l.State != up || peer == nil || peer.State != up || peer.Ack.Waiting || !peer.Heard.Known():
+	case s.Transfer != nil || l.State != up || peer == nil || peer.State != up || peer.Ack.Waiting || !peer.Heard.Known() && !peer.presumed():
 		return reply{Status: sipgo.StatusRequestPending}
 	}
 	t := &transfer{By: l.ID, For: peer.ID, Party: l.Party, To: plainText(sip.User(referTo.Address)), Event: "refer"}
@@ -102,6 +104,11 @@ func (s *step) referred(l *leg, req *sipgo.Request) reply {
 		s.startHunt(peer, routing.Dial(s.Directory, l.Party.Tenant, t.To), transferHops, nil)
 	}
 	return accepted
+}
+
+// asksForCall is false for a REFER that asks for another method than INVITE, or for a web page.
+func asksForCall(uri sipgo.Uri) bool {
+	return slices.Contains([]string{"sip", "sips", "tel"}, strings.ToLower(uri.Scheme)) && uri.UriParams.GetOr("method", "INVITE") == "INVITE"
 }
 
 func (r replaces) matches(l *leg) bool {

@@ -78,6 +78,8 @@ type end struct {
 	flows []sip.Flow
 	// silent ends send no audio.
 	silent bool
+	// hidden phones are behind a NAT, which admits only their flows.
+	hidden bool
 }
 
 type hosted struct {
@@ -208,7 +210,7 @@ func summary(data []byte) string {
 
 func (w *world) connected(flow sip.Flow) *end {
 	for _, e := range w.ends {
-		if e.Flow.Remote.Addr() == flow.Remote.Addr() && (flow.Transport == sip.UDP || flow == e.Flow || slices.Contains(e.flows, flow) && flow.Local != e.Flow.Local) {
+		if e.Flow.Remote.Addr() == flow.Remote.Addr() && (flow.Transport == sip.UDP && !e.hidden || flow == e.Flow || slices.Contains(e.flows, flow) && flow.Local != e.Flow.Local) {
 			return e
 		}
 	}

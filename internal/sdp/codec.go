@@ -21,6 +21,9 @@ var (
 	PCMA = Codec{Type: 8}
 )
 
+// Common is an offer for an end whose peer's codecs are unknown: G.711, G.722, G.729, Opus and DTMF.
+var Common = Codecs{PCMU, PCMA, {Type: 9}, {Type: 18}, {Type: 96, Name: "opus/48000/2"}, {Type: 101}}
+
 // lastStatic is the highest number that RFC 3551 §6 gives to an audio codec. Any higher one may be bound dynamically.
 const lastStatic = 18
 
@@ -88,8 +91,10 @@ func (list Codecs) Understands(sent Codecs) bool {
 	return true
 }
 
-// WithG711 returns the codecs followed by those of G.711 that they lack.
-func (list Codecs) WithG711() Codecs {
-	missing := slices.DeleteFunc(Codecs{PCMU, PCMA}, list.Has)
-	return slices.Concat(list, missing)
+// With returns the codecs followed by those of more that they lack, and whose numbers are free.
+func (list Codecs) With(more Codecs) Codecs {
+	known := func(c Codec) bool {
+		return list.Has(c) || slices.ContainsFunc(list, func(other Codec) bool { return other.Type == c.Type })
+	}
+	return slices.Concat(list, slices.DeleteFunc(slices.Clone(more), known))
 }

@@ -22,7 +22,7 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 	id, known := call.Identify(s.cfg.CallKey, message)
 	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: s.now(), Late: s.justBack(flow.Local.Addr())}}
 	switch {
-	case known && request != nil && isFirstInvite(request):
+	case known && request != nil && call.Opens(request):
 		s.screen(request, received)
 	case known:
 		s.noteReceived(id, flow, message)
@@ -36,10 +36,6 @@ func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
 	default:
 		s.reply(sip.Reply(request, flow, sipgo.StatusMethodNotAllowed, "Method Not Allowed", sipgo.NewHeader("Allow", allowed)))
 	}
-}
-
-func isFirstInvite(request *sipgo.Request) bool {
-	return request.IsInvite() && !request.To().Params.Has("tag")
 }
 
 // screen authenticates a first INVITE and places its call where its ends are. A carrier's call goes to the

@@ -130,7 +130,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	request := m.Branch + m.Method + string(m.Body())
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
-	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
+	case m.ToTag != "" && m.Method != "REGISTER" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
 	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)

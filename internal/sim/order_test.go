@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 	"stayline/internal/lease"
 )
@@ -156,5 +157,39 @@ func TestHoldSentAsEveryNodeDiesIsAnsweredAtItsFirstCopyAfterwards(t *testing.T)
 				})
 			}
 		}
+	}
+}
+
+// The phone's connection dies with its server just as the call is answered, and it is 20 s in coming back.
+func TestLateOfferHasAudioWithoutTheAckThatItsConnectionLost(t *testing.T) {
+	for _, who := range []string{"caller", "callee"} {
+		t.Run(who, func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w, phone := s.world, map[string]*party{"caller": s.alice, "callee": s.bob}[who]
+				link := &stream{party: phone, patient: true, port: 40000}
+				phone.stream, phone.Flows, s.alice.Quirks.LateOffer = link, []ua.Flow{link}, true
+				link.connect()
+				s.pause(time.Second)
+				caller := s.dial(s.alice, bob)
+				callee := s.mustRing(caller, s.bob)
+				callee.Answer()
+				var watch func()
+				watch = func() {
+					if caller.Answered == 0 {
+						w.after(time.Millisecond/10, watch)
+						return
+					}
+					w.faults.strike(Fault{Kind: Crash}, link.current.holder.node)
+					link.current = nil
+					w.after(20*time.Second, link.connect)
+				}
+				watch()
+				s.pause(time.Second)
+				s.throughout("the ends hear each other", func() bool { return s.hears(caller, callee) && s.hears(callee, caller) })
+				s.pause(40 * time.Second)
+				s.talk(caller, callee)
+				s.hangUp(caller, callee)
+			})
+		})
 	}
 }

@@ -197,10 +197,11 @@ func TestStaleNonceOfAnUnknownCallIsChallenged(t *testing.T) {
 
 // The end's own re-INVITE is on its way to the lost address, so it refuses ours.
 func TestEndWhoseReinviteWentToALostFixedAddressKeepsItsCall(t *testing.T) {
-	for _, who := range []string{"phone", "carrier", "phone whose last ACK was lost"} {
+	for _, who := range []string{"phone", "carrier", "phone whose last ACK was lost", "phone without Replaces", "SRTP phone without Replaces"} {
 		t.Run(who, func(t *testing.T) {
 			tellIn(t, Plan{Fixed: true}, func(s *stage) {
 				w := s.world
+				s.alice.Quirks.NoReplaces, s.alice.Party.SRTP = strings.Contains(who, "Replaces"), strings.Contains(who, "SRTP")
 				stranded, other := s.call(s.alice, outside, s.carrier)
 				if who == "carrier" {
 					stranded, other = other, stranded

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -152,7 +153,7 @@ func (in *incarnation) forwarding(at netip.AddrPort) *anchor {
 func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	entry := w.routes[at.Addr()]
 	near := entry.forwarding(at)
-	if near == nil || near.Remote.Addr() != source.Addr() {
+	if near == nil || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
 		return netip.AddrPort{}
 	}
 	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]
@@ -161,5 +162,5 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 		far.Peer != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
 		return netip.AddrPort{}
 	}
-	return far.Remote
+	return cmp.Or(far.Remote, far.Learnt.Source)
 }

@@ -69,6 +69,7 @@ type world struct {
 	judge  judge
 	faults faults
 
+	holdUps []time.Duration // When a write or a message between servers began to be slow.
 	digest  hash.Hash64
 	outcome Outcome
 }
@@ -125,6 +126,9 @@ func (w *world) mishap(probability float64) bool {
 // delay draws the time of one hop between nodes. In a rough run a few take up to worst.
 func (w *world) delay(worst time.Duration) time.Duration {
 	if w.mishap(0.02) {
+		if worst == lateCommit {
+			w.holdUps = append(w.holdUps, w.now)
+		}
 		return w.between(time.Millisecond, worst)
 	}
 	return w.between(100*time.Microsecond, time.Millisecond)

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
 
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
-	"stayline/internal/sip/txn"
 )
 
 const (
@@ -182,23 +180,6 @@ func (s *stage) hears(listener, speaker *end) bool {
 	return heardAt == listener.Stream.Local()
 }
 
-// lateAnswerDue returns from when a call with a late offer must have its audio. The answer travels in an ACK, which may
-// have to wait for a phone to reconnect, or after an outage for a copy of the 200, of which one may be lost.
-func (s *stage) lateAnswerDue(ends ...*end) (due time.Duration) {
-	if !slices.ContainsFunc(ends, func(e *end) bool { return e.party.Quirks.LateOffer }) {
-		return 0
-	}
-	if w := s.world; w.plan.Rough && len(w.judge.outages) > 0 {
-		due = w.judge.excusedAt + txn.T2
-	}
-	for _, e := range ends {
-		if e.party.stream != nil {
-			due = max(due, cmp.Or(e.party.stream.registeredAt, s.world.now))
-		}
-	}
-	return due
-}
-
 // keep runs until done, while the ends must stay up and, whenever silent says so, not be silent for too long.
 func (s *stage) keep(a, b *end, silent, done func() bool) {
 	w := s.world
@@ -211,7 +192,7 @@ func (s *stage) keep(a, b *end, silent, done func() bool) {
 		}
 		if !silent() {
 			since = w.now
-		} else if w.now-max(since, w.judge.excusedAt, w.faults.lastAt, s.lateAnswerDue(a, b)) > silenceLimit {
+		} else if w.now-max(since, w.judge.excusedAt, w.faults.lastAt) > silenceLimit {
 			s.broken("a saved call between %v and %v has been silent since %v", a, b, since)
 		}
 		if done() {

@@ -163,7 +163,7 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 		Flows: []ua.Flow{p}, AudioHost: func() *audio.Host { return host },
 		Quirks: scenario.Quirks{
 			SlowReinvite: w.mishap(0.2), LateOffer: w.mishap(0.2), ObeysStaleCSeq: w.mishap(0.5),
-			OutboundProxyOnly: !w.plan.Fixed && w.mishap(0.3),
+			OutboundProxyOnly: !w.plan.Fixed && w.mishap(0.3), NoReplaces: w.plan.Fixed && index > 0 && w.mishap(0.5),
 		},
 		Incoming: func(leg *ua.Leg) {
 			e := &end{Leg: leg, party: p}

@@ -45,14 +45,21 @@ func (j *judge) gaveUp(e *end) bool {
 
 func (e *end) has(d *datagram) bool { return bytes.Contains(d.data, []byte(e.DialogID())) }
 
-// answerable reports whether a copy of an end's message reached a working cluster, and the network lost no answer to it.
+// answerable reports whether a copy of an end's message reached a working cluster, and no answer to it was lost or
+// held up past its time.
 func (j *judge) answerable(e *end, sent *datagram) bool {
 	w := j.world
 	struck := func(at time.Duration) bool { return sent.at > at-lateCommit && sent.at < at+takeoverTime }
 	lostAnswer := func(d *datagram) bool {
-		return d.from == nil && d.lost && d.at > sent.at && d.at < sent.at+time.Second && e.has(d)
+		// The ACK to a callee that made the offer waits for the caller's.
+		lateAnswer := d.from != nil && d.from.stage == e.party.stage && d.from.Quirks.LateOffer && bytes.HasPrefix(d.data, []byte("ACK"))
+		return d.lost && d.at > sent.at && d.at < sent.at+time.Second && (d.from == nil && e.has(d) || lateAnswer)
 	}
-	return !sent.lost && !j.down(sent.at) && !slices.ContainsFunc(w.faults.times, struck) && !slices.ContainsFunc(w.street.datagrams, lostAnswer)
+	heldUp := func(at time.Duration) bool {
+		return (at-sent.at).Abs() < lateCommit && sinceStart(e.End.Ended)-at < lateCommit+e.party.rtt
+	}
+	return !sent.lost && !slices.ContainsFunc(w.holdUps, heldUp) &&
+		!j.down(sent.at) && !slices.ContainsFunc(w.faults.times, struck) && !slices.ContainsFunc(w.street.datagrams, lostAnswer)
 }
 
 func (j *judge) down(at time.Duration) bool {

@@ -99,7 +99,7 @@ func (how transfer) test(s *site) {
 			receptionist.say("transfer %s --to-call %s", first, second)
 			receptionist.isHungUpOn()
 		} else {
-			receptionist.say(receptionist.transfer, uri(target.number()))
+			receptionist.say(receptionist.transfer, receptionist.uri(target.number()))
 			pickUp := target.rings()
 			at("during")
 			pickUp()
@@ -128,16 +128,38 @@ func TestLinphoneWhoseHoldWentToALostFixedAddressKeepsItsCall(t *testing.T) {
 	s := newSite(t, config.ModeFixed)
 	ann, bob := s.newPhone(linphone, setup{server: 0}), s.newPhone(baresip, setup{server: 1})
 	ann.call(bob)
-	s.takeOver(func(s *site, host network.Host) {
-		undo, err := s.net.Cut(network.Cut{Hosts: []network.Host{ann.host}, Cluster: true, Outgoing: true, Loss: 1})
-		nettest.Must(t, err)
-		ann.say("%s", ann.hold)
-		ann.expect("Pausing call")
-		lose(s, host)
-		nettest.Must(t, undo())
-	})
+	s.takeOver(losingHoldOf(ann, "Pausing call"))
 	ann.expect(ann.connected)
 	ann.talksWith(bob)
 	bob.hangUpOn(ann)
 	s.recorded(1)
+}
+
+// baresip 1.0 lacks Replaces, and calls back.
+func TestBaresipWhoseHoldWentToALostFixedAddressKeepsItsCall(t *testing.T) {
+	if !isolated(t, "baresip") {
+		return
+	}
+	s := newSite(t, config.ModeFixed)
+	s.domain = network.Host(0).ServiceAddress(0).String()
+	ann, bob := s.newPhone(baresip, setup{server: 0, Direct: true}), s.newPhone(baresip, setup{server: 1})
+	ann.call(bob)
+	s.takeOver(losingHoldOf(ann, ann.held))
+	ann.expect(ann.connected)
+	ann.expect(ann.ended) // The old dialog.
+	ann.talksWith(bob)
+	bob.hangUpOn(ann)
+	s.recorded(1)
+}
+
+// losingHoldOf loses the server before the phone's hold, of which the phone prints the given words, can reach it.
+func losingHoldOf(p *phone, words string) fault {
+	return func(s *site, host network.Host) {
+		undo, err := s.net.Cut(network.Cut{Hosts: []network.Host{p.host}, Cluster: true, Outgoing: true, Loss: 1})
+		nettest.Must(s.t, err)
+		p.say("%s", p.hold)
+		p.expect(words)
+		lose(s, host)
+		nettest.Must(s.t, undo())
+	}
 }

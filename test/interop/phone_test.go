@@ -59,6 +59,7 @@ type setup struct {
 	nat       bool
 	Transport string // udp if empty; tls brings SRTP with it.
 	Outbound  bool   // baresip uses RFC 5626.
+	Direct    bool   // baresip has no outbound proxy, so the domain must be its server's address.
 	Interval  int    // Seconds between registrations: 600.
 }
 
@@ -77,7 +78,7 @@ type phone struct {
 func (s *site) newPhone(m *model, how setup) *phone {
 	index := int(s.nextHost - servers)
 	p := &phone{
-		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: domain, Password: password,
+		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: s.domain, Password: password,
 		Certificate: s.certificate(), Server: netip.AddrPortFrom(how.server.ServiceAddress(0), 5060),
 	}
 	p.Interval = cmp.Or(how.Interval, 600)
@@ -108,7 +109,7 @@ func (p *phone) source() string {
 	return ""
 }
 
-func uri(number string) string { return "sip:" + number + "@" + domain }
+func (p *phone) uri(number string) string { return "sip:" + number + "@" + p.Domain }
 
 // party is the other end of a phone's call.
 type party interface {
@@ -123,7 +124,7 @@ type party interface {
 // call dials, and waits until audio flows both ways. It returns the phone's own name for the call.
 func (p *phone) call(other party) string {
 	p.t.Helper()
-	p.say(p.dial, uri(other.number()))
+	p.say(p.dial, p.uri(other.number()))
 	other.rings()()
 	id := p.expect(p.connected)
 	other.talksWith(p)

@@ -33,6 +33,7 @@ const (
 type site struct {
 	t        *testing.T
 	dir      string
+	domain   string
 	net      *network.Network
 	cluster  *localcluster.Cluster
 	api      *api.Client
@@ -54,7 +55,7 @@ func isolated(t *testing.T, programs ...string) bool {
 }
 
 func newSite(t *testing.T, mode config.AddressMode) *site {
-	s := &site{t: t, dir: t.ArtifactDir(), nextHost: servers, repair: func() {}}
+	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
 	var err error
 	s.net, err = network.New(t.Context(), network.Config{Sites: make([]int, servers+clients)})
 	nettest.Must(t, err)
@@ -137,7 +138,7 @@ func (s *site) apply(file directory.File) {
 
 func (s *site) addPhone(phone directory.Phone) {
 	phone.Password = password
-	s.apply(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: domain, CallerID: ourNumber, Phones: []directory.Phone{phone}}}})
+	s.apply(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: s.domain, CallerID: ourNumber, Phones: []directory.Phone{phone}}}})
 }
 
 func (s *site) hostOf(name ident.NodeName) network.Host {

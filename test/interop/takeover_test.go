@@ -154,7 +154,7 @@ func TestConnectionsAndARingingCallMoveInADrain(t *testing.T) {
 			behind := setup{server: 0, nat: true, Transport: transport}
 			ann, bob := s.newPhone(baresip, behind), s.newPhone(linphone, behind)
 			sources := [2]string{ann.source(), bob.source()}
-			bob.say(bob.dial, uri(ann.number()))
+			bob.say(bob.dial, bob.uri(ann.number()))
 			pickUp := ann.rings()
 			s.takeOver(drain)
 			eventually(t, "the phones' address has moved", func() bool {

@@ -133,7 +133,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 	c.shares("quirks.", map[string]float64{
 		"strict_source": q.StrictSource, "follows_any_source": q.FollowsAnySource, "slow_reinvite": q.SlowReinvite,
 		"silence_suppression": q.SilenceSuppression, "late_offer": q.LateOffer, "near_wrap": q.NearWrap,
-		"obeys_stale_cseq": q.ObeysStaleCSeq, "outbound_proxy_only": q.OutboundProxyOnly,
+		"obeys_stale_cseq": q.ObeysStaleCSeq, "outbound_proxy_only": q.OutboundProxyOnly, "no_replaces": q.NoReplaces,
 	})
 }
 

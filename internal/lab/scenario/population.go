@@ -71,6 +71,7 @@ func (p Phone) Flows() int {
 type Quirks struct {
 	StrictSource, FollowsAnySource, SlowReinvite, SilenceSuppression bool
 	LateOffer, NearWrap, ObeysStaleCSeq, OutboundProxyOnly           bool
+	NoReplaces                                                       bool
 }
 
 // Number is a public number. It rings Phone; while that is busy, callers dial the Direct number
@@ -208,6 +209,7 @@ func (q QuirkShares) draw(random *rand.Rand) Quirks {
 	// One draw for the two source rules, which contradict each other.
 	source := random.Float64()
 	quirks.StrictSource, quirks.FollowsAnySource = source < q.StrictSource, source >= 1-q.FollowsAnySource
+	quirks.NoReplaces = q.NoReplaces > 0 && has(q.NoReplaces)
 	return quirks
 }
 

@@ -150,6 +150,7 @@ type QuirkShares struct {
 	NearWrap           float64 `yaml:"near_wrap"`
 	ObeysStaleCSeq     float64 `yaml:"obeys_stale_cseq"`
 	OutboundProxyOnly  float64 `yaml:"outbound_proxy_only"`
+	NoReplaces         float64 `yaml:"no_replaces"`
 }
 
 // Burst is many endpoints doing the same thing at once.

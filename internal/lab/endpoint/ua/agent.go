@@ -165,8 +165,8 @@ func (a *Agent) Handle(m *Message) {
 		leg.receive(s)
 	case m.ToTag != "" || m.Method == "CANCEL" || m.Method == "BYE":
 		s.respond(sip.StatusCallTransactionDoesNotExists, "")
-	case m.Method == "INVITE" && m.unsupported() != "":
-		s.respond(sip.StatusBadExtension, "", "Unsupported: "+m.unsupported())
+	case m.Method == "INVITE" && a.unsupported(m) != "":
+		s.respond(sip.StatusBadExtension, "", "Unsupported: "+a.unsupported(m))
 	case m.Method == "INVITE" && m.Refusal != 0:
 		s.respond(m.Refusal, "")
 	case m.Method == "INVITE" && m.Header("Replaces") != "":
@@ -179,9 +179,9 @@ func (a *Agent) Handle(m *Message) {
 }
 
 // unsupported returns an extension that a request requires and we lack, or "" (RFC 3261 §8.2.2.3).
-func (m *Message) unsupported() string {
+func (a *Agent) unsupported(m *Message) string {
 	for _, header := range m.GetHeaders("Require") {
-		if header.Value() != "replaces" {
+		if header.Value() != "replaces" || a.Quirks.NoReplaces {
 			return header.Value()
 		}
 	}

@@ -127,6 +127,8 @@ func (l *Leg) receive(s *server) {
 		s.respond(request.Status, "")
 	case m.Method == "INVITE":
 		l.reinvited(s, request)
+	case m.Method == "REFER" && l.agent.takesRefer():
+		l.referred(s)
 	case m.Method == "BYE":
 		s.respond(sip.StatusOK, "")
 		if l.state == ringing {

@@ -147,7 +147,14 @@ func (l *Leg) request(method, sdp string, headers ...string) *outgoing {
 
 // dialogHeaders go in each INVITE and its 2xx.
 func (l *Leg) dialogHeaders() []string {
-	return []string{"Contact: <" + l.agent.contactURI(l.agent.usable(l.flow)) + ">", allow, "Supported: replaces"}
+	contact := "Contact: <" + l.agent.contactURI(l.agent.usable(l.flow)) + ">"
+	switch {
+	case l.agent.takesRefer():
+		return []string{contact, allow + ", REFER"}
+	case l.agent.Quirks.NoReplaces:
+		return []string{contact, allow}
+	}
+	return []string{contact, allow, "Supported: replaces"}
 }
 
 // retarget takes a new Contact, and keeps to the flow that brought it (RFC 3261 §12.2).

@@ -43,3 +43,43 @@ func (a *Agent) replace(s *server) {
 	l.incoming = nil // It has kept the user from starting a re-INVITE meanwhile.
 	l.receive(s)
 }
+
+// takesRefer is true of a phone like baresip 1.0.
+func (a *Agent) takesRefer() bool { return a.Quirks.NoReplaces && a.Party.Trunk < 0 }
+
+// referred calls the URI of a REFER, and moves the leg to that call once it is answered. As baresip does, it sends no
+// BYE in the old dialog, and a phone with an outbound proxy calls through that.
+func (l *Leg) referred(s *server) {
+	a, target := l.agent, sip.Uri{}
+	if sip.ParseUri(strings.Trim(s.request.Header("Refer-To"), "<>"), &target) != nil {
+		s.respond(sip.StatusBadRequest, "")
+		return
+	}
+	s.respond(sip.StatusAccepted, "")
+	old, tag := l.callID, a.World.token()
+	fresh := &Leg{agent: a, callID: a.World.token() + "@" + a.Domain, flow: l.flow, target: target, remote: "<" + target.String() + ">"}
+	fresh.local = "<sip:" + a.User + "@" + a.Domain + ">;tag=" + tag
+	offer := l.session
+	offer.holding = false
+	a.send(fresh.request("INVITE", offer.describe(nil), l.dialogHeaders()...), func(c *client, r reply) {
+		if !success(r.status) {
+			return
+		}
+		fresh.remote = r.To().Value()
+		if l.state == over {
+			fresh.state = over
+			fresh.accepted(c, r.Message)
+			a.send(fresh.request("BYE", ""), func(*client, reply) {})
+			return
+		}
+		l.stopAckWait()
+		delete(a.legs, l.localTag)
+		l.localTag, l.remoteTag, l.callID, l.local, l.remote = tag, r.ToTag, fresh.callID, fresh.local, fresh.remote
+		l.routes, l.remoteSequence, l.incoming = nil, -1, nil
+		put(&a.legs, tag, l)
+		a.failRequests(sip.StatusRequestTerminated, func(request *outgoing) bool { return request.callID == old })
+		l.session.holding, l.session.local, l.session.version = false, offer.local, max(l.session.version, offer.version)
+		l.accepted(c, r.Message)
+		l.changed()
+	})
+}

@@ -131,7 +131,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		r.ForceSnapshot() // See catchUpEntries.
 	}
 	r.Start()
-	r.peers = m.httpServer(compressEntries(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer)))
+	r.peers = m.httpServer(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer)))
 	r.clients = v3rpc.Server(r.EtcdServer, m.config.Store.TLS(), r.abandonAtElection,
 		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8), grpc.WaitForHandlers(true))
 	// A member that has been removed stops by itself, and a request that then reads its closed database would crash.

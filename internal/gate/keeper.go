@@ -41,7 +41,10 @@ type Config struct {
 	// OnRefresh, if set, is told how long each new deadline took to reach the kernel. It must not block.
 	// The gate shuts if that takes most of a lease, so the server should then ask for a longer one.
 	OnRefresh func(took time.Duration)
-	Log       *slog.Logger
+	// OnReopen, if set, is told for how long the gate was shut by a slow refresh, of which the lease knows
+	// nothing: it may have held throughout, or have resumed before the gate did. It must not block.
+	OnReopen func(shutFor time.Duration)
+	Log      *slog.Logger
 }
 
 // Keeper is one incarnation's Gate, with the means to move its deadline. It starts shut.
@@ -112,13 +115,14 @@ func (k *Keeper) Mark(fd uintptr) error {
 // Extend moves the deadline, which must rise from call to call. A shut gate is open when Extend returns;
 // an open one is extended in the background, so that a slow kernel cannot hold up renewals.
 func (k *Keeper) Extend(until clock.Boot) {
-	k.wanted.Store(int64(until))
+	last := clock.Boot(k.wanted.Swap(int64(until)))
 	k.dueAt.CompareAndSwap(0, int64(clock.BootNow()))
 	switch {
 	case k.kernel == nil:
 		k.until.Store(int64(until))
 	case !k.Open() && k.mu.TryLock():
-		k.refresh()
+		// If the kernel had the last deadline and that has passed, the lease has lapsed and resumes with the gate.
+		k.refresh(last <= clock.BootNow() && k.until.Load() >= int64(last.Add(-slot)))
 		k.mu.Unlock()
 	default:
 		k.bell.Ring()
@@ -203,7 +207,7 @@ func (k *Keeper) keep() {
 	for !k.closed.Load() {
 		k.mu.Lock()
 		if k.dueAt.Load() != 0 {
-			k.refresh()
+			k.refresh(false)
 		}
 		k.mu.Unlock()
 		select {
@@ -215,8 +219,8 @@ func (k *Keeper) keep() {
 	}
 }
 
-// refresh runs under mu.
-func (k *Keeper) refresh() {
+// refresh runs under mu. lapsed says that the lease itself has shut the gate.
+func (k *Keeper) refresh(lapsed bool) {
 	if k.closed.Load() {
 		return
 	}
@@ -234,8 +238,8 @@ func (k *Keeper) refresh() {
 		if k.config.OnRefresh != nil {
 			k.config.OnRefresh(now.Sub(due))
 		}
-		if shutAt > due && shutAt < now { // No lapse of the lease tells of this. The log may block, and this thread must not.
-			go k.config.Log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", now.Sub(shutAt).Milliseconds(), "took_ms", now.Sub(due).Milliseconds())
+		if !lapsed && shutAt != 0 && shutAt < now && now < until.Add(-slot) && k.config.OnReopen != nil {
+			k.config.OnReopen(now.Sub(shutAt))
 		}
 		return
 	}

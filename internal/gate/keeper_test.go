@@ -326,18 +326,22 @@ func TestASlowRefreshShutsTheGateAndIsTold(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	refreshes := make(chan time.Duration, 2)
-	k := New(Config{OnRefresh: func(took time.Duration) { refreshes <- took }, Log: slog.Default()})
+	refreshes, reopenings := make(chan time.Duration, 3), make(chan time.Duration, 3)
+	k := New(Config{OnRefresh: func(d time.Duration) { refreshes <- d }, OnReopen: func(d time.Duration) { reopenings <- d }, Log: slog.Default()})
 	defer k.Close()
+	sleepUntil(openFor(k, short))
 	s, until := marked(t, k), openFor(k, short)
 	<-refreshes
+	if <-refreshes; len(reopenings) > 0 {
+		t.Error("a lapse of the lease was told as the gate's own")
+	}
 	k.mu.Lock() // As the kernel holds its own lock while another program loads its rules.
 	openFor(k, long)
 	sleepUntil(until)
 	s.expect(false, "while the refresh waits")
 	k.mu.Unlock()
-	if took := <-refreshes; took < quietFor {
-		t.Errorf("it is said to have taken %v", took)
+	if took, shutFor := <-refreshes, <-reopenings; took < shutFor || shutFor < quietFor {
+		t.Errorf("it is said to have taken %v, and to have been shut for %v", took, shutFor)
 	}
 	s.expect(true, "after the refresh")
 }

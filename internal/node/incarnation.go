@@ -77,7 +77,9 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		}
 	}()
 
-	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, OnFailure: in.askReplacement, OnRefresh: in.onGateRefresh, Log: n.log})
+	in.gate = gate.New(gate.Config{
+		Interface: n.cfg.Addresses.Interface, OnFailure: in.askReplacement, OnRefresh: in.onGateRefresh, OnReopen: in.onGateReopen, Log: n.log,
+	})
 	var err error
 	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Log: n.log}); err != nil {
 		return nil, err
@@ -202,12 +204,6 @@ func (in *incarnation) directory() directory.Directory { return in.node.provisio
 func (in *incarnation) askReplacement() {
 	if holder := in.holder.Load(); holder != nil {
 		holder.AskReplacement()
-	}
-}
-
-func (in *incarnation) onGateRefresh(took time.Duration) {
-	if holder := in.holder.Load(); holder != nil {
-		holder.GateTook(took)
 	}
 }
 

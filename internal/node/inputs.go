@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	sipgo "github.com/emiago/sipgo/sip"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -101,6 +103,20 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 	case lease.Quiet:
 		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
 	}
+}
+
+func (in *incarnation) onGateRefresh(took time.Duration) {
+	if holder := in.holder.Load(); holder != nil {
+		holder.GateTook(took)
+	}
+}
+
+func (in *incarnation) onGateReopen(shutFor time.Duration) {
+	since := in.loop.Now().Add(-shutFor)
+	in.loop.Post(func() {
+		in.log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", shutFor.Milliseconds())
+		in.server.Interrupted(since)
+	})
 }
 
 func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {

@@ -36,11 +36,26 @@ func (s *Server) suspend(at time.Time) {
 	s.takeBack(func(k kept) bool { return k.at.After(at.Add(-s.cfg.Lease)) })
 }
 
+// Interrupted says that the gate has been shut since the given time and is open again, whatever the lease did.
+func (s *Server) Interrupted(since time.Time) {
+	s.noticeStall()
+	if !s.suspended() {
+		s.suspend(since)
+		s.resume()
+		s.reconcile()
+	} else if since.Before(s.suspendedAt) {
+		s.suspendedAt = since
+	}
+}
+
 func (s *Server) resume() {
 	if since := s.suspendedAt; s.suspended() {
 		s.suspendedAt, s.copies, s.awakeAt = time.Time{}, nil, s.now()
 		s.resumeCalls(since)
 		s.replay()
+		for _, l := range s.lost {
+			l.replanned = true // The orders that reopen its audio may have met the gate, and nobody answers those.
+		}
 	}
 }
 

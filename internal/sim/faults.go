@@ -15,12 +15,13 @@ import (
 // FaultKind is what goes wrong.
 type FaultKind string
 
-// The kinds of fault. The first eight strike one node.
+// The kinds of fault. The first nine strike one node.
 const (
 	Crash        FaultKind = "crash"      // It restarts after For, or never if that is zero.
 	LateWords    FaultKind = "late words" // It crashes and restarts, and what it last sent to other servers arrives after For.
 	Freeze       FaultKind = "freeze"
-	Stall        FaultKind = "stall" // Only the server's loop stops; it keeps its lease.
+	Stall        FaultKind = "stall"     // Only the server's loop stops; it keeps its lease.
+	SlowGate     FaultKind = "slow gate" // It shuts although the lease holds.
 	Partition    FaultKind = "partition"
 	Deafness     FaultKind = "deafness"
 	Muteness     FaultKind = "muteness"
@@ -158,6 +159,12 @@ func (f *faults) strike(fault Fault, n *node) {
 	case Stall:
 		if n.current != nil {
 			f.freeze(fault.For, n.current.loop)
+		}
+	case SlowGate:
+		if in := n.current; in != nil {
+			at := in.loop.Now()
+			in.shutUntil = w.now + fault.For
+			f.repair(fault.For, func() { in.loop.Post(func() { in.server.Interrupted(at) }) })
 		}
 	case Partition:
 		f.cut(n, fault.For, 1, 1)

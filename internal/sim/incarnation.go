@@ -43,11 +43,12 @@ type incarnation struct {
 	node  *node
 	self  cluster.Server
 
-	renewer *thread
-	holder  *lease.HolderCore
-	alarm   alarm
-	until   clock.Boot    // The gate's deadline.
-	longest time.Duration // The longest lease that it has asked for.
+	renewer   *thread
+	holder    *lease.HolderCore
+	alarm     alarm
+	until     clock.Boot    // The gate's deadline.
+	shutUntil time.Duration // Of a gate that is slow to take its deadline.
+	longest   time.Duration // The longest lease that it has asked for.
 
 	loop      *thread
 	view      *cluster.View
@@ -127,7 +128,7 @@ func (in *incarnation) end() {
 	}
 }
 
-func (in *incarnation) open() bool { return in.node.boot() < in.until }
+func (in *incarnation) open() bool { return in.node.boot() < in.until && in.world.now >= in.shutUntil }
 
 func (in *incarnation) renew(effects lease.HolderEffects) {
 	w, n := in.world, in.node
@@ -236,6 +237,8 @@ func (in *incarnation) send(packet sip.Packet) {
 		case !in.held[packet.Flow.Local.Addr()]:
 		case packet.Flow.Transport != sip.UDP && c == nil:
 			in.loop.Post(func() { in.server.FlowFailed(packet) })
+		case c != nil && in.world.now < in.shutUntil: // A connection keeps it until the gate opens.
+			in.world.after(in.shutUntil-in.world.now, func() { c.deliver(packet.Data) })
 		case !in.open() || slices.Contains(in.world.faults.unheard, in.node):
 		case in.world.faults.unplugged != nil && in.world.faults.unplugged.address == packet.Flow.Remote:
 		case c != nil:

@@ -4,8 +4,10 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -14,14 +16,20 @@ import (
 const Version = 1
 
 var (
-	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.EncMode())
+	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.UserBufferEncMode())
+	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 	// SIP headers are bytes from the network, and need not be valid UTF-8.
 	decoder = must(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24, MaxMapPairs: 1 << 24}.DecMode())
 )
 
 // Encode panics on a type that CBOR cannot hold, which is a programming error.
 func Encode(value any) []byte {
-	return append([]byte{Version}, must(encoder.Marshal(value))...)
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buffer)
+	buffer.Reset()
+	buffer.WriteByte(Version)
+	must(buffer, encoder.MarshalToBuffer(value, buffer))
+	return bytes.Clone(buffer.Bytes())
 }
 
 // Decode reads what Encode wrote.

@@ -28,6 +28,7 @@ type hosted struct {
 	// key, epoch and rev are those of the call's ownership record; they are unset until it is admitted.
 	key     string
 	epoch   ident.Epoch
+	via     netip.Addr // Under which this server last saved it.
 	rev     store.Revision
 	invite  *peer.SIP  // Kept until the call is admitted.
 	near    netip.Addr // Where its phone is, and so where a carrier's anchor goes best.

@@ -100,7 +100,10 @@ func (s *Server) commit(steps []step, done func(saved)) {
 // owned returns the ownership record that the call's next save writes.
 func (s *Server) owned(c *hosted) cluster.Owned {
 	owned := cluster.Owned{ID: c.id, Owner: s.self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary(), Offered: c.heir != 0}
-	owned.Via = s.plan.Via(owned)
+	// An ended call is soon gone, and filing it elsewhere would cost the store another key.
+	if owned.Via = c.via; !owned.Summary.Ended || !c.via.IsValid() {
+		owned.Via = s.plan.Via(owned)
+	}
 	if owned.Summary.Answered && !owned.Summary.Ended {
 		owned.Audio = codec.Encode(c.machine.Anchors())
 	}
@@ -162,6 +165,7 @@ func (part *saved) addUses(txn *store.Txn) {
 func (s *Server) committed(part saved, result store.Result) {
 	c := part.call
 	c.epoch, c.key, c.rev, c.uses, c.invite = part.owned.Epoch, part.owned.Key(), result.Rev, part.uses, nil
+	c.via = part.owned.Via
 	s.learnOwner(c.id, s.self, c.epoch)
 	s.watchAddresses(c, part.owned.Summary, false)
 	if len(part.counted) > 0 {

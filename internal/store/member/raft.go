@@ -198,6 +198,9 @@ func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		BackendBatchInterval: time.Second,
 		BackendBatchLimit:    2000,
 		BackendFreelistType:  bolt.FreelistMapType,
+		// A compaction stops writes for some 7 ms for each thousand keys. With etcd's own 10 ms between those,
+		// a busy store would fall behind meanwhile.
+		CompactionSleepInterval: 20 * time.Millisecond,
 		// Limits on nested transactions add up, and each operation has its framing.
 		MaxTxnOps:            4 * store.MaxOps,
 		MaxRequestBytes:      2 * store.MaxBytes,

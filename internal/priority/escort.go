@@ -34,7 +34,8 @@ type Escort struct {
 // Follow must be called often by the goroutine. It costs a system call that does next to nothing.
 func (e *Escort) Follow() {
 	thread := unix.Gettid()
-	if thread == e.thread {
+	// While the goroutine waited, another may have had its thread, and left that ordinary.
+	if latest, _ := escorted.Load(thread); thread == e.thread && (latest == e || e.Level) {
 		return
 	}
 	e.Leave()

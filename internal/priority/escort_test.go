@@ -46,6 +46,10 @@ func TestEscortMovesFromThreadToThread(t *testing.T) {
 	want("after another took its last thread", ahead, ahead)
 	other.Leave()
 	want("after that one left", ahead, usualNice)
+	onFirst(other.Follow)
+	other.Leave()
+	onFirst(e.Follow)
+	want("after another came and went while it waited", ahead, usualNice)
 	onSecond((&Escort{Level: true}).Follow)
 	want("under a level one", ahead, usualNice)
 	raised := ahead

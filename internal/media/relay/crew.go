@@ -28,7 +28,6 @@ type crew struct {
 
 type thread struct {
 	*worker
-	escort priority.Escort
 	pace   pace
 	number int
 	wake   chan struct{}
@@ -43,9 +42,9 @@ func newCrew(r *Relay) *crew {
 	}
 	for i, l := range r.engine.Lanes() {
 		c.lanes = append(c.lanes, arrivals(l))
-		// A flood must leave half of the cores to the calls and the store.
-		escort := priority.Escort{Level: i >= max(1, runtime.NumCPU()/2)}
-		c.threads = append(c.threads, &thread{worker: newWorker(r), escort: escort, number: i, wake: make(chan struct{}, 1)})
+		t := &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)}
+		t.escort.Level = i >= max(1, runtime.NumCPU()/2) // A flood must leave half of the cores to the calls and the store.
+		c.threads = append(c.threads, t)
 	}
 	for _, l := range c.lanes {
 		l.drained = r.now()
@@ -83,12 +82,12 @@ func (c *crew) turn(t *thread, active int) {
 	t.polled = t.polled[:0]
 	t.begin()
 	for i := t.number; i < len(c.lanes); i += active {
-		t.escort.Follow()
 		n, more, waits := t.serve(c.lanes[i])
 		count, behind, parked = count+n, behind || more, parked || waits
 		t.polled = append(t.polled, unix.PollFd{Fd: int32(c.lanes[i].fd), Events: unix.POLLIN})
 	}
 	t.finish()
+	t.escort.Follow() // The thread that waits is the one that has to wake promptly.
 	now := c.relay.now()
 	rest := t.pace.passed(t.began, now)
 	if t.pace.windowEnded(now) {

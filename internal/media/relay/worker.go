@@ -1,13 +1,12 @@
 package relay
 
 import (
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
+	"stayline/internal/priority"
 )
 
 const (
@@ -19,58 +18,12 @@ const (
 	maxHeld = 4 * time.Millisecond
 )
 
-// lane is a queue of packets, from ends or from other servers, with those of them that are parked.
-type lane struct {
-	fd int
-	// When it is late, receive leaves out all that it does not know to be fresh.
-	receive func(late bool) (entries []link.Entry, drained bool)
-
-	mu sync.Mutex // Held by the worker that serves it.
-	// drained is when the queue was last known to be empty. Nothing in it is older.
-	drained time.Duration
-	lot     lot
-	// The worker that served it last holds its packets until its count of flushes has passed this one.
-	servedBy *worker
-	flushes  uint64
-}
-
-// arrivals presents what an engine receives as entries.
-func arrivals(from engine.Lane) *lane {
-	entries := make([]link.Entry, engine.BatchSize)
-	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
-		packets, drained := from.Receive()
-		if len(packets) > 0 && packets[0].Arrived != 0 {
-			waits.Observe(time.Since(time.Unix(0, packets[0].Arrived)).Seconds())
-		}
-		if late {
-			count := len(packets)
-			packets = slices.DeleteFunc(packets, func(p engine.Packet) bool { return time.Since(time.Unix(0, p.Arrived)).Abs() > staleAfter })
-			stale.Add(float64(count - len(packets)))
-		}
-		for i, p := range packets {
-			entries[i] = link.Entry{Kind: link.Arrival, To: p.Local, From: p.Remote, Data: p.Data}
-		}
-		return entries[:len(packets)], drained
-	}}
-}
-
-// bundles presents what the link receives.
-func bundles(from *link.Receiver) *lane {
-	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
-		entries, drained := from.Receive()
-		if late {
-			stale.Add(float64(len(entries)))
-			return nil, drained
-		}
-		return entries, drained
-	}}
-}
-
 // worker is what one goroutine needs in order to move packets.
 type worker struct {
 	relay   *Relay
 	ends    engine.Sender
 	servers *link.Sender
+	escort  priority.Escort
 
 	began   time.Duration
 	flushed time.Duration // The senders hold nothing from before it.
@@ -142,6 +95,9 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		if w.now-asked > staleAfter { // A freeze in between, after which not even parking is safe.
 			stale.Add(float64(len(entries)))
 			entries = nil
+		}
+		if len(entries) > 0 {
+			w.escort.Follow()
 		}
 		w.warm(entries)
 		for i := range entries {

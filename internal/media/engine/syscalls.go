@@ -10,8 +10,8 @@ import (
 
 // The calls here never block, so they skip the Go scheduler's bookkeeping, and they allocate nothing.
 
-// Sockaddr returns an IPv4 address in the kernel's form.
-func Sockaddr(at netip.AddrPort) unix.RawSockaddrInet4 {
+// sockaddr returns an IPv4 address in the kernel's form.
+func sockaddr(at netip.AddrPort) unix.RawSockaddrInet4 {
 	return unix.RawSockaddrInet4{Family: unix.AF_INET, Port: NetworkOrder(at.Port()), Addr: at.Addr().As4()}
 }
 
@@ -26,15 +26,15 @@ func NetworkOrder(n uint16) uint16 {
 	return binary.NativeEndian.Uint16(bytes[:])
 }
 
-// Message is the kernel's mmsghdr.
-type Message struct {
-	Header unix.Msghdr
-	Length uint32
+// message is the kernel's mmsghdr.
+type message struct {
+	header unix.Msghdr
+	length uint32
 }
 
 // Inbox has slots for a batch of datagrams. It must not be copied.
 type Inbox struct {
-	messages [BatchSize]Message
+	messages [BatchSize]message
 	vectors  [BatchSize]unix.Iovec
 	sources  [BatchSize]unix.RawSockaddrInet4
 	buffers  [BatchSize][MaxPayload]byte
@@ -45,7 +45,7 @@ func (in *Inbox) Read(fd, first, count int) int {
 	if in.vectors[0].Base == nil {
 		for i := range in.messages {
 			in.vectors[i] = unix.Iovec{Base: &in.buffers[i][0], Len: MaxPayload}
-			in.messages[i].Header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&in.sources[i])), Namelen: unix.SizeofSockaddrInet4, Iov: &in.vectors[i], Iovlen: 1}
+			in.messages[i].header = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&in.sources[i])), Namelen: unix.SizeofSockaddrInet4, Iov: &in.vectors[i], Iovlen: 1}
 		}
 	}
 	slots := in.messages[first : first+count]
@@ -58,16 +58,16 @@ func (in *Inbox) Read(fd, first, count int) int {
 
 // Datagram returns what Read put in a slot, or nil if it did not fit.
 func (in *Inbox) Datagram(slot int) (data []byte, from netip.AddrPort) {
-	if in.messages[slot].Header.Flags&unix.MSG_TRUNC != 0 {
+	if in.messages[slot].header.Flags&unix.MSG_TRUNC != 0 {
 		Oversize.Inc()
 		return nil, from
 	}
-	return in.buffers[slot][:in.messages[slot].Length], addrPort(&in.sources[slot])
+	return in.buffers[slot][:in.messages[slot].length], addrPort(&in.sources[slot])
 }
 
 // SendTo sends one datagram, and counts it if the kernel refuses.
 func SendTo(fd int, data []byte, to netip.AddrPort) {
-	raw := Sockaddr(to)
+	raw := sockaddr(to)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
 		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&raw)), unix.SizeofSockaddrInet4)
 	if errno != 0 {

@@ -1,0 +1,52 @@
+package relay
+
+import (
+	"net/netip"
+	"time"
+
+	"stayline/internal/clock"
+	"stayline/internal/media"
+)
+
+// announce has an anchor's news reported without waiting for the sweep.
+func (r *Relay) announce(a *anchor) {
+	select {
+	case r.news <- a:
+	default:
+	}
+}
+
+// Ask implements media.Relay.
+func (r *Relay) Ask(at netip.AddrPort) {
+	if a := r.anchors.Get(at); a != nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.hasNews = true
+		r.announce(a)
+	}
+}
+
+func (r *Relay) report(a *anchor) {
+	date := clock.Now() // First, so that a freeze in between cannot date the last packet too late.
+	if report, due := a.takeReport(r.now(), date); due && r.config.OnReport != nil {
+		r.config.OnReport(report)
+	}
+}
+
+// takeReport returns the anchor's report, if it has news, its audio has stopped or its regular one is due.
+func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Report, due bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	stopped := a.flowing && now-a.heard >= media.StoppedAfter
+	if a.state != installed || !a.hasNews && !stopped && now < a.reportAt {
+		return report, false
+	}
+	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
+	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, At: date, Heard: a.heard > 0}
+	if report.Heard {
+		report.Quiet = max(0, now-a.heard)
+	}
+	a.flowing = report.Flowing()
+	report.Packets, report.Lost, report.Jitter = a.quality.Take()
+	return report, true
+}

@@ -2,8 +2,6 @@ package call
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,10 +11,8 @@ import (
 	"stayline/internal/directory"
 	"stayline/internal/records"
 	"stayline/internal/routing"
-	"stayline/internal/sdp"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
-	"stayline/internal/sip/txn"
 )
 
 // The extensions that we support.
@@ -114,25 +110,4 @@ func (s *step) openRecord(caller *leg, target routing.Target, dialled string) {
 	}
 	tenant, _ := s.Directory.Tenant(r.Tenant)
 	s.Music = tenant.Music
-}
-
-// readOffer checks an INVITE or UPDATE and returns its description, if it has one, or else its refusal.
-func readOffer(req *sipgo.Request) (sdp.Description, reply) {
-	unknown := slices.DeleteFunc(sip.Options(req, "Require"), func(option string) bool { return slices.Contains(extensions, option) })
-	if len(unknown) > 0 {
-		return sdp.Description{}, reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", strings.Join(unknown, ", "))}
-	}
-	if refusal, tooShort := checkSession(req); tooShort {
-		return sdp.Description{}, refusal
-	}
-	offer, err := readDescription(&req.MessageData)
-	switch {
-	case errors.Is(err, errNotSDP):
-		return offer, reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType)}
-	case errors.Is(err, sdp.ErrNoAudio):
-		return offer, reply{Status: sipgo.StatusNotAcceptableHere}
-	case err != nil:
-		return offer, reply{Status: sipgo.StatusBadRequest}
-	}
-	return offer, reply{}
 }

@@ -62,3 +62,8 @@ func (s *step) calledBack(l *leg, req *sipgo.Request, e Received) {
 	s.takeReinvite(l, req, s.accept(l, req, e.Flow), offer)
 	l.In.Opens = true
 }
+
+// callsBackFrom reports whether l has called back in place of old's dialog, and has yet to acknowledge our answer.
+func (l *leg) callsBackFrom(old *leg) bool {
+	return l != old && l.LocalTag == old.LocalTag && l.In != nil && l.In.Opens
+}

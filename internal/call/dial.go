@@ -4,20 +4,16 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
 	"stayline/internal/registrar"
 	"stayline/internal/routing"
 	"stayline/internal/sdp"
 	"stayline/internal/sip"
-	"stayline/internal/sip/txn"
 )
 
 const (
@@ -25,7 +21,6 @@ const (
 	// may first have to reconnect.
 	hostPatience  = 4 * time.Second
 	phonePatience = 8 * time.Second
-	maxDiversions = 8
 )
 
 // look asks, or asks again, where a branch's phone or host is.
@@ -176,7 +171,7 @@ func (s *step) prepareInvites() {
 
 func (s *step) prepareInvite(l, waiting *leg) {
 	l.State, s.out.Save = ringing, true
-	l.Out = &outgoing{URI: l.Target, Fields: s.identify(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true, SentBy: s.advertised(l.Flow.Local)}
+	l.Out = &outgoing{URI: l.Target, Fields: s.present(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true, SentBy: s.advertised(l.Flow.Local)}
 	l.Out.Method, l.Out.Seq = sipgo.INVITE, l.Next()
 	codecs := waiting.Heard.Codecs
 	if waiting.State == up {
@@ -191,69 +186,6 @@ func (s *step) prepareInvite(l, waiting *leg) {
 		l.Out.Offer = s.describe(l, s.firstOffer(l), codecs, waiting.Heard.Ptime)
 		l.Out.Version = s.version(l, &l.Out.Offer)
 	}
-}
-
-// firstOffer returns the frame of our first offer to an end.
-func (s *step) firstOffer(l *leg) sdp.Description {
-	phone, _ := s.Directory.Phone(l.Party.Tenant, l.Party.Extension)
-	if trunk, _ := s.Directory.Trunk(l.Trunk); phone.SRTP || trunk.SRTP {
-		return sdp.Description{Profile: sdp.Secure, Crypto: sdp.Crypto{Tag: 1, Suite: sdp.DefaultSuite}}
-	}
-	return sdp.Description{}
-}
-
-// identify sets the From of a leg that we call, and returns the headers that say more about the caller.
-func (s *step) identify(l *leg, caller routing.Party) (fields txn.Fields) {
-	path := s.Hunt.path(l.Branch)
-	target := path[0].Target
-	for _, b := range path {
-		target.Number = cmp.Or(target.Number, b.Target.Number)
-	}
-	tenant, _ := s.Directory.Tenant(target.Tenant)
-	trunk, isTrunk := s.Directory.Trunk(l.Trunk)
-	uri := func(number string) string {
-		return sipURI(routing.ForTrunk(trunk, number), cmp.Or(trunk.Domain, withoutPort(trunk.Host), tenant.Domain))
-	}
-	id := routing.Present(s.Directory, caller, target)
-	l.Local = nameAddress(id.Name, uri(id.Number))
-	if id.Withheld {
-		l.Local, fields = `"Anonymous" <sip:anonymous@anonymous.invalid>`, fields.With("Privacy", "id") // RFC 3323 §4.1.1.3.
-	}
-	if isTrunk && id.Asserted != "" {
-		fields = fields.With("P-Asserted-Identity", "<"+uri(id.Asserted)+">")
-	}
-	if target.Emergency {
-		fields = fields.With("Priority", "emergency")
-	}
-	diverted := func(by, reason string) {
-		fields = fields.With("Diversion", "<"+uri(by)+">;reason="+reason+";counter=1")
-	}
-	for i, b := range path {
-		if b.Target.Number != "" && (b.Target.Kind == routing.Trunks || b.Target.Kind == routing.URI) {
-			diverted(b.Target.Number, "unconditional")
-		}
-		if b.Reason == "" {
-			continue
-		}
-		if by := path[i+1].Target; isTrunk || by.Tenant != target.Tenant {
-			diverted(cmp.Or(by.Number, routing.PublicNumber(s.Directory, by.Tenant, by.Name)), b.Reason)
-		} else {
-			diverted(by.Name, b.Reason)
-		}
-	}
-	for _, earlier := range s.Hunt.Diversions {
-		fields = fields.With("Diversion", earlier)
-	}
-	return fields
-}
-
-// diversionsOf returns a carrier's Diversion headers. A phone's are not believed.
-func diversionsOf(req *sipgo.Request, caller auth.Caller) []string {
-	if caller.Trunk == "" {
-		return nil
-	}
-	values := slices.DeleteFunc(sip.Values(req, "Diversion"), func(v string) bool { return len(v) > 256 || strings.ContainsAny(v, "\r\n") })
-	return values[:min(len(values), maxDiversions)]
 }
 
 // releaseInvites sends the prepared INVITEs, unless the save must first tell how many calls there are.
@@ -276,17 +208,4 @@ func (s *step) releaseInvites() {
 			}
 		}
 	}
-}
-
-// followDialog points a carrier's flow at the next hop that its dialog names. A phone's requests keep to its
-// flow, since that is the only way through its NAT; so do those of a carrier that names a private address.
-func (s *step) followDialog(l *leg) {
-	hop, ok := l.NextHop(l.Flow.Transport)
-	if ok && !l.isPhone() && l.Flow.Transport == sip.UDP && scopeOf(hop.Addr()) == scopeOf(l.Flow.Remote.Addr()) && !s.inside(hop) {
-		l.Flow.Remote = hop
-	}
-}
-
-func scopeOf(ip netip.Addr) [3]bool {
-	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
 }

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -237,4 +238,17 @@ func (s *step) restartTimers(l *leg) {
 	if !l.Session.Due.IsZero() && !l.Session.Ours {
 		l.Session.Due = latest(l.Session.Due, s.Now.Add(txn.Timeout))
 	}
+}
+
+// followDialog points a carrier's flow at the next hop that its dialog names. A phone's requests keep to its
+// flow, since that is the only way through its NAT; so do those of a carrier that names a private address.
+func (s *step) followDialog(l *leg) {
+	hop, ok := l.NextHop(l.Flow.Transport)
+	if ok && !l.isPhone() && l.Flow.Transport == sip.UDP && scopeOf(hop.Addr()) == scopeOf(l.Flow.Remote.Addr()) && !s.inside(hop) {
+		l.Flow.Remote = hop
+	}
+}
+
+func scopeOf(ip netip.Addr) [3]bool {
+	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
 }

@@ -9,7 +9,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/routing"
-	"stayline/internal/sdp"
 	"stayline/internal/sip"
 )
 
@@ -20,35 +19,6 @@ const (
 	// maxEarlyTries bounds those to a caller who may not have had our 200 yet.
 	maxEarlyTries = 5
 )
-
-// displaced reports whether the end sends its audio to an anchor, or with a key, that we no longer have.
-func (s *step) displaced(l *leg) bool {
-	return l.Told.RTP != s.advertised(l.Anchor) || l.Told.Crypto.Suite != "" && l.Told.Crypto.Key != l.Key
-}
-
-// misfit reports whether the end may send a codec that its peer cannot take.
-func (s *step) misfit(l *leg) bool {
-	peer := s.peer(l)
-	if peer == nil || peer.State != up || peer.wants() == nil || l.Stubborn {
-		return false
-	}
-	return !peer.wants().Understands(l.Told.Codecs.Shared(l.Heard.Codecs))
-}
-
-// reoffer returns the last accepted description, at the present anchor and with codecs that suit the peer.
-func (s *step) reoffer(l *leg) sdp.Description {
-	codecs := l.Told.Codecs
-	if inUse := codecs.Shared(l.Heard.Codecs); inUse != nil {
-		codecs = inUse
-	}
-	if s.misfit(l) {
-		codecs = s.peer(l).wants()
-		if shared := codecs.Shared(l.accepts()); shared != nil {
-			codecs = shared
-		}
-	}
-	return s.describe(l, l.Told, codecs, l.Told.Ptime)
-}
 
 // settleOffer sends a re-INVITE if the end needs one and the dialog is free for it.
 func (s *step) settleOffer(l *leg) {

@@ -6,9 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/cluster"
 	"stayline/internal/sip"
-	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
 )
 
@@ -17,13 +15,6 @@ const (
 	keptReplies = 4
 	maxInfo     = 512
 )
-
-// request is one of ours, other than INVITE and ACK. It has no Seq until it is sent.
-type request struct {
-	txn.Client  `cbor:"1,keyasint"`
-	Content     txn.Content `cbor:"2,keyasint,omitzero"`
-	Credentials credentials `cbor:"3,keyasint,omitzero"`
-}
 
 // reply is our final response to a request that was answered at once.
 type reply struct {
@@ -72,43 +63,6 @@ func (s *step) received(e Received) {
 		} else {
 			s.response(l, res)
 		}
-	}
-}
-
-// Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
-// ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
-func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
-	s := step{Env: &Env{View: view}}
-	switch m := m.(type) {
-	case *sipgo.Request:
-		server := txn.Accept(m, flow, "gone")
-		if server.Status = sipgo.StatusCallTransactionDoesNotExists; m.Method == sipgo.BYE {
-			server.Status = sipgo.StatusOK
-		}
-		if !m.IsAck() {
-			s.respond(&leg{}, &server, txn.Content{})
-		}
-	case *sipgo.Response:
-		if m.CSeq().MethodName == sipgo.INVITE {
-			s.dismiss(m, flow, func() uint32 { return m.CSeq().SeqNo + 1 })
-		}
-	}
-	return s.out.Send
-}
-
-// dismiss ends the dialog of a response to an INVITE that we no longer want answered. next numbers its BYE.
-func (s *step) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
-	l := &leg{Dialog: dialog.Answered(res), Flow: flow}
-	if res.IsProvisional() {
-		invite := l.Dialog
-		invite.RemoteTag, invite.Routes = "", nil
-		s.send(l, &invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
-	} else {
-		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: res.IsSuccess()})
-	}
-	// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
-	if res.StatusCode < 300 && l.RemoteTag != "" {
-		s.send(l, &l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: next(), OwnBranch: true})
 	}
 }
 
@@ -207,103 +161,4 @@ func (s *step) informed(l *leg, req *sipgo.Request) reply {
 		peer.enqueue(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
 	}
 	return reply{Status: sipgo.StatusOK}
-}
-
-func (l *leg) enqueue(method sipgo.RequestMethod, content txn.Content) {
-	l.Queue = append(l.Queue, &request{Client: txn.Client{Method: method}, Content: content})
-}
-
-func (l *leg) dropQueued(methods ...sipgo.RequestMethod) {
-	l.Queue = slices.DeleteFunc(l.Queue, func(r *request) bool { return slices.Contains(methods, r.Method) })
-}
-
-// requesting reports whether one of the queue's requests is in flight.
-func (l *leg) requesting() bool { return len(l.Queue) > 0 && l.Queue[0].Seq != 0 }
-
-// withdraw gives up the request in flight, of which no copy may follow a higher CSeq. What must arrive goes again
-// under a new number. A digit sent twice is worse than one lost.
-func (l *leg) withdraw() {
-	if !l.requesting() {
-		return
-	}
-	if r := l.Queue[0]; r.Method == sipgo.INFO || r.Method == sipgo.OPTIONS {
-		l.Queue = l.Queue[1:]
-	} else {
-		r.Client, r.Credentials = txn.Client{Method: r.Method}, credentials{}
-	}
-}
-
-func (s *step) settleQueue(l *leg) {
-	if len(l.Queue) == 0 || l.requesting() {
-		return
-	}
-	if l.Out != nil && !l.Out.first() && !l.Out.Proceeding {
-		return // It would overtake a re-INVITE whose first copy was lost, which the end would then refuse.
-	}
-	if r := l.Queue[0]; r.Method == sipgo.CANCEL {
-		r.Seq = l.Out.Seq
-	} else {
-		r.Seq = l.Next()
-	}
-	s.startRequest(l)
-}
-
-func (s *step) startRequest(l *leg) {
-	r := l.Queue[0]
-	r.Client = s.begin(l, r.Method, r.Seq)
-	s.sendRequest(l)
-}
-
-func (s *step) sendRequest(l *leg) {
-	r, d := l.Queue[0], &l.Dialog
-	content := r.Content
-	content.Fields += r.Credentials.Fields
-	switch r.Method {
-	case sipgo.CANCEL:
-		d = l.inviteDialog()
-	case sipgo.NOTIFY, sipgo.REFER:
-		content.Fields += s.contact(l)
-	}
-	s.sendCopy(l, d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
-}
-
-func (s *step) response(l *leg, res *sipgo.Response) {
-	if len(l.Queue) == 0 || !l.Queue[0].Matches(res) {
-		return
-	}
-	r := l.Queue[0]
-	switch {
-	case res.IsProvisional():
-		r.Provisional()
-		return
-	case r.Method != sipgo.CANCEL && s.authorize(l, &r.Credentials, res, l.URI()):
-		r.Client = txn.Client{Method: r.Method}
-		return
-	case r.Method == sipgo.CANCEL:
-		s.cancelAnswered(l, res)
-	case r.Method == sipgo.OPTIONS && l.State == ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
-		l.Queue = l.Queue[1:]
-		s.end(serverLost, s.Now)
-		return
-	case r.Method == sipgo.OPTIONS && dialogFailed(res.StatusCode):
-		l.Owed = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
-	}
-	l.Queue, s.out.SaveSoon = l.Queue[1:], s.out.SaveSoon || r.Method == sipgo.NOTIFY
-}
-
-func (s *step) tickQueue(l *leg) {
-	if len(l.Queue) == 0 {
-		return
-	}
-	switch r := l.Queue[0]; r.Tick(s.Now) {
-	case txn.Resend:
-		s.sendRequest(l)
-	case txn.TimedOut:
-		switch l.Queue = l.Queue[1:]; {
-		case r.Method == sipgo.OPTIONS && l.State != clearing:
-			s.unanswered(l)
-		case r.Method == sipgo.BYE && l.mayReconnect():
-			l.Tries, l.OwesBye = l.Tries+1, true
-		}
-	}
 }

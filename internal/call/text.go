@@ -1,18 +1,13 @@
 package call
 
 import (
-	"bytes"
-	"errors"
-	"io"
-	"mime"
-	"mime/multipart"
 	"net/url"
 	"strings"
 	"unicode"
 
-	sipgo "github.com/emiago/sipgo/sip"
+	"stayline/internal/sip"
 
-	"stayline/internal/sdp"
+	sipgo "github.com/emiago/sipgo/sip"
 )
 
 const maxText = 80
@@ -44,40 +39,9 @@ func nameAddress(name, uri string) string {
 	return "<" + uri + ">"
 }
 
-var errNotSDP = errors.New("the body holds no SDP")
-
-// readDescription returns no description, and no error, for a message without a body.
-func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
-	if len(bytes.TrimSpace(m.Body())) == 0 {
-		return sdp.Description{}, nil
+func header(m sipgo.Message, name string) string {
+	if values := sip.Values(m, name); len(values) > 0 {
+		return values[0]
 	}
-	kind, params := contentType(m)
-	if kind == sdp.ContentType {
-		return sdp.Parse(m.Body())
-	}
-	if !strings.HasPrefix(kind, "multipart/") {
-		return sdp.Description{}, errNotSDP
-	}
-	// Carriers put ISUP, and phones their location, beside the description.
-	parts := multipart.NewReader(bytes.NewReader(m.Body()), params["boundary"])
-	for {
-		part, err := parts.NextPart()
-		if err != nil {
-			return sdp.Description{}, errNotSDP
-		}
-		if kind, _, _ := mime.ParseMediaType(part.Header.Get("Content-Type")); kind == sdp.ContentType {
-			body, err := io.ReadAll(part)
-			if err != nil {
-				return sdp.Description{}, err
-			}
-			return sdp.Parse(body)
-		}
-	}
-}
-
-func contentType(m *sipgo.MessageData) (kind string, params map[string]string) {
-	if header := m.ContentType(); header != nil {
-		kind, params, _ = mime.ParseMediaType(header.Value()) // A type that cannot be read matches nothing.
-	}
-	return kind, params
+	return ""
 }

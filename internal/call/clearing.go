@@ -26,9 +26,7 @@ func (s *step) settleClearing(l *leg) {
 		}
 	case l.In != nil && l.In.First && l.In.Accepted() && (!l.In.Doubtful || !l.In.grace.IsZero()):
 		// BYE waits for the ACK (§15).
-	case s.findLeg(func(next *leg) bool {
-		return next.LocalTag == l.LocalTag && next.In != nil && next.In.Opens && next != l
-	}) != nil:
+	case s.findLeg(func(next *leg) bool { return next.callsBackFrom(l) }) != nil:
 		// An end that has called back keeps its old dialog until it has the new.
 	case l.OwesBye:
 		s.repeatAcks(l)

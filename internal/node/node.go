@@ -5,7 +5,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -25,7 +24,6 @@ import (
 	"stayline/internal/keys"
 	"stayline/internal/provision"
 	"stayline/internal/records/archive"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 )
@@ -168,43 +166,4 @@ func (n *node) leader(context.Context) ident.NodeName {
 		}
 	}
 	return ""
-}
-
-// mirror keeps the view current, and passes each one to the running incarnation.
-func (n *node) mirror(ctx context.Context) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	n.store.Mirror(ctx, cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
-		view, err := n.view.Load().With(rev, changes)
-		if err != nil {
-			fail(fmt.Errorf("the cluster's state is unreadable: %w", err))
-			return
-		}
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		n.view.Store(view)
-		close(n.changed)
-		n.changed = make(chan struct{})
-		if running := n.running.Load(); running != nil {
-			running.setView(view)
-		}
-	})
-	return context.Cause(ctx)
-}
-
-// awaitView returns the first view that is newer than rev.
-func (n *node) awaitView(ctx context.Context, rev store.Revision) (*cluster.View, error) {
-	for {
-		n.mu.Lock()
-		view, changed := n.view.Load(), n.changed
-		n.mu.Unlock()
-		if view.Rev > rev {
-			return view, nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -14,20 +13,14 @@ import (
 	"stayline/internal/store"
 )
 
-const (
-	// An address is silent until the write that moves it commits, so it goes home only just after a quick write.
-	quickWrite = 80 * time.Millisecond
-	// settleTime keeps new calls off an inherited address until its old anchors have been reopened.
-	settleTime = 2 * time.Second
-)
+// quickWrite is how long audio can wait for the write that moves its address. One goes home only just after such a write.
+const quickWrite = 80 * time.Millisecond
 
 // holding is the server's side of the service addresses.
 type holding struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given map[netip.Addr]ident.Epoch
-	// writing has, for each key of the view that is being written, the revision from which the view shows the outcome.
-	writing map[string]store.Revision
 	// home is homeAddress under homeView, which is nil once the held addresses have changed.
 	home     netip.Addr
 	homeView *cluster.View
@@ -145,54 +138,3 @@ func (s *Server) holds(ip netip.Addr) bool {
 func (s *Server) heldAddresses() []netip.Addr {
 	return slices.SortedFunc(maps.Keys(s.held), netip.Addr.Compare)
 }
-
-// usableAddresses lists the addresses on which this server can open anchors, the best first:
-// settled before freshly inherited, and near before the others.
-func (s *Server) usableAddresses(near netip.Addr) []netip.Addr {
-	rank := func(ip netip.Addr) (rank int) {
-		if s.now().Sub(s.held[ip].inherited) < settleTime {
-			rank += 2
-		}
-		if ip != near {
-			rank++
-		}
-		return rank
-	}
-	ips := slices.DeleteFunc(s.heldAddresses(), func(ip netip.Addr) bool { return !s.view.Reachable(ip) })
-	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return cmp.Compare(rank(a), rank(b)) })
-	return ips
-}
-
-// homeAddress returns an address of this server for ends that have none. One that has just rejoined may hold
-// none yet, and borrows another's.
-func (s *Server) homeAddress() netip.Addr {
-	if s.homeView != s.view { // Every step of a call asks, and a last server holds all addresses.
-		s.home, s.homeView = s.chooseHome(), s.view
-	}
-	return s.home
-}
-
-func (s *Server) chooseHome() netip.Addr {
-	var home netip.Addr
-	for ip := range s.held {
-		if s.lasting(ip) && (!home.IsValid() || s.held[ip].inherited.Before(s.held[home].inherited) ||
-			s.held[ip].inherited.Equal(s.held[home].inherited) && ip.Less(home)) {
-			home = ip
-		}
-	}
-	if home.IsValid() {
-		return home
-	}
-	home = s.cfg.Own[0].IP // If no address works just now, this one is about to.
-	for _, address := range s.view.SortedAddresses() {
-		if s.lasting(address.IP) {
-			return address.IP
-		}
-		if s.view.Reachable(address.IP) {
-			home = address.IP
-		}
-	}
-	return home
-}
-
-func (s *Server) lasting(ip netip.Addr) bool { return s.view.Reachable(ip) && !s.view.Leaving(ip) }

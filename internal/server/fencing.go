@@ -1,24 +1,15 @@
 package server
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/lease"
 	"stayline/internal/store"
 )
 
 const (
-	heartbeatEvery = time.Second
-	// A server that holds its lease while a write waits this long asks to be replaced.
-	stallAfter = 3 * time.Second
-	// One whose own write has waited for sharedAfter grants no such request, nor for sharedFor after that write is done.
-	sharedAfter = time.Second
-	sharedFor   = 4 * time.Second
 	// A report that has brought no fence in this time was of an earlier trouble, and does not date a takeover.
 	reportLifetime = 3 * time.Second
 	// About this many servers write a fence at its first report, and all at the next. Each write that loses
@@ -26,35 +17,13 @@ const (
 	firstFencers = 12
 )
 
-// standing is what the server knows of its own lease and health, and of the grantors' reports on others.
-type standing struct {
-	granted    bool      // The lease has held at least once.
-	leaseSince time.Time // Zero while suspended.
-	reported   map[ident.Incarnation]report
-
-	beatSent   time.Time // Zero unless a heartbeat is in flight.
-	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
-	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
-}
+// fencing acts on the grantors' reports on other servers.
+type fencing struct{ reported map[ident.Incarnation]report }
 
 type report struct {
 	at, last time.Time // When it first came, and most recently.
 	unheard  time.Duration
 	standsBy bool // It leaves the first report to others.
-}
-
-// Granted says that the lease holds, for the first time or again.
-func (s *Server) Granted() {
-	s.granted, s.leaseSince = true, s.now()
-	s.resume()
-	s.heartbeat()
-	s.reconcile()
-}
-
-// Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
-func (s *Server) Suspended(at time.Time) {
-	s.leaseSince = time.Time{}
-	s.suspend(at)
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
@@ -94,50 +63,4 @@ func (s *Server) fence(inc ident.Incarnation) {
 			s.fence(inc)
 		}
 	})
-}
-
-// heartbeat leaves the time in the store, where it bounds the end of calls that nobody saw end.
-func (s *Server) heartbeat() {
-	if s.leaseSince.IsZero() || !s.beatSent.IsZero() {
-		return
-	}
-	s.beatSent = s.now()
-	s.submit(store.Txn{Then: []store.Op{{Key: aliveKey(s.self), Value: codec.Encode(s.lastAlive())}}, Urgent: true}, func(store.Result) {
-		quick := s.now().Sub(s.beatSent) < quickWrite
-		if s.now().Sub(s.beatSent) > sharedAfter {
-			s.slowBeatAt = s.now()
-		}
-		s.beatSent = time.Time{}
-		if quick {
-			s.sendHome()
-		}
-	})
-	if self := s.view.Servers[s.self]; s.view.Live(s.self) && !self.Steady && s.now().Sub(s.leaseSince) >= s.cfg.SteadyAfter {
-		self.Steady = true
-		s.write(cluster.Update(self))
-	}
-	s.reconcile()
-}
-
-// sharesStall reports whether the store, and not the server that asks, may be at fault. A fence would wait for the
-// store too, and strike a healthy server once the trouble was over.
-func (s *Server) sharesStall() bool {
-	return !s.beatSent.IsZero() && s.now().Sub(s.beatSent) > sharedAfter || s.now().Sub(s.slowBeatAt) < sharedFor
-}
-
-// askIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
-func (s *Server) askIfStalled() {
-	if !s.beatSent.IsZero() && !s.leaseSince.IsZero() && min(s.now().Sub(s.beatSent), s.now().Sub(s.leaseSince)) > stallAfter && !s.thawing() {
-		if s.askedFor != s.beatSent {
-			s.askedFor = s.beatSent
-			s.cfg.Log.Warn("the store takes no writes from this server; asking to be replaced")
-		}
-		s.cfg.AskReplacement()
-	}
-}
-
-func aliveKey(inc ident.Incarnation) string { return fmt.Sprintf("alive/%016x", uint64(inc)) }
-
-func sessionEnded(err error) bool {
-	return errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrClosed)
 }

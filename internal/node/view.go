@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+)
+
+// mirror keeps the view current, and passes each one to the running incarnation.
+func (n *node) mirror(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n.store.Mirror(ctx, cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
+		view, err := n.view.Load().With(rev, changes)
+		if err != nil {
+			fail(fmt.Errorf("the cluster's state is unreadable: %w", err))
+			return
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.view.Store(view)
+		close(n.changed)
+		n.changed = make(chan struct{})
+		if running := n.running.Load(); running != nil {
+			running.setView(view)
+		}
+	})
+	return context.Cause(ctx)
+}
+
+// awaitView returns the first view that is newer than rev.
+func (n *node) awaitView(ctx context.Context, rev store.Revision) (*cluster.View, error) {
+	for {
+		n.mu.Lock()
+		view, changed := n.view.Load(), n.changed
+		n.mu.Unlock()
+		if view.Rev > rev {
+			return view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/auth"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/directory"
+	"stayline/internal/ident"
+	"stayline/internal/loop"
+	"stayline/internal/media"
+	"stayline/internal/peer"
+	"stayline/internal/registrar"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+// Config is a server's settings and ports. Callbacks given to ports may be called from any goroutine.
+type Config struct {
+	Self cluster.Server
+	// Own are the addresses that this node brings: their IP, Fixed and Public.
+	Own      []cluster.Address
+	SIPPort  uint16
+	MaxCalls int
+	Lease    time.Duration
+	// SteadyAfter is how long the lease must have held before the server asks for work back.
+	SteadyAfter time.Duration
+	CallKey     []byte
+
+	Loop        loop.Loop
+	Rand        *rand.Rand
+	Log         *slog.Logger
+	Store       store.Session
+	Directory   func() directory.Directory
+	Guard       Guard
+	Relay       media.Relay
+	Addresses   Addresses
+	Trunks      Trunks
+	Connections Connections // Nil where there are no sockets.
+	SendSIP     func(sip.Packet)
+	SendPeer    func(to ident.Incarnation, message peer.Message)
+	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
+	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
+	SamplePhones func(n int, done func([]sip.Flow))
+	Resolve      func(host string, done func([]netip.AddrPort))
+	// AskReplacement asks the grantors to report this server, for the next second.
+	AskReplacement func()
+	// Trace sees each message of a call that this server owns. It may be nil.
+	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
+}
+
+// Guard authenticates a first INVITE, or returns its challenge or refusal.
+type Guard interface {
+	Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (auth.Caller, *sip.Packet)
+}
+
+// Addresses starts and stops everything else that serves a service address: the IP itself, the SIP sockets,
+// the relay, the registrations and the trunks.
+type Addresses interface {
+	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
+	Expect(ip netip.Addr)
+	Hold(address cluster.Address)
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
+	// Release has no heir for an address that is retired.
+	Release(ip netip.Addr, heir ident.Incarnation)
+}
+
+// Trunks is the trunk manager.
+type Trunks interface {
+	call.Trunks
+	// Handle takes the response if it answers a trunk's REGISTER or probe.
+	Handle(response *sipgo.Response) bool
+}

@@ -165,3 +165,23 @@ func TestTheHeirLearnsASourceThatIsReportedLate(t *testing.T) {
 		o.carries(t, o.stayed, o.moved)
 	})
 }
+
+func TestAnOldHolderThatLosesItsLeaseInTheOverlapRelaysNothing(t *testing.T) {
+	for name, lose := range map[string]func(s *site, x, z *server){
+		"its gate has shut":      func(_ *site, x, _ *server) { x.gate.closed.Store(true) },
+		"it is fenced, unawares": func(s *site, x, z *server) { s.change(fence(x), z) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			x, z := s.server(), s.server()
+			a, b := s.call(x, z)
+			x.Release(x.ip, z.config.Incarnation)
+			s.change(move(x.ip, z, true))
+			check(t, z.Hold(x.ip))
+			lose(s, x, z)
+			b.misses(a)
+			a.reopenAt(z)
+			b.reaches(a)
+		})
+	}
+}

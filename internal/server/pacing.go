@@ -7,7 +7,7 @@ const (
 	audioFirst = 60 * time.Millisecond
 	// After that a turn takes leastPerTurn calls, or as many more as will end the work in mostTurns.
 	turnEvery    = 10 * time.Millisecond
-	leastPerTurn = 8
+	leastPerTurn = 3
 	mostTurns    = 100
 )
 

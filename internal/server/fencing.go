@@ -23,7 +23,7 @@ type fencing struct{ reported map[ident.Incarnation]report }
 type report struct {
 	at, last time.Time // When it first came, and most recently.
 	unheard  time.Duration
-	standsBy bool // It leaves the first report to others.
+	standsBy bool // It leaves the fence to others for now.
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
@@ -38,10 +38,24 @@ func (s *Server) Reported(verdict lease.Verdict) {
 		r.at, r.unheard = r.last, verdict.Unheard
 	}
 	r.standsBy = first && len(s.view.Servers) > firstFencers && s.cfg.Rand.IntN(len(s.view.Servers)) >= firstFencers
+	if first && !r.standsBy && s.plan.Without(inc).AmongFewHeirs(s.self) {
+		// Its address's write would wait behind a fence that loses. The others may be lost too, so it is not for long.
+		r.standsBy = true
+		s.cfg.Loop.After(s.cfg.Lease/4, func() { s.stepIn(inc) })
+	}
 	s.reported[inc] = r
 	// A fence without the list would spoil the others' lists too. They are about to come, since both need the same store.
 	if !first || !s.listingAhead(inc) {
 		s.fence(inc)
+	}
+}
+
+func (s *Server) stepIn(inc ident.Incarnation) {
+	if r, reported := s.reported[inc]; reported {
+		r.standsBy = false
+		if s.reported[inc] = r; !s.listingAhead(inc) {
+			s.fence(inc)
+		}
 	}
 }
 

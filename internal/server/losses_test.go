@@ -90,3 +90,22 @@ func TestALossCostsTheStoreLittleMoreInALargeCluster(t *testing.T) {
 		t.Errorf("%d servers had the store walk all its calls, and %v claimed the one in nobody's share", len(asked["walk"]), asked["claim"])
 	}
 }
+
+func TestAnHeirLeavesTheFenceToOthersForAMoment(t *testing.T) {
+	const lost, heir = ident.Incarnation(1), ident.Incarnation(2)
+	for servers, waits := range map[ident.Incarnation]bool{2: false, 3: true} {
+		ip := netip.MustParseAddr("192.0.2.1")
+		view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{ip: {IP: ip, Home: "lost", Holder: lost}}}
+		for inc := range servers {
+			view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1}
+		}
+		loop, asked := looptest.New(), map[string]map[ident.Incarnation]bool{"fence": {}}
+		s := New(Config{Self: view.Servers[heir], Loop: loop, Lease: lease.Default, Store: tally{heir, cluster.Owned{Owner: lost}, asked}}, view)
+		if s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}); asked["fence"][heir] == waits {
+			t.Errorf("among %d servers, fenced at once: %t", servers, !waits)
+		}
+		if loop.Advance(lease.Default / 4); !asked["fence"][heir] {
+			t.Errorf("among %d servers it never fenced", servers)
+		}
+	}
+}

@@ -103,6 +103,12 @@ func (p *Plan) Holder(ip netip.Addr) ident.Incarnation {
 	return cmp.Or(p.heirs[ip], p.view.Addresses[ip].Holder)
 }
 
+// AmongFewHeirs reports whether the server is to be given an address, and most of the others are not.
+func (p *Plan) AmongFewHeirs(server ident.Incarnation) bool {
+	heirs := slices.Compact(slices.Sorted(maps.Values(p.heirs)))
+	return slices.Contains(heirs, server) && 2*len(heirs) <= len(p.candidates)
+}
+
 // Via is an owner's choice, at each save, of the address whose holder would take the call: that of an end
 // which is local to another server, else that of an anchor, else any other server's.
 func (p *Plan) Via(call cluster.Owned) netip.Addr {

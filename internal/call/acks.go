@@ -41,8 +41,8 @@ func (s *step) sendAck(l *leg, seq uint32) {
 			r.Content = l.body("", &l.Told, l.Origin.Version)
 		}
 		r.Fields, l.Ack.At = l.Ack.Credentials, txn.Earliest(l.Ack.At, s.Now)
-		if l.Ack.Answers && l.Flow.Transport == sip.UDP && s.Now.Sub(l.AnsweredAt) > 2*txn.T1 {
-			s.send(l, &l.Dialog, r) // The end has no audio without it, and by now asks again only seconds later.
+		if l.Ack.Answers && l.Flow.Transport == sip.UDP {
+			s.send(l, &l.Dialog, r) // The end has no audio without it, and may ask again only seconds later.
 		}
 	}
 	s.send(l, &l.Dialog, r)

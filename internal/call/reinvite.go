@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -30,7 +31,8 @@ func (s *step) settleOffer(l *leg) {
 		return
 	}
 	// Codecs change at one end at a time, or the two could swap for ever.
-	if !l.Owed && l.Heard.Known() && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
+	answerLost := !l.Heard.Known() && (l.In == nil || l.In.Interval > txn.T1) // A copy of our 200 has drawn no ACK.
+	if !l.Owed && !answerLost && !s.displaced(l) && (!s.misfit(l) || s.peer(l).Out != nil) {
 		return
 	}
 	l.dropQueued(sipgo.OPTIONS) // The re-INVITE asks the same.

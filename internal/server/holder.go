@@ -135,10 +135,15 @@ func (s *Server) answer(order peer.ToHolder, anchor netip.AddrPort, err error) {
 	s.tell(order.Owner, peer.ToOwner{Call: order.Call, Answer: &answer})
 }
 
-// Report passes an anchor's report to the call's owner.
+// Report passes an anchor's report to the call's owner. An anchor that still names a lost one, after all its calls
+// have been claimed, may be unknown to the heir, which then removes it.
 func (s *Server) Report(report media.Report) {
-	if s.view.Live(report.Owner) {
-		s.tell(report.Owner, peer.ToOwner{Call: report.Call, Report: &report})
+	message := peer.ToOwner{Call: report.Call, Report: &report}
+	switch _, listed := s.view.Servers[report.Owner]; {
+	case s.view.Live(report.Owner):
+		s.tell(report.Owner, message)
+	case s.view.Fenced(report.Owner) && !listed:
+		s.toOwner(message)
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -43,7 +44,7 @@ type judge struct {
 type dialog struct {
 	toTag    string
 	highest  uint32
-	ended    bool // It has been sent BYE.
+	endedVia netip.AddrPort // From where it was sent BYE, if it was.
 	requests map[uint32]string
 }
 
@@ -130,15 +131,19 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	request := m.Branch + m.Method + string(m.Body())
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
-	case m.ToTag != "" && m.Method != "REGISTER" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
+	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
+	case m.Method == "BYE" && d.endedVia.IsValid(): // A stateless answer to a stray response cannot know of the first.
+	case m.Method == "OPTIONS" && d.endedVia.IsValid() && d.endedVia != packet.Flow.Local: // A probe that was given up, held up on the way to another address.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.
 	case m.Sequence < d.highest && !j.taken[transaction(m)]:
 		w.fail("%v sends %s with CSeq %d, after CSeq %d", in, m.Method, m.Sequence, d.highest)
 	}
-	d.requests[m.Sequence], d.highest, d.ended = request, max(d.highest, m.Sequence), d.ended || m.Method == "BYE"
+	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
+	if m.Method == "BYE" {
+		d.endedVia = packet.Flow.Local
+	}
 }
 
 func transaction(m *ua.Message) string { return m.Branch + m.Method }

@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/codec"
 	"stayline/internal/lab/trace"
+	"stayline/internal/media"
 	"stayline/internal/peer"
 )
 
@@ -132,5 +133,25 @@ func TestHangUpDoesNotWaitForASlowHolderOnceTheOtherHasCutTheAudio(t *testing.T)
 		if !s.await(100*time.Millisecond, carrier.Over) {
 			s.broken("the carrier was not cleared")
 		}
+	})
+}
+
+// An owner may be lost before it has saved a new anchor, so that its heir knows nothing of that one.
+func TestAnchorThatNoHeirKnowsIsRemovedAtItsNextReport(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		holder := w.routes[callee.anchor.Addr()].relay
+		unsaved := holder.anchors[callee.anchor].Spec
+		unsaved.Anchor, _ = holder.Allocate(callee.anchor.Addr())
+		if err := holder.Install(unsaved); err != nil {
+			s.broken("%v", err)
+		}
+		w.faults.strike(Fault{Kind: Crash}, s.ownerNode())
+		if s.pause(media.ReportEvery + time.Second); holder.anchors[unsaved.Anchor] != nil {
+			s.broken("the anchor is still open")
+		}
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
 	})
 }

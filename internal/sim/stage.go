@@ -245,6 +245,9 @@ func (s *stage) hold(by, other *end, hold bool) {
 // stayHeld checks that a hold lasts, through whatever happens meanwhile.
 func (s *stage) stayHeld(by, other *end) {
 	until := s.world.now + talkTime
+	if s.world.plan.Hasty {
+		until += s.world.between(0, longestTalk)
+	}
 	s.keep(by, other, func() bool { return false }, func() bool {
 		if by.TwoWay() {
 			s.broken("%v was taken off hold", by)

@@ -6,6 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -59,6 +60,9 @@ func (s *step) received(e Received) {
 			}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
+			if res.IsSuccess() && l.calling() && s.Now.Sub(e.At) >= txn.Timeout {
+				s.legFailed(l, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
+			}
 			s.inviteResponse(l, res, e.Flow)
 		} else {
 			s.response(l, res)

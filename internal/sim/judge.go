@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
@@ -133,7 +135,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	switch {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
 	case m.Method == "BYE" && d.endedVia.IsValid(): // A stateless answer to a stray response cannot know of the first.
-	case m.Method == "OPTIONS" && d.endedVia.IsValid() && d.endedVia != packet.Flow.Local: // A probe that was given up, held up on the way to another address.
+	case m.Method == string(sipgo.OPTIONS) && d.endedVia.IsValid() && d.endedVia != packet.Flow.Local: // A probe that was given up, held up on the way to another address.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.

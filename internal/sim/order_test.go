@@ -107,7 +107,7 @@ func TestNotifyIsNeitherOvertakenNorLost(t *testing.T) {
 					s.broken("the audio waits for the NOTIFY")
 				}
 				w.street.dropped = ""
-				if s.transferred(transferor); transferor.notified != 486 {
+				if s.transferred(transferor, customer); transferor.notified != 486 {
 					s.broken("the transferor was notified of %d", transferor.notified)
 				}
 				s.hangUp(transferor, customer)
@@ -192,4 +192,21 @@ func TestLateOfferHasAudioWithoutTheAckThatItsConnectionLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The target's 200 is kept through an outage that outlasts its patience.
+func TestTransferIsNotMadeToATargetThatHasGivenUp(t *testing.T) {
+	tell(t, func(s *stage) {
+		customer, transferor := s.call(s.carrier, alice, s.alice)
+		transferor.Refer(bob, nil)
+		target := s.mustRing(customer, s.bob)
+		s.loseMajority(40 * time.Second)
+		s.pause(time.Second)
+		target.Answer()
+		if s.transferred(transferor, customer) {
+			s.broken("the transferor was released")
+		}
+		s.talk(customer, transferor)
+		s.hangUp(transferor, customer)
+	})
 }

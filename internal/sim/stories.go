@@ -128,7 +128,7 @@ func blindTransfer(s *stage, react func(*end)) {
 			react(e)
 		}
 	}
-	if s.transferred(transferor) {
+	if s.transferred(transferor, customer) {
 		target := s.survivor(rung...)
 		transferor.HangUp(trace.Transferred)
 		s.talk(customer, target)
@@ -166,7 +166,7 @@ func attendedTransfer(s *stage) {
 	consulting, target := s.call(s.alice, bob, s.bob)
 	s.aside = [2]*end{}
 	transferor.Refer(bob, consulting.Leg)
-	if s.transferred(transferor) {
+	if s.transferred(transferor, customer) {
 		transferor.HangUp(trace.Transferred)
 		s.talk(customer, target)
 		s.hangUp(target, customer)
@@ -176,6 +176,8 @@ func attendedTransfer(s *stage) {
 		}
 		return
 	}
+	s.aside = [2]*end{transferor, customer}
+	s.excuse(consulting, target)
 	s.transferFailed(transferor)
 	s.talk(consulting, target)
 	s.hangUp(consulting, target)
@@ -185,10 +187,10 @@ func attendedTransfer(s *stage) {
 }
 
 // transferred waits for the result of a REFER. A hang-up by the cluster says that it worked.
-func (s *stage) transferred(transferor *end) bool {
+func (s *stage) transferred(transferor, customer *end) bool {
 	if !s.await(patience, func() bool { return transferor.notified != 0 || transferor.Over() }) && !transferor.severed {
 		s.broken("%v never learnt the result of its transfer", transferor)
 	}
-	s.excuse(transferor)
+	s.excuse(transferor, customer)
 	return transferor.notified == 200 || transferor.notified == 0 && transferor.Over()
 }

@@ -89,8 +89,8 @@ type Session interface {
 
 // Client is a node's access to the store, outside any incarnation.
 type Client interface {
-	// Do retries until ctx ends. A write whose first attempt timed out may apply twice, or report that its
-	// conditions failed although it applied, so it must be conditional and its caller must read back.
+	// Do retries until ctx ends. A write applies at most once and its outcome is the true one, unless the store
+	// stays out of reach for longer than FleetingLife.
 	Do(ctx context.Context, txn Txn) (Result, error)
 	// Session serves the incarnation until ctx ends. Its WriterKey must exist, with an empty value.
 	Session(ctx context.Context, writer ident.Incarnation) Session
@@ -112,3 +112,6 @@ func Fork(shared Revision) Op { return Op{Key: ForkPrefix + rand.Text(), Value: 
 
 // WriterKey counts an incarnation's batches of writes, and so changes with each. Deleting it fences the incarnation.
 func WriterKey(writer ident.Incarnation) string { return fmt.Sprintf("writer/%016x", uint64(writer)) }
+
+// Majority returns how many of a number of members are more than half.
+func Majority(of int) int { return of/2 + 1 }

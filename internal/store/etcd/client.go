@@ -100,8 +100,7 @@ func (c *Client) Authority() (*x509.Certificate, error) { return c.config.Secret
 // Probe returns the client for members' probe ports.
 func (c *Client) Probe() *probe.Client { return c.probe }
 
-// Do implements store.Client. It promises more: a write applies at most once and its outcome is the true one,
-// unless the store stays out of reach for longer than store.FleetingLife.
+// Do implements store.Client.
 func (c *Client) Do(ctx context.Context, txn store.Txn) (store.Result, error) {
 	if err := txn.Check(); err != nil {
 		return store.Result{Err: err}, err

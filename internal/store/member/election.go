@@ -1,9 +1,7 @@
 package member
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -178,40 +176,4 @@ func electionTime(sync time.Duration) time.Duration { return leastTurn + 4*sync 
 func (r *raftServer) step(ctx context.Context, kind raftpb.MessageType) {
 	// It fails only when the server stops.
 	_ = r.Process(ctx, &raftpb.Message{Type: kind.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(r.id()))})
-}
-
-// Resign hands leadership to the live member with the quickest disk. It does nothing on a follower or a lone member.
-func (m *Member) Resign(ctx context.Context) error {
-	r := m.raft.Load()
-	if r == nil || !r.leads() || len(voters(r.seats())) == 1 {
-		return nil
-	}
-	for r.leads() && ctx.Err() == nil {
-		heirs := m.liveFollowers(r)
-		if len(heirs) == 0 {
-			return errors.New("no other member is alive to lead the store")
-		}
-		// Raft gives a transfer up after an election timeout.
-		attempt, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
-		_ = r.MoveLeader(attempt, uint64(r.id()), uint64(heirs[0].ID))
-		cancel()
-	}
-	if r.leads() {
-		return ctx.Err()
-	}
-	return nil
-}
-
-// liveFollowers returns the reports of the other voters that run: the silent last, else the quickest disk first.
-func (m *Member) liveFollowers(r *raftServer) []hearing {
-	var live []hearing
-	for _, s := range voters(r.seats()) {
-		if heard, alive := m.peers.heardWithin(s, recently); alive && s.ID != r.id() {
-			live = append(live, heard)
-		}
-	}
-	slices.SortFunc(live, func(a, b hearing) int {
-		return cmp.Or(cmp.Compare(time.Since(a.at)/leaderSilence, time.Since(b.at)/leaderSilence), cmp.Compare(a.Sync, b.Sync))
-	})
-	return live
 }

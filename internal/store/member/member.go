@@ -170,7 +170,7 @@ func (m *Member) run(ctx context.Context, plan plan) error {
 	}
 	m.raft.Store(server)
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context, *raftServer){m.greetPeers, m.watchLeader, m.reconcile, m.tidy} {
+	for _, duty := range []func(context.Context, *raftServer){m.greetPeers, m.watchLeader, m.resignIfSlow, m.reconcile, m.tidy} {
 		duties.Go(func() { duty(ctx, server) })
 	}
 	stop(server.failure.guard(func() error { return m.watchFitness(ctx, server) }))

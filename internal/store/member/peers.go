@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -165,4 +166,18 @@ func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// liveFollowers returns the reports of the other voters that run: the silent last, else the quickest disk first.
+func (m *Member) liveFollowers(r *raftServer) []hearing {
+	var live []hearing
+	for _, s := range voters(r.seats()) {
+		if heard, alive := m.peers.heardWithin(s, recently); alive && s.ID != r.id() {
+			live = append(live, heard)
+		}
+	}
+	slices.SortFunc(live, func(a, b hearing) int {
+		return cmp.Or(cmp.Compare(time.Since(a.at)/leaderSilence, time.Since(b.at)/leaderSilence), cmp.Compare(a.Sync, b.Sync))
+	})
+	return live
 }

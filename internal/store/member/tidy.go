@@ -18,53 +18,35 @@ const (
 	// have lasted for several histories: a busy store soon fills again what a compaction has freed.
 	minWaste       = 64 << 20
 	wasteHistories = 3
-	// A leader resigns when its disk is this slow, and several times slower than a majority's, for a while.
-	slowSync  = 15 * time.Millisecond
-	slowRatio = 4
-	slowFor   = 2 * time.Second
 )
 
-// tidy keeps the store small, and its leadership on a quick disk.
+// tidy keeps the store small.
 func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	history := cmp.Or(m.config.History, defaultHistory)
 	slice := history / historySlices
-	for last, quick, snug := (time.Time{}), time.Now(), time.Now(); clock.Pause(ctx, tidyEvery); {
+	for last, snug := (time.Time{}), time.Now(); clock.Pause(ctx, tidyEvery); {
+		if time.Since(last) < slice || r.Lead() == 0 {
+			continue
+		}
+		last = time.Now()
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
-		if !m.leadsSlowly(r) {
-			quick = time.Now()
-		} else if time.Since(quick) > slowFor {
-			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
-			err, quick = m.Resign(step), time.Now()
+		if r.leads() {
+			err = m.compact(step, r, slice)
 		}
-		if time.Since(last) >= slice && err == nil && r.Lead() != 0 {
-			last = time.Now()
-			if r.leads() {
-				err = m.compact(step, r, slice)
-			}
-			// Members find the same waste at the same time, and must not all stop applying together.
-			turn := 2 * slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))
-			switch {
-			case !m.couldShrink(r):
-				snug, err = last, errors.Join(err, liftAlarm(step, r))
-			case time.Since(snug) > wasteHistories*history+turn || len(r.Alarms()) > 0:
-				err = errors.Join(err, m.defragment(step, r))
-			}
+		// Members find the same waste at the same time, and must not all stop applying together.
+		turn := 2 * slice * time.Duration(slices.IndexFunc(r.seats(), func(s seat) bool { return s.ID == r.id() }))
+		switch {
+		case !m.couldShrink(r):
+			snug, err = last, errors.Join(err, liftAlarm(step, r))
+		case time.Since(snug) > wasteHistories*history+turn || len(r.Alarms()) > 0:
+			err = errors.Join(err, m.defragment(step, r))
 		}
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			m.log.Warn("upkeep of the store failed", "err", err)
 		}
 	}
-}
-
-func (m *Member) leadsSlowly(r *raftServer) bool {
-	own := time.Duration(m.health.sync.Load())
-	if !r.leads() || own < slowSync {
-		return false
-	}
-	others := m.majoritySync(r, r.id())
-	return others > 0 && own > slowRatio*others
 }
 
 func (m *Member) couldShrink(r *raftServer) bool {

@@ -12,6 +12,3 @@ func FreeSpace(dir string) uint64 {
 	}
 	return stat.Bavail * uint64(stat.Bsize)
 }
-
-// Majority returns how many of a number of members are more than half.
-func Majority(of int) int { return of/2 + 1 }

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/media"
+	"stayline/internal/registrar"
 	"stayline/internal/sip"
 	"stayline/internal/store"
 )
@@ -70,6 +71,8 @@ type SIP struct {
 	Caller *auth.Caller `cbor:"3,keyasint,omitempty"`
 	// Near, with Caller, is the service address of the phone that makes the call or will most likely take it.
 	Near netip.Addr `cbor:"5,keyasint"`
+	// Located, with Caller, is the look-up by which a carrier's call was placed, so that its owner need not repeat it.
+	Located *Lookup `cbor:"21,keyasint,omitempty"`
 	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
 	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
@@ -79,6 +82,12 @@ type SIP struct {
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
 	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
 	Late bool `cbor:"7,keyasint,omitempty"`
+}
+
+// Lookup is where a phone was found.
+type Lookup struct {
+	Phone    call.Phone          `cbor:"1,keyasint"`
+	Contacts []registrar.Contact `cbor:"2,keyasint"`
 }
 
 // Parse sets Message from Data, unless it is set.

@@ -71,11 +71,12 @@ func (s *Server) screen(request *sipgo.Request, invite peer.ToOwner) {
 		s.place(invite, s.plan.Any(invite.Call))
 		return
 	}
-	s.cfg.Locate(phone, func(contacts []registrar.Contact, _ error) {
+	s.cfg.Locate(phone, func(contacts []registrar.Contact, err error) {
 		s.cfg.Loop.Post(func() {
 			near := s.self
-			if len(contacts) > 0 && len(contacts[0].Flows) > 0 {
+			if err == nil && len(contacts) > 0 && len(contacts[0].Flows) > 0 {
 				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
+				invite.SIP.Located = &peer.Lookup{Phone: phone, Contacts: contacts}
 				near = s.view.Addresses[invite.SIP.Near].Holder
 			}
 			s.place(invite, near)

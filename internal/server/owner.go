@@ -19,6 +19,8 @@ const (
 	maxQueued       = 64
 	saveSoonTime    = 250 * time.Millisecond
 	longestSaveWait = 5 * time.Second
+	// locatedLife is how long the look-up that placed a call is taken for fresh. An INVITE can wait out an outage.
+	locatedLife = 100 * time.Millisecond
 )
 
 // hosted is a call that this server runs.
@@ -227,6 +229,11 @@ func (s *Server) carryOut(st step) {
 func (s *Server) ask(c *hosted, effects call.Effects) {
 	later := func(event call.Event) { s.cfg.Loop.Post(func() { s.feed(c, event) }) }
 	for _, phone := range effects.Locate {
+		if in := c.invite; in != nil && in.Located != nil && in.Located.Phone == phone && s.now().Sub(in.At) < locatedLife {
+			later(call.Located{Phone: phone, Contacts: in.Located.Contacts})
+			in.Located = nil
+			continue
+		}
 		s.cfg.Locate(phone, func(contacts []registrar.Contact, err error) {
 			later(call.Located{Phone: phone, Contacts: contacts, Err: err})
 		})

@@ -61,6 +61,7 @@ type incarnation struct {
 	obeying     ident.Incarnation
 	links       map[ident.Incarnation]*link
 	connections map[sip.Flow]*connection
+	lookups     int // Of phones.
 }
 
 func (in *incarnation) String() string {
@@ -92,6 +93,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
+			in.lookups++
 			registrar.Lookup(store, provisioned(), phone.Tenant, phone.Extension, done)
 		},
 	}, view)

@@ -27,3 +27,16 @@ func TestACallToALostServersPhoneRingsAsSoonAsItHasAnHeir(t *testing.T) {
 		s.hangUp(caller, callee)
 	})
 }
+
+func TestACarriersCallLooksItsPhoneUpOnce(t *testing.T) {
+	tell(t, func(s *stage) {
+		s.hangUp(s.call(s.carrier, alice, s.alice))
+		lookups := 0
+		for _, in := range s.world.incarnations {
+			lookups += in.lookups
+		}
+		if lookups != 1 {
+			s.broken("the phone was looked up %d times", lookups)
+		}
+	})
+}

@@ -3,8 +3,10 @@ package records
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"stayline/internal/codec"
 	"stayline/internal/ident"
 )
 
@@ -40,6 +42,18 @@ type Page struct {
 type Packed struct {
 	Records [][]byte `cbor:"1,keyasint"`
 	Next    string   `cbor:"2,keyasint,omitempty"`
+}
+
+// Unpack decodes stored records.
+func Unpack(bodies [][]byte) ([]Record, error) {
+	all := make([]Record, len(bodies))
+	for i, body := range bodies {
+		var err error
+		if all[i], err = codec.Decode[Record](body); err != nil {
+			return nil, fmt.Errorf("a stored call record: %w", err)
+		}
+	}
+	return all, nil
 }
 
 // Reader reads the cluster's records from any node.

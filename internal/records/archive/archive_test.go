@@ -63,6 +63,7 @@ func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 
 func (s *site) operator() member.Operator { return member.Operator{Client: s.client} }
 
+// write stores half of the records as calls do, and the rest as a restore does.
 func (s *site) write(count int) {
 	s.t.Helper()
 	var batch []records.Record
@@ -70,13 +71,27 @@ func (s *site) write(count int) {
 		batch = append(batch, record(s.written))
 		s.written++
 	}
-	if err := archive.Restore(s.t.Context(), s.client, batch); err != nil {
+	for part := range slices.Chunk(batch[:(count+1)/2], 500) {
+		var txn store.Txn
+		for _, r := range part {
+			txn.Then = append(txn.Then, r.Put())
+		}
+		storetest.Do(s.t, s.client, txn)
+	}
+	if err := archive.Restore(s.t.Context(), s.client, batch[(count+1)/2:]); err != nil {
 		s.t.Fatal(err)
 	}
 }
 
-func (s *site) pending() int {
-	return storetest.Do(s.t, s.client, store.Txn{Reads: []store.Query{{Key: records.PendingPrefix, Prefix: true, CountOnly: true}}}).Pages[0].Count
+func (s *site) pending() (count int) {
+	for _, entry := range storetest.Do(s.t, s.client, store.Txn{Reads: []store.Query{{Key: records.PendingPrefix, Prefix: true}}}).Pages[0].Entries {
+		bodies, err := archive.Unpack(entry)
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		count += len(bodies)
+	}
+	return count
 }
 
 func (s *site) awaitTrim() {

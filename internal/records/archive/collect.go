@@ -9,8 +9,6 @@ import (
 
 	"stayline/internal/clock"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -60,8 +58,15 @@ func (a *Archive) takePending(ctx context.Context, now ledger) error {
 	held := *a.held.Load()
 	var rows []row
 	for _, entry := range now.pending.Entries {
-		if entry.Rev > held.Rev {
-			rows = append(rows, row{place{entry.Rev, ident.CallID(entry.Key[len(records.PendingPrefix):])}, entry.Value})
+		if entry.Rev <= held.Rev {
+			continue
+		}
+		bodies, err := unpack(entry)
+		if err != nil {
+			return fmt.Errorf("%s: %w", entry.Key, err)
+		}
+		for _, body := range bodies {
+			rows = append(rows, row{place{Rev: entry.Rev}, body})
 		}
 	}
 	held.Rev = now.rev

@@ -46,7 +46,7 @@ type place struct {
 // endOf returns the place after every record of a revision.
 func endOf(rev store.Revision) place { return place{Rev: rev + 1} }
 
-// row is one record, as the store held it.
+// row is one record, as the store held it. One that is being added takes its id from the body.
 type row struct {
 	Place place  `cbor:"1,keyasint"`
 	Body  []byte `cbor:"2,keyasint"`
@@ -114,7 +114,7 @@ func (d *database) add(ctx context.Context, rows []row, held holding) error {
 	defer func() { _ = insert.Close() }()
 	for _, r := range rows {
 		if err := addRow(tx, insert, r); err != nil {
-			return fmt.Errorf("record %s: %w", r.Place.ID, err)
+			return fmt.Errorf("a record of revision %d: %w", r.Place.Rev, err)
 		}
 	}
 	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Rev); err != nil {
@@ -180,15 +180,12 @@ func (d *database) query(ctx context.Context, clauses string, args ...any) ([]ro
 	return rows, found.Err()
 }
 
-func decode(rows []row) ([]records.Record, error) {
-	all := make([]records.Record, len(rows))
+func bodies(rows []row) [][]byte {
+	all := make([][]byte, len(rows))
 	for i, r := range rows {
-		var err error
-		if all[i], err = codec.Decode[records.Record](r.Body); err != nil {
-			return nil, fmt.Errorf("record %s: %w", r.Place.ID, err)
-		}
+		all[i] = r.Body
 	}
-	return all, nil
+	return all
 }
 
 // expire deletes some of the records that ended before a time and came before a revision, and says how many.

@@ -99,7 +99,7 @@ func (e *exporter) record(ctx context.Context, current progress, rev store.Revis
 // deliver rewrites the sink's entry while a slow delivery lasts, so that no other member takes it for neglect.
 // It returns the entry's revision.
 func (e *exporter) deliver(ctx context.Context, rows []row, current progress, rev store.Revision) (store.Revision, error) {
-	batch, err := decode(rows)
+	batch, err := records.Unpack(bodies(rows))
 	if err != nil {
 		return rev, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/codec"
+	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -15,7 +16,7 @@ import (
 // again, and so reaches every member, this one included, at a new revision.
 const (
 	orphanRev   store.Revision = -1
-	orphanBatch                = 4 * submitBatch
+	orphanBatch                = 4 * bundleSize
 	adoptEvery                 = time.Second
 )
 
@@ -59,7 +60,7 @@ func (a *Archive) adoptOrphans(ctx context.Context) error {
 		if len(rows) == 0 {
 			return err
 		}
-		orphans, err := decode(rows)
+		orphans, err := records.Unpack(bodies(rows))
 		if err != nil {
 			return err
 		}

@@ -74,10 +74,7 @@ func (d *database) list(ctx context.Context, query records.Query) (page records.
 	if err != nil {
 		return page, err
 	}
-	for _, r := range rows[:min(limit, len(rows))] {
-		page.Records = append(page.Records, r.Body)
-	}
-	if len(rows) <= limit {
+	if page.Records = bodies(rows[:min(limit, len(rows))]); len(rows) <= limit {
 		return page, nil
 	}
 	last, err := codec.Decode[records.Record](rows[limit-1].Body)

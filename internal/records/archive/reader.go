@@ -32,11 +32,11 @@ func NewReader(client *etcd.Client) Reader { return Reader{client} }
 // List implements records.Reader.
 func (r Reader) List(ctx context.Context, query records.Query) (records.Page, error) {
 	packed, err := r.ListPacked(ctx, query)
-	page := records.Page{Records: make([]records.Record, len(packed.Records)), Next: packed.Next}
-	for i := 0; err == nil && i < len(packed.Records); i++ {
-		page.Records[i], err = codec.Decode[records.Record](packed.Records[i])
+	if err != nil {
+		return records.Page{}, err
 	}
-	return page, err
+	all, err := records.Unpack(packed.Records)
+	return records.Page{Records: all, Next: packed.Next}, err
 }
 
 // ListPacked implements records.Reader.

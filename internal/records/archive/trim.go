@@ -24,11 +24,21 @@ type trimmer struct {
 	tended  time.Time // When trimmed last moved, or nothing was pending.
 }
 
+// collectAndTrim goes on while a restore waits for it.
 func (t *trimmer) collectAndTrim(ctx context.Context) error {
-	now, err := t.collect(ctx)
-	if err != nil {
-		return err
+	for {
+		now, err := t.collect(ctx)
+		if err != nil {
+			return err
+		}
+		restoring := slices.ContainsFunc(now.pending.Entries, isBundle)
+		if err := t.trim(ctx, now); err != nil || !restoring || !clock.Pause(ctx, briefPause) {
+			return err
+		}
 	}
+}
+
+func (t *trimmer) trim(ctx context.Context, now ledger) error {
 	if now.trimmed != t.trimmed || len(now.pending.Entries) == 0 {
 		t.trimmed, t.tended = now.trimmed, time.Now()
 	}

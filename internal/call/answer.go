@@ -3,6 +3,8 @@ package call
 import (
 	"slices"
 	"time"
+
+	"stayline/internal/sip/txn"
 )
 
 // A call is billed from the copy of its 200 that reached the caller. Which one that was is not known, so it is taken
@@ -10,9 +12,9 @@ import (
 
 // dateAnswer follows the caller's 200 to when it left, which may be long after its step.
 func (s *step) dateAnswer() {
-	l := s.findLeg(func(l *leg) bool { return l.Unsure })
-	if s.answering && l != nil && s.SentAt.After(l.AnsweredAt) {
+	if l := s.unsure(); s.answering && l != nil && s.SentAt.After(l.AnsweredAt) {
 		s.redateAnswer(l, s.SentAt)
+		l.Alive = latest(l.Alive, s.SentAt) // From which the wait for its ACK counts.
 	}
 	s.answering = false
 }
@@ -24,6 +26,18 @@ func (s *step) noteAnswer(l *leg) {
 		l.answerRepeats = append(l.answerRepeats[max(0, len(l.answerRepeats)-maxRepeats+1):], s.Now)
 	}
 }
+
+// doubtAnswer allows for the copies that earlier owners sent: the last until it stopped, and any that saved nothing until now.
+func (s *step) doubtAnswer(stopped time.Time, unsavedOwners bool) {
+	if unsavedOwners {
+		stopped = s.Now
+	}
+	if l := s.unsure(); l != nil && stopped.Sub(l.AnsweredAt) > txn.T1 {
+		s.redateAnswer(l, stopped)
+	}
+}
+
+func (c *call) unsure() *leg { return c.findLeg(func(l *leg) bool { return l.Unsure }) }
 
 // answerArrived notes that the leg, if it is a caller's, had its 200 by the given time.
 func (s *step) answerArrived(l *leg, by time.Time) {

@@ -73,26 +73,23 @@ func (s *step) settleBills() {
 	}
 }
 
-// inquire asks the leg's witnesses, and reports whether an answer is still worth waiting for.
+// inquire asks the leg's anchor, and the end itself if that is no help. It reports whether an answer is still worth waiting for.
 func (s *step) inquire(l *leg) bool {
 	b := l.Bill
 	if b.Exact || b.Until.Sub(l.Alive) < closeEnough || txn.Due(b.Due, s.Now) {
 		return false
 	}
-	if !b.Gone && len(l.Queue) == 0 {
+	spent := b.anchorAnswered || !s.View.Reachable(l.Anchor.Addr())
+	if overdue := s.expired(&b.askAt); (spent || overdue || b.endAsked) && !b.Gone && len(l.Queue) == 0 {
 		if b.Gone = b.endAsked; !b.Gone {
 			b.endAsked = true
 			l.enqueue(sipgo.OPTIONS, txn.Content{})
 		}
 	}
-	if b.anchorAnswered || !s.View.Reachable(l.Anchor.Addr()) {
-		b.askAt = time.Time{}
-		return !b.Gone
-	}
-	if !b.askAt.After(s.Now) {
+	if !spent && b.askAt.IsZero() {
 		b.askAt, s.out.Ask = s.Now.Add(askAgain), append(s.out.Ask, l.Anchor)
 	}
-	return true
+	return !spent || !b.Gone
 }
 
 func (s *step) closeBill(l *leg) {

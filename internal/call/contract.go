@@ -97,7 +97,7 @@ type (
 		Local []netip.Addr
 		// Planned is a handover: the old owner saved everything, and ringing calls go on.
 		Planned bool
-		// LastAlive is when the old owner was last known to work, within a second, or when the handover began.
+		// LastAlive is when the old owner stopped working, within half a second, or when the handover began.
 		LastAlive time.Time
 		// Back is when the ends could reach the cluster again, if that was before the step.
 		Back time.Time
@@ -107,7 +107,7 @@ type (
 	Moved struct {
 		IP      netip.Addr
 		Planned bool
-		// LastAlive is when the lost holder was last known to work, within a second; zero if none was lost.
+		// LastAlive is when the lost holder stopped working, within half a second; zero if none was lost.
 		LastAlive time.Time
 		Back      time.Time // As in Adopted.
 	}

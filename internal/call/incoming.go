@@ -247,7 +247,7 @@ func (s *step) tickIncoming(l *leg) {
 		return
 	}
 	// Every takeover restarts the transaction's timer, so this limit rests on what is stored.
-	if l.unconfirmed() && s.Now.Sub(latest(l.Alive, l.AnsweredAt)) > txn.Timeout+in.Excused {
+	if l.unconfirmed() && s.Now.Sub(l.Alive) > txn.Timeout+in.Excused {
 		s.vanish(l)
 	}
 	s.expired(&in.grace)

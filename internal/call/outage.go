@@ -31,11 +31,10 @@ func (s *step) endOutage(o outage) {
 // audio had stopped.
 func (s *step) lostTouch(l *leg, o outage) {
 	switch {
-	case l.State == clearing:
 	case l.unconfirmed():
 		l.In.Excused += s.Now.Sub(o.from)
 	case l.missing():
-	case !l.Unreached && !l.search.lost:
+	case !l.Unreached && !l.search.lost && l.State != clearing:
 		l.Alive = latest(l.Alive, o.from)
 	case l.Flowing:
 		l.Alive = latest(l.Alive, o.from.Add(-media.StopNoticed))

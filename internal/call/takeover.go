@@ -25,6 +25,7 @@ const (
 func (s *step) adopted(e Adopted) {
 	raised := e.Epoch - s.Epoch
 	s.Epoch = e.Epoch
+	s.doubtAnswer(e.LastAlive, raised > 1)
 	if !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.out.SaveSoon = s.Admitted
@@ -182,11 +183,10 @@ func (s *step) moved(e Moved) {
 	}
 }
 
-// afterDeath returns the outage that a server's death caused. It takes the middle of the second in which that was,
-// which halves the error.
+// afterDeath returns the outage that a server's death caused.
 func (s *step) afterDeath(lastAlive, back time.Time) outage {
 	back = cmp.Or(back, s.Now)
-	return outage{txn.Earliest(lastAlive.Add(time.Second/2), back), back}
+	return outage{txn.Earliest(lastAlive, back), back}
 }
 
 // lostHolder notes the outage of an end whose address has lost its holder.

@@ -121,16 +121,16 @@ func (in *incarnation) onGateReopen(shutFor time.Duration) {
 
 func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 	request, _ := message.(*sipgo.Request)
-	switch {
+	switch at := in.loop.Now(); { // The loop may be seconds behind, and a BYE ends its bill.
 	case request != nil && request.Method == sipgo.REGISTER:
 		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
-		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow) })
+		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow, at) })
 		if !taken && flow.Transport != sip.UDP && request.IsInvite() { // Nobody repeats it on a connection.
 			in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
 		}
 	default:
-		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow) })
+		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow, at) })
 	}
 }
 

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/auth"
@@ -13,14 +15,14 @@ import (
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY"
 
-// Receive handles a message that arrived on one of the server's addresses. REGISTER goes to the registrar instead.
-func (s *Server) Receive(message sipgo.Message, flow sip.Flow) {
+// Receive handles a message that was read from one of the server's addresses at the given time. REGISTER goes to the registrar instead.
+func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	request, _ := message.(*sipgo.Request)
 	if response, ok := message.(*sipgo.Response); ok && (s.probeAnswered(response) || s.cfg.Trunks.Handle(response)) {
 		return
 	}
 	id, known := call.Identify(s.cfg.CallKey, message)
-	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: s.now(), Late: s.justBack(flow.Local.Addr())}}
+	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: s.justBack(flow.Local.Addr())}}
 	switch {
 	case known && request != nil && call.Opens(request):
 		s.screen(request, received)

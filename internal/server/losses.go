@@ -166,7 +166,9 @@ func (s *Server) takeShare(l *loss, found *estate) {
 	if found.settled {
 		s.bury(l.account.Lost)
 	}
-	l.lastAlive = cmp.Or(found.lastAlive, l.lastAlive)
+	if !found.lastAlive.IsZero() {
+		l.lastAlive = l.stoppedAt(found.lastAlive)
+	}
 	share := slices.DeleteFunc(found.calls, func(o orphan) bool { return s.plan.Adopter(o.Owned) != s.self })
 	for _, o := range share {
 		s.reopen(o)
@@ -183,6 +185,16 @@ func (s *Server) takeShare(l *loss, found *estate) {
 		}
 	}
 	s.claimTogether(silent)
+}
+
+// stoppedAt returns when the server stopped working, between its last heartbeat and the one that never came. Its last
+// renewal tells when, unless its lease outlasted its work. The middle then halves the error.
+func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
+	renewed := l.account.ReportedAt.Add(-l.account.Unheard)
+	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > heartbeatEvery+quickWrite {
+		return heartbeat.Add(heartbeatEvery / 2)
+	}
+	return heartbeat.Add(max(0, renewed.Sub(heartbeat)))
 }
 
 // inherit counts a lost server's call as this server's until the bid for it is settled.

@@ -1,20 +1,19 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/lab/trace"
 	"stayline/internal/media"
 	"stayline/internal/records"
+	"stayline/internal/sip/txn"
 )
 
-const (
-	// billingError is how far a billed length may be from the real one.
-	billingError = time.Second
-	// probeTime is how long an end's audio may have stopped before the end is asked.
-	probeTime = 15 * time.Second
-)
+// billingError is how far a billed length may be from what the cluster could know.
+const billingError = time.Second
 
 // audit compares the records with what the ends know.
 func (j *judge) audit() {
@@ -50,9 +49,8 @@ func (j *judge) audit() {
 	}
 }
 
-// checkBills holds a record's lengths against its ends' own times. A call starts between the callee's 200 and the
-// caller's, and a callee's leg between its 200 and our ACK. A leg may end with the call, its transfer or its BYE, and
-// what happens in an outage may count from its start.
+// checkBills holds a record's lengths against its ends' own times. No fault excuses too much. Too little is excused only
+// for the time in which no witness was left. A leg may end with the call, its transfer or its BYE.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var billed []int64
@@ -68,89 +66,112 @@ func (j *judge) checkBills(record records.Record) {
 	caller := slices.IndexFunc(ends, func(e *end) bool { return e.SIPCallID == record.SIPCallID })
 	if caller < 0 {
 		if record.BillableMS > 0 {
-			j.checkBill(record.ID, record.BillableMS, span{}, span{})
+			j.world.fail("%v was billed %d ms, though its caller never had the answer", record.ID, record.BillableMS)
 		}
 		return
 	}
-	var left []time.Duration
-	answering := span{sinceStart(ends[caller].Answered), sinceStart(ends[caller].Answered)}
+	var left, known []time.Duration
 	for _, e := range ends {
-		left = append(left, sinceStart(e.End.Ended))
+		left, known = append(left, e.left()), append(known, j.knownUntil(e, record))
 	}
-	for _, e := range j.world.street.ends { // A consultation's callee is in another record.
-		if e.party.stage == ends[caller].party.stage && e.Answered != 0 && e.Invited >= ends[caller].Invited {
-			answering.from = min(answering.from, sinceStart(e.Answered))
-		}
-	}
-	slices.Sort(left)
-	over := left[max(0, len(left)-2)] // When fewer than two ends were left.
-	least, unheard := over, time.Duration(0)
-	if slices.ContainsFunc(ends, j.byeDiedBeforeAFault) {
-		unheard = probeTime
-	}
-	if slices.ContainsFunc(ends, func(e *end) bool { return e.reconnectedSince(record.EndedAt.Sub(epoch)) }) {
-		least = min(least, record.EndedAt.Sub(epoch))
-	}
-	ending := span{least, over + unheard}
-	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
-		ending.to = left[len(left)-1] // A transferee waits while the transferor is rung back.
-	}
-	j.checkBill(record.ID, record.BillableMS, answering, ending)
+	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
-		start := span{sinceStart(e.Answered), max(sinceStart(e.Answered), e.confirmedAt)}
-		if i == caller {
-			start = answering
+		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil {
+			known[i] = max(known[i], over) // It could be asked before our BYE.
 		}
-		end := span{min(least, sinceStart(e.End.Ended)), sinceStart(e.End.Ended) + unheard}
-		for _, transfer := range record.Transfers {
-			if transfer.By == e.party.User {
-				end.from = min(end.from, transfer.At.Sub(epoch))
-			}
-		}
-		j.checkBill(e, billed[i], start, end)
 	}
-}
-
-// reconnectedSince reports whether the end had no connection from the given time until about its own end. It could
-// then neither show that it was there nor be told that the call was over.
-func (e *end) reconnectedSince(at time.Duration) bool {
-	s, ended := e.party.stream, sinceStart(e.End.Ended)
-	return s != nil && s.workedAt < at+media.ReportEvery+billingError && s.registeredAt > at && (s.registeredAt-ended).Abs() < 2*time.Second
-}
-
-// byeDiedBeforeAFault reports whether an end's BYE was lost with its connection, and a fault came before the cluster
-// could have missed its audio. The end is then taken to have been there until the fault.
-func (j *judge) byeDiedBeforeAFault(e *end) bool {
-	ended := sinceStart(e.End.Ended)
-	return e.party.stream != nil && e.Cause != trace.RemoteBye && !j.byes[e.DialogID()] &&
-		slices.ContainsFunc(j.world.faults.times, func(at time.Duration) bool { return at > ended && at < ended+probeTime })
+	ending := span{secondLast(known), over}
+	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
+		ending.to = slices.Max(left) // A transferee waits while the transferor is rung back.
+	}
+	j.checkBill(record.ID, record.BillableMS, j.answering(ends[caller]), ending)
+	for i, e := range ends {
+		end := span{known[i], e.left()}
+		if e.Cause == trace.RemoteBye { // Our BYE may be long on its way.
+			end.from = min(j.knownUntil(e, record), ending.from)
+		}
+		j.checkBill(e, billed[i], j.answering(e), end)
+	}
 }
 
 func (j *judge) checkBill(what any, ms int64, start, end span) {
-	w := j.world
-	allowed := billingError
-	if w.plan.Rough { // A lost BYE or 200, and a slow hop between servers.
-		allowed += 500*time.Millisecond + lateCommit
+	billed := time.Duration(ms) * time.Millisecond
+	if billed > max(0, end.to-start.from)+billingError {
+		j.world.fail("%v was billed %v too much: %v for %v to %v", what, billed-(end.to-start.from), billed, start, end)
+	} else if billed < end.from-start.to-billingError {
+		j.world.fail("%v was billed %v too little: %v for %v to %v", what, end.from-start.to-billed, billed, start, end)
 	}
-	for _, fault := range w.plan.Faults {
-		if fault.Kind == Stall || fault.For <= 2*time.Second && len(w.plan.Faults) > 1 {
-			allowed += fault.For
+}
+
+func secondLast(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[max(0, len(times)-2)]
+}
+
+func (e *end) left() time.Duration { return sinceStart(e.End.Ended) }
+
+// answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. A caller's
+// ACK may be lost, or not saved before a fault: the 200 then counts from the copy that is acknowledged.
+func (j *judge) answering(e *end) span {
+	at := sinceStart(e.Answered)
+	start := span{at, max(at, e.confirmedAt)}
+	for lost := range j.world.street.lost {
+		if e.Caller && strings.HasPrefix(lost, "ACK ") && strings.Contains(lost, e.SIPCallID) {
+			start.to = at + 3*txn.T1
 		}
 	}
-	for _, outage := range slices.Backward(j.outages) {
-		if outage.from < end.from && end.from < outage.to+4*time.Second {
-			end.from = outage.from
+	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found {
+		start.to = trouble.to
+	}
+	return start
+}
+
+// unsavedTime is how long a save may wait that nothing waits for.
+const unsavedTime = 250*time.Millisecond + lateCommit
+
+// knownUntil returns the time up to which the cluster can know that the end was in its call.
+func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
+	left := e.left()
+	for _, transfer := range record.Transfers {
+		if transfer.By == e.party.User {
+			left = min(left, transfer.At.Sub(epoch))
 		}
-		if outage.from-billingError < start.to && start.to < outage.to {
-			start.to = outage.to + 4*time.Second
+	}
+	trouble, found := j.troubleAt(e, left)
+	if !found {
+		return left
+	}
+	known := trouble.from
+	if e.Cause == trace.RemoteBye { // The trouble may have held our BYE back.
+		return known
+	}
+	for _, in := range j.world.incarnations {
+		for _, a := range in.relay.opened {
+			if a.Learnt.Source != e.Stream.Local() {
+				continue
+			}
+			// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.
+			if known = max(known, a.servedAt-media.StopNoticed-unsavedTime); a.removed {
+				known = max(known, a.heardAt)
+			}
 		}
 	}
-	if w.plan.Rough || w.plan.Connected { // The last report dates an end whose BYE was lost, or that could not be reached.
-		end.from -= media.ReportEvery
+	return min(known, left)
+}
+
+// troubleAt returns the run of faults, with the recovery from each, that kept the end from the cluster at the given time.
+func (j *judge) troubleAt(e *end, at time.Duration) (trouble span, found bool) {
+	spans := slices.Concat(j.outages, j.world.faults.spans)
+	if s := e.party.stream; s != nil {
+		spans = append(spans, s.gaps...)
 	}
-	if billed := time.Duration(ms) * time.Millisecond; billed > max(0, end.to-start.from)+allowed {
-		w.fail("%v was billed %v too much: %v for %v to %v", what, billed-(end.to-start.from), billed, start, end)
-	} else if billed < end.from-start.to-allowed {
-		w.fail("%v was billed %v too little: %v for %v to %v", what, end.from-start.to-billed, billed, start, end)
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, next := range spans {
+		switch {
+		case next.from <= trouble.to:
+			trouble.to = max(trouble.to, next.to)
+		case next.from <= at:
+			trouble = next
+		}
 	}
+	return trouble, at <= trouble.to
 }

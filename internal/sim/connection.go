@@ -25,7 +25,7 @@ type stream struct {
 	patient      bool
 	port         uint16
 	current      *connection   // Nil while it connects.
-	workedAt     time.Duration // When an earlier connection, on which it had registered, last brought a message.
+	gaps         []span        // From the last fault before a connection was lost until it had registered on another.
 	registeredAt time.Duration // On the current connection; zero until then.
 	waiting      [][]byte
 }
@@ -117,8 +117,7 @@ func (c *connection) flush() {
 		arriving = 1
 	}
 	for ; c.read < arriving; c.read++ {
-		data := c.unacknowledged[c.read]
-		in.loop.do(func() { in.receive(data, c.flow) })
+		in.receive(c.unacknowledged[c.read], c.flow)
 	}
 	if answering == in {
 		c.unacknowledged, c.read = nil, 0
@@ -135,7 +134,9 @@ func (c *connection) deliver(data []byte) {
 			return
 		}
 		if c.heardAt = w.now; c.registeredAt == 0 && bytes.HasPrefix(data, []byte("SIP/2.0 200")) && bytes.Contains(data, []byte(" REGISTER\r\n")) {
-			c.registeredAt = w.now
+			if c.registeredAt = w.now; len(c.gaps) > 0 {
+				c.gaps[len(c.gaps)-1].to = w.now + recoveryTime
+			}
 		}
 		c.flush() // The segment acknowledges what the holder has read, which ends the back-off.
 		c.party.take(data, c.flow.Local, c.stream)
@@ -148,12 +149,22 @@ func (c *connection) reset() {
 		w.note("%s@%s loses its connection", c.party.User, c.party.Domain)
 		c.current = nil
 		if c.registeredAt != 0 {
-			c.workedAt = c.heardAt
+			c.gaps = append(c.gaps, span{c.brokeAt(), runLimit})
 		}
 		c.party.registration.Stop()
 		c.party.FlowFailed(c.stream)
 		w.after(w.between(100*time.Millisecond, 500*time.Millisecond), c.connect)
 	}
+}
+
+// brokeAt returns the start of the first fault since the connection last brought a message, or else that time.
+func (c *connection) brokeAt() time.Duration {
+	for _, fault := range c.party.stage.world.faults.spans {
+		if fault.to > c.heardAt {
+			return fault.from
+		}
+	}
+	return c.heardAt
 }
 
 // resetInherited stands for the resets that an address's new holder provokes.

@@ -104,6 +104,7 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 type faults struct {
 	world    *world          // Nil until the calls begin.
 	times    []time.Duration // When each fault so far struck.
+	spans    []span          // From then until the cluster should be over it.
 	pending  int             // The faults that have not begun or not been repaired.
 	lastAt   time.Duration   // When a fault last began or ended.
 	drained  bool
@@ -146,7 +147,7 @@ func (f *faults) repair(after time.Duration, fix func()) {
 func (f *faults) strike(fault Fault, n *node) {
 	w := f.world
 	w.note("FAULT %s for %v at %s", fault.Kind, fault.For, n.name)
-	f.times = append(f.times, w.now)
+	f.times, f.spans = append(f.times, w.now), append(f.spans, span{w.now, w.now + fault.For + recoveryTime})
 	f.lastAt = w.now
 	switch fault.Kind {
 	case Crash:

@@ -253,7 +253,15 @@ func (in *incarnation) send(packet sip.Packet) {
 	})
 }
 
+// receive dates a message as it is read, which goes on while only the loop is stalled.
 func (in *incarnation) receive(data []byte, flow sip.Flow) {
+	in.renewer.do(func() {
+		at := in.renewer.Now()
+		in.loop.do(func() { in.handle(data, flow, at) })
+	})
+}
+
+func (in *incarnation) handle(data []byte, flow sip.Flow, at time.Time) {
 	if !in.held[flow.Local.Addr()] || slices.Contains(in.world.faults.unhearing, in.node) {
 		return
 	}
@@ -266,7 +274,7 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 		if ok && request.Method == sipgo.BYE {
 			in.world.judge.byes[request.CallID().Value()] = true
 		}
-		in.server.Receive(message, flow)
+		in.server.Receive(message, flow, at)
 	}
 }
 

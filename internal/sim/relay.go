@@ -26,6 +26,7 @@ type relay struct {
 	view     *cluster.View
 	anchors  map[netip.AddrPort]*anchor
 	reserved map[netip.AddrPort]time.Duration // Until when.
+	opened   []*anchor                        // All, for the judge.
 }
 
 type anchor struct {
@@ -35,6 +36,9 @@ type anchor struct {
 	reportAt time.Duration
 	greeted  bool // The first packet under this epoch has been reported.
 	flowing  bool // By its last report.
+	// servedAt is when it last heard the end while a report could have been saved.
+	servedAt time.Duration
+	removed  bool // By its owner.
 }
 
 func newRelay(in *incarnation) *relay {
@@ -80,7 +84,7 @@ func (r *relay) Install(spec media.Spec) error {
 		return media.ErrNotHeld
 	case a == nil:
 		a = &anchor{reportAt: r.in.world.now + media.ReportEvery}
-		r.anchors[spec.Anchor] = a
+		r.anchors[spec.Anchor], r.opened = a, append(r.opened, a)
 	case a.Call != spec.Call:
 		return media.ErrTaken
 	case a.Outranks(&spec):
@@ -95,6 +99,7 @@ func (r *relay) Remove(at netip.AddrPort, call ident.CallID, epoch ident.Epoch) 
 	if a := r.anchors[at]; a != nil && a.Call == call && a.Epoch <= epoch {
 		r.in.world.note("%s removes %v", r.in, at)
 		delete(r.anchors, at)
+		a.removed = true
 		r.Reserve([]netip.AddrPort{at}) // A freed port rests.
 	}
 }
@@ -127,6 +132,9 @@ func (r *relay) hear(a *anchor) bool {
 	source, sending := w.street.senderTo(a.Anchor)
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in; sending {
 		a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
+		if owner := w.incarnations[a.Owner]; r.in.serving() && owner.serving() && w.store.hasMajority() {
+			a.servedAt = w.now
+		}
 	}
 	return sending
 }
@@ -139,6 +147,10 @@ func (r *relay) report(a *anchor) {
 	}
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })
+}
+
+func (in *incarnation) serving() bool {
+	return in.loop.running() && in.open() && !in.node.cut()
 }
 
 // forwarding returns the anchor if its holder would pass a packet on now.

@@ -357,7 +357,7 @@ func (p *party) Send(data []byte, to netip.AddrPort) {
 			d.lost = d.lost || bytes.HasPrefix(data, []byte("REFER")) || w.judge.down(w.now-takeoverTime)
 		}
 		if in != nil {
-			in.loop.do(func() { in.receive(data, sip.Flow{Local: to, Remote: p.address}) })
+			in.receive(data, sip.Flow{Local: to, Remote: p.address})
 		}
 	})
 	d.from = p

@@ -25,6 +25,20 @@ A lab run with 30 refreshes a call-minute then lost 1 call of 159. I had left ou
 
 Ends without `replaces`, and a REFER to the dead address, are still lost.
 
+## A phone that never leaves its proxy
+
+That covered a request already on its way. A phone that sends everything to its outbound proxy sends its *later* re-INVITEs to the dead address too, and we heard of none. The one-machine scenario ended before such a request timed out.
+`separate-machines` keeps its server dead for 80 s, and a small copy of it lost 1 of 144 calls so.
+
+| | |
+|---|---|
+| Recognise such phones and treat only them | Nothing tells. With one address for each server, Contact and proxy are the same until the fault. |
+| The OPTIONS that already watch for a lost BYE | They get 200 whatever is pending. |
+| Give every such phone a new dialog at once | Its requests still go to the proxy. |
+| **A re-INVITE every 24 s, and `Replaces` on its 491** | Chosen. It stops at the phone's first request that arrives, or when the address is back. |
+
+The price is some 40 re-INVITEs a second after the loss of 1,000 phones' ends, falling as their calls end, most of them to phones that did not need it.
+
 ## Two re-INVITEs that cross
 
 `TestTransfer/attended` failed 11 times on a machine with a load of 280, 10 of them waiting for linphone to hold. Its log showed why: the hold crossed the takeover's re-INVITE, each got 491, and linphone went back to

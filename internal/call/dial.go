@@ -119,6 +119,9 @@ func (s *step) dialPhone(i int, phone Phone, contact registrar.Contact) {
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
 	l := s.dial(i, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, flows[0])
 	l.Spare, l.Device, l.Guessed = flows[1:], contact.Device, !slices.Contains(contact.Flows, l.Flow)
+	if l.Rehomed = l.Guessed; l.Guessed {
+		l.leaveProxy(contact.Flows[0].Local.Addr())
+	}
 	l.Target, l.Remote = contact.URI, "<"+sipURI(phone.Extension, tenant.Domain)+">"
 }
 

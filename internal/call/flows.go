@@ -94,6 +94,7 @@ func (s *step) useFlow(l *leg, flow sip.Flow) {
 
 // sendFromHome gives the end a flow from this server. A phone is looked for all the same, until it answers there.
 func (s *step) sendFromHome(l *leg) {
+	l.leaveProxy(l.Flow.Local.Addr())
 	s.useFlow(l, sip.Flow{Transport: l.Flow.Transport, Local: s.Home, Remote: l.Flow.Remote})
 	l.Guessed = l.isPhone()
 }

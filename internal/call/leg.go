@@ -103,7 +103,8 @@ type leg struct {
 	TakesRefer bool   `cbor:"46,keyasint,omitempty"`
 	Callback   string `cbor:"47,keyasint,omitempty"`
 	// Guessed says that the phone never used Flow, and has answered nothing on it. A NAT would not admit it.
-	Guessed bool `cbor:"48,keyasint,omitempty"`
+	Guessed bool  `cbor:"48,keyasint,omitempty"`
+	Proxy   proxy `cbor:"49,keyasint,omitzero"`
 	// Flowing is by its anchor's last report since an outage. It is saved while the end is Unreached.
 	Flowing bool `cbor:"60,keyasint,omitempty"`
 	// Unsure says that nothing shows yet that the caller has had its 200. Its audio does not, if it was Previewed:
@@ -152,7 +153,7 @@ func (l *leg) cleared() bool {
 }
 
 func (l *leg) deadline() time.Time {
-	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.answerBy)
+	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.answerBy, l.Proxy.Due)
 	if l.Bill != nil {
 		next = txn.Earliest(next, l.Bill.Due, l.Bill.askAt)
 	}
@@ -176,6 +177,7 @@ func (s *step) runTimers(l *leg) {
 	s.tickOutgoing(l)
 	s.tickQueue(l)
 	s.tickSession(l)
+	s.tickProxy(l)
 	s.tickSearch(l)
 	s.tickOffer(l)
 	if l.State == up && max(uint16(l.Seq), uint16(l.Version)) > maxPerEpoch {

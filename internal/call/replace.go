@@ -31,7 +31,7 @@ func (l *leg) noteAbilities(m sipgo.Message) {
 // unstick handles a 491 that waiting will not cure, or not before a long silence: after an outage, the next copy of the
 // end's request may be 16 s away. It reports whether it had a remedy.
 func (s *step) unstick(l *leg) bool {
-	stuck := l.Astray || s.displaced(l) && l.Tries >= stuckTries
+	stuck := l.Astray || s.proxyGone(l) || s.displaced(l) && l.Tries >= stuckTries
 	switch {
 	case !stuck || l.In != nil && !l.In.Final():
 		return false

@@ -38,7 +38,7 @@ type bill struct {
 func (s *step) openBill(l *leg) {
 	if !l.AnsweredAt.IsZero() {
 		l.Bill = &bill{
-			Line: len(s.Record.Legs), Until: s.Now, Exact: !l.mayHaveGone(), Gone: l.unconfirmed(),
+			Line: len(s.Record.Legs), Until: s.Now, Exact: !s.mayHaveGone(l),
 			Decides: s.Ended && l.State == up && slices.Contains(s.Pair[:], l.ID), Due: s.Now.Add(txn.Timeout),
 		}
 	}
@@ -46,14 +46,16 @@ func (s *step) openBill(l *leg) {
 }
 
 // mayHaveGone reports whether the end could have hung up without our hearing of it.
-func (l *leg) mayHaveGone() bool {
-	return l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure
+func (s *step) mayHaveGone(l *leg) bool {
+	return l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure ||
+		!l.Alive.After(l.away.to) && l.away.mayHaveDelayed(s.Now)
 }
 
-// went notes that the end left the call by itself: exactly at the given time, or at some time up to it.
+// went notes that the end left the call by itself: exactly at the given time, or at some time up to it. Once it
+// is known to have gone, a BYE is a late copy.
 func (b *bill) went(by time.Time, exact bool) {
 	if b != nil {
-		b.Until, b.Exact, b.Gone = txn.Earliest(b.Until, by), exact, true
+		b.Until, b.Exact, b.Gone = txn.Earliest(b.Until, by), exact && !b.Gone, true
 	}
 }
 
@@ -79,6 +81,7 @@ func (s *step) inquire(l *leg) bool {
 	if b.Exact || b.Until.Sub(l.Alive) < closeEnough || txn.Due(b.Due, s.Now) {
 		return false
 	}
+	b.Gone = b.Gone || l.Unsure // It would answer in an early dialog too.
 	spent := b.anchorAnswered || !s.View.Reachable(l.Anchor.Addr())
 	if overdue := s.expired(&b.askAt); (spent || overdue || b.endAsked) && !b.Gone && len(l.Queue) == 0 {
 		if b.Gone = b.endAsked; !b.Gone {

@@ -39,9 +39,8 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	saved     []Scope // The Uses of the last save that anything waited for.
-	counting  bool    // A Counted is on its way, and first INVITEs wait for it.
-	answering bool    // The caller's 200 was given in the last step.
+	saved    []Scope // The Uses of the last save that anything waited for.
+	counting bool    // A Counted is on its way, and first INVITEs wait for it.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.
@@ -73,7 +72,6 @@ type step struct {
 func (c *call) Step(env *Env, event Event) Effects {
 	s := step{call: c, Env: env}
 	s.allowForStall(event)
-	s.dateAnswer()
 	switch e := event.(type) {
 	case Invited:
 		s.invited(e)

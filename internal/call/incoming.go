@@ -84,7 +84,6 @@ func (s *step) sendResponse(l *leg) {
 	}
 	if in.Final() {
 		fields += l.Session.responseFields()
-		s.noteAnswer(l)
 	} else if in.Reliable {
 		fields = fields.With("Require", "100rel").With("RSeq", strconv.FormatUint(uint64(in.RSeq), 10))
 	}
@@ -175,7 +174,7 @@ func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 func (s *step) answerCall(l *leg) {
 	at := s.Now.UTC()
 	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked, l.Unsure = up, true, at, at, true, true
-	s.Record.AnsweredAt, s.out.Save, s.answering = &at, true, true
+	s.Record.AnsweredAt, s.out.Save = &at, true
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
 	}
@@ -272,7 +271,7 @@ func (s *step) tickIncoming(l *leg) {
 		if in.Accepted() && l.State == up && (!l.Heard.Known() && !l.presumed() || (!l.Heard.Known() || in.Severed || !in.Doubtful) && !s.audible(l)) {
 			s.vanish(l)
 		} else if s.audible(l) {
-			l.Unsure = false
+			l.Unsure = false // Its ACK cannot get through.
 		}
 	}
 }

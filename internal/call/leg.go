@@ -113,11 +113,10 @@ type leg struct {
 	Previewed bool  `cbor:"62,keyasint,omitempty"`
 	Bill      *bill `cbor:"63,keyasint,omitempty"`
 
-	savedSeq uint32 // Seq, as of the last save that anything waited for.
-	away     outage // Its last.
-	// answerRepeats are the times of the copies of its 200, while it is Unsure.
-	answerRepeats []time.Time
-	watch         // liveness.go
+	savedSeq    uint32    // Seq, as of the last save that anything waited for.
+	away        outage    // Its last.
+	answerGiven time.Time // When its 200 was first given, once this owner has dated the answer.
+	watch                 // liveness.go
 	// replied is our last answer to a request over a connection, which the end will not repeat.
 	replied    sentReply
 	allocateAt time.Time // When to ask for an anchor again.

@@ -66,6 +66,9 @@ func (s *step) reported(r Reported) {
 	if r.Heard {
 		s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing())
 	}
+	if r.Heard && !l.Previewed {
+		s.answerArrived(l, r.At.Add(-max(r.Quiet, r.Began)))
+	}
 }
 
 func (s *step) heardAudio(l *leg, at time.Time, flowing bool) {
@@ -75,9 +78,6 @@ func (s *step) heardAudio(l *leg, at time.Time, flowing bool) {
 	back := at.After(latest(l.Doubted, l.away.to))
 	if back {
 		s.found(l)
-	}
-	if !l.Previewed {
-		s.answerArrived(l, at)
 	}
 	flowing = flowing && back
 	// An heir would know of no other sign from an end that answers nothing.

@@ -25,7 +25,6 @@ const (
 func (s *step) adopted(e Adopted) {
 	raised := e.Epoch - s.Epoch
 	s.Epoch = e.Epoch
-	s.doubtAnswer(e.LastAlive, raised > 1)
 	if !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.out.SaveSoon = s.Admitted

@@ -113,6 +113,8 @@ type Report struct {
 	// Heard is false if this holder has had no RTP or RTCP from the end. Otherwise the last came Quiet before At.
 	Heard bool          `cbor:"5,keyasint,omitempty"`
 	Quiet time.Duration `cbor:"6,keyasint,omitempty"`
+	// Began is how long before At the first came.
+	Began time.Duration `cbor:"11,keyasint,omitempty"`
 	// Packets and Lost count since the last report.
 	Packets uint32        `cbor:"7,keyasint,omitempty"`
 	Lost    uint32        `cbor:"8,keyasint,omitempty"`

@@ -76,7 +76,7 @@ func (j *judge) checkBills(record records.Record) {
 	}
 	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
-		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil {
+		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil && !e.transferredIn(record) {
 			known[i] = max(known[i], over) // It could be asked before our BYE.
 		}
 	}
@@ -107,13 +107,20 @@ func secondLast(times []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(times))[max(0, len(times)-2)]
 }
 
+func (e *end) transferredIn(record records.Record) bool {
+	return slices.ContainsFunc(record.Transfers, func(t records.Transfer) bool { return t.By == e.party.User })
+}
+
 func (e *end) left() time.Duration { return sinceStart(e.End.Ended) }
 
 // answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. A caller's
-// ACK may be lost, or not saved before a fault: the 200 then counts from the copy that is acknowledged.
+// ACK may be lost, or not saved before a fault: the call then counts from the next.
 func (j *judge) answering(e *end) span {
 	at := sinceStart(e.Answered)
-	start := span{at, max(at, e.confirmedAt)}
+	start := span{at, at}
+	if !e.Caller {
+		start.to = cmp.Or(e.confirmedAt, e.left())
+	}
 	for lost := range j.world.street.lost {
 		if e.Caller && strings.HasPrefix(lost, "ACK ") && strings.Contains(lost, e.SIPCallID) {
 			start.to = at + 3*txn.T1

@@ -33,6 +33,7 @@ type anchor struct {
 	media.Spec
 	heard    bool
 	heardAt  time.Duration
+	beganAt  time.Duration
 	reportAt time.Duration
 	greeted  bool // The first packet under this epoch has been reported.
 	flowing  bool // By its last report.
@@ -131,6 +132,9 @@ func (r *relay) hear(a *anchor) bool {
 	w := r.in.world
 	source, sending := w.street.senderTo(a.Anchor)
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in; sending {
+		if !a.heard {
+			a.beganAt = w.now
+		}
 		a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
 		if owner := w.incarnations[a.Owner]; r.in.serving() && owner.serving() && w.store.hasMajority() {
 			a.servedAt = w.now
@@ -143,7 +147,7 @@ func (r *relay) report(a *anchor) {
 	in, now := r.in, r.in.world.now
 	report := media.Report{Anchor: a.Anchor, Call: a.Call, Owner: a.Owner, Learnt: a.Learnt, At: in.loop.Now(), Heard: a.heard}
 	if a.heard {
-		report.Quiet = now - a.heardAt
+		report.Quiet, report.Began = now-a.heardAt, now-a.beganAt
 	}
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })

@@ -48,6 +48,7 @@ type anchor struct {
 	learnt   media.Learnt
 	player   *music.Player
 	reportAt time.Duration
+	began    time.Duration // When it first heard its end.
 	flowing  bool          // By its last report.
 	firstAt  time.Duration // When the first packet came to it after it was reopened.
 

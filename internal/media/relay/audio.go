@@ -26,6 +26,9 @@ func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	if plain == nil {
 		return false
 	}
+	if a.heard == 0 {
+		a.began = w.now
+	}
 	a.heard, a.hasNews, a.announce = w.now, a.hasNews || a.announce, false
 	e.Kind, e.From, e.To, e.Call, e.Epoch, e.Data = link.Audio, a.at, a.orders.peer, a.orders.call, a.orders.epoch, plain
 	return e.To.IsValid()

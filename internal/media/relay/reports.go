@@ -44,7 +44,7 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
 	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, At: date, Heard: a.heard > 0}
 	if report.Heard {
-		report.Quiet = max(0, now-a.heard)
+		report.Quiet, report.Began = max(0, now-a.heard), max(0, now-a.began)
 	}
 	a.flowing = report.Flowing()
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()

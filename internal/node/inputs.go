@@ -77,6 +77,9 @@ func (in *incarnation) updateTrunks() { in.trunks.Update(in.view, in.directory()
 func (in *incarnation) noteServing() { in.serving.Store(in.server.Serving()) }
 
 func (in *incarnation) onVerdict(verdict lease.Verdict) {
+	if verdict.Kind != lease.Granted && verdict.Kind != lease.Resumed {
+		in.transport.MakeWay()
+	}
 	switch verdict.Kind {
 	case lease.Fenced:
 		in.end()
@@ -87,14 +90,12 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 			in.noteServing()
 		})
 	case lease.Suspended:
-		in.transport.MakeWay()
 		at := in.loop.Now().Add(-verdict.Late)
 		in.loop.Post(func() {
 			in.log.Warn("lease lapsed")
 			in.server.Suspended(at)
 		})
 	case lease.Suspected:
-		in.transport.MakeWay()
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:

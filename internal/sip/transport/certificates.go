@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -11,18 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/clock"
 	"stayline/internal/config"
 	"stayline/internal/priority"
 	"stayline/internal/sip/tlsrecord"
 )
 
-const (
-	// reloadEvery is how often, at most, a handshake reads the certificate's files again.
-	reloadEvery = time.Second
-	// Handshakes make way for yieldTime, and at most once in yieldEvery, so that no lasting trouble starves them.
-	yieldTime, yieldEvery = time.Second, 3 * time.Second
-)
+// reloadEvery is how often, at most, a handshake reads the certificate's files again.
+const reloadEvery = time.Second
 
 type certificates struct {
 	files  config.SIP
@@ -31,7 +25,6 @@ type certificates struct {
 	roots  *x509.CertPool // Nil for the system's.
 	// cores has a place for each handshake that may compute at once. Phones that may be in a call have their own.
 	cores, coresForCalls chan struct{}
-	way                  sync.RWMutex // Locked while handshakes make way.
 
 	mu      sync.Mutex
 	current *tls.Certificate
@@ -101,27 +94,12 @@ func (c *certificates) client(name string) *tls.Config {
 	return config
 }
 
-// makeWay holds back the handshakes that no call waits for, each time that it is asked, until ctx ends.
-func (c *certificates) makeWay(ctx context.Context, asked <-chan struct{}) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-asked:
-		}
-		c.way.Lock()
-		clock.Pause(ctx, yieldTime)
-		c.way.Unlock()
-		clock.Pause(ctx, yieldEvery-yieldTime)
-	}
-}
-
 // accept does a server's handshake. Thousands come together when phones boot, and Go would run them all
 // ahead of calls and audio that became ready later. So they take turns on a few cores.
 func (c *certificates) accept(conn net.Conn, expected bool) (net.Conn, error) {
-	turn := &turnTaker{Conn: conn, cores: c.cores, way: c.way.RLocker()}
+	turn := &turnTaker{Conn: conn, cores: c.cores}
 	if expected {
-		turn.cores, turn.way = c.coresForCalls, &sync.Mutex{}
+		turn.cores = c.coresForCalls
 	}
 	secure, err := tlsrecord.Server(turn, c.server)
 	if turn.cores != nil {
@@ -135,7 +113,6 @@ func (c *certificates) accept(conn net.Conn, expected bool) (net.Conn, error) {
 type turnTaker struct {
 	net.Conn
 	cores  chan struct{} // Nil after the first write.
-	way    sync.Locker
 	placed bool
 }
 
@@ -147,7 +124,6 @@ func (t *turnTaker) Read(p []byte) (int, error) {
 	n, err := t.Conn.Read(p)
 	if t.placed = err == nil; t.placed {
 		t.cores <- struct{}{}
-		t.way.Lock()
 	}
 	return n, err
 }
@@ -161,7 +137,6 @@ func (t *turnTaker) Write(p []byte) (int, error) {
 
 func (t *turnTaker) leave() {
 	if t.placed {
-		t.way.Unlock()
 		<-t.cores
 		t.placed = false
 	}

@@ -146,7 +146,7 @@ func (s *site) readDatagrams() {
 		s.heard.Put(from, clock.Now())
 		s.mu.Unlock()
 		if answer, is := answerKeepAlive(buffer[:n], from); !is {
-			s.t.receive(buffer[:n], sip.Flow{Local: s.local, Remote: from})
+			s.t.admitDatagram(buffer[:n], sip.Flow{Local: s.local, Remote: from})
 		} else if answer != nil {
 			s.sendDatagram(from, answer)
 		}
@@ -201,7 +201,7 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 		}
 		c := newStream(s, sip.Flow{Transport: transport, Local: local, Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort()})
 		if added := s.add(c); c.attach(conn) && added && s.t.quota.admit(c) {
-			s.t.group.Go(c.serveAccepted)
+			s.t.admitConnection(c)
 		} else {
 			c.close()
 		}

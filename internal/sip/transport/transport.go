@@ -61,15 +61,16 @@ type Config struct {
 
 // Transport is safe for concurrent use.
 type Transport struct {
-	cfg     Config
-	ctx     context.Context
-	cancel  context.CancelFunc
-	group   sync.WaitGroup
-	tls     *certificates
-	quota   *quota
-	resets  *resets
-	outbox  *outbox
-	makeWay chan struct{}
+	cfg    Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	group  sync.WaitGroup
+	tls    *certificates
+	quota  *quota
+	resets *resets
+	outbox *outbox
+
+	registering, connecting *crowd
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site
@@ -82,7 +83,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), makeWay: make(chan struct{}), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]unpacked{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]unpacked{}}
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
@@ -91,7 +92,8 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.group.Go(func() { t.resets.run(t.ctx) })
-	t.group.Go(func() { t.tls.makeWay(t.ctx, t.makeWay) })
+	t.group.Go(func() { t.registering.Run(t.ctx) })
+	t.group.Go(func() { t.connecting.Run(t.ctx) })
 	t.group.Go(func() { t.outbox.run(t.ctx) })
 	t.group.Go(func() {
 		for clock.Pause(t.ctx, time.Second) {
@@ -217,14 +219,6 @@ func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, a
 
 // Forget withdraws Reset, once the phone is back or its binding has ended.
 func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
-
-// MakeWay leaves the cores to a takeover or a lapsed lease for a moment, by holding back idle phones' handshakes.
-func (t *Transport) MakeWay() {
-	select {
-	case t.makeWay <- struct{}{}:
-	default:
-	}
-}
 
 // Awaited reports whether a call is waiting for the phone of a connection that is gone.
 func (t *Transport) Awaited(flow sip.Flow) bool { return t.resets.hurried(flow) }

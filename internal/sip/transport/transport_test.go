@@ -256,23 +256,6 @@ func TestACertificateIsReloadedAndABrokenOneIsNot(t *testing.T) {
 	wantName("second.test")
 }
 
-func TestOnlyAnIdlePhonesHandshakeMakesWay(t *testing.T) {
-	r := newRig(t, someIP(), withCertificate(t, "server.test"))
-	start := time.Now()
-	r.makeWay <- struct{}{}
-	for time.Since(start) < yieldTime && r.tls.way.TryRLock() {
-		r.tls.way.RUnlock()
-	}
-	idle := r.dialTLS(&tls.Config{})
-	if took := time.Since(start); took < yieldTime {
-		t.Errorf("a handshake took %v", took)
-	}
-	r.tls.way.Lock()
-	defer r.tls.way.Unlock()
-	r.quota.expect(idle.Flow.Remote.Addr())
-	r.greet(r.dialTLS(&tls.Config{}))
-}
-
 func TestACarrierIsDialledAndVerified(t *testing.T) {
 	carrier := newRig(t, someIP(), withCertificate(t, "carrier.test"))
 	r := newRig(t, someIP(), Config{SIP: config.SIP{TLSCA: carrier.cfg.SIP.TLSCert}})

@@ -31,3 +31,17 @@ That tail is why refreshes have a thread of their own and never hold up a renewa
 - A timeout is converted to kernel ticks, and one of zero never expires. Timeouts are therefore at least 10 ms.
 - Deleting an absent element fails the whole transaction, so an element is replaced by add, delete, add.
 - `nft` 1.0.6 lists the slots as dates without their fractions, and cannot read that listing back.
+
+## A gate that shut under a good lease
+
+Once, most servers lost packets for a moment with no fault and no lapse. The suspect was a slow refresh. That run cannot be had again, but a delay of most of a lease gives just that picture, and in boot storms on 4 cores
+three servers of four shut their gates within 130 ms of each other, with refreshes of 104 to 157 ms; the worst took 1,096. Three causes were ours:
+
+- The netlink library started a goroutine for each system call, so the raised thread waited for an ordinary one. A later version does not.
+- Guarding an address took the refresh's lock on an ordinary thread, which could lose its core while holding it. That work now runs on the gate's own thread.
+- The lock is fair, so a refresh waited for every guard that had queued, and a last server guards all addresses at once. A refresh now goes first.
+
+Nothing can make a refresh always quick, so a slow one now lengthens the lease as a slow renewal does.
+
+The worse part was what followed. Messages to other servers are dropped at a shut gate, and a server repeats them when its lease resumes. With no lapse it repeated nothing, and it could also resume while a slow refresh still kept the gate shut.
+In the simulation, a gate shut for 100 ms at each step of an attended transfer lost the call at two steps: a phone on TCP never repeats its request, and hung up after 32 s. Such a closing now counts as a suspension.

@@ -51,8 +51,8 @@ readiness. 4,000 handshakes (ECDSA P-256) at one transport with `GOMAXPROCS=4`, 
 The first row is as long as a lease. Handshakes now get half of the cores, and hold their place only from the client's hello to the answer, so that
 a peer which stalls in the middle of one holds up nobody. Hosts that a call is waiting for have places of their own.
 
-The others also pause for a second when a server is suspected or the lease lapses. In a boot storm of 60,000 phones on a full machine, the store's leader died, the fence
-took 2.8 s and a healthy server was replaced. With the pause the fence took 0.5 s, but that is one run each, and in the second the leader had changed before the fault.
+The others at first paused for a second when a server is suspected or the lease lapses. In a boot storm of 60,000 phones on a full machine, the store's leader died, the fence
+took 2.8 s and a healthy server was replaced. With the pause the fence took 0.5 s, but that is one run each, and in the second the leader had changed before the fault. [A valve](boot-storm.md) has replaced the pause.
 
 ## Connections that no binding names
 

@@ -34,7 +34,7 @@ var (
 		Name: "stayline_sip_connections", Help: "Open TCP and TLS connections.",
 	})
 	shed = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stayline_sip_connections_shed_total", Help: "Connections refused or closed at the connection limit.",
+		Name: "stayline_sip_connections_shed_total", Help: "Connections refused or closed at a limit.",
 	})
 	provoked = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "stayline_sip_resets_provoked_total", Help: "Attempts to make a phone notice that its connection is gone.",

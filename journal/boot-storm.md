@@ -1,0 +1,1 @@
+# A takeover in a boot storm

@@ -55,6 +55,7 @@ type watchedAddress struct {
 }
 
 func (s *Server) syncAnchors(c *hosted, specs []media.Spec) {
+	specs = c.withFormer(specs)
 	for _, a := range slices.Clone(c.anchors) {
 		if !slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }) {
 			c.anchors = slices.DeleteFunc(c.anchors, func(other *anchor) bool { return other == a })

@@ -32,6 +32,22 @@ func (a *anchor) noteOrder(spec media.Spec) {
 	}
 }
 
+func sameEnd(a, b media.Spec) bool { return a.Remote.IsValid() && a.Remote == b.Remote }
+
+// withFormer adds the anchors from which ends have just moved, muted, until that is confirmed. A removal has no answer.
+func (c *hosted) withFormer(specs []media.Spec) []media.Spec {
+	for _, a := range c.anchors {
+		listed := func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }
+		succeeds := func(spec media.Spec) bool { return sameEnd(spec, a.spec) }
+		if (!a.spec.Mute || a.ticket != 0) && !slices.ContainsFunc(specs, listed) && slices.ContainsFunc(specs, succeeds) {
+			muted := a.spec
+			muted.Mute, muted.Peer, muted.Music = true, netip.AddrPort{}, media.Music{}
+			specs = append(specs, muted)
+		}
+	}
+	return specs
+}
+
 // tellMuted sends the messages that need wait no longer. Audio passes two anchors, so the other's order is as good.
 func (s *Server) tellMuted(c *hosted) {
 	for _, a := range c.anchors {
@@ -42,7 +58,8 @@ func (s *Server) tellMuted(c *hosted) {
 		if source := c.anchorAt(a.source); source != nil {
 			dry = source.ticket == 0 && source.spec.Peer != a.spec.Anchor
 		}
-		if dry || a.ticket == 0 || !a.spec.Mute {
+		former := func(other *anchor) bool { return other != a && other.ticket != 0 && sameEnd(other.spec, a.spec) }
+		if (dry || a.ticket == 0) && !slices.ContainsFunc(c.anchors, former) || !a.spec.Mute {
 			s.stopWithholding(c, a)
 		}
 	}

@@ -1,22 +1,16 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/cluster"
 	"stayline/internal/codec"
 	"stayline/internal/ident"
-	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 	"stayline/internal/records"
-	"stayline/internal/sip"
 	"stayline/internal/store"
 )
 
@@ -32,28 +26,20 @@ type judge struct {
 	quiet map[ident.Incarnation]bool
 	heads map[ident.CallID]cluster.Head
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
-	dialogs   map[string]*dialog
-	cancelled map[string]bool // By Call-ID.
-	byes      map[string]bool // The Call-IDs of those that have reached a server.
-	taken     map[string]bool // The transactions whose request has reached its end, which knows any further copy.
-	records   []records.Record
+	dialogs map[string]*dialog
+	byes    map[string]bool // The Call-IDs of those that have reached a server.
+	taken   map[string]bool // The transactions whose request has reached its end, which knows any further copy.
+	records []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
 	finished  bool
 }
 
-type dialog struct {
-	toTag    string
-	highest  uint32
-	endedVia netip.AddrPort // From where it was sent BYE, if it was.
-	requests map[uint32]string
-}
-
 func (j *judge) open(w *world) {
 	*j = judge{
 		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
-		dialogs: map[string]*dialog{}, cancelled: map[string]bool{}, byes: map[string]bool{}, taken: map[string]bool{},
+		dialogs: map[string]*dialog{}, byes: map[string]bool{}, taken: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }
@@ -102,53 +88,6 @@ func (j *judge) obeyed(in *incarnation) {
 		j.world.fail("%v obeys incarnation %d, which it knows to be fenced", in, in.obeying)
 	}
 }
-
-// sent checks that an end is never sent a request after one with a higher CSeq, nor one number twice.
-func (j *judge) sent(in *incarnation, packet sip.Packet) {
-	w := j.world
-	j.acted(in)
-	m, err := ua.Parse(packet.Data, packet.Flow.Local, nil)
-	if err == nil && m.Status == 0 && m.Method == "CANCEL" {
-		j.cancelled[m.SIPCallID] = true
-	}
-	if err != nil || m.Status != 0 || m.Method == "ACK" || m.Method == "CANCEL" || packet.Call == "" && m.Method != "REGISTER" {
-		return
-	}
-	key := m.SIPCallID + " " + m.FromTag
-	if m.Method == "REGISTER" {
-		key = m.SIPCallID
-	}
-	// An end that rings again for a copy of an INVITE does so in a dialog of its own.
-	if first := j.dialogs[key]; first != nil && m.ToTag != "" {
-		if first.toTag = cmp.Or(first.toTag, m.ToTag); first.toTag != m.ToTag {
-			key += " " + m.ToTag
-		}
-	}
-	d := j.dialogs[key]
-	if d == nil {
-		d = &dialog{toTag: m.ToTag, requests: map[uint32]string{}}
-		j.dialogs[key] = d
-	}
-	// Branches are derived from the CSeq, so the branch alone would take a second request for a repeat.
-	request := m.Branch + m.Method + string(m.Body())
-	earlier, repeated := d.requests[m.Sequence]
-	switch {
-	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == "BYE" && d.endedVia.IsValid(): // A stateless answer to a stray response cannot know of the first.
-	case m.Method == string(sipgo.OPTIONS) && d.endedVia.IsValid() && d.endedVia != packet.Flow.Local: // A probe that was given up, held up on the way to another address.
-	case repeated && earlier != request:
-		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
-	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.
-	case m.Sequence < d.highest && !j.taken[transaction(m)]:
-		w.fail("%v sends %s with CSeq %d, after CSeq %d", in, m.Method, m.Sequence, d.highest)
-	}
-	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
-	if m.Method == "BYE" {
-		d.endedVia = packet.Flow.Local
-	}
-}
-
-func transaction(m *ua.Message) string { return m.Branch + m.Method }
 
 func (j *judge) written(by *incarnation, ops []store.Op) {
 	w := j.world

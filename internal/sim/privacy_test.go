@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 // choke holds back what one server sends to another, as TCP does after a loss. If the connection breaks, that is lost.
 func (s *stage) choke(from, to *incarnation, d time.Duration, breaks bool) {
-	s.pause(10 * time.Millisecond)
 	l := &link{from: from, to: to, queue: [][]byte{codec.Encode(peer.Message{})}}
 	from.links[to.self.Incarnation] = l
 	s.world.after(d, func() {
@@ -153,5 +153,31 @@ func TestAnchorThatNoHeirKnowsIsRemovedAtItsNextReport(t *testing.T) {
 		}
 		s.talk(caller, callee)
 		s.hangUp(caller, callee)
+	})
+}
+
+// A drain has moved the phone to a new anchor, and the order to close its old one is held up.
+func TestEndThatHasMovedIsToldOnlyOnceItsOldAnchorIsMuted(t *testing.T) {
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		w := s.world
+		s.bob.server = s.alice.server
+		s.bob.registration.Register(trace.Retry)
+		s.pause(time.Second)
+		caller, callee := s.call(s.alice, bob, s.bob)
+		leaving, old := s.owner(), callee.anchor
+		w.street.detain = func(data []byte, _ func()) bool {
+			if bytes.HasPrefix(data, []byte("SIP/2.0 200")) && bytes.Contains(data, []byte(callee.SIPCallID)) && s.owner() != leaving {
+				w.street.detain = nil
+				s.choke(s.owner(), leaving, 500*time.Millisecond, false)
+			}
+			// The caller is slow to follow.
+			return bytes.HasPrefix(data, []byte("INVITE")) && bytes.Contains(data, []byte(caller.SIPCallID))
+		}
+		leaving.server.Drain()
+		s.await(time.Second, func() bool { return callee.anchor != old })
+		s.pause(50 * time.Millisecond)
+		s.hold(callee, caller, true)
+		s.stayHeld(callee, caller)
+		s.hangUp(callee, caller)
 	})
 }

@@ -28,6 +28,8 @@ type stage struct {
 	carrier, alice, bob, carol *party
 
 	yield func(struct{}) bool
+	// rivals have answered one call. Until the losers are cleared, the story cannot tell which has it.
+	rivals []*end
 	// aside is a call that goes on while the story is busy with another.
 	aside [2]*end
 	over  bool
@@ -186,7 +188,7 @@ func (s *stage) keep(a, b *end, silent, done func() bool) {
 	for since := w.now; ; s.wait() {
 		for _, e := range []*end{a, b} {
 			if e.Over() {
-				s.excuse(a, b)
+				s.excuse(append(s.rivals, a, b)...)
 				s.broken("a saved call was lost: %v ended with %s", e, e.Cause)
 			}
 		}

@@ -75,13 +75,13 @@ func ringGroup(s *stage) {
 
 // survivor returns the one of several callees that keeps the call.
 func (s *stage) survivor(callees ...*end) *end {
-	all := slices.Clone(callees)
+	s.rivals = slices.Clone(callees)
 	s.await(patience, func() bool {
 		callees = slices.DeleteFunc(callees, (*end).Over)
 		return len(callees) <= 1
 	})
 	if len(callees) != 1 {
-		s.excuse(all...)
+		s.excuse(s.rivals...)
 		s.broken("a saved call was left with %d callees", len(callees))
 	}
 	return callees[0]
@@ -150,10 +150,9 @@ func (s *stage) mayRingAgain() bool {
 		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
 }
 
-// transferFailed is a broken promise unless the REFER was lost with its connection, or was refused for the moment
-// because an outage had held the call's own setup back.
+// transferFailed is a broken promise unless the REFER was lost with its connection.
 func (s *stage) transferFailed(transferor *end) {
-	if !transferor.severed && (transferor.notified != 491 || len(s.world.judge.outages) == 0) {
+	if !transferor.severed {
 		s.broken("the transfer of %v failed with %d", transferor, transferor.notified)
 	}
 }

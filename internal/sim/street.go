@@ -6,68 +6,15 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"stayline/internal/cluster"
-	"stayline/internal/directory"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 	"stayline/internal/sip"
 )
-
-// Each story has a tenant of its own, with a carrier and these extensions.
-const (
-	tenants = 3
-
-	alice, bob, carol = "100", "101", "102"
-	secure            = "103" // Is provisioned for SRTP, and so is offered it when it makes no offer.
-	group             = "200" // Rings bob and carol at once.
-	hunt              = "201" // Rings bob for a second, then carol.
-	away              = "202" // Is forwarded to outside.
-	outside           = "+12125550199"
-	password          = "simulated"
-)
-
-func numberOf(tenant int, extension string) string {
-	return fmt.Sprintf("+1415555%d%s", tenant, extension)
-}
-
-func hostOf(tenant, index int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(10*tenant + index + 10)}), sipPort)
-}
-
-var provisioned = sync.OnceValue(func() directory.Directory {
-	var file directory.File
-	for t := range tenants {
-		name := fmt.Sprint("t", t)
-		tenant := directory.Tenant{
-			Name: name, Domain: name + ".example", CallerID: numberOf(t, alice),
-			Phones: []directory.Phone{
-				{Extension: alice, Password: password}, {Extension: bob, Password: password}, {Extension: carol, Password: password},
-				{Extension: secure, Password: password, SRTP: true},
-				{Extension: away, Password: password, Forward: &directory.Forward{Always: outside}},
-			},
-			Groups: []directory.Group{
-				{Extension: group, Members: []directory.Destination{bob, carol}},
-				{Extension: hunt, Members: []directory.Destination{bob, carol}, InOrder: true, RingSeconds: 1},
-			},
-		}
-		for _, extension := range []string{alice, group, away} {
-			tenant.Numbers = append(tenant.Numbers, directory.Number{Number: numberOf(t, extension), Destination: directory.Destination(extension)})
-		}
-		file.Tenants = append(file.Tenants, tenant)
-		file.Trunks = append(file.Trunks, directory.Trunk{Name: name, Host: hostOf(t, 0).String(), Register: t == 0, Username: name, Password: password})
-		file.Routes = append(file.Routes, directory.Route{Prefix: "+1", Tenant: name, Trunks: []string{name}})
-	}
-	dir, err := directory.Build(file)
-	if err != nil {
-		panic(err)
-	}
-	return dir
-})
 
 // street is everything outside the cluster: the endpoints, and the network that leads to them.
 type street struct {
@@ -85,8 +32,6 @@ type street struct {
 	dropped string
 	// detain, if a story sets it, sees each datagram and reports whether it has taken its delivery over.
 	detain func(data []byte, deliver func()) bool
-	// blindAck is set while an end takes an ACK without a body that follows our CANCEL, with fixed addresses.
-	blindAck bool
 }
 
 // party is a phone or a carrier, and its ua.Flow over UDP.
@@ -254,7 +199,6 @@ func (s *street) log(event trace.Event) {
 	case event.Path != nil:
 		s.end(event.Path.End).anchor = event.Path.Anchor
 	case event.DialogError == nil || event.DialogError.Kind == "cseq": // The judge checks CSeq before the network reorders.
-	case s.blindAck: // It cannot answer the offer of a 200 that went to a lost fixed address.
 	default:
 		s.world.fail("an end saw a wrong %s: %s", event.DialogError.Kind, event.DialogError.Detail)
 	}
@@ -279,56 +223,6 @@ func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 	return netip.AddrPort{}, false
 }
 
-// cross takes a datagram between a party and the cluster, in either direction.
-func (s *street) cross(p *party, data []byte, direction string, at netip.AddrPort, deliver func()) *datagram {
-	w := s.world
-	lost := w.mishap(0.04) && !s.lost[string(data)] || s.dropped != "" && bytes.HasPrefix(data, []byte(s.dropped))
-	s.trace(p, data, direction, at, lost)
-	d := &datagram{at: w.now, data: data, lost: lost}
-	if s.datagrams = append(s.datagrams, d); lost {
-		s.lost[string(data)] = true
-		return d
-	}
-	if s.detain != nil && s.detain(data, deliver) {
-		return d
-	}
-	w.after(p.rtt/2+w.delay(100*time.Millisecond), deliver)
-	if w.mishap(0.02) {
-		w.after(w.between(p.rtt, time.Second), deliver)
-	}
-	return d
-}
-
-func (s *street) trace(p *party, data []byte, direction string, at netip.AddrPort, lost bool) {
-	w := s.world
-	fmt.Fprint(w.digest, w.now, len(data))
-	if w.trace != nil {
-		w.note("%s@%s %s %v lost=%v %s", p.User, p.Domain, direction, at.Addr(), lost, summary(data))
-	}
-}
-
-func summary(data []byte) (text string) {
-	for i, line := range bytes.Split(data, []byte("\r\n")) {
-		for _, start := range []string{"CSeq", "Call-ID", "o=", "c=", "m=", "a=sendonly", "a=recvonly", "SIP/2.0 "} {
-			if i == 0 || bytes.HasPrefix(line, []byte(start)) {
-				text += " | " + string(line)
-				break
-			}
-		}
-	}
-	return text
-}
-
-// carry takes a server's packet to its endpoint.
-func (s *street) carry(packet sip.Packet) {
-	p, from := s.parties[packet.Flow.Remote], packet.Flow.Local
-	if p == nil {
-		s.world.fail("a message went to %v, where nobody is", packet.Flow.Remote)
-		return
-	}
-	s.cross(p, packet.Data, "<-", from, func() { p.take(packet.Data, from, p) })
-}
-
 func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 	message, err := ua.Parse(data, from, flow)
 	switch {
@@ -340,10 +234,8 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 		p.Send(ua.Response(message, 200, "registrar", "", "Contact: "+message.Header("Contact")), from)
 	default:
 		w := p.stage.world
-		w.street.blindAck = w.plan.Fixed && message.Method == "ACK" && len(message.Body()) == 0 && w.judge.cancelled[message.SIPCallID]
 		w.judge.taken[transaction(message)] = true
 		p.Handle(message)
-		w.street.blindAck = false
 		w.street.checkPrivacy()
 	}
 }

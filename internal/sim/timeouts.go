@@ -16,16 +16,6 @@ const (
 	lastRetransmission = 127 * firstRetransmission
 )
 
-// datagram is one that entered the network.
-type datagram struct {
-	at   time.Duration
-	data []byte
-	from *party // Nil for the cluster's.
-	// lost is also set for one that went to a fixed address which was out of service, if it is a REFER, of which nobody
-	// can then learn, or if the address was not yet home from an outage.
-	lost bool
-}
-
 // gaveUp reports whether the end timed out, and the cluster could not have prevented that.
 func (j *judge) gaveUp(e *end) bool {
 	if !e.Over() || e.Cause != trace.Timeout {

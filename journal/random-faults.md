@@ -28,7 +28,8 @@ It passed in none of its first nine runs. The scenario, its limits and its seeds
 | 4c98662 | 3, 8, 9 | pass | 1.7, 2.0 and 2.0 s. |
 | 3995da0 | 10 | pass | 1.7 s. |
 | 9ea7c83 | 1, 2, 3 | pass | 3.0, 2.0 and 3.0 s. |
-| 9ea7c83 | 11 | fail | One dialog error: a phone heard 26 packets of the party that it held. See [the open fault](#an-open-fault). |
+| 9ea7c83 | 11 | fail | One dialog error: a phone heard 26 packets of the party that it held. See [below](#a-hold-that-leaked). |
+| 544d834 | 11 | pass | 2.1 s. |
 
 The worst silence of a passing run is seldom much under 2 s, because some faults cut a server off from its phones for 2 s while its lease holds.
 
@@ -60,10 +61,9 @@ Only a leader that had itself run for five minutes compacted the store, since it
 An emptied member still needs over 1 s of the 2 s between faults, so a seed that strikes two more members just then can cost the majority for a few seconds.
 After such an outage a phone whose address was inherited just before it gets a re-INVITE that the judge calls needless: the old owner could not save that it had told the phone.
 
-## An open fault
+## A hold that leaked
 
-In seed 11 a phone put its call on hold while the owner was losing 20% of its packets to the cluster, and both anchors were on other servers. It then heard about half a second more of the held party than the lab allows.
-The likely cause is that the 200 does not wait for the holders, whose new orders were held up by TCP's retransmissions. That is not confirmed: the log has only a count, and the owner was also lost 0.5 s before the hold ended.
+In seed 11 a phone put its call on hold while the owner was losing 20% of its packets to the cluster, and heard 26 packets of the held party. [The 200 now waits for the anchor](telling-after-muting.md).
 
 Bills are up to 3.5 s off in these runs. In one, a call whose TLS caller never got its 200 was billed for 1.5 s.
 

@@ -51,8 +51,7 @@ Later runs checked every bill and every transfer's result, and added the [harsh 
 | c0f7637 | 200,000 | 1 | 40,000 | 0 |
 
 All start from seed 0, so the last runs repeat seeds from which the fixes came. The one that fails is 60574, with four faults: an heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder.
-The callee rings until its next provisional response, which the lab's ends never send. Its test has them send one each minute, as RFC 3261 asks. Repeating the INVITE after every refused CANCEL would
-mend it, but would also ring callees whose INVITE had never left.
+The callee rang until its next provisional response. [That is mended](order-of-requests.md#a-cancel-that-overtakes-its-invite).
 
 ## Where the judge was wrong
 
@@ -69,3 +68,16 @@ now makes a late offer. [Proofs](../docs/proofs.md) lists what the harsh seeds m
 One check was too lax, and only a mutant showed it. With the epoch taken out of CSeq, every test still passed. No single fault catches that, since the old owner saves before it sends;
 it takes a second, after an heir's unsaved re-INVITE. The seeds had such cases, but the judge told a new request from a repeat by its branch, and the second request had the
 same branch. It now compares the method and body too.
+
+## Taking the excuses back
+
+The audit named four places where the harsh seeds had made the judge lax. Each narrower rule found something.
+
+| It was | It is | What that found |
+|---|---|---|
+| A story was not judged once any of its ends had timed out near an outage: 124 failures in 6,000 harsh stories went unseen | Only that end's call is excused, and only if no copy of its message could have been answered. Each datagram is looked at. | A last copy that waited for a lost 491. A transfer made to a target whose 200 had been kept for 40 s, which cost the customer's call. |
+| Patience started again after an outage, and a hang-up had 8 minutes to be passed on | The clock only stops. A hang-up has 5 s. | Nothing. |
+| CSeq was judged only across epochs | [Within them too](order-of-requests.md) | Two causes of swaps. |
+| A late offer could be silent until its TCP phone was back, or 4 s longer after an outage | No excuse | Three ways to lose its answer. |
+
+The excuses for a REFER's 491 after an outage and for an ACK without an answer were no longer needed, and are gone. Kept seeds drift, so each of these faults that a story can show has one.

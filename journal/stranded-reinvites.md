@@ -23,7 +23,28 @@ From, it accepts at once and without ringing. The lab's phones, which had listed
 
 A lab run with 30 refreshes a call-minute then lost 1 call of 159. I had left out ends with an unacknowledged 200, expecting its next copy to cure the 491. But the ACK had gone to the dead address too.
 
-Ends without `replaces`, and a REFER to the dead address, are still lost.
+## Ends without Replaces
+
+I put baresip 1.0 in that state against a script, and tried each means once.
+
+| Sent | baresip |
+|---|---|
+| 200 to its re-INVITE, with a guessed CSeq and another branch | Ignores it. |
+| UPDATE | 501. |
+| INVITE with `Replaces`, or with `Answer-Mode` and `answer-after=0` | Rings, as a second call. |
+| **REFER to a URI of ours** | 202, and calls that URI at once, without its user. The new call outlives the old one's timeout. |
+| The same, with an outbound proxy at the dead address | Calls through the dead proxy, and loses both. |
+
+So such an end is transferred to its own leg. The URI names the leg and holds a secret, and the INVITE is answered like a re-INVITE. The lab's phones have a quirk that does as baresip does.
+With it on every phone, 300 calls and 30 refreshes a call-minute, 816a05c lost a call and left others silent for over 6 s. a928205 lost none, and its worst silence was 582 ms. Each ran once.
+
+The seeds found three mistakes in my first version. The old dialog's BYE overtook the new one's 200. A re-INVITE did too, and its 481 ended the call. And one 491 that had merely crossed our 200 to a hold
+made a phone call back, which took it off hold; it now takes two, or four while a 200 is unacknowledged.
+
+## A REFER to the dead address
+
+That end accepts our re-INVITE, so nothing tells it from any other until its next request, whose CSeq has a gap. That request is the BYE. Replacing every dialog of a lost address would save it,
+but would split every carrier's call in two and put a new call on every phone, for one in some thousands. I left it. baresip keeps its call when a REFER times out; the lab's phones hang up, as RFC 3261 allows.
 
 ## A phone that never leaves its proxy
 
@@ -49,3 +70,10 @@ each other, so after 2 s it gets the 491.
 
 After that change the two attended cases passed more than 100 runs and failed 5, none waiting for a hold. One killed a member before another had its vote back, a fault of the test. In the other four the cluster itself
 did not come up or recover within 30 s, while running at idle priority on overloaded cores; its leases kept lapsing.
+
+A harsh seed later showed an end's last copy, half a second before its timeout, waiting for a 491 that was lost. Our re-INVITE is now repeated as soon as the two cross.
+
+## A flow that is only a guess
+
+When a phone's fixed address died and its call knew no second flow, we sent from another address and never looked again. Behind NAT that is silence for good, even once the phone has registered elsewhere:
+the audit had 19 such calls in 5 minutes (A49). Such a flow is now marked, and the phone is looked up as if it had lost a connection, until it answers.

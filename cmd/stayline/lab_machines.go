@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -199,6 +200,7 @@ func labJudgeCommand() *cobra.Command {
 			return badInput(err)
 		}
 		observed.Shares = len(layout.Shares)
+		observed.NotRun = slices.Compact(slices.Sorted(slices.Values(append(observed.NotRun, layout.NotRun()...)))) // A kept run has it already.
 		layout.AddFaults(s, faults, links, observed)
 		return deliver(cmd, judge.Judge(s, observed, events), *report)
 	}

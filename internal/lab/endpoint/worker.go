@@ -46,7 +46,7 @@ type Config struct {
 	// Roots and ServerName verify the servers' certificates. Without a name, the service address is checked.
 	Roots      *x509.CertPool
 	ServerName string
-	// AudioOn, if not empty, limits audio to the calls with a party that first connects to one of these servers,
+	// If either is set, audio is limited to the calls with a party that first connects to one of these servers,
 	// and to the share AudioSample of the rest.
 	AudioOn     []int
 	AudioSample float64

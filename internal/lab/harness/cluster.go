@@ -71,7 +71,7 @@ func (h *harness) plan() ([]config.Node, error) {
 	h.layout = &site.Layout{}
 	if h.AudioSample < 1 {
 		h.layout.AudioOn, h.layout.AudioSample = 1, h.AudioSample
-		h.notRun("audio: only on calls with an end on the first server, and on %g of the rest", h.AudioSample)
+		h.record(func(o *judge.Observed) { o.NotRun = append(o.NotRun, h.layout.NotRun()...) })
 	}
 	if h.network == nil {
 		base := h.Loopback.Addr().As4()

@@ -29,7 +29,7 @@ type Layout struct {
 	Interface string `yaml:"interface,omitempty"`
 	// InheritsRing is set by the harness, which gives each share its socket from RingSockets as a first extra file.
 	InheritsRing bool `yaml:"inherits_ring,omitempty"`
-	// AudioOn, if set, limits audio to calls with a party that begins on one of the first AudioOn servers, and to
+	// If either is set, audio is limited to calls with a party that begins on one of the first AudioOn servers, and to
 	// the share AudioSample of the other calls. It is for a cluster that is larger than its network.
 	AudioOn     int     `yaml:"audio_on,omitempty"`
 	AudioSample float64 `yaml:"audio_sample,omitempty"`
@@ -51,6 +51,14 @@ func (l *Layout) Addresses() [][]netip.Addr {
 		addresses[i] = server.Addresses
 	}
 	return addresses
+}
+
+// NotRun says what the layout leaves out of a scenario.
+func (l *Layout) NotRun() []string {
+	if l.AudioOn == 0 && l.AudioSample == 0 || l.AudioSample >= 1 {
+		return nil
+	}
+	return []string{fmt.Sprintf("audio: only on calls with an end on the first %d of the servers, and on %g of the rest", l.AudioOn, l.AudioSample)}
 }
 
 // Load reads a layout, and checks that it fits the scenario.

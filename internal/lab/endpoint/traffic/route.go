@@ -154,7 +154,7 @@ func (t *Traffic) probeRoute(to *desk) (route, bool) {
 }
 
 func (t *Traffic) hasAudio(r route) bool {
-	if len(t.AudioOn) == 0 {
+	if len(t.AudioOn) == 0 && t.AudioSample == 0 {
 		return true
 	}
 	var servers []int

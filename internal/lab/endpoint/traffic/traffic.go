@@ -37,7 +37,7 @@ type Config struct {
 	Tenants    []int
 	Phones     map[int]*phone.Phone // Those of the tenants, by index.
 	Carriers   []*carrier.Carrier
-	// AudioOn, if not empty, limits audio to calls with a party on these servers and AudioSample of the rest.
+	// If either is set, audio is limited to calls with a party on these servers and AudioSample of the rest.
 	AudioOn     []int
 	AudioSample float64
 }

@@ -199,6 +199,7 @@ func TestAudioForAnExpectedAddressWaitsForItsAnchor(t *testing.T) {
 		time.Sleep(parkTime / 4)
 		a.reopenAt(heir)
 		got, _ := b.receive(hush)
+		b.reaches(a) // The address need not be on the interface yet.
 		return bytes.Equal(got, sent)
 	})
 }

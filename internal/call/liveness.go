@@ -39,6 +39,7 @@ func (q quality) jitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1))
 // watch is what an owner has seen of an end's audio, and its probes.
 type watch struct {
 	audioAt time.Time // When its audio last came.
+	shownAt time.Time // Its last sign before its last outage.
 	pauses  bool      // It has stayed in the call through a stop of its audio.
 	// probeAt is when it is next asked, and answerBy when its answer is overdue.
 	probeAt, answerBy time.Time
@@ -63,10 +64,11 @@ func (s *step) reported(r Reported) {
 	if b := l.Bill; b != nil && b.Until.Sub(r.At) < closeEnough {
 		b.anchorAnswered = true
 	}
-	if r.Heard {
-		s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing())
+	if !r.Heard {
+		l.Flowing = false // It stopped as its address changed holder.
+		return
 	}
-	if r.Heard && !l.Previewed {
+	if s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing()); !l.Previewed {
 		s.answerArrived(l, r.At.Add(-max(r.Quiet, r.Began)))
 	}
 }
@@ -93,12 +95,17 @@ func (l *leg) paused() bool {
 	return l.stopped() && l.audioAt.After(l.away.to) && l.Heard.Direction == sdp.SendRecv
 }
 
+// steady reports whether its audio has always come while it was in the call.
+func (l *leg) steady() bool {
+	return !l.pauses && !l.audioAt.IsZero() && l.Heard.Direction == sdp.SendRecv
+}
+
 // settleProbe asks an end whether it is there, when it is missing or has given no sign for too long.
 func (s *step) settleProbe(l *leg) {
 	if s.expired(&l.answerBy) && !l.Unreached {
 		l.Unreached, s.out.SaveSoon = true, true
 	}
-	if l.probeAt = (time.Time{}); l.State != up || l.unconfirmed() || !l.idle() || l.Flowing {
+	if l.probeAt = (time.Time{}); l.State != up || l.unconfirmed() || !l.idle() || l.Flowing && !l.missing() {
 		return
 	}
 	wait := l.probeWait()
@@ -120,9 +127,11 @@ func (l *leg) probeWait() time.Duration {
 	switch {
 	case l.Rehomed && uint16(l.Seq) < maxPerEpoch/2: // Each probe takes a CSeq.
 		return probeRehomed
-	case l.probed > 0 && !l.Rehomed || !l.paused() && !l.Rehomed:
+	case l.Rehomed:
+		return probePaused
+	case l.probed > 0 || !l.paused():
 		return probeAfter
-	case l.pauses || l.Rehomed:
+	case l.pauses:
 		return probePaused
 	}
 	return media.StoppedAfter

@@ -30,7 +30,10 @@ func (s *step) endOutage(o outage) {
 // lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE, or heard that its
 // audio had stopped.
 func (s *step) lostTouch(l *leg, o outage) {
-	switch {
+	if l.Alive.Equal(l.away.from) && o.from.Before(l.Alive) { // It was lost before an outage of which we heard first.
+		l.Alive = latest(l.shownAt, o.from)
+	}
+	switch l.shownAt = l.Alive; {
 	case l.unconfirmed():
 		l.In.Excused += s.Now.Sub(o.from)
 	case l.missing():
@@ -39,7 +42,8 @@ func (s *step) lostTouch(l *leg, o outage) {
 	case l.Flowing:
 		l.Alive = latest(l.Alive, o.from.Add(-media.StopNoticed))
 	}
-	l.away, l.Flowing = o, false
+	l.away = outage{o.from, latest(o.to, l.away.to)}
+	l.Flowing = l.Flowing && o.to.Sub(l.audioAt) < closeEnough // A reopened anchor may have reported first.
 	// No wait for a turn is long, so a long one was another outage.
 	long := max(o.to.Sub(o.from), s.Now.Sub(o.to)) > longOutage
 	if l.State == up && long {
@@ -57,10 +61,16 @@ func (l *leg) dates(e Received) bool {
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
 		return udp && !e.Late && l.Doubted.Sub(e.At) > longOutage
-	case e.Late && !l.Alive.After(l.away.to) && (l.Unreached && !udp || l.away.mayHaveDelayed(e.At)):
-		return false // It has shown no sign since the fault, and may have reconnected to repeat the request.
-	case l.DoubtedSeq != 0 || l.Unreached && !l.pauses: // It answers nothing, so its connection may have been backing off.
-		return !l.stopped() || l.Holding && l.DoubtedSeq == 0
+	case e.Late && l.steady(): // Its audio tells more.
+		return false
+	case e.Late && !l.Alive.After(l.away.to): // It has shown no sign since a fault, which for it may not have been over.
+		away := l.away
+		if l.Unreached {
+			away.to = e.At.Add(-txn.T1)
+		}
+		return (udp || !l.Unreached) && !away.mayHaveDelayed(e.At)
+	case l.DoubtedSeq != 0 || l.Unreached && l.steady(): // It answers nothing, so its connection may have been backing off.
+		return !l.stopped()
 	}
 	return true
 }

@@ -174,8 +174,10 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		if !e.Planned {
-			s.lostHolder(l, e)
+		if !e.LastAlive.IsZero() {
+			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
+		} else if l.Flowing { // What its old holder heard last is lost, but a stop would have been reported.
+			l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-media.StopNoticed), l.audioAt.Add(media.ReportEvery)))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
@@ -186,16 +188,6 @@ func (s *step) moved(e Moved) {
 func (s *step) afterDeath(lastAlive, back time.Time) outage {
 	back = cmp.Or(back, s.Now)
 	return outage{txn.Earliest(lastAlive, back), back}
-}
-
-// lostHolder notes the outage of an end whose address has lost its holder.
-func (s *step) lostHolder(l *leg, e Moved) {
-	if !e.LastAlive.IsZero() {
-		s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
-	} else if l.Flowing && l.State == up {
-		// The holder's last heartbeat is unknown. Had the audio stopped before its next report, we would know.
-		l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-time.Second/2), l.audioAt.Add(media.ReportEvery)))
-	}
 }
 
 func (s *step) anchorLost(anchor netip.AddrPort) {

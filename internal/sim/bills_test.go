@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+	"stayline/internal/media"
+	"stayline/internal/records"
+)
+
+// expectBill holds a call's billed length to the time from its caller's 200 until an end left.
+func (s *stage) expectBill(caller, left *end, within time.Duration) {
+	if !s.await(time.Minute, func() bool { return s.recordOf(caller) != nil }) {
+		s.broken("the call has no record")
+	}
+	billed, lasted := time.Duration(s.recordOf(caller).BillableMS)*time.Millisecond, left.End.Ended.Sub(caller.Answered)
+	if (billed - lasted).Abs() > within {
+		s.world.fail("%v were billed for %v", billed, lasted)
+	}
+}
+
+func (s *stage) crashHolderOf(e *end, downFor time.Duration) {
+	s.world.faults.strike(Fault{Kind: Crash, For: downFor}, s.world.routes[e.anchor.Addr()].node)
+}
+
+// The BYE never arrives, and the end's anchor runs through the outage. The other end's anchor may be lost in it.
+func TestCallThatEndsInAnOutageIsBilledToWhatASuspendedAnchorHeard(t *testing.T) {
+	for _, otherLost := range []bool{false, true} {
+		t.Run(fmt.Sprint(otherLost), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.loseMajority(15 * time.Second)
+				if otherLost {
+					s.crashHolderOf(caller, 0)
+				}
+				s.pause(12 * time.Second)
+				s.world.street.dropped = "BYE "
+				callee.HangUp(trace.HungUp)
+				s.pause(5 * time.Second)
+				s.world.street.dropped = ""
+				s.expectBill(caller, callee, 200*time.Millisecond)
+			})
+		})
+	}
+}
+
+// The carrier's address is lost, and its anchor, which is at the phone's server, is not.
+func TestByeThatWentToALostFixedAddressIsDatedByTheLivingAnchor(t *testing.T) {
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		w := s.world
+		caller, carrier := s.call(s.alice, outside, s.carrier)
+		w.street.dropped = "INVITE " // So it is not told of another.
+		w.faults.strike(Fault{Kind: Crash, For: 2 * time.Second}, w.routes[carrier.Server().Addr()].node)
+		s.pause(1900 * time.Millisecond)
+		carrier.HangUp(trace.HungUp)
+		s.expectBill(caller, carrier, 200*time.Millisecond)
+	})
+}
+
+// The phone goes on sending its requests to the lost address, and sends no audio while it holds.
+func TestSilentPhoneWhoseByeCannotArriveIsBilledWithinASecond(t *testing.T) {
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(caller, callee, true)
+		s.alice.Quirks.OutboundProxyOnly = true
+		s.crashHolderOf(caller, 0)
+		s.pause(9 * time.Second)
+		caller.HangUp(trace.HungUp)
+		s.expectBill(caller, caller, time.Second)
+	})
+}
+
+// A transfer has just brought the end in, and it has not answered a takeover's re-INVITE when the outage begins.
+func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
+	for _, kind := range []FaultKind{NoMajority, PowerCut} {
+		t.Run(string(kind), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				customer, transferor := s.call(s.carol, alice, s.alice)
+				s.hold(transferor, customer, true)
+				consulting, target := s.call(s.alice, bob, s.bob)
+				transferor.Refer(bob, consulting.Leg)
+				s.await(patience, consulting.Over)
+				w.street.dropped = "INVITE "
+				s.crashHolderOf(target, 0)
+				s.pause(4 * time.Second)
+				w.faults.strike(Fault{Kind: kind, For: 8 * time.Second}, w.nodes[0])
+				s.pause(100 * time.Millisecond)
+				w.street.dropped = "BYE "
+				target.HangUp(trace.HungUp)
+				s.pause(8 * time.Second)
+				w.street.dropped = ""
+				s.expectBill(customer, target, media.StopNoticed+billingError)
+			})
+		})
+	}
+}
+
+func TestByeThatWaitedForAStalledLoopIsDatedFromItsArrival(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		s.world.faults.strike(Fault{Kind: Stall, For: 950 * time.Millisecond}, s.world.routes[callee.Server().Addr()].node)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}
+
+func (s *stage) recordOf(caller *end) *records.Record {
+	all := s.world.judge.records
+	if i := slices.IndexFunc(all, func(r records.Record) bool { return r.SIPCallID == caller.SIPCallID }); i >= 0 {
+		return &all[i]
+	}
+	return nil
+}

@@ -76,7 +76,7 @@ The audit named four places where the harsh seeds had made the judge lax. Each n
 | It was | It is | What that found |
 |---|---|---|
 | A story was not judged once any of its ends had timed out near an outage: 124 failures in 6,000 harsh stories went unseen | Only that end's call is excused, and only if no copy of its message could have been answered. Each datagram is looked at. | A last copy that waited for a lost 491. A transfer made to a target whose 200 had been kept for 40 s, which cost the customer's call. |
-| Patience started again after an outage, and a hang-up had 8 minutes to be passed on | The clock only stops. A hang-up has 5 s. | Nothing. |
+| Patience started again after an outage, and a hang-up had 8 minutes to be passed on | The clock only stops. A hang-up has 5 s; with loss I had to allow 9, for SIP's own back-off (seed 43011). | An end that went as its anchor changed holder was never asked, so its call stayed up. |
 | CSeq was judged only across epochs | [Within them too](order-of-requests.md) | Two causes of swaps. |
 | A late offer could be silent until its TCP phone was back, or 4 s longer after an outage | No excuse | Three ways to lose its answer. |
 

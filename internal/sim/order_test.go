@@ -210,3 +210,20 @@ func TestTransferIsNotMadeToATargetThatHasGivenUp(t *testing.T) {
 		s.hangUp(transferor, customer)
 	})
 }
+
+// The end goes without a BYE just as its anchor gets a new holder, which therefore never hears it.
+func TestEndThatANewHolderNeverHearsIsAsked(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		holder := w.routes[callee.anchor.Addr()]
+		holder.server.Drain()
+		for holder.held[callee.anchor.Addr()] {
+			s.wait()
+		}
+		callee.Drop(trace.Gone)
+		if !s.await(patience, caller.Over) {
+			s.broken("the caller is left in the call")
+		}
+	})
+}

@@ -141,6 +141,7 @@ func TestHarshSeedsThatOnceFailed(t *testing.T) {
 		"a transfer was made to a target that had given up in an outage":           {23808},
 		"a re-INVITE's last copy waited for a 491 that was lost":                   {1314},
 		"a re-INVITE overtook the 200 of a callback, and its 481 ended the call":   {296},
+		"an end that its anchor's new holder never heard was never asked":          {10236},
 		"a phone reconnected too late for its BYE or CANCEL":                       {1749, 9054},
 		"a caller's new connection was never found":                                {2264, 32482},
 		"the ACK with a late answer was lost around an outage":                     {11901, 25448},

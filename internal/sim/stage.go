@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -270,6 +271,8 @@ func (s *stage) hangUp(e, other *end) {
 		limit := silenceLimit
 		if !heard {
 			limit = patience
+		} else if w.plan.Rough {
+			limit += txn.T2 // Our BYE has backed off, and its next copy may be lost.
 		}
 		if w.now-max(since, w.judge.excusedAt, w.faults.lastAt) > limit {
 			s.broken("%v is not cleared, though %v has hung up", other, e)

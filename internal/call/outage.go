@@ -40,7 +40,7 @@ func (s *step) lostTouch(l *leg, o outage) {
 	case !l.Unreached && !l.search.lost && l.State != clearing:
 		l.Alive = latest(l.Alive, o.from)
 	case l.Flowing:
-		l.Alive = latest(l.Alive, o.from.Add(-media.StopNoticed))
+		l.Alive = latest(l.Alive, o.from.Add(-media.StopNoticed/2))
 	}
 	l.away = outage{o.from, latest(o.to, l.away.to)}
 	l.Flowing = l.Flowing && o.to.Sub(l.audioAt) < closeEnough // A reopened anchor may have reported first.

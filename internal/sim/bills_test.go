@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/lab/trace"
-	"stayline/internal/media"
 	"stayline/internal/records"
 )
 
@@ -93,7 +92,7 @@ func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
 				target.HangUp(trace.HungUp)
 				s.pause(8 * time.Second)
 				w.street.dropped = ""
-				s.expectBill(customer, target, media.StopNoticed+billingError)
+				s.expectBill(customer, target, billingError)
 			})
 		})
 	}

@@ -126,7 +126,7 @@ func (s *step) giveRecord() {
 	r := s.Record
 	r.EndedAt = latest(r.EndedAt, r.StartedAt).UTC()
 	if r.AnsweredAt != nil {
-		r.EndedAt = latest(r.EndedAt, *r.AnsweredAt).UTC()
+		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
 	}
 	s.Recorded, s.Until = true, time.Time{}

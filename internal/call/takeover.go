@@ -96,6 +96,9 @@ func (s *step) doubt(l *leg) {
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
 // repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
 func (s *step) repair(l *leg, reinvite bool) {
+	if l.Flowing { // What its anchor heard last may be lost, but a stop would have been reported.
+		l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-media.StopNoticed), cmp.Or(l.audioAt, l.Alive).Add(media.ReportEvery)))
+	}
 	if !s.View.Reachable(l.Onward.Addr()) {
 		l.Onward = netip.AddrPort{}
 	}
@@ -176,8 +179,6 @@ func (s *step) moved(e Moved) {
 		}
 		if !e.LastAlive.IsZero() {
 			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
-		} else if l.Flowing { // What its old holder heard last is lost, but a stop would have been reported.
-			l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-media.StopNoticed), l.audioAt.Add(media.ReportEvery)))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -39,7 +39,7 @@ and where it began before the first packet was through, the two gaps were one.
 **The claims held up the addresses.** A server that inherited no address had its list first and claimed at once, and, as I read it, the heirs' address writes queued behind those claims. One took 45 ms, where the fence had taken 3.
 
 **The re-INVITEs took the audio's cores.** 2,800 of them, half of them from owners that lived, made the heirs' packets 30 to 90 ms late. With a moved address none of them is urgent.
-Claims and re-INVITEs now start 60 ms after the list, at 800 calls a second for each server.
+Claims and re-INVITEs now start 60 ms after the list, at [a pace](#the-pace) that was then 800 calls a second for each server.
 
 | Worst silence in ms, one run each, alternately, on a quiet machine | Before | After |
 |---|---|---|
@@ -50,3 +50,14 @@ Claims and re-INVITEs now start 60 ms after the list, at 800 calls a second for 
 The price is that the last claim lands later: at 515 ms and not 305, or at 978 and not 590 with 2,100 calls. A hang-up or hold on such a call waits as long.
 
 My first pacer set its next turn 10 ms after it had run the last. A lone survivor's loop is full of re-INVITEs, so 7,323 claims took 9.2 s in place of 3. It now takes the turns that it has missed.
+
+## The pace
+
+Eleven survivors at 800 calls a second each still showed in the untouched calls, 200 to 500 ms after the fault. Alternately, on 16 shared cores with a fifth of the audio:
+
+| Calls a second | Worst gap of an untouched call, ms | Set-up p99, ms | Last claim, ms |
+|---|---|---|---|
+| 800 | 110; the other run was starved before the fault, and had 733 | 421 | 671 |
+| **300** (chosen) | 87, 60 | 262, 279 | 889, 852 |
+
+That is thin evidence, but the [runs on 32 cores](announcing-early.md#result) agree with it. A hold or a BYE on a call of the lost server waits about 350 ms longer, and the BYE is still billed from its arrival.

@@ -61,3 +61,6 @@ Seven servers with 500 calls on one 8-core machine, with 1% loss between them fo
 
 For the tuned setting, 60 ms missed 120 even with sampled audio (124). 40 ms was no better than 50 for the lost server's calls, and had more false takeovers before the [warden's excuses](warden.md#excuses).
 50 ms gave 103, 104 and 107 with sampled audio. With all the audio of 8,000 calls on the one machine it gave 133, and 235 and worse when that machine's host was crowded.
+
+Twelve idle nodes at 50 ms take 3.8 cores: 0.7 in the holders, 0.6 in the grantors, 0.5 in the gates and 1.0 in Go's scheduler. Five renewals a lease would halve that, but a renewal 10 ms late would then lengthen the lease where now it takes 15,
+and a lengthened lease is what spoils the tuned figure: on 24 full cores victims were reported after 74 ms, and once after 201. The rate stayed.

@@ -30,7 +30,7 @@ all of which move whenever a server comes or goes.
 **B. Do the reading during the lease, and let the fence vouch for it** (chosen). At half a lease of silence each survivor lists its share, with the revision of the silent server's write counter. It makes its fence
 conditional on that revision, and puts the revision in the fence. Whoever has a list with the same revision knows that it is final, with no further read. Nothing is kept warm, and nothing is added to a call's steps.
 
-**C. B, with the heirs named in the fence too.** That would save the address write. But every server would have to act on a holder that the store does not show yet, and registrations are conditional on the address's revision. Not built.
+**C. B, with the heirs named in the fence too.** That would save the address write. But every server would have to act on a holder that the store does not show yet, and registrations are conditional on the address's revision. Not built: [announcing early](announcing-early.md) hides that write.
 
 ## Why B
 
@@ -46,6 +46,8 @@ With B the list is in use at the moment of quiet, whatever its size. The anchors
 | The store's leader, 2,072 and 2,114 calls | 252, 224 |
 
 The first run with 2,133 calls gave 294, though the heirs had their addresses at 169. Each heir's one audio thread had twice its load, and took 40 ms or more to get help. It now gets help with the address.
+
+With the address write hidden, all that A could still save is the fence less a synced withdrawal: 3 to 10 ms less 1.5, at full size on 32 cores. That does not pay for building it into the server.
 
 ## What nearly went wrong
 

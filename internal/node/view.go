@@ -21,6 +21,7 @@ func (n *node) mirror(ctx context.Context) error {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.view.Store(view)
+		n.store.ShareWith(len(view.Servers))
 		close(n.changed)
 		n.changed = make(chan struct{})
 		if running := n.running.Load(); running != nil {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/cluster"
@@ -44,6 +45,7 @@ type Client struct {
 
 	readTime, writeTime latency
 	fleeting            fleeting
+	servers             atomic.Int32
 
 	mu      sync.Mutex
 	links   []*link

@@ -10,12 +10,13 @@ import (
 const (
 	// maxWaiting bounds a queue's ordinary transactions. Past it they are refused with store.ErrBusy.
 	maxWaiting = 65_536
-	// Ordinary batches stay small, because another server's fence waits behind each in the Raft log.
-	usualBatchOps   = 1024
-	usualBatchBytes = 512 << 10
+	// Ordinary batches stay small, because a fence waits in the Raft log behind one from every server. So they
+	// share clusterOps, which a member applies in some 150 ms.
+	usualBatchOps = 1024
+	clusterOps    = 8192
+	bytesPerOp    = 512
 	// A takeover's claims can keep the urgent queue filled for a second, so this much ordinary work rides along.
-	riderOps   = 128
-	riderBytes = 64 << 10
+	riderOps = 128
 	// maxDeferred bounds the search for transactions that can join a batch.
 	maxDeferred = 1024
 )
@@ -58,16 +59,18 @@ func (q *queue) push(s submission) error {
 	return nil
 }
 
-// take returns the next batch. An urgent one goes alone, so that nothing lengthens it, unless the last did too.
-func (q *queue) take() []submission {
+// take returns the next batch of one of so many servers. An urgent one goes alone, so that nothing lengthens it,
+// unless the last did too.
+func (q *queue) take(servers int) []submission {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	b := batch{touched: footprint{}}
-	urgent := len(q.urgent) > 0
+	urgent, ops := len(q.urgent) > 0, min(usualBatchOps, clusterOps/max(1, servers))
 	if !urgent {
-		q.usual = b.fill(q.usual, usualBatchOps, usualBatchBytes)
+		q.usual = b.fill(q.usual, ops, ops*bytesPerOp)
 	} else if q.urgent = b.fill(q.urgent, store.MaxOps, store.MaxBytes); q.passedOver {
-		q.usual = b.fill(q.usual, riderOps, riderBytes)
+		ops = min(riderOps, ops/4)
+		q.usual = b.fill(q.usual, ops, ops*bytesPerOp)
 	}
 	q.passedOver = urgent && len(q.usual) > 0
 	return b.taken

@@ -32,7 +32,7 @@ func TestBatchesEqualSubmissionOrder(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		for batch := q.take(); len(batch) > 0; batch = q.take() {
+		for batch := q.take(1); len(batch) > 0; batch = q.take(1) {
 			var all store.Txn
 			for _, s := range batch {
 				result := merged.Apply(store.Txn{If: s.txn.If})
@@ -64,7 +64,7 @@ func TestUrgentWorkPassesAFullQueue(t *testing.T) {
 	if err := q.push(submission{txn: store.Txn{Urgent: true}}); err != nil {
 		t.Fatal(err)
 	}
-	if batch := q.take(); len(batch) != 1 || !batch[0].txn.Urgent {
+	if batch := q.take(1); len(batch) != 1 || !batch[0].txn.Urgent {
 		t.Fatalf("the first batch has %d transactions", len(batch))
 	}
 }
@@ -82,8 +82,22 @@ func TestAStreamOfUrgentWorkDoesNotStarveTheRest(t *testing.T) {
 	}
 	for _, want := range []int{1, 1 + riderOps, 1 + riderOps} {
 		push("claimed", true)
-		if batch := q.take(); len(batch) != want || !batch[0].txn.Urgent {
+		if batch := q.take(1); len(batch) != want || !batch[0].txn.Urgent {
 			t.Fatalf("a batch has %d transactions, not %d", len(batch), want)
+		}
+	}
+}
+
+func TestAllServersTogetherPutLittleAheadOfAFence(t *testing.T) {
+	for _, servers := range []int{3, 12, 100} {
+		q := newQueue()
+		for i := range 2 * usualBatchOps {
+			if err := q.push(submission{txn: store.Txn{Then: []store.Op{{Key: strconv.Itoa(i)}}}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if ops := servers * len(q.take(servers)); ops > clusterOps || ops < 3*usualBatchOps {
+			t.Errorf("%d busy servers have %d operations in the log", servers, ops)
 		}
 	}
 }

@@ -18,7 +18,7 @@ type session struct {
 func (c *Client) Session(ctx context.Context, writer ident.Incarnation) store.Session {
 	s := &session{writes: newQueue(), reads: newQueue(), urgentReads: newQueue()}
 	g := guard{counter: store.WriterKey(writer), receipt: newReceiptKey(), number: 1}
-	go s.writes.serve(ctx, func(txns []store.Txn) []store.Result {
+	go s.writes.serve(ctx, c.servers.Load, func(txns []store.Txn) []store.Result {
 		results := c.write(ctx, g, txns)
 		if results[0].Rev != 0 {
 			g.number++
@@ -26,10 +26,14 @@ func (c *Client) Session(ctx context.Context, writer ident.Incarnation) store.Se
 		return results
 	})
 	read := func(txns []store.Txn) []store.Result { return c.read(ctx, txns, 0) }
-	go s.reads.serve(ctx, read)
-	go s.urgentReads.serve(ctx, read)
+	alone := func() int32 { return 1 } // Reads do not pass through the log.
+	go s.reads.serve(ctx, alone, read)
+	go s.urgentReads.serve(ctx, alone, read)
 	return s
 }
+
+// ShareWith says how many servers write to the store.
+func (c *Client) ShareWith(servers int) { c.servers.Store(int32(servers)) }
 
 func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	q := s.reads
@@ -48,9 +52,9 @@ func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	}
 }
 
-func (q *queue) serve(ctx context.Context, run func([]store.Txn) []store.Result) {
+func (q *queue) serve(ctx context.Context, servers func() int32, run func([]store.Txn) []store.Result) {
 	for ctx.Err() == nil {
-		batch := q.take()
+		batch := q.take(int(servers()))
 		if len(batch) == 0 {
 			select {
 			case <-ctx.Done():

@@ -11,6 +11,21 @@ happens to use the same SSRC, or chooses to, and a peer that starts its numbers 
 This side is easy, because the tag says whether a guess was right. A position stored every 16,384 packets, about 5 minutes, tells the rollover by RFC 3711's own rule, also across a wrap
 that the store never heard of. With nothing stored, counters 0 and 1 are tried. So no write has to race a wrap.
 
+We had written that an heir can accept "one replay", and took that for harmless. A test meant to pin the bound down showed both to be wrong. An heir accepted any rising run of old packets,
+and the first of them replaced the stored position. In a call past its second rollover, after 22 to 44 minutes, the phone's own packets then matched no guess: **one replay muted it for good**.
+No attacker was needed, either. A phone that sends DTMF under a second SSRC left that stream's position in the store.
+
+Now the position carries a digest of its key, and an heir with that key starts with everything up to it spent. Each packet that fails also tries one further rollover, in turn, so a lost one is found within 67 packets.
+
+What was received after the stored position can still be replayed until the end speaks. These would close or narrow that:
+
+| Option | Why not |
+|---|---|
+| Store every packet's index | A write for each packet. |
+| Judge freshness by the RTP timestamp and the clock | Phones restart their timestamps, and a wrong guess mutes the call. |
+| Trust only the stored source at first | With fixed addresses a NAT gives the phone a new port at every takeover, and the wait would add to the silence. |
+| A new key at each takeover | Only the end can change its key. |
+
 ## Sending
 
 Nothing tells a sender that it guessed wrong. These were weighed on paper; only the last was built.
@@ -26,7 +41,8 @@ Nothing tells a sender that it guessed wrong. These were weighed on paper; only 
 When in doubt the anchor starts a new SSRC, whose counter is 0 for both sides. So a stale or missing record costs the phone one change of stream, and never the call or the secret.
 SRTCP carries its index, so each epoch of the address simply takes the next 262,144.
 
-A stream that would start within 256 packets of the wrap is shifted past it. Otherwise a phone that missed the first few packets would be one rollover behind for good.
+A stream that would start in the upper half of the sequence numbers is shifted into the lower, as RFC 4568 §6.4 asks. Otherwise a phone that missed the packets before the wrap would be one rollover behind for good.
+The first margin was 256 packets, or 5 s. A phone can miss more: with fixed addresses we send before it has our re-INVITE.
 
 What remains is a peer that reuses its own sequence numbers exactly across a takeover. Closing that needs the reservation above. It was left, because such audio was either plain
 on the peer's side or already under a repeated keystream there.

@@ -7,12 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// escortSteps of niceness give a thread nine times the weight of the others, and leave it behind a raised one.
-	escortSteps = 10
-	// Weight alone does not make a thread prompt: when it wakes, one with a slice as short as its own finishes that first.
-	escortSlice = 500 * time.Microsecond
-)
+// escortSteps of niceness give a thread nine times the weight of the others, and leave it behind a raised one.
+const escortSteps = 10
 
 var (
 	usualNice = niceOf(0)
@@ -46,7 +42,7 @@ func (e *Escort) Follow() {
 	e.thread, e.offset = thread, e.used-cpuTimeOf(thread)
 	if !e.Level {
 		escorted.Store(thread, e)
-		rank(thread, usualNice, usualNice-escortSteps, escortSlice)
+		renice(thread, usualNice, usualNice-escortSteps)
 	}
 }
 
@@ -55,7 +51,7 @@ func (e *Escort) Leave() {
 	thread := e.thread
 	e.used, e.thread = e.CPUTime(), 0
 	if escorted.CompareAndDelete(thread, e) {
-		rank(thread, usualNice-escortSteps, usualNice, 0)
+		renice(thread, usualNice-escortSteps, usualNice)
 	}
 }
 
@@ -67,21 +63,17 @@ func (e *Escort) CPUTime() time.Duration {
 	return max(e.used, cpuTimeOf(e.thread)+e.offset)
 }
 
-// rank changes a thread's niceness and its slice, which is the usual one if 0. It leaves alone one that Raise has taken.
-func rank(thread, from, to int, length time.Duration) {
+// renice leaves alone a thread whose niceness is not the expected one, since Raise may have taken it.
+func renice(thread, from, to int) {
 	attr, err := unix.SchedGetAttr(thread, 0)
-	if err != nil || int(attr.Nice) != from && int(attr.Nice) != to || attr.Runtime == uint64(slice) {
+	if err != nil || int(attr.Nice) != from {
 		return
 	}
-	had := attr.Nice
-	attr.Nice, attr.Runtime = int32(to), uint64(length)
+	attr.Nice = int32(to)
 	if usualNice >= 0 {
 		attr.Flags |= unix.SCHED_FLAG_RESET_ON_FORK // The threads that it starts are then ordinary ones.
 	}
-	if unix.SchedSetAttr(thread, attr, 0) != nil {
-		attr.Nice = had                        // The slice needs no privilege.
-		_ = unix.SchedSetAttr(thread, attr, 0) // The thread works without either.
-	}
+	_ = unix.SchedSetAttr(thread, attr, 0) // The thread works without it.
 }
 
 func niceOf(thread int) int {

@@ -58,27 +58,6 @@ func TestEscortMovesFromThreadToThread(t *testing.T) {
 	want("after its thread was raised", raised, usualNice)
 }
 
-func TestEscortShortensTheSliceWhileItStays(t *testing.T) {
-	thread, run := newThread(t)
-	sliceOf := func() time.Duration {
-		attr, err := unix.SchedGetAttr(thread, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return time.Duration(attr.Runtime)
-	}
-	usual := sliceOf()
-	if usual == 0 {
-		t.Skip("a thread has no slice of its own before Linux 6.12")
-	}
-	var e Escort
-	run(e.Follow)
-	escorted := sliceOf()
-	if e.Leave(); escorted != escortSlice || sliceOf() != usual {
-		t.Errorf("the slice went from %s to %s and %s", usual, escorted, sliceOf())
-	}
-}
-
 func TestEscortAddsUpTheTimeOfItsThreads(t *testing.T) {
 	const each = 5 * time.Millisecond
 	var e Escort

@@ -110,6 +110,10 @@ func (s *Server) admit(invite peer.ToOwner) {
 		s.toOwner(invite)
 		return
 	}
+	if s.congested(s.now()) && !call.IsEmergency(s.cfg.Directory(), request) { // Every server has the same store.
+		s.refuse(invite.Call, request, invite.SIP.Flow)
+		return
+	}
 	full := len(s.calls) >= s.cfg.MaxCalls && !call.IsEmergency(s.cfg.Directory(), request)
 	if other := s.plan.Any(invite.Call); (full || s.draining()) && other != s.self && other != 0 && invite.Hops < 2 {
 		s.routes[invite.Call] = &route{owner: other, used: true}

@@ -75,6 +75,7 @@ func (s *Server) commit(steps []step, done func(saved)) {
 	}
 	var attempt func()
 	attempt = func() {
+		sent := s.now()
 		s.submit(txn, func(result store.Result) {
 			switch {
 			case errors.Is(result.Err, store.ErrBusy) && parts[0].call.rev != 0:
@@ -84,6 +85,7 @@ func (s *Server) commit(steps []step, done func(saved)) {
 					s.refused(part.call, result.Err)
 				}
 			default:
+				s.noteSave(sent, s.now())
 				for _, part := range parts {
 					s.committed(part, result)
 				}

@@ -34,6 +34,7 @@ type Server struct {
 	suspension // suspension.go
 	adopting   // losses.go
 	pacing     // pacing.go
+	congestion // congestion.go
 	handing    // handover.go
 	moving     // moving.go
 	reach      // reach.go

@@ -29,12 +29,6 @@ const (
 	callsPerShare = 1000
 	// connectionsPerShare leaves room under a limit of 20,000 open files for tenants of uneven size.
 	connectionsPerShare = 8000
-	// shareNiceness puts the endpoints ahead of the nodes' ordinary threads and behind their renewals. Real phones
-	// do not slow down with a busy server, and a run in which they do is void.
-	shareNiceness = -6
-	// stormNiceness holds from a power cycle until stormTail after it, when the endpoints do the work of every phone's
-	// own processor. At other times it would only make the servers' audio wait.
-	stormNiceness, stormTail = -10, 5 * time.Second
 	// shareCores leaves the audio and the loop processors of their own beside the TLS handshakes.
 	shareCores = 6
 	// overtime is how long after settling a share may take to end.
@@ -128,24 +122,6 @@ func (h *harness) runShare(ctx context.Context, s *shares, share int, cmd *exec.
 		o.Usage = append(o.Usage, usage(fmt.Sprint("share", share), cmd.ProcessState))
 	})
 	return readErr
-}
-
-// prioritize sets the niceness of a share's process group until ctx ends. Without the privilege the share stays level
-// with the nodes.
-func (h *harness) prioritize(ctx context.Context, group int) {
-	const every = 100 * time.Millisecond
-	rank, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // It is 20 less the niceness.
-	for last := 0; err == nil && ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(every)) {
-		niceness, at := shareNiceness, time.Since(h.runStart)
-		for _, b := range h.Scenario.Bursts {
-			if b.Kind == scenario.PowerCycle && at > b.At.Duration()-every && at < (b.At+b.Off+b.Over).Duration()+stormTail {
-				niceness = stormNiceness
-			}
-		}
-		if niceness != last {
-			last, err = niceness, unix.Setpriority(unix.PRIO_PGRP, group, 20-rank+niceness)
-		}
-	}
 }
 
 // follow decodes only the progress. The rest waits until the run no longer needs the machine.

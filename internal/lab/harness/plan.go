@@ -1,0 +1,91 @@
+package harness
+
+import (
+	"net/netip"
+	"path/filepath"
+
+	"stayline/internal/config"
+	"stayline/internal/ident"
+	"stayline/internal/lab/judge"
+	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
+	"stayline/internal/lab/site"
+	"stayline/internal/localcluster"
+)
+
+// addressesPerServer is the number of survivors over which a dead server's phones can spread.
+const addressesPerServer = 4
+
+// sites deals the members out evenly, and so the servers: both come in an unbroken row.
+func (h *harness) sites() []int {
+	s := h.Scenario
+	count := s.Servers
+	if s.StorePlacement == scenario.Separate {
+		count += s.StoreMembers
+	}
+	sites := make([]int, count)
+	for i := range sites {
+		sites[i] = i % s.Network.Sites
+	}
+	return sites
+}
+
+// plan returns the nodes' configurations, and lays out the endpoints.
+func (h *harness) plan() ([]config.Node, error) {
+	s := h.Scenario
+	nodes, err := localcluster.Plan(localcluster.Options{
+		Servers: s.Servers, Members: s.StoreMembers, Separate: s.StorePlacement == scenario.Separate,
+		Net: h.Loopback, AddressesPerServer: addressesPerServer, Lease: s.Lease.Duration(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.layout = &site.Layout{}
+	if h.AudioSample < 1 {
+		h.layout.AudioOn, h.layout.AudioSample = 1, h.AudioSample
+		h.record(func(o *judge.Observed) { o.NotRun = append(o.NotRun, h.layout.NotRun()...) })
+	}
+	if h.network == nil {
+		base := h.Loopback.Addr().As4()
+		h.layout.Shares = []netip.Prefix{netip.PrefixFrom(netip.AddrFrom4([4]byte{base[0], base[1] + 1}), 16)}
+	} else {
+		PlaceOnHosts(nodes)
+		h.layout.Interface = network.Bridge
+		for share := range shareCount(s) {
+			h.layout.Shares = append(h.layout.Shares, network.EndpointNet(share))
+		}
+	}
+	sip := config.SIP{TLSCert: filepath.Join(h.Dir, "sip.crt"), TLSKey: filepath.Join(h.Dir, "sip.key")}
+	h.layout.TLSCA, h.layout.TLSName = sip.TLSCert, tlsName
+	for i := range nodes {
+		if node := &nodes[i]; node.Server {
+			node.SIP, node.MaxCalls = sip, s.MaxCalls
+			if s.Addresses == scenario.Fixed {
+				node.Addresses.Mode = config.ModeFixed
+			}
+			h.layout.Servers = append(h.layout.Servers, site.Server{Name: node.Name, Addresses: node.Addresses.Own})
+		}
+	}
+	return nodes, writeCertificate(sip.TLSCert, sip.TLSKey)
+}
+
+// PlaceOnHosts moves nodes that were planned for loopback to the hosts of the lab's network.
+func PlaceOnHosts(nodes []config.Node) {
+	var members []config.Member
+	for i := range nodes {
+		node, host := &nodes[i], network.Host(i)
+		node.Endpoint = ident.Endpoint{AddrPort: netip.AddrPortFrom(host.IP(), node.Endpoint.Port())}
+		if node.Member {
+			members = append(members, config.Member{Name: node.Name, Endpoint: node.Endpoint})
+		}
+		if node.Server {
+			node.Addresses.Mode, node.Addresses.Interface = config.ModeARP, network.Interface
+		}
+		for n := range node.Addresses.Own {
+			node.Addresses.Own[n] = host.ServiceAddress(n)
+		}
+	}
+	for i := range nodes {
+		nodes[i].Members = members
+	}
+}

@@ -104,7 +104,7 @@ func (l *Leg) reinvite(change func() error) error {
 			a.mu.Unlock()
 			return fmt.Errorf("leg %d ended before its re-INVITE", l.ID)
 		}
-		if l.unacked != 0 { // RFC 3261 §14.1
+		if l.unacked != 0 || l.renewing() { // RFC 3261 §14.1
 			a.mu.Unlock()
 			Sleep(a.ctx, frame)
 			continue

@@ -45,7 +45,9 @@ type Config struct {
 	Halting  bool
 	Suite    string // the SRTP suite that it prefers; "" for plain audio
 	Replaces bool
-	Log      *history.Log
+	// CallsBack makes it carry out a REFER.
+	CallsBack bool
+	Log       *history.Log
 }
 
 // Agent is one party.
@@ -79,9 +81,7 @@ func New(ctx context.Context, config Config) (*Agent, error) {
 		bindings: [2]binding{{callID: rand.Text()}, {callID: rand.Text()}}, reconnected: make(chan struct{}, 1),
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
-	if a.TCP {
-		go a.stayConnected()
-	} else {
+	if !a.TCP {
 		go a.read()
 	}
 	return a, nil
@@ -125,6 +125,9 @@ func (a *Agent) contact() string {
 func (a *Agent) introduce(m *message.Message) *message.Message {
 	if a.Replaces {
 		m.Set("Supported", "replaces")
+	}
+	if a.CallsBack {
+		m.Set("Allow", "INVITE, ACK, CANCEL, BYE, OPTIONS, NOTIFY, REFER")
 	}
 	return m.Set("Contact", a.contact())
 }

@@ -14,7 +14,7 @@ import (
 
 var lastLeg atomic.Uint32
 
-// dialog is the part of a leg that an INVITE with Replaces renews.
+// dialog is the part of a leg that an INVITE with Replaces or a REFER renews.
 type dialog struct {
 	callID        string
 	local, remote string // From and To of our requests
@@ -54,7 +54,7 @@ func (a *Agent) newLeg(call int, callID string, peer netip.AddrPort) (*Leg, erro
 		ID: id, agent: a, peer: peer,
 		seen: history.Leg{
 			Span: history.Span{From: history.Now()}, ID: id, Call: call, Party: a.Name, Carrier: a.Carrier, CallID: callID,
-			Encrypted: a.Suite != "", Replaces: a.Replaces, TwoFlows: a.TwoFlows,
+			Encrypted: a.Suite != "", Renewable: a.Replaces || a.CallsBack, TwoFlows: a.TwoFlows,
 		},
 		dialog: dialog{callID: callID, invites: map[string]*message.Message{}}, anchors: make([]netip.AddrPort, 1), transferred: make(chan int, 1), ended: make(chan struct{}),
 	}

@@ -114,7 +114,7 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		status = 481
 	case cseq < l.theirs: // RFC 3261 §12.2.2
 		status = 500
-	case m.Method == "INVITE" && (l.offering || l.unacked != 0 || l.seen.Caller && l.seen.Answered == 0): // RFC 3261 §14.2
+	case m.Method == "INVITE" && (l.offering || l.renewing() || l.unacked != 0 || l.seen.Caller && l.seen.Answered == 0): // RFC 3261 §14.2
 		status = 491
 	case m.Method == "INVITE":
 		if l.theirs = cseq; l.agent.TwoFlows {
@@ -123,6 +123,9 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		l.adopt(m)
 		l.accept(m, from)
 		return
+	case m.Method == "REFER" && l.agent.CallsBack:
+		l.theirs, status = cseq, 202
+		defer l.callBack(m, from)
 	default:
 		l.theirs = cseq
 		l.act(m)
@@ -159,8 +162,8 @@ func (l *Leg) response(m *message.Message, from netip.AddrPort) {
 			l.remote, l.seen.Status, l.seen.Answered = m.Get("To"), 200, history.Now()
 			l.adopt(m)
 			go l.speak()
-		} else if l.offering && cseq == l.cseq {
-			l.offering, l.speaking = false, len(l.sockets)-1
+		} else if l.renewing() || l.offering && cseq == l.cseq {
+			l.remote, l.offering, l.speaking = m.Get("To"), false, len(l.sockets)-1
 			l.adopt(m)
 		}
 		l.agent.send(l.build("ACK", cseq).Set("To", m.Get("To")), l.nextHop())

@@ -70,10 +70,13 @@ func (a *Agent) failOver(silent netip.AddrPort) {
 
 // StayRegistered refreshes at 90% of each grant, as common phones do, until ctx ends.
 func (a *Agent) StayRegistered(ctx context.Context, seconds int) {
-	var second sync.WaitGroup
-	defer second.Wait()
+	var others sync.WaitGroup
+	defer others.Wait()
+	if a.TCP { // not sooner, since a server resets a connection that stays silent
+		go a.stayConnected()
+	}
 	if a.TwoFlows {
-		second.Go(func() { a.refresh(ctx, 1, seconds) })
+		others.Go(func() { a.refresh(ctx, 1, seconds) })
 	}
 	a.refresh(ctx, 0, seconds)
 }

@@ -72,7 +72,7 @@ func (c *checker) mayGoUnanswered(caller history.Leg) bool {
 // excused reports whether a failed step falls under the documented limit of fixed addresses, or its request found nobody.
 func (c *checker) excused(call history.Call) bool {
 	step := history.Span{From: call.Talks[len(call.Talks)-1].To, To: call.Over}
-	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 && !c.legs[call.Reinviter].Replaces || c.timedOutIn(step) || c.swallowed(call, step)
+	return c.Setup.Fixed && len(c.faultsIn(step)) > 0 && !c.legs[call.Reinviter].Renewable || c.timedOutIn(step) || c.swallowed(call, step)
 }
 
 // swallowed reports whether a step's request was repeated to the end, and each copy was sent in one outage or another.

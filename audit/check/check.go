@@ -60,6 +60,7 @@ type checker struct {
 	callers  map[int]history.Leg    // by call
 	dialogOf map[string]history.Leg // by party and Call-ID, also of a dialog that replaced another
 	heard    map[history.LegID][]history.Audio
+	rebirths []rebirth
 	packets  []packet // those that could be read
 }
 
@@ -87,7 +88,7 @@ func Check(h *history.History) Report {
 		c.heard[run.Leg] = append(c.heard[run.Leg], run)
 	}
 	for _, rule := range []func(){
-		c.readPackets, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
+		c.readPackets, c.readRebirths, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
 		c.dialogs, c.reinvites, c.trunk, c.registrations,
 		c.records, c.owners, c.provisioning,
 	} {

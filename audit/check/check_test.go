@@ -89,9 +89,9 @@ func replaced(then change) change {
 }
 
 // lostHold has a hold fail near a fault, with fixed addresses.
-func lostHold(replaces bool) change {
+func lostHold(renewable bool) change {
 	return func(h *history.History) {
-		h.Setup.Fixed, h.Legs[0].Replaces, h.Calls[0].Trouble, h.Calls[0].Reinviter = true, replaces, "no answer", 1
+		h.Setup.Fixed, h.Legs[0].Renewable, h.Calls[0].Trouble, h.Calls[0].Reinviter = true, renewable, "no answer", 1
 		h.Faults = append(h.Faults, history.Fault{Span: span(40, 41), Kind: "kill"})
 	}
 }
@@ -99,6 +99,14 @@ func lostHold(replaces bool) change {
 // flows has a phone with two flows silent for 6 s, in a fault of those nodes.
 func flows(nodes ...string) change {
 	return func(h *history.History) { h.Legs[0].TwoFlows, h.Faults[0].Nodes, h.Audio[1].From = true, nodes, 26 }
+}
+
+// answeredBefore has an outage from then until 15 s, and the call billed from its end.
+func answeredBefore(outage history.Time) change {
+	return func(h *history.History) {
+		h.Faults = append(h.Faults, history.Fault{Span: span(outage, 15), Outage: true})
+		records(callRecord("r1", "in", "t", 25000, 25000))(h)
+	}
 }
 
 func nothing(*history.History) {}
@@ -185,6 +193,7 @@ var breaches = map[string][]change{
 	},
 	"P6: a record has the call's length": {
 		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
+		records(callRecord("r1", "in", "t", 30300, 30000)), records(callRecord("r1", "in", "t", 29700, 30000)), answeredBefore(10.4),
 		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
 	"P6: a carrier's leg is billed once, for its length": {
@@ -253,10 +262,11 @@ func TestEachBreachIsFound(t *testing.T) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
-		"the sample":                 nothing,
-		"SRTP":                       encrypted(nothing),
-		"a dialog that is replaced":  replaced(nothing),
-		"a hold that parts the ends": held(19.99),
+		"the sample":                      nothing,
+		"an answer just before an outage": answeredBefore(10.2),
+		"SRTP":                            encrypted(nothing),
+		"a dialog that is replaced":       replaced(nothing),
+		"a hold that parts the ends":      held(19.99),
 		"a hold that went to a lost fixed address, without Replaces": lostHold(false),
 		"the loss of both flows":                                     flows("s1", "s3"),
 		"a connection whose server is lost":                          broke(history.Connection{Span: span(1, 21), Address: "a"}),

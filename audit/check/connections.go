@@ -40,7 +40,7 @@ func (c *checker) connections() {
 
 // losses are the spans in which a server was struck or replaced, other than by a drain and the restart after it.
 func (c *checker) losses() []rebirth {
-	losses := slices.DeleteFunc(c.rebirths(), func(r rebirth) bool {
+	losses := slices.DeleteFunc(slices.Clone(c.rebirths), func(r rebirth) bool {
 		return slices.ContainsFunc(c.faultsIn(r.Span), func(f history.Fault) bool { return f.Kind == history.Drain && f.Nodes[0] == r.node })
 	})
 	for _, f := range c.Faults {

@@ -9,8 +9,13 @@ import (
 	"stayline/audit/history"
 )
 
-// billingError is how far a record may be off: a BYE that is lost twice comes 1.5 s late.
-const billingError history.Time = 2
+const (
+	// billingError is how far a record may be off near a fault, and calmError otherwise.
+	billingError history.Time = 2
+	calmError    history.Time = 0.2
+	// unsaved is how long the caller's ACK may wait for its save: 250 ms, and the write.
+	unsaved history.Time = 0.3
+)
 
 type record struct {
 	ID, Tenant, Cause string
@@ -95,13 +100,19 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 	}
 }
 
-// answering lasts from the callee's 200 to its arrival at the caller.
+// answering lasts from the callee's 200 to its arrival at the caller. If an outage came before the ACK was saved, nobody
+// knows that the caller had it, so it lasts until the caller can be asked.
 func (c *checker) answering(call history.Call) history.Span {
 	caller := c.callers[call.ID]
 	span := history.Span{From: caller.Answered, To: caller.Answered}
 	for _, leg := range c.legsOf[call.ID] {
 		if leg.Answered != 0 {
 			span.From = min(span.From, leg.Answered)
+		}
+	}
+	for _, f := range c.Faults {
+		if f.Outage && caller.Answered <= f.From+unsaved && f.From < caller.Answered+unsaved {
+			span.To = max(span.To, f.To)
 		}
 	}
 	return span
@@ -126,8 +137,20 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 			return true // no server was lost; the network held the BYE back
 		}
 	}
-	slack := billingError + c.stalled(history.Span{From: end.From, To: end.To + billingError})
+	slack := calmError
+	if c.troubled(start) || c.troubled(end) {
+		slack = billingError
+	}
+	slack += c.stalled(history.Span{From: end.From, To: end.To + slack})
 	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// troubled reports whether a fault, or the replacement of a server without one, came near a span.
+func (c *checker) troubled(span history.Span) bool {
+	span.To += unsaved
+	return len(c.faultsIn(span)) > 0 || slices.ContainsFunc(c.rebirths, func(r rebirth) bool {
+		return span.Overlap(history.Span{From: r.From, To: r.To + billingError}) >= 0
+	})
 }
 
 // byeArrived reports whether the cluster confirmed a BYE of the call just then.

@@ -113,7 +113,7 @@ func (c *checker) reinvites() {
 			accepted[id][p.dialog()+" "+strconv.Itoa(cseq)] = true
 		}
 	}
-	rebirths, total, replaced := c.rebirths(), 0, 0
+	total, replaced := 0, 0
 	for _, leg := range c.Legs {
 		count := len(accepted[leg.ID])
 		if !leg.Caller && count > 0 {
@@ -124,7 +124,7 @@ func (c *checker) reinvites() {
 		for _, f := range c.faultsIn(leg.Span) {
 			planned += len(f.Nodes)
 		}
-		for _, span := range rebirths {
+		for _, span := range c.rebirths {
 			if leg.Overlap(history.Span{From: span.From - crashSilence, To: span.To + crashSilence}) > 0 {
 				seen++
 			}
@@ -134,7 +134,7 @@ func (c *checker) reinvites() {
 			c.broken("P7: one re-INVITE for each takeover", leg.From, "%s got %d for %d lost servers", c.describe(leg.ID), count, allowed)
 		}
 	}
-	c.note("  %d re-INVITEs, %d of them with Replaces; %d times a server came back as a new incarnation", total, replaced, len(rebirths))
+	c.note("  %d re-INVITEs, %d dialogs renewed; %d times a server came back as a new incarnation", total, replaced, len(c.rebirths))
 }
 
 type status struct {
@@ -151,19 +151,18 @@ type rebirth struct {
 	node string
 }
 
-func (c *checker) rebirths() []rebirth {
+func (c *checker) readRebirths() {
 	type sighting struct {
 		incarnation int
 		at          history.Time
 	}
-	var spans []rebirth
 	last := map[string]sighting{}
 	for _, r := range replies[status](c, "status") {
 		for _, status := range r.items {
 			for _, n := range status.Nodes {
 				old := last[n.Name]
 				if old.incarnation != 0 && n.Incarnation > old.incarnation {
-					spans = append(spans, rebirth{history.Span{From: old.at, To: r.To}, n.Name})
+					c.rebirths = append(c.rebirths, rebirth{history.Span{From: old.at, To: r.To}, n.Name})
 				}
 				if n.Incarnation != 0 && n.Incarnation >= old.incarnation {
 					last[n.Name] = sighting{n.Incarnation, r.From}
@@ -171,7 +170,6 @@ func (c *checker) rebirths() []rebirth {
 			}
 		}
 	}
-	return spans
 }
 
 // trunk replays a carrier's registrar: from the first REGISTER on, it must hold exactly one contact.

@@ -26,26 +26,25 @@ func (c *checker) senders() {
 			}
 		}
 	}
-	rebirths := c.rebirths()
 	var longest history.Time
 	for _, bursts := range byAddress {
-		longest = max(longest, c.turns(bursts, rebirths))
+		longest = max(longest, c.turns(bursts))
 	}
 	c.note("  longest overlap in a planned move of an address: %.0f ms", float64(longest*1000))
 }
 
 // turns follows one address from holder to holder, and returns the longest overlap that it allowed.
 // An address that has really changed hands comes back within a second only if its new holder is lost too, or if the old one has rejoined.
-func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest history.Time) {
+func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 	holder, since := "", history.Time(0)
 	overlapping := map[string]history.Span{} // for each earlier holder, from its successor's first frame to its own last
 	for i, burst := range bursts {
 		overlap, held := overlapping[burst.Node]
 		recent := held && burst.From-max(overlap.From, overlap.To) <= 1
-		home := recent && overlap.To == 0 && reborn(rebirths, burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
+		home := recent && overlap.To == 0 && c.reborn(burst.Node, history.Span{From: since, To: burst.From}) && keeps(bursts[i:])
 		switch {
 		case burst.Node == holder:
-		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From, rebirths):
+		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
 		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
@@ -58,8 +57,8 @@ func (c *checker) turns(bursts []history.Burst, rebirths []rebirth) (longest his
 	return longest
 }
 
-func reborn(rebirths []rebirth, node string, span history.Span) bool {
-	return slices.ContainsFunc(rebirths, func(r rebirth) bool { return r.node == node && r.Overlap(span) >= 0 })
+func (c *checker) reborn(node string, span history.Span) bool {
+	return slices.ContainsFunc(c.rebirths, func(r rebirth) bool { return r.node == node && r.Overlap(span) >= 0 })
 }
 
 // keeps reports whether the first burst's sender is still the one that sends when any overlap must be over.
@@ -78,7 +77,7 @@ func (c *checker) struck(node string, span history.Span) bool {
 // planned reports whether a burst's sender can have given its address up of its own accord. It cannot have if it was
 // replaced while its process ran on: in a freeze or a cut, or without any fault. A move that began before the fault
 // may go on for the rest of the lease.
-func (c *checker) planned(burst history.Burst, began history.Time, rebirths []rebirth) bool {
+func (c *checker) planned(burst history.Burst, began history.Time) bool {
 	faults := func(span history.Span) []history.Fault {
 		return slices.DeleteFunc(slices.Clone(c.Faults), func(f history.Fault) bool {
 			return !slices.Contains(f.Nodes, burst.Node) || span.Overlap(history.Span{From: f.From, To: f.To + longestOverlap}) < 0
@@ -87,9 +86,9 @@ func (c *checker) planned(burst history.Burst, began history.Time, rebirths []re
 	outlived := slices.ContainsFunc(faults(burst.Span), func(f history.Fault) bool {
 		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind) &&
 			(began > f.From || burst.To > f.From+c.Setup.Lease) &&
-			reborn(rebirths, burst.Node, history.Span{From: f.From, To: f.To + crashSilence})
+			c.reborn(burst.Node, history.Span{From: f.From, To: f.To + crashSilence})
 	})
-	return !outlived && !slices.ContainsFunc(rebirths, func(r rebirth) bool {
+	return !outlived && !slices.ContainsFunc(c.rebirths, func(r rebirth) bool {
 		return r.node == burst.Node && r.Overlap(burst.Span) >= 0 && len(faults(r.Span)) == 0
 	})
 }

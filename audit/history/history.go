@@ -141,7 +141,7 @@ type Leg struct {
 	Answered  Time     `json:"answered,omitempty"`
 	Ending    Ending   `json:"ending"`
 	Encrypted bool     `json:"encrypted,omitempty"`
-	Replaces  bool     `json:"replaces,omitempty"`  // the party supports that header
+	Renewable bool     `json:"renewable,omitempty"` // the party takes a new dialog, by Replaces or by REFER
 	TwoFlows  bool     `json:"two_flows,omitempty"` // it is behind NAT, and reaches only the two servers that it registers with
 	Later     []Dialog `json:"later,omitempty"`
 }

@@ -15,7 +15,7 @@ var tls12 = []uint16{
 // equip makes a tenant's nth phone one of the models that the cluster's mode protects, and says in its name which.
 // The moduli have no common factor with each other, so every mixture comes up.
 func (r *Recorder) equip(config *agent.Config, n int) {
-	config.Replaces = n%7 != 6
+	config.Replaces, config.CallsBack = n%7 < 4, n%7 > 2 && n%7 < 6
 	if suites := agent.Suites(); n%3 == 1 {
 		config.Suite = suites[n/3%len(suites)]
 		config.Name += "/srtp"

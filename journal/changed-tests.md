@@ -1,0 +1,50 @@
+# Changes to tests, judged from outside
+
+A fault test that fails is easiest to mend by weakening it. So each change to an existing test, judge, scenario or benchmark's accounting
+was read by [the audit](audit.md), a model that had not made the change.
+
+## In force
+
+| Change | Verdict |
+|---|---|
+| Random faults: the next fault comes 8 s after one whose phones are probed, where it was 6 to 8 s | As strict. No limit changed, and a probe that still rings at the next crash may be dropped under P1. |
+| Fixed addresses: `settle_s` from 15 and 6 to 35 | Right. An INVITE to a dead address takes 32 s to fail. A stuck call now has that long to clear too, which is the documented time. |
+| `TestAMirrorReportsTheDifferenceAfterAGap`: the reader has a folder of its own | Stricter. Its assertion is the same. It waits for the reader's file of members, which the writer's client could write before. |
+| Simulation: CSeq is not judged for a request to a dialog that is over, nor for a second BYE | **Slightly weaker**, and right: it gets 481 whatever its number. Every other request must now be in order, where only epochs had to be. |
+| Lab: an address handed over before the fence is local | **Weaker** for missing re-INVITEs, and right: a planned move needs none. Such a phone now fails the run if it does get one. An end that was local at the fault, but whose address left before the fence, is now held to neither rule. |
+| Lab: audio between servers is known by its destination port | As strict. The link sends only to other nodes' link ports, and all of those count. The old test, by source port, would have seen none of it once the link sent from other ports. |
+| Lab: a late 503 is excused while every live server owns `max_calls` | As strict, but that it counts each call owned at any time near the attempt, so a server just under its limit can pass for full. |
+| Lab: a 503 to a caller who gave up before any ring is a refusal | **Slightly weaker**, and right: it needs no record now, but the limit on wrong refusals applies. |
+| Lab: a boot is timed from power-on | Stricter. |
+| Simulation: the limit of a run is 8 minutes, not 5 | **Slightly weaker**, and right for outages of 40 s, which came with it. |
+| Tests against Kamailio: rtpengine has one thread, and its faults come a second later, when the warm-up's last calls are up | An open gap of up to 800 ms, a longer patience and a replay of a run whose endpoints were late came with them, for a busy machine. Those were **weaker**, and have been taken out again. |
+| Store: a waiting member's reason may change for a moment; two pollers, not eight | A member must now not vote at any moment of the second, and a poll must never read the database, which are stricter. |
+| Store: `TestALearnersStaleLeaderDoesNotHoldUpARestart` wipes a learner that was promoted between two looks, and starts it again | As strict. Only the set-up is repeated, before the fault. |
+| Simulation: a call whose ACK was lost, or not saved before a fault, may be billed from the next ACK | A **new excuse**, for A50 |
+| Simulation: seed 60574 is kept without callees that repeat their 183 | Stricter: the cluster must clear the callee unaided |
+| Calls: in two tests of billing, the phone that has hung up also answers no probe, and one waits 32 s more for its record | As strict. The assertions are the same. A phone that answered the new, earlier probe would end the call before the fault. |
+| Relay: the stream of the test through a wrap starts one step lower | As strict. The stream that is sent still wraps at the same takeover. |
+| Lab: a hold is listened to a second at a time; parties answer 420 to an extension that they lack | As strict |
+| Lab: on separate machines a victim's link can be watched | Stricter. A watch that saw nothing, or missed part of the fault, counts as not run. |
+| Lab: a fault explains a gap in every call that transfers have joined to its victim's | **Slightly weaker** for `bystander_gap_ms`, and right: they are one call. |
+| Lab: no watch on the link of a machine that is off; the history is read from the majority's side | As strict. That link is down, and no rule changed. |
+| Lab: a REFER whose connection broke is followed for 2 s more | As strict. Unless its target rang or the cluster reported, it fails as before. |
+
+## Judged weaker, and since mended
+
+| It was | Now |
+|---|---|
+| `last-server` had no limit on `wrong_refusals` | It is 0, and only a full cluster's 503 is excused |
+| `rolling-restart` gave a drain 30 s | 18 s again, since connections move |
+| `growth` had a warm-up of 130 s, and `separate-machines` no phones that send everything to their proxy | 70 s, and 30% of the phones, again. Figures from the easier runs still say nothing of these. |
+| The simulation ignored every dialog error after a CANCEL | Only an ACK without an answer, with fixed addresses |
+| A transfer's target could ring any number of times | Again only after a lost fixed address or an outage of 32 s |
+| No story had SRTP with a late offer | One has |
+| The lab counted bindings by the server's own name for a device | By extension, with one more for each loss of power |
+| A simulated story's patience started again after each outage, and an end could take the whole run to be cleared | Only the outage's own time is added. An end must be cleared within 5 s of the BYE's arrival, once it has a connection. |
+| Simulated bills had excuses added seed by seed: 5 s too little with loss or TCP, 15 s too much when a BYE died with its connection | None excuses too much. Too little is excused only while no witness was left. |
+| A simulated end that timed out in an outage excused its whole story | Only its own call, and only if no copy of its message could have been answered |
+| A call with a late offer could be silent until its TCP phone reconnected, an exception to P1 | No exception |
+| The store's tests tried a removal and a read until they worked | Once |
+| `TestTheStoreShrinksAgain` wrote while it waited | It is idle again |
+| The test of compaction allowed 1,900 and 1,400 MiB, and did not check how much history is kept | 1,300 and 800 again, with that check. A large store may again compact 60 times an hour, not 45. |

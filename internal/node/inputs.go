@@ -77,7 +77,7 @@ func (in *incarnation) updateTrunks() { in.trunks.Update(in.view, in.directory()
 func (in *incarnation) noteServing() { in.serving.Store(in.server.Serving()) }
 
 func (in *incarnation) onVerdict(verdict lease.Verdict) {
-	if verdict.Kind != lease.Granted && verdict.Kind != lease.Resumed {
+	if verdict.Kind == lease.Reported || verdict.Kind == lease.Quiet {
 		in.transport.MakeWay()
 	}
 	switch verdict.Kind {

@@ -15,6 +15,9 @@ const (
 	leastWidth, firstWidth, mostWidth = 4, 32, 512
 	// A turn that comes lateBy late shows that goroutines are waiting for processors, or threads for cores.
 	lateBy = 10 * time.Millisecond
+	// For each patience that work has waited, the least width is added again. On a machine that is always late,
+	// phones would otherwise give up and come again, for ever.
+	patience = 250 * time.Millisecond
 	// A valve that has had no turn for forgetAfter begins again.
 	forgetAfter = time.Second
 )
@@ -31,8 +34,9 @@ type Valve struct {
 }
 
 type admission struct {
-	cost int
-	work func()
+	cost  int
+	since time.Time
+	work  func()
 }
 
 // NewValve returns a valve that needs Run.
@@ -57,7 +61,7 @@ func (v *Valve) Pass(cost int) bool {
 func (v *Valve) Queue(cost int, work func()) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.waiting = append(v.waiting, admission{cost, work})
+	v.waiting = append(v.waiting, admission{cost, time.Now(), work})
 	v.ring()
 }
 
@@ -94,6 +98,13 @@ func (v *Valve) Run(ctx context.Context) {
 	}
 }
 
+func (v *Valve) least() int {
+	if len(v.waiting) == 0 {
+		return leastWidth
+	}
+	return min(mostWidth, leastWidth*int(1+time.Since(v.waiting[0].since)/patience))
+}
+
 // take sets the next turn's width, and returns the work that waited and fits in it.
 func (v *Valve) take(idle, late time.Duration) []admission {
 	v.mu.Lock()
@@ -104,7 +115,7 @@ func (v *Valve) take(idle, late time.Duration) []admission {
 	case idle > forgetAfter:
 		v.width = firstWidth
 	case late > lateBy:
-		v.width = max(leastWidth, int(time.Duration(v.width)*lateBy/late/2))
+		v.width = max(v.least(), int(time.Duration(v.width)*lateBy/late/2))
 	case len(v.waiting) > 0:
 		v.width = min(mostWidth, v.width+1+v.width/4)
 	}

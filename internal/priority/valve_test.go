@@ -67,7 +67,9 @@ func TestOrdinaryLoadNeverWaits(t *testing.T) {
 	})
 }
 
-func TestLateTurnsNarrowTheValve(t *testing.T) {
+func TestLateTurnsNarrowTheValveButNotForEver(t *testing.T) { synctest.Test(t, lateTurns) }
+
+func lateTurns(t *testing.T) {
 	v := NewValve()
 	for range 100000 {
 		v.Queue(1, nil)
@@ -81,5 +83,9 @@ func TestLateTurnsNarrowTheValve(t *testing.T) {
 	}
 	if got := len(v.take(0, time.Second)); got != leastWidth {
 		t.Errorf("after a stall %d went through", got)
+	}
+	time.Sleep(4 * time.Second)
+	if got := len(v.take(0, time.Second)); got < firstWidth {
+		t.Errorf("after a long wait %d went through", got)
 	}
 }

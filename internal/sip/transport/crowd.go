@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// yieldTime is how long the crowds make way for a step of a takeover, or for a lapsed lease.
+	// yieldTime is how long the crowds make way for a step of a takeover.
 	yieldTime = 500 * time.Millisecond
 	// maxCrowd bounds a crowd. Past it, or half of it for one source, newcomers are dropped.
 	maxCrowd = 30000
@@ -86,7 +86,7 @@ func (t *Transport) admitDatagram(data []byte, flow sip.Flow) {
 	t.registering.join(flow, maphash.Bytes(backlogSeed, data)^maphash.Comparable(backlogSeed, flow), func() { t.receive(data, flow) })
 }
 
-// MakeWay leaves the processors to a takeover or a lapsed lease for a moment.
+// MakeWay leaves the processors to a takeover for a moment.
 func (t *Transport) MakeWay() {
 	t.registering.Narrow(yieldTime)
 	t.connecting.Narrow(yieldTime)

@@ -23,3 +23,16 @@ registration, hours for a call's longest length.
 | **The loop keeps the set of its pending timers, and fires them all as it ends** | Chosen. Their functions are dropped like anything else that is posted to an ended loop. |
 
 The set also replaced the flag by which a cancelled timer was kept from running. [Performance](../docs/performance.md#memory) has the hour with the fix.
+
+## The peak
+
+That hour's peak was 322 MB, while four of the six servers waited for work. Two servers with the whole load, 15,000 phones (30% on connections) and 2,000 calls each, reach the same in a minute, so it is load and no leak.
+Their heap profile had 117 MB alive and nothing large in it: 15 for the trace of SIP messages, and 9 each for legs, bindings, read buffers and the directory. The program's own pages were 40.
+Much of the rest was the collector's room, which doubles the heap and the stacks whether or not the server makes garbage quickly.
+
+| Room between collections | Peak MB | CPU seconds |
+|---|---|---|
+| As much as is alive, less the directory | 320, 317 | 105, 79 |
+| **No more than the last 2 s allocated, and 48 MB at least** | 276, 275 | 98, 73 |
+
+One run of 70 s each, on 8 cores with 1% of the audio. A fixed smaller share was not tried: it would cost most when a server is busiest. So a server with three times its share is still over 250 MB.

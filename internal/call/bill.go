@@ -108,7 +108,7 @@ func (s *step) closeBill(l *leg) {
 		s.Record.EndedAt = txn.Earliest(s.Record.EndedAt, at)
 	}
 	l.dropQueued(sipgo.OPTIONS)
-	l.Bill, s.out.SaveSoon = nil, true
+	l.Bill, s.out.SaveSoon, s.out.Save = nil, true, s.out.Save || b.anchorAnswered // Its anchor may now be removed.
 }
 
 func (l *leg) line(endedAt time.Time) records.Leg {

@@ -41,9 +41,11 @@ type watch struct {
 	audioAt time.Time // When its audio last came.
 	shownAt time.Time // Its last sign before its last outage.
 	pauses  bool      // It has stayed in the call through a stop of its audio.
+	// askedSeq and askedAt are of our last request.
+	askedSeq uint32
+	askedAt  time.Time
 	// probeAt is when it is next asked, and answerBy when its answer is overdue.
 	probeAt, answerBy time.Time
-	probedAt          time.Time
 	probed            time.Duration // The waits for probes since it last sent RTP or had a re-INVITE for one.
 }
 
@@ -109,11 +111,11 @@ func (s *step) settleProbe(l *leg) {
 		return
 	}
 	wait := l.probeWait()
-	if due := latest(l.Alive, l.probedAt).Add(wait); due.After(s.Now) && !l.missing() {
+	if due := latest(l.Alive, l.askedAt).Add(wait); due.After(s.Now) && !l.missing() {
 		l.probeAt = due
 		return
 	}
-	l.probedAt, l.answerBy = s.Now, s.Now.Add(txn.T1)
+	l.answerBy = s.Now.Add(txn.T1)
 	if l.probed += wait; l.probed >= probesPerReinvite*max(wait, probePaused) {
 		l.Owed, l.probed = true, 0
 		s.settleOffer(l)
@@ -125,6 +127,8 @@ func (s *step) settleProbe(l *leg) {
 // probeWait returns how long the end may give no sign before it is asked.
 func (l *leg) probeWait() time.Duration {
 	switch {
+	case l.Unreached && l.askedAt.Before(l.away.to): // It has answered only what was asked before the fault.
+		return 0
 	case l.Rehomed && uint16(l.Seq) < maxPerEpoch/2: // Each probe takes a CSeq.
 		return probeRehomed
 	case l.Rehomed:

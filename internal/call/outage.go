@@ -27,12 +27,17 @@ func (s *step) endOutage(o outage) {
 	}
 }
 
+// lostHolder notes the outage of an end whose address has lost its holder. We may have heard of a later one first.
+func (s *step) lostHolder(l *leg, o outage) {
+	if l.Alive.Equal(l.away.from) && o.from.Before(l.Alive) {
+		l.Alive = latest(l.shownAt, o.from)
+	}
+	s.lostTouch(l, o)
+}
+
 // lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE, or heard that its
 // audio had stopped.
 func (s *step) lostTouch(l *leg, o outage) {
-	if l.Alive.Equal(l.away.from) && o.from.Before(l.Alive) { // It was lost before an outage of which we heard first.
-		l.Alive = latest(l.shownAt, o.from)
-	}
 	switch l.shownAt = l.Alive; {
 	case l.unconfirmed():
 		l.In.Excused += s.Now.Sub(o.from)
@@ -55,20 +60,15 @@ func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 
 // dates reports whether a request's arrival says when the end sent it.
 func (l *leg) dates(e Received) bool {
-	udp := l.Flow.Transport == sip.UDP
 	switch {
 	case l.Astray: // Earlier copies would have gone to the address that is gone.
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
-		return udp && !e.Late && l.Doubted.Sub(e.At) > longOutage
-	case e.Late && l.steady(): // Its audio tells more.
+		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage
+	case e.Late && (l.Flowing || l.steady()): // Its audio tells more.
 		return false
-	case e.Late && !l.Alive.After(l.away.to): // It has shown no sign since a fault, which for it may not have been over.
-		away := l.away
-		if l.Unreached {
-			away.to = e.At.Add(-txn.T1)
-		}
-		return (udp || !l.Unreached) && !away.mayHaveDelayed(e.At)
+	case e.Late && !l.Alive.After(l.away.to): // It has shown no sign since a fault.
+		return !l.Unreached && !l.away.mayHaveDelayed(e.At)
 	case l.DoubtedSeq != 0 || l.Unreached && l.steady(): // It answers nothing, so its connection may have been backing off.
 		return !l.stopped()
 	}
@@ -82,7 +82,15 @@ func (o outage) mayHaveDelayed(arrival time.Time) bool {
 	return length > txn.T1 && arrival.Sub(o.to) < length+txn.T1
 }
 
-// answered takes an end's response to a request that was made since its last outage.
+// responded takes an end's response. The end repeats it for each copy of our request, even after it has hung up, so
+// it shows only that the end was there when the request was made.
+func (s *step) responded(l *leg, seq uint32, at time.Time) {
+	if seq > l.DoubtedSeq && seq >= l.askedSeq && !l.askedAt.Before(l.away.to) {
+		s.answered(l, txn.Earliest(at, l.askedAt.Add(txn.T1)))
+	}
+}
+
+// answered notes that the end has shown itself since its last outage.
 func (s *step) answered(l *leg, at time.Time) {
 	if l.Bill.gone() {
 		return // An end goes on answering for a while after it has hung up.

@@ -52,9 +52,8 @@ func (s *step) received(e Received) {
 		s.request(l, req, e)
 	default:
 		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
-			if l.search = (search{}); res.CSeq().SeqNo > l.DoubtedSeq {
-				s.answered(l, e.At)
-			}
+			l.search = search{}
+			s.responded(l, res.CSeq().SeqNo, e.At)
 			if res.IsSuccess() && res.CSeq().MethodName == sipgo.INVITE {
 				s.answerArrived(l, e.At)
 			}

@@ -178,7 +178,7 @@ func (s *step) moved(e Moved) {
 			continue
 		}
 		if !e.LastAlive.IsZero() {
-			s.lostTouch(l, s.afterDeath(e.LastAlive, e.Back))
+			s.lostHolder(l, s.afterDeath(e.LastAlive, e.Back))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -49,8 +49,8 @@ func (j *judge) audit() {
 	}
 }
 
-// checkBills holds a record's lengths against its ends' own times. No fault excuses too much. Too little is excused only
-// for the time in which no witness was left. A leg may end with the call, its transfer or its BYE.
+// checkBills holds a record's lengths against its ends' own times. No single fault excuses too much. Too little is
+// excused only for the time in which no witness was left. A leg may end with the call, its transfer or its BYE.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var billed []int64
@@ -70,9 +70,9 @@ func (j *judge) checkBills(record records.Record) {
 		}
 		return
 	}
-	var left, known []time.Duration
+	var left, known, latest []time.Duration
 	for _, e := range ends {
-		left, known = append(left, e.left()), append(known, j.knownUntil(e, record))
+		left, known, latest = append(left, e.left()), append(known, j.knownUntil(e, record)), append(latest, j.leftBy(e))
 	}
 	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
@@ -80,13 +80,13 @@ func (j *judge) checkBills(record records.Record) {
 			known[i] = max(known[i], over) // It could be asked before our BYE.
 		}
 	}
-	ending := span{secondLast(known), over}
+	ending := span{secondLast(known), secondLast(latest)}
 	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
-		ending.to = slices.Max(left) // A transferee waits while the transferor is rung back.
+		ending.to = slices.Max(latest) // A transferee waits while the transferor is rung back.
 	}
 	j.checkBill(record.ID, record.BillableMS, j.answering(ends[caller]), ending)
 	for i, e := range ends {
-		end := span{known[i], e.left()}
+		end := span{known[i], latest[i]}
 		if e.Cause == trace.RemoteBye { // Our BYE may be long on its way.
 			end.from = min(j.knownUntil(e, record), ending.from)
 		}
@@ -121,15 +121,41 @@ func (j *judge) answering(e *end) span {
 	if !e.Caller {
 		start.to = cmp.Or(e.confirmedAt, e.left())
 	}
-	for lost := range j.world.street.lost {
-		if e.Caller && strings.HasPrefix(lost, "ACK ") && strings.Contains(lost, e.SIPCallID) {
-			start.to = at + 3*txn.T1
-		}
+	if e.Caller && j.lostCopy("ACK", e) {
+		start.to = at + 3*txn.T1
 	}
 	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found {
 		start.to = trouble.to
 	}
 	return start
+}
+
+// lostCopy reports whether the network has lost a request of the end's dialog.
+func (j *judge) lostCopy(method string, e *end) bool {
+	for lost := range j.world.street.lost {
+		if strings.HasPrefix(lost, method) && strings.Contains(lost, e.SIPCallID) {
+			return true
+		}
+	}
+	return false
+}
+
+// leftBy returns the latest time to which an end may be billed. Nothing tells a BYE's second copy from its first. And
+// if one fault keeps the owner from hearing or saving that the end has gone, and another soon ends the owner, its heir
+// takes the end to have been there until then.
+func (j *judge) leftBy(e *end) time.Duration {
+	by := e.left()
+	if j.lostCopy("BYE", e) {
+		by += txn.T1
+	}
+	if _, found := j.troubleAt(e, by); found && e.Cause != trace.RemoteBye {
+		for _, at := range j.world.faults.times {
+			if at > by && at < e.left()+recoveryTime && at > j.world.faults.times[0] {
+				by = at
+			}
+		}
+	}
+	return by
 }
 
 // unsavedTime is how long a save may wait that nothing waits for.
@@ -138,6 +164,9 @@ const unsavedTime = 250*time.Millisecond + lateCommit
 // knownUntil returns the time up to which the cluster can know that the end was in its call.
 func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	left := e.left()
+	if e.Cause == trace.RemoteBye && j.lostCopy("BYE", e) {
+		left -= txn.T1
+	}
 	for _, transfer := range record.Transfers {
 		if transfer.By == e.party.User {
 			left = min(left, transfer.At.Sub(epoch))

@@ -17,14 +17,41 @@ each way at an MTU of 1,500, the tunnel uses up to two of its cores, and the lea
 | `separate-machines` as shipped: all audio, and proxy-only phones | c29164e | 12 of 8 cores, 11 | fail | Audio was over 1 s old before any fault, and calls were lost on servers that no fault touched: 326 in all, 312 of them to silence. 17,251 reports of stale audio, 3 missing re-INVITEs, 2 wrong hold states, 7 wrong refusals. Only the victims were fenced, no call had two owners, and records were one to one. |
 | `separate-machines`, audio on the first victim and 50% of the rest, no proxy-only phones | 7cbbf11 | 12 of 8 cores, 8 | fail | 861 reports of audio over 1 s old, all before the first fault and most from the first server. One call lost: see below. |
 | The same with 30%, and the first server on another machine | f977ade with the fix of cffd99e | the same | not_run | **Every `pass` figure met**: none of 14,947 calls lost, worst silence 649 ms, all 500 phones rang. The verdict is `not_run` because the lab cannot watch a remote link for `actions_after_lease`. |
+| A small copy of `separate-machines` (6 servers, 400 calls, all audio, proxy-only phones), MTU 60,000 as in all that follow | 7e90a36 | 6 of 2 cores, 2 | pass | The first run with `lab watch`. The freeze silenced calls for 2.8 s: [a member was being flooded](#a-member-that-came-back). |
+| `growth` as shipped, audio on the first server and 5% of the rest | 380f338 | 100 of 2 cores (the first had 4), 5 members of 8, 28 of 2 | void | [The store was saturated](#growth) and the endpoints' machines too. One loss: median silence 1.5 s, p99 6.9 s. The rack: 1.6 s and 5.5 s. 5 calls lost, 5,083 wrong refusals, 10 dialog errors; 5,456 records were still to be written 30 s after the hang-up. No cascade, second owner or double record. |
+| `separate-machines` as shipped | 2eb5d69 | 12 of 6 or 8 cores, 12 of 4 or 8 | fail | [The tunnels' queues](#whose-lateness) again: 32,343 reports of stale audio from 15 s before the first fault, 410 calls lost, 6 wrong refusals, and one server fenced without a fault. No second owner, no packet after a lease, and records one to one. |
+| The same with 45% of the audio, evenly, and its proxy-only phones | 2607856 | 12 of 4 or 5 cores, 8 of 4 | not_run | **Every `pass` figure met, `actions_after_lease` too**: none of 14,947 calls lost, worst silence 475 ms. Only the sampling keeps it from a pass. Three bills were over 1 s off, the worst by 3.6 s. |
 
 The fourth run is a weaker test than the second: less audio, and without the phones that fixed addresses cannot protect. The sixth fills half as fast as the fifth. The scenario files keep the stricter settings. For the sixth, gaps under 150 ms
 and registrations were cut from the endpoints' logs to bring them home, and the store's history was lost with the store, so it says nothing of owners or re-INVITEs.
 Three quarters of its servers had 2 cores, most of which the tunnel took.
 
-The last run leaves out 70% of the audio of calls away from the first server, and the phones that send everything to their proxy, which fixed addresses cannot protect.
-No run with those phones has had a network that could carry its audio. I take the late audio for the tunnels' queues, since it came before any fault and went with less audio; I did not measure the queues again.
+The run at f977ade leaves out 70% of the audio of calls away from the first server, and the phones that send everything to their proxy. Those [lost calls](stranded-reinvites.md#a-phone-that-never-leaves-its-proxy) until 2eb5d69.
 The power loss was a packet filter and a kill, with the unsynced writes dropped 1 to 18 s later. Clocks were set an hour ahead on one member and an hour back on another.
+
+## Whose lateness
+
+We first measured the machines without Stayline: three senders and an echo, 172-byte datagrams on 12 flows, 3 s a step.
+
+| The echo's machine | Packets a second each way: p99 of the round trip, ms |
+|---|---|
+| 8 cores | 120,000: 7. 150,000: 305. 255,000: a median of 2.3 s for one sender, who lost 68%. |
+| 4 cores | 90,000: 7. 120,000: 37. 150,000: 104. |
+| 2 cores | 30,000: 6. 60,000: 15. 90,000: 38. |
+| 1 core | 6,000: 34. 30,000: over 1 s. |
+
+So the tunnel queues for seconds by itself, and a large MTU does nothing for small packets. With real traffic, to many machines and ports, it gives out sooner. In the run with all audio, each machine logged its link every second and pinged an idle one.
+The kernel's queue in front of the tunnel began to drop at 78,000 packets a second on the first server and at 100,000 on the machine of the largest tenant, in the same second as the first stale audio. The pings, which do not touch Stayline, then went unanswered for 3 s.
+No socket dropped a packet, the server used 2.6 of its 8 cores at most, and the lab was never over 46 ms late. At 50,000 a second there was no stale packet.
+
+Our own share is small: the servers sent 12% more packets than the endpoints did, for the hop, the leases and the store. A server with 800 calls needs 80,000 a second whatever we do, so this scenario cannot pass with all its audio on these machines.
+
+`lab judge` used to say nothing of a layout that left out audio. Once it could judge `actions_after_lease`, such a run would have passed, so it is now `not_run` like a sampled run on one machine.
+
+## A member that came back
+
+In the small run the fence of a frozen server took 2,065 ms. One member was dead and one frozen, and the third, back from its partition for 8 s, acknowledged nothing. Its machine was receiving 10 to 27 MB a second, for a store of 400 calls.
+The leader answered each heartbeat of a follower that was behind with the same megabyte again. On one machine that was 346 MB and over in a second, so nobody had noticed. Heartbeats to such a follower are now thinned.
 
 ## A replacing INVITE from the wrong address
 
@@ -37,6 +64,30 @@ The store's leader had sent 20 GB and dropped 1.3 million packets, where no othe
 some servers' writes hung for 3 s. They asked to be replaced, and others, whose writes happened to pass, fenced them: 57 asked within 20 s, and each takeover added to the load.
 
 The rule had been that a server which asks ignores others' requests for 3 s. That covers a store that stalls for everyone, and not one that is slow for some. A server is now replaced on its own
-request only if no other has asked for 30 s, and nodes that are not members read from followers. The second change was in the sixth run; **the first was not, and has not been run at this size.**
+request only if no other has asked for 30 s, and nodes that are not members read from followers. The second change was in the sixth run; the first has held in both runs since.
 
-Memory was not flat either: each server holds the whole directory, and had 425 to 620 MB with 600,000 phones against 140 MB with 60,000.
+## Growth
+
+Before running it again I read a takeover for what it costs with 92 survivors and 8 losses.
+
+| Each survivor | For the rack | Now |
+|---|---|---|
+| Had the leader count all of a lost server's calls, every 100 ms | 600,000 keys a sweep, and the deleted ones, while no write applies | One survivor counts for each loss. |
+| Listed all of them after 2 s, for the rare call that is in nobody's share | Some 300 MB a sweep from the leader | That survivor lists them, and takes such calls. |
+| Wrote the fence, and the burial | 1,400 writes that lose, ahead of the claims | About 12 write each fence, and one buries. |
+
+Those figures are arithmetic. The changes were not run apart, so I do not know what each is worth.
+
+The run at 380f338 showed the next limit. The leader's link carried only 30 MB a second, but the store did about 18,000 registrations, 1,400 set-ups or 2,300 hang-ups a second, and the warm-up of 70 s asks for 24,500 and then 2,300 set-ups.
+So 24,000 calls were waiting when it ended, and the faults struck a store that was still working them off. The leader's apply loop had 0.6 of a core: 30% of that in searching the index, 19% in counting the uses of tenants and trunks, 10% in decoding.
+A compaction ran throughout, and stops the loop for each thousand keys. Overload then did more harm than it had to:
+
+| | Change |
+|---|---|
+| Each server had a batch of up to 1,024 operations in the log, and a fence, a list or a claim waited behind all of them. Heartbeats hung for 3 s, and servers logged 317 requests to be replaced. None was granted. | The servers share 8,192 operations, so the queue stands in each server, where urgent writes pass it. A cap that follows latency was not built: it would also shrink for a slow disk, which needs large batches. |
+| Every save waited about 5 s, and new calls were still admitted. | New calls get 503 while saves have waited over 2 s for 2 s in a row. The saves that waited out an outage end together, so they do not count. |
+
+I lost about eight core-hours of that run to my own script, whose machines gave up waiting while the directory was imported. The import took 93 s.
+
+A server had 321 to 373 MB at its peak, and the heap profile now explains it: 163 of its 218 MB alive were the directory, since the lab gives each phone a number and settings of its own.
+[Our earlier estimate](store-at-size.md#memory) had used bare phones. TLS and gRPC, for all its peers, held about 5 MB. An idle server used 0.11 to 0.14 of a core, with 11 peers or with 99.

@@ -54,7 +54,7 @@ We blamed the directory. A node that held 600,000 phones and nothing else had 10
 which bytes that never change do not need. The node now leaves them out when it sets the collector's pace. Members get more room instead: with 150 MB alive they collected every 1.5 to 3 s, all at about the same time.
 
 Four servers, each with the growth scenario's share of 6,000 phones and 800 calls and its whole directory of 600,000 phones, had 252 to 254 MB resident before and 202 to 204 MB after, in one run each on 8 cores with 1% of the audio.
-So the directory does not explain 425 MB, and we did not find what does. The node that took the import peaked at 900 MB.
+So that directory does not explain 425 MB. [The lab's own](separate-machines.md#growth), with a number and settings for each phone, takes 163. The node that took the import peaked at 900 MB.
 
 Keeping the chunks outside Go's heap would save the same, but lookups return slices of them, and nothing would keep a replaced chunk mapped while one is in use.
 

@@ -15,8 +15,12 @@ import (
 // up unheard before it, and the end's last sign of life is the lower bound. The leg's bill then stays open while the
 // witnesses are asked: its anchor, and the end itself. It is closed at the lower bound, and the record waits for that.
 
-// closeEnough is the distance between the bounds at which nobody is asked any more.
-const closeEnough = 100 * time.Millisecond
+const (
+	// closeEnough is the distance between the bounds at which nobody is asked any more.
+	closeEnough = 100 * time.Millisecond
+	// endPatience allows for two lost copies of a probe. Our BYE waits for the answer, and some ends give none.
+	endPatience = 4 * txn.T1
+)
 
 // bill is what is known of an answered leg's length, from when it leaves the call until its line in the record is final.
 type bill struct {
@@ -30,8 +34,10 @@ type bill struct {
 	Decides bool      `cbor:"5,keyasint,omitempty"`
 	Due     time.Time `cbor:"6,keyasint"` // When the waiting stops.
 
-	askAt                    time.Time // When to ask the anchor again.
-	anchorAnswered, endAsked bool
+	askAt          time.Time // When to ask the anchor again.
+	anchorAnswered bool
+	endAsked       bool
+	endDue         time.Time
 }
 
 // openBill gives a leg that is about to leave its line in the record.
@@ -83,16 +89,31 @@ func (s *step) inquire(l *leg) bool {
 	}
 	b.Gone = b.Gone || l.Unsure // It would answer in an early dialog too.
 	spent := b.anchorAnswered || !s.View.Reachable(l.Anchor.Addr())
-	if overdue := s.expired(&b.askAt); (spent || overdue || b.endAsked) && !b.Gone && len(l.Queue) == 0 {
-		if b.Gone = b.endAsked; !b.Gone {
-			b.endAsked = true
-			l.enqueue(sipgo.OPTIONS, txn.Content{})
-		}
+	if overdue := s.expired(&b.askAt); b.Gone {
+		b.endDue = time.Time{}
+	} else if spent || overdue || !b.endDue.IsZero() {
+		s.askEnd(l)
 	}
 	if !spent && b.askAt.IsZero() {
 		b.askAt, s.out.Ask = s.Now.Add(askAgain), append(s.out.Ask, l.Anchor)
 	}
 	return !spent || !b.Gone
+}
+
+// askEnd gives up when its probe is refused, or goes unanswered although it could be sent.
+func (s *step) askEnd(l *leg) {
+	b := l.Bill
+	overdue := s.expired(&b.endDue) && !l.search.lost && s.Now.Sub(l.away.to) > endPatience
+	switch {
+	case overdue || b.endAsked && len(l.Queue) == 0:
+		b.Gone, b.endDue = true, time.Time{}
+		l.dropQueued(sipgo.OPTIONS)
+		return
+	case len(l.Queue) == 0:
+		b.endAsked = true
+		l.enqueue(sipgo.OPTIONS, txn.Content{})
+	}
+	b.endDue = cmp.Or(b.endDue, s.Now.Add(endPatience))
 }
 
 func (s *step) closeBill(l *leg) {

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -69,5 +70,23 @@ func TestRecordWaitsForASilentEndThroughAnotherTakeover(t *testing.T) {
 		desk.Off = false
 		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 		w.clears(a)
+	})
+}
+
+func TestByeToASilentCarrierThatIgnoresProbesWaitsOnlyBriefly(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		w.garble = func(data []byte) []byte {
+			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
+				return nil
+			}
+			return data
+		}
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		w.suspend(3 * time.Second)
+		w.wait(6 * time.Second)
+		a.HangUp()
+		expect(w, "that the carrier is cleared", w.until(3*time.Second, func() bool { return b.State == calltest.Down }), true)
 	})
 }

@@ -81,7 +81,7 @@ type leg struct {
 	Misaimed bool `cbor:"35,keyasint,omitempty"`
 	// Onward is the anchor that replaces one on a leaving address, once the end accepts it.
 	Onward netip.AddrPort `cbor:"36,keyasint,omitzero"`
-	// Rehomed says that the end's address went away. A phone that sends everything to its outbound proxy,
+	// Rehomed says that the end's address went away. One that sends everything to its outbound proxy,
 	// whatever our Contact, cannot reach us with its BYE.
 	Rehomed bool `cbor:"37,keyasint,omitempty"`
 	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
@@ -154,7 +154,7 @@ func (l *leg) cleared() bool {
 func (l *leg) deadline() time.Time {
 	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.answerBy, l.Proxy.Due)
 	if l.Bill != nil {
-		next = txn.Earliest(next, l.Bill.Due, l.Bill.askAt)
+		next = txn.Earliest(next, l.Bill.Due, l.Bill.askAt, l.Bill.endDue)
 	}
 	if l.In != nil {
 		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed, l.In.remindAt, l.In.Lapses)

@@ -107,7 +107,7 @@ func (s *step) settleProbe(l *leg) {
 	if s.expired(&l.answerBy) && !l.Unreached {
 		l.Unreached, s.out.SaveSoon = true, true
 	}
-	if l.probeAt = (time.Time{}); l.State != up || l.unconfirmed() || !l.idle() || l.Flowing && !l.missing() {
+	if l.probeAt = (time.Time{}); l.State != up || l.unconfirmed() || !s.mayProbe(l) || l.Flowing && !l.missing() {
 		return
 	}
 	wait := l.probeWait()
@@ -124,10 +124,15 @@ func (s *step) settleProbe(l *leg) {
 	}
 }
 
+// mayProbe lets a probe go ahead of a re-INVITE that waits for its carrier's turn.
+func (s *step) mayProbe(l *leg) bool {
+	return l.idle() || l.Astray && !l.missing() && !l.OfferAt.IsZero() && l.Out == nil && len(l.Queue) == 0 && !s.displaced(l)
+}
+
 // probeWait returns how long the end may give no sign before it is asked.
 func (l *leg) probeWait() time.Duration {
 	switch {
-	case l.Unreached && l.askedAt.Before(l.away.to): // It has answered only what was asked before the fault.
+	case l.Unreached && !l.Owed && l.askedAt.Before(l.away.to): // It has answered only what was asked before the fault.
 		return 0
 	case l.Rehomed && uint16(l.Seq) < maxPerEpoch/2: // Each probe takes a CSeq.
 		return probeRehomed

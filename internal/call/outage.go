@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"stayline/internal/media"
@@ -28,11 +29,13 @@ func (s *step) endOutage(o outage) {
 }
 
 // lostHolder notes the outage of an end whose address has lost its holder. We may have heard of a later one first.
-func (s *step) lostHolder(l *leg, o outage) {
+func (s *step) lostHolder(l *leg, ip netip.Addr, o outage) {
 	if l.Alive.Equal(l.away.from) && o.from.Before(l.Alive) {
 		l.Alive = latest(l.shownAt, o.from)
 	}
+	stillHeard := l.Flowing && l.Anchor.Addr() != ip
 	s.lostTouch(l, o)
+	l.Flowing = l.Flowing || stillHeard
 }
 
 // lostTouch notes an outage of one end. Until then it was there, if we would have had its BYE, or heard that its
@@ -61,7 +64,7 @@ func (l *leg) missing() bool { return !l.Doubted.IsZero() }
 // dates reports whether a request's arrival says when the end sent it.
 func (l *leg) dates(e Received) bool {
 	switch {
-	case l.Astray: // Earlier copies would have gone to the address that is gone.
+	case l.Astray || l.Rehomed && e.Late: // Earlier copies would have gone to an address that was gone.
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
 		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage

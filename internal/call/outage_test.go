@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"stayline/internal/call/calltest"
-	"stayline/internal/sip/txn"
 )
 
 func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
@@ -30,7 +29,6 @@ func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
 					w.clears(b)
 				} else {
 					b.HangUp()
-					w.wait(txn.Timeout) // The record waits while the phone is asked.
 				}
 				r := w.recordOf(a)
 				near(w, "the end's distance from the outage", r.EndedAt.Sub(began).Milliseconds(), 0)
@@ -50,7 +48,7 @@ func TestLegIsNotBilledForAnOutageThatItWasNotSeenToOutlive(t *testing.T) {
 		b.State, carrier.Off = calltest.Down, true
 		w.suspend(40 * time.Second)
 		desk.Off = false
-		w.wait(41*time.Second + txn.Timeout)
+		w.wait(41 * time.Second)
 		r := w.recordOf(a)
 		near(w, "the carrier's leg", r.Legs[1].BillableMS, began.Sub(*r.AnsweredAt))
 		carrier.Off = false

@@ -93,7 +93,7 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		s.sendReply(l, server, reply{Status: sipgo.StatusInternalServerError})
 	default:
 		l.NextRemote = server.Seq + 1
-		if l.Rehomed, l.Proxy = false, (proxy{}); req.Method != sipgo.PRACK {
+		if l.Rehomed, l.Proxy = l.Rehomed && e.Late, (proxy{}); req.Method != sipgo.PRACK {
 			s.answerArrived(l, e.At)
 		}
 		s.followPhone(l, e.Flow)

@@ -118,7 +118,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		if l.State == ringing && !l.Ours && !s.View.Addresses[from].Planned {
 			s.end(serverLost, s.Now) // Its CANCEL could no longer reach us.
 		}
-		l.Rehomed, l.Astray, reinvite = l.isPhone(), l.State == up, true
+		l.Rehomed, l.Astray, reinvite = true, l.State == up, true
 		// The responses to an INVITE of ours would go to the address that is gone.
 		switch out := l.Out; {
 		case out == nil || out.Unsent:
@@ -178,7 +178,7 @@ func (s *step) moved(e Moved) {
 			continue
 		}
 		if !e.LastAlive.IsZero() {
-			s.lostHolder(l, s.afterDeath(e.LastAlive, e.Back))
+			s.lostHolder(l, e.IP, s.afterDeath(e.LastAlive, e.Back))
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -72,6 +72,24 @@ func TestSilentPhoneWhoseByeCannotArriveIsBilledWithinASecond(t *testing.T) {
 	})
 }
 
+// The carrier holds, and so sends no audio. It hangs up while its re-INVITE waits, or just before the address is back.
+func TestSilentCarrierThatKeepsToALostFixedAddressIsBilledWithinASecond(t *testing.T) {
+	for _, after := range []time.Duration{1100 * time.Millisecond, 6 * time.Second} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tellIn(t, Plan{Fixed: true}, func(s *stage) {
+				w := s.world
+				caller, carrier := s.call(s.alice, outside, s.carrier)
+				s.hold(carrier, caller, true)
+				s.carrier.Quirks.OutboundProxyOnly = true
+				w.faults.strike(Fault{Kind: Crash, For: 7 * time.Second}, w.routes[carrier.Server().Addr()].node)
+				s.pause(after)
+				carrier.HangUp(trace.HungUp)
+				s.expectBill(caller, carrier, billingError)
+			})
+		})
+	}
+}
+
 // A transfer has just brought the end in, and it has not answered a takeover's re-INVITE when the outage begins.
 func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
 	for _, kind := range []FaultKind{NoMajority, PowerCut} {

@@ -26,7 +26,7 @@ The server keeps the messages, once each, in the store that it already had for r
 An end then proves that it is there only by audio, or by answering a request made since. That left 5 failures in the same 2,000 seeds.
 
 The price is that doubt favours the customer. A call that ends in an outage is billed to the outage's start, unless a running server took the BYE, and then only that end's own leg is billed to it.
-Two tests that held the whole record to such a BYE now hold that leg to it, within the same 100 ms.
+Two tests that held the whole record to such a BYE now hold that leg to it, within the same 100 ms. [Asking the witnesses](billed-length.md) later took most of that price back.
 
 ## What more seeds found
 

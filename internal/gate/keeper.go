@@ -41,9 +41,9 @@ type Config struct {
 	// OnRefresh, if set, is told how long each new deadline took to reach the kernel. It must not block.
 	// The gate shuts if that takes most of a lease, so the server should then ask for a longer one.
 	OnRefresh func(took time.Duration)
-	// OnReopen, if set, is told for how long the gate was shut by a slow refresh, of which the lease knows
+	// OnReopen, if set, is told since when the gate had been shut by a slow refresh, of which the lease knows
 	// nothing: it may have held throughout, or have resumed before the gate did. It must not block.
-	OnReopen func(shutFor time.Duration)
+	OnReopen func(shutAt clock.Boot)
 	Log      *slog.Logger
 }
 
@@ -112,8 +112,8 @@ func (k *Keeper) Mark(fd uintptr) error {
 	return unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, int(k.mark))
 }
 
-// Extend moves the deadline, which must rise from call to call. A shut gate is open when Extend returns;
-// an open one is extended in the background, so that a slow kernel cannot hold up renewals.
+// Extend moves the deadline, which must rise from call to call. A shut gate is opened here if the kernel is free;
+// otherwise it is done in the background, so that a slow kernel cannot hold up renewals.
 func (k *Keeper) Extend(until clock.Boot) {
 	last := clock.Boot(k.wanted.Swap(int64(until)))
 	k.dueAt.CompareAndSwap(0, int64(clock.BootNow()))
@@ -180,11 +180,11 @@ func (k *Keeper) withKernel(f func() error) error {
 	done := make(chan error, 1)
 	job := sync.OnceFunc(func() {
 		k.mu.Lock()
-		defer k.mu.Unlock()
 		err := f()
 		if k.closed.Load() {
 			k.kernel.hangUp()
 		}
+		k.mu.Unlock()
 		done <- err
 	})
 	select {
@@ -205,11 +205,11 @@ func (k *Keeper) keep() {
 	defer close(k.kept)
 	priority.Raise()
 	for !k.closed.Load() {
-		k.mu.Lock()
 		if k.dueAt.Load() != 0 {
+			k.mu.Lock()
 			k.refresh(false)
+			k.mu.Unlock()
 		}
-		k.mu.Unlock()
 		select {
 		case job := <-k.jobs:
 			job()
@@ -232,17 +232,22 @@ func (k *Keeper) refresh(lapsed bool) {
 	err := k.kernel.extend(until)
 	now := clock.BootNow()
 	refreshTime.Observe(now.Sub(due).Seconds())
-	if err == nil {
-		shutAt := clock.Boot(k.until.Swap(int64(until.Add(-slot))))
-		k.failing = false
-		if k.config.OnRefresh != nil {
-			k.config.OnRefresh(now.Sub(due))
-		}
-		if !lapsed && shutAt != 0 && shutAt < now && now < until.Add(-slot) && k.config.OnReopen != nil {
-			k.config.OnReopen(now.Sub(shutAt))
-		}
+	if err != nil {
+		k.fail(err)
 		return
 	}
+	if k.failing = false; k.config.OnRefresh != nil {
+		k.config.OnRefresh(now.Sub(due))
+	}
+	if until = until.Add(-slot); until <= now { // It came too late, and the gate is shut since the last one.
+		return
+	}
+	if shutAt := clock.Boot(k.until.Swap(int64(until))); !lapsed && shutAt != 0 && shutAt < now && k.config.OnReopen != nil {
+		k.config.OnReopen(shutAt)
+	}
+}
+
+func (k *Keeper) fail(err error) {
 	refreshFailures.Inc()
 	if !k.failing {
 		k.config.Log.Error("cannot move the kernel's deadline", "error", err)

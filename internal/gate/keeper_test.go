@@ -327,7 +327,7 @@ func TestASlowRefreshShutsTheGateAndIsTold(t *testing.T) {
 		return
 	}
 	refreshes, reopenings := make(chan time.Duration, 3), make(chan time.Duration, 3)
-	k := New(Config{OnRefresh: func(d time.Duration) { refreshes <- d }, OnReopen: func(d time.Duration) { reopenings <- d }, Log: slog.Default()})
+	k := New(Config{OnRefresh: func(d time.Duration) { refreshes <- d }, OnReopen: func(at clock.Boot) { reopenings <- clock.BootNow().Sub(at) }, Log: slog.Default()})
 	defer k.Close()
 	sleepUntil(openFor(k, short))
 	s, until := marked(t, k), openFor(k, short)
@@ -340,7 +340,7 @@ func TestASlowRefreshShutsTheGateAndIsTold(t *testing.T) {
 	sleepUntil(until)
 	s.expect(false, "while the refresh waits")
 	k.mu.Unlock()
-	if took, shutFor := <-refreshes, <-reopenings; took < shutFor || shutFor < quietFor {
+	if took, shutFor := <-refreshes, <-reopenings; took < quietFor || shutFor < quietFor {
 		t.Errorf("it is said to have taken %v, and to have been shut for %v", took, shutFor)
 	}
 	s.expect(true, "after the refresh")

@@ -168,7 +168,7 @@ func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
 	if c.holding() && now >= c.until {
 		c.state = Suspended
-		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, Late: now.Sub(c.until)})
+		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until})
 	}
 }
 

@@ -127,8 +127,8 @@ type Verdict struct {
 	Unheard time.Duration
 	// Asked, with Reported, says that the report rests on the incarnation's own request to be replaced.
 	Asked bool
-	// Late, with Suspended, is how long ago the lease ran out. After a freeze that is most of the freeze.
-	Late time.Duration
+	// At, with Suspended, is when the lease ran out. A freeze may lie before the verdict, or between it and its reader.
+	At clock.Boot
 }
 
 // soonest returns the earliest of the times that lie after now, or zero if none does.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"stayline/internal/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/ident"
 	"stayline/internal/lease"
@@ -90,7 +91,7 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 			in.noteServing()
 		})
 	case lease.Suspended:
-		at := in.loop.Now().Add(-verdict.Late)
+		at := in.timeOf(verdict.At)
 		in.loop.Post(func() {
 			in.log.Warn("lease lapsed")
 			in.server.Suspended(at)
@@ -112,8 +113,14 @@ func (in *incarnation) onGateRefresh(took time.Duration) {
 	}
 }
 
-func (in *incarnation) onGateReopen(shutFor time.Duration) {
-	since := in.loop.Now().Add(-shutFor)
+// timeOf reads the clocks in the order in which a pause between them makes the result earlier.
+func (in *incarnation) timeOf(past clock.Boot) time.Time {
+	now := in.loop.Now()
+	return now.Add(past.Sub(clock.BootNow()))
+}
+
+func (in *incarnation) onGateReopen(shutAt clock.Boot) {
+	since, shutFor := in.timeOf(shutAt), clock.BootNow().Sub(shutAt)
 	in.loop.Post(func() {
 		in.log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", shutFor.Milliseconds())
 		in.server.Interrupted(since)

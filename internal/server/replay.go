@@ -29,9 +29,9 @@ type replaying struct {
 }
 
 type kept struct {
-	message peer.ToOwner
-	to      ident.Incarnation // Where it was passed; 0 if it has still to be.
-	at      time.Time
+	message   peer.ToOwner
+	to        ident.Incarnation // Where it was passed; 0 if it has still to be.
+	at, until time.Time
 }
 
 func (s *Server) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
@@ -42,16 +42,23 @@ func (s *Server) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 		}
 		s.copies[digest], to = true, 0
 	}
-	s.kept = append(s.kept, kept{message, to, s.now()})
+	s.kept = append(s.kept, kept{message, to, s.now(), s.now().Add(replayTime)})
 	s.forgetKept()
 }
 
 // forgetKept lets nothing age in a suspension.
 func (s *Server) forgetKept() {
-	oldest := cmp.Or(s.suspendedAt, s.now()).Add(-replayTime)
-	for len(s.kept) > 0 && (len(s.kept) > maxReplays || s.kept[0].to != 0 && s.kept[0].at.Before(oldest)) {
+	now := cmp.Or(s.suspendedAt, s.now())
+	for len(s.kept) > 0 && (len(s.kept) > maxReplays || s.kept[0].to != 0 && s.kept[0].until.Before(now)) {
 		s.kept[0] = kept{}
 		s.kept = s.kept[1:]
+	}
+}
+
+// keepLonger allows for a suspension, since a link that broke before it is found out only afterwards.
+func (s *Server) keepLonger(by time.Duration) {
+	for i := range s.kept {
+		s.kept[i].until = s.kept[i].until.Add(by)
 	}
 }
 

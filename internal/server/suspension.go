@@ -32,25 +32,28 @@ type suspension struct {
 func (s *Server) suspended() bool { return !s.suspendedAt.IsZero() }
 
 func (s *Server) suspend(at time.Time) {
-	s.suspendedAt, s.copies = at, map[[sha256.Size]byte]bool{}
+	if !s.suspended() {
+		s.suspendedAt, s.copies = at, map[[sha256.Size]byte]bool{}
+	} else if at.Before(s.suspendedAt) {
+		s.suspendedAt = at
+	}
 	s.takeBack(func(k kept) bool { return k.at.After(at.Add(-s.cfg.Lease)) })
 }
 
 // Interrupted says that the gate has been shut since the given time and is open again, whatever the lease did.
 func (s *Server) Interrupted(since time.Time) {
 	s.noticeStall()
-	if !s.suspended() {
-		s.suspend(since)
+	lapsed := s.suspended()
+	if s.suspend(since); !lapsed {
 		s.resume()
 		s.reconcile()
-	} else if since.Before(s.suspendedAt) {
-		s.suspendedAt = since
 	}
 }
 
 func (s *Server) resume() {
 	if since := s.suspendedAt; s.suspended() {
 		s.suspendedAt, s.copies, s.awakeAt = time.Time{}, nil, s.now()
+		s.keepLonger(s.now().Sub(since))
 		s.resumeCalls(since)
 		s.replay()
 		for _, l := range s.lost {

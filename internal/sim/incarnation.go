@@ -159,7 +159,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		}
 		in.loop.Post(in.server.Granted)
 	case lease.Suspended:
-		at := in.loop.Now().Add(-verdict.Late)
+		at := in.loop.Now().Add(verdict.At.Sub(in.node.boot()))
 		in.loop.Post(func() { in.server.Suspended(at) })
 	case lease.Suspected:
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })

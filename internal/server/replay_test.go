@@ -1,0 +1,53 @@
+package server
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/ident"
+	"stayline/internal/loop/looptest"
+	"stayline/internal/peer"
+	"stayline/internal/store"
+)
+
+// deadStore answers nothing.
+type deadStore struct{}
+
+func (deadStore) Submit(store.Txn, func(store.Result)) {}
+
+// A phone on TCP sends its BYE once, so what the holder may have failed to pass on must go again.
+func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
+	const owner ident.Incarnation = 2
+	for name, story := range map[string]func(*Server, *looptest.Loop){
+		"the gate shut long before the lease lapsed": func(s *Server, loop *looptest.Loop) {
+			shutAt := loop.Now()
+			loop.Advance(time.Second)
+			s.Suspended(loop.Now())
+			s.Interrupted(shutAt)
+			s.Granted()
+		},
+		"the link is found broken after a long suspension": func(s *Server, loop *looptest.Loop) {
+			loop.Advance(time.Second)
+			s.Suspended(loop.Now())
+			loop.Advance(2 * replayTime)
+			s.Granted()
+			s.Gap(owner)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			loop, sent := looptest.New(), 0
+			view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {Incarnation: 1}, owner: {Incarnation: owner}}}
+			s := New(Config{
+				Self: view.Servers[1], Lease: 160 * time.Millisecond, Loop: loop, Log: slog.New(slog.DiscardHandler), Store: deadStore{},
+				SendPeer: func(ident.Incarnation, peer.Message) { sent++ },
+			}, view)
+			s.learnOwner("call", owner, 1)
+			s.toOwner(peer.ToOwner{Call: "call", SIP: &peer.SIP{Data: []byte("BYE"), At: loop.Now()}})
+			if story(s, loop); sent != 2 {
+				t.Errorf("it was sent %d times", sent)
+			}
+		})
+	}
+}

@@ -41,3 +41,16 @@ Resigning is kept for a disk that is only somewhat slow, and only after 2 s, sin
 
 **When every disk is slow.** A vote waits for two syncs in a row, and the next campaign came sooner and undid it. With 150 ms syncs on three members, the first write after the leader was killed took 1.8 to 7.3 s in five tries.
 Campaigns are now as far apart as an election takes on the quickest majority's disks: 1.1 to 1.4 s. A leader also resigned to one quick follower although each commit still needed a slow one; it now compares itself with a majority.
+
+**A partition lasted up to twice as long as the cut.** The audit saw a member vote 5.8 s after a cut of 7.4 s had healed, while `members list` called it a follower; a second fault in that time cost 1.3 s of silence.
+We suspected etcd's 5 s read timeout. In 3.7.4 that timeout is not applied at all to the side that reads a stream (it is set on `Dial`, which `DialContext` overrides), so the reader waits for TCP's next retransmission.
+The reader is out of our reach, but the writer is our listener. It now resets a connection that has backed off three times when that member next answers a greeting.
+We also kept open, for that reset, a connection whose write had timed out. That was needless and was taken out: etcd then sends single HTTP requests, which work at once.
+
+| Cut, s | Votes after, before | Now |
+|---|---|---|
+| 3.5 | 3.0 to 3.2 s | 0.04 to 0.05 s |
+| 7.4 | 5.9 s | 0.6 s |
+| 14 | not run | 0.02 to 0.04 s |
+
+Those are three runs each, on loopback. A machine that lost power has no connection to reset, so its peers' readers wait for TCP's keep-alive, up to 30 s. By etcd's source, its messages go as single HTTP requests meanwhile.

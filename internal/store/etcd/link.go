@@ -44,9 +44,9 @@ type link struct {
 
 // hearing is the outcome of a poll.
 type hearing struct {
-	alive, leads bool
-	term         uint64
-	asked        time.Time
+	alive, led, leads bool
+	term              uint64
+	asked             time.Time
 }
 
 func (c *Client) connect(member cluster.Member) (*link, error) {
@@ -112,7 +112,7 @@ func (l *link) poll() (settled bool, err error) {
 		}
 		return false, err
 	}
-	l.heard.Store(&hearing{alive: !answer.IsLearner, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked})
+	l.heard.Store(&hearing{alive: !answer.IsLearner, led: answer.Leader != 0, leads: answer.Leader == answer.Header.MemberId, term: answer.RaftTerm, asked: asked})
 	if doubted {
 		l.doubted.Store(false)
 	}

@@ -22,6 +22,7 @@ const membersFile = "members"
 type MemberStatus struct {
 	cluster.Member
 	Alive  bool // It answers and votes.
+	Led    bool // It also knows a leader.
 	Leader bool
 }
 
@@ -31,7 +32,7 @@ func (c *Client) Status() []MemberStatus {
 	statuses := make([]MemberStatus, len(links))
 	for i, l := range links {
 		heard := l.heard.Load()
-		statuses[i] = MemberStatus{Member: l.member, Alive: heard.alive, Leader: i == 0 && heard.alive && heard.leads}
+		statuses[i] = MemberStatus{Member: l.member, Alive: heard.alive, Led: heard.alive && heard.led, Leader: i == 0 && heard.alive && heard.leads}
 	}
 	return statuses
 }
@@ -137,7 +138,7 @@ func (c *Client) CountVoters(ctx context.Context, members []cluster.Member, enou
 	for _, l := range links {
 		go func() {
 			answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{}, grpc.WaitForReady(true))
-			votes <- err == nil && !answer.IsLearner
+			votes <- err == nil && !answer.IsLearner && answer.Leader != 0
 		}()
 	}
 	for range links {

@@ -56,7 +56,7 @@ type Role string
 const (
 	Leader   Role = "leader"
 	Follower Role = "follower"
-	Down     Role = "down"
+	Down     Role = "down" // Or it knows no leader.
 	Joining  Role = "joining"
 	Leaving  Role = "leaving"
 )
@@ -76,7 +76,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 		roles[listed] = Down
 	}
 	for _, status := range o.Client.Status() {
-		if status.Alive && roles[status.Member] != "" {
+		if status.Led && roles[status.Member] != "" {
 			roles[status.Member] = Follower
 		}
 		if status.Leader && roles[status.Member] != "" {

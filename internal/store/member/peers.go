@@ -155,7 +155,7 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
 	for !r.IsIDRemoved(uint64(s.ID)) && ctx.Err() == nil {
 		elected := r.LeaderChangedNotify()
-		m.greet(ctx, func(report) {}, s.Member)
+		m.greet(ctx, func(report) { r.listener.resetStuck(s.Member.Endpoint.Addr()) }, s.Member)
 		pause := greetEvery
 		if raftID(r.Lead()) == s.ID {
 			pause = greetLeaderEvery

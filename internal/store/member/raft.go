@@ -15,10 +15,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 
@@ -57,6 +55,7 @@ type raftServer struct {
 	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
 	clients  *grpc.Server
 	peers    *http.Server
+	listener *peerListener
 	files    []io.Closer
 	serving  sync.WaitGroup
 }
@@ -71,12 +70,11 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 			r.closeFiles()
 		}
 	}()
-	peerListener, err := transport.NewListenerWithOpts(m.self.Endpoint.For(ident.StorePeer).String(), "http",
-		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout))
+	r.listener, err = listenForPeers(m.self.Endpoint.For(ident.StorePeer))
 	if err != nil {
 		return nil, err
 	}
-	r.files = append(r.files, peerListener)
+	r.files = append(r.files, r.listener)
 	clientListener, err := net.Listen("tcp", m.self.Endpoint.For(ident.StoreClient).String())
 	if err != nil {
 		return nil, err
@@ -109,7 +107,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 		<-r.StoppingNotify()
 		r.clients.Stop()
 	})
-	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(peerListener, m.config.Store.TLS())) })
+	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(r.listener, m.config.Store.TLS())) })
 	r.serving.Go(func() { m.serveClients(ctx, r, clientListener) })
 	r.serving.Go(func() {
 		select {

@@ -154,6 +154,9 @@ func (r *Registrar) grant(p *phone, req *request) {
 		if e == nil {
 			continue
 		}
+		if e.ousted() {
+			r.sit(e, now)
+		}
 		granted = r.shorten(e.Interval)
 		// The phone may have got the answer to an earlier copy of the request, and not this one.
 		repeated := e.sure && e.callID == req.callID && e.granted == req.cseq

@@ -59,6 +59,7 @@ type Registrar struct {
 	addresses []*holding
 	phones    map[string]*phone // By path. A phone is here while it has an entry or a job.
 	byCallID  map[string]*entry // The entry that was last granted under each Call-ID.
+	seats     map[sip.Flow]*seat
 
 	entries    []*entry // The sweep has come down to cursor, by stride at each tick.
 	cursor     int
@@ -99,7 +100,8 @@ type phone struct {
 type entry struct {
 	Binding
 	phone   *phone
-	index   int // In Registrar.entries.
+	seat    *seat // Nil without SentBy.
+	index   int   // In Registrar.entries.
 	expires time.Time
 	upkeep  time.Time // When its flow next needs attention.
 	// callID and granted are of the last REGISTER that this server granted; seen also counts its challenges.
@@ -117,7 +119,7 @@ type entry struct {
 // New returns a registrar that holds no address yet.
 func New(cfg Config) *Registrar {
 	return &Registrar{
-		cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}, waiting: map[transaction]bool{},
+		cfg: cfg, phones: map[string]*phone{}, byCallID: map[string]*entry{}, seats: map[sip.Flow]*seat{}, waiting: map[transaction]bool{},
 		answered: queue.New[func()](),
 	}
 }
@@ -193,6 +195,7 @@ func (r *Registrar) add(p *phone, binding Binding) *entry {
 		expires: now.Add(binding.Interval + grace), upkeep: now.Add(time.Duration(r.cfg.Rand.Int64N(int64(upkeepSpread)))),
 	}
 	p.entries, r.entries = append(p.entries, e), append(r.entries, e)
+	r.sit(e, e.StoredAt)
 	return e
 }
 
@@ -202,6 +205,7 @@ func (r *Registrar) drop(e *entry) {
 	r.entries = slices.Delete(r.entries, last, last+1)
 	e.phone.entries = slices.DeleteFunc(e.phone.entries, func(other *entry) bool { return other == e })
 	r.unindex(e)
+	r.rise(e)
 	r.forgetFlow(e.Flow)
 	r.tidy(e.phone)
 }
@@ -240,7 +244,10 @@ func (r *Registrar) follow(p *phone, stored []Binding) {
 			if e.Credential != binding.Credential {
 				e.dirVersion, e.missing = 0, time.Time{}
 			}
-			e.Binding = binding
+			changed := e.Binding != binding
+			if e.Binding = binding; changed {
+				r.sit(e, e.StoredAt)
+			}
 		case r.holding(binding.address()) != nil:
 			r.add(p, binding)
 		}

@@ -83,7 +83,11 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 		one.Tenant, one.Extension, one.Credential, one.Interval = who.Tenant, who.Extension, who.Credential, interval
 		one.CallID, one.CSeq, one.StoredAt = req.callID, req.cseq, now
 		one.UserAgent = strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")
-		one.NAT = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow)
+		if via := message.Via(); !isSource(via.Host, via.Port, flow) {
+			if one.NAT = true; flow.Transport == sip.UDP {
+				one.SentBy = shortHash(via.SentBy())
+			}
+		}
 		req.contacts = append(req.contacts, one)
 		req.outbound = req.outbound || one.RegID != "" && sip.HasOption(message, "Supported", "outbound")
 	}

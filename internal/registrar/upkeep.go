@@ -98,7 +98,7 @@ func (r *Registrar) sweep() {
 
 // due reports whether the entry's binding is to be removed.
 func (r *Registrar) due(e *entry, now time.Time) bool {
-	return now.After(e.expires) && !r.inOutage(now) || r.deprovisioned(e, now)
+	return now.After(e.expires) && !r.inOutage(now) || r.deprovisioned(e, now) || e.ousted()
 }
 
 func (r *Registrar) inOutage(now time.Time) bool {

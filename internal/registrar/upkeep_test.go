@@ -1,13 +1,18 @@
 package registrar_test
 
 import (
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/cluster"
 	"stayline/internal/directory"
 	"stayline/internal/registrar"
 	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
 	"stayline/internal/store"
 )
 
@@ -130,4 +135,37 @@ func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
 	if result, _ := w.store.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: retire[1].Key}, {Key: retire[2].Key}}}); len(result.Pages[0].Entries)+len(result.Pages[1].Entries) > 0 {
 		t.Errorf("still listed: %v", result.Pages)
 	}
+}
+
+func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
+	w := newWorld(t)
+	public := phoneAt(x, 4000).Flow
+	register := func(extension, private string) {
+		p := phoneAt(x, 4000)
+		p.Extension, p.CallID, p.Flow.Remote = extension, extension, netip.MustParseAddrPort(private)
+		for range 2 { // The first is challenged.
+			w.sent = nil
+			w.holders[x].Handle(siptest.Parse[*sipgo.Request](t, p.Register("Contact: <sip:"+extension+"@"+private+">")), public)
+			w.Advance(10 * storeDelay)
+			p.Learn(w.answer())
+		}
+		w.Advance(2 * time.Second)
+	}
+	want := func(extensions ...string) {
+		t.Helper()
+		bindings, _, err := registrar.List(t.Context(), w.store, registrar.Filter{})
+		if err != nil || !slices.EqualFunc(bindings, extensions, func(b registrar.Binding, extension string) bool { return b.Extension == extension }) {
+			t.Fatalf("want the bindings of %v: %v, %v", extensions, bindings, err)
+		}
+	}
+	register("100", "10.0.0.8:5060")
+	register("101", "10.0.0.8:5060") // A second line.
+	want("100", "101")
+
+	w.holders[x].Release(x)
+	w.takeOver(x)
+	register("102", "10.0.0.9:5060") // Before the heir has read the others.
+	want("102")
+	register("100", "10.0.0.8:5060")
+	want("100")
 }

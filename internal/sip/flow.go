@@ -26,6 +26,15 @@ type Flow struct {
 	Transport Transport      `cbor:"1,keyasint,omitempty"`
 	Local     netip.AddrPort `cbor:"2,keyasint"`
 	Remote    netip.AddrPort `cbor:"3,keyasint"`
+	// Connection tells a connection that an end opened from any later one between the same ports, which a NAT
+	// may give to another phone. It is random, and 0 for UDP and for connections that we open.
+	Connection uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Ports returns the flow without its connection.
+func (f Flow) Ports() Flow {
+	f.Connection = 0
+	return f
 }
 
 // Packet is one message to send.

@@ -161,7 +161,7 @@ func (r *resets) due(now time.Time) (due []reset) {
 // mid-connection with an ACK (RFC 5961 §4.2), so that one works when the numbers are stale or unknown.
 func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
 	s := r.t.siteOf(flow)
-	if r.socket < 0 || s == nil || s.streamFor(sip.Packet{Flow: flow}) != nil {
+	if r.socket < 0 || s == nil || s.connects(flow) {
 		return
 	}
 	provoked.Inc()

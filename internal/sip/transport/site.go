@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -46,8 +47,8 @@ type site struct {
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
-	packed    bool // It takes no new connection.
-	streams   map[sip.Flow]*stream
+	packed    bool                                   // It takes no new connection.
+	streams   map[sip.Flow]*stream                   // By Flow.Ports.
 	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
 
@@ -199,7 +200,7 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 			clock.Pause(s.ctx, listenRetry) // Out of files, as a rule.
 			continue
 		}
-		c := newStream(s, sip.Flow{Transport: transport, Local: local, Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort()})
+		c := newStream(s, sip.Flow{Transport: transport, Local: local, Remote: conn.RemoteAddr().(*net.TCPAddr).AddrPort(), Connection: rand.Uint64() | 1})
 		if added := s.add(c); c.attach(conn) && added && s.t.quota.admit(c) {
 			s.t.admitConnection(c)
 		} else {
@@ -208,11 +209,11 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 	}
 }
 
-// add puts a stream in the place of any other on its flow, and reports whether the site still takes any.
+// add puts a stream in the place of any other between its ports, and reports whether the site still takes any.
 func (s *site) add(c *stream) bool {
 	s.mu.Lock()
-	replaced, packed := s.streams[c.flow], s.packed
-	s.streams[c.flow] = c
+	replaced, packed := s.streams[c.flow.Ports()], s.packed
+	s.streams[c.flow.Ports()] = c
 	s.mu.Unlock()
 	if replaced != nil {
 		replaced.close()
@@ -224,19 +225,29 @@ func (s *site) add(c *stream) bool {
 func (s *site) streamFor(packet sip.Packet) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.streams[packet.Flow]
+	c := s.streams[packet.Flow.Ports()]
+	if c != nil && c.flow != packet.Flow && packet.Dial == "" {
+		return nil
+	}
 	if c == nil && packet.Dial != "" && s.ctx.Err() == nil && !s.packed {
 		c = newStream(s, packet.Flow)
-		c.dialled, s.streams[c.flow] = true, c
+		c.dialled, s.streams[c.flow.Ports()] = true, c
 		s.t.group.Go(func() { c.serveDialled(packet.Dial) })
 	}
 	return c
 }
 
+// connects reports whether any connection has the flow's ports.
+func (s *site) connects(flow sip.Flow) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.streams[flow.Ports()] != nil
+}
+
 func (s *site) forget(c *stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.streams[c.flow] == c {
-		delete(s.streams, c.flow)
+	if s.streams[c.flow.Ports()] == c {
+		delete(s.streams, c.flow.Ports())
 	}
 }

@@ -83,6 +83,7 @@ Only the last was built. The overlap is now for each anchor, and ends with the f
 A removal of an anchor that the heir never had leaves a mark, or the ended call would be handed back. The cost is two more hops between servers for the packets of those few milliseconds.
 
 In the audit (seed 104, two drains and the returns after ten faults) the longest overlap on the wire fell from 249 ms to 1 ms, and the worst gap in a drain was 43 ms, where calls without a fault had 42.
+With 1,400 calls on 8 cores the hops show: worst gaps of 38, 35 and 39 ms, alternately with 35, 31 and under 30 before.
 
 An old holder that is frozen or fenced in the overlap does no harm: its gate shuts, the heir stops handing back to a fenced server, and the anchors are silent only until their owners' orders arrive.
 

@@ -54,7 +54,7 @@ func (s *step) openBill(l *leg) {
 // mayHaveGone reports whether the end could have hung up without our hearing of it.
 func (s *step) mayHaveGone(l *leg) bool {
 	return l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure ||
-		!l.Alive.After(l.away.to) && l.away.mayHaveDelayed(s.Now)
+		!l.Alive.After(l.away.to) && s.Now.Sub(l.away.to) < txn.T2
 }
 
 // went notes that the end left the call by itself: exactly at the given time, or at some time up to it. Once it

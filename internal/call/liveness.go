@@ -40,6 +40,7 @@ func (q quality) jitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1))
 type watch struct {
 	audioAt time.Time // When its audio last came.
 	shownAt time.Time // Its last sign before its last outage.
+	stopped bool      // Its audio came once, and not by the last report.
 	pauses  bool      // It has stayed in the call through a stop of its audio.
 	// askedSeq and askedAt are of our last request.
 	askedSeq uint32
@@ -67,7 +68,7 @@ func (s *step) reported(r Reported) {
 		b.anchorAnswered = true
 	}
 	if !r.Heard {
-		l.Flowing = false // It stopped as its address changed holder.
+		l.Flowing, l.stopped = false, l.stopped || l.Flowing // It stopped as its address changed holder.
 		return
 	}
 	if s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing()); !l.Previewed {
@@ -79,23 +80,17 @@ func (s *step) heardAudio(l *leg, at time.Time, flowing bool) {
 	if at.Before(l.audioAt.Add(-closeEnough)) {
 		return // A later report has overtaken it.
 	}
-	back := at.After(latest(l.Doubted, l.away.to))
-	if back {
+	if at.After(latest(l.Doubted, l.away.to)) {
 		s.found(l)
 	}
-	flowing = flowing && back
+	l.stopped, flowing = !flowing, flowing && l.away.to.Sub(at) < closeEnough
 	// An heir would know of no other sign from an end that answers nothing.
 	s.out.SaveSoon = s.out.SaveSoon || l.unconfirmed() || l.Unreached && flowing != l.Flowing
 	l.Alive, l.audioAt, l.Flowing = latest(l.Alive, at), at, flowing
 }
 
-// stopped reports whether the end's audio came once, and is not known to be coming now.
-func (l *leg) stopped() bool { return !l.Flowing && !l.audioAt.IsZero() }
-
 // paused reports whether its audio has stopped for no reason that we know.
-func (l *leg) paused() bool {
-	return l.stopped() && l.audioAt.After(l.away.to) && l.Heard.Direction == sdp.SendRecv
-}
+func (l *leg) paused() bool { return l.stopped && l.Heard.Direction == sdp.SendRecv }
 
 // steady reports whether its audio has always come while it was in the call.
 func (l *leg) steady() bool {

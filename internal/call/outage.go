@@ -73,7 +73,7 @@ func (l *leg) dates(e Received) bool {
 	case e.Late && !l.Alive.After(l.away.to): // It has shown no sign since a fault.
 		return !l.Unreached && !l.away.mayHaveDelayed(e.At)
 	case l.DoubtedSeq != 0 || l.Unreached && l.steady(): // It answers nothing, so its connection may have been backing off.
-		return !l.stopped()
+		return !l.stopped
 	}
 	return true
 }
@@ -146,6 +146,9 @@ func (s *step) resumed(e Resumed) {
 	for _, l := range s.Legs {
 		if l.In != nil {
 			l.In.Doubtful = true
+		}
+		if l.missing() && l.State == up && l.Anchor.IsValid() {
+			s.out.Ask = append(s.out.Ask, l.Anchor) // Its reports may have been lost.
 		}
 		if forgotten && l.State == clearing && l.Out.first() && s.Now.Sub(s.SentAt) > longOutage {
 			l.Out.cancelAnew()

@@ -196,7 +196,10 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 
 // troubleAt returns the run of faults, with the recovery from each, that kept the end from the cluster at the given time.
 func (j *judge) troubleAt(e *end, at time.Duration) (trouble span, found bool) {
-	spans := slices.Concat(j.outages, j.world.faults.spans)
+	spans := slices.Clone(j.world.faults.spans)
+	for _, outage := range j.outages { // For so long after one, a BYE may still be a late copy.
+		spans = append(spans, span{outage.from, outage.to - recoveryTime + txn.T2 + txn.T1})
+	}
 	if s := e.party.stream; s != nil {
 		spans = append(spans, s.gaps...)
 	}

@@ -98,6 +98,10 @@ func TestRunsRepeatExactly(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
+		"a BYE was dated from when a stalled loop got to it":                         {3685},
+		"a repeated response was taken for a sign of life":                           {19277, 70229},
+		"a late copy of a BYE was taken for the first after a short fault":           {3880, 13289, 64740, 138236},
+		"an end whose audio stopped just before a short outage was not probed":       {523225},
 		"a BYE that came when a fixed address returned was taken for the first":      {6650, 35023, 188318},
 		"a call was billed 7 s too much around a freeze of every node":               {37431},
 		"a call was billed too little after its fixed address was lost":              {92386},
@@ -127,6 +131,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"an heir billed from a 200 that an outage had held back":                   {113, 294, 5486},
+		"what an anchor had heard was lost with the owner that asked":              {8792},
+		"an end that was heard as an outage ended got no credit for its audio":     {501115, 609830},
+		"an end that stopped as its address moved was never probed":                {100205},
 		"what was read or handed over in an outage was dated from its end":         {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216, 51997, 64587},
 		"a BYE's late copy at a restarted holder was taken for the first":          {4163, 76579},
 		"a call heard of a short outage before the long one that preceded it":      {61882},

@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	sipPort     = 5060
-	steadyAfter = time.Second
+	sipPort      = 5060
+	steadyAfter  = time.Second
+	writeTimeout = 10 * time.Second // The transport's.
 	// retransmit is how soon a connection between servers tries again.
 	retransmit = 200 * time.Millisecond
 	// stuckTime is when it gives up what it could not deliver.
@@ -239,6 +240,8 @@ func (in *incarnation) send(packet sip.Packet) {
 			in.loop.Post(func() { in.server.FlowFailed(packet) })
 		case c != nil && in.world.now < in.shutUntil: // A connection keeps it until the gate opens.
 			in.world.after(in.shutUntil-in.world.now, func() { c.deliver(packet.Data) })
+		case c != nil && !in.open() && packet.Call == "":
+			in.sendOnceOpen(c, packet.Data, in.world.now+writeTimeout)
 		case !in.open() || slices.Contains(in.world.faults.unheard, in.node):
 		case in.world.faults.unplugged != nil && in.world.faults.unplugged.address == packet.Flow.Remote:
 		case c != nil:
@@ -252,6 +255,16 @@ func (in *incarnation) send(packet sip.Packet) {
 }
 
 // receive dates a message as it is read, which goes on while only the loop is stalled.
+// sendOnceOpen waits at a shut gate, as the transport does. A call's messages are dropped there all the same, since
+// a call must not rely on it. Nothing repeats the answer to a REGISTER.
+func (in *incarnation) sendOnceOpen(c *connection, data []byte, giveUp time.Duration) {
+	if in.open() && in.connections[c.flow] == c {
+		c.deliver(data)
+	} else if in.world.now < giveUp {
+		in.renewer.later(packetTime, func() { in.sendOnceOpen(c, data, giveUp) })
+	}
+}
+
 func (in *incarnation) receive(data []byte, flow sip.Flow) {
 	in.renewer.do(func() {
 		at := in.renewer.Now()
@@ -270,7 +283,7 @@ func (in *incarnation) handle(data []byte, flow sip.Flow, at time.Time) {
 		in.registrar.Handle(request, flow)
 	} else {
 		if ok && request.Method == sipgo.BYE {
-			in.world.judge.byes[request.CallID().Value()] = true
+			in.world.judge.byes[request.CallID().Value()] = bye{in, in.world.store.hasMajority()}
 		}
 		in.server.Receive(message, flow, at)
 	}

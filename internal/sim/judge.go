@@ -27,7 +27,7 @@ type judge struct {
 	heads map[ident.CallID]cluster.Head
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
 	dialogs map[string]*dialog
-	byes    map[string]bool // The Call-IDs of those that have reached a server.
+	byes    map[string]bye  // By Call-ID, the last copy to reach a server.
 	taken   map[string]bool // The transactions whose request has reached its end, which knows any further copy.
 	records []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
@@ -36,10 +36,21 @@ type judge struct {
 	finished  bool
 }
 
+type bye struct {
+	at      *incarnation
+	savable bool // The store had a majority.
+}
+
+// hasBye reports whether the cluster has had the end's BYE, and has not lost it with a server that could not save it.
+func (j *judge) hasBye(e *end) bool {
+	b, came := j.byes[e.DialogID()]
+	return came && (b.savable || !b.at.loop.ended)
+}
+
 func (j *judge) open(w *world) {
 	*j = judge{
 		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
-		dialogs: map[string]*dialog{}, byes: map[string]bool{}, taken: map[string]bool{},
+		dialogs: map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }

@@ -265,8 +265,8 @@ func (s *stage) hangUp(e, other *end) {
 	w := s.world
 	e.HangUp(trace.HungUp)
 	for since, heard := w.now, false; !other.Over(); s.wait() {
-		if !heard && w.judge.byes[e.DialogID()] || !e.Over() || other.party.disconnected() {
-			since, heard = w.now, w.judge.byes[e.DialogID()]
+		if heard != w.judge.hasBye(e) || !e.Over() || other.party.disconnected() {
+			since, heard = w.now, w.judge.hasBye(e)
 		}
 		limit := silenceLimit
 		if !heard {

@@ -21,7 +21,7 @@ Before it gives up, a server also asks carriers and registered phones, and the f
 
 An address needs time to arrive. Its probes count from 1 s after the first announcement, or after the hook has succeeded; otherwise a slow cloud would pass the address from heir to heir.
 
-In the audit (seed 104, 4 servers, 2 minutes, 6 of 10 faults being such cuts) the worst silence was 2,672 ms. The price is that a server which stays cut off is tried again after 20 s, 40 s and so on, at about that much silence each time.
+In the audit (seed 104, 4 servers, 2 minutes, 6 of 10 faults being such cuts) the worst silence was 2,672 ms. At one call a second, with six cuts in each run, it was 2,641 (seed 14), and 1,941 with fixed addresses (seed 13). The price is that a server which stays cut off is tried again after 20 s, 40 s and so on, at about that much silence each time.
 
 ### What the tests found
 

@@ -19,7 +19,7 @@ Microseconds for each packet, as the median and range of three runs of 3 s on an
 | **Ring** | 6.6 (6.2–6.9) | 6.8 (5.7–6.8) | 8.0 (7.0–9.4) | 9.3 (8.3–9.7) |
 | nftables | 3.8 (3.6–3.8) | 3.0 (2.0–3.1) | cannot | cannot |
 
-The ring is 4.1 times rtpengine at 700 calls, which is within the noise of the aim, and **3.2 times at 4,000, which misses it**. Nine other runs of nearly the same ring, 5.3 to 6.6 µs with a median of 5.7, put it nearer 3.7.
+The first ring was 4.1 times rtpengine at 700 calls, which is within the noise of the aim, and **3.2 times at 4,000, which missed it**; [today's](#a-third-round) is cheaper. Nine other runs of nearly the same ring, 5.3 to 6.6 µs with a median of 5.7, put it nearer 3.7.
 
 ## Why not nftables
 
@@ -77,6 +77,62 @@ Three quarters or more of what is left is the kernel's: receiving on veth, the t
 as a cache of the relay's own choice for settled plain streams on one server. In the experiment it costs 1.9 µs against the ring's 3.9 at 2,500 calls, and 5.5 against 6.0 at 700.
 It would carry a little over half of Harborline's packets, and by the profile save 2 to 3 cores of 32. But the relay would see only samples of those streams, so loss in call records would become an estimate,
 and every hold and transfer would have to race a transaction in the kernel. It was not built.
+
+## A third round
+
+This time we first took the kernel's share apart, with a throwaway program that sent batches of 64 over twenty veth pairs in turn, each set up differently. Alternating every millisecond cancels the host's noise:
+two equal set-ups differed by 2 ns. Nanoseconds to send a packet and receive it into a ring, as the median of 300 turns:
+
+| Set-up | ns | Verdict |
+|---|---|---|
+| As it was: `sendmmsg`, the gate, the shield, 8 rings shared by a hash | 2,724 | |
+| **A transmit ring whose frames the kernel copies** | 2,499 | Built. |
+| A transmit ring that lends its pages, as it does by default | 3,086 | |
+| `PACKET_QDISC_BYPASS` | 2,729 | No gain on veth, which has no queue. |
+| Checksums without `PACKET_VNET_HDR` | 2,656 | Go would spend that on the sum. |
+| No gate; an empty chain; one look-up; two of the three | 2,263; 2,362; 2,537; 2,632 | Each look-up is a condition of the lease, so all stay. |
+| The shield without its set; a bare `drop` | 2,681; 2,615 | A rule for each address would cost a server with many more than it saves. |
+| Rings shared by CPU; one ring | 2,494; 2,460 | See below. |
+| Rings a tenth the size; slots of 448 bytes | 2,723; 2,741 | |
+
+Some guesses were wrong. The IP stack never sees a frame that the ring took, since the shield drops it first. The rings' size does not matter. And no one function is over 6% of a profile.
+
+The hash costs 230 ns, and is what keeps a stream in one lane. Shared by CPU, a stream changes lane whenever its sender or its interrupt moves, and a stall then reorders it.
+With one ring, either a dispatcher under a lock holds up all threads when it loses its core, or every thread reads every slot, which by our estimate costs most of the gain. Neither was built.
+`AF_XDP` needs a BPF program to receive, and what it sends skips the hook that holds the gate.
+
+Two things outside the kernel were worth having:
+
+- At 700 calls, 7% was the Go runtime waking threads. The netlink library started a goroutine for each call that the gate made, and waited for it. Its next release does not.
+- A packet made half a dozen look-ups in Go's maps. They now go through a small fixed table, which also made an anchor's cached check of its target needless, and its hot part four cache lines.
+
+Then 816a05c and the new code ran alternately on an idle 32-core machine, `bench/relay -rounds 1 -length 3s`. The first run of the new code was starved by its host and cut off, so it has two. Microseconds for each packet:
+
+| | 700 calls | 4,000 calls | 700, SRTP | 4,000, SRTP |
+|---|---|---|---|---|
+| rtpengine | 27.8, 28.3 | 21.2, 21.9 | 29.1, 31.1 | 21.8, 22.2 |
+| Sockets | 13.7, 13.9 | 13.9, 14.4 | 12.1, 15.7 | 16.2, 16.2 |
+| The ring before | 7.2, 5.5, 7.3 | 6.0, 5.0, 6.4 | 8.9, 8.7, 6.8 | 8.2, 8.4, 6.7 |
+| **The ring** | 5.8, 5.4 | 5.1, 5.4 | 6.7, 6.9 | 6.7, 6.1 |
+
+By the medians the ring became an eighth to a fifth cheaper, and went from 3.9 and 3.6 times rtpengine to 5.0 and 4.1. But the best old run is as good as the new ones, and **most of the step from the second round's 2.4 is an idle machine**.
+On 24 shared cores the relay's own process took 5.2, 5.9 and 5.4 µs before at 700 calls and 4.9, 4.8 and 4.3 after; at 4,000 it took 3.8, 4.1 and 4.0, and then 3.9, 4.0 and 3.6.
+The subtracted figure there was 3.5, 3.4 and 2.8 before and 4.2, 2.6 and 2.7 after, which shows its noise. The gain is clearest with [many lightly loaded servers](audio-hop.md#bundling).
+
+Sockets were not changed. At 4,000 calls all 8 threads are two thirds busy, and their added p99 is over 2 ms. Their profile is `sendto` 62% and `recvmmsg` 13%, much of it cache misses on 8,000 sockets.
+
+### Forwarding in the kernel, a third time
+
+Beside the new ring, on 12 shared cores, `experiments/nftforward` cost 2.8 µs against 4.3 at 700 calls, and 2.4 against 2.9 at 4,000 (medians of three; the latter within the noise).
+This time we worked the product's version out in full. It would be a cache of the relay's own choice, keyed by source, anchor, SSRC and payload type, with one packet in 16 copied to the ring and a counter on each entry, so that loss stays exact.
+What decided against it:
+
+- A hold, a transfer and a hang-up would each wait for a transaction in nftables, under the same lock as the gate's refresh.
+- When a stream enters the cache, the kernel can overtake a packet that still waits in the ring.
+- The time at which an end was last heard, which decides a bill after a fault, would be known only to 320 ms.
+- The ring taps frames before the ingress hook. It would have to move behind it, at a cost to SRTP and to calls across servers, which gain nothing.
+
+That is four new ways to be wrong, for a tenth of a core on a server with 700 calls.
 
 ## Reopening
 

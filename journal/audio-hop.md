@@ -34,6 +34,10 @@ No packet was lost in any. The first row is above the relay's usual cost, since 
 With bundling, the hop adds about half to a call's cost and some 2 ms, a tenth of a packet's length. Without, it nearly triples the cost. So the hop stays, bundled.
 Bundles are always encrypted: they are authenticated anyway, and one rule is safer than a flag.
 
+After [the third round](audio-engines.md#a-third-round) on the ring, the first two rows read 9.1 and 8.8, and 15.2 and 15.0. Between those runs 816a05c had 12.1, 11.1 and 10.6, and 17.6, 17.3 and 17.4.
+So the hop itself still costs 6 µs, which is now two thirds of a local call. With 4 servers and three calls in ten across, sending bundles was 11% of the relay's profile and reading them 3%, nearly all of it the kernel's UDP.
+Carrying bundles as frames in the rings might halve that. It was not built: the link may use another interface and may be fragmented, so its sockets would stay beside it.
+
 One receiving socket made all audio from other servers one thread's work. By the figures above, two survivors sharing 8,000 calls would exceed that. Each thread now sends from its own port, and the kernel shares arrivals among several sockets.
 
 ## While views disagree

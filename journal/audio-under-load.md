@@ -30,4 +30,24 @@ An heir doubles its threads when it takes an address, and any relay does after o
 
 Long gaps became fewer, and the worst did not move. The two changes were not measured apart. Only one thread for every two cores is put ahead, so that a flood of packets cannot starve the calls and the store.
 
+## A second look
+
+We logged every pass over 25 ms again, at full size on 24 cores, which is too few. There were 131, of three kinds:
+
+| Kind | Longest, ms | Done |
+|---|---|---|
+| The thread was not ahead at all | 145 | Fixed. While a preempted goroutine waited, another escorted one could use its thread and leave it ordinary. Back on the same thread, the first saw nothing to do. |
+| It was ahead, and got a quarter of a core | 90 | Nothing. We take its rivals to be the other raised threads, the lab's among them. |
+| All of a server's threads stood still, neither running nor queued | 49 | Nothing. That is how the collector's stop looks when it waits for a starved thread. |
+
+The lab itself ran 431 ms late in that run, so some of its 335 ms gap was never the relay's. Two more ideas were built and taken out:
+
+| Tried | Result |
+|---|---|
+| `runtime.goyield` every 4 ms, so that the runtime never preempts audio | A goroutine changed thread no less often: at most 160 to 175 times in a run, against 89 to 140. |
+| A slice of 0.5 ms, so that a waking thread takes its core at once | Beside a busy loop at 700 calls, the median added p99 of nine runs fell from 2.5 to 1.8 ms. At 4,000 calls on a shared machine it was 4.1, 4.3 and 5.7 against 1.3, 1.8 and 8.6, and about 11 in another set. A pass is then longer than its slice. A slice of 2 ms was no better there. |
+
+With 3,000 calls on 4 servers and 8 cores, the worst gaps of untouched calls were 92, 32 and 48 ms at 816a05c, and 32, 47 and 39 with [cheaper audio](audio-engines.md#a-third-round), the fix and the short slice.
+Just before the fix they had been 90, 85 and 55, so the host's other work moves this figure as much as we do.
+
 A process of its own would free audio from the server's collector and scheduler. It was not built: every order would cross to it, and the traces put most of the wait in the kernel.

@@ -174,9 +174,9 @@ Each was replaced. Where only the checker changed, the histories that had shown 
 | No two nodes send from one address in turn | Right until a planned move was made to overlap, so that it loses no packet. | **Weaker by that design**: up to 1 s (measured: 249 ms) of audio and no SIP, from a holder that was not replaced while it ran. In that second only the rule against doubled packets guards the ends. Its first versions failed healthy moves in seven runs: near a kill or a freeze, to a server that had just rejoined, and after a cut that fenced nobody. A move that began before a freeze or a cut may go on for one lease. |
 | A step is excused if one outage covered 31 s of it | All seven copies of a hold fell in two outages, 5 s apart. | Also if it was repeated to the end and every copy was sent in an outage. |
 | Every packet to an end with SRTP is authentic | A new anchor has a new key (RFC 4568 §7.1.4), and sends before the re-INVITE that gives it. | Every packet from an anchor that the end has been given, and any in the clear. The others count as silence. |
-| Never a third of the phones register in one second | With two fifths on connections, the loss of every server rightly makes more do so. | One registration for each broken connection is not counted, and the limit is an eighth (with fixed addresses, still a third). A new rule allows no connection to break but with its server. |
+| Never a third of the phones register in one second | With two fifths on connections, the loss of every server rightly makes more do so. | It stands outside outages. At all times, those that no broken connection explains are held to an eighth (with fixed addresses, a third). A new rule allows no connection to break but with its server. |
 | A call is billed from its answer, within 2 s | An heir cannot know whether a 200 had left just before an outage (A50). | **Weaker by that design** for answers in the last 0.3 s before one. Away from faults the limit is now 0.2 s. |
 
-The five before the last three had a second check, by another model than its author.
+Each of the last eight had a second check, by another model than its author.
 
 One is uneven, and is unchanged: it excuses a 480 for a grant that ran out in an outage when the phone is dialled, but not when it is a transfer's target. The stricter half found A29.

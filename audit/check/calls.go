@@ -164,7 +164,7 @@ func (c *checker) reconnecting(r history.Registration) bool {
 
 // registrations checks the answers to REGISTER, and that no fault bunches them.
 func (c *checker) registrations() {
-	perSecond := map[int64]int{}
+	all, unforced := map[int64]int{}, map[int64]int{} // by second
 	first := c.Finished
 	for _, f := range c.Faults {
 		first = min(first, f.From)
@@ -177,17 +177,20 @@ func (c *checker) registrations() {
 		case !r.Wrong && r.Status != 200:
 			c.broken("P5, P9: a provisioned phone can register", r.From, "%s got %d after %.3f s", r.Party, r.Status, float64(r.To-r.From))
 		}
-		if r.From > first && r.Status == 200 && !c.reconnecting(r) {
-			perSecond[int64(r.From)]++
+		if r.From > first && r.Status == 200 {
+			if all[int64(r.From)]++; !c.reconnecting(r) {
+				unforced[int64(r.From)]++
+			}
 		}
 	}
 	crowd := c.Setup.Phones / 8
 	if c.Setup.Fixed { // those phones try again every 5 s, so an outage bunches them
 		crowd = c.Setup.Phones / 3
 	}
-	for second, count := range perSecond {
-		if count > max(20, crowd) {
-			c.broken("P9: phones do not all register at once", history.Time(second), "%d of %d did in one second", count, c.Setup.Phones)
+	for second, count := range all {
+		at := history.Time(second)
+		if unforced[second] > max(20, crowd) || count > max(20, c.Setup.Phones/3) && !c.outageIn(history.Span{From: at, To: at + 1}) {
+			c.broken("P9: phones do not all register at once", at, "%d of %d did in one second, %d with no broken connection", count, c.Setup.Phones, unforced[second])
 		}
 	}
 }

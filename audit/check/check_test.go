@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -106,6 +107,17 @@ func answeredBefore(outage history.Time) change {
 	return func(h *history.History) {
 		h.Faults = append(h.Faults, history.Fault{Span: span(outage, 15), Outage: true})
 		records(callRecord("r1", "in", "t", 25000, 25000))(h)
+	}
+}
+
+// reconnect has half of the phones lose their connections, and register in one second.
+func reconnect(outage bool) change {
+	return func(h *history.History) {
+		h.Faults[0].Outage = outage
+		for i := range 30 {
+			broke(history.Connection{Span: span(1, 20.5), Party: fmt.Sprint(i), Address: "a"})(h)
+			h.Registrations = append(h.Registrations, history.Registration{Span: span(21, 21), Party: fmt.Sprint(i), Status: 200})
+		}
 	}
 }
 
@@ -220,7 +232,8 @@ var breaches = map[string][]change{
 	"P8: no stale audio":                  {func(h *history.History) { h.Audio[1].Delay = 2 }},
 	"P9: phones do not all register at once": {func(h *history.History) {
 		h.Registrations = slices.Repeat([]history.Registration{{Span: span(21, 21), Status: 200}}, 30)
-	}, func(h *history.History) { // a broken connection accounts for one
+	}, reconnect(false), func(h *history.History) { // a broken connection accounts for one
+		h.Faults[0].Outage = true
 		broke(history.Connection{Span: span(1, 20.5), Address: "a"})(h)
 		for i := range 30 {
 			h.Registrations = append(h.Registrations, history.Registration{Span: span(21+history.Time(i)/100, 22), Status: 200})
@@ -264,6 +277,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
 		"the sample":                      nothing,
 		"an answer just before an outage": answeredBefore(10.2),
+		"reconnections after an outage":   reconnect(true),
 		"SRTP":                            encrypted(nothing),
 		"a dialog that is replaced":       replaced(nothing),
 		"a hold that parts the ends":      held(19.99),

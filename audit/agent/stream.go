@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	tlsPort = 5061
+	tlsPort   = 5061
+	firstPort = 20000
 	// A halting party holds back the end of each write for haltFor, and pings every pingEvery.
 	haltFor   = 30 * time.Millisecond
 	pingEvery = 100 * time.Millisecond
@@ -60,8 +61,7 @@ func (a *Agent) converse(server netip.AddrPort, seen *history.Connection) error 
 	if a.TLS != nil {
 		server = netip.AddrPortFrom(server.Addr(), tlsPort)
 	}
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: a.Local.AsSlice()}, Timeout: t2, KeepAlive: -1}
-	socket, err := dialer.DialContext(ctx, "tcp4", server.String())
+	socket, err := a.connect(ctx, server)
 	if err != nil {
 		return err
 	}
@@ -92,6 +92,16 @@ func (a *Agent) converse(server netip.AddrPort, seen *history.Connection) error 
 			return err
 		}
 		a.deliver(text, server)
+	}
+}
+
+// connect takes the lowest free port, as some NATs do. So after a crash a phone often has the port that another had.
+func (a *Agent) connect(ctx context.Context, server netip.AddrPort) (net.Conn, error) {
+	for port := firstPort; ; port++ {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: a.Local.AsSlice(), Port: port}, Timeout: t2, KeepAlive: -1}
+		if conn, err := dialer.DialContext(ctx, "tcp4", server.String()); !errors.Is(err, syscall.EADDRINUSE) {
+			return conn, err
+		}
 	}
 }
 

@@ -177,6 +177,7 @@ var breaches = map[string][]change{
 			broke(history.Connection{Span: span(1, 26), Address: "a"})(h)
 		},
 	},
+	"isolation: a dialog's messages reach only its party":      {receive(sip(22, "stranger", "in", "65537 BYE", 0, ""))},
 	"TLS: every record can be read":                            {broke(history.Connection{Span: span(1, 21), Address: "a", Garbled: true})},
 	"SRTP: every packet is authentic":                          {encrypted(func(h *history.History) { h.Audio[1].Forged = true })},
 	"SRTP: no index is used twice":                             {encrypted(func(h *history.History) { h.Audio[1].Seq = 499 }), encrypted(func(h *history.History) { h.Audio[1].Seq = 65000 })},

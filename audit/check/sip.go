@@ -91,6 +91,19 @@ func (c *checker) dialogs() {
 	}
 }
 
+// strays checks that no message of a dialog reaches another party.
+func (c *checker) strays() {
+	legs := map[string]history.Leg{} // by Call-ID
+	for key, leg := range c.dialogOf {
+		legs[strings.TrimPrefix(key, leg.Party+" ")] = leg
+	}
+	for _, p := range c.packets {
+		if leg, known := legs[p.Get("Call-ID")]; known && !p.Sent && c.dialogOf[p.dialog()].ID == 0 {
+			c.broken("isolation: a dialog's messages reach only its party", p.At, "%s got %s of %s", p.Party, p.Get("CSeq"), c.describe(leg.ID))
+		}
+	}
+}
+
 // follows applies RFC 3264 §8: the origin stays but for its version, which stays only if all else does.
 func follows(d *dialog, origin []string, sdp string) bool {
 	if d.origin == nil || sdp == d.sdp {

@@ -121,6 +121,15 @@ func reconnect(outage bool) change {
 	}
 }
 
+// endedIn has an outage from 35 to 39 s, both ends heard until then, and the call billed so.
+func endedIn(heard history.Time, ms int) change {
+	return func(h *history.History) {
+		h.Faults = append(h.Faults, history.Fault{Span: span(35, 39), Outage: true})
+		h.Audio[1].To, h.Audio[3].To = heard, heard
+		records(callRecord("r1", "in", "t", ms, ms))(h)
+	}
+}
+
 func nothing(*history.History) {}
 
 var good = callRecord("r1", "in", "t", 30000, 30000)
@@ -207,6 +216,7 @@ var breaches = map[string][]change{
 	"P6: a record has the call's length": {
 		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
 		records(callRecord("r1", "in", "t", 30300, 30000)), records(callRecord("r1", "in", "t", 29700, 30000)), answeredBefore(10.4),
+		endedIn(40, 25000), endedIn(35, 23500), endedIn(35, 31500),
 		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
 	"P6: a carrier's leg is billed once, for its length": {
@@ -279,6 +289,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"the sample":                      nothing,
 		"an answer just before an outage": answeredBefore(10.2),
 		"reconnections after an outage":   reconnect(true),
+		"a hang-up that an outage hid":    endedIn(35, 25000),
 		"SRTP":                            encrypted(nothing),
 		"a dialog that is replaced":       replaced(nothing),
 		"a hold that parts the ends":      held(19.99),

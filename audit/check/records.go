@@ -11,8 +11,10 @@ import (
 
 const (
 	// billingError is how far a record may be off near a fault, and calmError otherwise.
-	billingError history.Time = 2
+	billingError history.Time = 1
 	calmError    history.Time = 0.2
+	// takeover is how long an address that moves may be without a holder, beyond billingError.
+	takeover history.Time = 1
 	// unsaved is how long the caller's ACK may wait for its save: 250 ms, and the write.
 	unsaved history.Time = 0.3
 )
@@ -100,8 +102,8 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 	}
 }
 
-// answering lasts from the callee's 200 to its arrival at the caller. If an outage came before the ACK was saved, nobody
-// knows that the caller had it, so it lasts until the caller can be asked.
+// answering lasts from the callee's 200 to its arrival at the caller. If a fault came before the ACK was saved, nobody
+// knows that the caller had it, so it lasts until an heir can hear from the caller.
 func (c *checker) answering(call history.Call) history.Span {
 	caller := c.callers[call.ID]
 	span := history.Span{From: caller.Answered, To: caller.Answered}
@@ -111,8 +113,12 @@ func (c *checker) answering(call history.Call) history.Span {
 		}
 	}
 	for _, f := range c.Faults {
-		if f.Outage && caller.Answered <= f.From+unsaved && f.From < caller.Answered+unsaved {
+		switch {
+		case caller.Answered > f.From+unsaved || f.From > caller.Answered+unsaved:
+		case f.Outage:
 			span.To = max(span.To, f.To)
+		default:
+			span.To = max(span.To, f.From+takeover)
 		}
 	}
 	return span
@@ -126,13 +132,17 @@ func (c *checker) carrierLeg(call history.Call, leg history.Leg, billed []int) {
 	}
 }
 
-// lasted reports whether a length fits the call's answer and an end within a span. A hang-up that nobody could receive counts from the fault's start.
+// lasted reports whether a length fits the call's answer and an end within a span.
+// A hang-up that nobody could receive counts from the fault's start, or from when audio last got through after that.
 func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 	start, length := c.answering(call), history.Time(ms)/1000
+	heard, left := c.heardUntil(call), end.From
 	for _, f := range c.faultsIn(end) {
-		if f.Outage || c.Setup.Fixed || f.Kind == history.NoPhones {
-			end.From = min(end.From, f.From)
+		unheard := max(f.From, heard)
+		if !f.Outage && !c.Setup.Fixed && f.Kind != history.NoPhones {
+			unheard = max(unheard, left-takeover)
 		}
+		end.From = min(end.From, unheard)
 		if f.Kind == history.NoPhones && c.byeArrived(call, history.Span{From: start.From + length, To: start.To + length}) {
 			return true // no server was lost; the network held the BYE back
 		}
@@ -143,6 +153,22 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 	}
 	slack += c.stalled(history.Span{From: end.From, To: end.To + slack})
 	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// heardUntil is the last time at which the cluster is seen to have had the audio of both ends of the call's last talk.
+func (c *checker) heardUntil(call history.Call) history.Time {
+	if len(call.Talks) == 0 {
+		return 0
+	}
+	legs, last := call.Talks[len(call.Talks)-1].Legs, [2]history.Time{}
+	for i, listener := range legs {
+		for _, run := range c.heard[listener] {
+			if run.Speaker == legs[1-i] {
+				last[i] = max(last[i], run.To)
+			}
+		}
+	}
+	return min(last[0], last[1])
 }
 
 // troubled reports whether a fault, or the replacement of a server without one, came near a span.

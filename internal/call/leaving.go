@@ -63,3 +63,16 @@ func (s *step) moveOnward(l *leg, offer sdp.Description) bool {
 	}
 	return moved
 }
+
+// hurryOnward replaces an anchor that is gone by the onward one, if there is one, since the end may be sending there already.
+func (s *step) hurryOnward(l *leg) {
+	onward := l.Onward
+	s.dropAnchor(l)
+	switch l.Anchor = onward; {
+	case !onward.IsValid():
+	case l.Out != nil && l.Out.Offer.RTP == s.advertised(onward):
+		l.Key = l.Out.Offer.Crypto.Key
+	default:
+		s.renewKey(l)
+	}
+}

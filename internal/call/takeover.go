@@ -103,11 +103,8 @@ func (s *step) repair(l *leg, reinvite bool) {
 		l.Onward = netip.AddrPort{}
 	}
 	if l.Anchor.IsValid() && !s.View.Reachable(l.Anchor.Addr()) {
-		onward := l.Onward // The end may be sending there already.
-		s.dropAnchor(l)
-		if l.Anchor, reinvite = onward, true; onward.IsValid() {
-			s.renewKey(l)
-		}
+		s.hurryOnward(l)
+		reinvite = true
 	}
 	var wait time.Duration
 	if from := l.Flow.Local.Addr(); !s.View.Reachable(from) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -225,5 +226,29 @@ func TestEndThatANewHolderNeverHearsIsAsked(t *testing.T) {
 		if !s.await(patience, caller.Over) {
 			s.broken("the caller is left in the call")
 		}
+	})
+}
+
+// The draining server is lost while the phone is being offered its next anchor.
+func TestAnchorThatADrainOfferedKeepsItsKey(t *testing.T) {
+	key := regexp.MustCompile(`inline:\S+`)
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		w := s.world
+		s.alice.Party.SRTP = true
+		phone, carrier := s.call(s.alice, outside, s.carrier)
+		leaving, keys := s.owner(), map[string]bool{}
+		w.street.detain = func(data []byte, _ func()) bool {
+			if bytes.HasPrefix(data, []byte("INVITE")) && key.Match(data) {
+				keys[string(key.Find(data))] = true
+				w.faults.strike(Fault{Kind: Crash}, leaving.node)
+			}
+			return false
+		}
+		leaving.server.Drain()
+		s.pause(2 * time.Second)
+		if s.talk(phone, carrier); len(keys) != 1 {
+			s.broken("the phone was offered %d keys", len(keys))
+		}
+		s.hangUp(phone, carrier)
 	})
 }

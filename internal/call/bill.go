@@ -53,8 +53,10 @@ func (s *step) openBill(l *leg) {
 
 // mayHaveGone reports whether the end could have hung up without our hearing of it.
 func (s *step) mayHaveGone(l *leg) bool {
-	return l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure ||
-		!l.Alive.After(l.away.to) && s.Now.Sub(l.away.to) < txn.T2
+	unreachable := l.missing() || l.DoubtedSeq != 0 || l.Unreached || l.Rehomed || l.search.lost || l.Unsure
+	justBack := !l.Alive.After(l.away.to) && s.Now.Sub(l.away.to) < txn.T2
+	waited := s.Ended && s.Now.Sub(s.Record.EndedAt) > txn.T1 // Its own BYE may be next in line.
+	return unreachable || justBack || waited
 }
 
 // went notes that the end left the call by itself: exactly at the given time, or at some time up to it. Once it

@@ -127,7 +127,7 @@ func (s *step) mayProbe(l *leg) bool {
 // probeWait returns how long the end may give no sign before it is asked.
 func (l *leg) probeWait() time.Duration {
 	switch {
-	case l.Unreached && !l.Owed && l.askedAt.Before(l.away.to): // It has answered only what was asked before the fault.
+	case l.Unreached && !l.Owed && !l.askedSinceFault(): // It has answered only what was asked before the fault.
 		return 0
 	case l.Rehomed && uint16(l.Seq) < maxPerEpoch/2: // Each probe takes a CSeq.
 		return probeRehomed

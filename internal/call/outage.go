@@ -68,10 +68,10 @@ func (l *leg) dates(e Received) bool {
 		return false
 	case l.missing(): // A datagram that came well before the outage's end was taken by a server that was running.
 		return l.Flow.Transport == sip.UDP && !e.Late && l.Doubted.Sub(e.At) > longOutage
-	case e.Late && (l.Flowing || l.steady()): // Its audio tells more.
+	case e.Late && (l.Unreached || l.Flowing || l.steady()): // Its way may not be open yet, or its audio tells more.
 		return false
 	case e.Late && !l.Alive.After(l.away.to): // It has shown no sign since a fault.
-		return !l.Unreached && !l.away.mayHaveDelayed(e.At)
+		return !l.away.mayHaveDelayed(e.At)
 	case l.DoubtedSeq != 0 || l.Unreached && l.steady(): // It answers nothing, so its connection may have been backing off.
 		return !l.stopped
 	}
@@ -88,10 +88,13 @@ func (o outage) mayHaveDelayed(arrival time.Time) bool {
 // responded takes an end's response. The end repeats it for each copy of our request, even after it has hung up, so
 // it shows only that the end was there when the request was made.
 func (s *step) responded(l *leg, seq uint32, at time.Time) {
-	if seq > l.DoubtedSeq && seq >= l.askedSeq && !l.askedAt.Before(l.away.to) {
+	if seq > l.DoubtedSeq && seq >= l.askedSeq && l.askedSinceFault() {
 		s.answered(l, txn.Earliest(at, l.askedAt.Add(txn.T1)))
 	}
 }
+
+// askedSinceFault reports whether this owner has made a request of the end since its last outage.
+func (l *leg) askedSinceFault() bool { return !l.askedAt.IsZero() && !l.askedAt.Before(l.away.to) }
 
 // answered notes that the end has shown itself since its last outage.
 func (s *step) answered(l *leg, at time.Time) {

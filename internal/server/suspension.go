@@ -24,6 +24,7 @@ const (
 type suspension struct {
 	suspendedAt time.Time // Zero unless the lease has lapsed.
 	awakeAt     time.Time // When the loop last ran.
+	pausedAt    time.Time // The end of its last pause, however short, that could make a BYE late.
 	thawedAt    time.Time // The end of its last stall.
 	// awaySince and backAt bound the last outage, with those that ran into it.
 	awaySince, backAt time.Time
@@ -65,7 +66,10 @@ func (s *Server) resume() {
 // noticeStall comes before every step, since after a freeze messages are read before the lease's verdict.
 func (s *Server) noticeStall() {
 	since := s.awakeAt
-	if s.awakeAt = s.now(); !since.IsZero() && s.awakeAt.Sub(since) > stallTime && !s.suspended() {
+	if s.awakeAt = s.now(); !since.IsZero() && s.awakeAt.Sub(since) > txn.T1 {
+		s.pausedAt = s.awakeAt
+	}
+	if !since.IsZero() && s.awakeAt.Sub(since) > stallTime && !s.suspended() {
 		s.thawedAt = s.awakeAt
 		s.resumeCalls(since)
 	}
@@ -82,7 +86,7 @@ func (s *Server) thawing() bool {
 func (s *Server) justBack(ip netip.Addr) bool {
 	s.noticeStall()
 	since := cmp.Or(s.suspendedAt, s.now()).Add(-txn.T2 - txn.T1)
-	return s.backAt.After(since) || s.doubtedAt.After(since) || s.held[ip].inherited.After(since)
+	return s.now().Sub(s.pausedAt) < wakeEvery || s.backAt.After(since) || s.doubtedAt.After(since) || s.held[ip].inherited.After(since)
 }
 
 // lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.

@@ -87,7 +87,7 @@ func (j *judge) checkBills(record records.Record) {
 	j.checkBill(record.ID, record.BillableMS, j.answering(ends[caller]), ending)
 	for i, e := range ends {
 		end := span{known[i], latest[i]}
-		if e.Cause == trace.RemoteBye { // Our BYE may be long on its way.
+		if _, troubled := j.troubleAt(e, e.left()); e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
 			end.from = min(j.knownUntil(e, record), ending.from)
 		}
 		j.checkBill(e, billed[i], j.answering(e), end)

@@ -100,7 +100,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
 		"a BYE was dated from when a stalled loop got to it":                         {3685},
 		"a repeated response was taken for a sign of life":                           {19277, 70229},
-		"a late copy of a BYE was taken for the first after a short fault":           {3880, 13289, 64740, 138236},
+		"a late copy of a BYE was taken for the first after a short fault":           {3880, 13289, 64740, 138236, 145539, 199991},
+		"a leg was billed until our BYE, though its own was next in line":            {184096, 516615},
 		"an end whose audio stopped just before a short outage was not probed":       {523225},
 		"a BYE that came when a fixed address returned was taken for the first":      {6650, 35023, 188318},
 		"a call was billed 7 s too much around a freeze of every node":               {37431},

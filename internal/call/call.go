@@ -39,8 +39,9 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	saved    []Scope // The Uses of the last save that anything waited for.
-	counting bool    // A Counted is on its way, and first INVITEs wait for it.
+	handedAt time.Time // When the handover to this owner began.
+	saved    []Scope   // The Uses of the last save that anything waited for.
+	counting bool      // A Counted is on its way, and first INVITEs wait for it.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.

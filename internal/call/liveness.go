@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -68,7 +69,7 @@ func (s *step) reported(r Reported) {
 		b.anchorAnswered = true
 	}
 	if !r.Heard {
-		l.Flowing, l.stopped = false, l.stopped || l.Flowing // It stopped as its address changed holder.
+		l.Flowing, l.stopped = false, l.Flowing || !l.audioAt.IsZero() // It stopped as its address changed holder.
 		return
 	}
 	if s.heardAudio(l, r.At.Add(-r.Quiet), r.Flowing()); !l.Previewed {
@@ -89,6 +90,23 @@ func (s *step) heardAudio(l *leg, at time.Time, flowing bool) {
 	l.Alive, l.audioAt, l.Flowing = latest(l.Alive, at), at, flowing
 }
 
+// presume credits an end with what would have been noticed, before its addresses change and that knowledge is lost.
+func (s *step) presume(l *leg) {
+	if l.Flowing { // A stop would have been reported.
+		l.audioAt = cmp.Or(l.audioAt, l.Alive)
+		l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-media.StopNoticed), l.audioAt.Add(media.ReportEvery)))
+	}
+	// Its BYE would have reached the last owner. No Moved dates the loss of a server that dies as it drains.
+	if l.State == up && !s.View.Reachable(l.Flow.Local.Addr()) && !l.missing() && !l.Unreached && !l.search.lost {
+		l.Alive = latest(l.Alive, s.handedAt)
+	}
+}
+
+// changeHolder notes that its anchor has a new holder, which reports a stop only of audio that it has heard.
+func (l *leg) changeHolder(now time.Time) {
+	l.Flowing = l.Flowing && now.Sub(l.audioAt) < closeEnough
+}
+
 // paused reports whether its audio has stopped for no reason that we know.
 func (l *leg) paused() bool { return l.stopped && l.Heard.Direction == sdp.SendRecv }
 
@@ -99,6 +117,9 @@ func (l *leg) steady() bool {
 
 // settleProbe asks an end whether it is there, when it is missing or has given no sign for too long.
 func (s *step) settleProbe(l *leg) {
+	if l.Holding {
+		l.stopped = false // Its audio may be back after the hold, long before the next report.
+	}
 	if s.expired(&l.answerBy) && !l.Unreached {
 		l.Unreached, s.out.SaveSoon = true, true
 	}

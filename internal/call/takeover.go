@@ -24,7 +24,9 @@ const (
 
 func (s *step) adopted(e Adopted) {
 	raised := e.Epoch - s.Epoch
-	s.Epoch = e.Epoch
+	if s.Epoch = e.Epoch; e.Planned {
+		s.handedAt = e.LastAlive
+	}
 	if !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.out.SaveSoon = s.Admitted
@@ -96,9 +98,7 @@ func (s *step) doubt(l *leg) {
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
 // repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
 func (s *step) repair(l *leg, reinvite bool) {
-	if l.Flowing { // What its anchor heard last may be lost, but a stop would have been reported.
-		l.Alive = latest(l.Alive, txn.Earliest(s.Now.Add(-media.StopNoticed), cmp.Or(l.audioAt, l.Alive).Add(media.ReportEvery)))
-	}
+	s.presume(l)
 	if !s.View.Reachable(l.Onward.Addr()) {
 		l.Onward = netip.AddrPort{}
 	}
@@ -176,6 +176,9 @@ func (s *step) moved(e Moved) {
 		}
 		if !e.LastAlive.IsZero() {
 			s.lostHolder(l, e.IP, s.afterDeath(e.LastAlive, e.Back))
+		}
+		if s.presume(l); l.Anchor.Addr() == e.IP {
+			l.changeHolder(s.Now)
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -117,22 +117,29 @@ func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
 }
 
 func TestEndWhoseFixedAddressDiesJustAfterItsCallWasHandedOverIsBilledUntilThen(t *testing.T) {
-	tellIn(t, Plan{Fixed: true}, func(s *stage) {
-		w := s.world
-		caller, _ := s.call(s.alice, outside, s.carrier)
-		s.pause(3 * time.Second)
-		owner := w.incarnations[s.owned().Owner]
-		w.street.dropped = "INVITE "
-		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, owner.node)
-		for s.owned().Owner == owner.self.Incarnation {
-			s.wait()
-		}
-		w.faults.strike(Fault{Kind: Crash}, owner.node)
-		caller.HangUp(trace.HungUp)
-		s.pause(time.Second)
-		w.street.dropped = ""
-		s.expectBill(caller, caller, billingError)
-	})
+	for _, holding := range []bool{false, true} {
+		t.Run(fmt.Sprint(holding), func(t *testing.T) {
+			tellIn(t, Plan{Fixed: true}, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, outside, s.carrier)
+				if holding {
+					s.hold(caller, callee, true)
+				}
+				s.pause(3 * time.Second)
+				owner := w.incarnations[s.owned().Owner]
+				w.street.dropped = "INVITE "
+				w.faults.strike(Fault{Kind: Drain, For: time.Minute}, owner.node)
+				for s.owned().Owner == owner.self.Incarnation {
+					s.wait()
+				}
+				w.faults.strike(Fault{Kind: Crash}, owner.node)
+				caller.HangUp(trace.HungUp)
+				s.pause(time.Second)
+				w.street.dropped = ""
+				s.expectBill(caller, caller, billingError)
+			})
+		})
+	}
 }
 
 func TestByeThatWaitedForAStalledLoopIsDatedFromItsArrival(t *testing.T) {

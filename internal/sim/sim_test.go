@@ -136,6 +136,7 @@ func TestHarshSeedsThatOnceFailed(t *testing.T) {
 		"what an anchor had heard was lost with the owner that asked":              {8792},
 		"an end that was heard as an outage ended got no credit for its audio":     {501115, 609830},
 		"an end that stopped as its address moved was never probed":                {100205},
+		"such an end was credited with audio when its address moved again":         {41412},
 		"what was read or handed over in an outage was dated from its end":         {830, 1860, 1964, 2785, 2954, 18392, 21734, 28216, 51997, 64587},
 		"a BYE's late copy at a restarted holder was taken for the first":          {4163, 76579},
 		"a call heard of a short outage before the long one that preceded it":      {61882},

@@ -63,11 +63,56 @@ The rival keeps no records, runs rtpengine in user space, and was not tuned for 
 but with 400 phones in place of 4,000 it was no faster. We did not find what it waits for.
 
 **2,000 a second was not held for long.** The one longer run failed within its first 30 s: 126 of 60,000 calls got no answer, and p99 was 5.5 s. A lease lapsed and the store's leader was replaced.
-The cores waited 72 s for the host in that run, so we cannot say how much of it is ours. Compaction and the expiry of ended calls' heads were never reached at this rate. [Later runs](store-at-size.md) lost no call, and still missed the p99.
+The cores waited 72 s for the host in that run, so we cannot say how much of it is ours. Compaction and the expiry of ended calls' heads were never reached at this rate. [Later runs](#holding-the-rate) did better.
 
 **The 15 ms was missed, and the changes did not help.** We had expected the rarer syncs and listings to shorten the tail. It was longer in two pairs of three, on 600 calls a run.
 Set-up waits in turn for a linearizable read of the callee's bindings and for two commits. In a profile at this rate half of the CPU is in system calls, much of it waking threads, and little in the call itself.
 A nearly idle node uses about one core, so CPU per call means something only at high rates.
+
+## Holding the rate
+
+On a quiet machine, 816a05c and 29ccf13 in turn, three runs each, at 2,000 calls a second for two periods of 30 s. No call failed.
+
+| Set-up, ms | Before | After |
+|---|---|---|
+| First 30 s: p50 | 76; 54; 54 | 44; 54; 39 |
+| p99 | 349; 266; 234 | 163; 191; 153 |
+| Second 30 s, with a compaction: p50 | 352; 255; 161 | 73; 79; 59 |
+| p99 | 1,672; 1,145; 904 | 565; 432; 380 |
+| At 50 calls a second: p50 | 7.9; 9.3; 8.9 | 9.5; 9.1; 8.6 |
+| p99 | 12.6; 13.9; 15.1 | 13.3; 14.2; 13.7 |
+
+So the old code held the rate for 30 s too, once the machine was quiet, and its 18 to 22 ms had been the machine's as well. Three earlier runs of the new code at 50 a second had 14.6, 14.9 and 15.5. With the store's files in memory on a busy machine p50 fell to 4.8 and p99 was still 22.
+
+What broke the second period was the compaction. It holds the apply loop for 7.5 ms for each thousand keys, and etcd pauses 10 ms between those, which left a loop that needs half its time just over half. The pause is now 20 ms.
+An ended call was also filed under another address, because its anchors had gone, which cost one of its five keys in etcd's index; it now stays where it is. The two were measured together.
+
+**The benchmark's check of the records failed in all three new runs.** A repeated INVITE moved a call's answer 2 to 3 ms later, a fault that had come in with a change to billing and went with the next one. A run of 60 s at 9c7f127, on a machine at a load of 65 to 87, passed the check, with p99s of 252 and 751.
+
+**Longer is not shown.** One run of 90 s at a load of 67, before the two changes above, fell behind in its last 15 s and refused 18 calls. The leader was also the busiest server. Its collector then took 17 s of 30, on an index of some 900,000 keys, nearly all of ended calls.
+No run at this rate reached the 110 s after which ended calls' heads expire.
+
+## Set-up
+
+On the quiet machine a read takes 1.7 ms and a write 2.3, of which the sync is a quarter. A set-up is some 22 hops between processes, and each costs about 0.4 ms in waking threads.
+
+| Idea | Result |
+|---|---|
+| A carrier's call read its phone's bindings twice, at the holder and at the owner | The first answer now travels with the INVITE. |
+| Read the callee's bindings while the challenge is on its way | It would hide one read. Not built: an INVITE that nobody has signed would cost the store work, and only for accounts that exist. |
+| Write the log's files with zeros first, so that a sync changes no metadata | 0.31 ms against 0.35 in a trial on such files. Not built. |
+
+In a takeover we found two waits of our own. Claims are urgent and paced, so the urgent queue could stay filled until the last, and no new call or BYE was stored meanwhile: one waited 241 ms. Ordinary writes now ride along from the second urgent batch on.
+And a call to a phone on the dying server waited 300 ms for its anchor, however soon that had an heir. It is asked for again at the loss.
+
+`server-loss` cut down to 6 servers, 4,000 calls and 10 s, with 2% of the audio, on 12 cores of a busy machine; seeds 1 to 3, about 300 new calls each:
+
+| Time until the callee rings, ms | Before | After |
+|---|---|---|
+| p99 | 309; 68; 69 | 527; 32; 57 |
+| Worst | 697; 514; 521 | 546; 517; 524 |
+
+We take the calls just over 500 ms for those whose INVITE went to the dead server, and was repeated by its sender after T1; we did not trace them. No server can shorten that. With three of them in 268, as on seed 1, the aim of 300 is missed.
 
 ## Where the limit is now
 

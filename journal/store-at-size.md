@@ -25,8 +25,7 @@ Only the first can show in a run of 30 s. The other two come from the source and
 | After | 20 s | 55, 214 |
 | After, at a load of 150 to 200 | 30 s | 165, 2,409 |
 
-So **2,000 a second for 30 s is still not shown**, and neither is the changes' worth. On a quiet virtual machine with two cores for each node, 500 a second held for six minutes, through compactions, with a p99 of 183 ms and a store that stopped at about 550 MB.
-Set-up p99 at 50 a second was 18 and 22 ms. A lone write takes 3 ms even on that quiet machine, and set-up waits for two and a read.
+Those runs show neither 2,000 a second for 30 s nor the changes' worth; [later ones](call-rate.md#holding-the-rate) show the first. On a quiet virtual machine with two cores for each node, 500 a second held for six minutes, through compactions, with a p99 of 183 ms and a store that stopped at about 550 MB.
 
 ## History that was never dropped
 
@@ -43,10 +42,36 @@ The key now holds a checkpoint for every 10 s, which restores those sizes at 60 
 |---|---|
 | Commit the database every 10,000 changes, not 2,000 | `BenchmarkCalls` on 8 cores gave 3,575 and 3,344 calls a second, against 3,126 and 3,799. Claiming 700 calls took 41 and 45 ms, against 47 and 46. |
 | Compress call values | They average 940 bytes, not the 2 KB that we had assumed, and are mostly ids, keys and addresses. Deflate leaves 550. That does not pay for a format that the last build cannot read. |
-| Compress the leader's streams | The same values as one stream shrink to 44%. It would cost the leader that work for each follower, and help only on a slow link. Not built. |
 
-A call costs the leader about 4.5 KB for each follower. By that arithmetic the loss of 8 servers in 100 with fixed addresses, where some 12,000 calls are saved twice, is about 125 MB from the leader.
-That is seconds on a link of a few hundred Mbit/s, so members of a large cluster need a fast one.
+
+## The leader's link
+
+A call cost the leader about 4.5 KB for each follower. By that arithmetic the loss of 8 servers in 100 with fixed addresses, where some 12,000 calls are saved twice, is about 125 MB from the leader.
+Three things were done about it, none of which changes what is stored.
+
+**The log is compressed on its way.** We had put this aside as needing a change to etcd's transport. It does not: a follower asks for the log over HTTP, Go's client offers gzip by itself, and the handler is ours to wrap.
+So an older build reads it too. The saves of a lab run with 4,500 calls, flushed one by one and by eights:
+
+| gzip | Size | µs for each save | By eights: size | µs |
+|---|---|---|---|---|
+| Go's, level 1 | 56% | 36 | 37% | 14 |
+| Go's, level 2 | 34% | 29 | 30% | 16 |
+| **klauspost's, level 2** | 35% | 12 | 32% | 6 |
+| klauspost's, level 7 | 31% | 23 | 27% | 17 |
+
+At 2,000 calls a second the streams' share of three members' CPU rose by about 2.6%, most of it at the leader. With five members at the growth size it took half a core of the leader.
+Compressing only while the socket has a backlog would save that on a fast link. It was not built, since it needs a second mode for a small gain.
+
+**A write is not copied while the leader works.** A request went to the next member after its patience, and to another after half as long again. For a write each copy goes through the same log, to every follower, and is refused only when it applies.
+When 92 survivors each wait a second for one batch of claims, the timers give five copies of each. That is from the code, and was not measured. Halfway through the wait the client now polls the members,
+and sends no copy if the leader that has the write says that it still leads in that term. A leader that is dead, or reported so, is passed over as soon as before.
+
+**A follower that is behind gets few heartbeats.** After a partition of 10 s, one member was sent 346 MB in a second, for a store of 400 calls. Every linearizable read is a heartbeat. While the leader probes for the end of a follower's log,
+it follows each answer with the same megabyte, and the probe that would end this waits behind those. Compression made it worse, by turning bytes into seconds of CPU. Dropping the repeated appends would have put the stream's encoder out of step with its decoder,
+so the heartbeats are dropped, whose stream has no state. A member that is frozen through an election and 500 reads was sent 373 to 578 MB to catch up on one; `TestAMemberThatWasAwayIsNotFlooded` allows 166.
+
+With the link out of the way (30 MB/s at the growth size), the limit there is the apply loop. Counting a tenant's and a trunk's calls is a fifth of it at the leader, since a count walks past every key that has ended since the last compaction.
+We left that: a follower, which does not count, spent 17 s of 30 applying against the leader's 18, and we found no way to skip a count that keeps the limits exact.
 
 ## Memory
 

@@ -92,6 +92,9 @@ An ended call was also filed under another address, because its anchors had gone
 **Longer is not shown.** One run of 90 s at a load of 67, before the two changes above, fell behind in its last 15 s and refused 18 calls. The leader was also the busiest server. Its collector then took 17 s of 30, on an index of some 900,000 keys, nearly all of ended calls.
 No run at this rate reached the 110 s after which ended calls' heads expire.
 
+The rival was run again on a busy machine, and is less steady than we had it: for 5 s it sustained 350, 700 and 700, which was the highest rate offered, and for 10 s it sustained 1,000 once and failed at 700 twice.
+So 2,000 is twice its best run, not the four times that the first runs suggested.
+
 ## Set-up
 
 On the quiet machine a read takes 1.7 ms and a write 2.3, of which the sync is a quarter. A set-up is some 22 hops between processes, and each costs about 0.4 ms in waking threads.

@@ -43,7 +43,6 @@ The key now holds a checkpoint for every 10 s, which restores those sizes at 60 
 | Commit the database every 10,000 changes, not 2,000 | `BenchmarkCalls` on 8 cores gave 3,575 and 3,344 calls a second, against 3,126 and 3,799. Claiming 700 calls took 41 and 45 ms, against 47 and 46. |
 | Compress call values | They average 940 bytes, not the 2 KB that we had assumed, and are mostly ids, keys and addresses. Deflate leaves 550. That does not pay for a format that the last build cannot read. |
 
-
 ## The leader's link
 
 A call cost the leader about 4.5 KB for each follower. By that arithmetic the loss of 8 servers in 100 with fixed addresses, where some 12,000 calls are saved twice, is about 125 MB from the leader.

@@ -21,6 +21,8 @@ each way at an MTU of 1,500, the tunnel uses up to two of its cores, and the lea
 | `growth` as shipped, audio on the first server and 5% of the rest | 380f338 | 100 of 2 cores (the first had 4), 5 members of 8, 28 of 2 | void | [The store was saturated](#growth) and the endpoints' machines too. One loss: median silence 1.5 s, p99 6.9 s. The rack: 1.6 s and 5.5 s. 5 calls lost, 5,083 wrong refusals, 10 dialog errors; 5,456 records were still to be written 30 s after the hang-up. No cascade, second owner or double record. |
 | `separate-machines` as shipped | 2eb5d69 | 12 of 6 or 8 cores, 12 of 4 or 8 | fail | [The tunnels' queues](#whose-lateness) again: 32,343 reports of stale audio from 15 s before the first fault, 410 calls lost, 6 wrong refusals, and one server fenced without a fault. No second owner, no packet after a lease, and records one to one. |
 | The same with 45% of the audio, evenly, and its proxy-only phones | 2607856 | 12 of 4 or 5 cores, 8 of 4 | not_run | **Every `pass` figure met, `actions_after_lease` too**: none of 14,947 calls lost, worst silence 475 ms. Only the sampling keeps it from a pass. Three bills were over 1 s off, the worst by 3.6 s. |
+| 30 minutes with 1% loss between the servers, 300 calls with all audio, no fault | 2607856 | 6 of 2 cores, 1 | **pass** | No lease lapsed or was lengthened, and there was no takeover. 4,214 calls and as many records. 126,000 gaps of one packet show that the loss was real. |
+| `growth`, 130 s of warm-up, 3% of the audio, huge pages on the members | df6f7c8 | 100 of 2 cores, 5 members of 6 or 8, 28 of 2 | void | [Below](#the-second-run). The endpoints ran up to 8.8 s late. No call lost. One loss: median 270 ms, worst 804. The rack: 524 and 2,692. 339 wrong refusals, 67 counts of stuck ends or calls, 18 missing records. |
 
 The fourth run is a weaker test than the second: less audio, and without the phones that fixed addresses cannot protect. The sixth fills half as fast as the fifth. The scenario files keep the stricter settings. For the sixth, gaps under 150 ms
 and registrations were cut from the endpoints' logs to bring them home, and the store's history was lost with the store, so it says nothing of owners or re-INVITEs.
@@ -91,3 +93,24 @@ I lost about eight core-hours of that run to my own script, whose machines gave 
 
 A server had 321 to 373 MB at its peak, and the heap profile now explains it: 163 of its 218 MB alive were the directory, since the lab gives each phone a number and settings of its own.
 [Our earlier estimate](store-at-size.md#memory) had used bare phones. TLS and gRPC, for all its peers, held about 5 MB. An idle server used 0.11 to 0.14 of a core, with 11 peers or with 99.
+
+### The second run
+
+It differs from the first in the two changes above, in a gentler compaction and fewer keys for each call, in its warm-up, its audio and the members' huge pages. So the gain cannot be given to any one. No server asked to be replaced.
+
+| ms after the fault, at the slowest survivor | Reported | Fenced | Listed | Claimed |
+|---|---|---|---|---|
+| One server, first run | 467 | 612 | 2,885 | 4,800 |
+| One server, second run | 232 | 261 | 272 | 399 |
+| The rack, first run | 358 | 567 | 2,629 | 5,233 |
+| The rack, second run | 297 | 468 | 1,215 | 2,449 |
+
+The rack misses its 1 s in the store. The leader's apply loop had 16 of those 30 s on a core, 3.3 of them counting uses, and a compaction ran for another 3.5. My reading of the late lists is that each of the eight fences changes the plan,
+so survivors list again behind the others' claims. I did not confirm that, and had no machine time left to try a plan that allows for all suspected servers at once. The 339 refusals came in the 15 s after the time allowed for recovery,
+and were not traced; the rule against a standing queue is the likely source. All 76,000 hang-ups were written within 22 s.
+
+The stuck calls and missing records were the lab's. All 31 calls concerned were placed after the run's end, by shares so late that they had already hung up everything else, and the 18 without a record were still up when the records were read.
+A share now places no call while it settles. The worst bills, 4.5 s short, were of calls without audio that ended 5 s after the rack.
+
+The endpoints' machines were throttled at 11,000 to 13,000 packets a second, far below the echo's figure, since they talk to 100 machines. A run that is not void needs more than 2 cores for each 21,000 phones.
+The silence of the single loss rests on the 3% of its 1,631 calls that had audio. While the 100 servers started, each loading 160 MB on 2 cores, 18 leases lapsed and two servers were fenced.

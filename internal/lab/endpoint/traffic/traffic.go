@@ -169,7 +169,7 @@ func (t *Traffic) arrive(last time.Time, perSecond float64) {
 	}
 	wish := t.drawIntent(t.drawKind())
 	t.at(next, func() {
-		if !t.place(wish) {
+		if t.settling || !t.place(wish) { // A share that runs late would place a call that nobody hangs up.
 			t.totals.Skipped++
 		}
 		t.arrive(next, perSecond)

@@ -5,8 +5,8 @@
 Bills were seconds off around faults: 5.6 s short in `fixed-addresses`, 3.5 s in `random-faults`, 5 s in a boot storm and 15.5 s short in `majority-loss`. The [audit](audit.md) had a call of 4.5 s billed 16 ms.
 The simulation passed, because it excused 5 s too little with loss or TCP, 15 s too much after a lost connection, and the length of every short fault.
 
-I first replaced those excuses with a model of what the cluster can know: a bill may be short only by the time in which no surviving anchor heard the end. Under that model 890 of 48,000 seeds failed at 816a05c.
-Of 247,255 bills, 1,445 were over 1 s too long, by up to 42.6 s, and 187 too short, by up to 41.5 s. So the larger fault was overbilling, which no run had shown.
+I first replaced those excuses with a model of what the cluster can know: a bill may be short only by the time in which no surviving anchor heard the end. Under that model
+one seed in 60 failed at 816a05c, and mostly by billing too much, which the lab's runs had hardly shown.
 
 ## Causes
 
@@ -52,8 +52,41 @@ so in an outage it loses the outage, in which it had no audio. The audit, which 
 | Harsh seed 100205 | My own: an end that stopped as its address moved stayed "flowing", and was never probed. |
 | The audit, A51 | A handover lost what the anchors had heard since their last report. |
 | Separate machines | A silent carrier kept to a lost fixed address, and its BYE came 3.5 s late when the address returned. Only phones had been probed for that. |
+| The audit, A51 again | The same for an end that had just come off hold, and so was not known to be sending. |
+| Seeds 184096, 516615 | Both ends hung up, and the second BYE was still in the queue when the first ended the call. |
 | Reading | My first version held our BYE for 32 s behind a probe that some carriers ignore. |
 
 I could not reproduce the audit's A42 at 816a05c. It was seen at 4c98662, where an end that was owed a re-INVITE got no credit up to an outage, and 2b8797d had changed that.
 The nearest case that still failed, an end that leaves a re-INVITE unanswered as an outage begins, is now a test.
 
+## Results
+
+The simulation, with `-first 800000 -seeds 40000`, which adds 8,000 harsh seeds. Both commits were held to the final model, and no fix came from this range.
+
+| | 816a05c | 2a4719e |
+|---|---|---|
+| Seeds that fail, of 48,000 | 813 | 2 |
+| Bills over 1 s too long, of 247,000 | 1,343, by up to 42.2 s | 2, by 1.5 s |
+| Bills over 1 s shorter than could be known | 165, by up to 40.1 s | 2, by 1.02 s |
+
+The model gained allowances on the way, each for a case in the [known errors](../docs/call-records.md#known-errors): a lost BYE or ACK, and an end that leaves between two faults.
+
+Real processes, one run each unless two figures are given:
+
+| Run | 816a05c | After |
+|---|---|---|
+| `small-fixed-addresses` | 78 ms | 74 ms (16bd82a) |
+| The same with 300 short calls, holds, and 30% of ends suppressing silence | 3,738 ms | 659 ms (f3cc939); 420 and 648 ms (16bd82a) |
+| `majority-loss` | 15.3 and 15.8 s short | 15.3 and 16.1 s short (17ec293, 40ab3fe) |
+| Its last fault alone, with 300 calls: bills over 1 s short where the anchor of the end that left ran on | 32 of 141, 242 s in all | 4 of 154, 26 s (487a9ae) |
+| The same, where that anchor was dead | 125 of 149 | 108 of 135 |
+| `random-faults`, 50 faults, seed 21 | | 1,484 ms short (487a9ae) |
+
+I had expected `majority-loss` to improve. It cannot: by its last fault nearly all calls are on the three servers that then lose power, so no witness is left. The two bills over 1 s in `random-faults` were
+hang-ups at a server that was frozen or cut off from its phones. The run at 420 ms failed for another reason: a new call got its carrier's 403 just after the loss.
+
+## Still open
+
+- About one fresh seed in 25,000 breaks the model. Most have three or more faults and are off by 1 to 3 s: 645946 and 817660, harsh 19133 and 57570. Harsh 604099 and 111709 leave out an outage that an anchor had witnessed.
+- A frozen server's socket holds a BYE with the kernel's time of arrival. Reading that would date a hang-up over UDP while a majority is frozen. Not built.
+- A silent end on a lost fixed address is probed 1.4 times a second for the rest of its call, or until it sends a request. I did not measure that load at full size.

@@ -51,6 +51,9 @@ A restore passes every record through the store. A million took 5 min 41 s, at 2
 past all that have left since the last compaction. Counting once for 10,000, and twice a second while it waits, gave 3 min 43 s on another machine of the same size; one run each. The archives' own lists still make that walk.
 Writing straight to the archives would avoid it, but would be a second way for a record to become durable, and calls do not wait for a restore's records.
 
+So the records still pass through the store, but 500 to a key, compressed, and the archives do not pause while such keys wait. On 8 cores with one server, 300,000 took 18.6 s against 33.6 s, and a million 59.8 s; one run each.
+The pace no longer falls with the size. I did not profile what limits it now; an archive alone [adds](record-archive.md#size) about 12,500 a second in small batches. A member of an older release cannot read such a key, and stops collecting until the others have trimmed it.
+
 ## Pages that take too long
 
 Reading one address at a time had a second price. With sites 150 ms apart, 24 reads did not fit in a request's 10 s, and the list failed. A page now begins no read after 2 s, and returns what it has with a cursor.

@@ -130,6 +130,16 @@ func endedIn(heard history.Time, ms int) change {
 	}
 }
 
+// resigns has s3 send from 30.01 s, as its cut from the phones ends. It is then replaced by s2.
+func resigns(then change) change {
+	return func(h *history.History) {
+		h.Bursts[1].To = 29
+		h.Faults = append(h.Faults, history.Fault{Span: span(27, 30), Kind: history.NoPhones, Nodes: []string{"s3"}})
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.01, 30.3), Address: "a", Node: "s3"}, history.Burst{Span: span(30.4, 40), Address: "a", Node: "s2", SIP: true})
+		then(h)
+	}
+}
+
 func nothing(*history.History) {}
 
 var good = callRecord("r1", "in", "t", 30000, 30000)
@@ -166,7 +176,10 @@ var breaches = map[string][]change{
 		h.Commands = h.Commands[:len(h.Commands)-2]
 		rejoin(h, "s1", 20)
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.7, 20.7), Address: "a", Node: "s1"}, history.Burst{Span: span(20.71, 40), Address: "a", Node: "s2"})
-	}, overlap(history.Burst{Span: span(30.1, 30.2), SIP: true}), overlap(history.Burst{Span: span(30.1, 31.1)}), func(h *history.History) {
+	}, resigns(nothing), resigns(func(h *history.History) {
+		rejoin(h, "s3", 30)
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.5, 30.5), Address: "a", Node: "s3"})
+	}), overlap(history.Burst{Span: span(30.1, 30.2), SIP: true}), overlap(history.Burst{Span: span(30.1, 31.1)}), func(h *history.History) {
 		overlap(history.Burst{Span: span(30.1, 30.2)})(h)
 		h.Faults = append(h.Faults, history.Fault{Span: span(29.8, 30.1), Kind: history.Freeze, Nodes: []string{"s2"}})
 		rejoin(h, "s2", 31)
@@ -286,13 +299,14 @@ func TestEachBreachIsFound(t *testing.T) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
-		"the sample":                      nothing,
-		"an answer just before an outage": answeredBefore(10.2),
-		"reconnections after an outage":   reconnect(true),
-		"a hang-up that an outage hid":    endedIn(35, 25000),
-		"SRTP":                            encrypted(nothing),
-		"a dialog that is replaced":       replaced(nothing),
-		"a hold that parts the ends":      held(19.99),
+		"the sample":                                nothing,
+		"an answer just before an outage":           answeredBefore(10.2),
+		"reconnections after an outage":             reconnect(true),
+		"a hang-up that an outage hid":              endedIn(35, 25000),
+		"a holder that is replaced as its cut ends": resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
+		"SRTP":                       encrypted(nothing),
+		"a dialog that is replaced":  replaced(nothing),
+		"a hold that parts the ends": held(19.99),
 		"a hold that went to a lost fixed address, without Replaces": lostHold(false),
 		"the loss of both flows":                                     flows("s1", "s3"),
 		"a connection whose server is lost":                          broke(history.Connection{Span: span(1, 21), Address: "a"}),

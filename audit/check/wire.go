@@ -46,7 +46,7 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 		case burst.Node == holder:
 		case recent && !home && !burst.SIP && burst.To-overlap.From <= longestOverlap && c.planned(burst, overlap.From):
 			overlapping[burst.Node], longest = history.Span{From: overlap.From, To: burst.To}, max(longest, burst.To-overlap.From)
-		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}):
+		case !recent || home || c.struck(holder, history.Span{From: since, To: burst.To}) || c.resigned(holder, since, bursts[i:]):
 			overlapping[holder], holder, since = history.Span{From: burst.From}, burst.Node, burst.From
 		default:
 			c.broken("P3, P8: one node at a time sends from an address", burst.From,
@@ -72,6 +72,15 @@ func (c *checker) struck(node string, span history.Span) bool {
 	return slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
 		return slices.Contains(f.Nodes, node) && span.From < f.From && f.From < span.To
 	})
+}
+
+// resigned reports whether a holder that had been cut off from the phones until it began to send was replaced for that, and sent no more.
+func (c *checker) resigned(holder string, since history.Time, next []history.Burst) bool {
+	cutOff := slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
+		return f.Kind == history.NoPhones && slices.Contains(f.Nodes, holder) && f.From < since && since < f.To+longestOverlap
+	})
+	again := slices.ContainsFunc(next, func(b history.Burst) bool { return b.Node == holder && b.From < next[0].From+longestOverlap })
+	return cutOff && !again && c.reborn(holder, history.Span{From: since, To: next[0].From + longestOverlap})
 }
 
 // planned reports whether a burst's sender can have given its address up of its own accord. It cannot have if it was

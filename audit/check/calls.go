@@ -149,22 +149,22 @@ func (c *checker) limits() {
 	}
 }
 
-// reconnecting reports whether a phone had to register, because its connection had broken since it last did.
-func (c *checker) reconnecting(r history.Registration) bool {
-	var broke history.Time
+// reconnecting returns the connection that made a phone register, by breaking since it last did.
+func (c *checker) reconnecting(r history.Registration) (broken history.Connection, found bool) {
 	for _, conn := range c.Connections {
-		if conn.Party == r.Party && conn.To < r.From {
-			broke = max(broke, conn.To)
+		if conn.Party == r.Party && broken.To < conn.To && conn.To < r.From {
+			broken = conn
 		}
 	}
-	return broke > 0 && !slices.ContainsFunc(c.Registrations, func(old history.Registration) bool {
-		return old.Party == r.Party && old.Status == 200 && broke < old.From && old.From < r.From
+	return broken, broken.To > 0 && !slices.ContainsFunc(c.Registrations, func(old history.Registration) bool {
+		return old.Party == r.Party && old.Status == 200 && broken.To < old.From && old.From < r.From
 	})
 }
 
 // registrations checks the answers to REGISTER, and that no fault bunches them.
 func (c *checker) registrations() {
-	all, unforced := map[int64]int{}, map[int64]int{} // by second
+	type counts struct{ unforced, tcp, tls int } // the last two after a broken connection
+	perSecond := map[int64]counts{}
 	first := c.Finished
 	for _, f := range c.Faults {
 		first = min(first, f.From)
@@ -178,19 +178,26 @@ func (c *checker) registrations() {
 			c.broken("P5, P9: a provisioned phone can register", r.From, "%s got %d after %.3f s", r.Party, r.Status, float64(r.To-r.From))
 		}
 		if r.From > first && r.Status == 200 {
-			if all[int64(r.From)]++; !c.reconnecting(r) {
-				unforced[int64(r.From)]++
+			n := perSecond[int64(r.From)]
+			switch broken, found := c.reconnecting(r); {
+			case !found:
+				n.unforced++
+			case broken.Suite == "":
+				n.tcp++
+			default:
+				n.tls++
 			}
+			perSecond[int64(r.From)] = n
 		}
 	}
 	crowd := c.Setup.Phones / 8
 	if c.Setup.Fixed { // those phones try again every 5 s, so an outage bunches them
 		crowd = c.Setup.Phones / 3
 	}
-	for second, count := range all {
-		at := history.Time(second)
-		if unforced[second] > max(20, crowd) || count > max(20, c.Setup.Phones/3) && !c.outageIn(history.Span{From: at, To: at + 1}) {
-			c.broken("P9: phones do not all register at once", at, "%d of %d did in one second, %d with no broken connection", count, c.Setup.Phones, unforced[second])
+	for second, n := range perSecond {
+		// One server can hold every address, and each kind of connection has a fifth of the phones.
+		if n.unforced > max(20, crowd) || n.unforced+max(n.tcp, n.tls) > max(20, c.Setup.Phones/3) {
+			c.broken("P9: phones do not all register at once", history.Time(second), "%+v of %d did in one second", n, c.Setup.Phones)
 		}
 	}
 }

@@ -110,12 +110,11 @@ func answeredBefore(outage history.Time) change {
 	}
 }
 
-// reconnect has half of the phones lose their connections, and register in one second.
-func reconnect(outage bool) change {
+// reconnect has half of the phones lose their connections, that many of them by TLS, and register in one second.
+func reconnect(tls int) change {
 	return func(h *history.History) {
-		h.Faults[0].Outage = outage
 		for i := range 30 {
-			broke(history.Connection{Span: span(1, 20.5), Party: fmt.Sprint(i), Address: "a"})(h)
+			broke(history.Connection{Span: span(1, 20.5), Party: fmt.Sprint(i), Address: "a", Suite: map[bool]string{true: "TLS"}[i < tls]})(h)
 			h.Registrations = append(h.Registrations, history.Registration{Span: span(21, 21), Party: fmt.Sprint(i), Status: 200})
 		}
 	}
@@ -256,8 +255,7 @@ var breaches = map[string][]change{
 	"P8: no stale audio":                  {func(h *history.History) { h.Audio[1].Delay = 2 }},
 	"P9: phones do not all register at once": {func(h *history.History) {
 		h.Registrations = slices.Repeat([]history.Registration{{Span: span(21, 21), Status: 200}}, 30)
-	}, reconnect(false), func(h *history.History) { // a broken connection accounts for one
-		h.Faults[0].Outage = true
+	}, reconnect(0), reconnect(25), func(h *history.History) { // a broken connection accounts for one
 		broke(history.Connection{Span: span(1, 20.5), Address: "a"})(h)
 		for i := range 30 {
 			h.Registrations = append(h.Registrations, history.Registration{Span: span(21+history.Time(i)/100, 22), Status: 200})
@@ -301,7 +299,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
 		"the sample":                                nothing,
 		"an answer just before an outage":           answeredBefore(10.2),
-		"reconnections after an outage":             reconnect(true),
+		"reconnections":                             reconnect(15),
 		"a hang-up that an outage hid":              endedIn(35, 25000),
 		"a holder that is replaced as its cut ends": resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
 		"SRTP":                       encrypted(nothing),

@@ -85,6 +85,12 @@ Real processes, one run each unless two figures are given:
 I had expected `majority-loss` to improve. It cannot: by its last fault nearly all calls are on the three servers that then lose power, so no witness is left. The two bills over 1 s in `random-faults` were
 hang-ups at a server that was frozen or cut off from its phones. The run at 420 ms failed for another reason: a new call got its carrier's 403 just after the loss.
 
+## What only the full size showed
+
+`harborline` billed two calls 2.5 and 4.1 s short after one machine loss. Their owners lived, and [put off](audio-before-the-claim.md#the-pace) telling each call that its end's address had moved.
+The hang-up came first, and was dated by the last periodic report, as if there had been no fault. The wait is 60 ms in the simulation and up to a second with 2,000 calls, so no seed had hit it.
+A call now hears of a move before any SIP message. It cannot yet if the lost server's calls have not been listed, which after a killed process takes some 40 ms.
+
 ## Still open
 
 - About one fresh seed in 25,000 breaks the model. Most have three or more faults and are off by 1 to 3 s: 645946 and 817660, harsh 19133 and 57570. Harsh 604099 and 111709 leave out an outage that an anchor had witnessed.

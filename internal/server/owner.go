@@ -130,6 +130,7 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 	received := message.SIP
 	feed := func() {
 		s.trace(c, received)
+		s.tellMoves(c) // A hang-up is dated by what the call knows of the fault.
 		s.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At, Late: received.Late})
 	}
 	switch {

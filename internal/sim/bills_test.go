@@ -21,8 +21,8 @@ func (s *stage) expectBill(caller, left *end, within time.Duration) {
 	}
 }
 
-func (s *stage) crashHolderOf(e *end, downFor time.Duration) {
-	s.world.faults.strike(Fault{Kind: Crash, For: downFor}, s.world.routes[e.anchor.Addr()].node)
+func (s *stage) crashHolderOf(e *end) {
+	s.world.faults.strike(Fault{Kind: Crash}, s.world.routes[e.anchor.Addr()].node)
 }
 
 // The BYE never arrives, and the end's anchor runs through the outage. The other end's anchor may be lost in it.
@@ -33,7 +33,7 @@ func TestCallThatEndsInAnOutageIsBilledToWhatASuspendedAnchorHeard(t *testing.T)
 				caller, callee := s.call(s.alice, bob, s.bob)
 				s.loseMajority(15 * time.Second)
 				if otherLost {
-					s.crashHolderOf(caller, 0)
+					s.crashHolderOf(caller)
 				}
 				s.pause(12 * time.Second)
 				s.world.street.dropped = "BYE "
@@ -65,7 +65,7 @@ func TestSilentPhoneWhoseByeCannotArriveIsBilledWithinASecond(t *testing.T) {
 		caller, callee := s.call(s.alice, bob, s.bob)
 		s.hold(caller, callee, true)
 		s.alice.Quirks.OutboundProxyOnly = true
-		s.crashHolderOf(caller, 0)
+		s.crashHolderOf(caller)
 		s.pause(9 * time.Second)
 		caller.HangUp(trace.HungUp)
 		s.expectBill(caller, caller, time.Second)
@@ -102,7 +102,7 @@ func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
 				transferor.Refer(bob, consulting.Leg)
 				s.await(patience, consulting.Over)
 				w.street.dropped = "INVITE "
-				s.crashHolderOf(target, 0)
+				s.crashHolderOf(target)
 				s.pause(4 * time.Second)
 				w.faults.strike(Fault{Kind: kind, For: 8 * time.Second}, w.nodes[0])
 				s.pause(100 * time.Millisecond)
@@ -158,4 +158,20 @@ func (s *stage) recordOf(caller *end) *records.Record {
 		return &all[i]
 	}
 	return nil
+}
+
+// The owner lives, and leaves its calls' repairs until the audio is back. The end's BYE, or its 481, comes first.
+func TestEndThatHangsUpAsItsAddressMovesIsBilledUntilThen(t *testing.T) {
+	for after := time.Duration(0); after < 700*time.Millisecond; after += 25 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.pause(8500 * time.Millisecond)
+				s.crashHolderOf(callee)
+				s.pause(after)
+				callee.HangUp(trace.HungUp)
+				s.expectBill(caller, callee, billingError)
+			})
+		})
+	}
 }

@@ -143,7 +143,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 	if reinvite && l.State == up {
 		l.Ack.Repeat, l.Tries, l.Unreached = true, 0, true
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
-		if !l.Owed || l.Out == nil && (l.OfferAt.IsZero() || !l.Anchor.IsValid() && l.Unpaced) {
+		if !l.Owed || l.Out == nil && (l.OfferAt.IsZero() || !l.Anchor.IsValid() && (l.Unpaced || l.Trunk == "")) {
 			s.owe(l, wait)
 		}
 	}

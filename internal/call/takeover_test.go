@@ -106,6 +106,22 @@ func TestCarrierIsAskedAgainAfterRetryAfter(t *testing.T) {
 	})
 }
 
+func TestPhoneThatLosesItsAnchorWaitsOutNoRetryAfter(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	desk := w.phone("100")
+	a, b := w.connect(desk, "101", w.phone("101"))
+	desk.OnRequest = func(*sipgo.Request) (int, string) { desk.OnRequest = nil; return 500, "Retry-After: 10\r\n" }
+	w.takeOver()
+	expect(w, "the re-INVITEs accepted before the loss", a.Reinvites, 0)
+	holder := w.view.Servers[1]
+	holder.Fenced, w.home = true, address(3)
+	w.view.Servers[1], desk.Flow.Local = holder, w.home
+	w.feed(w.calls()[0], call.Moved{IP: address(1).Addr()})
+	w.wait(time.Second)
+	expect(w, "the re-INVITEs accepted after it", a.Reinvites, 1)
+	w.talks(a, b)
+}
+
 func TestHangUpDuringAnOutageIsBilledToItsStart(t *testing.T) {
 	for _, outage := range []time.Duration{10 * time.Second, 2 * time.Minute} {
 		for _, suspended := range []bool{false, true} {

@@ -82,7 +82,7 @@ func (l *line) advance() {
 		return
 	}
 	if l.pin != l.ip {
-		l.record.IP, l.record.Owner, l.record.Registered = l.pin, 0, false
+		l.record.IP, l.record.Owner, l.record.Registered, l.record.Problem = l.pin, 0, false, ""
 		l.giveUp(store.Op{Key: l.record.Key(), Value: codec.Encode(l.record)})
 		return
 	}
@@ -141,6 +141,7 @@ func (l *line) problem() string {
 		return fmt.Sprintf("cannot resolve %s", l.spec.Host)
 	case len(l.record.Hosts) > 0 && bestFirst(l.record.Hosts)[0].Health == cluster.HostDown:
 		return "no host answers"
+	case l.spec.Register && !l.record.Registered: // With no refusal, its first REGISTER is on its way.
 	case l.pin.String() != l.spec.Address && l.spec.Address != "":
 		return fmt.Sprintf("%s is not a reachable service address, so %s is used", l.spec.Address, l.pin)
 	}

@@ -32,9 +32,11 @@ func TestATakeoverKeepsContactAndCallIDAndRaisesTheEpoch(t *testing.T) {
 }
 
 func TestALostFixedAddressChangesTheContact(t *testing.T) {
-	for _, countFirst := range []bool{false, true} {
-		w := newWorld(t, true, account)
-		w.countFirst = countFirst
+	pinned := account
+	pinned.Address = ipOf(0).String()
+	for i := range 4 {
+		w := newWorld(t, true, []directory.Trunk{account, pinned}[i/2])
+		w.countFirst = i%2 == 1
 		before := w.wantRegistered(1)
 		w.killOwner()
 		for range 100 {

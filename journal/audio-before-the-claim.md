@@ -61,3 +61,4 @@ Eleven survivors at 800 calls a second each still showed in the untouched calls,
 | **300** (chosen) | 87, 60 | 262, 279 | 889, 852 |
 
 That is thin evidence, but the [runs on 32 cores](announcing-early.md#result) agree with it. A hold or a BYE on a call of the lost server waits about 350 ms longer, and the BYE is still billed from its arrival.
+A hang-up could also overtake the paced news of its address's move, which [cut bills short](billed-length.md) until it was mended.

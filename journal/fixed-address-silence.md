@@ -19,6 +19,19 @@ Each of the worst gaps of a run was laid beside its ends' requests and timestamp
 A profile of the 245 ms after quiet on 16 cores has 2,560 ms of the nodes' time and 900 of the lab's, and is flat: audio 530, the call loops 510, applying writes 250 over four members, sending SIP 115.
 With 28 calls on the lost server the worst was 261, which is the floating figure and a round trip.
 
+## Result
+
+`bench/silence/run BINARY fixed`, with all audio on 32 cores, alternately under one lab:
+
+| | Worst | p99 |
+|---|---|---|
+| 816a05c | 460, 499, 503 | 422, 362, 342 |
+| 9c7f127 | 385, 523, 422 | 361, 481, 379 |
+
+The worst call is now 24 to 43 ms behind the p99, where it was 38 to 161, but the bulk is no quicker, and the aim is missed. I had expected the single transaction and the spared saves to show in the p99, and they do not.
+In the run with 523 the lab itself was 127 ms late. The third run failed on one wrong refusal, whose details were not kept. Another run passed on a carrier's 403, from a trunk that was used at its stand-in address before it had registered there.
+Putting the address behind the claims lengthens that window, and 506c656 closes it.
+
 ## Not built
 
 | Option | Gain, estimated | Why not |

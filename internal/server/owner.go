@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/call"
 	"stayline/internal/ident"
 	"stayline/internal/peer"
@@ -130,7 +132,11 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 	received := message.SIP
 	feed := func() {
 		s.trace(c, received)
-		s.tellMoves(c) // A hang-up is dated by what the call knows of the fault.
+		// A hang-up is dated by what the call knows of the fault. Other messages keep their place: one may show that its
+		// end was there, which the call would doubt after the move.
+		if tellsOfHangUp(received.Message) {
+			s.tellMoves(c)
+		}
 		s.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At, Late: received.Late})
 	}
 	switch {
@@ -145,6 +151,13 @@ func (s *Server) deliverSIP(c *hosted, message peer.ToOwner) {
 			}
 		})
 	}
+}
+
+func tellsOfHangUp(m sipgo.Message) bool {
+	if response, ok := m.(*sipgo.Response); ok {
+		return response.StatusCode == sipgo.StatusCallTransactionDoesNotExists
+	}
+	return m.CSeq().MethodName == sipgo.BYE
 }
 
 func (s *Server) trace(c *hosted, received *peer.SIP) {

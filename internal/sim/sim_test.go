@@ -152,6 +152,7 @@ func TestHarshSeedsThatOnceFailed(t *testing.T) {
 		"a re-INVITE's last copy waited for a 491 that was lost":                   {1314},
 		"a re-INVITE overtook the 200 of a callback, and its 481 ended the call":   {296},
 		"an end that its anchor's new holder never heard was never asked":          {10236},
+		"a move made a call doubt the answer that showed an end was there":         {3114, 3470, 5746, 6617, 9103, 14598, 17737, 20081, 21191, 26614, 31116, 31361, 33115, 36613},
 		"a phone reconnected too late for its BYE or CANCEL":                       {1749, 9054},
 		"a caller's new connection was never found":                                {2264, 32482},
 		"the ACK with a late answer was lost around an outage":                     {11901, 25448},

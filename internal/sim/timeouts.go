@@ -39,7 +39,7 @@ func (e *end) has(d *datagram) bool { return bytes.Contains(d.data, []byte(e.Dia
 // held up past its time.
 func (j *judge) answerable(e *end, sent *datagram) bool {
 	w := j.world
-	struck := func(at time.Duration) bool { return sent.at > at-lateCommit && sent.at < at+takeoverTime }
+	struck := func(at time.Duration) bool { return sent.at+e.party.rtt > at-lateCommit && sent.at < at+takeoverTime }
 	lostAnswer := func(d *datagram) bool {
 		// The ACK to a callee that made the offer waits for the caller's.
 		lateAnswer := d.from != nil && d.from.stage == e.party.stage && d.from.Quirks.LateOffer && bytes.HasPrefix(d.data, []byte("ACK"))

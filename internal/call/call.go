@@ -12,6 +12,7 @@ import (
 	"stayline/internal/codec"
 	"stayline/internal/ident"
 	"stayline/internal/records"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -66,6 +67,8 @@ type step struct {
 	out Effects
 	// lostAt is the start of the outage of which the event tells, if it does.
 	lostAt time.Time
+	// answeredBy is the flow of the event, if that is a response to an INVITE.
+	answeredBy sip.Flow
 }
 
 // Step notes what the event says, and then does whatever the call's state calls for. Since the second part

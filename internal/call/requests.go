@@ -62,6 +62,7 @@ func (s *step) received(e Received) {
 			if res.IsSuccess() && l.calling() && s.Now.Sub(e.At) >= txn.Timeout {
 				s.legFailed(l, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
 			}
+			s.answeredBy = e.Flow
 			s.inviteResponse(l, res, e.Flow)
 		} else {
 			s.response(l, res)

@@ -37,11 +37,15 @@ func (s *step) write(l *leg, d *dialog.Dialog, r dialog.Request) Message {
 	if l.search.lost && !s.View.Reachable(l.Flow.Local.Addr()) {
 		s.lose(l) // No FlowFailed comes from an address that is gone.
 	}
-	via := s.origin(l.Flow)
+	flow := l.Flow
+	if by := s.answeredBy; r.Method == sipgo.ACK && l.Guessed && by.Remote == flow.Remote && s.View.Reachable(by.Local.Addr()) {
+		flow = by // A NAT admits that, and the guess only once the phone has followed our Contact.
+	}
+	via := s.origin(flow)
 	if l.Out.first() && r.Seq == l.Out.Seq {
 		via.Address = l.Out.SentBy
 	}
-	return Message{Packet: sip.Packet{Flow: l.Flow, Data: d.Write(via, r), Dial: l.Dial}, Anchor: l.Anchor}
+	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: l.Dial}, Anchor: l.Anchor}
 }
 
 func (s *step) begin(l *leg, method sipgo.RequestMethod, seq uint32) txn.Client {

@@ -231,6 +231,21 @@ func TestDrainWithFixedAddressesKeepsTheOldAnchorUntilTheEndHasMoved(t *testing.
 	})
 }
 
+func TestPhoneBehindNATGetsItsAckFromTheAddressThatIsDraining(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	desk := w.phone("100")
+	desk.hidden, desk.FollowsContact = true, false
+	w.connect(desk, outside, w.carrier("first"))
+	acks := len(desk.Requests(sipgo.ACK))
+	server := w.view.Servers[1]
+	server.Draining, w.home = true, address(3)
+	w.view.Servers[1] = server
+	w.handOver()
+	w.wait(3 * time.Second)
+	expect(w, "the CSeq of the last ACK", lastRequest(w, desk, sipgo.ACK).CSeq().SeqNo, lastRequest(w, desk, sipgo.INVITE).CSeq().SeqNo)
+	expect(w, "a new ACK", len(desk.Requests(sipgo.ACK)) > acks, true)
+}
+
 func TestInviteThatOvertakesItsCancelIsCleared(t *testing.T) {
 	scripted(t, func(w *world) {
 		callee := w.phone("101")

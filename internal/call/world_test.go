@@ -387,7 +387,7 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 		later(resolved)
 	}
 	for _, allocation := range effects.Allocate {
-		if w.port += 2; !w.view.Reachable(allocation.Near) {
+		if w.port += 2; !w.view.Reachable(allocation.Near) || w.view.Leaving(allocation.Near) {
 			allocation.Near = w.home.Addr()
 		}
 		later(call.Anchored{Leg: allocation.Leg, Anchor: netip.AddrPortFrom(allocation.Near, w.port)})

@@ -85,12 +85,14 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		return nil, err
 	}
 	closers = append(closers, in.mover.Close)
+	n.catchUp(ctx) // The bulk of it, while nobody waits for a renewal.
 	in.self, err = n.join(ctx, cluster.Server{
 		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Lease: n.cfg.Lease, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
 	})
 	if err != nil {
 		return nil, err
 	}
+	n.catchUp(ctx)
 	in.log = n.log.With("incarnation", in.self.Incarnation)
 	if err := in.open(&closers); err != nil {
 		return nil, err

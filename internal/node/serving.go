@@ -58,6 +58,14 @@ func (n *node) serve(ctx context.Context) error {
 	}
 }
 
+// catchUp loads the latest provisioning. A change waits only for live servers, so it may have been confirmed
+// without one that is just joining.
+func (n *node) catchUp(ctx context.Context) {
+	if _, err := n.provisioning.Latest(ctx); err != nil && ctx.Err() == nil {
+		n.log.Error("cannot load the provisioning; keeping the last version", "error", err)
+	}
+}
+
 // join makes a new incarnation, and returns once the view shows it.
 func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server, error) {
 	view, err := n.awaitView(ctx, 0)

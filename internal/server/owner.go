@@ -120,6 +120,7 @@ func (s *Server) deliver(c *hosted, message peer.ToOwner) {
 	case message.Report != nil:
 		s.reportFor(c, *message.Report)
 	case message.FlowFailed != nil:
+		s.tellMoves(c) // Or the end would seem to have been lost before the fault.
 		s.feed(c, call.FlowFailed{Flow: *message.FlowFailed})
 	case message.HangUp:
 		s.feed(c, call.HangUp{})

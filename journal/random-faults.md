@@ -30,6 +30,8 @@ It passed in none of its first nine runs. The scenario, its limits and its seeds
 | 9ea7c83 | 1, 2, 3 | pass | 3.0, 2.0 and 3.0 s. |
 | 9ea7c83 | 11 | fail | One dialog error: a phone heard 26 packets of the party that it held. See [below](#a-hold-that-leaked). |
 | 544d834 | 11 | pass | 2.1 s. |
+| aa09e6f | 12 | pass | 1.7 s. |
+| 506c656 | 11, 4721 | pass | 2.0 and 2.9 s. Bills were up to 2.1 and 2.3 s off. |
 
 The worst silence of a passing run is seldom much under 2 s, because some faults cut a server off from its phones for 2 s while its lease holds.
 

@@ -49,9 +49,21 @@ Later runs checked every bill and every transfer's result, and added the [harsh 
 | a645a29 | | | 100,000 | 3 |
 | 3995da0 | 200,000 | 1 | 40,000 | 0 |
 | c0f7637 | 200,000 | 1 | 40,000 | 0 |
+| aa09e6f, with the stricter rules for bills and [below](#taking-the-excuses-back) | 200,000 | 23 | | |
+| 9c7f127 | 200,000 | 3 | 40,000 | 6 |
+| 0f94fdf | | | 80,000 | 5 |
+| 506c656 | 200,000 | 0 | 40,000 | 14 |
+| 6f3e793, and 3b3ab1a | 200,000 | 0 | 40,000 | 0 |
 
-All start from seed 0, so the last runs repeat seeds from which the fixes came. The one that fails is 60574, with four faults: an heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder.
+All start from seed 0, so the last runs repeat seeds from which the fixes came. The one that failed at c0f7637 is 60574, with four faults: an heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder.
 The callee rang until its next provisional response. [That is mended](order-of-requests.md#a-cancel-that-overtakes-its-invite).
+
+The failures since were bills, but for two that were the simulation's own. In harsh seed 25774 the model dropped a REGISTER's answer at a shut gate, where the real transport waits. In 34764 the judge expected
+a hang-up to be passed on whose only BYE had died, unsaved, with a server. The 14 at 506c656 came from telling a call of a move ahead of every message, which made it doubt an end's answer to a probe.
+I first blamed BYEs kept through the outage, and that fix changed nothing. Only a hang-up now makes the move go first.
+
+Fresh seeds still fail now and then, mostly [on bills](billed-length.md#still-open). In 706883 a ring group's loser, which had made the offer, gets an ACK without an answer and then BYE:
+a [known gap](../docs/calls.md#where-stayline-bends-the-rfcs). Harsh 310399 was the judge's: its margin before a fault left out the end's round trip.
 
 ## Where the judge was wrong
 
@@ -80,4 +92,4 @@ The audit named four places where the harsh seeds had made the judge lax. Each n
 | CSeq was judged only across epochs | [Within them too](order-of-requests.md) | Two causes of swaps. |
 | A late offer could be silent until its TCP phone was back, or 4 s longer after an outage | No excuse | Three ways to lose its answer. |
 
-The excuses for a REFER's 491 after an outage and for an ACK without an answer were no longer needed, and are gone. Kept seeds drift, so each of these faults that a story can show has one.
+The excuses for a REFER's 491 after an outage and for an ACK without an answer are gone too. Kept seeds drift, so each of these faults that a story can show has one.

@@ -49,7 +49,7 @@ At 9c7f127 three more runs gave 143, 100 and 109, so the aim is met in four runs
 
 - I thought that two announcers would be very rare. Fresh seeds of the simulation found two cases (817660 and 107187 at 2a4719e), both a server whose view showed the fence late and not yet the heir's write.
   The first was billed 1.5 s too much, in a model that charges the full second and passes nothing on. A real holder has just begun and repeats itself within the loser's lag, but that was not measured.
-  In both the loser had heard no report, so announcing only after one would have avoided them. That is not built.
+  In both the loser seemed to have heard no report.
   Announcing only after a report that the server itself heard did not mend 817660, and was not kept.
 - I took the 376 ms of `leader-loss` for a fault of the election with three members. The same code gave 223 when traced, with the election over at 82 ms. What stretched every step in other runs was a machine with no idle core.
 - I meant to deliver the last packets that a survivor had heard. It does so already, but the worst calls have both anchors on the lost server, and nobody heard those.

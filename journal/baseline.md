@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `c3a02e3`. It is the first at which 12 servers with 60,000 phones and 8,000 calls with audio survived the silent loss of one, and real phones talked through a takeover.
+`baseline` is our name for commit `c3a02e3`. It is the first at which 12 servers with 60,000 phones and 8,000 calls with audio survived the silent loss of one, and real phones talked through a takeover.
 Later versions are measured against it; `stayline lab run --binary` runs its nodes under a newer lab.
 
 One run each, with seed 1, on an otherwise idle virtual machine with 32 AMD EPYC cores, which that load fills:

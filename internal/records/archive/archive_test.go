@@ -274,7 +274,9 @@ func (s *site) forceAndExpectAll() {
 	s.expectAll()
 }
 
-func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
+// stoppedWithOneBehind returns a stopped site whose node 1 lacks the last 20 records.
+func stoppedWithOneBehind(t *testing.T) *site {
+	t.Helper()
 	s := newSite(t, nil)
 	s.write(10)
 	s.awaitTrim()
@@ -284,19 +286,16 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 	}
 	s.awaitTrim()
 	s.Stop(2, 3)
+	return s
+}
+
+func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
+	s := stoppedWithOneBehind(t)
 	s.forceAndExpectAll()
 }
 
 func TestRecordsOutliveACrashOfTheForcedMember(t *testing.T) {
-	s := newSite(t, nil)
-	s.write(10)
-	s.awaitTrim()
-	s.Stop(1)
-	for range 20 {
-		s.write(1)
-	}
-	s.awaitTrim()
-	s.Stop(2, 3)
+	s := stoppedWithOneBehind(t)
 	nettest.Must(t, member.Force(s.DataDir(1)))
 	s.Launch(1)
 	s.Nodes[1].Client.Close() // Whatever the node writes as a client comes too late.

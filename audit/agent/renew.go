@@ -46,8 +46,10 @@ func (l *Leg) callBack(refer *message.Message, from netip.AddrPort) {
 			m.Set("Event", "refer").Set("Subscription-State", "terminated;reason=noresource").Set("Content-Type", "message/sipfrag")
 			m.Body = fmt.Sprintf("SIP/2.0 %d Audit\r\n", cmp.Or(status, 408))
 		})
-		if status != 200 { // its first re-INVITE would time out
-			l.HangUp(history.TimedOut)
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if status != 200 && l.seen.Ending == "" { // a REFER that fails leaves its dialog as it was
+			l.renew(old.dialog, old.peer)
 		}
 	}()
 }
@@ -63,7 +65,9 @@ func (l *Leg) renew(fresh dialog, peer netip.AddrPort) *Leg {
 		default:
 		}
 	}
-	fresh.invites = map[string]*message.Message{}
+	if fresh.invites == nil {
+		fresh.invites = map[string]*message.Message{}
+	}
 	l.dialog, l.peer, l.seen.Later = fresh, peer, append(l.seen.Later, history.Dialog{From: history.Now(), CallID: fresh.callID})
 	a.legs[old.callID], a.legs[l.callID] = old, l
 	return old

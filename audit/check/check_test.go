@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"stayline/audit/history"
@@ -139,6 +140,23 @@ func resigns(then change) change {
 	}
 }
 
+// consultation has the caller cleared at 40 s by a transfer, of which it hears 0.5 s later.
+func consultation(ms int) change {
+	return func(h *history.History) {
+		h.Calls[0].Over, h.Legs[0].Ending = 40.5, history.GotBye
+		records(strings.Replace(callRecord("r1", "in", "t", ms, 30000), "{", `{"cause":"transferred",`, 1))(h)
+	}
+}
+
+// targetGaveUp has a third leg time out at 38 s, in an outage of over 31 s. The others are heard again after it.
+func targetGaveUp(ms int) change {
+	return func(h *history.History) {
+		h.Faults = append(h.Faults, history.Fault{Span: span(5, 39), Outage: true})
+		h.Legs = append(h.Legs, history.Leg{Span: span(5, 38), ID: 3, Call: 1, Party: "target", Answered: 10, Ending: history.TimedOut})
+		records(callRecord("r1", "in", "t", ms, 30000))(h)
+	}
+}
+
 func nothing(*history.History) {}
 
 var good = callRecord("r1", "in", "t", 30000, 30000)
@@ -227,7 +245,7 @@ var breaches = map[string][]change{
 	},
 	"P6: a record has the call's length": {
 		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
-		records(callRecord("r1", "in", "t", 30300, 30000)), records(callRecord("r1", "in", "t", 29700, 30000)), answeredBefore(10.4),
+		records(callRecord("r1", "in", "t", 30300, 30000)), records(callRecord("r1", "in", "t", 29700, 30000)), answeredBefore(10.4), consultation(30500), targetGaveUp(26000),
 		endedIn(40, 25000), endedIn(35, 23500), endedIn(35, 31500),
 		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
@@ -302,6 +320,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"reconnections":                             reconnect(15),
 		"a hang-up that an outage hid":              endedIn(35, 25000),
 		"a holder that is replaced as its cut ends": resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
+		"a call that ends as its target gives up":   targetGaveUp(28000),
 		"SRTP":                       encrypted(nothing),
 		"a dialog that is replaced":  replaced(nothing),
 		"a hold that parts the ends": held(19.99),
@@ -321,6 +340,13 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 			h.Bursts = append(h.Bursts, history.Burst{Span: span(20.91, 20.91), Address: "a", Node: "s1"},
 				history.Burst{Span: span(20.92, 20.92), Address: "a", Node: "s2"}, history.Burst{Span: span(20.93, 40), Address: "a", Node: "s1", SIP: true})
 		},
+		"the same, with two frames stamped in the other order": func(h *history.History) {
+			h.Commands, h.Bursts[1].To, h.Faults[0].Kind = h.Commands[:len(h.Commands)-2], 20.9, "kill"
+			rejoin(h, "s1", 20)
+			h.Bursts = append(h.Bursts, history.Burst{Span: span(20.91, 20.91), Address: "a", Node: "s1", SIP: true},
+				history.Burst{Span: span(20.921, 20.921), Address: "a", Node: "s2"}, history.Burst{Span: span(20.92, 40), Address: "a", Node: "s1"})
+		},
+		"a consultation whose BYE overtakes the NOTIFY": consultation(30000),
 		"an address whose new holder is lost at once": func(h *history.History) {
 			overlap(history.Burst{Span: span(30.1, 30.2)})(h)
 			h.Bursts[len(h.Bursts)-1].To = 30.5

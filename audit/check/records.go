@@ -95,6 +95,15 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 		if call.Trouble != "" { // it ended somewhere in the step that failed
 			end.From = call.Talks[len(call.Talks)-1].To
 		}
+		for _, leg := range c.legsOf[call.ID] {
+			if c.gaveUp(leg) { // a transfer's target, which hung up before the script could know
+				end.From = min(end.From, leg.To)
+			}
+		}
+		if r.Cause == "transferred" && caller.Ending == history.GotBye { // its BYE may overtake the transfer's NOTIFY
+			end.From = min(end.From, caller.To)
+			end.To = min(end.To, caller.To)
+		}
 		if r.Answered == nil || !c.lasted(call, r.Billable, end) {
 			c.broken("P6: a record has the call's length", call.Over, "%s lasted %.3f s; record %s (%s) has %d ms",
 				c.describe(caller.ID), float64(call.Over-caller.Answered), r.ID, r.Cause, r.Billable)

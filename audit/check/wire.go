@@ -64,7 +64,8 @@ func (c *checker) reborn(node string, span history.Span) bool {
 // keeps reports whether the first burst's sender is still the one that sends when any overlap must be over.
 func keeps(bursts []history.Burst) bool {
 	next, _ := slices.BinarySearchFunc(bursts, bursts[0].From+longestOverlap, func(b history.Burst, at history.Time) int { return cmp.Compare(b.From, at) })
-	return bursts[next-1].Node == bursts[0].Node
+	// Not the last to begin: two frames that cross can be stamped in the other order.
+	return slices.MaxFunc(bursts[:next], func(a, b history.Burst) int { return cmp.Compare(a.To, b.To) }).Node == bursts[0].Node
 }
 
 // struck reports whether a fault of the node began within a span.

@@ -129,6 +129,36 @@ These shared a 32-core virtual machine, with about 4 cores each. They had four s
 | 42072f9 | 216, `--fixed`, and 217: outages at 15 calls a second | 22 | 5,745 | A50; 2.8 s of silence (A54) |
 | ebb634f | 218, `--fixed`, and 219: crashes and cuts at 15 calls a second | 26 | 6,198 | A55, in 219; 1.3 s of silence (A56) |
 | ca41a56 | 1, by `audit record` on loopback | 4 | 405 | A50 |
+| e821e07 | 220, all faults for 5 minutes | 28 | 3,841 | A57 |
+| e821e07 | 221, the same with `--fixed` | 26 | 3,799 | Nothing |
+| Before A57's fix | 222, crashes, with ports reused from here on | 3 | 865 | A57: 43 stray messages, 7 early BYEs |
+| 9c7f127 | 223, `--fixed`, broken drains at 20 calls a second | 13 | 3,799 | A58; A51 once billing was held to 1 s |
+| 9c7f127 | 224, `--fixed`, three servers, drains and new members | 12 | 2,654 | Nothing; 1 s of silence (A59) |
+| 0c6451b | 222, crashes and cuts; 225, drains and outages | 21 | 3,812 | A wrong check, in 222 |
+| 3b2d33d | 226, outages; 227, three servers; 228, `--fixed` | 32 | 6,272 | A wrong check, in 227 |
+| 88cdc3a | 229, `--fixed`, and 230: broken drains | 24 | 6,414 | Nothing; 1 s of silence (A59) |
+
+### The last two commits
+
+Each run is `--length 5m --servers 4`, four at a time on 16 cores. Seeds 101, 104 and 3, which failed on 14ec3b7, leave out `new-member` so that their faults come in the same order.
+The last change to the product is in 3b3ab1a.
+
+| Commit | Seed | Faults | Calls | Failed on |
+|---|---|---|---|---|
+| 506c656 | 101 | 25 | 3,965 | A62; a wrong check |
+| 506c656 | 3, `--fixed` | 25 | 4,150 | A60 |
+| 506c656 | 104, 301, 302 and 304 | 106 | 15,764 | Nothing |
+| 506c656 | 303 and 305, `--fixed` | 53 | 7,575 | Nothing |
+| 3b3ab1a | 101 | 25 | 3,986 | Nothing |
+| 3b3ab1a | 104 | 26 | 4,003 | Nothing |
+| 3b3ab1a | 311 | 26 | 3,889 | Nothing |
+| 3b3ab1a | 312 | 25 | 3,987 | Nothing |
+| 3b3ab1a | 314 | 26 | 3,933 | A wrong check; nothing when judged again |
+| 3b3ab1a | 3, `--fixed` | 25 | 4,152 | Nothing |
+| 3b3ab1a | 313, `--fixed` | 26 | 3,948 | Nothing |
+| 3b3ab1a | 315, `--fixed` | 29 | 4,097 | Nothing, but 4.8 s of silence (A63) |
+
+**On 3b3ab1a seven of the eight were clean as they ran**, and the eighth once its check was mended. A59 and A63 are open.
 
 ## On separate machines
 
@@ -143,3 +173,5 @@ The full plan has 11 faults: power lost on one node; the same in silence, behind
 | 758184e | 400 phones, 10 calls a second | The full plan | 4,270 | 460 ms | Nothing |
 | 0ff80e2 | 1,000 phones, 25 calls a second | Six losses of power in 70 s, three of them on every node | 10,766 | 462 ms | Nothing |
 | 14ec3b7 | 1,000 phones, 20 calls a second | The full plan | 8,844 | 499 ms | Nothing |
+| 506c656 | The same, a third of the phones with SRTP | The full plan, and three more losses of power while one node's clock was an hour ahead | 10,061 | 281 ms | A61; a wrong check. The clock changed no bill. |
+| 3b3ab1a | The same | The same, and five more cuts | 11,767 | 264 ms | One call, whose phone wrongly hung up after a refused callback. The recorder was mended, and the run not repeated. |

@@ -14,6 +14,7 @@ Three choices did most of the finding:
 
 TLS, SRTP, second flows, new dialogs and changes of members came later, from the documents too. The server has its own TLS record layer and SRTP transforms, and both move between servers,
 so those were the suspects. They were sound. The faults were in the two features that looked simplest: a second flow (A49) and a new password (A46). Each worked through one fault and failed through two.
+The worst of them, A57, was luck: the kernel happened to give one phone the port that another had just lost. A real NAT does that far more often, and the recorder now does it always.
 
 A made-up history shows that a rule can fail, but not that the recorder would see the fault. So three servers were built with one line broken, and each ran for 30 s of drains:
 
@@ -46,7 +47,7 @@ A made-up history shows that a rule can fail, but not that the recorder would se
 | phones.md | TLS 1.2 and 1.3; only the connections of a lost server break | Runs |
 | addresses.md | With fixed addresses, a phone with a second flow keeps its call and stays reachable | Runs, over UDP |
 | store.md | Members are added and removed under load, and no record is lost with a removed one's disk | Runs |
-| deployment.md | A wrong wall clock changes no bill | One run on separate machines |
+| deployment.md | A wrong wall clock changes no bill | Runs on separate machines |
 | architecture.md | A repeated INVITE makes no second call; a server that cannot reach its phones is replaced | Runs |
 | architecture.md | A rejoining server waits 10 s for work | Runs (A18) |
 | call-records.md | The billed length ends at the BYE, or at the last sign of life; a carrier's dialog is in one record with its whole length | Runs |
@@ -135,23 +136,30 @@ The first three rows and the last three are the audit's own. The others were rea
 | A39 | Two held calls of 8 and 10 s were billed 0.7 and 2.8 s; another call 2.01 s too much | An end that had answered 491 was still taken for one that we were trying to reach. A BYE repeated on a new connection was dated from that copy. | Fixed |
 | A40 | **P2**: gaps of 228 and 249 ms in a drain with fixed addresses | An end sends to its new anchor as it answers, and that anchor waited for the answer's save | Fixed. It can still wait for a save that the call has in flight. |
 | A41 | With fixed addresses a phone rang twice at once, and the later call got BYE; in 2 runs of 15 | Its INVITE had been lost with the address. It was rung anew, and then the old INVITE was repeated so that it could be cleared. | Fixed: the new attempt waits for that, up to 1 s. |
-| A42 | A call of 19.7 s was billed 13.4 s | A leg that a transfer had brought in 3 s before an outage hung up in it. The call ended at the transfer, though the leg was heard until the outage. | Fixed: a record whose end is in doubt waits until the anchors have said when they last heard it |
+| A42 | A call of 19.7 s was billed 13.4 s | A leg that a transfer had brought in 3 s before an outage hung up in it. The call ended at the transfer, though the leg was heard until the outage. | Not reproduced later, so the cause is unknown. Its nearest kin is fixed: a record whose end is in doubt [waits for its witnesses](billed-length.md). |
 | A43 | **P2**: three calls began with 202 to 233 ms of silence in one direction | Each was answered within 60 ms of the move of one end's address, and that end's audio came when the overlap of the two holders ended. The guess was latching. In fact the old holder relayed by its order from before the answer, and ignored a hold as long. | Fixed: it offers each packet to the new holder first |
-| A44 | A call of 4.5 s was billed 16 ms, with fixed addresses | Its BYE's second copy reached a server that had just restarted. It was taken for a late copy, and the last report dated the end, though the anchor had lived and heard more. | Fixed as A42 |
+| A44 | A call of 4.5 s was billed 16 ms, with fixed addresses | Its BYE's second copy reached a server that had just restarted. It was taken for a late copy, and the last report dated the end, though the anchor had lived and heard more. | Fixed: the anchor is asked before an end in doubt is dated |
 | A45 | **P1**: 18 ends heard nothing for 5.0 to 5.5 s, until the fault was undone | A restarted server was cut off from the phones while it held no address. Two addresses then went home to it, and it never noticed. It had nobody to probe who had ever answered. | Fixed: until a server has had an answer, every silence counts |
 | A46 | A phone rang 6 s after its password was replaced; 18 cases in three runs | Each new holder of its address began the 5 s sweep afresh | Fixed: a look-up passes over such bindings at once |
 | A47 | A refused session refresh was next tried after the session's end. `Min-SE` was forgotten, a 422 failed a first INVITE, `Replaces` had no `Referred-By`, and a REFER with two targets or another method was carried out. | By reading | Fixed. `early-only` is ignored, and [listed](../docs/calls.md#where-stayline-bends-the-rfcs). |
 | A48 | An end that misses the first 5 s of an SRTP stream could be deaf for good | By reading: a stream could start 256 packets before its wrap | Fixed: it starts below 2^15 |
 | A49 | **P1**: with fixed addresses, 19 calls of phones with two flows were silent for good, and 6 ends never cleared, in one run | The spare flows were noted once. If the other server was rejoining then, or both were lost later, the call fell back on an address that the NAT does not admit, and never looked again. | Fixed: that address is a guess, and the phone is looked up until it answers |
-| A50 | Calls answered within 250 ms before an outage were billed from its end: 16.9 s as 7.0 s | A fix for a 200 that never left. An heir has no saved ACK either way. | Left by design: the time is an outage without audio, and the alternative bills calls that never began. The rule allows it; see the wrong checks. |
-| A51 | A call of 22.3 s was billed 19.3 s | Its server was killed just after it had handed the call over, and the end's BYE went to it. The call was dated from its last saved sign. | **Open** |
+| A50 | Calls answered within 250 ms before an outage were billed from its end: 16.9 s as 7.0 s | A fix for a 200 that never left. An heir has no saved ACK either way. | Left by design, and [documented](../docs/call-records.md#known-errors): the time is an outage without audio, and the alternative bills calls that never began |
+| A51 | A call of 22.3 s was billed 19.3 s | Its server was killed just after it had handed the call over, and the end's BYE went to it. The call was dated from its last saved sign. | Fixed in two steps; a run between them billed 4.6 s as 2.9 s |
 | A52 | A node that started with its clock an hour wrong billed the hour, and could expire records early | By reading, outside the audit | Fixed: [one time](one-time.md) |
 | A53 | One replayed SRTP packet at an heir could mute a phone for good | Found outside the audit: it moved the rollover counter back | Fixed: nothing up to the stored position is accepted |
-| A54 | 2.8 s of silence after one crash, with fixed addresses | The leg was waiting out a 491 when its anchor was lost, and its re-INVITE waited on | **Open** |
-| A55 | A call of 11.9 s was billed 9.7 s | Its callee's holder froze, the fence came 1.25 s later (A56), and the call was dated from the last report | **Open** |
-| A56 | 1.3 s of silence when a follower froze | A member that had been cut off for 7 s was listed as a follower, but took no part for 5 s more | **Open** |
+| A54 | 2.8 s of silence after one crash, with fixed addresses | The leg was waiting out a 491 when its anchor was lost, and its re-INVITE waited on | Fixed: a phone that loses its anchor waits no longer |
+| A55 | A call of 11.9 s was billed 9.7 s | Its callee's holder froze, the fence came 1.25 s later (A56), and the call was dated from the last report | Changed with the others, but see A62 |
+| A56 | 1.3 s of silence when a follower froze | A member that had been cut off for 7 s was listed as a follower, but took no part for 5 s more | Fixed: Raft's streams had waited for TCP's back-off, and are now reset when the member answers |
+| A57 | **A call rang another tenant's phone**, and a saved call was lost because its re-INVITE went there too | A connection was known by its two addresses and ports. After a crash, another phone behind the same IP address connected from the port that the first had had. The kernel chose that port once in about 25 runs; with ports reused on purpose, three crashes gave 43 stray messages. | Fixed: a flow names its connection |
+| A58 | An end got audio that it could not decrypt, and a second re-INVITE, in 2 broken drains with fixed addresses | The anchor that the drain had offered was kept, but given a new key | Fixed |
+| A59 | A carrier's re-INVITE left exactly 1 s late after a broken drain, with fixed addresses; twice | Probably its new anchor was first asked of the dying server | **Open**. It breaks no promise. |
+| A60 | With fixed addresses, the 200 of a phone with two flows got no ACK for 32 s, in a drain | The ACK left from the owner's address, which the NAT does not admit | Fixed: it leaves from the address that the 200 came to |
+| A61 | A new password got 403 half a second after its import had returned | A change waits only for live servers, and one that had just rejoined served before it had loaded it | Fixed: it loads the provisioning first. Only the audit checks that. |
+| A62 | A call of 9.6 s was billed 7.6 s | A leg that a transfer had brought in lost its holder and its BYE, and was dated from its first report. Probably its failed connection was told before the move; the simulation does not reproduce it. | Changed on that guess, and not seen again |
+| A63 | 4.8 s of silence in a cascade, with fixed addresses | An heir gave a phone an anchor on a server that died 90 ms later. The next re-INVITE came 4.8 s on, probably at a 5 s tick. Not traced inside the server. | **Open**. It came within 0.22 s of breaking P1. |
 
-"Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12, A21 and A36 to A41 are too rare for that to prove much.
+"Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12, A21, A36 to A41 and A60 to A62 are too rare for that to prove much.
 
 ## Checks that were wrong
 
@@ -174,9 +182,14 @@ Each was replaced. Where only the checker changed, the histories that had shown 
 | No two nodes send from one address in turn | Right until a planned move was made to overlap, so that it loses no packet. | **Weaker by that design**: up to 1 s (measured: 249 ms) of audio and no SIP, from a holder that was not replaced while it ran. In that second only the rule against doubled packets guards the ends. Its first versions failed healthy moves in seven runs: near a kill or a freeze, to a server that had just rejoined, and after a cut that fenced nobody. A move that began before a freeze or a cut may go on for one lease. |
 | A step is excused if one outage covered 31 s of it | All seven copies of a hold fell in two outages, 5 s apart. | Also if it was repeated to the end and every copy was sent in an outage. |
 | Every packet to an end with SRTP is authentic | A new anchor has a new key (RFC 4568 §7.1.4), and sends before the re-INVITE that gives it. | Every packet from an anchor that the end has been given, and any in the clear. The others count as silence. |
-| Never a third of the phones register in one second | With two fifths on connections, the loss of every server rightly makes more do so. | It stands outside outages. At all times, those that no broken connection explains are held to an eighth (with fixed addresses, a third). A new rule allows no connection to break but with its server. |
-| A call is billed from its answer, within 2 s | An heir cannot know whether a 200 had left just before an outage (A50). | **Weaker by that design** for answers in the last 0.3 s before one. Away from faults the limit is now 0.2 s. |
+| Never a third of the phones register in one second | With two fifths on connections, the loss of every server rightly makes more do so. | The third now holds for TCP and for TLS apart, each with all other phones; to keep it for both outside outages failed a correct run in which one server held every address. Those that no broken connection explains are held to an eighth (with fixed addresses, a third). A new rule allows no connection to break but with its server. |
+| A call is billed from its answer, within 2 s | An heir cannot know whether a 200 had left just before an outage (A50). | **Weaker by that design** for answers in the last 0.3 s before one. The limit is now 1 s near a fault and 0.2 s otherwise, and a hidden hang-up is billed at least to the last audio that got through. |
+| An address returns within a second only if a fault of its holder began meanwhile | A holder that was cut off from its phones can be replaced just after that cut ends. | That passes too, if it becomes a new incarnation and sends no more. |
+| An address has come home if the last burst to begin is its home's | Two frames that crossed were stamped 21 µs apart, in the other order. | The last to end. |
+| A consultation ends at the transfer's NOTIFY | A step of the server's clock delayed that by 0.5 s, and the BYE had come first. | It ends at its BYE if that is earlier. |
+| A hidden hang-up is billed at least to the last audio of the call's last talk | A transfer's target that gave up in an outage has no talk, and the call ends at its BYE. | That BYE counts too. |
+| A phone whose callback is refused hangs up | Its own re-INVITE had got through meanwhile, so the old dialog was sound. | It goes back to that dialog. No run has shown this since. |
 
-Each of the last eight had a second check, by another model than its author.
+Another model than their author checked the replacements for planned moves, for steps in outages, for SRTP and for a replaced holder, and asked for the third to be kept. The others had no second check.
 
 One is uneven, and is unchanged: it excuses a 480 for a grant that ran out in an outage when the phone is dialled, but not when it is a transfer's target. The stricter half found A29.

@@ -31,9 +31,18 @@ Hence the widening with age. With that, and a quarter of the audio, the silence 
 
 What is left is still five times the quiet figure. Most of it passes before the fence, in an election and a write among processes that have a third of their cores.
 
+With all audio on 32 cores, alternately and with fresh seeds:
+
+| | Worst silence | Boot | Worst bill | Verdicts |
+|---|---|---|---|---|
+| 816a05c | 2,628, 2,327, 3,561 | 8.6, 11.4, 8.2 s | 3.0, 3.3, 3.8 s | The first **failed**: a call timed out |
+| 506c656 | 1,138, 1,099, 3,346 | 7.5, 7.6, 9.8 s | 1.0, 0.3, 2.9 s | Pass |
+
+In the last run of 506c656 the cores waited 411 s in all for their host, against 26 to 173 in the others.
+
 ## The lost call
 
-None of these 20 storms lost one, so the two that did remain untraced. One had been a TLS phone's request that was never answered. The storms' logs did show [gates that shut under a good lease](kernel-gate.md#a-gate-that-shut-under-a-good-lease),
+None of the 20 storms above or the three at 506c656 lost one, so the three that did on older code remain untraced. One had been a TLS phone's request that was never answered. The storms' logs did show [gates that shut under a good lease](kernel-gate.md#a-gate-that-shut-under-a-good-lease),
 and in the simulation that loses a call in just this way. It is fixed.
 
 ## Starving the nodes and not the judge

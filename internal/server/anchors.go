@@ -212,8 +212,10 @@ func (s *Server) repairCalls(before *cluster.View) {
 	if len(moved) == 0 {
 		return
 	}
+	gone := slices.DeleteFunc(slices.Clone(moved), func(ip netip.Addr) bool { return !s.view.Addresses[ip].Fixed || s.view.Reachable(ip) })
 	var calls []*hosted
 	for _, c := range s.calls {
+		c.watchUnsaved(gone, before)
 		if slices.ContainsFunc(moved, c.usesAddress) || slices.ContainsFunc(c.allocations, s.askedTheLost) {
 			calls = append(calls, c)
 		}
@@ -228,6 +230,18 @@ func (s *Server) repairCalls(before *cluster.View) {
 			if s.askedTheLost(asked) {
 				s.cfg.Loop.Post(asked.again)
 			}
+		}
+	}
+}
+
+// watchUnsaved adds those of the lost addresses to which an end has moved since the call's last save.
+func (c *hosted) watchUnsaved(gone []netip.Addr, before *cluster.View) {
+	if len(gone) == 0 {
+		return
+	}
+	for _, ip := range c.machine.Summary().Addresses() {
+		if slices.Contains(gone, ip) && !c.watches(ip) {
+			c.addresses = append(c.addresses, watchedAddress{ip: ip, epoch: before.Addresses[ip].Epoch})
 		}
 	}
 }
@@ -301,7 +315,10 @@ func movedAddresses(before, after *cluster.View) (moved []netip.Addr) {
 	return moved
 }
 
+func (c *hosted) watches(ip netip.Addr) bool {
+	return slices.ContainsFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip })
+}
+
 func (c *hosted) usesAddress(ip netip.Addr) bool {
-	return slices.ContainsFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip }) ||
-		slices.ContainsFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor.Addr() == ip })
+	return c.watches(ip) || slices.ContainsFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor.Addr() == ip })
 }

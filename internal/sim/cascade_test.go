@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+	"stayline/internal/lease"
+)
+
+// secondFlow is a party's flow to another server.
+type secondFlow struct {
+	*party
+	to netip.AddrPort
+}
+
+func (f secondFlow) Server() netip.AddrPort { return f.to }
+
+// The callee moves to its second flow, whose server dies before the call is saved on the new anchor.
+func TestEndLeavesAFixedAddressThatIsLostBeforeTheCallIsSavedOnIt(t *testing.T) {
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		w := s.world
+		second := w.nodes[3]
+		s.bob.Flows = append(s.bob.Flows, secondFlow{s.bob, netip.AddrPortFrom(second.own[0].IP, sipPort)})
+		s.bob.registration.Register(trace.Retry)
+		s.pause(time.Second)
+		s.bob.NewRegistration(1, time.Hour).Register(trace.Retry)
+		s.pause(time.Second)
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.pause(2 * time.Second)
+
+		for _, unsaved := range []bool{false, true} {
+			ip := callee.anchor.Addr()
+			if w.routes[ip] == s.owner() || unsaved == slices.Contains(s.owned().Summary.Addresses(), ip) {
+				s.broken("the callee is on %v, and the call is saved as %+v", ip, s.owned())
+			}
+			w.faults.strike(Fault{Kind: Crash}, w.routes[ip].node)
+			if !s.await(lease.Default+100*time.Millisecond, func() bool {
+				return callee.anchor.Addr() != ip && s.hears(caller, callee) && s.hears(callee, caller)
+			}) {
+				s.broken("the callee has not left %v", ip)
+			}
+		}
+		s.hangUp(caller, callee)
+	})
+}

@@ -138,10 +138,10 @@ These shared a 32-core virtual machine, with about 4 cores each. They had four s
 | 3b2d33d | 226, outages; 227, three servers; 228, `--fixed` | 32 | 6,272 | A wrong check, in 227 |
 | 88cdc3a | 229, `--fixed`, and 230: broken drains | 24 | 6,414 | Nothing; 1 s of silence (A59) |
 
-### The last two commits
+### The last three commits
 
 Each run is `--length 5m --servers 4`, four at a time on 16 cores. Seeds 101, 104 and 3, which failed on 14ec3b7, leave out `new-member` so that their faults come in the same order.
-The last change to the product is in 3b3ab1a.
+The last change to the product is in 5480afc. Its runs went six at a time on 24 cores, and its seed 3 includes `new-member`.
 
 | Commit | Seed | Faults | Calls | Failed on |
 |---|---|---|---|---|
@@ -157,8 +157,18 @@ The last change to the product is in 3b3ab1a.
 | 3b3ab1a | 3, `--fixed` | 25 | 4,152 | Nothing |
 | 3b3ab1a | 313, `--fixed` | 26 | 3,948 | Nothing |
 | 3b3ab1a | 315, `--fixed` | 29 | 4,097 | Nothing, but 4.8 s of silence (A63) |
+| 5480afc | 314 | 26 | 3,924 | Nothing |
+| 5480afc | 403 | 26 | 3,933 | Nothing |
+| 5480afc | 3, `--fixed` | 26 | 4,007 | Nothing |
+| 5480afc | 315, `--fixed` | 29 | 4,084 | Nothing |
+| 5480afc | 402, `--fixed` | 27 | 3,898 | Nothing |
+| 5480afc | 401, `--fixed --faults cascade,kill` | 28 | 3,925 | P6: a call of 17.7 s was billed 15.6 s |
 
-**On 3b3ab1a seven of the eight were clean as they ran**, and the eighth once its check was mended. A59 and A63 are open.
+On 3b3ab1a seven of the eight were clean as they ran, and the eighth once its check was mended. **On 5480afc five of the six were clean.**
+In the sixth, a call's owner was lost within 150 ms of the answer, before it had saved the caller's ACK. The heir first heard from the caller 2.35 s after the answer, and dated the answer 250 ms before that.
+This is one of the [known errors](../docs/call-records.md#known-errors) of a bill, and the check did not excuse it. The carrier's leg was billed in full.
+
+The worst silence on 5480afc was 2.8 s, in seed 314, when a server could not reach its phones. In a cascade it was 1.2 s, in seed 401. A59 is open.
 
 ## On separate machines
 

@@ -157,9 +157,9 @@ The first three rows and the last three are the audit's own. The others were rea
 | A60 | With fixed addresses, the 200 of a phone with two flows got no ACK for 32 s, in a drain | The ACK left from the owner's address, which the NAT does not admit | Fixed: it leaves from the address that the 200 came to |
 | A61 | A new password got 403 half a second after its import had returned | A change waits only for live servers, and one that had just rejoined served before it had loaded it | Fixed: it loads the provisioning first. Only the audit checks that. |
 | A62 | A call of 9.6 s was billed 7.6 s | A leg that a transfer had brought in lost its holder and its BYE, and was dated from its first report. Probably its failed connection was told before the move; the simulation does not reproduce it. | Changed on that guess, and not seen again |
-| A63 | 4.8 s of silence in a cascade, with fixed addresses | An heir gave a phone an anchor on a server that died 90 ms later. The next re-INVITE came 4.8 s on, probably at a 5 s tick. Not traced inside the server. | **Open**. It came within 0.22 s of breaking P1. |
+| A63 | 4.8 s of silence in a cascade, with fixed addresses | An heir gave a phone an anchor on a server that died 90 ms later. An owner watched only the addresses of the call's last save, which trails a new anchor by 250 ms. The next re-INVITE came 4.8 s on, within 0.22 s of breaking P1. | Fixed: when a fixed address is lost, the owner looks at the call's present addresses too. `TestEndLeavesAFixedAddressThatIsLostBeforeTheCallIsSavedOnIt` failed before the fix. |
 
-"Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12, A21, A36 to A41 and A60 to A62 are too rare for that to prove much.
+"Fixed" means that a change landed and, for what a run had shown, that later runs did not show it. A12, A21, A36 to A41 and A60 to A63 are too rare for that to prove much.
 
 ## Checks that were wrong
 

@@ -32,6 +32,7 @@ It passed in none of its first nine runs. The scenario, its limits and its seeds
 | 544d834 | 11 | pass | 2.1 s. |
 | aa09e6f | 12 | pass | 1.7 s. |
 | 506c656 | 11, 4721 | pass | 2.0 and 2.9 s. Bills were up to 2.1 and 2.3 s off. |
+| 3b3ab1a | 11 | pass | 2.5 s. One bill was 4.6 s short, which is the time since two machines were lost; it was not traced. |
 
 The worst silence of a passing run is seldom much under 2 s, because some faults cut a server off from its phones for 2 s while its lease holds.
 

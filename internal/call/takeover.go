@@ -150,7 +150,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 }
 
 // stranded reports whether the leg is on a fixed address that is gone. No Moved tells of one that died before
-// the leg was saved on it, or while the leg was changing calls.
+// the leg moved to it, or while the leg was changing calls.
 func (s *step) stranded(l *leg) bool {
 	gone := func(ip netip.Addr) bool { return s.View.Addresses[ip].Fixed && !s.View.Reachable(ip) }
 	return gone(l.Anchor.Addr()) && l.State != clearing || gone(l.Flow.Local.Addr()) && (!l.search.lost || l.Flow.Transport == sip.UDP)

@@ -53,7 +53,7 @@ Later runs checked every bill and every transfer's result, and added the [harsh 
 | 9c7f127 | 200,000 | 3 | 40,000 | 6 |
 | 0f94fdf | | | 80,000 | 5 |
 | 506c656 | 200,000 | 0 | 40,000 | 14 |
-| 6f3e793, and 3b3ab1a | 200,000 | 0 | 40,000 | 0 |
+| 6f3e793, 3b3ab1a and 5480afc | 200,000 | 0 | 40,000 | 0 |
 
 All start from seed 0, so the last runs repeat seeds from which the fixes came. The one that failed at c0f7637 is 60574, with four faults: an heir's CANCEL overtakes the INVITE, and the callee's 183 dies with its holder.
 The callee rang until its next provisional response. [That is mended](order-of-requests.md#a-cancel-that-overtakes-its-invite).

@@ -13,14 +13,8 @@ import (
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/network/networktest"
+	"stayline/internal/nettest"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // floating is on every host's link.
 var floating = network.Host(0).ServiceAddress(0)
@@ -42,11 +36,11 @@ func newLAN(t *testing.T, config network.Config) *lan {
 	t.Cleanup(n.Close)
 	l := &lan{Network: n, t: t}
 	for host := range network.Host(3) {
-		must(t, n.Boot(host, []netip.Addr{floating}))
+		nettest.Must(t, n.Boot(host, []netip.Addr{floating}))
 		l.hosts[host] = l.listen(host, host.IP())
 	}
 	l.endpoint, err = net.ListenUDP("udp4", &net.UDPAddr{IP: network.EndpointNet(1).Addr().Next().AsSlice()})
-	must(t, err)
+	nettest.Must(t, err)
 	for _, host := range l.hosts {
 		for deadline := time.Now().Add(10 * time.Second); l.arrive(l.endpoint, host, 1) == 0; {
 			if time.Now().After(deadline) {
@@ -58,7 +52,7 @@ func newLAN(t *testing.T, config network.Config) *lan {
 }
 
 func (l *lan) listen(host network.Host, ip netip.Addr) (conn *net.UDPConn) {
-	must(l.t, l.Within(host, func() (err error) {
+	nettest.Must(l.t, l.Within(host, func() (err error) {
 		conn, err = net.ListenUDP("udp4", &net.UDPAddr{IP: ip.AsSlice(), Port: 5060})
 		return err
 	}))
@@ -69,7 +63,7 @@ func (l *lan) listen(host network.Host, ip netip.Addr) (conn *net.UDPConn) {
 func (l *lan) arrive(from, to *net.UDPConn, count int) (came int) {
 	for range count {
 		_, err := from.WriteTo([]byte("x"), to.LocalAddr())
-		must(l.t, err)
+		nettest.Must(l.t, err)
 	}
 	for came < count {
 		_ = to.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
@@ -98,7 +92,7 @@ func TestCuts(t *testing.T) {
 	} {
 		tc.cut.Loss = 1
 		heal, err := l.Cut(tc.cut)
-		must(t, err)
+		nettest.Must(t, err)
 		var got [6]int
 		for i, other := range []*net.UDPConn{l.hosts[1], l.hosts[2], l.endpoint} {
 			got[2*i], got[2*i+1] = l.arrive(l.hosts[0], other, 1), l.arrive(other, l.hosts[0], 1)
@@ -106,11 +100,11 @@ func TestCuts(t *testing.T) {
 		if got != tc.want {
 			t.Errorf("%+v passed %v, want %v", tc.cut, got, tc.want)
 		}
-		must(t, heal())
+		nettest.Must(t, heal())
 	}
 
 	_, err := l.Cut(network.Cut{Hosts: first, Cluster: true, Outgoing: true, Loss: 0.25})
-	must(t, err)
+	nettest.Must(t, err)
 	if came := l.arrive(l.hosts[0], l.hosts[1], 200); came < 115 || came > 185 {
 		t.Errorf("%d of 200 packets came through a loss of a quarter", came)
 	}
@@ -123,11 +117,11 @@ func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
 	}
 	l := newLAN(t, network.Config{})
 	link, err := udp.OpenEthernet(network.Bridge, 1, 8)
-	must(t, err)
+	nettest.Must(t, err)
 	defer link.Close()
 	bridged := func() uint64 {
 		bridge, err := netlink.LinkByName(network.Bridge)
-		must(t, err)
+		nettest.Must(t, err)
 		return bridge.Attrs().Statistics.TxPackets
 	}
 	arrives := func(wait time.Duration) bool {
@@ -145,13 +139,13 @@ func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
 	}
 	before := bridged()
 	heal, err := l.Cut(network.Cut{Hosts: []network.Host{0}, Endpoints: true, Incoming: true, Loss: 1})
-	must(t, err)
-	must(t, l.Boot(0, nil))
+	nettest.Must(t, err)
+	nettest.Must(t, l.Boot(0, nil))
 	l.hosts[0] = l.listen(0, network.Host(0).IP())
 	if arrives(1500 * time.Millisecond) {
 		t.Error("a frame passed the cut")
 	}
-	must(t, heal())
+	nettest.Must(t, heal())
 	if !arrives(10 * time.Second) {
 		t.Error("no frame came after the repair")
 	}
@@ -178,15 +172,15 @@ func TestAddressMovesLate(t *testing.T) {
 	const move = 700 * time.Millisecond
 	l := newLAN(t, network.Config{AddressMove: move})
 	announce := func(host network.Host) {
-		must(t, l.Within(host, func() error {
+		nettest.Must(t, l.Within(host, func() error {
 			link, err := net.InterfaceByName(network.Interface)
-			must(t, err)
+			nettest.Must(t, err)
 			client, err := arp.Dial(link)
-			must(t, err)
+			nettest.Must(t, err)
 			defer client.Close()
 			everyone := net.HardwareAddr{255, 255, 255, 255, 255, 255}
 			packet, err := arp.NewPacket(arp.OperationRequest, link.HardwareAddr, floating, everyone, floating)
-			must(t, err)
+			nettest.Must(t, err)
 			return client.WriteTo(packet, everyone)
 		}))
 	}
@@ -208,16 +202,16 @@ func TestCaptureSeesWhatACutDrops(t *testing.T) {
 		return
 	}
 	l := newLAN(t, network.Config{})
-	must(t, l.DropOutOfWindow())
+	nettest.Must(t, l.DropOutOfWindow())
 	var seen atomic.Int32
 	stop, err := l.Capture(0, func(frame network.Frame) {
 		if frame.Protocol == "udp" && frame.From == netip.AddrPortFrom(network.Host(0).IP(), 5060) && time.Since(frame.At).Abs() < time.Minute {
 			seen.Add(1)
 		}
 	})
-	must(t, err)
+	nettest.Must(t, err)
 	_, err = l.Cut(network.Cut{Hosts: []network.Host{0}, Endpoints: true, Outgoing: true, Loss: 1})
-	must(t, err)
+	nettest.Must(t, err)
 	came := l.arrive(l.hosts[0], l.endpoint, 5)
 	answered := l.arrive(l.endpoint, l.hosts[0], 3)
 	stop()

@@ -13,27 +13,21 @@ import (
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network/networktest"
 	"stayline/internal/lab/scenario"
+	"stayline/internal/nettest"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // The server has one address, so only the ports tell what needs a lease.
 func TestAWatchShowsTheJudgeWhatAFrozenServerSent(t *testing.T) {
 	if !networktest.Inside(t) {
 		return
 	}
-	must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
+	nettest.Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
 	ip := netip.MustParseAddr("127.0.0.1")
 	node := config.Node{Name: "s1", Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, config.DefaultPort)}}
 	node.SIP.Port, node.SIP.TLSPort, node.Media.FirstPort, node.Media.LastPort = 5060, 5061, 10000, 20000
 	layout := &Layout{Servers: []Server{{Name: node.Name, Addresses: []netip.Addr{ip}}}}
 	s, err := scenario.Load("../../../scenarios/small-server-loss.yaml")
-	must(t, err)
+	nettest.Must(t, err)
 	s.Faults = []scenario.Fault{{ID: "freeze", Kind: scenario.Pause, For: 0.5, Expect: scenario.SurviveCalls}}
 	faults := []Injected{{Plan: s.Faults[0], Nodes: []ident.NodeName{node.Name}, At: time.Now().Add(leeway)}}
 
@@ -54,7 +48,7 @@ func TestAWatchShowsTheJudgeWhatAFrozenServerSent(t *testing.T) {
 		send(40000, node.Endpoint.For(ident.Grantor).Port())
 	})
 	links, err := layout.Watch(t.Context(), s, faults, Watched{Node: node, Interface: "lo"})
-	must(t, err)
+	nettest.Must(t, err)
 
 	var observed judge.Observed
 	layout.AddFaults(s, faults, links, &observed)

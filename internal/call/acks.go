@@ -51,11 +51,11 @@ func (s *step) sendAck(l *leg, seq uint32) {
 // doubtAck notes that the leg's connection, or the way to it, has failed.
 func (s *step) doubtAck(l *leg) {
 	since := cmp.Or(s.lostAt, s.Now)
-	l.Ack.Lost = l.Ack.Lost || l.Flow.Transport != sip.UDP && l.Ack.sentNear(since)
+	l.Ack.Lost = l.Ack.Lost || l.Flow.Transport != sip.UDP && sentNear(l.Ack.At, since)
 }
 
-// sentNear reports whether the ACK was sent just before a fault began, or later.
-func (a *ack) sentNear(fault time.Time) bool { return fault.Sub(a.At) < 2*time.Second }
+// sentNear reports whether a message was sent just before a fault began, or later.
+func sentNear(sent, fault time.Time) bool { return fault.Sub(sent) < 2*time.Second }
 
 func (s *step) ackAwaited(l *leg) bool { return l.Ack.Lost && s.Now.Sub(l.Ack.At) < txn.Timeout }
 

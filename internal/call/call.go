@@ -54,7 +54,7 @@ func Decode(data []byte) (Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stored call: %w", err)
 	}
-	c.saved, c.Ended = c.Uses(), c.Ended || c.Recorded // An older release sets only Recorded.
+	c.saved = c.Uses()
 	return &c, nil
 }
 

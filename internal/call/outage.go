@@ -112,7 +112,7 @@ func (s *step) found(l *leg) {
 	if !l.missing() {
 		return
 	}
-	if l.Ack.Answers && l.Ack.sentNear(l.Doubted) {
+	if l.Ack.Answers && sentNear(l.Ack.At, l.Doubted) {
 		s.sendAck(l, l.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
 	}
 	l.Doubted, s.out.SaveSoon = time.Time{}, s.out.SaveSoon || !s.Ended
@@ -159,11 +159,11 @@ func (s *step) resumed(e Resumed) {
 		if l.Out != nil && !l.Out.GiveUp.IsZero() {
 			l.Out.GiveUp = l.Out.GiveUp.Add(lost)
 		}
-		if s.doubtAck(l); l.Ack.sentNear(since) {
+		if s.doubtAck(l); sentNear(l.Ack.At, since) {
 			l.Ack.At = s.Now
 			s.sendAck(l, l.Ack.Seq)
 		}
-		if last := l.replied; since.Sub(last.at) < 2*time.Second {
+		if last := l.replied; sentNear(last.at, since) {
 			s.sendReply(l, last.server, last.reply)
 		}
 		s.restartTimers(l)

@@ -17,15 +17,31 @@ linters:
           files: ["**/internal/lab/**", "**/audit/**"]
           deny:
             - {pkg: stayline/internal/call, desc: the lab shares no logic with the server}
-            - {pkg: stayline/internal/lease, desc: the lab shares no logic with the server}
+            - {pkg: stayline/internal/cluster/lease, desc: the lab shares no logic with the server}
             - {pkg: stayline/internal/media, desc: the lab shares no logic with the server}
             - {pkg: stayline/internal/server, desc: the lab shares no logic with the server}
             - {pkg: stayline/internal/sip, desc: the lab shares no logic with the server}
-            - {pkg: stayline/internal/takeover, desc: the lab shares no logic with the server}
+        base-stands-alone:
+          files: ["**/internal/base/**"]
+          list-mode: lax
+          allow: [stayline/internal/base]
+          deny:
+            - {pkg: stayline/, desc: base knows nothing of the product's parts}
+        parts-below-the-server:
+          files: ["**/internal/call/**", "**/internal/cluster/**", "**/internal/media/**", "**/internal/sip/**", "**/internal/store/**", "!$test"]
+          deny:
+            - {pkg: stayline/internal/node, desc: the node wires the parts together}
+            - {pkg: stayline/internal/operation, desc: operation sits on top of the parts}
+            - {pkg: stayline/internal/server, desc: the server drives the parts}
+        product-without-its-proofs:
+          files: ["**/internal/**", "!**/internal/lab/**", "!**/internal/sim/**", "!$test"]
+          deny:
+            - {pkg: stayline/internal/lab, desc: the product does not depend on what tests it}
+            - {pkg: stayline/internal/sim, desc: the product does not depend on what tests it}
         pure-calls:
           files: ["**/internal/call/**", "!$test"]
           deny:
-            - {pkg: stayline/internal/clock, desc: a call takes its time from Env}
+            - {pkg: stayline/internal/base/clock, desc: a call takes its time from Env}
             - {pkg: stayline/internal/store, desc: a call asks for a save through Effects}
 formatters:
   enable: [gofmt]

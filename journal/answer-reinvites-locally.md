@@ -21,6 +21,6 @@ Only one end is asked at a time. Two ends with no common codec, asked at once, w
 ## Costs
 
 - The held end is not told that it is held, and hears silence if it has neither PCMU nor PCMA.
-- Only what `internal/sdp` models crosses the call: one audio stream with its codecs, their parameters and the packet time. T.38 and video are declined.
+- Only what `internal/sip/sdp` models crosses the call: one audio stream with its codecs, their parameters and the packet time. T.38 and video are declined.
 
 An INVITE without SDP is the exception, and is passed on as it is. Offering the callee a list of our own would have been simpler, but a callee that picks one codec from it may pick one that the caller lacks.

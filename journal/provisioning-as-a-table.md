@@ -21,7 +21,7 @@ A chunk is the same flat bytes in memory and, encrypted, in the store. A change 
 those, and switches the manifest on condition that it has not changed. The loser of a race computes its change again. Indexes (domains, a tenant's numbers) and music
 are more keys in the same table, so they needed no mechanism of their own. Chunks are not compressed: 48 of a phone's 68 bytes are hashes.
 
-`go test ./internal/directory -bench .`, 600,000 phones, on a busy machine: 41 MB of chunks, and 2.2 µs to find a tenant by domain and then its phone.
+`go test ./internal/provision/directory -bench .`, 600,000 phones, on a busy machine: 41 MB of chunks, and 2.2 µs to find a tenant by domain and then its phone.
 A server that had loaded them, and then a change of every password, held about 150 MB of anonymous memory.
 
 ## Collecting old chunks

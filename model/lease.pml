@@ -1,5 +1,5 @@
 /*
- * The lease and fencing protocol of internal/lease: one holder, its successor, and four grantors of which
+ * The lease and fencing protocol of internal/cluster/lease: one holder, its successor, and four grantors of which
  * three are members at first. The claim: the successor never acts while the holder still may.
  *
  * Anything may happen at any time, or never: that covers loss, delay, reordering and freezes. The fence is

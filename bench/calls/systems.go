@@ -13,12 +13,12 @@ import (
 
 	"stayline/bench/pair"
 	"stayline/bench/sandbox"
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
 	"stayline/internal/lab/harness"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"stayline/audit/agent"
 	"stayline/audit/history"
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
 )
 
 // realCalls is one server's share at either size.

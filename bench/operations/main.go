@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"stayline/bench/sandbox"
-	"stayline/internal/admin/api"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
 )
 
 var (

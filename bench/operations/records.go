@@ -14,8 +14,8 @@ import (
 
 	"modernc.org/sqlite"
 
-	"stayline/internal/codec"
-	"stayline/internal/localcluster"
+	"stayline/internal/base/codec"
+	"stayline/internal/operation/localcluster"
 	"stayline/internal/records"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/localcluster"
 )
 
 type cluster struct {

@@ -15,8 +15,8 @@ import (
 	"strconv"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 )
 
 var (

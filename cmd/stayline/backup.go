@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/records/backup"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
-	"stayline/internal/localcluster"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/localcluster"
 )
 
 func init() {

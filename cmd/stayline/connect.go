@@ -18,13 +18,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin"
-	"stayline/internal/admin/api"
-	"stayline/internal/config"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
-	"stayline/internal/localcluster"
-	"stayline/internal/setup"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/operation/admin"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
+	"stayline/internal/operation/setup"
 )
 
 // clusterFlags gives a command the flags that name a cluster, and returns the way to reach it.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/admin/console"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/admin/console"
 )
 
 func init() {

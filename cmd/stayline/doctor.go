@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/doctor"
-	"stayline/internal/setup"
+	"stayline/internal/operation/doctor"
+	"stayline/internal/operation/setup"
 )
 
 func init() {

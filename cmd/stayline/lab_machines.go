@@ -11,16 +11,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/config"
+	"stayline/internal/base/config"
+	"stayline/internal/base/yamlfile"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/observer"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/site"
 	"stayline/internal/lab/trace"
-	"stayline/internal/setup"
-	"stayline/internal/yamlfile"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/setup"
 )
 
 // These commands are the parts of `lab run`, for a cluster that is already up on other machines.

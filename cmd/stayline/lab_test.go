@@ -15,7 +15,7 @@ import (
 
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/localcluster"
 )
 
 // labSlots gives each small run four cores, or the whole of a smaller machine.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 )
 
 // filters are the flags of lists, by the name of their query parameter.

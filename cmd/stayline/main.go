@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/version"
+	"stayline/internal/base/version"
 )
 
 const (

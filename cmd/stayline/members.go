@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/clock"
-	"stayline/internal/config"
-	"stayline/internal/setup"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/setup"
 	"stayline/internal/store/member"
 )
 

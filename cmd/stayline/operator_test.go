@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/localcluster"
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
 )
 
 const asProgram = "STAYLINE_TEST_AS_PROGRAM"

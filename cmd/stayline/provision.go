@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/provision/source"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/billing"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/records"
+	"stayline/internal/records/billing"
 )
 
 func init() {

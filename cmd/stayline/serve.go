@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 	"stayline/internal/node"
 )
 

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/config"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
-	"stayline/internal/setup"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/setup"
 )
 
 func init() { root.AddCommand(initCommand(), inviteCommand(), joinCommand()) }

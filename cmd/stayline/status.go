@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
 )
 
 func init() {

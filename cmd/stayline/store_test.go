@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
-	"stayline/internal/localcluster"
-	"stayline/internal/nettest"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
 	"stayline/internal/records"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"stayline/internal/admin/api"
+	"stayline/internal/operation/admin/api"
 )
 
 func init() {

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
 	"stayline/internal/store/storetest"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
-	"stayline/internal/directory"
+	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
-	"stayline/internal/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/dialog"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call/routing"
 	"stayline/internal/media"
-	"stayline/internal/routing"
-	"stayline/internal/sdp"
+	"stayline/internal/sip/sdp"
 )
 
 // Anchors leaves Owner and Planned to the host.

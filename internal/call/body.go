@@ -11,8 +11,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/sdp"
 	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
 	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"

@@ -7,9 +7,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
-	"stayline/internal/routing"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/txn"
 )
 

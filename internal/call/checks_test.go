@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call/calltest"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/sip"
 )

@@ -9,14 +9,14 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
-	"stayline/internal/registrar"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
 )
 
 // Env is the world as a step sees it.

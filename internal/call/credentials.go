@@ -5,7 +5,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/sip/auth"
 	"stayline/internal/sip/txn"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/registrar"
-	"stayline/internal/routing"
-	"stayline/internal/sdp"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/sdp"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
-	"stayline/internal/directory"
+	"stayline/internal/provision/directory"
 )
 
 func offer(ip, streams string) string {

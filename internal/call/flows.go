@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/registrar"
 	"stayline/internal/sip"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/txn"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
 	"stayline/internal/call"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 )
 
 func parse(tb testing.TB, text string) sipgo.Message {

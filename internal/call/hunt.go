@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/routing"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )

@@ -10,7 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 )
 
 const idLength = 24

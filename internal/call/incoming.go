@@ -7,9 +7,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/routing"
-	"stayline/internal/sdp"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

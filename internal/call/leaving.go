@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"stayline/internal/media"
-	"stayline/internal/sdp"
 	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
 )
 
 // A drain with fixed addresses takes its addresses with it. While they still work, each end on them is offered

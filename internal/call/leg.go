@@ -4,12 +4,12 @@ import (
 	"net/netip"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/call/routing"
 	"stayline/internal/media"
-	"stayline/internal/routing"
-	"stayline/internal/sdp"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/routing"
+	"stayline/internal/call/routing"
 )
 
 const limitCause = "limit"

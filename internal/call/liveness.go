@@ -7,7 +7,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/media"
-	"stayline/internal/sdp"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

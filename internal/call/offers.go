@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"net/netip"
 
-	"stayline/internal/ident"
-	"stayline/internal/sdp"
+	"stayline/internal/base/ident"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/routing"
-	"stayline/internal/sdp"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
-	"stayline/internal/ident"
 )
 
 var walks = flag.Int("walks", 400, "how many random walks to take")

@@ -8,7 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/routing"
+	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )

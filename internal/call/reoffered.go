@@ -6,7 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/sdp"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 

@@ -9,9 +9,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/call/routing"
 	"stayline/internal/records"
-	"stayline/internal/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )

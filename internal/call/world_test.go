@@ -14,16 +14,16 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
-	"stayline/internal/registrar"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 )
 
 // TakeoverPrefix holds the survivors' accounts of recent takeovers, for operators. Nothing depends on them.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"net/netip"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

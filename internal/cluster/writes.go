@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"stayline/internal/codec"
+	"stayline/internal/base/codec"
 	"stayline/internal/store"
 )
 

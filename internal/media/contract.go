@@ -7,8 +7,8 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 )
 
 // Spec is everything that an anchor does. It is comparable, and enough to reopen the anchor elsewhere.

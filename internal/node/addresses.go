@@ -3,8 +3,8 @@ package node
 import (
 	"net/netip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 )
 
 // Expect implements server.Addresses.

@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 )
 
 const (

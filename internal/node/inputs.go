@@ -7,13 +7,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
-	"stayline/internal/loop"
+	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
-	"stayline/internal/peer"
 	"stayline/internal/sip"
 	"stayline/internal/sip/transport"
 )

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store/member"

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/config"
-	"stayline/internal/gate"
-	"stayline/internal/ident"
+	"stayline/internal/cluster/gate"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/loop"
+	"stayline/internal/base/loop"
 )
 
 // A loop hangs when one function keeps it for hungLooks looks. One that is behind, however far, still finishes some.

@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"stayline/internal/config"
-	"stayline/internal/localcluster"
-	"stayline/internal/loop"
-	"stayline/internal/nettest"
+	"stayline/internal/base/config"
+	"stayline/internal/base/loop"
+	"stayline/internal/base/nettest"
+	"stayline/internal/operation/localcluster"
 )
 
 // watched runs a loop for a minute, and then ends its incarnation.

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"stayline/internal/codec"
-	"stayline/internal/directory"
-	"stayline/internal/directory/table"
+	"stayline/internal/base/codec"
+	"stayline/internal/provision/directory"
+	"stayline/internal/provision/directory/table"
 	"stayline/internal/store"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"stayline/internal/directory"
-	"stayline/internal/directory/table"
-	"stayline/internal/keys"
+	"stayline/internal/base/keys"
+	"stayline/internal/provision/directory"
+	"stayline/internal/provision/directory/table"
 	"stayline/internal/store"
 )
 

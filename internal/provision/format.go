@@ -10,9 +10,9 @@ import (
 	"crypto/cipher"
 	"fmt"
 
-	"stayline/internal/codec"
-	"stayline/internal/directory/table"
-	"stayline/internal/keys"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/keys"
+	"stayline/internal/provision/directory/table"
 	"stayline/internal/store"
 )
 

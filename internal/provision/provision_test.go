@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"stayline/internal/directory"
-	"stayline/internal/keys"
+	"stayline/internal/base/keys"
+	"stayline/internal/provision/directory"
 	"stayline/internal/store"
 	"stayline/internal/store/memory"
 )

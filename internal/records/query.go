@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 )
 
 // The sizes of a Page.

@@ -3,8 +3,8 @@ package server
 import (
 	"cmp"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/store"
 )
 

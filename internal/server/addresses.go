@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/registrar"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
 

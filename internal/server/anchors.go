@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
-	"stayline/internal/peer"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/loop/looptest"
 	"stayline/internal/store"
 )
 

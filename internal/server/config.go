@@ -8,16 +8,16 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
-	"stayline/internal/loop"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
-	"stayline/internal/peer"
-	"stayline/internal/registrar"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/directory"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 )
 

@@ -5,12 +5,12 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
-	"stayline/internal/registrar"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
 )
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY"

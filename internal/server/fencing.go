@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/store"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
-	"stayline/internal/peer"
 	"stayline/internal/sip"
 )
 

@@ -1,9 +1,9 @@
 package server
 
 import (
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 )
 
 // startJoining brings the other call of an attended transfer to this server. It asks for as long as the call waits.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/media"
+	"stayline/internal/server/takeover"
 	"stayline/internal/store"
-	"stayline/internal/takeover"
 )
 
 // aheadLifetime outlasts the wait from a suspicion to its fence.

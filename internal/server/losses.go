@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/store"
 )
 

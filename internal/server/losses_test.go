@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
-	"stayline/internal/loop/looptest"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/store"
 )
 

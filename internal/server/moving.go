@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/sip"
 )
 

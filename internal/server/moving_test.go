@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/loop/looptest"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
 	"stayline/internal/store"
-	"stayline/internal/takeover"
 )
 
 // mover is a server that holds one address, and all of its ports that a move uses.

@@ -9,10 +9,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
-	"stayline/internal/registrar"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
 

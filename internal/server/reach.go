@@ -8,8 +8,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/sip"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/loop/looptest"
 	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"

@@ -8,8 +8,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/sip/txn"
 )
 

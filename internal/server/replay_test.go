@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/loop/looptest"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/store"
 )
 

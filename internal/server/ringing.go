@@ -8,7 +8,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/sip"
 )
 

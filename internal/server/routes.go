@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/sip/txn"
 	"stayline/internal/store"
 )

@@ -11,11 +11,11 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/takeover"
 	"stayline/internal/store"
-	"stayline/internal/takeover"
 )
 
 // Server is one incarnation. Its methods are called on its loop.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 )
 

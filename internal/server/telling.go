@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
-	"stayline/internal/peer"
 )
 
 // longestMuting is how long messages wait for a holder that has its lease and does not answer. Past it the end is

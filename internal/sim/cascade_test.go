@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/cluster/lease"
 	"stayline/internal/lab/trace"
-	"stayline/internal/lease"
 )
 
 // secondFlow is a party's flow to another server.

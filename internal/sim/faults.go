@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/store"
 )
 

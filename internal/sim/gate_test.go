@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 )
 
 // A phone on TCP repeats nothing, so it never gets over an answer that was dropped at the gate.

@@ -10,18 +10,18 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/auth"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/call"
-	"stayline/internal/clock"
 	"stayline/internal/cluster"
-	"stayline/internal/config"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
-	"stayline/internal/lease"
-	"stayline/internal/registrar"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/server"
 	"stayline/internal/sip"
-	"stayline/internal/trunk"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/trunk"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
 	"stayline/internal/lab/trace"
 	"stayline/internal/records"
 	"stayline/internal/store"

@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/peer"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
 )
 
 // link is a connection between two servers. It keeps order, and the kernel goes on with what it has been

@@ -5,11 +5,11 @@ import (
 	"net/netip"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/store"
 )
 

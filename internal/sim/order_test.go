@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/cluster/lease"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
-	"stayline/internal/lease"
 )
 
 // detainInvite takes the cluster's next first INVITE to the party out of the network, and returns its delivery.

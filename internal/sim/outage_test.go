@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
-	"stayline/internal/lease"
 	"stayline/internal/records"
 	"stayline/internal/sip"
 )

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/codec"
+	"stayline/internal/base/codec"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/lab/trace"
 	"stayline/internal/media"
-	"stayline/internal/peer"
 )
 
 // choke holds back what one server sends to another, as TCP does after a loss. If the connection breaks, that is lost.

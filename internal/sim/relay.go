@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/media"
 )
 

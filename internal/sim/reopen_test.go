@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"stayline/internal/cluster"
-	"stayline/internal/lease"
-	"stayline/internal/peer"
-	"stayline/internal/takeover"
+	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/takeover"
 )
 
 func (s *stage) owner() *incarnation { return s.world.incarnations[s.owned().Owner] }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 )
 
 func TestACallToALostServersPhoneRingsAsSoonAsItHasAnHeir(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 )
 
 // Plan is one run.

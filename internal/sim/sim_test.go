@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lease"
+	"stayline/internal/cluster/lease"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"sync"
 
-	"stayline/internal/directory"
+	"stayline/internal/provision/directory"
 )
 
 // Each story has a tenant of its own, with a carrier and these extensions.

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 )
 
 // Transport is the protocol under SIP.

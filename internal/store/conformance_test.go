@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/memory"
 	"stayline/internal/store/storetest"

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"fmt"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 )
 
 // Revision orders all changes of the store.

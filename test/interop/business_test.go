@@ -3,9 +3,9 @@ package interop
 import (
 	"testing"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
 )
 
 // newParty starts a phone or, without a model, the carrier.

@@ -3,9 +3,9 @@ package interop
 import (
 	"github.com/vishvananda/netlink"
 
-	"stayline/internal/directory"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
+	"stayline/internal/provision/directory"
 )
 
 const (

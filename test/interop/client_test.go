@@ -15,8 +15,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
 )
 
 // client is a real program on a machine of its own.

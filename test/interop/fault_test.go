@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"stayline/internal/admin/api"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
+	"stayline/internal/operation/admin/api"
 )
 
 // fault happens to a server.

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/config"
-	"stayline/internal/directory"
-	"stayline/internal/ident"
-	"stayline/internal/nettest"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 )
 
 // register is a REGISTER that passed Kamailio's authentication, with the contacts that it held afterwards.

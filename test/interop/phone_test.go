@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strconv"
 
-	"stayline/internal/directory"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/nettest"
+	"stayline/internal/provision/directory"
 )
 
 // tones tell the phones apart. They lie above the music on hold.

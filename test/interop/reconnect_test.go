@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 )
 
 // reconnectsAfterLoss loses the phone's server, and returns how long the phone takes to register over a new connection.

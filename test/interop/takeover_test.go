@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 )
 
 // The first call is on one server and the second between two. Each is ended from another side.

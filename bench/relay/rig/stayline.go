@@ -14,12 +14,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/config"
-	"stayline/internal/gate"
-	"stayline/internal/ident"
-	"stayline/internal/lease"
+	"stayline/internal/cluster/gate"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/media"
 	"stayline/internal/media/relay"
 )

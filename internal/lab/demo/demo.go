@@ -13,12 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/admin/console"
 	"stayline/internal/lab/harness"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/admin/console"
+	"stayline/internal/operation/localcluster"
 )
 
 //go:embed demo.yaml

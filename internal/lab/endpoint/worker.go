@@ -14,6 +14,7 @@ import (
 	"os"
 	"time"
 
+	"stayline/internal/base/loop"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/link"
 	"stayline/internal/lab/endpoint/traffic"
@@ -21,7 +22,6 @@ import (
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop"
 )
 
 // Config describes one share. All shares of a run have the same one, but for Share, RingSocket, Log and Orders.

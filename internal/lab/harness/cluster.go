@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/admin/api"
+	"stayline/internal/base/yamlfile"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
-	"stayline/internal/localcluster"
-	"stayline/internal/yamlfile"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
 )
 
 const startTimeout = 2 * time.Minute

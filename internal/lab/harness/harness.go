@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/admin/api"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
@@ -21,7 +20,8 @@ import (
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/site"
 	"stayline/internal/lab/trace"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/localcluster"
 )
 
 // Options describe a run.

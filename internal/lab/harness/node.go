@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/slowdisk"

@@ -4,13 +4,13 @@ import (
 	"net/netip"
 	"path/filepath"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/site"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/localcluster"
 )
 
 // addressesPerServer is the number of survivors over which a dead server's phones can spread.

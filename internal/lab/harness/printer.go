@@ -8,7 +8,7 @@ import (
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/localcluster"
+	"stayline/internal/operation/localcluster"
 )
 
 // Printer is a Watcher that writes a line for each fault, and one for the endpoints at an interval.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
 )
 
 // chooseSource needs harness.mu. It prefers the last nodes, which carry the fewest calls.

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/scenario"
+	"stayline/internal/operation/admin/api"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 )

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"

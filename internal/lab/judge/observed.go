@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/lab/trace"
 	"stayline/internal/records"
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/scenario"
 )
 

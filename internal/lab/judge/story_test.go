@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"

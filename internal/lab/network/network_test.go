@@ -10,10 +10,10 @@ import (
 	"github.com/mdlayher/arp"
 	"github.com/vishvananda/netlink"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/network/networktest"
-	"stayline/internal/nettest"
 )
 
 // floating is on every host's link.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/admin/api"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/records"
 )
 

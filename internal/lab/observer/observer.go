@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/trace"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
 )
 

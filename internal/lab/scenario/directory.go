@@ -3,7 +3,7 @@ package scenario
 import (
 	"net/netip"
 
-	"stayline/internal/directory"
+	"stayline/internal/provision/directory"
 )
 
 // unlimited lifts the limits against toll fraud, which no scenario is about.

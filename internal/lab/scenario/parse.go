@@ -3,8 +3,8 @@ package scenario
 import (
 	"strings"
 
-	"stayline/internal/config"
-	"stayline/internal/yamlfile"
+	"stayline/internal/base/config"
+	"stayline/internal/base/yamlfile"
 )
 
 // defaults returns the values of the fields that a file may leave out.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"stayline/internal/base/yamlfile"
 	"stayline/internal/lab/scenario"
-	"stayline/internal/yamlfile"
 )
 
 const harborline = "../../../scenarios/harborline.yaml"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/trace"

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"net/netip"
 
-	"stayline/internal/directory"
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/yamlfile"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/scenario"
-	"stayline/internal/yamlfile"
+	"stayline/internal/provision/directory"
 )
 
 // Layout is the file that every machine of a run reads.

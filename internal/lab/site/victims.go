@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"

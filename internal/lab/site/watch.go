@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"stayline/internal/clock"
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"

@@ -8,12 +8,12 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network/networktest"
 	"stayline/internal/lab/scenario"
-	"stayline/internal/nettest"
 )
 
 // The server has one address, so only the ports tell what needs a lease.

@@ -18,8 +18,8 @@ import (
 	"fmt"
 	"net/netip"
 
-	"stayline/internal/ident"
-	"stayline/internal/keys"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/media/engine"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/ident"
-	"stayline/internal/keys"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/media/engine"
 )
 

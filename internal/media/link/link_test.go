@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/ident"
-	"stayline/internal/keys"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/media/engine"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/media/engine"
 )
 

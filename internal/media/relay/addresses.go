@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 )
 
 // tenure is this relay's time with an address.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/music"

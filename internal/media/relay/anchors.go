@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"time"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 )
 

@@ -12,11 +12,11 @@ import (
 	"github.com/pion/srtp/v3"
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
 	"stayline/internal/media"
 	"stayline/internal/media/music"
 	"stayline/internal/media/packet"
-	"stayline/internal/nettest"
 )
 
 func newKey() (string, *srtp.Context) {

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/ident"
-	"stayline/internal/priority"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/priority"
 )
 
 // idleWait bounds a wait for packets, well under staleAfter, so that idleness is not taken for a freeze.

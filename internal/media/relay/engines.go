@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/engine/ring"
 	"stayline/internal/media/engine/sockets"

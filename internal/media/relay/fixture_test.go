@@ -16,9 +16,9 @@ import (
 
 	"github.com/pion/rtp"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
 	"stayline/internal/media"
 )
 

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"net/netip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/media/engine"
 )
 

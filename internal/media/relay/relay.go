@@ -12,16 +12,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
-	"stayline/internal/config"
-	"stayline/internal/gate"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/media"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
-	"stayline/internal/priority"
 )
 
 // Config is what one incarnation's relay needs.

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	model "github.com/prometheus/client_model/go"
 
-	"stayline/internal/config"
-	"stayline/internal/ident"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"

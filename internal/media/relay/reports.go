@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/media"
 )
 

@@ -14,12 +14,12 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
-	"stayline/internal/config"
-	"stayline/internal/gate"
-	"stayline/internal/ident"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/media"
-	"stayline/internal/nettest"
 )
 
 // wired is a relay on one end of a veth pair. The test's goroutine is in a namespace at the other end,

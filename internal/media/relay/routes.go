@@ -5,8 +5,8 @@ import (
 	"maps"
 	"net/netip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
 )

@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/priority"
 	"stayline/internal/media/engine"
 	"stayline/internal/media/link"
-	"stayline/internal/priority"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/pion/srtp/v3"
 	"pgregory.net/rapid"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )

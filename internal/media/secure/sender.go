@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"unsafe"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )

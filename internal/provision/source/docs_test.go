@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"stayline/internal/directory"
+	"stayline/internal/provision/directory"
 )
 
 func TestTheDocumentedExampleApplies(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"io"
 	"slices"
 
-	"stayline/internal/directory"
-	"stayline/internal/yamlfile"
+	"stayline/internal/base/yamlfile"
+	"stayline/internal/provision/directory"
 )
 
 // itemsAtOnce bounds what the YAML library is given, since it takes some 4 KB of memory for each phone.

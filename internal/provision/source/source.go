@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
-	"stayline/internal/sheet"
-	"stayline/internal/wav"
-	"stayline/internal/yamlfile"
+	"stayline/internal/base/sheet"
+	"stayline/internal/base/yamlfile"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
+	"stayline/internal/provision/wav"
 )
 
 // Source is a file that has been read.

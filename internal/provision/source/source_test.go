@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/directory"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 )
 
 func saved(t testing.TB, name, text string) string {

@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/records"
 	"stayline/internal/store"

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
-	"stayline/internal/nettest"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
 	"stayline/internal/store"

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )

@@ -14,8 +14,8 @@ import (
 
 	_ "modernc.org/sqlite" // The driver.
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

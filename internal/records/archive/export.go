@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"stayline/internal/clock"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

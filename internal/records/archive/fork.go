@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/codec"
+	"stayline/internal/base/codec"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/records"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"stayline/internal/clock"
-	"stayline/internal/codec"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )

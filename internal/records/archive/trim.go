@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/store"
 )
 

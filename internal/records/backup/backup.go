@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"time"
 
-	"stayline/internal/admin/api"
-	"stayline/internal/billing"
-	"stayline/internal/directory"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
+	"stayline/internal/records/billing"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"stayline/internal/directory"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os"
 	"strings"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 	"stayline/internal/records/archive"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"stayline/internal/config"
+	"stayline/internal/base/config"
 	"stayline/internal/records/sink"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 )
 

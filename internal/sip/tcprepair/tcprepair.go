@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/rawconn"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 )
 

@@ -19,8 +19,8 @@ import (
 	"testing/iotest"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/nettest"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/nettest"
 	"stayline/internal/sip/siptest"
 )
 

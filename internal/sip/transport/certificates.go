@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/config"
-	"stayline/internal/priority"
+	"stayline/internal/base/config"
+	"stayline/internal/base/priority"
 	"stayline/internal/sip/tlsrecord"
 )
 

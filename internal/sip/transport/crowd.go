@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/priority"
+	"stayline/internal/base/priority"
 	"stayline/internal/sip"
 )
 

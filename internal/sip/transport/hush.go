@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/gate"
-	"stayline/internal/rawconn"
+	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster/gate"
 )
 
 const (

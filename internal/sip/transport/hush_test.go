@@ -11,10 +11,10 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
-	"stayline/internal/gate"
-	"stayline/internal/nettest"
-	"stayline/internal/rawconn"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/sip"
 )
 

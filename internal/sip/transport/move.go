@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/rawconn"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"

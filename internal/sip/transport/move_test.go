@@ -10,8 +10,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/config"
-	"stayline/internal/nettest"
+	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
 )

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/queue"
-	"stayline/internal/rawconn"
+	"stayline/internal/base/queue"
+	"stayline/internal/base/rawconn"
 )
 
 // maxOutgoing holds the re-INVITEs of a whole provider's calls. Past it, new datagrams are dropped.

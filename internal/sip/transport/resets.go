@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/sip"
 )
 

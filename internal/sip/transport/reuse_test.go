@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
 )
 
 func TestAConnectionFromTheSamePortIsAnotherFlow(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"stayline/internal/clock"
-	"stayline/internal/config"
-	"stayline/internal/gate"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
 )
 

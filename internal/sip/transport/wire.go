@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
-	"stayline/internal/rawconn"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 )

@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
-	"stayline/internal/keys"
 	"stayline/internal/store"
 	"stayline/internal/store/probe"
 )

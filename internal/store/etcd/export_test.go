@@ -8,8 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"stayline/internal/clock"
-	"stayline/internal/ident"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -11,8 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/store"
 )
 

@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/store"
 )
 

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/storetest"
 )

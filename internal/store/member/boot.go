@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 )

@@ -23,8 +23,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 )
 
 // raftID names a member to Raft. It stands for one disk: a member that rejoins gets a new one.

@@ -12,7 +12,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
 )
 
 func TestAResumingDiskCannotVoteAgainInATermThatIsOver(t *testing.T) {

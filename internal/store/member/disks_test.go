@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/nettest"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

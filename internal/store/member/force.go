@@ -8,8 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
 	"stayline/internal/store"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 	"stayline/internal/store"
 )
 

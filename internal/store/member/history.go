@@ -7,8 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"stayline/internal/clock"
-	"stayline/internal/codec"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
 	"stayline/internal/store"
 )
 

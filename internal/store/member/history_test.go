@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/codec"
+	"stayline/internal/base/codec"
 	"stayline/internal/store"
 )
 

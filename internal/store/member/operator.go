@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 )

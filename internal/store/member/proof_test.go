@@ -8,8 +8,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 )
 

@@ -20,9 +20,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"google.golang.org/grpc"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 )
 
 // A leader resigns when its disk is this slow, and several times slower than a majority's, for a while.

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 
-	"stayline/internal/ident"
-	"stayline/internal/nettest"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"

@@ -10,9 +10,9 @@ import (
 
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/codec"
-	"stayline/internal/ident"
 	"stayline/internal/store"
 )
 

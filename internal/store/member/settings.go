@@ -18,7 +18,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 )

@@ -12,9 +12,9 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network/networktest"
 	"stayline/internal/lab/slowdisk"
-	"stayline/internal/nettest"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/storetest"

@@ -10,7 +10,7 @@ import (
 	"github.com/vishvananda/netlink"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
 	"stayline/internal/store/storetest"
 )
 

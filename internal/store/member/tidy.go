@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 )
 
 const (

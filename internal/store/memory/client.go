@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"stayline/internal/ident"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 

@@ -12,8 +12,8 @@ import (
 	"net/http"
 	"time"
 
-	"stayline/internal/codec"
-	"stayline/internal/ident"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 )
 
 const (

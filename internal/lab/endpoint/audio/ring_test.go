@@ -7,8 +7,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/trace"
-	"stayline/internal/nettest"
 )
 
 // TestEnginesTalkThroughRings has a stream on every port at each end of a wire, half of them with SRTP.

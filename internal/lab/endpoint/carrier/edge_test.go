@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/loop"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/link"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop"
 )
 
 // answerer is a user who does nothing after answering.

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/loop"
 	"stayline/internal/lab/endpoint/nat"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 
 	"github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/loop"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop"
 )
 
 // MaxShares bounds the number of shares, whose index is the top byte of every id.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/loop/looptest"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
-	"stayline/internal/loop/looptest"
 )
 
 var oldServer, newServer = netip.MustParseAddrPort("127.0.0.2:5060"), netip.MustParseAddrPort("127.0.0.3:5060")

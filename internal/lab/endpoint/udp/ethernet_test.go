@@ -8,7 +8,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"stayline/internal/nettest"
+	"stayline/internal/base/nettest"
 )
 
 func TestFramesFollowTheNeighbourTable(t *testing.T) {

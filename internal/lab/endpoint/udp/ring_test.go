@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/trace"
-	"stayline/internal/nettest"
 )
 
 func TestRingTakesOnlyItsOwnSoundDatagrams(t *testing.T) {

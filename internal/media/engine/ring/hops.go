@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stayline/internal/clock"
+	"stayline/internal/base/clock"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"

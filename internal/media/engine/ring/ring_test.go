@@ -12,8 +12,8 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/media/engine"
-	"stayline/internal/nettest"
 )
 
 // A restarted server's ends are sending to it all the while that its engine starts.

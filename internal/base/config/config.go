@@ -1,0 +1,91 @@
+// Package config reads and checks a node's configuration file.
+package config
+
+import (
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/ident"
+)
+
+// Node is the file that `stayline serve` reads. Omitted values take the defaults given here.
+type Node struct {
+	Name       ident.NodeName `yaml:"name"`
+	DataDir    string         `yaml:"data_dir"`
+	SecretFile string         `yaml:"secret_file"`
+	// Endpoint is the node's own IP address and the first of its ports. It is never a floating address.
+	Endpoint ident.Endpoint `yaml:"endpoint"`
+	Server   bool           `yaml:"server"`
+	Member   bool           `yaml:"member"`
+	// Members are the store's founders; a node that is not among them joins through them.
+	Members []Member `yaml:"members"`
+	// Lease is how long a server may act without a renewal: 160ms.
+	Lease      time.Duration `yaml:"lease,omitempty"`
+	KernelGate KernelGate    `yaml:"kernel_gate,omitempty"`
+	Addresses  Addresses     `yaml:"addresses,omitempty"`
+	SIP        SIP           `yaml:"sip,omitempty"`
+	Media      Media         `yaml:"media,omitempty"`
+	Records    Records       `yaml:"records,omitempty"`
+	// MaxCalls is where new calls are refused: 4000. Calls that are taken over never are.
+	MaxCalls int `yaml:"max_calls,omitempty"`
+	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.
+	HEP netip.AddrPort `yaml:"hep,omitempty"`
+}
+
+// Member names a node of the store.
+type Member struct {
+	Name     ident.NodeName `yaml:"name"`
+	Endpoint ident.Endpoint `yaml:"endpoint"`
+}
+
+// KernelGate says what to do when the kernel cannot enforce the lease's deadline.
+type KernelGate string
+
+// The values of KernelGate.
+const (
+	GateRequired KernelGate = "required" // Refuse to start. The default.
+	GateOptional KernelGate = "optional" // Run without it, and say so.
+)
+
+// AddressMode is the way in which service addresses move.
+type AddressMode string
+
+// The values of AddressMode.
+const (
+	ModeFixed    AddressMode = "fixed"
+	ModeLoopback AddressMode = "loopback"
+	ModeARP      AddressMode = "arp"
+	ModeHook     AddressMode = "hook"
+)
+
+// Addresses are the service addresses that the server brings to the cluster.
+type Addresses struct {
+	Mode      AddressMode  `yaml:"mode"`
+	Own       []netip.Addr `yaml:"own"`
+	Interface string       `yaml:"interface,omitempty"` // For arp and hook.
+	Hook      []string     `yaml:"hook,omitempty"`      // A program and its first arguments.
+	// Public gives, for an address behind a 1:1 NAT, the one that phones see.
+	Public map[netip.Addr]netip.Addr `yaml:"public,omitempty"`
+}
+
+// SIP is the same on every server.
+type SIP struct {
+	Port    uint16 `yaml:"port,omitempty"`     // UDP and TCP: 5060.
+	TLSPort uint16 `yaml:"tls_port,omitempty"` // 5061; open only with a certificate.
+	TLSCert string `yaml:"tls_cert,omitempty"`
+	TLSKey  string `yaml:"tls_key,omitempty"`
+	TLSCA   string `yaml:"tls_ca,omitempty"` // Roots for trunks' certificates; the system's if empty.
+}
+
+// Media configures the relay. The ports are the same on every server.
+type Media struct {
+	FirstPort uint16 `yaml:"first_port,omitempty"` // 10000
+	LastPort  uint16 `yaml:"last_port,omitempty"`  // 32767, below the kernel's ephemeral ports.
+	Engine    string `yaml:"engine,omitempty"`     // The fastest that the process may use, if empty.
+}
+
+// The values of Media.Engine.
+const (
+	EngineRing    = "ring"    // AF_PACKET rings; needs an Ethernet interface, CAP_NET_RAW and CAP_NET_ADMIN.
+	EngineSockets = "sockets" // A socket for each port; needs no privilege.
+)

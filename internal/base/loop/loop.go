@@ -1,0 +1,118 @@
+// Package loop runs event-driven code on one goroutine, so that it needs no locks and a simulation
+// can drive it with a virtual clock.
+package loop
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/priority"
+	"stayline/internal/base/queue"
+)
+
+const (
+	// A loop that is backlog functions behind goes ahead of the process's other work, most of which only adds to that.
+	backlog     = 2048
+	followEvery = 16
+)
+
+// Loop runs functions one at a time, in the order posted.
+type Loop interface {
+	Now() time.Time
+	// Post may be called from any goroutine, and never blocks or refuses. It is for completions,
+	// whose number is bounded by the work in flight.
+	Post(f func())
+	// After runs f on the loop. Both After and cancel are called on the loop; f never runs after cancel.
+	After(d time.Duration, f func()) (cancel func())
+}
+
+// Real is a Loop on the machine's clock.
+type Real struct {
+	waiting *queue.Queue[func()]
+	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
+	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
+	timers map[*time.Timer]struct{}
+	// running numbers the function that the loop is in, and is 0 while it is idle. seen and looks are Look's.
+	running atomic.Uint64
+	seen    uint64
+	looks   int
+}
+
+// New returns a loop that runs nothing until Run is called.
+func New() *Real {
+	return &Real{waiting: queue.New[func()](), timers: map[*time.Timer]struct{}{}}
+}
+
+// Now implements Loop.
+func (*Real) Now() time.Time { return clock.Now() }
+
+// Post implements Loop.
+func (l *Real) Post(f func()) { l.Offer(f, queue.NoLimit) }
+
+// Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
+func (l *Real) Offer(f func(), limit int) bool { return l.waiting.Add(f, limit) }
+
+// After implements Loop.
+func (l *Real) After(d time.Duration, f func()) func() {
+	var timer *time.Timer
+	timer = time.AfterFunc(d, func() {
+		l.Post(func() {
+			if _, pending := l.timers[timer]; pending {
+				delete(l.timers, timer)
+				f()
+			}
+		})
+	})
+	l.timers[timer] = struct{}{}
+	return func() {
+		delete(l.timers, timer)
+		timer.Stop()
+	}
+}
+
+// Look returns how many earlier looks found the loop in the function that it is in now. It is for one goroutine.
+func (l *Real) Look() int {
+	running := l.running.Load()
+	if l.looks++; running == 0 || running != l.seen {
+		l.seen, l.looks = running, 0
+	}
+	return l.looks
+}
+
+// Run serves the loop until ctx ends. What still waits then is dropped, and so is everything posted later.
+func (l *Real) Run(ctx context.Context) {
+	var batch []func()
+	var escort priority.Escort
+	var count uint64
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-l.waiting.Ready():
+		}
+		batch = l.waiting.Take(batch)
+		behind := len(batch) >= backlog
+		for i, f := range batch {
+			if behind && i%followEvery == 0 {
+				escort.Follow()
+			}
+			if ctx.Err() == nil {
+				count++
+				l.running.Store(count)
+				f()
+			}
+		}
+		l.running.Store(0)
+		if behind {
+			escort.Leave()
+		}
+		clear(batch)
+	}
+	for timer := range l.timers {
+		// Stop alone would leave it in the runtime's heap, with its function, until that is next tidied.
+		timer.Reset(0)
+	}
+	clear(l.timers)
+	l.waiting.Close()
+}

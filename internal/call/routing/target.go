@@ -1,0 +1,205 @@
+// Package routing decides where a call goes, whether it may, and who it appears to come from. Every
+// decision is a pure function of the directory.
+package routing
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"stayline/internal/provision/directory"
+)
+
+// The limits that apply where the directory sets none.
+const (
+	DefaultTenantCalls = 100
+	DefaultTrunkCalls  = 1000
+	DefaultMaxCall     = 4 * time.Hour
+
+	phoneRing    = 60 * time.Second
+	forwardRing  = 20 * time.Second // Before a forward on no answer, and for each member of a group in order.
+	groupRing    = 60 * time.Second
+	outsideRing  = 180 * time.Second
+	maxRedirects = 8
+)
+
+// Kind is a kind of Target.
+type Kind uint8
+
+// The kinds.
+const (
+	Refusal Kind = iota // Failure says why.
+	Phone               // The devices of the extension Name.
+	Forward             // The extension Name sends all calls to Members[0].
+	Group               // The Members of the group Name.
+	Trunks              // The number Name, on the first of Trunks that takes it.
+	URI                 // The SIP URI Name.
+)
+
+// Target is one step of a call's way.
+type Target struct {
+	Kind Kind `cbor:"1,keyasint,omitempty"`
+	// Tenant owns the extension, or pays for the trunk.
+	Tenant  string                  `cbor:"2,keyasint,omitempty"`
+	Name    string                  `cbor:"3,keyasint,omitempty"`
+	Members []directory.Destination `cbor:"4,keyasint,omitempty"`
+	InOrder bool                    `cbor:"5,keyasint,omitempty"`
+	Trunks  []string                `cbor:"6,keyasint,omitempty"`
+	// Ring is how long the target may ring; in a group in order, each member.
+	Ring      time.Duration `cbor:"7,keyasint,omitempty"`
+	Emergency bool          `cbor:"8,keyasint,omitempty"`
+	// Number is the cluster's own public number that led here, if one did.
+	Number  string  `cbor:"9,keyasint,omitempty"`
+	Failure Failure `cbor:"10,keyasint,omitzero"`
+}
+
+// Refuse returns a target that fails at once.
+func Refuse(failure Failure) Target { return Target{Failure: failure} }
+
+// Same reports whether two targets are one place, which on one path makes a loop.
+func (t Target) Same(other Target) bool {
+	return t.Kind != Refusal && t.Kind == other.Kind && t.Tenant == other.Tenant && t.Name == other.Name
+}
+
+// Dial routes what a tenant's phone dialled, transferred to or redirected to. Unlike a provisioned
+// destination, that can never name a trunk or a host.
+func Dial(dir directory.Directory, tenant, dialled string) Target {
+	return router{dir, maxRedirects}.dial(tenant, dialled)
+}
+
+// Follow routes a destination that is provisioned in the tenant.
+func Follow(dir directory.Directory, tenant string, to directory.Destination) Target {
+	return router{dir, maxRedirects}.follow(tenant, to)
+}
+
+// Inbound routes a carrier's call to the first of the written numbers that is ours, and returns that
+// number's tenant. A carrier reaches nothing else, so the cluster is no open relay.
+func Inbound(dir directory.Directory, trunk directory.Trunk, written ...string) (tenant string, target Target) {
+	for _, text := range written {
+		national, _ := planOf(trunk.CountryCode, "", "").e164(text)
+		for _, number := range [...]string{FromTrunk(trunk, text), national} {
+			if tenant, target, ours := (router{dir, maxRedirects}).number(number); ours {
+				return tenant, target
+			}
+		}
+	}
+	return "", Refuse(NotFound)
+}
+
+// router counts the public numbers that may still point to one another.
+type router struct {
+	dir       directory.Directory
+	redirects int
+}
+
+func (r router) number(number string) (tenant string, target Target, ours bool) {
+	tenant, to, ours := r.dir.Number(number)
+	switch {
+	case !ours:
+	case r.redirects == 0:
+		target = Refuse(Loop)
+	default:
+		target = router{r.dir, r.redirects - 1}.follow(tenant, to)
+	}
+	target.Number = number
+	return tenant, target, ours
+}
+
+func (r router) follow(tenant string, to directory.Destination) Target {
+	if named, ok := strings.CutPrefix(string(to), "trunk:"); ok {
+		trunk, number, _ := strings.Cut(named, "/")
+		return r.outside(tenant, number, []string{trunk})
+	}
+	if strings.HasPrefix(string(to), "sip:") || strings.HasPrefix(string(to), "sips:") {
+		return Target{Kind: URI, Tenant: tenant, Name: string(to), Ring: outsideRing}
+	}
+	return r.dial(tenant, string(to))
+}
+
+func (r router) dial(tenant, dialled string) Target {
+	if emergency, ok := r.dir.Emergency(dialled); ok {
+		return Target{Kind: Trunks, Tenant: tenant, Name: dialled, Trunks: emergency.Trunks, Emergency: true}
+	}
+	if phone, ok := r.dir.Phone(tenant, dialled); ok {
+		return phoneTarget(tenant, phone)
+	}
+	if group, ok := r.dir.Group(tenant, dialled); ok {
+		ring := groupRing
+		if group.InOrder || group.NoAnswer != "" {
+			ring = forwardRing
+		}
+		return Target{Kind: Group, Tenant: tenant, Name: dialled, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring)}
+	}
+	t, _ := r.dir.Tenant(tenant)
+	number, ok := planOf(t.CountryCode, t.NationalPrefix, t.InternationalPrefix).e164(dialled)
+	if !ok {
+		return Refuse(NotFound)
+	}
+	if _, target, ours := r.number(number); ours {
+		return target
+	}
+	route, _ := r.dir.Route(tenant, number)
+	return r.outside(tenant, number, route.Trunks)
+}
+
+func (r router) outside(tenant, number string, trunks []string) Target {
+	target := Target{Tenant: tenant, Name: number}
+	switch t, _ := r.dir.Tenant(tenant); {
+	case barred(t, number):
+		target.Failure = Barred
+	case len(trunks) == 0:
+		target.Failure = NotFound
+	default:
+		target.Kind, target.Trunks, target.Ring = Trunks, trunks, outsideRing
+	}
+	return target
+}
+
+func phoneTarget(tenant string, phone directory.Phone) Target {
+	target, forward := Target{Kind: Phone, Tenant: tenant, Name: phone.Extension}, forwards(phone)
+	switch {
+	case forward.Always != "":
+		target.Kind, target.Members = Forward, []directory.Destination{forward.Always}
+	case phone.DoNotDisturb:
+		target.Failure = Busy
+	case forward.NoAnswer != "":
+		target.Ring = seconds(phone.RingSeconds, forwardRing)
+	default:
+		target.Ring = seconds(phone.RingSeconds, phoneRing)
+	}
+	return target
+}
+
+func forwards(phone directory.Phone) directory.Forward {
+	return *cmp.Or(phone.Forward, &directory.Forward{})
+}
+
+// Fallback returns where the call goes once the target has failed, if anywhere, and the reason for the
+// Diversion header (RFC 5806 §4).
+func Fallback(dir directory.Directory, target Target, failure Failure) (to directory.Destination, reason string) {
+	if target.Kind == Group {
+		group, _ := dir.Group(target.Tenant, target.Name)
+		return group.NoAnswer, "no-answer"
+	}
+	if target.Kind != Phone {
+		return "", ""
+	}
+	phone, _ := dir.Phone(target.Tenant, target.Name)
+	switch forward := forwards(phone); failure.Cause {
+	case Busy.Cause:
+		return forward.Busy, "user-busy"
+	case NoAnswer.Cause:
+		return forward.NoAnswer, "no-answer"
+	default:
+		return cmp.Or(forward.Unreachable, forward.NoAnswer), "unavailable"
+	}
+}
+
+// MaxCall returns how long a tenant's call may last.
+func MaxCall(tenant directory.Tenant) time.Duration {
+	return seconds(tenant.MaxCallSeconds, DefaultMaxCall)
+}
+
+func seconds(n int, otherwise time.Duration) time.Duration {
+	return cmp.Or(time.Duration(n)*time.Second, otherwise)
+}

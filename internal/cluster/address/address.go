@@ -1,0 +1,84 @@
+// Package address makes the network deliver a service address to the server that holds it.
+// Who holds an address is decided in the store; this package only carries that out.
+package address
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/config"
+)
+
+// Mover is one incarnation's way to take addresses. Hold and Release never wait: they are carried out in
+// the background, in order for each address, and tried again until they succeed.
+type Mover interface {
+	// Expect tells the network once, where that costs one packet, to deliver an address here that nobody serves.
+	// The machine does not answer for it, and a holder's announcements undo it.
+	Expect(ip netip.Addr)
+	// Hold fails only for an address that this mode can never serve.
+	Hold(ip netip.Addr) error
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
+	// Release stops speaking for the address at once. Packets for it are still received for a moment.
+	Release(ip netip.Addr)
+	// Close releases every address, and returns when they are off the machine.
+	Close()
+}
+
+// Gate is the part of an incarnation's gate that addresses need.
+type Gate interface {
+	Open() bool
+	Mark(fd uintptr) error
+	Guard(ip netip.Addr) error
+	Mute(ip netip.Addr) error
+	Unguard(ip netip.Addr) error
+}
+
+// Config configures a Mover.
+type Config struct {
+	config.Addresses
+	Gate Gate
+	// HookTimeout ends one run of the hook: 10 s, if zero.
+	HookTimeout time.Duration
+	Log         *slog.Logger
+}
+
+// New returns the Mover for the configured mode. It first removes the addresses that a dead process left behind.
+func New(c Config) (Mover, error) {
+	switch c.Mode {
+	case config.ModeFixed:
+		return bound{}, nil
+	case config.ModeLoopback:
+		return bound{loopback: true}, nil
+	case config.ModeARP:
+		return newARP(c)
+	case config.ModeHook:
+		return newHook(c)
+	}
+	return nil, fmt.Errorf("unknown address mode %q", c.Mode)
+}
+
+// bound serves the modes in which binding a socket is all that it takes.
+type bound struct{ loopback bool }
+
+func (b bound) Hold(ip netip.Addr) error {
+	if b.loopback && !ip.IsLoopback() {
+		return fmt.Errorf("%s is not a loopback address", ip)
+	}
+	return checkIPv4(ip)
+}
+
+func (bound) Drawn(netip.Addr) bool { return true }
+func (bound) Expect(netip.Addr)     {}
+func (bound) Release(netip.Addr)    {}
+func (bound) Close()                {}
+
+func checkIPv4(ip netip.Addr) error {
+	if !ip.Is4() {
+		return errors.New(ip.String() + " is not an IPv4 address")
+	}
+	return nil
+}

@@ -1,0 +1,252 @@
+package address
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/mdlayher/arp"
+	"github.com/vishvananda/netlink"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster/gate"
+)
+
+var (
+	service   = netip.MustParseAddr("192.0.2.10")
+	neighbour = netip.MustParseAddr("192.0.2.99")
+)
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("never happened: " + what)
+		}
+	}
+}
+
+// lan is an interface with the machine's own address, and a neighbour at the far end of its wire.
+type lan struct {
+	*testing.T
+	near   netlink.Link
+	client *arp.Client
+}
+
+func newLAN(t *testing.T) lan {
+	near, far := nettest.Wire(t, "near", "far")
+	own, err := netlink.ParseAddr("192.0.2.1/24")
+	nettest.Must(t, err)
+	nettest.Must(t, netlink.AddrAdd(near, own))
+	// The neighbour's address is on another network, and its kernel stays out of the exchange.
+	nettest.Must(t, netlink.AddrAdd(far, &netlink.Addr{IPNet: netlink.NewIPNet(net.IPv4(198, 51, 100, 1))}))
+	nettest.Must(t, netlink.LinkSetARPOff(far))
+	link, err := net.InterfaceByName("far")
+	nettest.Must(t, err)
+	client, err := arp.Dial(link)
+	nettest.Must(t, err)
+	return lan{t, near, client}
+}
+
+func (l lan) incarnation() (*gate.Keeper, Mover) {
+	keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
+	nettest.Must(l, keeper.Unavailable())
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: keeper, Log: slog.Default()})
+	nettest.Must(l, err)
+	return keeper, mover
+}
+
+func (l lan) has(ip string) bool {
+	addresses, err := netlink.AddrList(l.near, netlink.FAMILY_V4)
+	nettest.Must(l, err)
+	return slices.ContainsFunc(addresses, func(a netlink.Addr) bool { return a.IP.String() == ip })
+}
+
+// ask asks who has ip, and counts the answers and announcements heard in the next half second.
+func (l lan) ask(ip netip.Addr) (answers, announcements int) {
+	request, err := arp.NewPacket(arp.OperationRequest, l.client.HardwareAddr(), neighbour, broadcast, ip)
+	nettest.Must(l, err)
+	nettest.Must(l, l.client.SetDeadline(time.Now().Add(500*time.Millisecond)))
+	nettest.Must(l, l.client.WriteTo(request, broadcast))
+	for {
+		heard, _, err := l.client.Read()
+		switch {
+		case err != nil:
+			return answers, announcements
+		case heard.SenderIP == ip && heard.Operation == arp.OperationReply:
+			answers++
+		case heard.SenderIP == ip && heard.TargetIP == ip:
+			announcements++
+		}
+	}
+}
+
+func TestARPSpeaksOnlyUnderTheLease(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	keeper, mover := l.incarnation()
+	nettest.Must(t, mover.Hold(service))
+	eventually(t, "address added", func() bool { return l.has(service.String()) })
+	for range 2 { // The second round is a resumption.
+		if answers, announcements := l.ask(service); answers+announcements != 0 {
+			t.Fatalf("without a lease: %d answers, %d announcements", answers, announcements)
+		}
+		if answers, _ := l.ask(netip.MustParseAddr("192.0.2.1")); answers != 1 {
+			t.Fatalf("%d answers for the machine's own address", answers)
+		}
+		until := clock.BootNow().Add(2 * time.Second)
+		keeper.Extend(until)
+		eventually(t, "gate open", keeper.Open)
+		if answers, announcements := l.ask(service); answers != 1 || announcements < 2 {
+			t.Fatalf("under the lease: %d answers, %d announcements", answers, announcements)
+		}
+		time.Sleep(until.Sub(clock.BootNow()))
+		l.ask(neighbour) // Reads what was sent in time.
+	}
+	mover.Release(service)
+	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, keeper.Close())
+	mover.Close()
+	if l.has(service.String()) || mover.Hold(service) == nil {
+		t.Fatal("the address outlived Close")
+	}
+}
+
+// carelessGate is a process that froze just after it saw the gate open.
+type carelessGate struct{ *gate.Keeper }
+
+func (carelessGate) Open() bool { return true }
+
+func TestAnExpectedAddressIsAnnouncedOnceUnderTheLeaseAndNotServed(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
+	nettest.Must(t, keeper.Unavailable())
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{keeper}, Log: slog.Default()})
+	nettest.Must(t, err)
+	for want := range 2 {
+		mover.Expect(service)
+		if answers, announcements := l.ask(service); answers != 0 || announcements != want || l.has(service.String()) {
+			t.Fatalf("%d answers and %d announcements, want none and %d", answers, announcements, want)
+		}
+		keeper.Extend(clock.BootNow().Add(3 * time.Second))
+	}
+}
+
+func TestReleasedAddressLingersInSilence(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	keeper, mover := l.incarnation()
+	keeper.Extend(clock.BootNow().Add(3 * time.Second))
+	nettest.Must(t, mover.Hold(service))
+	eventually(t, "address added", func() bool { return l.has(service.String()) })
+	l.ask(neighbour)
+	released := time.Now()
+	mover.Release(service)
+	time.Sleep(linger / 2)
+	if !l.has(service.String()) && time.Since(released) < linger {
+		t.Fatal("removed at once")
+	}
+	if answers, _ := l.ask(service); answers != 0 {
+		t.Fatal("answered after Release")
+	}
+	eventually(t, "address removed", func() bool { return !l.has(service.String()) })
+}
+
+func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	_, dead := l.incarnation()
+	nettest.Must(t, dead.Hold(service))
+	eventually(t, "address added", func() bool { return l.has(service.String()) })
+	l.incarnation()
+	if l.has(service.String()) || !l.has("192.0.2.1") {
+		t.Fatalf("stale address kept: %v; own address kept: %v", l.has(service.String()), l.has("192.0.2.1"))
+	}
+}
+
+type switchGate struct{ open atomic.Bool }
+
+func (g *switchGate) Open() bool             { return g.open.Load() }
+func (*switchGate) Mark(uintptr) error       { return nil }
+func (*switchGate) Guard(netip.Addr) error   { return nil }
+func (*switchGate) Mute(netip.Addr) error    { return nil }
+func (*switchGate) Unguard(netip.Addr) error { return nil }
+
+// startHook runs script after it has logged its arguments; $n is the number of that line.
+func startHook(t *testing.T, gate Gate, timeout time.Duration, script string) (Mover, func() []string) {
+	log := filepath.Join(t.TempDir(), "log")
+	mover, err := New(Config{
+		Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"sh", "-c", `echo "$1=$2" >>"$0"; n=$(wc -l <"$0"); ` + script, log}},
+		Gate:      gate, HookTimeout: timeout, Log: slog.New(slog.DiscardHandler),
+	})
+	nettest.Must(t, err)
+	t.Cleanup(mover.Close)
+	return mover, func() []string {
+		text, _ := os.ReadFile(log)
+		return strings.Fields(string(text))
+	}
+}
+
+func TestHookIsRetriedAfterFailureAndTimeout(t *testing.T) {
+	gate := &switchGate{}
+	gate.open.Store(true)
+	mover, calls := startHook(t, gate, time.Second, `[ $n = 1 ] && exit 1; [ $n = 2 ] && sleep 100; exit 0`)
+	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service))
+	eventually(t, "third attempt", func() bool { return len(calls()) == 3 })
+	mover.Close()
+	const hold = "hold=192.0.2.10"
+	if want := []string{hold, hold, hold, "release=192.0.2.10"}; !slices.Equal(calls(), want) {
+		t.Fatalf("calls = %v, want %v", calls(), want)
+	}
+}
+
+func TestHookRunsOnlyUnderTheLease(t *testing.T) {
+	gate := &switchGate{}
+	mover, calls := startHook(t, gate, time.Minute, `[ $n = 1 ] && sleep 100; exit 0`)
+	nettest.Must(t, mover.Hold(service))
+	for round := range 2 {
+		time.Sleep(time.Second)
+		if len(calls()) != round {
+			t.Fatalf("calls with the gate shut = %v", calls())
+		}
+		gate.open.Store(true)
+		eventually(t, "next attempt", func() bool { return len(calls()) == round+1 })
+		gate.open.Store(false)
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	for _, addresses := range []config.Addresses{
+		{Mode: "anycast"}, {Mode: config.ModeARP}, {Mode: config.ModeARP, Interface: "no-such-link"},
+		{Mode: config.ModeHook}, {Mode: config.ModeHook, Hook: []string{"/no/such/program"}},
+	} {
+		if _, err := New(Config{Addresses: addresses}); err == nil {
+			t.Errorf("accepted %+v", addresses)
+		}
+	}
+	loopback, err := New(Config{Addresses: config.Addresses{Mode: config.ModeLoopback}})
+	nettest.Must(t, err)
+	nettest.Must(t, loopback.Hold(netip.MustParseAddr("127.1.2.3")))
+	if loopback.Hold(service) == nil {
+		t.Error("the loopback mode took another address")
+	}
+}

@@ -1,0 +1,172 @@
+package address
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/clock"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// gatePoll is how soon an address is claimed again after the gate reopens.
+	gatePoll = 10 * time.Millisecond
+	// linger keeps a released address on its interface, so that audio still on its way can be passed on.
+	linger     = 300 * time.Millisecond
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 5 * time.Second
+)
+
+var failures = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "stayline_address_failures_total", Help: "Failed attempts to add, announce, move or remove a service address.",
+})
+
+// floating gives each held address a goroutine, so that a slow one delays no other.
+type floating struct {
+	gate   Gate
+	log    *slog.Logger
+	device *device // Nil if the addresses are not put on an interface.
+	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
+	attract func(ctx context.Context, ip netip.Addr, drawn func())
+	// expected, released and closed may be nil.
+	expected func(ip netip.Addr)
+	released func(ip netip.Addr)
+	closed   func()
+
+	running sync.WaitGroup
+	mu      sync.Mutex
+	tenures map[netip.Addr]*tenure // The latest of each address.
+	stopped bool
+}
+
+// tenure is one stretch of holding an address.
+type tenure struct {
+	// ctx ends with the holding, and stay when the address may linger no longer; that ends ctx too.
+	ctx, stay  context.Context
+	end, leave context.CancelFunc
+	done       chan struct{}
+	drawn      atomic.Bool
+}
+
+func newFloating(c Config) (*floating, error) {
+	f := &floating{gate: c.Gate, log: c.Log, tenures: map[netip.Addr]*tenure{}}
+	if c.Interface == "" {
+		return f, nil
+	}
+	var err error
+	f.device, err = openDevice(c.Interface, c.Gate)
+	return f, err
+}
+
+func (f *floating) Expect(ip netip.Addr) {
+	if f.expected != nil && f.gate.Open() {
+		f.expected(ip)
+	}
+}
+
+func (f *floating) Hold(ip netip.Addr) error {
+	if err := checkIPv4(ip); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.stopped {
+		return errors.New("the incarnation has given up its addresses")
+	}
+	before := f.tenures[ip]
+	if before != nil && before.ctx.Err() == nil {
+		return nil
+	}
+	t := &tenure{done: make(chan struct{})}
+	t.stay, t.leave = context.WithCancel(context.Background())
+	t.ctx, t.end = context.WithCancel(t.stay)
+	f.tenures[ip] = t
+	f.running.Go(func() {
+		defer close(t.done)
+		if before != nil {
+			before.leave()
+			<-before.done
+		}
+		f.serve(t, ip)
+	})
+	return nil
+}
+
+func (f *floating) Drawn(ip netip.Addr) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tenures[ip] != nil && f.tenures[ip].drawn.Load()
+}
+
+func (f *floating) Release(ip netip.Addr) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t := f.tenures[ip]; t != nil {
+		t.end()
+	}
+}
+
+func (f *floating) Close() {
+	f.mu.Lock()
+	first := !f.stopped
+	f.stopped = true
+	for _, t := range f.tenures {
+		t.leave()
+	}
+	f.mu.Unlock()
+	f.running.Wait()
+	if first && f.closed != nil {
+		f.closed()
+	}
+}
+
+func (f *floating) serve(t *tenure, ip netip.Addr) {
+	if f.device != nil {
+		f.retry(t.ctx, "add", ip, func() error { return f.device.add(ip) })
+	}
+	f.attract(t.ctx, ip, func() { t.drawn.Store(true) })
+	if f.device != nil {
+		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
+			clock.Pause(t.stay, linger)
+		}
+		// The address stays guarded if this fails, and the next incarnation clears it.
+		limit, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		f.retry(limit, "remove", ip, func() error { return f.device.remove(ip) })
+	}
+	if f.released != nil {
+		f.released(ip)
+	}
+}
+
+// retry runs step until it succeeds or ctx ends.
+func (f *floating) retry(ctx context.Context, what string, ip netip.Addr, step func() error) {
+	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+		err := step()
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		f.failed(what, ip, err)
+		clock.Pause(ctx, pause)
+	}
+}
+
+func (f *floating) failed(what string, ip netip.Addr, err error) {
+	failures.Inc()
+	f.log.Error("cannot "+what+" a service address", "address", ip, "error", err)
+}
+
+// awaitGate returns true once the gate is open, or false when ctx ends.
+func (f *floating) awaitGate(ctx context.Context) bool {
+	for ctx.Err() == nil && !f.gate.Open() {
+		clock.Pause(ctx, gatePoll)
+	}
+	return ctx.Err() == nil
+}

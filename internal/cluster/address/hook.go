@@ -1,0 +1,108 @@
+package address
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"stayline/internal/base/clock"
+)
+
+const (
+	defaultHookTimeout = 10 * time.Second
+	// reassertAfter is when a hook that succeeded is run once more. A request that the last holder sent just
+	// before it lost its lease may take effect after ours, and no gate reaches into a cloud's API.
+	reassertAfter = 5 * time.Second
+	reassertEvery = time.Minute
+	keptOutput    = 1024
+)
+
+var errLeaseLost = errors.New("the lease ran out")
+
+// hook runs the operator's program as `PROGRAM ARGS... hold|release IP`.
+type hook struct {
+	*floating
+	command []string
+	timeout time.Duration
+}
+
+func newHook(c Config) (Mover, error) {
+	if len(c.Hook) == 0 {
+		return nil, errors.New("the hook mode needs a program")
+	}
+	if _, err := exec.LookPath(c.Hook[0]); err != nil {
+		return nil, fmt.Errorf("address hook: %w", err)
+	}
+	f, err := newFloating(c)
+	if err != nil {
+		return nil, err
+	}
+	h := hook{floating: f, command: c.Hook, timeout: cmp.Or(c.HookTimeout, defaultHookTimeout)}
+	f.attract, f.released = h.hold, h.release
+	return f, nil
+}
+
+func (h hook) hold(ctx context.Context, ip netip.Addr, drawn func()) {
+	for pause := reassertAfter; ctx.Err() == nil; pause = reassertEvery {
+		h.retry(ctx, "move", ip, func() error { return h.runUnderLease(ctx, ip) })
+		if ctx.Err() == nil {
+			drawn()
+		}
+		clock.Pause(ctx, pause)
+	}
+}
+
+// runUnderLease starts the hook only while the gate is open, and kills it when the gate shuts.
+func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
+	if !h.awaitGate(ctx) {
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	h.running.Go(func() {
+		for ctx.Err() == nil && h.gate.Open() {
+			clock.Pause(ctx, gatePoll)
+		}
+		cancel(errLeaseLost)
+	})
+	return h.run(ctx, "hold", ip)
+}
+
+// release is tried once: the next holder's hook is what moves the address.
+func (h hook) release(ip netip.Addr) {
+	if err := h.run(context.Background(), "release", ip); err != nil {
+		h.failed("release", ip, err)
+	}
+}
+
+func (h hook) run(ctx context.Context, verb string, ip netip.Addr) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, h.timeout, fmt.Errorf("no answer in %v", h.timeout))
+	defer cancel()
+	command := exec.CommandContext(ctx, h.command[0], slices.Concat(h.command[1:], []string{verb, ip.String()})...)
+	// A group of its own, so that a script's children end with it.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = 100 * time.Millisecond
+	var output tail
+	command.Stdout, command.Stderr = &output, &output
+	if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("%s: %w; its output: %q", h.command[0], cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	*t = append(*t, p...)
+	*t = (*t)[max(0, len(*t)-keptOutput):]
+	return len(p), nil
+}

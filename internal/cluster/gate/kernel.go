@@ -1,0 +1,222 @@
+package gate
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/google/nftables"
+	"github.com/mdlayher/netlink"
+
+	"stayline/internal/base/clock"
+)
+
+const (
+	// shortestTimeout is one tick of the slowest kernel. A timeout that rounds down to no ticks never expires.
+	shortestTimeout = 10 * time.Millisecond
+	// slotLinger keeps a slot well past its time, since the kernel's ticks may lag; its timeout only clears it away.
+	slotLinger = time.Second
+	// furthest bounds how far ahead slots are added, which keeps them within one netlink attribute.
+	furthest = 3 * time.Second
+	// barredFor outlasts every grant that a barred incarnation may still have.
+	barredFor     = time.Minute
+	answerTimeout = 5 * time.Second
+)
+
+// link is an interface. One made again under the same name has lost its hook, and has another index.
+type link struct {
+	name  string
+	index int
+}
+
+// kernel is one incarnation's part of the table. It is for one goroutine at a time.
+type kernel struct {
+	ruleset
+	mark    []byte
+	links   []link
+	guarded map[netip.Addr][]byte // The mark that each address has been given.
+
+	conn   *nftables.Conn // Nil until needed, and after a failure.
+	socket *netlink.Conn
+
+	nextSlot time.Duration // Since 1970: the first slot not yet added.
+	offset   time.Duration // The wall clock less the boot clock, when slots were last added.
+}
+
+func openKernel(mark uint32, extra string) (*kernel, error) {
+	links, err := egressLinks(extra)
+	if err != nil {
+		return nil, err
+	}
+	k := &kernel{ruleset: newRuleset(), mark: markBytes(mark), links: links, guarded: map[netip.Addr][]byte{}}
+	if err := k.reinstall(); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// egressLinks lists the interfaces by which an IPv4 packet may leave.
+func egressLinks(extra string) ([]link, error) {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	var links []link
+	for _, candidate := range interfaces {
+		addresses, err := candidate.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		if candidate.Name == extra || candidate.Flags&net.FlagLoopback != 0 || slices.ContainsFunc(addresses, isIPv4) {
+			links = append(links, link{candidate.Name, candidate.Index})
+		}
+	}
+	return links, nil
+}
+
+func isIPv4(address net.Addr) bool {
+	network, ok := address.(*net.IPNet)
+	return ok && network.IP.To4() != nil
+}
+
+func (k *kernel) cover(links []link) error {
+	if slices.Equal(links, k.links) {
+		return nil
+	}
+	before := k.links
+	k.links = links
+	err := k.reinstall()
+	if err != nil {
+		k.links = before
+	}
+	return err
+}
+
+func (k *kernel) reinstall() error {
+	k.offset = 0 // The slots may be gone.
+	return k.commit(func() error {
+		err := k.install(k.conn, k.links)
+		for ip, mark := range k.guarded {
+			err = errors.Join(err, k.replace(k.addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
+		}
+		return err
+	})
+}
+
+func (k *kernel) extend(until clock.Boot) error {
+	return k.change(func() error {
+		// In this order, a pause between the two readings makes the deadline earlier.
+		wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
+		return k.allow(wall, now, min(until.Sub(now), furthest))
+	})
+}
+
+// allow queues both conditions, for the span from the moment at which the clocks read wall and now.
+func (k *kernel) allow(wall time.Duration, now clock.Boot, span time.Duration) error {
+	if span <= 0 {
+		return nil
+	}
+	offset := wall - time.Duration(now)
+	stepped := (offset - k.offset).Abs() > slot
+	k.offset = offset
+	if current := wall &^ (slot - 1); stepped || k.nextSlot < current {
+		k.nextSlot = current
+	}
+	var slots []nftables.SetElement
+	for ; k.nextSlot+slot <= wall+span; k.nextSlot += slot {
+		key := binary.NativeEndian.AppendUint64(slices.Clip(k.mark), uint64(k.nextSlot))
+		slots = append(slots, nftables.SetElement{Key: key, Timeout: span + slotLinger})
+	}
+	var err error
+	switch {
+	case len(slots) == 0:
+	case stepped: // Some may be there from before the clock went back, and about to expire.
+		err = k.replace(k.slots, slots...)
+	default:
+		err = k.conn.SetAddElements(k.slots, slots)
+	}
+	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: k.mark, Timeout: max(span, shortestTimeout)}))
+}
+
+// bar outweighs any extension, even by a process that does not know of it.
+func (k *kernel) bar() error {
+	return k.commit(func() error {
+		return k.conn.SetAddElements(k.barred, []nftables.SetElement{{Key: k.mark, Timeout: barredFor}})
+	})
+}
+
+func (k *kernel) guard(ip netip.Addr, mark []byte) error {
+	delete(k.guarded, ip) // Until it is set, making the table again must not put back an older mark.
+	defer func() { k.guarded[ip] = mark }()
+	return k.change(func() error {
+		return errors.Join(k.forget(ip), k.conn.SetAddElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice(), Val: mark}}))
+	})
+}
+
+func (k *kernel) unguard(ip netip.Addr) error {
+	delete(k.guarded, ip)
+	return k.change(func() error { return k.forget(ip) })
+}
+
+// forget looks before it deletes: the entry may have another mark, and then cannot be added first as replace does.
+func (k *kernel) forget(ip netip.Addr) error {
+	elements, err := k.conn.GetSetElements(k.addresses)
+	if err != nil || !slices.ContainsFunc(elements, func(e nftables.SetElement) bool { return slices.Equal(e.Key, ip.AsSlice()) }) {
+		return err
+	}
+	return k.conn.SetDeleteElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice()}})
+}
+
+// replace starts the elements' timeouts again, which adding alone does only since Linux 6.12.
+// It adds before it deletes, since deleting what is absent would fail the whole transaction.
+func (k *kernel) replace(set *nftables.Set, elements ...nftables.SetElement) error {
+	keys := make([]nftables.SetElement, len(elements))
+	for i, element := range elements {
+		keys[i].Key = element.Key
+	}
+	return errors.Join(k.conn.SetAddElements(set, elements), k.conn.SetDeleteElements(set, keys), k.conn.SetAddElements(set, elements))
+}
+
+// change commits, and makes the table again if that fails: reloading a firewall often flushes every table.
+func (k *kernel) change(queue func() error) error {
+	if k.commit(queue) == nil {
+		return nil
+	}
+	if err := k.reinstall(); err != nil {
+		return err
+	}
+	return k.commit(queue)
+}
+
+// commit applies what queue adds to the connection as one transaction.
+func (k *kernel) commit(queue func() error) (err error) {
+	if k.conn == nil {
+		k.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
+			k.socket = socket
+			return socket.SetOption(netlink.CapAcknowledge, true)
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	if err = k.socket.SetDeadline(time.Now().Add(answerTimeout)); err == nil {
+		err = queue()
+	}
+	if err == nil {
+		err = k.conn.Flush()
+	}
+	if err != nil {
+		k.hangUp() // Answers may be left on it.
+	}
+	return err
+}
+
+func (k *kernel) hangUp() {
+	if k.conn != nil {
+		_ = k.conn.CloseLasting() // Nothing is lost with it.
+		k.conn = nil
+	}
+}

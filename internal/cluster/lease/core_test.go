@@ -1,0 +1,238 @@
+package lease
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/cluster"
+)
+
+// overhead is what a takeover may take beyond the lease: five packets or writes in a row.
+const overhead = 6 * step
+
+func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
+	for _, lease := range []time.Duration{60 * time.Millisecond, Default, time.Second} {
+		b := newBench(t, 4, 3, lease)
+		died := b.now
+		b.freeze(true, 0)
+		b.expectQuiet(lease+overhead, 3, 0)
+		if warned := b.machines[1].silent["n0"].Sub(died); warned < lease/3 || warned > lease/2+overhead {
+			t.Errorf("lease %v: warned of the silence after %v", lease, warned)
+		}
+		if suspected := b.machines[3].verdicts[about{Suspected, 1}].Sub(died); suspected < lease/3 || suspected > lease/2+overhead {
+			t.Errorf("lease %v: suspected after %v", lease, suspected)
+		}
+		if unheard := b.machines[3].unheard; unheard < lease || unheard > lease+overhead {
+			t.Errorf("lease %v: reported as unheard for %v", lease, unheard)
+		}
+		b.freeze(false, 0)
+		b.expectServing(0)
+		if b.machines[0].verdicts[about{Fenced, 1}] == 0 || b.machines[0].until > died.Add(lease) {
+			t.Errorf("lease %v: the old holder missed its fence, or got a lease", lease)
+		}
+	}
+}
+
+func TestExcusesPutOffAReportAndGrantNothing(t *testing.T) {
+	const lease = 50 * time.Millisecond
+	stall := func(d time.Duration) *bench {
+		b := newBench(t, 4, 3, lease)
+		late, began := b.machines[3], b.now
+		for b.freeze(true, 3); b.now.Sub(began) < d; {
+			b.run(lease / 4)
+			late.held(HolderEffects{Send: late.holder.Excuse()})
+		}
+		for _, m := range b.machines[:3] {
+			if g := find(m.grantor.grants, 4); g.until > began.Add(lease+overhead) {
+				t.Errorf("a grant runs until %v after the stall began", g.until.Sub(began))
+			}
+		}
+		return b
+	}
+	b := stall(longestExcuse - lease)
+	b.freeze(false, 3)
+	b.expectServing()
+	if b.machines[0].verdicts[about{Suspected, 4}] != 0 {
+		t.Error("an excused server was suspected")
+	}
+	stall(2*lease).expectQuiet(lease+overhead, 0, 3) // Its machine is lost meanwhile.
+	stall(longestExcuse).expectQuiet(overhead, 0, 3)
+}
+
+func TestLastSurvivorFencesAllTheOthers(t *testing.T) {
+	b := newBench(t, 12, 3, Default)
+	b.cut = func(from, _ int) bool { return from > 2 && from < 11 }
+	for _, m := range b.machines[:3] { // These are members only from now on.
+		m.holder = NewHolderCore(m.holder.self, 2, Default)
+	}
+	b.expectQuiet(Default+overhead, 11, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+}
+
+func TestStallOfEveryMachineFencesNobody(t *testing.T) {
+	for stall := 10 * step; stall < 3*Default; stall += 10 * step {
+		b := newBench(t, 5, 3, Default)
+		b.freeze(true, 0, 1, 2, 3, 4)
+		b.run(stall)
+		for i := range b.machines { // They do not wake at the same instant.
+			b.freeze(false, i)
+			b.run(10 * step)
+		}
+		b.expectServing()
+	}
+}
+
+func TestLossOfTheMajorityIsASuspension(t *testing.T) {
+	faults := map[string]func(b *bench, on bool){
+		"frozen members": func(b *bench, on bool) { b.freeze(on, 0, 1) },
+		"all cut apart":  func(b *bench, on bool) { b.cut = func(int, int) bool { return on } },
+	}
+	for name, fault := range faults {
+		b := newBench(t, 5, 3, Default)
+		fault(b, true)
+		b.run(Default)
+		last := b.machines[4]
+		if last.until > b.now || last.verdicts[about{Suspended, 5}] == 0 {
+			t.Fatalf("%s: not suspended within the lease", name)
+		}
+		b.run(time.Second)
+		fault(b, false)
+		b.expectServing()
+		if last.verdicts[about{Resumed, 5}] == 0 {
+			t.Fatalf("%s: not resumed", name)
+		}
+	}
+}
+
+func TestDeafServerIsReplaced(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	b.cut = func(_, to int) bool { return to == 3 }
+	b.expectQuiet(Default*3/2+2*overhead, 0, 3)
+	b.expectServing(3)
+}
+
+func TestServerThatReachesOneOfTwoLiveGrantorsIsReplaced(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	b.freeze(true, 0)
+	b.cut = func(from, to int) bool { return from == 3 && to == 2 }
+	b.expectQuiet(3*Default, 1, 0, 3)
+	b.expectServing(0, 3)
+}
+
+func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	slow := b.machines[3]
+	b.freeze(true, 3)
+	b.run(Default * 3 / 4)
+	b.freeze(false, 3)
+	b.run(Default)
+	if left := slow.until.Sub(b.now); left < Default*5/4 {
+		t.Fatalf("after a slow renewal %v of the lease is left", left)
+	}
+	b.freeze(true, 3)
+	for _, m := range b.machines[:3] {
+		m.grantor = NewGrantorCore(m.name(), 2, b.now)
+	}
+	b.fences = append(b.fences, 4)
+	b.expectQuiet(longest(Default)+overhead, 0, 3)
+	b.expectServing(3)
+}
+
+func TestStretchedLeaseReturnsToItsBase(t *testing.T) {
+	b := newBench(t, 3, 3, Default)
+	b.freeze(true, 0)
+	b.run(Default * 3 / 4)
+	b.freeze(false, 0)
+	b.run(stretchFor + time.Second)
+	b.freeze(true, 0)
+	b.expectQuiet(Default+overhead, 1, 0)
+}
+
+func TestFreshIncarnationHasTimeForItsFirstRenewal(t *testing.T) {
+	b := newBench(t, 3, 3, Default)
+	b.change(func(v *cluster.View) { v.Last, v.Servers[4] = 4, cluster.Server{Incarnation: 4} })
+	if b.run(firstRenewal - step); !b.view.Live(4) {
+		t.Fatal("fenced early")
+	}
+	b.expectQuiet(2*overhead, 0, 3)
+}
+
+func TestOneAskerIsReplacedButNotAll(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	for round := range 10 {
+		for i, m := range b.machines {
+			if round < 6+i { // They recover one after another.
+				m.holder.AskReplacement(b.now)
+			}
+		}
+		b.run(AskFor / 2)
+	}
+	b.expectServing()
+	b.run(aloneFor + AskFor)
+	b.machines[3].holder.AskReplacement(b.now)
+	b.expectQuiet(2*Default, 0, 3)
+}
+
+func TestSeveralAskersAreNotReplacedByThoseThatDoNotAsk(t *testing.T) {
+	b := newBench(t, 5, 3, Default)
+	b.machines[3].holder.AskReplacement(b.now)
+	b.machines[4].holder.AskReplacement(b.now)
+	b.run(5 * AskFor)
+	b.expectServing()
+	b.machines[2].holder.AskReplacement(b.now)
+	b.run(5 * AskFor)
+	b.expectServing()
+}
+
+func TestSurrenderSparesTheWait(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	leaver := b.machines[3]
+	leaver.until = 0
+	leaver.held(HolderEffects{Send: leaver.holder.Surrender()})
+	b.freeze(true, 3)
+	b.expectQuiet(overhead, 0, 3)
+}
+
+func TestNewListCountsAsInstalledOnlyWhenOldGrantsAreOver(t *testing.T) {
+	b := newBench(t, 4, 4, Default)
+	b.change(func(v *cluster.View) { v.Members = cluster.Members{Version: 2, List: v.Members.List[:3]} })
+	if b.run(Default * 3 / 4); b.machines[0].installed != 1 {
+		t.Fatalf("installed version %d too soon", b.machines[0].installed)
+	}
+	if b.run(Default / 2); b.machines[0].installed != 2 {
+		t.Fatalf("installed version is still %d", b.machines[0].installed)
+	}
+	if b.machines[3].verdicts[about{Suspended, 4}] != 0 {
+		t.Fatal("the change cost a lease")
+	}
+}
+
+func TestGrantorRefuses(t *testing.T) {
+	b := newBench(t, 3, 3, Default)
+	grantor := b.machines[0].grantor
+	granted := func(edit func(*Renewal)) bool {
+		b.now++
+		r := Renewal{Incarnation: 2, GrantorRun: 1, Sent: b.now, Version: 1, Base: Default, Lease: Default}
+		edit(&r)
+		answers := grantor.Receive(b.now, netip.AddrPort{}, r).Send
+		return len(answers) > 0 && answers[len(answers)-1].Message.Granted > 0
+	}
+	for name, edit := range map[string]func(*Renewal){
+		"a replay":               func(r *Renewal) { r.Sent -= clock.Boot(Default) },
+		"another run's renewal":  func(r *Renewal) { r.GrantorRun = 2 },
+		"another member list":    func(r *Renewal) { r.Version = 2 },
+		"an unknown incarnation": func(r *Renewal) { r.Incarnation = 9 },
+	} {
+		if granted(edit) {
+			t.Errorf("granted %s", name)
+		}
+	}
+	if !granted(func(*Renewal) {}) {
+		t.Error("refused a sound renewal")
+	}
+	grantor = NewGrantorCore("n0", 1, b.now)
+	if granted(func(*Renewal) {}) {
+		t.Error("granted before catching up")
+	}
+}

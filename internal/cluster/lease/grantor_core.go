@@ -1,0 +1,261 @@
+package lease
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
+
+const (
+	// firstRenewal is how long an incarnation has, once a grantor knows of it, to say that it holds a lease.
+	firstRenewal = 2 * time.Second
+	// longestExcuse is how long after its last renewal excuses can keep a server from being reported. Since they
+	// are sealed in advance, it is also all that replaying them gains.
+	longestExcuse = 4 * Default
+)
+
+// GrantorEffects is what a step of a grantor asks for.
+type GrantorEffects struct {
+	Send []Addressed[Status]
+	// Silent lists servers unheard for half their lease, and again when all of it has passed.
+	Silent []ident.NodeName
+	// Installed, unless zero, is a version of the member list to be written under cluster.InstalledKey.
+	// No grant of this grantor under an earlier version is still running.
+	Installed uint64
+}
+
+// GrantorCore is a grantor's rules. One goroutine drives it, so no fence comes between a check and a grant.
+type GrantorCore struct {
+	name    ident.NodeName
+	run     Run
+	started clock.Boot
+	serial  uint64
+
+	view   *cluster.View // Nil until the grantor has caught up; until then it is silent.
+	grants []*grant      // One for each server in the view, oldest first.
+
+	// From witnessedFrom to witnessedUntil the grantor has heard, without a break, servers that hold a lease.
+	// A break means that it was frozen or cut off, or that there was no majority; silence proves nothing then.
+	witnessedFrom, witnessedUntil clock.Boot
+
+	installAt clock.Boot // When the view's member list counts as installed; zero once that has been said.
+	findings  Findings   // Never changed in place, since statuses share it.
+	deadline  clock.Boot
+}
+
+// grant is what a grantor knows of one incarnation.
+type grant struct {
+	server cluster.Server
+	// until is the end of this run's last grant, and assumed that of any which an earlier run may have made.
+	until, assumed clock.Boot
+	excusedUntil   clock.Boot // While it starts, or is late with an excuse. Zero once it holds a lease.
+	lackingSince   clock.Boot // Since when every renewal has said that it holds no lease; else zero.
+	last           Renewal    // The newest that was not a probe.
+	from           netip.AddrPort
+	heardAt        clock.Boot // When the last renewal came; a surrender is none.
+}
+
+// NewGrantorCore returns a grantor whose earlier runs all ended before now.
+func NewGrantorCore(name ident.NodeName, run Run, now clock.Boot) *GrantorCore {
+	return &GrantorCore{name: name, run: run, started: now}
+}
+
+// Deadline is when the grantor next needs a Tick; zero for never.
+func (c *GrantorCore) Deadline() clock.Boot { return c.deadline }
+
+// SetView applies fences and member changes. The first view must be from a majority, and no older than the grantor.
+func (c *GrantorCore) SetView(now clock.Boot, view *cluster.View) GrantorEffects {
+	known := c.grants
+	c.grants = nil
+	for _, server := range view.SortedServers() {
+		g := find(known, server.Incarnation)
+		if g == nil {
+			g = &grant{excusedUntil: now.Add(firstRenewal)}
+			if c.view == nil { // An earlier run cannot have known an incarnation that joined after the first view.
+				g.assumed = c.started.Add(longestOf(server))
+			}
+		}
+		g.server = server
+		c.grants = append(c.grants, g)
+	}
+	if c.view == nil || view.Members.Version != c.view.Members.Version {
+		// Majorities of lists two versions apart need not meet, so the next change must outwait these grants.
+		c.installAt = now
+		for _, g := range c.grants {
+			c.installAt = max(c.installAt, g.end())
+		}
+	}
+	c.view = view
+	return c.Tick(now)
+}
+
+// Receive answers a renewal.
+func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) GrantorEffects {
+	if c.view == nil {
+		return GrantorEffects{}
+	}
+	if r.Excused {
+		if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
+			g.excusedUntil = max(g.excusedUntil, min(now.Add(r.Base), g.heardAt.Add(longestExcuse)))
+		}
+		return c.Tick(now)
+	}
+	var granted time.Duration
+	if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
+		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
+			return GrantorEffects{}
+		}
+		g.hear(now, from, r)
+		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version {
+			granted = min(r.Lease, longestOf(g.server))
+			g.until = max(g.until, now.Add(granted))
+			if r.Holding {
+				c.witness(now, r.Base/2)
+			}
+		}
+	}
+	effects := c.Tick(now)
+	answer := c.status(now, from, r)
+	answer.Message.Granted = granted
+	effects.Send = append(effects.Send, answer)
+	return effects
+}
+
+// Tick brings the findings up to date, and tells every server at once if they changed.
+func (c *GrantorCore) Tick(now clock.Boot) GrantorEffects {
+	var effects GrantorEffects
+	if c.installAt != 0 && now >= c.installAt {
+		effects.Installed, c.installAt = c.view.Members.Version, 0
+	}
+	c.deadline = c.installAt
+	var found Findings
+	for _, g := range c.grants {
+		switch inc := g.server.Incarnation; {
+		case g.server.Fenced:
+			if c.reached(now, g.end()) {
+				found.Quiet = append(found.Quiet, inc)
+			}
+		case g.last.Surrendered:
+			found.Lapsed = append(found.Lapsed, inc)
+		case now >= c.witnessedUntil:
+		case c.reached(now, g.lapsesAt(c.witnessedFrom)):
+			found.Lapsed = append(found.Lapsed, inc)
+		default:
+			if g.last.Asking {
+				found.Asking = append(found.Asking, inc)
+			}
+			if c.reached(now, g.suspectAt(c.witnessedFrom)) {
+				found.Silent = append(found.Silent, inc)
+			}
+		}
+	}
+	if !found.equal(c.findings) {
+		c.publish(now, found, &effects)
+	}
+	return effects
+}
+
+func (c *GrantorCore) publish(now clock.Boot, found Findings, effects *GrantorEffects) {
+	before := c.findings
+	c.findings = found
+	for _, g := range c.grants {
+		inc := g.server.Incarnation
+		joined := func(now, then []ident.Incarnation) bool {
+			return slices.Contains(now, inc) && !slices.Contains(then, inc)
+		}
+		if joined(found.Silent, before.Silent) || joined(found.Lapsed, before.Lapsed) {
+			effects.Silent = append(effects.Silent, g.server.Name)
+		}
+		if g.from.IsValid() && !g.last.Surrendered {
+			effects.Send = append(effects.Send, c.status(now, g.from, g.last))
+		}
+	}
+}
+
+// reached reports whether t has come, and otherwise asks for a Tick then.
+func (c *GrantorCore) reached(now, t clock.Boot) bool {
+	c.deadline = soonest(now, c.deadline, t)
+	return now >= t
+}
+
+func (c *GrantorCore) witness(now clock.Boot, span time.Duration) {
+	if now > c.witnessedUntil {
+		c.witnessedFrom = now
+	}
+	c.witnessedUntil = max(c.witnessedUntil, now.Add(span))
+}
+
+func (c *GrantorCore) status(now clock.Boot, to netip.AddrPort, r Renewal) Addressed[Status] {
+	var unheard map[ident.Incarnation]time.Duration
+	for _, inc := range c.findings.Lapsed {
+		if heardAt := find(c.grants, inc).heardAt; heardAt != 0 {
+			if unheard == nil {
+				unheard = map[ident.Incarnation]time.Duration{}
+			}
+			unheard[inc] = now.Sub(heardAt)
+		}
+	}
+	c.serial++
+	return Addressed[Status]{To: to, Message: Status{
+		Grantor: c.name, GrantorRun: c.run, Serial: c.serial,
+		HolderRun: r.HolderRun, Echo: r.Sent,
+		Version:  c.view.Members.Version,
+		Fenced:   c.view.Fenced(r.Incarnation),
+		Findings: c.findings, Unheard: unheard,
+	}}
+}
+
+func (g *grant) hear(now clock.Boot, from netip.AddrPort, r Renewal) {
+	g.last, g.from = r, from
+	if !r.Surrendered {
+		g.heardAt = now
+	}
+	if r.Holding {
+		g.excusedUntil, g.lackingSince = 0, 0
+	} else if g.lackingSince == 0 {
+		g.lackingSince = now
+	}
+}
+
+// end is when the incarnation can no longer be acting on this grantor's word.
+func (g *grant) end() clock.Boot {
+	if g.last.Surrendered {
+		return 0
+	}
+	return max(g.until, g.assumed)
+}
+
+// lapsesAt is when to report the server, given that the grantor has been a sound witness since from.
+func (g *grant) lapsesAt(from clock.Boot) clock.Boot {
+	at := g.until
+	if g.lackingSince != 0 {
+		at = min(at, g.lackingSince.Add(g.last.Lease/2))
+	}
+	grace := max(g.last.Lease, Default)
+	return max(at, g.excusedUntil, from.Add(grace))
+}
+
+// suspectAt is when half the lease has passed in silence.
+func (g *grant) suspectAt(from clock.Boot) clock.Boot {
+	return max(g.until, g.excusedUntil, from.Add(g.last.Lease)).Add(-g.last.Lease / 2)
+}
+
+func (f Findings) equal(other Findings) bool {
+	return slices.Equal(f.Lapsed, other.Lapsed) && slices.Equal(f.Asking, other.Asking) && slices.Equal(f.Quiet, other.Quiet) &&
+		slices.Equal(f.Silent, other.Silent)
+}
+
+// longestOf is the most that the server is ever granted.
+func longestOf(server cluster.Server) time.Duration { return longest(cmp.Or(server.Lease, Max)) }
+
+func find(grants []*grant, inc ident.Incarnation) *grant {
+	if i := slices.IndexFunc(grants, func(g *grant) bool { return g.server.Incarnation == inc }); i >= 0 {
+		return grants[i]
+	}
+	return nil
+}

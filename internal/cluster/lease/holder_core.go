@@ -1,0 +1,262 @@
+package lease
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
+
+const (
+	// deafAfter is the number of unanswered renewals after which a holder only probes a grantor.
+	deafAfter = renewalsPerLease / 2
+	// stretchFor is how long a slow renewal keeps the lease longer.
+	stretchFor = 5 * time.Second
+	// AskFor is how long one AskReplacement stands.
+	AskFor = time.Second
+)
+
+// HolderEffects is what a step of a holder asks for, in this order.
+type HolderEffects struct {
+	// Extend, unless zero, is the gate's new deadline. It only ever rises.
+	Extend   clock.Boot
+	Send     []Addressed[Renewal]
+	Verdicts []Verdict
+}
+
+// HolderCore is a holder's rules.
+type HolderCore struct {
+	self ident.Incarnation
+	run  Run
+	base time.Duration
+
+	view     *cluster.View
+	grantors []grantorState // One for each member of the view.
+
+	state   Kind       // The last verdict about itself; zero before the first.
+	until   clock.Boot // The incarnation may act before this.
+	renewed clock.Boot // When the newest renewal that a majority granted was sent.
+	renewAt clock.Boot
+
+	stretched      time.Duration // The lease to ask for before stretchedUntil.
+	stretchedUntil clock.Boot
+	askedAt        clock.Boot // Zero if never.
+
+	others // holder_verdicts.go
+}
+
+// grantorState is what a holder knows of one grantor under one version of the member list.
+type grantorState struct {
+	member     cluster.Member
+	last       Status
+	unanswered int
+	granted    clock.Boot // When the newest renewal that it granted was sent.
+	until      clock.Boot // On the holder's clock, and earlier than the grantor's own end of the grant.
+}
+
+// NewHolderCore returns a holder that does nothing until it has a view. The lease is between Min and Max.
+func NewHolderCore(self ident.Incarnation, run Run, lease time.Duration) *HolderCore {
+	return &HolderCore{self: self, run: run, base: lease, view: &cluster.View{}, others: newOthers()}
+}
+
+// Deadline is when the holder next needs a Tick; zero for never.
+func (c *HolderCore) Deadline() clock.Boot {
+	if c.holding() {
+		return min(c.renewAt, c.until)
+	}
+	return c.renewAt
+}
+
+// Lease is the length that the holder asks for now.
+func (c *HolderCore) Lease(now clock.Boot) time.Duration {
+	if now < c.stretchedUntil {
+		return c.stretched
+	}
+	return c.base
+}
+
+// SetView gives the member list and the fences.
+func (c *HolderCore) SetView(now clock.Boot, view *cluster.View) HolderEffects {
+	if view.Members.Version != c.view.Members.Version || len(c.grantors) == 0 {
+		// Grants under different lists must not add up to a majority, so the count starts again.
+		grantors := make([]grantorState, len(view.Members.List))
+		for i, member := range view.Members.List {
+			grantors[i].member = member
+			if known := c.grantor(member.Name); known != nil {
+				grantors[i].last = known.last
+			}
+		}
+		c.grantors, c.renewAt = grantors, now
+	}
+	c.view = view
+	c.forget(view)
+	var effects HolderEffects
+	if view.Fenced(c.self) {
+		c.become(Fenced, &effects)
+	}
+	c.advance(now, &effects)
+	return effects
+}
+
+// Receive takes a grantor's status.
+func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
+	var effects HolderEffects
+	g := c.grantor(s.Grantor)
+	if g == nil || s.HolderRun != c.run || !s.follows(g.last) {
+		return effects
+	}
+	probed := g.unanswered > deafAfter || s.GrantorRun != g.last.GrantorRun
+	g.last, g.unanswered = s, 0
+	c.notice(now, &effects)
+	switch {
+	case s.Fenced:
+		c.become(Fenced, &effects)
+	case s.Granted > 0 && s.Version == c.view.Members.Version:
+		g.granted, g.until = s.Echo, max(g.until, s.Echo.Add(usable(s.Granted)))
+		c.extend(now, &effects)
+	case probed:
+		c.renew(now, g, &effects)
+	}
+	c.advance(now, &effects)
+	return effects
+}
+
+// Tick renews the lease, and notices when it has run out.
+func (c *HolderCore) Tick(now clock.Boot) HolderEffects {
+	var effects HolderEffects
+	c.advance(now, &effects)
+	return effects
+}
+
+// AskReplacement asks, for the next AskFor, that a server without trouble of its own fence this one.
+func (c *HolderCore) AskReplacement(now clock.Boot) { c.askedAt = now }
+
+// Surrender returns the messages that tell the grantors not to wait for the lease to run out. They may be
+// sent at any later time, by anyone, once the gate is closed for good.
+func (c *HolderCore) Surrender() []Addressed[Renewal] {
+	return c.toAll(Renewal{Sent: math.MaxInt64, Surrendered: true})
+}
+
+// Excuse returns the messages that ask the grantors to wait one more lease before they report. They may be sent
+// at any later time, by anyone who sees that the holder is late and that its process lives.
+func (c *HolderCore) Excuse() []Addressed[Renewal] { return c.toAll(Renewal{Excused: true}) }
+
+func (c *HolderCore) toAll(r Renewal) (messages []Addressed[Renewal]) {
+	for _, g := range c.grantors {
+		r.Incarnation, r.HolderRun, r.GrantorRun, r.Base = c.self, c.run, g.last.GrantorRun, c.base
+		messages = append(messages, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
+	}
+	return messages
+}
+
+func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
+	c.notice(now, effects)
+	if now >= c.renewAt {
+		c.renewAt = now.Add(c.base / renewalsPerLease)
+		for i := range c.grantors {
+			c.renew(now, &c.grantors[i], effects)
+		}
+	}
+	if c.state != Fenced {
+		c.judge(now, effects)
+	}
+}
+
+func (c *HolderCore) notice(now clock.Boot, effects *HolderEffects) {
+	if c.holding() && now >= c.until {
+		c.state = Suspended
+		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: Suspended, Incarnation: c.self, At: c.until})
+	}
+}
+
+func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffects) {
+	if c.state == Fenced {
+		return
+	}
+	r := Renewal{
+		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
+		Base: c.base, Lease: c.Lease(now),
+		Holding: c.holding(), Asking: c.askedWithin(now, AskFor),
+	}
+	if g.unanswered < deafAfter {
+		r.GrantorRun = g.last.GrantorRun
+	}
+	g.unanswered++
+	effects.Send = append(effects.Send, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
+}
+
+// extend moves the deadline to the latest time that a majority's grants cover.
+func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
+	// The deadline stands still for a while after a stretch ends, so slowness is judged by what was granted.
+	if sent := c.byMajority(func(g *grantorState) clock.Boot { return g.granted }); sent > c.renewed {
+		if c.renewed != 0 {
+			c.stretch(now, now.Sub(c.renewed))
+		}
+		c.renewed = sent
+	}
+	until := c.byMajority(func(g *grantorState) clock.Boot { return g.until })
+	if c.state == Fenced || until <= max(c.until, now) {
+		return
+	}
+	c.until, effects.Extend = until, until
+	switch c.state {
+	case 0:
+		c.become(Granted, effects)
+	case Suspended:
+		c.become(Resumed, effects)
+	default:
+	}
+}
+
+// byMajority returns the latest time that a majority of grantors have reached.
+func (c *HolderCore) byMajority(of func(*grantorState) clock.Boot) clock.Boot {
+	times := make([]clock.Boot, 0, 8)
+	for i := range c.grantors {
+		times = append(times, of(&c.grantors[i]))
+	}
+	slices.Sort(times)
+	return times[len(times)-c.majority()]
+}
+
+// stretch keeps the lease well above the longest recent wait for a renewal, so that a server which is
+// getting slow, perhaps under the load of a takeover, is not the next to be taken over.
+func (c *HolderCore) stretch(now clock.Boot, waited time.Duration) {
+	if wanted := min(waited*5/2, longest(c.base)); wanted > c.base && wanted >= c.Lease(now) {
+		c.stretched, c.stretchedUntil = wanted, now.Add(stretchFor)
+	}
+}
+
+func (c *HolderCore) become(state Kind, effects *HolderEffects) {
+	if c.state != Fenced {
+		c.state = state
+		effects.Verdicts = append(effects.Verdicts, Verdict{Kind: state, Incarnation: c.self})
+	}
+}
+
+func (c *HolderCore) holding() bool { return c.state == Granted || c.state == Resumed }
+
+func (c *HolderCore) majority() int { return len(c.grantors)/2 + 1 }
+
+func (c *HolderCore) askedWithin(now clock.Boot, span time.Duration) bool {
+	return c.askedAt != 0 && now.Sub(c.askedAt) < span
+}
+
+func (c *HolderCore) grantor(name ident.NodeName) *grantorState {
+	for i := range c.grantors {
+		if c.grantors[i].member.Name == name {
+			return &c.grantors[i]
+		}
+	}
+	return nil
+}
+
+// follows reports whether s is newer than the other status, and so neither reordered nor replayed.
+func (s Status) follows(other Status) bool {
+	if s.Echo != other.Echo {
+		return s.Echo > other.Echo
+	}
+	return s.GrantorRun == other.GrantorRun && s.Serial > other.Serial
+}

@@ -1,0 +1,143 @@
+// Package lease decides how long an incarnation may act, and when others may act in its place.
+//
+// Each incarnation has a holder, which renews one lease directly at the store's members, the grantors.
+// The rules live in GrantorCore and HolderCore, which have no sockets, clock or goroutines; RunGrantor and
+// StartHolder put them on the network.
+//
+// Anyone's view may be stale. A grantor that has not seen a fence goes on granting, but does not call the
+// incarnation quiet; a holder that has not seen its own fence goes on acting, but only until its deadline.
+// Only the verdict Quiet bears on safety. A wrong Reported costs a needless takeover and nothing else.
+package lease
+
+import (
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+)
+
+// The lengths of a lease.
+const (
+	Default = 160 * time.Millisecond
+	Min     = 20 * time.Millisecond //nolint:revive // The least, not minutes.
+	// Max is the longest lease that is ever granted.
+	Max = 3 * time.Second
+)
+
+const renewalsPerLease = 10
+
+// longest is the most that a holder configured with base asks for.
+func longest(base time.Duration) time.Duration { return min(4*base, Max) }
+
+// usable is the part of a lease in which the holder acts. The rest allows for a grantor's clock running
+// faster than the holder's: chrony slews a clock by up to 8.3%.
+func usable(lease time.Duration) time.Duration { return lease - lease/10 }
+
+// Run is a random number that names one run of a grantor or holder. It is never zero.
+type Run uint64
+
+// Renewal goes from a holder to one grantor.
+type Renewal struct {
+	Incarnation ident.Incarnation `cbor:"1,keyasint"`
+	HolderRun   Run               `cbor:"2,keyasint"`
+	// GrantorRun proves that the holder hears this run of the grantor. Without it the renewal is a probe,
+	// which is answered and changes nothing: so a deaf holder's grant runs out, and a replay gains nothing.
+	GrantorRun Run        `cbor:"3,keyasint,omitempty"`
+	Sent       clock.Boot `cbor:"4,keyasint"` // On the holder's clock. It also orders the renewals.
+	Version    uint64     `cbor:"5,keyasint"` // Of the member list.
+	// Base is the configured lease, which never changes. Lease is what is asked for now.
+	Base    time.Duration `cbor:"6,keyasint"`
+	Lease   time.Duration `cbor:"7,keyasint"`
+	Holding bool          `cbor:"8,keyasint,omitempty"`
+	Asking  bool          `cbor:"9,keyasint,omitempty"` // To be replaced.
+	// Surrendered says that the incarnation's gate is closed for good, so nobody need wait for its grant.
+	Surrendered bool `cbor:"10,keyasint,omitempty"`
+	// Excused says that the holder is late although its process lives. It gets no grant and no answer, and only
+	// puts off a report.
+	Excused bool `cbor:"11,keyasint,omitempty"`
+}
+
+// Status goes from a grantor to one holder: in answer to each renewal, and unasked when Findings change.
+type Status struct {
+	Grantor    ident.NodeName `cbor:"1,keyasint"`
+	GrantorRun Run            `cbor:"2,keyasint"`
+	Serial     uint64         `cbor:"3,keyasint"` // Rises within a run.
+	HolderRun  Run            `cbor:"4,keyasint"`
+	Echo       clock.Boot     `cbor:"5,keyasint"` // Sent of the renewal last heard, which dates the status.
+	Version    uint64         `cbor:"6,keyasint"`
+	Granted    time.Duration  `cbor:"7,keyasint,omitempty"` // The lease granted for that renewal, if any.
+	Fenced     bool           `cbor:"8,keyasint,omitempty"`
+	Findings   Findings       `cbor:"9,keyasint"`
+	// Unheard is the time since the last renewal of each lapsed incarnation that has sent one.
+	Unheard map[ident.Incarnation]time.Duration `cbor:"10,keyasint,omitempty"`
+}
+
+// Findings are what one grantor holds against incarnations at one moment. Each list is sorted.
+type Findings struct {
+	// Lapsed are not fenced, and their grant has run out or they keep saying that they hold no lease.
+	Lapsed []ident.Incarnation `cbor:"1,keyasint,omitempty"`
+	Asking []ident.Incarnation `cbor:"2,keyasint,omitempty"`
+	// Quiet are fenced at this grantor, and its last grant to them has run out.
+	Quiet []ident.Incarnation `cbor:"3,keyasint,omitempty"`
+	// Silent have not lapsed, but have been unheard for half their lease.
+	Silent []ident.Incarnation `cbor:"4,keyasint,omitempty"`
+}
+
+// Addressed is a message and its destination.
+type Addressed[M Renewal | Status] struct {
+	To      netip.AddrPort
+	Message M
+}
+
+// Kind is what a verdict says.
+type Kind uint8
+
+// The first four kinds are about the holder's own incarnation, the last three about another.
+const (
+	// Granted is the first lease.
+	Granted Kind = iota + 1
+	// Suspended says that the lease has run out. It is followed by Resumed or Fenced.
+	Suspended
+	// Resumed says that the lease holds again, and nothing was lost.
+	Resumed
+	// Fenced is final.
+	Fenced
+	// Suspected says that a majority has not heard the incarnation for half its lease, so that a survivor can
+	// prepare. It comes at most once in suspectEvery.
+	Suspected
+	// Reported says that a majority reports the incarnation, so it should be fenced. It comes only while
+	// the holder has its own lease, and again once a lease until the view shows the fence.
+	Reported
+	// Quiet says that the incarnation is fenced and can act no more, so its work may be taken. It comes
+	// once for each fenced incarnation in the view, and only after SetView has shown the fence.
+	Quiet
+)
+
+func (k Kind) String() string {
+	return [...]string{"none", "granted", "suspended", "resumed", "fenced", "suspected", "reported", "quiet"}[k]
+}
+
+// Verdict is a holder's conclusion about an incarnation.
+type Verdict struct {
+	Kind        Kind
+	Incarnation ident.Incarnation
+	// Unheard, with Reported, is how long ago a reporting grantor last had its renewal; zero if none says.
+	// It dates the loss, and no safety rests on it.
+	Unheard time.Duration
+	// Asked, with Reported, says that the report rests on the incarnation's own request to be replaced.
+	Asked bool
+	// At, with Suspended, is when the lease ran out. A freeze may lie before the verdict, or between it and its reader.
+	At clock.Boot
+}
+
+// soonest returns the earliest of the times that lie after now, or zero if none does.
+func soonest(now clock.Boot, times ...clock.Boot) clock.Boot {
+	var first clock.Boot
+	for _, t := range times {
+		if t > now && (first == 0 || t < first) {
+			first = t
+		}
+	}
+	return first
+}

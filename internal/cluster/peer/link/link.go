@@ -1,0 +1,303 @@
+// Package link carries messages between servers, in order, over mutual TLS. Each incarnation dials every
+// other ahead of need, so that a takeover waits for no handshake.
+package link
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/gate"
+	"stayline/internal/cluster/peer"
+)
+
+const (
+	// maxQueued bounds what waits for one peer; past it, new messages are dropped. The last server's
+	// share of a whole provider's calls fits.
+	maxQueued = 1 << 16
+	maxFrame  = 1 << 18
+	dialTime  = time.Second
+	redial    = 50 * time.Millisecond
+	gatePoll  = 5 * time.Millisecond
+	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
+	// quicker than TCP's backed-off retransmission.
+	stuckTime = time.Second
+)
+
+var dropped = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "stayline_peer_messages_dropped_total", Help: "Messages to other servers dropped at the gate, a full queue or a broken connection.",
+})
+
+// Config is a link's settings.
+type Config struct {
+	Self cluster.Server
+	TLS  *tls.Config
+	Gate gate.Gate
+	// OnMessage is called from one goroutine for each sender, and must not block.
+	OnMessage func(from ident.Incarnation, message peer.Message)
+	// OnGap says that messages to a server may have been lost, and that the way to it is open again.
+	OnGap func(to ident.Incarnation)
+	Log   *slog.Logger
+}
+
+// hello opens a connection. It names both incarnations, so that nothing meant for one reaches its successor.
+type hello struct {
+	From ident.Incarnation `cbor:"1,keyasint"`
+	To   ident.Incarnation `cbor:"2,keyasint"`
+}
+
+// Link is one incarnation's connections.
+type Link struct {
+	cfg     Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+
+	mu    sync.Mutex
+	peers map[ident.Incarnation]*outbox
+}
+
+// Start listens on the server's PeerLink port.
+func Start(ctx context.Context, cfg Config) (*Link, error) {
+	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}}
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.PeerLink).String())
+	if err != nil {
+		return nil, err
+	}
+	l.ctx, l.cancel = context.WithCancel(ctx)
+	context.AfterFunc(l.ctx, func() { listener.Close() })
+	l.workers.Go(func() {
+		defer listener.Close()
+		l.accept(listener)
+	})
+	return l, nil
+}
+
+// Close drops whatever has not been delivered.
+func (l *Link) Close() {
+	l.cancel()
+	l.workers.Wait()
+}
+
+// SetView dials the live servers and hangs up on the fenced.
+func (l *Link) SetView(view *cluster.View) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for inc, out := range l.peers {
+		if view.Fenced(inc) {
+			out.stop()
+			delete(l.peers, inc)
+		}
+	}
+	for inc, server := range view.Servers {
+		if !server.Fenced && inc != l.cfg.Self.Incarnation && l.peers[inc] == nil && l.ctx.Err() == nil {
+			ctx, stop := context.WithCancel(l.ctx)
+			out := &outbox{link: l, to: server, stop: stop, wake: make(chan struct{}, 1)}
+			l.peers[inc] = out
+			l.workers.Go(func() { out.run(ctx) })
+		}
+	}
+}
+
+// Send never blocks. It encodes the message at once, so the caller may go on changing it.
+func (l *Link) Send(to ident.Incarnation, message peer.Message) {
+	l.mu.Lock()
+	out := l.peers[to]
+	l.mu.Unlock()
+	if out == nil || !l.cfg.Gate.Open() || !out.add(message) {
+		dropped.Inc()
+	}
+}
+
+func (l *Link) accept(listener net.Listener) {
+	for l.ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err != nil {
+			clock.Pause(l.ctx, redial)
+			continue
+		}
+		l.workers.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(l.ctx, func() { conn.Close() })()
+			l.cfg.Log.Debug("a server's connection ended", "from", conn.RemoteAddr(), "error", l.receive(tls.Server(conn, l.cfg.TLS)))
+		})
+	}
+}
+
+func (l *Link) receive(conn net.Conn) error {
+	reader := bufio.NewReader(conn)
+	_ = conn.SetDeadline(time.Now().Add(dialTime))
+	greeting, err := readFrame[hello](reader)
+	if err != nil {
+		return err
+	}
+	if greeting.To != l.cfg.Self.Incarnation {
+		return fmt.Errorf("it is meant for incarnation %d", greeting.To)
+	}
+	if _, err := conn.Write(appendFrame(nil, greeting)); err != nil {
+		return err
+	}
+	_ = conn.SetDeadline(time.Time{})
+	for {
+		message, err := readFrame[peer.Message](reader)
+		if err != nil {
+			return err
+		}
+		l.cfg.OnMessage(greeting.From, message)
+	}
+}
+
+// outbox is the way to one other incarnation.
+type outbox struct {
+	link *Link
+	to   cluster.Server
+	stop context.CancelFunc
+	wake chan struct{}
+
+	mu     sync.Mutex
+	frames []byte
+	count  int
+}
+
+func (o *outbox) add(message peer.Message) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.count >= maxQueued {
+		return false
+	}
+	o.frames, o.count = appendFrame(o.frames, message), o.count+1
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (o *outbox) take() ([]byte, int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	frames, count := o.frames, o.count
+	o.frames, o.count = nil, 0
+	return frames, count
+}
+
+func (o *outbox) run(ctx context.Context) {
+	cfg, gap := o.link.cfg, false
+	for failing := time.Now(); ctx.Err() == nil; {
+		if !cfg.Gate.Open() { // The kernel would drop the SYN, and TCP repeats it only after a second.
+			clock.Pause(ctx, gatePoll)
+			continue
+		}
+		conn, err := o.dial(ctx)
+		if err == nil {
+			if gap {
+				cfg.OnGap(o.to.Incarnation)
+			}
+			err = o.send(ctx, conn)
+			failing, gap = time.Now(), true
+		} else if time.Since(failing) > stuckTime { // What has waited this long is out of date.
+			_, count := o.take()
+			dropped.Add(float64(count))
+			gap = gap || count > 0
+		}
+		cfg.Log.Debug("no connection to a server", "to", o.to.Name, "error", err)
+		clock.Pause(ctx, redial)
+	}
+}
+
+func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
+	cfg := o.link.cfg
+	ctx, cancel := context.WithTimeout(ctx, dialTime)
+	defer cancel()
+	dialer := tls.Dialer{Config: cfg.TLS, NetDialer: &net.Dialer{
+		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(cfg.Self.Endpoint.Addr(), 0)),
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			return rawconn.Control(raw, func(fd int) error {
+				return errors.Join(cfg.Gate.Mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
+			})
+		},
+	}}
+	dialled, err := dialer.DialContext(ctx, "tcp4", o.to.Endpoint.For(ident.PeerLink).String())
+	if err != nil {
+		return nil, err
+	}
+	conn := dialled.(*tls.Conn) //nolint:errcheck // Documented by tls.Dialer.
+	_ = conn.SetDeadline(time.Now().Add(dialTime))
+	if _, err = conn.Write(appendFrame(nil, hello{From: cfg.Self.Incarnation, To: o.to.Incarnation})); err == nil {
+		_, err = readFrame[hello](conn)
+	}
+	if err != nil {
+		conn.NetConn().Close()
+		return nil, err
+	}
+	return conn, conn.SetDeadline(time.Time{})
+}
+
+func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
+	socket := conn.NetConn().(*net.TCPConn) //nolint:errcheck // Dialled as tcp4.
+	_ = socket.SetLinger(0)                 // The kernel must not go on sending for a closed incarnation.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { socket.Close() })
+	o.link.workers.Go(func() { // Nothing comes back, so a read returns when the connection breaks.
+		_, err := conn.Read(make([]byte, 1))
+		cancel(err)
+	})
+	for ctx.Err() == nil {
+		frames, count := o.take()
+		switch {
+		case count == 0:
+			select {
+			case <-o.wake:
+			case <-ctx.Done():
+			}
+		case !o.link.cfg.Gate.Open():
+			dropped.Add(float64(count))
+		default:
+			if _, err := conn.Write(frames); err != nil {
+				dropped.Add(float64(count))
+				return err
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func appendFrame(frames []byte, value any) []byte {
+	body := codec.Encode(value)
+	return append(binary.BigEndian.AppendUint32(frames, uint32(len(body))), body...)
+}
+
+func readFrame[T any](reader io.Reader) (value T, err error) {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return value, err
+	}
+	if size > maxFrame {
+		return value, fmt.Errorf("a frame of %d bytes exceeds %d", size, maxFrame)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return value, err
+	}
+	return codec.Decode[T](body)
+}

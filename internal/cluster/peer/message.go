@@ -1,0 +1,127 @@
+// Package peer defines what servers say to each other about calls. A message may be lost when a server or
+// a connection dies, so each is either repeated by its sender or covered by SIP's own timers.
+package peer
+
+import (
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/store"
+)
+
+// Message has exactly one of its parts.
+type Message struct {
+	ToHolder *ToHolder `cbor:"1,keyasint,omitempty"`
+	ToOwner  *ToOwner  `cbor:"2,keyasint,omitempty"`
+	Offer    *Offer    `cbor:"3,keyasint,omitempty"`
+	Shipment *Shipment `cbor:"4,keyasint,omitempty"`
+}
+
+// ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove,
+// Allocate and Ask.
+type ToHolder struct {
+	Call  ident.CallID      `cbor:"1,keyasint,omitempty"` // Empty for a stateless reply.
+	Owner ident.Incarnation `cbor:"2,keyasint"`
+	Epoch ident.Epoch       `cbor:"3,keyasint,omitempty"` // 0 until the call is admitted.
+	IP    netip.Addr        `cbor:"4,keyasint"`
+	// AddressEpoch is the newest that any server on the way knew. A holder whose view is older waits.
+	AddressEpoch ident.Epoch `cbor:"5,keyasint,omitempty"`
+
+	Send     *sip.Packet     `cbor:"6,keyasint,omitempty"`
+	Install  *media.Spec     `cbor:"7,keyasint,omitempty"`
+	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
+	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
+	Ask      *netip.AddrPort `cbor:"20,keyasint,omitempty"`
+	// Ticket comes back in the answer to Install or Allocate. An Install without one gets no answer.
+	Ticket uint64 `cbor:"10,keyasint,omitempty"`
+	// Repeated says that the owner sends the packet again when the address moves, so that it need not follow the address.
+	Repeated bool `cbor:"11,keyasint,omitempty"`
+}
+
+// ToOwner is for whoever owns the call now; a server that does not passes it on. It has one of the fields
+// after Hops.
+type ToOwner struct {
+	Call ident.CallID `cbor:"1,keyasint"`
+	Hops uint8        `cbor:"2,keyasint,omitempty"`
+
+	SIP        *SIP          `cbor:"3,keyasint,omitempty"`
+	Answer     *Answer       `cbor:"4,keyasint,omitempty"`
+	Report     *media.Report `cbor:"5,keyasint,omitempty"`
+	FlowFailed *sip.Flow     `cbor:"6,keyasint,omitempty"`
+	// YieldTo asks that the call be handed to that server, for an attended transfer.
+	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
+	HangUp  bool              `cbor:"8,keyasint,omitempty"`
+}
+
+// SIP is a message from an end. Between servers it travels as Data.
+type SIP struct {
+	Message sipgo.Message `cbor:"-"`
+	Data    []byte        `cbor:"1,keyasint"`
+	Flow    sip.Flow      `cbor:"2,keyasint"`
+	// Caller is set on an authenticated first INVITE, which the receiver is to admit.
+	Caller *auth.Caller `cbor:"3,keyasint,omitempty"`
+	// Near, with Caller, is the service address of the phone that makes the call or will most likely take it.
+	Near netip.Addr `cbor:"5,keyasint"`
+	// Located, with Caller, is the look-up by which a carrier's call was placed, so that its owner need not repeat it.
+	Located *Lookup `cbor:"21,keyasint,omitempty"`
+	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
+	Rerouted bool `cbor:"4,keyasint,omitempty"`
+	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
+	Challenge *sip.Packet `cbor:"-"`
+	// At is when it reached the cluster. An older release sends and reads only its Age.
+	At  time.Time     `cbor:"20,keyasint,omitzero"`
+	Age time.Duration `cbor:"6,keyasint,omitempty"`
+	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
+	Late bool `cbor:"7,keyasint,omitempty"`
+}
+
+// Lookup is where a phone was found.
+type Lookup struct {
+	Phone    call.Phone          `cbor:"1,keyasint"`
+	Contacts []registrar.Contact `cbor:"2,keyasint"`
+}
+
+// Parse sets Message from Data, unless it is set.
+func (s *SIP) Parse() (err error) {
+	if s.Message == nil {
+		s.Message, err = sip.Parse(s.Data)
+	}
+	return err
+}
+
+// Text returns Data, which it first sets from Message if need be.
+func (s *SIP) Text() []byte {
+	if s.Data == nil {
+		s.Data = []byte(s.Message.String())
+	}
+	return s.Data
+}
+
+// Answer is a holder's answer to Install or Allocate.
+type Answer struct {
+	Ticket  uint64         `cbor:"1,keyasint"`
+	Anchor  netip.AddrPort `cbor:"2,keyasint"`
+	Refusal string         `cbor:"3,keyasint,omitempty"`
+}
+
+// Offer says that its sender has saved a call and stopped running it, and that the receiver may claim it.
+type Offer struct {
+	Call cluster.Owned  `cbor:"1,keyasint"`
+	Rev  store.Revision `cbor:"2,keyasint"`
+}
+
+// Shipment carries connections to the server that is about to be given their address. It is never repeated.
+// One without parcels is the receipt.
+type Shipment struct {
+	Ticket  uint64   `cbor:"1,keyasint"`
+	Parcels [][]byte `cbor:"2,keyasint,omitempty"`
+}

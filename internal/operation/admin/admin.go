@@ -1,0 +1,134 @@
+// Package admin serves the HTTP API, the metrics and the web page on every node.
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/capture"
+	"stayline/internal/provision"
+	"stayline/internal/records"
+	"stayline/internal/store"
+)
+
+// The API's limits.
+const (
+	maxConnections = 1024
+	maxHeaderBytes = 16 << 10
+	maxChangeBytes = 256 << 20
+	// requestTimeout bounds every operation but changes and streams.
+	requestTimeout = 10 * time.Second
+	changeTimeout  = 10 * time.Minute
+)
+
+// Config is what Serve needs.
+type Config struct {
+	Node         config.Node
+	Secret       keys.Secret
+	Store        store.Client
+	View         func() *cluster.View
+	Provisioning *provision.Provisioning
+	Records      records.Reader
+	Members      Members
+	// Capture is what the server feeds with its calls' messages.
+	Capture *capture.Recorder
+	// Leader names the store's leader, or nobody.
+	Leader func(context.Context) ident.NodeName
+	// Waiting, if set, says why the node's member does not vote; "" while it does.
+	Waiting func() string
+	// Local is nil on a node that is not a server.
+	Local Local
+	Log   *slog.Logger
+}
+
+// Local is the node's current incarnation. Its methods are called from any goroutine.
+type Local interface {
+	// HangUp reports false if the server does not own the call.
+	HangUp(id ident.CallID) bool
+	// Serving reports whether the server holds a lease and serves its addresses.
+	Serving() bool
+}
+
+type service struct {
+	Config
+	startedAt time.Time
+	tokens    *tokens
+	census    atomic.Pointer[census]
+	nodes     *api.Client // Reaches the other nodes, through At.
+}
+
+// Serve answers on the node's admin port until ctx ends.
+func Serve(ctx context.Context, cfg Config) error {
+	tlsConfig, err := serverTLS(cfg.Secret, cfg.Node)
+	if err != nil {
+		return err
+	}
+	s := &service{Config: cfg, startedAt: clock.Now()}
+	if s.tokens, err = newTokens(cfg.Secret); err != nil {
+		return err
+	}
+	if s.nodes, err = api.NewClient(nil, s.tokens.root); err != nil {
+		return err
+	}
+	defer s.nodes.Close()
+	listener, err := net.Listen("tcp", cfg.Node.Endpoint.For(ident.Admin).String())
+	if err != nil {
+		return err
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { cfg.Store.Mirror(ctx, tokenPrefix, s.tokens.apply) })
+
+	if cfg.Capture != nil && cfg.Node.HEP.IsValid() {
+		workers.Go(func() {
+			if err := cfg.Capture.ExportHEP(ctx, cfg.Node.HEP, cfg.Node.Name); err != nil {
+				cfg.Log.Error("cannot export HEP", "error", err)
+			}
+		})
+	}
+
+	handler, _ := s.routes()
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: 5 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: time.Minute, WriteByteTimeout: time.Minute},
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
+	workers.Go(func() {
+		<-ctx.Done()
+		_ = server.Close()
+	})
+	if err := server.ServeTLS(netutil.LimitListener(listener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *service) at(endpoint ident.Endpoint) *api.Client {
+	return s.nodes.At(endpoint.For(ident.Admin).String())
+}
+
+func (s *service) read(ctx context.Context, queries ...store.Query) ([]store.Page, error) {
+	result, err := s.Store.Do(ctx, store.Txn{Reads: queries})
+	return result.Pages, err
+}

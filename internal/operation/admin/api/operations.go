@@ -1,0 +1,207 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/records"
+	"stayline/internal/records/billing"
+	"stayline/internal/store"
+)
+
+// ProgressHeader is in the 102 responses to a change that asked for them.
+const ProgressHeader = "Stayline-Progress"
+
+// MaxPage is the largest page of a list.
+const MaxPage = 5000
+
+// Fetch makes a request and returns its answer.
+func Fetch[T any](ctx context.Context, c *Client, request Request) (T, error) {
+	var answer T
+	err := c.Do(ctx, request, &answer)
+	return answer, err
+}
+
+// List yields every item of a paged list, and stops after an error.
+func List[T any](ctx context.Context, c *Client, path string, filter url.Values) iter.Seq2[T, error] {
+	return Items(ctx, func(ctx context.Context, cursor string) (Page[T], error) {
+		query := url.Values{"limit": {strconv.Itoa(MaxPage)}, "cursor": {cursor}}
+		maps.Copy(query, filter)
+		return Fetch[Page[T]](ctx, c, Request{Path: path, Query: query})
+	})
+}
+
+// Items yields the items of one page after another, and stops after an error. It fetches a page while the one
+// before is being used.
+func Items[T any](ctx context.Context, fetch func(ctx context.Context, cursor string) (Page[T], error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		var fetching sync.WaitGroup
+		defer fetching.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		page, err := fetch(ctx, "")
+		for ; ; fetching.Wait() {
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			current := page
+			if current.Next != "" {
+				fetching.Go(func() { page, err = fetch(ctx, current.Next) })
+			}
+			for _, item := range current.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if current.Next == "" {
+				return
+			}
+		}
+	}
+}
+
+func collect[T any](items iter.Seq2[T, error]) ([]T, error) {
+	var all []T
+	for item, err := range items {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, item)
+	}
+	return all, nil
+}
+
+// Status returns the nodes.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return Fetch[Status](ctx, c, Request{Path: "/v1/status"})
+}
+
+// Ready reports whether the client's node reaches the store, votes if it is a member, and takes calls if it is a server.
+func (c *Client) Ready(ctx context.Context) error {
+	return c.Do(ctx, Request{Path: "/readyz"}, nil)
+}
+
+// Change applies a change, and returns once every live server has it.
+func (c *Client) Change(ctx context.Context, change directory.Change) (Changed, error) {
+	return c.ChangeWith(ctx, change, false, func(string) {})
+}
+
+// ChangeWith is Change with a dry run and a report of each stage.
+func (c *Client) ChangeWith(ctx context.Context, change directory.Change, dryRun bool, progress func(string)) (Changed, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		progress(header.Get(ProgressHeader))
+		return nil
+	}})
+	query := url.Values{"dry_run": {strconv.FormatBool(dryRun)}, "progress": {"true"}}
+	return Fetch[Changed](ctx, c, Request{Method: http.MethodPost, Path: "/v1/changes", Query: query, Body: change})
+}
+
+// Calls returns the live calls at one moment.
+func (c *Client) Calls(ctx context.Context) ([]Call, error) {
+	return collect(List[Call](ctx, c, "/v1/calls", url.Values{"all": {"true"}}))
+}
+
+// Registrations returns every registration.
+func (c *Client) Registrations(ctx context.Context) ([]Registration, error) {
+	return collect(List[Registration](ctx, c, "/v1/registrations", nil))
+}
+
+// Records returns every call record. Use EachRecord where they may not fit in memory.
+func (c *Client) Records(ctx context.Context) ([]records.Record, error) {
+	return collect(c.EachRecord(ctx, billing.Period{Zone: time.UTC}, nil))
+}
+
+// EachRecord yields the call records that a filter selects, with their times in the period's zone.
+func (c *Client) EachRecord(ctx context.Context, period billing.Period, filter url.Values) iter.Seq2[records.Record, error] {
+	if filter.Has("q") { // Only the node can pass over records without sending them.
+		return List[records.Record](ctx, c, "/v1/records", filter)
+	}
+	return period.Unpack(List[[]byte](ctx, c, "/v1/records/packed", filter))
+}
+
+// HangUp ends a live call.
+func (c *Client) HangUp(ctx context.Context, id ident.CallID) error {
+	return c.Do(ctx, Request{Method: http.MethodDelete, Path: "/v1/calls/" + url.PathEscape(string(id))}, nil)
+}
+
+// Takeovers returns the survivors' accounts of recent takeovers.
+func (c *Client) Takeovers(ctx context.Context) ([]cluster.Takeover, error) {
+	return collect(List[cluster.Takeover](ctx, c, "/v1/takeovers", nil))
+}
+
+const drainPoll = 100 * time.Millisecond
+
+// Drain returns once the node holds nothing. Progress may be nil.
+func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(Draining)) error {
+	request := Request{Method: http.MethodPost, Path: "/v1/nodes/" + url.PathEscape(string(name)) + "/drain"}
+	for {
+		left, err := Fetch[Draining](ctx, c, request)
+		if err != nil || left == (Draining{}) {
+			return err
+		}
+		if progress != nil {
+			progress(left)
+		}
+		if !clock.Pause(ctx, drainPoll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// History calls each once for every change of ownership from a revision on, in order, until ctx ends or each
+// fails. Status gives a revision to start from. It goes on through the loss of any node, or of all for a time.
+func (c *Client) History(ctx context.Context, from store.Revision, each func(Event) error) error {
+	seen := map[string]bool{} // The keys of revision from that each has had.
+	for {
+		var stopped error
+		request := Request{Path: "/v1/history", Query: url.Values{}}
+		request.Query.Set("from", strconv.FormatInt(int64(from), 10))
+		err := c.Stream(ctx, request, func(body io.Reader) error {
+			for lines := json.NewDecoder(body); stopped == nil; {
+				var line struct {
+					Event
+					Error *Error `json:"error"`
+				}
+				switch err := lines.Decode(&line); {
+				case err != nil:
+					return nil //nolint:nilerr // The node is gone; the loop resumes from the last revision.
+				case line.Error != nil:
+					return line.Error
+				case line.Revision > from:
+					from = line.Revision
+					clear(seen)
+				}
+				if !seen[line.Key] {
+					seen[line.Key] = true
+					stopped = each(line.Event)
+				}
+			}
+			return nil
+		})
+		if stopped != nil {
+			return stopped
+		}
+		if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status < http.StatusInternalServerError {
+			return err
+		}
+		if !clock.Pause(ctx, probeStagger) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,15 @@
+package api
+
+import "stayline/internal/base/ident"
+
+// Member is one member of the store.
+type Member struct {
+	Name     ident.NodeName `json:"name"`
+	Endpoint string         `json:"endpoint"`
+	Role     string         `json:"role" enum:"leader,follower,down,joining,leaving"`
+}
+
+// Identity tells clusters apart.
+type Identity struct {
+	ID string `json:"id" doc:"The same for all nodes that share a secret."`
+}

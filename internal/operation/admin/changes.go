@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision"
+	"stayline/internal/provision/directory"
+)
+
+const (
+	retryEvery = 50 * time.Millisecond
+	// spreadTimeout is how long a live server may take to load a change.
+	spreadTimeout = time.Minute
+)
+
+type changeInput struct {
+	DryRun   bool `query:"dry_run" doc:"Check the change and show the difference, but change nothing."`
+	Progress bool `query:"progress" doc:"Send 102 responses with a Stayline-Progress header meanwhile."`
+	Body     directory.Change
+}
+
+func (s *service) change(ctx context.Context, in *changeInput) (api.Changed, error) {
+	writer, last := ctx.Value(writerKey{}).(http.ResponseWriter), time.Now()
+	progress := func(done, total int) {
+		if in.Progress && time.Since(last) > 500*time.Millisecond {
+			last = time.Now()
+			writer.Header().Set(api.ProgressHeader, fmt.Sprintf("stored %d%%", 100*done/total))
+			writer.WriteHeader(http.StatusProcessing)
+			writer.Header().Del(api.ProgressHeader)
+		}
+	}
+	// Without a majority, say so now rather than at the end of the long timeout.
+	if _, err := s.latest(ctx); err != nil {
+		return api.Changed{}, err
+	}
+	return s.apply(ctx, in.Body, provision.Options{DryRun: in.DryRun, Progress: progress})
+}
+
+// apply returns once every live server uses the change.
+func (s *service) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
+	outcome, err := s.Provisioning.Apply(ctx, change, options)
+	changed := api.Changed{Version: uint64(outcome.Version), Diff: outcome.Diff}
+	if err != nil || options.DryRun {
+		return changed, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+	defer cancel()
+	view, err := s.freshView(ctx)
+	if err != nil {
+		return changed, err
+	}
+	request := api.Request{Path: "/v1/self", Query: url.Values{"provisioning": {strconv.FormatUint(changed.Version, 10)}}}
+	servers := view.SortedServers()
+	late := make([]error, len(servers))
+	var asking sync.WaitGroup
+	for i, server := range servers {
+		asking.Go(func() {
+			for !s.View().Fenced(server.Incarnation) && s.tell(ctx, server, request) != nil {
+				if !clock.Pause(ctx, retryEvery) {
+					late[i] = errors.New(string(server.Name))
+					return
+				}
+			}
+		})
+	}
+	asking.Wait()
+	if err := errors.Join(late...); err != nil {
+		return changed, refuse(http.StatusGatewayTimeout, "the change is stored, but these servers have not confirmed it:\n%v", err)
+	}
+	return changed, nil
+}
+
+// tell sends a server a request, and gives up as soon as the server is fenced.
+func (s *service) tell(ctx context.Context, server cluster.Server, request api.Request) error {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		for clock.Pause(ctx, retryEvery) {
+			if s.View().Fenced(server.Incarnation) {
+				cancel()
+			}
+		}
+	})
+	return s.at(server.Endpoint).Do(ctx, request, nil)
+}
+
+func (s *service) export(complete bool) func(context.Context, *none) (directory.File, error) {
+	return func(ctx context.Context, _ *none) (directory.File, error) {
+		snapshot, err := s.latest(ctx)
+		if err != nil {
+			return directory.File{}, err
+		}
+		return snapshot.Export(complete), nil
+	}
+}
+
+func (s *service) latest(ctx context.Context) (*directory.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.Provisioning.Latest(ctx)
+}
+
+// knownTenant accepts "", which stands for all tenants.
+func (s *service) knownTenant(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	snapshot, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	return requireTenant(snapshot, name)
+}
+
+func requireTenant(snapshot *directory.Snapshot, name string) error {
+	if _, exists := snapshot.Tenant(name); !exists {
+		return refuse(http.StatusNotFound, "there is no tenant %q", name)
+	}
+	return nil
+}

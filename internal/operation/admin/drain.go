@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/store"
+)
+
+// freshView reads the view from the store, for decisions that a stale one would get wrong.
+func (s *service) freshView(ctx context.Context) (*cluster.View, error) {
+	result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.Prefix, Prefix: true}}})
+	if err != nil {
+		return nil, err
+	}
+	return new(cluster.View).With(result.Rev, result.Pages[0].Entries)
+}
+
+func (s *service) drain(ctx context.Context, in *named) (left api.Draining, err error) {
+	name := ident.NodeName(in.Name)
+	view, err := s.markDraining(ctx, name)
+	if err != nil {
+		return left, err
+	}
+	nodes := roster(view)
+	index := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == name })
+	if index < 0 {
+		return left, refuse(http.StatusNotFound, "no node is called %q; `stayline status` lists them", name)
+	}
+	left.Addresses = len(nodes[index].Addresses)
+	for _, server := range view.Servers {
+		if server.Name == name {
+			pages, err := s.read(ctx, countCalls(server))
+			if err != nil {
+				return left, err
+			}
+			left.Calls += pages[0].Count
+		}
+	}
+	return left, nil
+}
+
+// markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.
+func (s *service) markDraining(ctx context.Context, name ident.NodeName) (*cluster.View, error) {
+	for {
+		view, err := s.freshView(ctx)
+		if err != nil {
+			return nil, err
+		}
+		server, live := liveServer(view, name)
+		if !live || server.Draining {
+			return view, nil
+		}
+		servers := view.SortedServers()
+		heir := slices.IndexFunc(servers, func(other cluster.Server) bool { return other.Name != name && !other.Fenced && !other.Draining })
+		if heir < 0 {
+			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
+		}
+		server.Draining = true
+		txn := cluster.Update(server)
+		txn.If = append(txn.If, store.Cond{Key: servers[heir].Key(), Rev: servers[heir].Rev})
+		if _, err := s.Store.Do(ctx, txn); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/capture"
+	"stayline/internal/provision"
+	"stayline/internal/provision/directory"
+	"stayline/internal/records"
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+)
+
+// harness is three nodes' admin services over one in-memory store.
+type harness struct {
+	*testing.T
+	store   store.Client
+	view    atomic.Pointer[cluster.View]
+	nodes   []*testNode
+	token   api.Token
+	client  *api.Client
+	records []records.Record
+}
+
+type testNode struct {
+	cluster.Server
+	address      netip.Addr
+	provisioning *provision.Provisioning
+	stop         func()
+	capture      capture.Recorder
+	hungUp       chan ident.CallID
+	learning     atomic.Bool
+}
+
+func (n *testNode) HangUp(id ident.CallID) bool { n.hungUp <- id; return true }
+func (*testNode) Serving() bool                 { return true }
+func (n *testNode) admin() string               { return n.Endpoint.For(ident.Admin).String() }
+
+func (n *testNode) waiting() string { return map[bool]string{true: "catching up"}[n.learning.Load()] }
+
+func (h *harness) CompleteUntil(context.Context) (time.Time, error) { return time.Unix(1.8e9, 0), nil }
+
+func (h *harness) List(_ context.Context, q records.Query) (page records.Page, _ error) {
+	for _, r := range h.records {
+		if (q.Tenant == "" || q.Tenant == r.Tenant) && (q.ID == "" || q.ID == r.ID) && !r.EndedAt.Before(q.Since) && (q.Until.IsZero() || r.EndedAt.Before(q.Until)) {
+			page.Records = append(page.Records, r)
+		}
+	}
+	return page, nil
+}
+
+func (h *harness) ListPacked(ctx context.Context, q records.Query) (packed records.Packed, _ error) {
+	for _, r := range must(h.List(ctx, q)).Records {
+		packed.Records = append(packed.Records, codec.Encode(r))
+	}
+	return packed, nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{T: t, store: memory.New()}
+	secret, log := keys.NewSecret(), slog.New(slog.DiscardHandler)
+	h.token = must(RootToken(secret))
+	h.view.Store(new(cluster.View))
+	go h.store.Mirror(t.Context(), cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
+		h.view.Store(must(h.view.Load().With(rev, changes)))
+	})
+	network := strings.TrimSuffix(nettest.Loopback24(t).Addr().String(), "0")
+	var addresses []string
+	var members cluster.Members
+	for i := 1; i <= 3; i++ {
+		node := &testNode{hungUp: make(chan ident.CallID, 1), address: netip.MustParseAddr(fmt.Sprint(network, 10+i))}
+		endpoint := ident.Endpoint{AddrPort: netip.MustParseAddrPort(fmt.Sprint(network, i, ":7400"))}
+		var join store.Txn
+		node.Server, join = h.view.Load().Join(cluster.Server{Name: ident.NodeName(fmt.Sprint("s", i)), Endpoint: endpoint, KernelGate: true, Steady: true})
+		members.List = append(members.List, cluster.Member{Name: node.Name, Endpoint: endpoint})
+		h.write(append(join.Then, holding(node.address, node, node), store.Op{Key: cluster.MembersKey, Value: codec.Encode(members)})...)
+		h.eventually("the view has the server", func() bool { return h.view.Load().Live(node.Incarnation) })
+		ctx, cancel := context.WithCancel(t.Context())
+		node.provisioning = provision.New(provision.Config{Store: h.store, Secret: secret, Log: log})
+		if err := node.provisioning.Follow(ctx); err != nil {
+			t.Fatal(err)
+		}
+		var serving sync.WaitGroup
+		serving.Go(func() {
+			if err := Serve(ctx, Config{
+				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, View: h.view.Load, Records: h,
+				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Log: log,
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+		node.stop = func() { cancel(); serving.Wait() }
+		t.Cleanup(node.stop)
+		h.nodes, addresses = append(h.nodes, node), append(addresses, node.admin())
+	}
+	h.client = must(api.NewClient(addresses, h.token))
+	for _, address := range addresses {
+		h.eventually("the node is ready", func() bool { return h.client.At(address).Ready(t.Context()) == nil })
+	}
+	must(h.client.Change(t.Context(), directory.Change{
+		File: directory.File{Trunks: []directory.Trunk{{Name: "main", Host: "192.0.2.1", Username: "u", Password: "carrier-secret"}}},
+		Phones: []directory.PhoneRow{
+			{Tenant: "acme", Domain: "acme.example", Extension: "100", Password: "x"},
+			{Tenant: "beta", Domain: "beta.example", Extension: "100", Password: "x"},
+		},
+		Numbers: []directory.NumberRow{{Tenant: "acme", Number: "+12025550100", Destination: "100"}, {Tenant: "beta", Number: "+12025550200", Destination: "100"}},
+	}))
+	return h
+}
+
+func holding(ip netip.Addr, home, holder *testNode) store.Op {
+	address := cluster.Address{IP: ip, Home: home.Name, Holder: holder.Incarnation, Epoch: 1}
+	return store.Op{Key: address.Key(), Value: codec.Encode(address)}
+}
+
+func (h *harness) write(ops ...store.Op) { must(h.store.Do(h.Context(), store.Txn{Then: ops})) }
+
+func (h *harness) addCall(id ident.CallID, tenant string, owner *testNode) cluster.Owned {
+	owned := cluster.Owned{ID: id, Owner: owner.Incarnation, Epoch: 1, Summary: cluster.CallSummary{Tenant: tenant, From: "100", To: "101", StartedAt: time.Now()}}
+	h.write(store.Op{Key: owned.Key(), Value: codec.Encode(owned)}, store.Op{Key: cluster.HeadKey(id), Value: codec.Encode(cluster.Head{Owner: owned.Owner, Epoch: 1})})
+	return owned
+}
+
+func (h *harness) eventually(what string, holds func() bool) {
+	h.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			h.Fatalf("never true: %s", what)
+		}
+	}
+}
+
+// issue returns a client with a new token.
+func (h *harness) issue(grant api.Grant) (*api.Client, api.Token) {
+	issued := must(api.Fetch[api.Issued](h.Context(), h.client, api.Request{Method: "POST", Path: "/v1/tokens", Body: grant}))
+	client := must(api.NewClient([]string{h.nodes[2].admin()}, issued.Token))
+	h.eventually("the token works on another node", func() bool { return client.Do(h.Context(), api.Request{Path: "/v1/token"}, nil) == nil })
+	return client, issued.Token
+}
+
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Status
+	}
+	if err != nil {
+		return 0
+	}
+	return 200
+}

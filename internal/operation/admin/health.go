@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"syscall"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/version"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision"
+	"stayline/internal/store"
+)
+
+type healthInput struct {
+	Store bool `query:"store" doc:"Also check that the node reaches a majority of the store."`
+}
+
+func (s *service) health(ctx context.Context, in *healthInput) (none, error) {
+	if !in.Store {
+		return none{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	_, err := s.read(ctx, store.Query{Key: cluster.MembersKey, CountOnly: true})
+	return none{}, err
+}
+
+func (s *service) ready(ctx context.Context, _ *none) (none, error) {
+	if s.Local != nil {
+		server, live := liveServer(s.View(), s.Node.Name)
+		if !live || server.Draining || !s.Local.Serving() {
+			return none{}, refuse(http.StatusServiceUnavailable, "the server is starting, draining or without a lease")
+		}
+	}
+	// Whoever restarts nodes in turn goes on when this one is ready, and the next stop must leave a majority.
+	if s.waiting() != "" {
+		return none{}, refuse(http.StatusServiceUnavailable, "the member does not vote; `stayline status` says why")
+	}
+	return s.health(ctx, &healthInput{Store: true})
+}
+
+func (s *service) waiting() string {
+	if s.Waiting == nil {
+		return ""
+	}
+	return s.Waiting()
+}
+
+func liveServer(view *cluster.View, name ident.NodeName) (cluster.Server, bool) {
+	for _, server := range view.Servers {
+		if server.Name == name && !server.Fenced {
+			return server, true
+		}
+	}
+	return cluster.Server{}, false
+}
+
+type selfInput struct {
+	Provisioning uint64 `query:"provisioning" doc:"Answer only once the node uses this version of the provisioning."`
+}
+
+func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
+	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
+	return api.Self{
+		Build: version.String(), OpenFiles: files.Cur,
+		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
+		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(),
+	}, err
+}

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/store"
+)
+
+var errBadCursor = refuse(http.StatusBadRequest, "the cursor is not one that a page gave")
+
+// Paging is part of the input of every list.
+type Paging struct {
+	Cursor string `query:"cursor" doc:"The previous page's next."`
+	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"5000"`
+}
+
+func (p Paging) after() (string, error) {
+	after, err := base64.RawURLEncoding.DecodeString(p.Cursor)
+	if err != nil {
+		return "", errBadCursor
+	}
+	return string(after), nil
+}
+
+func cursorAfter(key string) string { return base64.RawURLEncoding.EncodeToString([]byte(key)) }
+
+// search is a piece of text to look for, in any case.
+type search string
+
+func (q search) in(fields ...string) bool {
+	wanted := strings.ToLower(string(q))
+	return q == "" || slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(strings.ToLower(field), wanted) })
+}
+
+const (
+	// A filtered page ends after this many entries, however few matched, so that no request ties up the store.
+	maxScanned = 20_000
+	// A page begins no read after this long, so that one of many reads from a distant store ends in time.
+	pageTime = 2 * time.Second
+)
+
+// scanStore returns a page of the values that pick accepts, under some prefixes in order. A read costs the store
+// time for every key up to the end of its prefix, whatever its limit, so several small prefixes beat one large one.
+func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+	page := api.Page[Item]{Items: []Item{}}
+	after, err := p.after()
+	if err != nil {
+		return page, err
+	}
+	for scanned, began := 0, time.Now(); len(prefixes) > 0; {
+		prefix := prefixes[0]
+		if after > prefix && !strings.HasPrefix(after, prefix) {
+			prefixes = prefixes[1:]
+			continue
+		}
+		if after = max(after, prefix); time.Since(began) > pageTime {
+			page.Next = cursorAfter(after)
+			return page, nil
+		}
+		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: after, Limit: min(p.Limit+4*scanned, api.MaxPage)})
+		if err != nil {
+			return page, err
+		}
+		if !pages[0].More {
+			prefixes = prefixes[1:]
+		}
+		for i, entry := range pages[0].Entries {
+			if err := addPicked(&page, entry, pick); err != nil {
+				return page, err
+			}
+			after, scanned = entry.Key, scanned+1
+			if more := len(prefixes) > 0 || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
+				page.Next = cursorAfter(after)
+				return page, nil
+			}
+		}
+	}
+	return page, nil
+}
+
+// readAll is scanStore in one read, and so at one revision.
+func readAll[Stored, Item any](ctx context.Context, s *service, prefix string, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+	page := api.Page[Item]{Items: []Item{}}
+	pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true})
+	if err != nil {
+		return page, err
+	}
+	for _, entry := range pages[0].Entries {
+		if err := addPicked(&page, entry, pick); err != nil {
+			return page, err
+		}
+	}
+	return page, nil
+}
+
+func addPicked[Stored, Item any](page *api.Page[Item], entry store.Entry, pick func(Stored) (Item, bool)) error {
+	stored, err := codec.Decode[Stored](entry.Value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", entry.Key, err)
+	}
+	if item, wanted := pick(stored); wanted {
+		page.Items = append(page.Items, item)
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/records"
+	"stayline/internal/records/billing"
+)
+
+var callID = regexp.MustCompile(`^[0-9a-f]{24}$`)
+
+// RecordRange selects call records by what the archives index.
+type RecordRange struct {
+	billing.Selection
+	ID          ident.CallID `query:"id"`
+	Tenant      string       `query:"tenant"`
+	NewestFirst bool         `query:"newest_first"`
+}
+
+// RecordFilter selects call records by their text too.
+type RecordFilter struct {
+	RecordRange
+	Search search `query:"q" doc:"A call's id, or part of the SIP Call-ID, the tenant or either party."`
+}
+
+type packedInput struct {
+	Paging
+	RecordRange
+}
+
+type recordsInput struct {
+	Paging
+	RecordFilter
+}
+
+func (f RecordRange) query(ctx context.Context) (records.Query, billing.Period, error) {
+	period, err := f.Period()
+	if err != nil {
+		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
+	}
+	tenant, err := scope(ctx, f.Tenant)
+	return records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, err
+}
+
+func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
+	query, period, err := in.query(ctx)
+	if err != nil {
+		return api.Page[records.Record]{}, err
+	}
+	query.Cursor, query.Limit = in.Cursor, in.Limit
+	if callID.MatchString(string(in.Search)) && query.ID == "" {
+		query.ID = ident.CallID(in.Search)
+	}
+	page := api.Page[records.Record]{Items: []records.Record{}}
+	for scanned := 0; ; {
+		found, err := s.Records.List(ctx, query)
+		if err != nil {
+			return page, err
+		}
+		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
+			return !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To)
+		})
+		// Only a whole batch has a cursor, so one that does not fit is read again in halves.
+		if len(matches) > in.Limit {
+			query.Limit /= 2
+			continue
+		}
+		for _, record := range matches {
+			page.Items = append(page.Items, period.Localize(record))
+		}
+		if scanned += query.Limit; found.Next == "" || len(page.Items) > 0 || scanned >= maxScanned {
+			page.Next = found.Next
+			return page, nil
+		}
+		query.Cursor, query.Limit = found.Next, min(4*query.Limit, api.MaxPage)
+	}
+}
+
+func (s *service) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
+	query, _, err := in.query(ctx)
+	if err != nil {
+		return api.Page[[]byte]{}, err
+	}
+	query.Cursor, query.Limit = in.Cursor, in.Limit
+	packed, err := s.Records.ListPacked(ctx, query)
+	return api.Page[[]byte]{Items: append([][]byte{}, packed.Records...), Next: packed.Next}, err
+}
+
+func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	until, err := s.Records.CompleteUntil(ctx)
+	return api.Completeness{Until: until.UTC()}, err
+}
+
+func (s *service) recordsCSV(ctx context.Context, in *RecordFilter) (*huma.StreamResponse, error) {
+	_, period, err := in.query(ctx)
+	if err != nil {
+		return nil, err
+	}
+	complete, err := s.completeness(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	all := api.Items(ctx, func(ctx context.Context, cursor string) (api.Page[records.Record], error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		return s.listRecords(ctx, &recordsInput{Paging{cursor, api.MaxPage}, *in})
+	})
+	return &huma.StreamResponse{Body: func(call huma.Context) {
+		call.SetHeader("Content-Type", "text/csv; charset=utf-8")
+		call.SetHeader("Stayline-Complete-Until", complete.Until.In(period.Zone).Format(time.RFC3339))
+		if err := billing.WriteCSV(call.BodyWriter(), all); err != nil {
+			s.Log.Warn("an export of records was cut short", "error", err)
+			panic(http.ErrAbortHandler) // A clean end would pass for a whole file.
+		}
+	}}, nil
+}

@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"net/http"
+
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/records"
+	"stayline/internal/records/archive"
+)
+
+const maxRestoreBytes = 64 << 20
+
+func (s *service) identity(context.Context, *none) (api.Identity, error) {
+	return api.Identity{ID: hex.EncodeToString(s.Secret.Derive("cluster id")[:8])}, nil
+}
+
+func (s *service) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {
+	for i, record := range in.Body {
+		if err := record.Check(); err != nil {
+			return nil, refuse(http.StatusUnprocessableEntity, "nothing was added: record %d: %v", i+1, err)
+		}
+	}
+	return nil, archive.Restore(ctx, s.Store, in.Body)
+}

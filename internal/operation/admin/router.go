@@ -1,0 +1,203 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
+	"stayline/internal/records"
+)
+
+// access says which tokens may call an operation. A read-only token may use GET alone, and nothing secret.
+type access int
+
+const (
+	operators access = iota // Tokens that are not bound to a tenant.
+	tenants                 // Those too; the operation keeps them to their tenant.
+	secret                  // Only tokens that may do everything.
+	anyone                  // No token.
+)
+
+var accessNotes = map[access]string{
+	operators: "Not for a tenant's token.",
+	tenants:   "A tenant's token sees only that tenant.",
+	secret:    "Needs a token that may do everything.",
+	anyone:    "Needs no token.",
+}
+
+// route describes an operation.
+type route struct {
+	pattern string // The method and the path.
+	summary string
+	access  access
+	timeout time.Duration // requestTimeout if 0; none if negative.
+	maxBody int64         // 1 MiB if 0.
+}
+
+type (
+	none        struct{}
+	body[T any] struct{ Body T }
+	named       struct {
+		Name string `path:"name"`
+	}
+	grantKey  struct{}
+	writerKey struct{}
+)
+
+type router struct {
+	*service
+	mux *http.ServeMux
+	api huma.API
+}
+
+func newRouter(s *service) router {
+	mux := http.NewServeMux()
+	config := huma.DefaultConfig("Stayline", "1")
+	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
+	config.RejectUnknownQueryParameters = true
+	config.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeStrictly}}
+	config.Formats["json"] = config.Formats["application/json"]
+	config.Formats["application/x-www-form-urlencoded"] = config.Formats["json"] // What curl calls any body.
+	config.Transformers = []huma.Transformer{hideValues}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	return router{s, mux, humago.New(mux, config)}
+}
+
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if decoder.More() {
+		return errors.New("there is more after the first JSON value")
+	}
+	return nil
+}
+
+// hideValues keeps a refusal from quoting the request, which may hold passwords.
+func hideValues(_ huma.Context, _ string, answer any) (any, error) {
+	if refusal, ok := answer.(*huma.ErrorModel); ok {
+		for _, detail := range refusal.Errors {
+			detail.Value = nil
+		}
+	}
+	return answer, nil
+}
+
+// handle adds an operation that answers with JSON.
+func handle[In, Out any](r router, route route, operation func(context.Context, *In) (Out, error)) {
+	register(r, route, func(ctx context.Context, in *In) (*body[Out], error) {
+		out, err := operation(ctx, in)
+		return &body[Out]{out}, err
+	})
+}
+
+func register[In, Out any](r router, route route, operation func(context.Context, *In) (*Out, error)) {
+	method, path, _ := strings.Cut(route.pattern, " ")
+	described := huma.Operation{
+		OperationID: huma.GenerateOperationID(method, path, new(Out)), Method: method, Path: path,
+		Summary: route.summary, Description: accessNotes[route.access],
+		MaxBodyBytes: route.maxBody, BodyReadTimeout: cmp.Or(route.timeout, requestTimeout),
+		SkipValidateBody: true, // The directory checks more, and in a fraction of the time and memory.
+		Middlewares:      huma.Middlewares{r.guard(route)},
+	}
+	if route.access != anyone {
+		described.Security = []map[string][]string{{"token": {}}}
+	}
+	huma.Register(r.api, described, func(ctx context.Context, in *In) (*Out, error) {
+		out, err := operation(ctx, in)
+		if err != nil {
+			return nil, refusalFor(err)
+		}
+		return out, nil
+	})
+}
+
+// guard runs before the request's body is read.
+func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
+	return func(call huma.Context, next func(huma.Context)) {
+		grant, known := r.tokens.bearer(call.Header("Authorization"))
+		writes := call.Method() != http.MethodGet && call.Method() != http.MethodHead
+		switch {
+		case route.access == anyone:
+		case !known:
+			call.SetHeader("WWW-Authenticate", "Bearer")
+			_ = huma.WriteErr(r.api, call, http.StatusUnauthorized, "the token is missing, wrong or revoked")
+			return
+		case grant.ReadOnly && (writes || route.access == secret):
+			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "the token is read-only")
+			return
+		case grant.Tenant != "" && route.access != tenants:
+			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "a tenant's token cannot do this")
+			return
+		}
+		if !grant.allowance.begin() {
+			call.SetHeader("Retry-After", "1")
+			_ = huma.WriteErr(r.api, call, http.StatusTooManyRequests,
+				fmt.Sprintf("a token may make %d requests a second to a node, and %d at once", requestsPerSecond, requestsAtOnce))
+			return
+		}
+		defer grant.allowance.end()
+		_, writer := humago.Unwrap(call)
+		ctx := context.WithValue(context.WithValue(call.Context(), grantKey{}, grant.Grant), writerKey{}, writer)
+		if route.timeout >= 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, cmp.Or(route.timeout, requestTimeout))
+			defer cancel()
+		}
+		call.SetHeader("Cache-Control", "no-store")
+		call = huma.WithContext(call, ctx)
+		next(call)
+		if writes || route.access == secret {
+			r.Log.Info("admin request", "token", grant.Name, "from", call.RemoteAddr(), "method", call.Method(), "path", call.URL().Path, "status", call.Status())
+		}
+	}
+}
+
+func grantOf(ctx context.Context) api.Grant { return ctx.Value(grantKey{}).(api.Grant) }
+
+// scope returns the tenant to which an operation is limited, by the request or by its token; "" for none.
+func scope(ctx context.Context, asked string) (string, error) {
+	bound := grantOf(ctx).Tenant
+	if bound != "" && asked != "" && asked != bound {
+		return "", refuse(http.StatusForbidden, "the token is for tenant %s", bound)
+	}
+	return cmp.Or(bound, asked), nil
+}
+
+func refuse(status int, detail string, args ...any) *api.Error {
+	return &api.Error{Status: status, Title: http.StatusText(status), Detail: fmt.Sprintf(detail, args...)}
+}
+
+func refusalFor(err error) *api.Error {
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal
+	}
+	if problems, ok := errors.AsType[directory.Problems](err); ok {
+		refusal := refuse(http.StatusUnprocessableEntity, "nothing was changed")
+		for _, problem := range problems {
+			refusal.Errors = append(refusal.Errors, api.Cause{Location: problem.Path, Message: problem.Message})
+		}
+		return refusal
+	}
+	if errors.Is(err, records.ErrBadCursor) {
+		return errBadCursor
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return refuse(http.StatusServiceUnavailable, "the store does not answer; `stayline status` shows whether a majority of members is up")
+	}
+	// 502 sends a client on to another node.
+	return refuse(http.StatusBadGateway, "%v", err)
+}

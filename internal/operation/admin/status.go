@@ -1,0 +1,208 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/store"
+)
+
+const (
+	// storePatience outlasts an election.
+	storePatience = 1500 * time.Millisecond
+	// A live server that is slow to answer is still known to be alive, by its lease, so it is given less time.
+	serverPatience = 300 * time.Millisecond
+	memberPatience = time.Second
+)
+
+// roster lists every node that the view knows. A dead server is known by the addresses that it brought.
+func roster(view *cluster.View) []api.Node {
+	nodes := map[ident.NodeName]api.Node{}
+	update := func(name ident.NodeName, change func(*api.Node)) {
+		node, known := nodes[name]
+		if !known {
+			node = api.Node{Name: name, Addresses: []netip.Addr{}}
+		}
+		change(&node)
+		nodes[name] = node
+	}
+	for _, member := range view.Members.List {
+		update(member.Name, func(n *api.Node) { n.Member, n.Admin = true, member.Endpoint.For(ident.Admin).String() })
+	}
+	for _, server := range view.SortedServers() {
+		update(server.Name, func(n *api.Node) {
+			n.Server, n.Admin = true, server.Endpoint.For(ident.Admin).String()
+			if !server.Fenced {
+				n.Incarnation, n.Draining, n.Steady, n.KernelGate = server.Incarnation, server.Draining, server.Steady, server.KernelGate
+			}
+		})
+	}
+	for _, address := range view.SortedAddresses() {
+		update(address.Home, func(n *api.Node) { n.Server = true })
+		if holder, known := view.Servers[address.Holder]; known {
+			update(holder.Name, func(n *api.Node) {
+				if n.Addresses = append(n.Addresses, address.IP); address.Home != holder.Name {
+					n.Inherited = append(n.Inherited, address.IP)
+				}
+			})
+		}
+	}
+	return slices.SortedFunc(maps.Values(nodes), func(a, b api.Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // s2 before s10.
+	})
+}
+
+func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
+	view := s.View()
+	if len(view.Members.List) == 0 {
+		// The node has not reached the store since it started, so it knows only its configuration.
+		view = new(cluster.View)
+		for _, founder := range s.Node.Members {
+			view.Members.List = append(view.Members.List, cluster.Member(founder))
+		}
+	}
+	status := api.Status{Nodes: roster(view), Trunks: s.trunkStates(view)}
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	var held holdings
+	var leader ident.NodeName
+	asking.Go(func() {
+		var err error
+		held, err = s.count(ctx, view)
+		status.Majority, status.Revision = err == nil, held.rev
+	})
+	asking.Go(func() { leader = s.Leader(ctx) })
+	refused := make([]bool, len(status.Nodes))
+	for i := range status.Nodes {
+		asking.Go(func() { refused[i] = errors.Is(s.ask(ctx, &status.Nodes[i]), syscall.ECONNREFUSED) })
+	}
+	asking.Wait()
+	for i := range status.Nodes {
+		node := &status.Nodes[i]
+		node.Alive = node.Self != nil || status.Majority && node.Incarnation != 0 && !refused[i]
+		node.StoreLeader = node.Name == leader && status.Majority
+		node.Calls = held.calls[node.Name]
+		node.State = stateOf(*node)
+		for _, ip := range node.Addresses {
+			node.Registrations += held.registrations[ip]
+		}
+	}
+	status.Warnings = warningsOf(status)
+	return status, nil
+}
+
+func (s *service) trunkStates(view *cluster.View) []api.TrunkState {
+	states := []api.TrunkState{}
+	for _, provisioned := range s.Provisioning.Current().Trunks() {
+		trunk := view.Trunks[provisioned.Name]
+		state := api.TrunkState{
+			Name: provisioned.Name, Host: provisioned.Host, State: "down", Problem: trunk.Problem,
+			Address: trunk.IP, Owner: view.Servers[trunk.Owner].Name, Epoch: trunk.Epoch,
+		}
+		switch {
+		case trunk.Registered:
+			state.State = "registered"
+		case !provisioned.Register && trunk.Problem == "" && len(trunk.Hosts) > 0:
+			state.State = "up"
+		}
+		states = append(states, state)
+	}
+	return states
+}
+
+// warningsOf lists what an operator should know beyond the nodes' states.
+func warningsOf(s api.Status) (warnings []string) {
+	if !s.Majority {
+		warnings = append(warnings, "The store has no majority: no call flows, and the figures are missing or stale.")
+	}
+	var ungated []string
+	for _, node := range s.Nodes {
+		if node.Incarnation != 0 && !node.KernelGate {
+			ungated = append(ungated, string(node.Name))
+		}
+		if node.Self != nil && node.Self.Waiting != "" {
+			warnings = append(warnings, fmt.Sprintf("%s does not vote: %s.", node.Name, node.Self.Waiting))
+		}
+	}
+	if len(ungated) > 0 {
+		warnings = append(warnings, "No kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease.")
+	}
+	return warnings
+}
+
+func stateOf(node api.Node) string {
+	switch {
+	case !node.Alive:
+		return "down"
+	case !node.Server && node.Self.Waiting != "":
+		return "waiting"
+	case !node.Server:
+		return "up"
+	case node.Draining && node.Calls == 0 && len(node.Addresses) == 0:
+		return "drained"
+	case node.Draining:
+		return "draining"
+	case node.Incarnation == 0 || node.Self != nil && !node.Self.Serving:
+		return "waiting"
+	}
+	return "serving"
+}
+
+func (s *service) ask(ctx context.Context, node *api.Node) error {
+	if node.Admin == "" {
+		return nil
+	}
+	patience := memberPatience
+	if node.Server {
+		patience = serverPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	self, err := api.Fetch[api.Self](ctx, s.nodes.At(node.Admin), api.Request{Path: "/v1/self"})
+	if err == nil {
+		node.Self = &self
+	}
+	return err
+}
+
+type holdings struct {
+	rev           store.Revision
+	calls         map[ident.NodeName]int
+	registrations map[netip.Addr]int
+}
+
+func (s *service) count(ctx context.Context, view *cluster.View) (holdings, error) {
+	held := holdings{calls: map[ident.NodeName]int{}}
+	servers := view.SortedServers()
+	queries := []store.Query{{Key: cluster.MembersKey, CountOnly: true}}
+	for _, server := range servers {
+		queries = append(queries, countCalls(server))
+	}
+	result, err := s.Store.Do(ctx, store.Txn{Reads: queries})
+	if err != nil {
+		return held, err
+	}
+	held.rev = result.Rev
+	for i, server := range servers {
+		held.calls[server.Name] += result.Pages[1+i].Count
+	}
+	held.registrations, err = s.countRegistrations(ctx, view)
+	return held, err
+}
+
+func countCalls(server cluster.Server) store.Query {
+	return store.Query{Key: cluster.OwnedBy(server.Incarnation), Prefix: true, CountOnly: true}
+}

@@ -1,0 +1,229 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"regexp"
+
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision"
+	"stayline/internal/provision/directory"
+)
+
+// collection is the operations on one kind of provisioned thing, whose form in the API is T.
+type collection[T any] struct {
+	*service
+	kind   directory.Kind
+	plural string
+	// readers and writers say whether a tenant's token may take part.
+	readers, writers access
+	// file puts a thing into a file, under the name that the request's path gives.
+	file func(ref directory.Ref, thing T) (directory.File, error)
+}
+
+func provisioningRoutes(r router) {
+	s := r.service
+	addCollection[TopLevel, putTopLevel[directory.Tenant]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
+		func(ref directory.Ref, t directory.Tenant) (directory.File, error) {
+			err := agree(&t.Name, ref.Name)
+			return directory.File{Tenants: []directory.Tenant{t}}, err
+		}})
+	addCollection[InTenant, putInTenant[directory.TenantPhone]](r, collection[directory.TenantPhone]{s, directory.KindPhone, "phones", tenants, tenants,
+		func(ref directory.Ref, p directory.TenantPhone) (directory.File, error) {
+			err := cmp.Or(agree(&p.Extension, ref.Name), agree(&p.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: p.Tenant, Phones: []directory.Phone{p.Phone}}}}, err
+		}})
+	addCollection[InTenant, putInTenant[directory.TenantGroup]](r, collection[directory.TenantGroup]{s, directory.KindGroup, "groups", tenants, tenants,
+		func(ref directory.Ref, g directory.TenantGroup) (directory.File, error) {
+			err := cmp.Or(agree(&g.Extension, ref.Name), agree(&g.Tenant, ref.Tenant))
+			return directory.File{Tenants: []directory.Tenant{{Name: g.Tenant, Groups: []directory.Group{g.Group}}}}, err
+		}})
+	addCollection[TopLevel, putTopLevel[directory.NumberRow]](r, collection[directory.NumberRow]{s, directory.KindNumber, "numbers", tenants, tenants,
+		func(ref directory.Ref, n directory.NumberRow) (directory.File, error) {
+			err := agree(&n.Number, ref.Name)
+			numbers := []directory.Number{{Number: n.Number, Destination: n.Destination}}
+			return directory.File{Tenants: []directory.Tenant{{Name: n.Tenant, Numbers: numbers}}}, err
+		}})
+	addCollection[TopLevel, putTopLevel[directory.Trunk]](r, collection[directory.Trunk]{s, directory.KindTrunk, "trunks", operators, operators,
+		func(ref directory.Ref, t directory.Trunk) (directory.File, error) {
+			err := agree(&t.Name, ref.Name)
+			return directory.File{Trunks: []directory.Trunk{t}}, err
+		}})
+	addCollection[MaybeInTenant, putMaybeInTenant[directory.Route]](r, collection[directory.Route]{s, directory.KindRoute, "routes", operators, operators,
+		func(ref directory.Ref, route directory.Route) (directory.File, error) {
+			err := cmp.Or(agree(&route.Prefix, ref.Name), agree(&route.Tenant, ref.Tenant))
+			return directory.File{Routes: []directory.Route{route}}, err
+		}})
+	addCollection[TopLevel, putTopLevel[directory.Emergency]](r, collection[directory.Emergency]{s, directory.KindEmergency, "emergency", operators, operators,
+		func(ref directory.Ref, e directory.Emergency) (directory.File, error) {
+			err := agree(&e.Number, ref.Name)
+			return directory.File{Emergency: []directory.Emergency{e}}, err
+		}})
+}
+
+// agree lets a body omit what the path says, but not contradict it.
+func agree(field *string, inPath string) error {
+	if *field != "" && *field != inPath {
+		return refuse(http.StatusUnprocessableEntity, "the body says %q where the address says %q", *field, inPath)
+	}
+	*field = inPath
+	return nil
+}
+
+// TopLevel is how a request names a thing whose name is unique in the cluster.
+type TopLevel named
+
+func (l TopLevel) names() (tenant, name string) { return "", l.Name }
+
+// InTenant is how a request names a phone or a ring group.
+type InTenant struct {
+	Tenant string `path:"tenant"`
+	Name   string `path:"name"`
+}
+
+func (l InTenant) names() (tenant, name string) { return l.Tenant, l.Name }
+
+// MaybeInTenant is how a request names a route.
+type MaybeInTenant struct {
+	Tenant string `query:"tenant"`
+	Name   string `path:"name"`
+}
+
+func (l MaybeInTenant) names() (tenant, name string) { return l.Tenant, l.Name }
+
+type locator interface{ names() (tenant, name string) }
+
+// The inputs of PUT. A type parameter cannot be embedded, so there is one for each locator.
+type (
+	putTopLevel[T any] struct {
+		TopLevel
+		Body T
+	}
+	putInTenant[T any] struct {
+		InTenant
+		Body T
+	}
+	putMaybeInTenant[T any] struct {
+		MaybeInTenant
+		Body T
+	}
+)
+
+func (p putTopLevel[T]) thing() T      { return p.Body }
+func (p putInTenant[T]) thing() T      { return p.Body }
+func (p putMaybeInTenant[T]) thing() T { return p.Body }
+
+func addCollection[L locator, Put interface {
+	locator
+	thing() T
+}, T any](r router, c collection[T]) {
+	path, one := "/v1/"+c.plural+"/{name}", c.kind.String()
+	if _, nested := any(*new(L)).(InTenant); nested {
+		path = "/v1/tenants/{tenant}/" + c.plural + "/{name}"
+	}
+	ref := func(l locator) directory.Ref {
+		tenant, name := l.names()
+		return directory.Ref{Kind: c.kind, Tenant: tenant, Name: name}
+	}
+	handle(r, route{pattern: "GET /v1/" + c.plural, summary: "List " + c.plural, access: c.readers}, c.list)
+	handle(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
+		func(ctx context.Context, in *L) (T, error) { return c.get(ctx, ref(*in)) })
+	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers},
+		func(ctx context.Context, in *Put) (api.Changed, error) { return c.put(ctx, ref(*in), (*in).thing()) })
+	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: c.writers},
+		func(ctx context.Context, in *L) (api.Changed, error) { return c.delete(ctx, ref(*in)) })
+}
+
+type thingsInput struct {
+	Paging
+	Tenant string `query:"tenant"`
+	Search search `query:"q" doc:"Part of the name, extension or number."`
+}
+
+func (c collection[T]) list(ctx context.Context, in *thingsInput) (api.Page[T], error) {
+	page := api.Page[T]{Items: []T{}}
+	tenant, forbidden := scope(ctx, in.Tenant)
+	after, err := in.after()
+	if err := cmp.Or(forbidden, err); err != nil {
+		return page, err
+	}
+	snapshot, err := c.latest(ctx)
+	if err != nil {
+		return page, err
+	}
+	for ref := range snapshot.Refs(c.kind, tenant, after) {
+		if !in.Search.in(ref.Name) {
+			continue
+		}
+		if len(page.Items) == in.Limit {
+			page.Next = cursorAfter(after)
+			break
+		}
+		thing, _ := snapshot.Get(ref)
+		page.Items, after = append(page.Items, thing.(T)), ref.Cursor()
+	}
+	return page, nil
+}
+
+// find hides other tenants' things from a tenant's token.
+func find(ctx context.Context, snapshot *directory.Snapshot, ref directory.Ref) (any, error) {
+	thing, exists := snapshot.Get(ref)
+	if bound := grantOf(ctx).Tenant; !exists || bound != "" && bound != snapshot.Owner(ref) {
+		return nil, refuse(http.StatusNotFound, "there is no %s", ref)
+	}
+	return thing, nil
+}
+
+func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err error) {
+	snapshot, err := c.latest(ctx)
+	if err != nil {
+		return thing, err
+	}
+	found, err := find(ctx, snapshot, ref)
+	if err != nil {
+		return thing, err
+	}
+	return found.(T), nil
+}
+
+// wrapping is the part of a problem's path that put added around the request's body.
+var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers)\.0)?`)
+
+func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T) (api.Changed, error) {
+	file, err := c.file(ref, thing)
+	if err != nil {
+		return api.Changed{}, err
+	}
+	changed, err := c.apply(ctx, directory.Change{File: file}, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
+		if ref.Kind == directory.KindTenant || len(file.Tenants) == 0 {
+			return nil
+		}
+		if _, err := scope(ctx, file.Tenants[0].Name); err != nil {
+			return err
+		}
+		if grantOf(ctx).Tenant != "" {
+			if err := snapshot.SelfService(file.Tenants[0]); err != nil {
+				return refuse(http.StatusForbidden, "%v", err)
+			}
+		}
+		return requireTenant(snapshot, file.Tenants[0].Name)
+	}})
+	if problems, ok := errors.AsType[directory.Problems](err); ok {
+		for i := range problems {
+			problems[i].Path = wrapping.ReplaceAllString(problems[i].Path, "body")
+		}
+	}
+	return changed, err
+}
+
+func (c collection[T]) delete(ctx context.Context, ref directory.Ref) (api.Changed, error) {
+	return c.apply(ctx, directory.Change{Delete: []directory.Ref{ref}}, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
+		if grantOf(ctx).Tenant != "" && ref.Kind == directory.KindNumber {
+			return refuse(http.StatusForbidden, "only the operator adds and removes numbers")
+		}
+		_, err := find(ctx, snapshot, ref)
+		return err
+	}})
+}

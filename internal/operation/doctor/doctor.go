@@ -1,0 +1,115 @@
+// Package doctor checks whether a machine is fit to be the node that a configuration describes.
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/admin/api"
+)
+
+// Level says how bad a finding is.
+type Level string
+
+// The levels.
+const (
+	OK      Level = "ok"
+	Warning Level = "warning"
+	Failure Level = "failure"
+)
+
+// Finding is the outcome of one check. Unless all is well, its message gives the fix.
+type Finding struct {
+	Level   Level  `json:"level"`
+	Check   string `json:"check"`
+	Message string `json:"message"`
+}
+
+type exam struct {
+	node     config.Node
+	running  *api.Self // Nil unless the node answers.
+	status   api.Status
+	findings []Finding
+}
+
+func (e *exam) note(level Level, check, message string, args ...any) {
+	e.findings = append(e.findings, Finding{level, check, fmt.Sprintf(message, args...)})
+}
+
+// Examine runs every check. It disturbs no running node: it asks that node instead.
+func Examine(ctx context.Context, node config.Node, client *api.Client) []Finding {
+	e := &exam{node: node}
+	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	own := client.At(node.Endpoint.For(ident.Admin).String())
+	if self, err := api.Fetch[api.Self](asking, own, api.Request{Path: "/v1/self"}); err == nil {
+		e.running = &self
+		e.status, _ = own.Status(asking) // Without it, the checks that need it say less.
+	}
+	free := e.ports()
+	e.openFiles()
+	e.disk()
+	e.roundTrips(ctx)
+	if node.Server {
+		e.kernelGate(free)
+		e.addresses()
+		e.certificate()
+	}
+	e.cluster()
+	return e.findings
+}
+
+func (e *exam) certificate() {
+	const check, soon = "certificate", 14 * 24 * time.Hour
+	if e.node.SIP.TLSCert == "" {
+		return
+	}
+	switch pair, err := tls.LoadX509KeyPair(e.node.SIP.TLSCert, e.node.SIP.TLSKey); {
+	case err != nil:
+		e.note(Failure, check, "%v; check sip.tls_cert and sip.tls_key", err)
+	case time.Until(pair.Leaf.NotAfter) < 0:
+		e.note(Failure, check, "it expired on %s; renew it", pair.Leaf.NotAfter.Format(time.DateOnly))
+	case time.Until(pair.Leaf.NotAfter) < soon:
+		e.note(Warning, check, "it expires on %s; renew it", pair.Leaf.NotAfter.Format(time.DateOnly))
+	default:
+		e.note(OK, check, "valid until %s", pair.Leaf.NotAfter.Format(time.DateOnly))
+	}
+}
+
+func (e *exam) cluster() {
+	const check = "cluster"
+	if len(e.status.Nodes) == 0 {
+		return
+	}
+	var down []ident.NodeName
+	var builds []string
+	members := 0
+	for _, node := range e.status.Nodes {
+		if !node.Alive {
+			down = append(down, node.Name)
+		}
+		if node.Self != nil && !slices.Contains(builds, node.Self.Build) {
+			builds = append(builds, node.Self.Build)
+		}
+		if node.Member {
+			members++
+		}
+	}
+	switch {
+	case !e.status.Majority:
+		e.note(Failure, check, "the store has no majority; start %v", down)
+	case len(down) > 0:
+		e.note(Warning, check, "%v are down; start them", down)
+	case members < 3:
+		e.note(Warning, check, "with %d members the store survives no loss; add members with `stayline invite --member`", members)
+	case len(builds) > 1:
+		e.note(Warning, check, "the nodes run the builds %v; finish the upgrade", builds)
+	default:
+		e.note(OK, check, "%d nodes are up, and %d of them vote", len(e.status.Nodes), members)
+	}
+}

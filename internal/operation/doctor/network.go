@@ -1,0 +1,153 @@
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/operation/setup"
+)
+
+// ports reports whether they are all free, which means that the node is not running.
+func (e *exam) ports() bool {
+	const check = "ports"
+	if e.running != nil {
+		e.note(OK, check, "the running node has them")
+		return false
+	}
+	var errs []error
+	for service := range ident.PortCount {
+		network := "tcp"
+		if service == ident.Grantor || service == ident.MediaLink {
+			network = "udp"
+		}
+		errs = append(errs, tryPort(network, e.node.Endpoint.For(service)))
+	}
+	if e.node.Server {
+		// The service addresses are not here yet, but a program that listens on all addresses shows on this one.
+		sip := netip.AddrPortFrom(e.node.Endpoint.Addr(), e.node.SIP.Port)
+		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip))
+	}
+	switch err := errors.Join(errs...); {
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		e.note(Failure, check, "this machine does not have the address %s; mend endpoint", e.node.Endpoint.Addr())
+	case err != nil:
+		first := slices.IndexFunc(errs, func(err error) bool { return err != nil })
+		e.note(Failure, check, "%v; stop what uses it, unless that is this node waiting for the other members", errs[first])
+	default:
+		e.note(OK, check, "%s and the next %d are free", e.node.Endpoint, ident.PortCount-1)
+		return true
+	}
+	return false
+}
+
+func tryPort(network string, address netip.AddrPort) (err error) {
+	var socket io.Closer
+	if network == "udp" {
+		socket, err = net.ListenPacket(network, address.String())
+	} else {
+		socket, err = net.Listen(network, address.String())
+	}
+	if err != nil {
+		return err
+	}
+	return socket.Close()
+}
+
+func (e *exam) addresses() {
+	const check = "addresses"
+	a := e.node.Addresses
+	networks, err := setup.Networks()
+	if err != nil {
+		e.note(Failure, check, "%v", err)
+		return
+	}
+	for _, ip := range a.Own {
+		onLink := func(n setup.Network) bool { return n.Interface == a.Interface && n.Prefix.Contains(ip) }
+		if a.Mode == config.ModeARP && !slices.ContainsFunc(networks, onLink) {
+			e.note(Failure, check, "%s is not on the subnet of an interface called %s; mend addresses.interface or addresses.own", ip, a.Interface)
+			return
+		}
+	}
+	if a.Mode == config.ModeHook {
+		if _, err := exec.LookPath(a.Hook[0]); err != nil {
+			e.note(Failure, check, "%v; mend addresses.hook", err)
+			return
+		}
+	}
+	var first, last uint16
+	ephemeral, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	switch _, err := fmt.Sscan(string(ephemeral), &first, &last); {
+	case err == nil && first <= e.node.Media.LastPort && last >= e.node.Media.FirstPort:
+		e.note(Warning, check, "the audio ports overlap the kernel's own, %d to %d; move media.last_port or net.ipv4.ip_local_port_range", first, last)
+	case a.Mode == config.ModeFixed:
+		e.note(Warning, check, "%v do not move, so a phone behind NAT loses its call with this server unless it has a second flow", a.Own)
+	default:
+		e.note(OK, check, "%v move by %s", a.Own, a.Mode)
+	}
+}
+
+const (
+	trips        = 10
+	tripPatience = time.Second
+)
+
+// roundTrips times TCP handshakes, which the other kernel answers even before its node has started.
+func (e *exam) roundTrips(ctx context.Context) {
+	members := map[ident.NodeName]string{}
+	var names []ident.NodeName
+	for _, node := range e.status.Nodes {
+		if node.Member {
+			members[node.Name], names = node.Admin, append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		for _, founder := range e.node.Members {
+			members[founder.Name], names = founder.Endpoint.For(ident.Admin).String(), append(names, founder.Name)
+		}
+	}
+	for _, name := range names {
+		if name != e.node.Name {
+			e.roundTrip(ctx, "round trip to "+string(name), members[name])
+		}
+	}
+}
+
+func (e *exam) roundTrip(ctx context.Context, check, address string) {
+	var times []time.Duration
+	var err error
+	for range trips {
+		var connection net.Conn
+		began := time.Now()
+		connection, err = (&net.Dialer{Timeout: tripPatience}).DialContext(ctx, "tcp", address)
+		times = append(times, time.Since(began))
+		if err == nil {
+			_ = connection.Close()
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			e.note(Failure, check, "%v; check that the machine is up, and that the firewall lets the nodes' ports through", err)
+			return
+		}
+	}
+	slices.Sort(times)
+	// A renewal counts from when it was sent, so the round trip comes out of the lease.
+	switch median := round(times[len(times)/2]); {
+	case median > e.node.Lease/2:
+		e.note(Failure, check, "%v leaves too little of a lease of %v; set lease to at least %v", median, e.node.Lease, 5*median.Round(time.Millisecond))
+	case median > e.node.Lease/5:
+		e.note(Warning, check, "%v leaves little slack in a lease of %v; set lease to at least %v", median, e.node.Lease, 5*median.Round(time.Millisecond))
+	case err != nil:
+		e.note(Warning, check, "%v, but nothing listens at %s; start that node", median, address)
+	default:
+		e.note(OK, check, "%v (worst %v), against a lease of %v", median, round(times[len(times)-1]), e.node.Lease)
+	}
+}

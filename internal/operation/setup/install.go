@@ -1,0 +1,137 @@
+package setup
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"stayline/internal/base/config"
+	"stayline/internal/operation/admin"
+)
+
+// Where the Debian package's service looks, and who it runs as.
+const (
+	InstalledConfig = "/etc/stayline/node.yaml"
+	installedData   = "/var/lib/stayline"
+	serviceGroup    = "stayline"
+)
+
+const (
+	secretFile    = "secret"
+	authorityFile = "admin-ca.pem"
+)
+
+// Network is one address of one of this machine's interfaces, with the length of its subnet.
+type Network struct {
+	Interface string
+	Prefix    netip.Prefix
+}
+
+// Networks lists this machine's addresses.
+func Networks() ([]Network, error) {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	var networks []Network
+	for _, candidate := range interfaces {
+		addresses, err := candidate.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		for _, address := range addresses {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+				networks = append(networks, Network{candidate.Name, prefix})
+			}
+		}
+	}
+	return networks, nil
+}
+
+// Install writes the configuration, the secret and the API's root certificate of the invitation's node that is
+// this machine. It never replaces a configuration or a secret.
+func (i Invitation) Install(path string, networks []Network) (config.Node, error) {
+	node, err := i.ownNode(networks)
+	if err != nil {
+		return node, err
+	}
+	folder := filepath.Dir(path)
+	secret := filepath.Join(folder, secretFile)
+	for _, file := range []string{path, secret} {
+		if _, err := os.Lstat(file); err == nil {
+			return node, fmt.Errorf("%s exists, so this machine is part of a cluster already", file)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return node, err
+		}
+	}
+	if node.SecretFile, node.DataDir = secretFile, "data"; path == InstalledConfig {
+		node.DataDir = installedData
+	}
+	root, err := admin.Authority(i.Secret)
+	if err != nil {
+		return node, err
+	}
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		return node, err
+	}
+	if err := node.Save(path); err != nil {
+		return node, err
+	}
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})
+	if err := errors.Join(i.Secret.Save(secret), os.WriteFile(filepath.Join(folder, authorityFile), certificate, 0o644)); err != nil || path != InstalledConfig {
+		return node, err
+	}
+	return node, shareWithService(path, secret)
+}
+
+func (i Invitation) ownNode(networks []Network) (config.Node, error) {
+	var invited []netip.Addr
+	for _, node := range i.Nodes {
+		invited = append(invited, node.Endpoint.Addr())
+		home := slices.IndexFunc(networks, func(n Network) bool { return n.Prefix.Addr() == node.Endpoint.Addr() })
+		if home < 0 {
+			continue
+		}
+		switch node.Addresses.Mode {
+		case config.ModeHook:
+			node.Addresses.Interface = networks[home].Interface
+		case config.ModeARP:
+			// Any of the invitation's addresses may come here, so one interface must reach them all.
+			shared := slices.IndexFunc(networks, func(n Network) bool {
+				return !slices.ContainsFunc(i.Nodes, func(other config.Node) bool {
+					return slices.ContainsFunc(other.Addresses.Own, func(ip netip.Addr) bool { return !n.Prefix.Contains(ip) })
+				})
+			})
+			if shared < 0 {
+				return node, errors.New("no interface of this machine is on the subnet of all the service addresses, so ARP cannot move them; choose others, or use --hook")
+			}
+			node.Addresses.Interface = networks[shared].Interface
+		}
+		return node, nil
+	}
+	return config.Node{}, fmt.Errorf("this machine has none of the addresses %v; run the command on one that does", invited)
+}
+
+func shareWithService(files ...string) error {
+	group, err := user.LookupGroup(serviceGroup)
+	if _, unpackaged := errors.AsType[user.UnknownGroupError](err); unpackaged {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	id, err := strconv.Atoi(group.Gid)
+	for _, file := range files {
+		if err == nil {
+			err = errors.Join(os.Chown(file, -1, id), os.Chmod(file, 0o640))
+		}
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+// Package setup makes the files with which a machine founds a cluster or joins one.
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+)
+
+// Options describe the machines of one `init` or `invite`.
+type Options struct {
+	// Machines are written as [NAME=]IP[:PORT].
+	Machines []string
+	// Addresses are spare IP addresses or ranges such as 192.0.2.10-192.0.2.15, which are dealt out evenly.
+	Addresses []string
+	Hook      string
+	// Fixed makes each machine serve on its own address, which does not move.
+	Fixed bool
+	// MembersOnly makes nodes that carry no calls.
+	MembersOnly bool
+}
+
+// Found plans a new cluster, whose members are all the machines.
+func Found(o Options) ([]config.Node, error) {
+	if count := len(o.Machines); count != 1 && count != 3 && count != 5 {
+		return nil, fmt.Errorf("a cluster starts with 3 or 5 machines (or 1, which survives nothing), not %d; `stayline invite` adds more", count)
+	}
+	nodes, err := plan(o, config.Node{Member: true}, nil)
+	var members []config.Member
+	for _, node := range nodes {
+		members = append(members, config.Member{Name: node.Name, Endpoint: node.Endpoint})
+	}
+	for i := range nodes {
+		nodes[i].Members = members
+	}
+	return nodes, err
+}
+
+// Roster is what a running cluster already uses.
+type Roster struct {
+	Names   []ident.NodeName
+	IPs     []netip.Addr
+	Members []config.Member
+}
+
+// Extend plans further nodes, with the settings that must be the same as an existing node's.
+func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.Node, error) {
+	template := config.Node{Member: member || o.MembersOnly, Members: roster.Members, Lease: like.Lease, SIP: like.SIP, Media: like.Media, HEP: like.HEP}
+	if template.Member {
+		if !like.Member {
+			return nil, errors.New("invite a member from a member, whose settings for records it needs")
+		}
+		template.Records = like.Records
+	}
+	if o.Hook == "" && !o.Fixed && !o.MembersOnly {
+		template.Addresses.Hook = like.Addresses.Hook
+		o.Fixed = like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0
+	}
+	taken := map[string]bool{}
+	for _, name := range roster.Names {
+		taken[string(name)] = true
+	}
+	for _, ip := range roster.IPs {
+		taken[ip.String()] = true
+	}
+	return plan(o, template, taken)
+}
+
+func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node, error) {
+	spare, err := expand(o.Addresses)
+	switch {
+	case err != nil:
+		return nil, err
+	case (o.Fixed || o.MembersOnly) && (len(spare) > 0 || o.Hook != ""):
+		return nil, errors.New("--fixed and --members-only take neither --addresses nor --hook")
+	case !o.Fixed && !o.MembersOnly && len(spare) < len(o.Machines):
+		return nil, fmt.Errorf("give at least %d spare IP addresses with --addresses, for phones to use and survivors to take over; "+
+			"or --fixed, which does not protect phones behind NAT", len(o.Machines))
+	}
+	if taken == nil {
+		taken = map[string]bool{}
+	}
+	if o.Hook != "" {
+		template.Addresses.Hook = []string{o.Hook}
+	}
+	var nodes []config.Node
+	for i, machine := range o.Machines {
+		node := template
+		if node.Name, node.Endpoint, err = parseMachine(machine); err != nil {
+			return nil, err
+		}
+		if node.Name == "" {
+			node.Name = freeName(o.MembersOnly, taken)
+		}
+		own := spare[i*len(spare)/len(o.Machines) : (i+1)*len(spare)/len(o.Machines)]
+		claims := []string{string(node.Name), node.Endpoint.Addr().String()}
+		for _, ip := range own {
+			claims = append(claims, ip.String())
+		}
+		for _, claim := range claims {
+			if taken[claim] {
+				return nil, fmt.Errorf("%s is used twice; each node needs a name and addresses of its own", claim)
+			}
+			taken[claim] = true
+		}
+		switch node.Server = !o.MembersOnly; {
+		case o.MembersOnly:
+		case o.Fixed:
+			node.Addresses.Mode, node.Addresses.Own = config.ModeFixed, []netip.Addr{node.Endpoint.Addr()}
+		case len(node.Addresses.Hook) > 0:
+			node.Addresses.Mode, node.Addresses.Own = config.ModeHook, own
+		default:
+			node.Addresses.Mode, node.Addresses.Own = config.ModeARP, own
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+func freeName(memberOnly bool, taken map[string]bool) ident.NodeName {
+	letter := "s"
+	if memberOnly {
+		letter = "m"
+	}
+	for n := 1; ; n++ {
+		if name := letter + strconv.Itoa(n); !taken[name] {
+			return ident.NodeName(name)
+		}
+	}
+}
+
+func parseMachine(machine string) (ident.NodeName, ident.Endpoint, error) {
+	name, address, named := strings.Cut(machine, "=")
+	if !named {
+		name, address = "", machine
+	}
+	if !strings.Contains(address, ":") {
+		address += ":" + strconv.Itoa(config.DefaultPort)
+	}
+	endpoint, err := netip.ParseAddrPort(address)
+	if err != nil || !endpoint.Addr().Is4() {
+		return "", ident.Endpoint{}, fmt.Errorf("write the machine %q as its IPv4 address, or as NAME=IP[:PORT]", machine)
+	}
+	return ident.NodeName(name), ident.Endpoint{AddrPort: endpoint}, nil
+}
+
+const maxRange = 1024
+
+func expand(ranges []string) (ips []netip.Addr, err error) {
+	for _, text := range ranges {
+		from, to, isRange := strings.Cut(text, "-")
+		if !isRange {
+			to = from
+		}
+		first, _ := netip.ParseAddr(from)
+		last, _ := netip.ParseAddr(to)
+		if !first.Is4() || !last.Is4() || last.Less(first) {
+			return nil, fmt.Errorf("write %q as an IPv4 address, or as a range such as 192.0.2.10-192.0.2.15", text)
+		}
+		for ip := first; ip.IsValid() && !last.Less(ip); ip = ip.Next() {
+			if ips = append(ips, ip); len(ips) > maxRange {
+				return nil, fmt.Errorf("%s makes more than %d addresses", text, maxRange)
+			}
+		}
+	}
+	return ips, nil
+}

@@ -1,0 +1,267 @@
+package directory
+
+import (
+	"cmp"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"stayline/internal/base/codec"
+)
+
+func (e *edit) file(file File, prune bool) {
+	for i, tenant := range file.Tenants {
+		at := place{"file.tenants", i}
+		settings := tenant.settings()
+		old, exists := e.base.Tenant(tenant.Name)
+		if exists && !prune && reflect.DeepEqual(settings, Tenant{Name: tenant.Name}) {
+			settings = old
+		}
+		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), old.Domain)
+		e.tenant(at, settings)
+		e.music(at, settings.Music, file.Audio)
+		e.tenantParts(at, tenant)
+		if exists && old.Domain != settings.Domain {
+			e.keepRealms(old)
+		}
+	}
+	for i, trunk := range file.Trunks {
+		at := place{"file.trunks", i}
+		if old, exists := e.base.Trunk(trunk.Name); exists {
+			trunk.Password = cmp.Or(trunk.Password, old.Password)
+		}
+		trunk.Transport = strings.ToLower(trunk.Transport)
+		e.checkTrunk(at, trunk)
+		e.put(at, Ref{Kind: KindTrunk, Name: trunk.Name}, codec.Encode(trunk))
+	}
+	for i, route := range file.Routes {
+		at := place{"file.routes", i}
+		e.match(at, "prefix", route.Prefix, numberPrefix)
+		if route.Tenant != "" {
+			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
+		}
+		e.needsTrunks(at, route.Trunks)
+		e.put(at, Ref{KindRoute, route.Tenant, route.Prefix}, codec.Encode(route))
+	}
+	for i, emergency := range file.Emergency {
+		at := place{"file.emergency", i}
+		e.match(at, "number", emergency.Number, dialled)
+		e.needsTrunks(at, emergency.Trunks)
+		e.put(at, Ref{Kind: KindEmergency, Name: emergency.Number}, codec.Encode(emergency))
+	}
+}
+
+func (t Tenant) settings() Tenant {
+	t.Phones, t.Groups, t.Numbers = nil, nil, nil
+	return t
+}
+
+func (e *edit) tenant(at place, tenant Tenant) {
+	e.checkTenant(at, tenant)
+	e.tenants[tenant.Name] = tenant
+	e.domains = append(e.domains, domainClaim{at, tenant.Name, tenant.Domain})
+	e.put(at, Ref{Kind: KindTenant, Name: tenant.Name}, codec.Encode(tenant))
+}
+
+func (e *edit) tenantParts(at place, tenant Tenant) {
+	phones, groups, numbers := at.path("phones"), at.path("groups"), at.path("numbers")
+	for i, phone := range tenant.Phones {
+		e.phone(place{phones, i}, e.tenants[tenant.Name], phone)
+	}
+	for i, group := range tenant.Groups {
+		at := place{groups, i}
+		e.checkGroup(at, tenant.Name, group)
+		e.put(at, Ref{KindGroup, tenant.Name, group.Extension}, codec.Encode(group))
+	}
+	for i, number := range tenant.Numbers {
+		e.number(place{numbers, i}, NumberRow{tenant.Name, number.Number, number.Destination})
+	}
+}
+
+func (e *edit) phone(at place, tenant Tenant, phone Phone) {
+	e.checkPhone(at, tenant, phone)
+	switch {
+	case phone.Password != "":
+		// RFC 7616 §3.4.2.
+		a1 := []byte(cmp.Or(phone.AuthUser, phone.Extension) + ":" + cmp.Or(phone.Realm, tenant.Domain) + ":" + phone.Password)
+		weak, strong := md5.Sum(a1), sha256.Sum256(a1)
+		given := phone.HA1
+		phone.HA1, phone.HA1SHA256 = hex.EncodeToString(weak[:]), hex.EncodeToString(strong[:])
+		if given != "" && !strings.EqualFold(given, phone.HA1) {
+			e.fail(at, "ha1", "ha1 is not the hash of this user, realm and password; give only one of password and ha1")
+		}
+	case phone.HA1 == "" && phone.HA1SHA256 == "":
+		phone = e.keepCredentials(at, tenant, phone)
+	}
+	e.put(at, Ref{KindPhone, tenant.Name, phone.Extension}, encodePhone(phone))
+}
+
+// keepCredentials keeps the user name and realm along with the hashes, which depend on them.
+func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
+	old, _ := e.base.Phone(tenant.Name, phone.Extension)
+	if old.HA1 == "" && old.HA1SHA256 == "" {
+		if phone.Forward == nil || phone.Forward.Always == "" {
+			e.fail(at, "password", "phone %s of %s needs a password or ha1", phone.Extension, tenant.Name)
+		}
+		return phone
+	}
+	oldTenant, _ := e.base.Tenant(tenant.Name)
+	user, realm := cmp.Or(old.AuthUser, old.Extension), cmp.Or(old.Realm, oldTenant.Domain)
+	if cmp.Or(phone.AuthUser, user) != user || cmp.Or(phone.Realm, realm) != realm {
+		e.fail(at, "password", "a new auth_user or realm needs the password again, since only its hash is kept")
+	}
+	phone.AuthUser, phone.Realm, phone.HA1, phone.HA1SHA256 = old.AuthUser, old.Realm, old.HA1, old.HA1SHA256
+	if realm != tenant.Domain {
+		phone.Realm = realm
+	}
+	return phone
+}
+
+// keepRealms lets a tenant's other phones go on using their passwords when its domain changes.
+func (e *edit) keepRealms(old Tenant) {
+	for key, value := range e.base.table.Scan(prefix(KindPhone, old.Name), "") {
+		if _, named := e.named[key]; !named {
+			phone, _ := decodePhone("", value)
+			phone.Realm = cmp.Or(phone.Realm, old.Domain)
+			e.writes[key] = encodePhone(phone)
+		}
+	}
+}
+
+func (e *edit) number(at place, number NumberRow) {
+	e.match(at, "number", number.Number, e164)
+	e.needsDestination(at, "destination", number.Tenant, number.Destination)
+	if owner, _, exists := e.base.Number(number.Number); exists {
+		e.writes[Ref{kindTenantNumber, owner, number.Number}.key()] = nil
+	}
+	e.put(at, Ref{Kind: KindNumber, Name: number.Number}, codec.Encode(number))
+	e.writes[Ref{kindTenantNumber, number.Tenant, number.Number}.key()] = []byte{1}
+}
+
+const (
+	audioPart = 32 << 10
+	// MaxMusicSamples is ten minutes.
+	MaxMusicSamples = 8000 * 600
+)
+
+func (e *edit) music(at place, name string, given map[string]string) {
+	first := Ref{kindAudio, name, "0000"}.key()
+	if name == "" || e.writes[first] != nil {
+		return
+	}
+	encoded, ok := given[name]
+	if !ok {
+		if e.base.table.Get(first) == nil {
+			e.fail(at, "music", "no music is called %q; name a WAV file", name)
+		}
+		return
+	}
+	audio, err := base64.StdEncoding.DecodeString(encoded)
+	if err != nil || len(audio) == 0 || len(audio) > 2*MaxMusicSamples || !text.fits(name) {
+		e.fail(at, "music", "audio %q must be up to ten minutes of 16-bit samples in base64", name)
+		return
+	}
+	e.deleteAll(prefix(kindAudio, name))
+	for i, part := range slices.Collect(slices.Chunk(audio, audioPart)) {
+		e.writes[Ref{kindAudio, name, fmt.Sprintf("%04d", i)}.key()] = part
+	}
+}
+
+func (e *edit) dropUnusedAudio() {
+	unused := map[string]bool{}
+	for key := range e.base.table.Scan(prefix(kindAudio, ""), "") {
+		unused[refOf(key).Tenant] = true
+	}
+	if len(unused) == 0 {
+		return
+	}
+	for key, value := range e.base.table.Scan(prefix(KindTenant, ""), "") {
+		if _, changed := e.writes[key]; !changed {
+			tenant, _ := decode[Tenant](value)
+			delete(unused, tenant.Music)
+		}
+	}
+	for _, tenant := range e.tenants {
+		delete(unused, tenant.Music)
+	}
+	for name := range unused {
+		e.deleteAll(prefix(kindAudio, name))
+	}
+}
+
+type domainClaim struct {
+	at             place
+	tenant, domain string
+}
+
+// indexDomains frees old domains before it claims new ones, so that two tenants can swap theirs.
+func (e *edit) indexDomains() {
+	for _, claim := range e.domains {
+		if old, exists := e.base.Tenant(claim.tenant); exists {
+			e.writes[Ref{Kind: kindDomain, Name: old.Domain}.key()] = nil
+		}
+	}
+	for _, claim := range e.domains {
+		key := Ref{Kind: kindDomain, Name: claim.domain}.key()
+		owner, changed := e.writes[key]
+		if !changed {
+			owner = e.base.table.Get(key)
+		}
+		if owner != nil && string(owner) != claim.tenant && claim.domain != "" {
+			e.fail(claim.at, "domain", "the domain %s belongs to tenant %s; each tenant needs its own", claim.domain, owner)
+		}
+		e.writes[key] = []byte(claim.tenant)
+	}
+}
+
+func (e *edit) delete(at place, ref Ref) {
+	if _, named := e.named[ref.key()]; named {
+		e.fail(at, "", "%s is both given and deleted", ref)
+	}
+	if e.base.table.Get(ref.key()) == nil {
+		return
+	}
+	e.remove(ref)
+	if ref.Kind == KindTenant {
+		for key := range e.base.table.Scan(prefix(kindTenantNumber, ref.Name), "") {
+			if number := (Ref{Kind: KindNumber, Name: refOf(key).Name}); e.writes[number.key()] == nil {
+				e.remove(number)
+			}
+		}
+		for _, kind := range []Kind{KindPhone, KindGroup, KindRoute} {
+			e.deleteAll(prefix(kind, ref.Name))
+		}
+	}
+}
+
+func (e *edit) prune() {
+	for key := range e.base.table.Scan("", "") {
+		if _, named := e.named[key]; !named && kindNames[Kind(key[0])] != "" {
+			e.remove(refOf(key))
+		}
+	}
+}
+
+// remove deletes one thing and its entry in an index.
+func (e *edit) remove(ref Ref) {
+	e.writes[ref.key()] = nil
+	switch ref.Kind {
+	case KindTenant:
+		tenant, _ := e.base.Tenant(ref.Name)
+		e.writes[Ref{Kind: kindDomain, Name: tenant.Domain}.key()] = nil
+	case KindNumber:
+		owner, _, _ := e.base.Number(ref.Name)
+		e.writes[Ref{kindTenantNumber, owner, ref.Name}.key()] = nil
+	}
+}
+
+func (e *edit) deleteAll(prefix string) {
+	for key := range e.base.table.Scan(prefix, "") {
+		e.writes[key] = nil
+	}
+}

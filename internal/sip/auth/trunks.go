@@ -1,0 +1,69 @@
+package auth
+
+import (
+	"net/netip"
+	"net/url"
+	"slices"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+)
+
+// TrunkParam is the parameter of a registered Contact that names the trunk. It tells apart two accounts at
+// one carrier, and proves nothing by itself.
+const TrunkParam = "trunk"
+
+// SetHosts replaces the addresses that the trunks' host names resolve to, by trunk. The guard keeps the map.
+func (g *Guard) SetHosts(hosts map[string][]netip.AddrPort) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hosts = hosts
+}
+
+// How well a request's source fits a trunk.
+const (
+	fitsNot = iota
+	fitsNetwork
+	fitsIP
+	fitsPort
+	fitsName
+)
+
+// trunkAt returns the trunk that fits the request's source best, and whether more than the IP address fits.
+func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow sip.Flow) (name string, exact bool) {
+	named, _ := url.PathUnescape(request.Recipient.UriParams.GetOr(TrunkParam, ""))
+	best := fitsNot
+	for _, trunk := range dir.Trunks() {
+		fit := g.fit(&trunk, flow)
+		if fit != fitsNot && trunk.Name == named {
+			fit = fitsName
+		}
+		if fit > best {
+			best, name = fit, trunk.Name
+		}
+	}
+	return name, best >= fitsPort
+}
+
+func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
+	transport := sip.ParseTransport(trunk.Transport)
+	if transport == sip.TLS && flow.Transport != sip.TLS {
+		return fitsNot
+	}
+	hosts := g.hosts[trunk.Name]
+	if literal, ok := transport.Literal(trunk.Host); ok {
+		hosts = []netip.AddrPort{literal}
+	}
+	ip := flow.Remote.Addr()
+	switch {
+	case slices.Contains(hosts, flow.Remote):
+		return fitsPort
+	case slices.ContainsFunc(hosts, func(host netip.AddrPort) bool { return host.Addr() == ip }):
+		return fitsIP
+	case slices.ContainsFunc(trunk.Sources, func(network netip.Prefix) bool { return network.Contains(ip) }):
+		return fitsNetwork
+	}
+	return fitsNot
+}

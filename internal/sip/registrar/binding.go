@@ -1,0 +1,113 @@
+// Package registrar keeps the phones' registrations. Each belongs to the service address that it arrived on,
+// so the one write that moves an address moves them all. A binding has no stored deadline: only its address's
+// holder expires it, which is why a refresh needs no write.
+package registrar
+
+import (
+	"net/netip"
+	"net/url"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/store"
+)
+
+// The registrar's keys. One transaction changes all that concern an extension.
+const (
+	// Prefix holds all bindings of each extension in one value, which decides what is registered.
+	Prefix = "reg/"
+	// boundPrefix holds a copy of each binding under its address, for an heir to list.
+	boundPrefix = "bound/"
+	// displacedPrefix tells an address's holder when another server took one of its bindings away.
+	displacedPrefix = "displaced/"
+)
+
+// Contact is one registered device, as a call needs it.
+type Contact struct {
+	URI string `cbor:"1,keyasint"`
+	// Device is the same for all flows of one device, and when it reconnects. A call rings a device once.
+	Device string `cbor:"2,keyasint"`
+	// Flows lead to the device, best first. There are several under RFC 5626.
+	Flows []sip.Flow `cbor:"3,keyasint"`
+}
+
+// Binding is one flow of one device.
+type Binding struct {
+	Tenant    string `cbor:"1,keyasint"`
+	Extension string `cbor:"2,keyasint"`
+	// ID is derived from the instance and reg-id (RFC 5626 §6) or, without an instance, from the URI.
+	ID     string   `cbor:"3,keyasint"`
+	URI    string   `cbor:"4,keyasint"`
+	Device string   `cbor:"5,keyasint"`
+	RegID  string   `cbor:"6,keyasint,omitempty"`
+	Flow   sip.Flow `cbor:"7,keyasint"`
+	// Interval is the longest that any 200 OK for this binding has granted or will.
+	Interval time.Duration `cbor:"8,keyasint"`
+	// CallID, CSeq, UserAgent and StoredAt are those of the last REGISTER that needed a write.
+	CallID    string       `cbor:"9,keyasint"`
+	CSeq      uint32       `cbor:"10,keyasint"`
+	UserAgent string       `cbor:"11,keyasint,omitempty"`
+	StoredAt  time.Time    `cbor:"12,keyasint"`
+	NAT       bool         `cbor:"13,keyasint,omitempty"`
+	Sequence  sip.Sequence `cbor:"14,keyasint,omitzero"`
+	// Credential is the password under which it was made. The binding ends when that changes.
+	Credential auth.Credential `cbor:"15,keyasint,omitempty"`
+	// SentBy is a hash of the address in its Via, if it is on UDP and that is not its source.
+	SentBy string `cbor:"16,keyasint,omitempty"`
+}
+
+// Decode reads a value under Prefix. The bindings come newest first.
+func Decode(value []byte) ([]Binding, error) { return codec.Decode[[]Binding](value) }
+
+// decodeRead returns what a read of one extension's key found.
+func decodeRead(result store.Result) ([]Binding, store.Revision, error) {
+	if result.Err != nil || len(result.Pages[0].Entries) == 0 {
+		return nil, 0, result.Err
+	}
+	entry := result.Pages[0].Entries[0]
+	bindings, err := Decode(entry.Value)
+	return bindings, entry.Rev, err
+}
+
+// pathOf names an extension inside keys.
+func pathOf(tenant, extension string) string {
+	return url.PathEscape(tenant) + "/" + url.PathEscape(extension)
+}
+
+func addressPrefix(prefix string, ip netip.Addr) string { return prefix + ip.String() + "/" }
+
+func (b *Binding) address() netip.Addr { return b.Flow.Local.Addr() }
+
+func (b *Binding) path() string { return pathOf(b.Tenant, b.Extension) }
+
+// key returns the binding's key under boundPrefix or displacedPrefix.
+func (b *Binding) key(prefix string) string {
+	return addressPrefix(prefix, b.address()) + b.path() + "/" + b.ID
+}
+
+// samePlace reports whether both are one binding at one address.
+func (b *Binding) samePlace(other *Binding) bool {
+	return b.ID == other.ID && b.address() == other.address()
+}
+
+// provisioned reports whether the binding's extension exists, with the password under which the binding was made.
+func (b *Binding) provisioned(dir directory.Directory) bool {
+	phone, exists := dir.Phone(b.Tenant, b.Extension)
+	return exists && (b.Credential == 0 || b.Credential == auth.CredentialOf(phone))
+}
+
+// covers reports whether the stored binding already says all that a REGISTER asks for.
+func (b *Binding) covers(asked *Binding) bool {
+	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval &&
+		b.Credential == asked.Credential && b.SentBy == asked.SentBy && !drifted(b.Sequence, asked.Sequence)
+}
+
+// drifted reports whether a NAT might no longer pass a segment with the stored numbers. Linux takes a
+// sequence number up to the phone's window old, and an acknowledgement up to 66,000 bytes old.
+func drifted(stored, now sip.Sequence) bool {
+	const sent, received = 12 << 10, 48 << 10
+	return now != sip.Sequence{} && (now.Send-stored.Send > sent || now.Receive-stored.Receive > received)
+}

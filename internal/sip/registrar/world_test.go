@@ -1,0 +1,179 @@
+package registrar_test
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/siptest"
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+)
+
+var (
+	x = netip.MustParseAddr("192.0.2.1")
+	y = netip.MustParseAddr("192.0.2.2")
+)
+
+const (
+	contact    = "Contact: <sip:100@10.0.0.9>;expires=60"
+	storeDelay = 2 * time.Millisecond
+	phones     = 3000
+	upkeep     = 5 * time.Second // Within which each flow has been looked after.
+)
+
+// world is a store, and a registrar for each address. It is their Session and their Flows.
+type world struct {
+	*looptest.Loop
+	t               *testing.T
+	store           *memory.Store
+	dir             directory.Directory
+	secret          keys.Secret
+	holders         map[netip.Addr]*registrar.Registrar
+	epoch           ident.Epoch
+	sent            []sip.Packet
+	reads, writes   int
+	busy            bool
+	outageEnds      time.Time
+	sequence        sip.Sequence
+	closed, awaited sip.Flow
+	resets          map[sip.Flow]sip.Sequence
+	keptAlive       map[string]int
+}
+
+func newWorld(t *testing.T) *world {
+	tenant := directory.Tenant{Name: "acme", Domain: "acme.test"}
+	for i := range phones {
+		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: strconv.Itoa(100 + i), Password: "secret"})
+	}
+	dir, err := directory.Build(directory.File{Tenants: []directory.Tenant{tenant}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &world{
+		Loop: looptest.New(), t: t, store: memory.New(), dir: dir, secret: keys.NewSecret(),
+		holders: map[netip.Addr]*registrar.Registrar{}, resets: map[sip.Flow]sip.Sequence{}, keptAlive: map[string]int{},
+	}
+	w.takeOver(x)
+	w.takeOver(y)
+	w.Advance(time.Second)
+	return w
+}
+
+// takeOver gives the address to a new server, and does not tell the old one.
+func (w *world) takeOver(ip netip.Addr) {
+	w.epoch++
+	address := cluster.Address{IP: ip, Epoch: w.epoch}
+	result, _ := w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
+	address.Rev = result.Rev
+	w.holders[ip] = registrar.New(registrar.Config{
+		Loop: w, Store: w, Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, ident.Incarnation(w.epoch)),
+		Send: func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
+	})
+	w.holders[ip].Hold(address)
+}
+
+func (w *world) Submit(txn store.Txn, done func(store.Result)) {
+	if w.busy {
+		done(store.Result{Err: store.ErrBusy})
+		return
+	}
+	if len(txn.Then) > 0 {
+		w.writes++
+	} else if !txn.Reads[0].Prefix {
+		w.reads++
+	}
+	w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), func() {
+		result, _ := w.store.Do(w.t.Context(), txn)
+		done(result)
+	})
+}
+
+func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed }
+func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
+func (w *world) Reset(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
+func (w *world) Awaited(flow sip.Flow) bool           { return flow == w.awaited }
+func (w *world) Forget(flow sip.Flow)                 { delete(w.resets, flow) }
+
+func (w *world) KeepAlive(_ sip.Flow, uri string) time.Duration {
+	w.keptAlive[uri]++
+	return 20 * time.Second
+}
+
+func phoneAt(ip netip.Addr, port uint16) *siptest.Phone {
+	return &siptest.Phone{
+		Extension: "100", Domain: "acme.test", Password: "secret", CallID: fmt.Sprint("call", port),
+		Flow: sip.Flow{Local: netip.AddrPortFrom(ip, 5060), Remote: netip.AddrPortFrom(netip.MustParseAddr("198.51.100.7"), port)},
+	}
+}
+
+func (w *world) deliver(p *siptest.Phone, data []byte) {
+	w.sent = nil
+	w.holders[p.Flow.Local.Addr()].Handle(siptest.Parse[*sipgo.Request](w.t, data), p.Flow)
+}
+
+// ask delivers an authenticated REGISTER, and returns it without letting time pass.
+func (w *world) ask(p *siptest.Phone, lines ...string) []byte {
+	data := p.Register(lines...)
+	if w.deliver(p, data); len(w.sent) == 1 && p.Learn(w.answer()) {
+		data = p.Register(lines...)
+		w.deliver(p, data)
+	}
+	return data
+}
+
+func (w *world) answer() *sipgo.Response {
+	w.t.Helper()
+	if len(w.sent) != 1 {
+		w.t.Fatalf("%d answers", len(w.sent))
+	}
+	return siptest.Parse[*sipgo.Response](w.t, w.sent[0].Data)
+}
+
+func (w *world) register(code int, p *siptest.Phone, lines ...string) *sipgo.Response {
+	w.t.Helper()
+	w.ask(p, lines...)
+	w.Advance(10 * storeDelay)
+	if w.answer().StatusCode != code {
+		w.t.Fatalf("want %d:\n%s", code, w.sent[0].Data)
+	}
+	return w.answer()
+}
+
+func (w *world) lookup() (contacts []registrar.Contact) {
+	registrar.Lookup(w.store.Session(w.t.Context(), 0), w.dir, "acme", "100", func(found []registrar.Contact, err error) {
+		if contacts = found; err != nil {
+			w.t.Fatal(err)
+		}
+	})
+	return contacts
+}
+
+// wantFlows checks extension 100's flows, and that the copies under the addresses agree.
+func (w *world) wantFlows(want ...sip.Flow) {
+	w.t.Helper()
+	var got []sip.Flow
+	for _, c := range w.lookup() {
+		got = append(got, c.Flows...)
+	}
+	counts, err := registrar.Count(w.t.Context(), w.store, []netip.Addr{x, y})
+	if err != nil || !slices.Equal(got, want) || counts[x]+counts[y] != len(want) {
+		w.t.Fatalf("flows %v, counts %v (%v), want %v", got, counts, err, want)
+	}
+}

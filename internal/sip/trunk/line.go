@@ -1,0 +1,181 @@
+package trunk
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/store"
+)
+
+const (
+	// writeRetry gives the view time to show why a write was refused.
+	writeRetry = 100 * time.Millisecond
+	// lastRequest is where an epoch's numbers are taken to have run out. The rest are for a REGISTER under way.
+	lastRequest = math.MaxUint16 - 100
+)
+
+// line is a trunk as its owner runs it. Everything that can change calls advance, which does whatever is due.
+type line struct {
+	m  *Manager
+	ip netip.Addr // The held address on whose authority it acts.
+
+	wanted directory.Trunk // What the directory says; empty once the trunk has been removed.
+	pin    netip.Addr      // Where the trunk should be.
+	spec   directory.Trunk // What is in force. It follows wanted once an old account has been unregistered.
+
+	record  cluster.Trunk // As it should be stored.
+	stored  cluster.Trunk // As it is.
+	claimed bool          // The record has, or is about to have, an epoch of this line's.
+	writing bool
+	stopped bool
+
+	registration
+	lookup lookup
+	probes map[netip.AddrPort]*probe
+}
+
+func newLine(m *Manager, record cluster.Trunk) *line {
+	l := &line{m: m, ip: record.IP, record: clone(record), stored: record, probes: map[netip.AddrPort]*probe{}}
+	l.spec, _ = m.dir.Trunk(record.Name)
+	// The last owner's verdicts may say more about its own network than about the carrier's.
+	for i, host := range l.record.Hosts {
+		if host.Health == cluster.HostDown {
+			l.record.Hosts[i].Health = cluster.HostUp
+		}
+	}
+	return l
+}
+
+func clone(record cluster.Trunk) cluster.Trunk {
+	record.Retired, record.Hosts = slices.Clone(record.Retired), slices.Clone(record.Hosts)
+	return record
+}
+
+// stop ends the line without a word to the carrier.
+func (l *line) stop() {
+	if !l.stopped {
+		l.stopped = true
+		delete(l.m.lines, l.record.Name)
+	}
+}
+
+// after runs f later, unless the line has stopped by then.
+func (l *line) after(d time.Duration, f func()) (cancel func()) {
+	return l.m.cfg.Loop.After(d, func() {
+		if !l.stopped {
+			f()
+		}
+	})
+}
+
+// advance stores first, and sends only when the store has all of the record.
+func (l *line) advance() {
+	if l.stopped || l.writing {
+		return
+	}
+	if l.pin != l.ip {
+		l.record.IP, l.record.Owner, l.record.Registered, l.record.Problem = l.pin, 0, false, ""
+		l.giveUp(store.Op{Key: l.record.Key(), Value: codec.Encode(l.record)})
+		return
+	}
+	l.followDirectory()
+	if l.spec.Name == "" {
+		l.giveUp(store.Op{Key: l.record.Key(), Delete: true})
+		return
+	}
+	if !l.claimed || l.sent >= lastRequest {
+		l.raiseEpoch()
+	}
+	l.chooseContact()
+	l.findHosts()
+	l.record.Problem = l.problem()
+	if value := codec.Encode(l.record); !bytes.Equal(value, codec.Encode(l.stored)) {
+		l.write(store.Op{Key: l.record.Key(), Value: value})
+		return
+	}
+	l.startProbes()
+	l.registerIfDue()
+}
+
+// followDirectory puts the wanted settings in force, but for another account only once the old one is free.
+func (l *line) followDirectory() {
+	moved := l.leaving()
+	if moved && l.spec.Name != "" && (l.record.Contact != "" || len(l.record.Retired) > 0) && len(l.record.Hosts) > 0 {
+		return
+	}
+	if moved {
+		l.record.Contact, l.record.Retired, l.record.Hosts, l.lookup = "", nil, nil, lookup{}
+	}
+	if moved || l.spec.Password != l.wanted.Password || l.spec.RegisterSeconds != l.wanted.RegisterSeconds {
+		l.registerSoon()
+	}
+	l.spec = l.wanted
+}
+
+// leaving reports whether the account in force is no longer the wanted one.
+func (l *line) leaving() bool {
+	was, is := &l.spec, &l.wanted
+	return was.Name != is.Name || was.Host != is.Host || was.Transport != is.Transport || was.Domain != is.Domain || was.Username != is.Username
+}
+
+// raiseEpoch puts this line's CSeq ahead of every earlier owner's (RFC 3261 §10.3, step 7).
+func (l *line) raiseEpoch() {
+	l.claimed, l.sent = true, 0
+	l.record.Owner = l.m.cfg.Self
+	if l.record.Epoch++; l.record.CallID == "" || l.record.Epoch >= ident.MaxEpoch {
+		l.record.Epoch, l.record.CallID = 1, l.m.token()+l.m.token()
+	}
+}
+
+func (l *line) problem() string {
+	switch {
+	case l.lookup.err != nil:
+		return fmt.Sprintf("cannot resolve %s", l.spec.Host)
+	case len(l.record.Hosts) > 0 && bestFirst(l.record.Hosts)[0].Health == cluster.HostDown:
+		return "no host answers"
+	case l.spec.Register && !l.record.Registered: // With no refusal, its first REGISTER is on its way.
+	case l.pin.String() != l.spec.Address && l.spec.Address != "":
+		return fmt.Sprintf("%s is not a reachable service address, so %s is used", l.spec.Address, l.pin)
+	}
+	return l.refusal
+}
+
+// giveUp stops for good before its write is sent, since that write lets another server act. The line keeps
+// its place until the write is done, so that no new one is made from the old record.
+func (l *line) giveUp(op store.Op) {
+	l.stopped = true
+	l.write(op)
+}
+
+func (l *line) write(op store.Op) {
+	m, written, address := l.m, clone(l.record), l.m.held[l.ip]
+	l.writing = true
+	m.cfg.Store.Submit(store.Txn{
+		If:   []store.Cond{{Key: op.Key, Rev: l.stored.Rev}, {Key: address.Key(), Rev: address.Rev}},
+		Then: []store.Op{op},
+	}, func(result store.Result) {
+		m.cfg.Loop.Post(func() {
+			if result.OK && !l.stopped {
+				l.writing, l.stored = false, written
+				l.stored.Rev = result.Rev
+				l.advance()
+				return
+			}
+			l.stopped = true
+			m.cfg.Loop.After(writeRetry, func() {
+				if m.lines[written.Name] == l {
+					delete(m.lines, written.Name)
+					m.reconcile()
+				}
+			})
+		})
+	})
+}

@@ -1,0 +1,195 @@
+// Package trunk looks after the carriers. Each trunk is pinned to a service address, and that address's holder
+// owns it under an epoch of its own: it resolves the carrier's hosts, probes them and keeps the registration.
+// What it learns goes into the trunk's record, from which every server places calls.
+package trunk
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/store"
+)
+
+// Resolver finds the addresses of a SIP host, best first. done may be called from any goroutine.
+type Resolver interface {
+	Resolve(host string, transport sip.Transport, done func([]netip.AddrPort, error))
+}
+
+// Config is what a Manager needs.
+type Config struct {
+	Loop     loop.Loop
+	Store    store.Session
+	Self     ident.Incarnation
+	SIP      config.SIP
+	Guard    *auth.Guard // It is told the carriers' addresses.
+	Send     func(sip.Packet)
+	Resolver Resolver // Asked only about names, not IP addresses.
+	Rand     *rand.Rand
+	Log      *slog.Logger
+}
+
+// Manager is one incarnation's part in running the trunks. Its methods are called on its loop.
+type Manager struct {
+	cfg     Config
+	view    *cluster.View
+	dir     directory.Directory // Nil until the first Update.
+	held    map[netip.Addr]cluster.Address
+	lines   map[string]*line
+	waiting map[string]*exchange   // By branch.
+	turns   map[string][]time.Time // The latest that Pace gave out for each trunk.
+}
+
+// New returns a manager that owns nothing yet.
+func New(cfg Config) *Manager {
+	return &Manager{
+		cfg: cfg, view: &cluster.View{}, held: map[netip.Addr]cluster.Address{},
+		lines: map[string]*line{}, waiting: map[string]*exchange{}, turns: map[string][]time.Time{},
+	}
+}
+
+// Update is called whenever the view or the directory has changed.
+func (m *Manager) Update(view *cluster.View, dir directory.Directory) {
+	m.view, m.dir = view, dir
+	hosts := make(map[string][]netip.AddrPort, len(view.Trunks))
+	for name, record := range view.Trunks {
+		for _, host := range record.Hosts {
+			hosts[name] = append(hosts[name], host.Remote)
+		}
+	}
+	m.cfg.Guard.SetHosts(hosts)
+	m.reconcile()
+}
+
+// Hold says that this server holds the address and that its last holder is quiet. It is repeated when the
+// address's revision changes.
+func (m *Manager) Hold(address cluster.Address) {
+	if m.held[address.IP].Epoch != address.Epoch {
+		m.Release(address.IP)
+	}
+	m.held[address.IP] = address
+	m.reconcile()
+}
+
+// Release gives up the address's trunks in silence: their registrations go on under the next holder.
+func (m *Manager) Release(ip netip.Addr) {
+	delete(m.held, ip)
+	for _, l := range m.lines {
+		if l.ip == ip {
+			l.stop()
+		}
+	}
+}
+
+// reconcile starts a line for each trunk that is ours to run, and tells every line what is wanted of it.
+func (m *Manager) reconcile() {
+	if m.dir == nil {
+		return
+	}
+	pins := choosePins(m.view, m.dir.Trunks())
+	names := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(pins)), maps.Keys(m.view.Trunks)), maps.Keys(m.lines))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		record := m.view.Trunks[name]
+		record.Name = name
+		if _, known := m.view.Addresses[record.IP]; !known {
+			record.IP = pins[name]
+		}
+		l := m.lines[name]
+		if l != nil && !l.writing && record.Rev > l.stored.Rev {
+			l.stop() // Someone else has written the record.
+			l = nil
+		}
+		if _, ours := m.held[record.IP]; l == nil && ours {
+			l = newLine(m, record)
+			m.lines[name] = l
+		}
+		if l != nil {
+			l.wanted, _ = m.dir.Trunk(name)
+			l.pin = cmp.Or(pins[name], l.ip)
+			l.advance()
+		}
+	}
+}
+
+// Flows lead from the trunk's address to its hosts, best first. There are none while the trunk is down.
+// A failed refresh alone does not stop calls, since the registration outlasts it.
+func (m *Manager) Flows(name string) []sip.Flow {
+	record := m.view.Trunks[name]
+	if !m.view.Reachable(record.IP) {
+		return nil
+	}
+	spec, _ := m.dir.Trunk(name)
+	if spec.Register && !record.Registered && record.Problem == "" {
+		return nil // A carrier refuses calls from an address whose first REGISTER is still on its way.
+	}
+	var flows []sip.Flow
+	for _, host := range bestFirst(record.Hosts) {
+		if host.Health != cluster.HostDown {
+			flows = append(flows, m.flow(&spec, record.IP, host.Remote))
+		}
+	}
+	return flows
+}
+
+func (m *Manager) flow(spec *directory.Trunk, ip netip.Addr, remote netip.AddrPort) sip.Flow {
+	flow := sip.Flow{Transport: sip.ParseTransport(spec.Transport), Local: netip.AddrPortFrom(ip, m.cfg.SIP.Port), Remote: remote}
+	if flow.Transport == sip.TLS {
+		flow.Local = netip.AddrPortFrom(ip, m.cfg.SIP.TLSPort)
+	}
+	return flow
+}
+
+// bestFirst puts the host that took the registration first, since some carriers take calls only there.
+func bestFirst(hosts []cluster.TrunkHost) []cluster.TrunkHost {
+	rank := func(host cluster.TrunkHost) int {
+		if host.Registrar && host.Health != cluster.HostDown {
+			return -1
+		}
+		return int(host.Health)
+	}
+	return slices.SortedStableFunc(slices.Values(hosts), func(a, b cluster.TrunkHost) int { return cmp.Compare(rank(a), rank(b)) })
+}
+
+// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is. Every live server
+// keeps to an equal share of the carrier's rate, so none needs to ask another. A second's share goes at once.
+func (m *Manager) Pace(name string, now time.Time) time.Time {
+	if m.dir == nil {
+		return now
+	}
+	spec, _ := m.dir.Trunk(name)
+	if spec.ReinvitesPerSecond == 0 {
+		return now
+	}
+	servers := 0
+	for incarnation := range m.view.Servers {
+		if m.view.Live(incarnation) {
+			servers++
+		}
+	}
+	// The twentieth extra is for packets that arrive closer together than they left.
+	const second = time.Second * 21 / 20
+	servers = max(servers, 1)
+	share := max(spec.ReinvitesPerSecond/servers, 1)
+	window := second * time.Duration(share*servers) / time.Duration(spec.ReinvitesPerSecond)
+	turns, turn := m.turns[name], now
+	if len(turns) >= share {
+		turns = turns[len(turns)-share:]
+		if free := turns[0].Add(max(window, second)); free.After(now) {
+			turn = free
+		}
+	}
+	m.turns[name] = append(turns, turn)
+	return turn
+}

@@ -1,0 +1,51 @@
+package trunk
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+)
+
+// choosePins returns the address that each trunk should have: the operator's choice if it will last, else
+// the present one if that will, else the one whose holder has the fewest trunks. Servers with the same view
+// choose alike, and conditional writes settle the rest.
+func choosePins(view *cluster.View, trunks []directory.Trunk) map[string]netip.Addr {
+	pins := make(map[string]netip.Addr, len(trunks))
+	byAddress, byHolder := map[netip.Addr]int{}, map[ident.Incarnation]int{}
+	pin := func(name string, ip netip.Addr) {
+		pins[name] = ip
+		byAddress[ip]++
+		byHolder[view.Addresses[ip].Holder]++
+	}
+	lasts := func(ip netip.Addr) bool { return view.Reachable(ip) && !view.Leaving(ip) }
+	var loose []string
+	for _, trunk := range trunks {
+		chosen, _ := netip.ParseAddr(trunk.Address)
+		switch present := view.Trunks[trunk.Name].IP; {
+		case lasts(chosen):
+			pin(trunk.Name, chosen)
+		case lasts(present):
+			pin(trunk.Name, present)
+		default:
+			loose = append(loose, trunk.Name)
+		}
+	}
+	if len(loose) == 0 {
+		return pins
+	}
+	usable := slices.DeleteFunc(view.SortedAddresses(), func(a cluster.Address) bool {
+		return !lasts(a.IP) || !view.Live(a.Holder)
+	})
+	for _, name := range loose {
+		if len(usable) > 0 {
+			pin(name, slices.MinFunc(usable, func(a, b cluster.Address) int {
+				return cmp.Or(cmp.Compare(byHolder[a.Holder], byHolder[b.Holder]), cmp.Compare(byAddress[a.IP], byAddress[b.IP]))
+			}).IP)
+		}
+	}
+	return pins
+}

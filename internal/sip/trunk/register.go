@@ -1,0 +1,209 @@
+package trunk
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+)
+
+const (
+	defaultSeconds  = 600
+	registerTimeout = 8 * time.Second
+	maxBackoff      = 32 * time.Second
+	// maxRepeats bounds the challenges and corrections within one attempt.
+	maxRepeats = 3
+	maxRetired = 8
+)
+
+// registration is the state of a line's REGISTER requests.
+type registration struct {
+	sent     uint16 // Requests under this epoch.
+	asking   bool
+	rest     func() // Cancels the wait for the next attempt. Nil when one is due.
+	hurry    bool   // Something changed during the attempt, so no rest follows it.
+	failures int
+	minimum  uint32 // The carrier's Min-Expires.
+	// apart removes retired contacts in a request of their own, for a carrier that counts before it removes.
+	apart   bool
+	refusal string
+}
+
+// attempt is one try at registering, with the requests that it takes to answer challenges.
+type attempt struct {
+	remote  netip.AddrPort
+	contact string // Empty if it only removes.
+	retired []string
+	repeats int
+}
+
+// chooseContact keeps the Contact for as long as the address stays, because a carrier compares CSeq only for
+// the same one. An earlier Contact is remembered until the carrier has removed it.
+func (l *line) chooseContact() {
+	contact := ""
+	if l.spec.Register && !l.leaving() {
+		flow := l.m.flow(&l.spec, l.ip, netip.AddrPort{})
+		contact = fmt.Sprintf("sip:%s@%s;%s=%s", l.user(), l.advertised(flow), auth.TrunkParam, l.spec.Name)
+		if flow.Transport != sip.UDP {
+			contact += ";transport=" + strings.ToLower(flow.Transport.String())
+		}
+	}
+	if contact == l.record.Contact {
+		return
+	}
+	retired := slices.DeleteFunc(append(l.record.Retired, l.record.Contact), func(old string) bool { return old == "" || old == contact })
+	l.record.Contact, l.record.Retired, l.record.Registered = contact, retired[max(0, len(retired)-maxRetired):], false
+	l.registerSoon()
+}
+
+// user returns the user part of the account's URIs. A username such as "me@realm" keeps its realm for digests only.
+func (l *line) user() string {
+	user, _, _ := strings.Cut(cmp.Or(l.spec.Username, "stayline"), "@")
+	return strings.ReplaceAll(url.PathEscape(user), ":", "%3A")
+}
+
+func (l *line) registerSoon() {
+	if l.rest != nil {
+		l.rest()
+	}
+	l.rest, l.hurry, l.failures = nil, l.asking, 0
+}
+
+func (l *line) registerIfDue() {
+	if l.asking || l.rest != nil || len(l.record.Hosts) == 0 || l.record.Contact == "" && len(l.record.Retired) == 0 {
+		return
+	}
+	hosts := bestFirst(l.record.Hosts)
+	a := &attempt{remote: hosts[l.failures%len(hosts)].Remote, contact: l.record.Contact, retired: slices.Clone(l.record.Retired)}
+	if l.apart && len(a.retired) > 0 {
+		a.contact = ""
+	}
+	l.asking = true
+	l.register(a, nil)
+}
+
+// register removes old contacts and adds the new one in a single request, which works at a limit of one
+// contact and leaves no moment with two or none. It never sends "Contact: *", which no CSeq guards.
+func (l *line) register(a *attempt, credentials sipgo.Header) {
+	var contacts []string
+	for _, old := range a.retired {
+		contacts = append(contacts, "<"+old+">;expires=0")
+	}
+	seconds := "0"
+	if a.contact != "" {
+		seconds = strconv.Itoa(int(l.seconds()))
+		contacts = append(contacts, "<"+a.contact+">;expires="+seconds)
+	}
+	headers := []sipgo.Header{sipgo.NewHeader("Contact", strings.Join(contacts, ", ")), sipgo.NewHeader("Expires", seconds)}
+	if credentials != nil {
+		headers = append(headers, credentials)
+	}
+	l.sent++
+	l.exchange(request{
+		method: sipgo.REGISTER, remote: a.remote, callID: l.record.CallID, seq: l.record.Epoch.Sequence(l.sent),
+		headers: headers, timeout: registerTimeout,
+	}, func(response *sipgo.Response) {
+		if a.repeats++; response != nil && a.repeats <= maxRepeats && l.repeat(a, response, credentials != nil) {
+			return
+		}
+		l.conclude(a, response)
+	})
+}
+
+func (l *line) seconds() uint32 {
+	return max(uint32(cmp.Or(l.spec.RegisterSeconds, defaultSeconds)), l.minimum)
+}
+
+// repeat sends the request again if the response says how to mend it.
+func (l *line) repeat(a *attempt, response *sipgo.Response, answered bool) bool {
+	switch response.StatusCode {
+	case sipgo.StatusUnauthorized, sipgo.StatusProxyAuthRequired:
+		if answered && !auth.Stale(response) {
+			return false // The password is wrong, and carriers block those who insist.
+		}
+		credentials, err := auth.Answer(response, sipgo.REGISTER, l.target(), l.spec.Username, l.spec.Password)
+		if err == nil {
+			l.register(a, credentials)
+		}
+		return err == nil
+	case sipgo.StatusIntervalToBrief:
+		minimum, err := strconv.ParseUint(strings.Join(sip.Values(response, "Min-Expires"), ""), 10, 31)
+		if err == nil {
+			l.minimum = uint32(minimum)
+			l.register(a, nil)
+		}
+		return err == nil
+	}
+	return false
+}
+
+func (l *line) conclude(a *attempt, response *sipgo.Response) {
+	var wait time.Duration
+	accepted := response != nil && response.IsSuccess()
+	// Removal is given up if the carrier refuses it outright, or if nothing else is left to do for the account.
+	if accepted || a.contact == "" && (l.record.Contact == "" || response != nil && response.IsClientError()) {
+		l.record.Retired = slices.DeleteFunc(l.record.Retired, func(old string) bool { return slices.Contains(a.retired, old) })
+	}
+	switch {
+	case accepted:
+		l.failures, l.refusal = 0, ""
+		if a.contact != "" {
+			wait = l.registered(a, response)
+		}
+	case response != nil && !l.apart && a.contact != "" && len(a.retired) > 0:
+		l.apart = true
+	default:
+		wait = l.failed(response)
+	}
+	if wait > 0 && !l.hurry {
+		l.rest = l.after(wait, func() {
+			l.rest = nil
+			l.advance()
+		})
+	}
+	l.asking, l.hurry = false, false
+	l.advance()
+}
+
+// registered returns the time until the refresh: half of what was granted, which leaves room for a takeover.
+func (l *line) registered(a *attempt, response *sipgo.Response) time.Duration {
+	l.record.Registered = a.contact == l.record.Contact
+	for i, host := range l.record.Hosts {
+		l.record.Hosts[i].Registrar = host.Remote == a.remote
+	}
+	// Carriers rewrite contacts and list others' too, so ours cannot always be told. The shortest is safe.
+	granted := l.seconds()
+	for _, contact := range append(sip.Contacts(&response.MessageData), &sipgo.ContactHeader{}) {
+		if seconds := sip.Expires(response, contact, granted); seconds > 0 {
+			granted = min(granted, seconds)
+		}
+	}
+	return max(time.Duration(granted)*time.Second/2, time.Second)
+}
+
+// failed returns the time until the next attempt, which goes to the next host.
+func (l *line) failed(response *sipgo.Response) time.Duration {
+	refusal := "REGISTER gets no answer"
+	if response != nil {
+		refusal = fmt.Sprintf("REGISTER is refused with %d", response.StatusCode)
+	}
+	if refusal != l.refusal {
+		l.m.cfg.Log.Warn("a trunk is not registered", "trunk", l.record.Name, "epoch", l.record.Epoch, "reason", refusal)
+	}
+	l.failures++
+	l.refusal, l.record.Registered = refusal, false
+	rounds := l.failures / max(len(l.record.Hosts), 1)
+	if response == nil { // The timeout was wait enough, and asking a silent carrier does it no harm.
+		rounds = 0
+	}
+	return min(time.Second/2<<min(rounds, 16), maxBackoff)
+}

@@ -1,0 +1,129 @@
+//go:build mutants
+
+// Package mutants shows that each fence is tested: it takes one out of the source, through the go command's
+// -overlay, and requires a named test to fail for the named reason. Run it with -tags mutants.
+package mutants
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"stayline/internal/base/nettest"
+)
+
+// cut replaces every match of a pattern in a file under internal/.
+type cut struct{ file, pattern, with string }
+
+var mutants = []struct {
+	name           string
+	cuts           []cut
+	pkg, test, why string
+}{
+	{
+		"store takes a fenced writer", []cut{{"cluster/writes.go", `.*WriterKey.*Delete: true.*`, ""}},
+		"sim", "EveryStep/internal/freeze", "the store took a write from",
+	},
+	{
+		"store takes a claim without its revision", []cut{{"server/claim.go", `txn.If = append\(txn.If, store.Cond\{Key: was.Key\(\), Rev: was.Rev\}\)`, ""}},
+		"sim", "EveryStep/internal/drain", "takes call|revives call",
+	},
+	{
+		"servers obey a fenced owner", []cut{
+			{"server/server.go", `case s.view.Fenced\(from\):`, "case false:"},
+			{"server/holder.go", `func \(s \*Server\) accepts\(.*\{`, "$0 return true;"},
+		},
+		"sim", "EveryStep/internal/late_words", "which it knows to be fenced",
+	},
+	{
+		"relay takes a fenced server's audio", []cut{{"media/relay/crew.go", `return .*view.Fenced\(sender\)`, "return false"}},
+		"media/relay", "FencedAndOlderSendersAreRefused", "",
+	},
+	{
+		"relay takes an old epoch's audio", []cut{{"media/relay/routes.go", `return epoch < current .*`, "return false"}},
+		"media/relay", "FencedAndOlderSendersAreRefused", "",
+	},
+	{
+		"gate ignores the deadline", []cut{{"cluster/gate/keeper.go", `int64\(clock.BootNow\(\)\) < k.until.Load\(\)`, "k.until.Load() != 0"}},
+		"cluster/gate", "KernelStops", "open at the deadline",
+	},
+	{
+		"kernel drops nothing", []cut{{"cluster/gate/ruleset.go", `VerdictDrop`, "VerdictAccept"}},
+		"cluster/gate", "KernelStops", "packet passed = true",
+	},
+	{
+		"SIP goes round the gate", []cut{{"sip/transport/site.go", `\S+Gate.Open\(\)`, "true"}},
+		"sip/transport", "NothingPassesAShutGate", "",
+	},
+	{
+		"audio goes round the gate", []cut{{"media/relay/worker.go", `\S+Gate.Open\(\)`, "true"}},
+		"media/relay", "ClosedGateSendsNothing", "",
+	},
+	{
+		"CSeq ignores the epoch", []cut{{"call/takeover.go", `l.Seq = .*raised.*`, ""}},
+		"sim", "Seeds$", "for a second request",
+	},
+	{
+		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0
+			if st.call.rev != 0 && st.call.machine.Summary().Answered && !st.call.machine.Summary().Ended {
+				for _, message := range st.effects.Send {
+					s.sendToEnd(st.call, message)
+				}
+				st.effects.Send = nil
+			}`}},
+		"sim", "EveryStep/internal/crash", "a saved call",
+	},
+	{
+		"heir does not wait for the old grant", []cut{{"cluster/lease/grantor_core.go", `c.reached\(now, g.end\(\)\)`, "true"}},
+		"sim", "Seeds$", "acts after it was called quiet",
+	},
+	{
+		"lease has no margin for clock rate", []cut{{"cluster/lease/lease.go", `lease - lease/10`, "lease"}},
+		"sim", "Seeds$", "acts after it was called quiet|more than a lease after",
+	},
+}
+
+func TestEachMutantIsCaught(t *testing.T) {
+	for _, mutant := range mutants {
+		t.Run(mutant.name, func(t *testing.T) {
+			test := func(flags ...string) ([]byte, error) {
+				words := append([]string{"test", "-vet=off", "-run=" + mutant.test, "stayline/internal/" + mutant.pkg}, flags...)
+				return exec.CommandContext(t.Context(), "go", words...).CombinedOutput()
+			}
+			if output, err := test(); err != nil {
+				t.Fatalf("the test fails with nothing taken out:\n%s", output)
+			}
+			output, _ := test("-overlay=" + overlay(t, mutant.cuts))
+			reason := regexp.MustCompile(`_test\.go:\d+: .*(` + mutant.why + `).*`).Find(output)
+			if !strings.Contains(string(output), "--- FAIL") || reason == nil {
+				t.Fatalf("not caught as expected:\n%.4000s", output)
+			}
+			t.Logf("%.150q", reason)
+		})
+	}
+}
+
+func overlay(t *testing.T, cuts []cut) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, c := range cuts {
+		original, err := filepath.Abs(filepath.Join("../../internal", c.file))
+		nettest.Must(t, err)
+		source, err := os.ReadFile(original)
+		nettest.Must(t, err)
+		pattern := regexp.MustCompile(c.pattern)
+		if !pattern.Match(source) {
+			t.Fatalf("%s no longer has %s", c.file, c.pattern)
+		}
+		replaced[original] = filepath.Join(dir, filepath.Base(c.file))
+		nettest.Must(t, os.WriteFile(replaced[original], pattern.ReplaceAll(source, []byte(c.with)), 0o600))
+	}
+	text, err := json.Marshal(map[string]any{"Replace": replaced})
+	nettest.Must(t, err)
+	path := filepath.Join(dir, "overlay.json")
+	nettest.Must(t, os.WriteFile(path, text, 0o600))
+	return path
+}

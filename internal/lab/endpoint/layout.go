@@ -145,7 +145,7 @@ func (l *layout) habits(world *ua.World, quirks scenario.Quirks, rtt time.Durati
 	s := l.Scenario
 	habits := audio.Habits{
 		RTT: rtt, StrictSource: quirks.StrictSource, FollowsAnySource: quirks.FollowsAnySource,
-		SilenceSuppression: quirks.SilenceSuppression,
+		SilenceSuppression: quirks.SilenceSuppression, RTCP: quirks.RTCP,
 	}
 	if behindNAT {
 		habits.NATTimeout = s.NATTimeout.Duration()
@@ -209,12 +209,23 @@ type offices struct {
 
 // seat gives a public phone an address of its own, and any other a place in a small office. On a single address
 // there is none to hide behind a NAT, which then only filters.
-func (l *layout) seat(site *phone.Site, who scenario.Phone, offices *offices, conditions link.Conditions) (err error) {
-	if l.only != nil {
-		if site.Host = l.only; who.Transport == scenario.UDP {
-			site.Port, err = site.Network.Bind(netip.AddrPortFrom(l.only.Address, 0), conditions)
+func (l *layout) seat(site *phone.Site, who scenario.Phone, offices *offices, conditions link.Conditions) error {
+	var ports int
+	if who.Transport == scenario.UDP {
+		if ports = 1; who.NAT && who.Quirks.NATRebinds {
+			ports = 2
 		}
-		return err
+	}
+	if l.only != nil {
+		site.Host = l.only
+		for range ports {
+			port, err := site.Network.Bind(netip.AddrPortFrom(l.only.Address, 0), conditions)
+			if err != nil {
+				return err
+			}
+			site.Ports = append(site.Ports, port)
+		}
+		return nil
 	}
 	seat := 0
 	if who.NAT {
@@ -230,8 +241,8 @@ func (l *layout) seat(site *phone.Site, who scenario.Phone, offices *offices, co
 	if l.hostsUsed >= (parts-officesPart)*partSize(l.net) {
 		return fmt.Errorf("%s has no address left", l.net)
 	}
-	if who.Transport == scenario.UDP {
-		site.Port = site.Network.Shared(site.Host.Address, seat, conditions)
+	for i := range ports {
+		site.Ports = append(site.Ports, site.Network.Shared(site.Host.Address, seat+i*link.PortsPerAddress, conditions))
 	}
 	return nil
 }

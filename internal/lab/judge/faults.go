@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -113,10 +114,9 @@ func (j *judge) judgeFaults() {
 	if len(j.events) > 0 {
 		gone = j.events[len(j.events)-1].At
 	}
-	for incarnation, at := range j.history.fenced {
-		if node := j.history.names[incarnation]; at > j.observed.Start && at < gone && j.blame(node, at) == nil {
-			j.traffic.FalseTakeovers = append(j.traffic.FalseTakeovers, j.describe("%s at %v", node, at))
+	for _, incarnation := range slices.Sorted(maps.Keys(j.history.fenced)) {
+		if node, at := j.history.names[incarnation], j.history.fenced[incarnation]; at > j.observed.Start && at < gone && j.blame(node, at) == nil {
+			j.count(scenario.FalseTakeovers, "%s was fenced at %v", node, at)
 		}
 	}
-	slices.Sort(j.traffic.FalseTakeovers)
 }

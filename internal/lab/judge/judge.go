@@ -160,7 +160,7 @@ func (j *judge) report() *Report {
 	failed := len(j.observed.Problems) > 0
 	for _, figure := range scenario.PassFigures {
 		limit, limited := j.scenario.Pass[figure]
-		if !limited && figure != scenario.MissingReinvites && figure != scenario.NeedlessReinvites {
+		if !limited && !slices.Contains(scenario.ZeroUnlessLimited, figure) {
 			r.Unlimited[figure] = j.measured[figure]
 			continue
 		}
@@ -183,10 +183,10 @@ func (j *judge) report() *Report {
 	r.Void, r.Problems, r.Notes, r.Traffic, r.Lab = j.voids, j.observed.Problems, j.observed.Notes, j.traffic, j.lab
 	r.Usage, r.Timelines = j.observed.Usage, j.timelines
 	switch {
-	case len(r.Void) > 0 && len(r.Problems) == 0:
-		r.Verdict = Void
 	case failed:
 		r.Verdict = Fail
+	case len(r.Void) > 0:
+		r.Verdict = Void
 	case len(r.NotRun) == 0:
 		r.Verdict = Pass
 	}

@@ -19,7 +19,7 @@ func missed(results map[scenario.Figure]judge.Result) []scenario.Figure {
 
 func TestSoundRunPasses(t *testing.T) {
 	report := newStory(t).judge()
-	if report.Verdict != judge.Pass || len(missed(report.Goal)) > 0 || len(report.Traffic.FalseTakeovers) > 0 {
+	if report.Verdict != judge.Pass || len(missed(report.Goal)) > 0 {
 		t.Fatal(report.Summary())
 	}
 	cut := report.Faults[0]
@@ -94,6 +94,23 @@ var broken = []doctored{
 	{"phone did not ring", scenario.UnreachableRegistrations, func(y *story) { y.calls[4].Rang = 0 }},
 	{"other server's phone registered", scenario.BystanderReregisters, func(y *story) {
 		y.log(11, trace.Event{Registration: &trace.Registration{Server: sip(4), Reason: trace.Reconnect, Started: at(11)}})
+	}},
+	{"victim's phone registered early long after it was back", scenario.BystanderReregisters, func(y *story) {
+		y.log(26, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(26), Status: 200}})
+		y.log(45, trace.Event{Registration: &trace.Registration{Server: sip(1), Reason: trace.Reconnect, Started: at(45)}})
+	}},
+	{"other server's phone registered under safety_only", scenario.BystanderReregisters, func(y *story) {
+		y.scenario.Faults[0].Expect = scenario.SafetyOnly
+		y.log(11, trace.Event{Registration: &trace.Registration{Server: sip(4), Reason: trace.Reconnect, Started: at(11)}})
+	}},
+	{"server fenced without a fault", scenario.FalseTakeovers, func(y *story) {
+		y.change(62, judge.Change{Server: &judge.Server{Incarnation: 4, Name: "s4", Fenced: true}})
+	}},
+	{"other server's ringing call dropped", scenario.WrongRefusals, func(y *story) { y.dropRinging(10.1, 4) }},
+	{"ringing call dropped by a drain", scenario.WrongRefusals, func(y *story) { y.dropRinging(30, 3) }},
+	{"lost call in a starved run", scenario.LostSavedCalls, func(y *story) {
+		y.calls[1].Lost = "patience"
+		y.log(40, trace.Event{Progress: &trace.Progress{SignalLate: time.Second}})
 	}},
 	{"no record", scenario.MissingRecords, func(y *story) { y.observed.Records = slices.Delete(y.observed.Records, 2, 3) }},
 	{"answered call recorded as unanswered", scenario.MissingRecords, func(y *story) { y.observed.Records[2].AnsweredAt = nil }},
@@ -220,6 +237,7 @@ func TestVerdicts(t *testing.T) {
 		{"packet within a lengthened lease", judge.Pass, func(y *story) {
 			y.observed.Isolations[0].Lengthened, y.observed.Emissions[0].To = 200*time.Millisecond, at(10.18)
 		}},
+		{"victim's ringing call dropped", judge.Pass, func(y *story) { y.dropRinging(10, 1) }},
 		{"503 when every server is full", judge.Pass, func(y *story) { y.scenario.MaxCalls = 1; y.refuse(25.5, 503) }},
 		{"old binding of a phone that lost power", judge.Pass, func(y *story) { y.reboot(7); y.bind("a", "b") }},
 		{"victim's phone reconnects", judge.Pass, func(y *story) {

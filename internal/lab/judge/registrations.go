@@ -38,6 +38,11 @@ func (j *judge) judgeProbes() {
 func (j *judge) judgeRegistrations() {
 	j.judgeBindings()
 	refreshes := make([]int, int(j.scenario.Run))
+	type flow struct {
+		phone  int
+		second bool
+	}
+	confirmed := map[flow]trace.Time{} // The start of each flow's last registration that succeeded.
 	for _, event := range j.events {
 		if b := event.TrunkBinding; b != nil && (b.Displaced != "" || len(b.Held) > 1 || b.Status == statusForbidden) {
 			j.count(scenario.DoubleRegistrations, "trunk %d at %v: status %d, holds %v, displaced %q", b.Trunk, event.At, b.Status, b.Held, b.Displaced)
@@ -49,6 +54,10 @@ func (j *judge) judgeRegistrations() {
 		if r.Status == statusUnavailable {
 			j.traffic.RegistersRefused++
 		}
+		before := confirmed[flow{r.Phone, r.Second}]
+		if accepted(r.Status) {
+			confirmed[flow{r.Phone, r.Second}] = r.Started
+		}
 		if r.Started < j.runStart {
 			continue
 		}
@@ -58,7 +67,7 @@ func (j *judge) judgeRegistrations() {
 				refreshes[second]++
 			}
 		case trace.Retry, trace.Reconnect:
-			j.judgeEarly(r)
+			j.judgeEarly(r, before)
 		}
 	}
 	j.traffic.Boot = summarize(j.boots())
@@ -108,11 +117,12 @@ func (j *judge) judgeBindings() {
 	}
 }
 
-func (j *judge) judgeEarly(r *trace.Registration) {
-	// A phone learns late that its connection is gone, so a fault explains it at any later time.
+// judgeEarly takes a retry or reconnection, and the time at which its flow last registered.
+func (j *judge) judgeEarly(r *trace.Registration, confirmed trace.Time) {
+	// A phone learns late that its connection is gone, so its server's fault explains that until it has registered again.
 	explained := slices.ContainsFunc(j.faults, func(f *fault) bool {
 		held := j.history.addresses[r.Server.Addr()].during(f.At, f.End)
-		return f.At <= r.Started && (held.anyOn(f.affected) || f.unlimitedUntil() != 0)
+		return held.anyOn(f.affected) && f.At <= r.Started && confirmed <= max(f.End, f.Repaired).Add(recovery)
 	})
 	if j.population.Phones[r.Phone].Transport == scenario.UDP {
 		j.traffic.EarlyUDPRegisters++

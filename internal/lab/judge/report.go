@@ -16,7 +16,7 @@ type Verdict string
 const (
 	Pass   Verdict = "pass"
 	Fail   Verdict = "fail"
-	Void   Verdict = "void"    // The run proves nothing: the lab was starved, or too few calls were hit.
+	Void   Verdict = "void"    // Nothing failed, but that proves nothing: the lab was starved, or too few calls were hit.
 	NotRun Verdict = "not_run" // Nothing failed, but part of the scenario could not be run.
 )
 
@@ -85,17 +85,16 @@ type FaultReport struct {
 
 // Traffic describes the run as a whole.
 type Traffic struct {
-	Calls             int      `json:"calls"`
-	Answered          int      `json:"answered"`
-	RingingDropped    int      `json:"ringing_dropped"`
-	Records           int      `json:"records"`
-	Setup             Spread   `json:"setup_ms"`
-	Boot              Spread   `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
-	RegistersRefused  int      `json:"registers_refused"`
-	EarlyUDPRegisters int      `json:"early_udp_registers"`
-	RefreshesMean     float64  `json:"refreshes_per_s_mean"`
-	RefreshesPeak     int      `json:"refreshes_per_s_peak"`
-	FalseTakeovers    []string `json:"false_takeovers,omitempty"` // Servers fenced without a fault.
+	Calls             int     `json:"calls"`
+	Answered          int     `json:"answered"`
+	RingingDropped    int     `json:"ringing_dropped"`
+	Records           int     `json:"records"`
+	Setup             Spread  `json:"setup_ms"`
+	Boot              Spread  `json:"boot_ms"` // From power-on to the first 200, of phones that booted after the warm-up.
+	RegistersRefused  int     `json:"registers_refused"`
+	EarlyUDPRegisters int     `json:"early_udp_registers"`
+	RefreshesMean     float64 `json:"refreshes_per_s_mean"`
+	RefreshesPeak     int     `json:"refreshes_per_s_peak"`
 }
 
 // Lab is how the lab itself fared.

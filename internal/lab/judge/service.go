@@ -51,7 +51,7 @@ func (j *judge) judgeNewCalls() {
 			continue
 		}
 		during := slices.ContainsFunc(j.faults, func(f *fault) bool { return f.felt(c.Started, decided) })
-		dropped := c.Refused && c.Rang != 0 && during
+		dropped := c.Refused && c.Rang != 0 && j.mayDrop(c, decided)
 		if c.Refused && !dropped && (c.Status != statusUnavailable || !during && !j.full(c.Started, decided)) && !j.deadAddress(c) {
 			j.count(scenario.WrongRefusals, "%v to %s through %v, started at %v: status %d at %v", c, c.Dialled, c.Server, c.Started, c.Status, decided)
 		}
@@ -71,6 +71,19 @@ func (j *judge) judgeNewCalls() {
 	}
 	j.traffic.Setup = summarize(setups)
 	j.measured[scenario.SetupP99], j.measured[scenario.RefusedShare] = j.traffic.Setup.P99, refused/max(offered, 1)
+}
+
+// mayDrop reports whether a fault explains the loss of a call that rang: one of its victims owned the call or carried
+// its signalling. A drain does so only if the addresses cannot move.
+func (j *judge) mayDrop(c *call, decided trace.Time) bool {
+	return slices.ContainsFunc(j.faults, func(f *fault) bool {
+		if !f.felt(c.Started, decided) || f.plan.Expect == scenario.ExpectDrain && j.scenario.Addresses != scenario.Fixed {
+			return false
+		}
+		at := max(f.At, c.Started)
+		return slices.Contains(c.faults, f) || f.hadAddress(j, c.Server.Addr(), at) ||
+			slices.ContainsFunc(c.ends, func(e *end) bool { return f.hadAddress(j, e.Through.Addr(), max(at, e.Invited)) })
+	})
 }
 
 // full reports whether every server that was not fenced owned max_calls at some time in the stretch.

@@ -137,6 +137,12 @@ func (y *story) refuse(seconds float64, status int) {
 	y.addCall(&trace.Call{ID: 5, Kind: trace.Internal, Started: at(seconds), Status: status, StatusAt: at(seconds + 0.1), Refused: true})
 }
 
+// dropRinging adds a call through a server that rings and then fails.
+func (y *story) dropRinging(seconds float64, server byte) {
+	y.addCall(&trace.Call{ID: 5, Kind: trace.Internal, Server: sip(server), Started: at(seconds - 1), Rang: at(seconds - 0.9), Status: 500, StatusAt: at(seconds + 0.2)})
+	y.calls[5].Refused = true
+}
+
 // bind gives phone 7 a binding for each of the devices.
 func (y *story) bind(devices ...string) {
 	y.observed.DoubleBindings = []judge.Bindings{{Phone: 7, Devices: devices}}

@@ -53,7 +53,7 @@ func (r *Report) Summary() string {
 	for _, list := range []struct {
 		label   string
 		reasons []string
-	}{{"fenced without a fault", r.Traffic.FalseTakeovers}, {"problem", r.Problems}, {"not run", r.NotRun}, {"void", r.Void}} {
+	}{{"problem", r.Problems}, {"not run", r.NotRun}, {"void", r.Void}} {
 		for _, reason := range list.reasons {
 			line("%s: %s", list.label, reason)
 		}

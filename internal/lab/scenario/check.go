@@ -134,6 +134,8 @@ func (s *Scenario) checkPopulation(c *checker) {
 		"strict_source": q.StrictSource, "follows_any_source": q.FollowsAnySource, "slow_reinvite": q.SlowReinvite,
 		"silence_suppression": q.SilenceSuppression, "late_offer": q.LateOffer, "near_wrap": q.NearWrap,
 		"obeys_stale_cseq": q.ObeysStaleCSeq, "outbound_proxy_only": q.OutboundProxyOnly, "no_replaces": q.NoReplaces,
+		"ignores_options": q.IgnoresOptions, "rtcp": q.RTCP, "session_timer": q.SessionTimer,
+		"reliable_provisional": q.ReliableProvisional, "nat_rebinds": q.NATRebinds, "challenges": q.Challenges,
 	})
 }
 

@@ -27,6 +27,8 @@ func (p *Population) Directory(hosts []netip.AddrPort, servers [][]netip.Addr) d
 		}
 		if trunk.Registers {
 			entry.Register, entry.RegisterSeconds = true, int(p.scenario.TrunkRegisterInterval)
+		}
+		if trunk.Registers || trunk.Quirks.Challenges {
 			entry.Username, entry.Password = trunk.Username, trunk.Password
 		}
 		file.Trunks = append(file.Trunks, entry)

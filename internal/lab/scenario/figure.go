@@ -22,6 +22,7 @@ const (
 	MissingReinvites         Figure = "missing_reinvites"
 	NeedlessReinvites        Figure = "needless_reinvites"
 	WrongRefusals            Figure = "wrong_refusals"
+	FalseTakeovers           Figure = "false_takeovers"
 )
 
 // The figures under `goal`.
@@ -38,8 +39,11 @@ const (
 var PassFigures = []Figure{
 	MinCallsHit, SilenceMax, DrainGapUnder, LostSavedCalls, DoubleOwners, StaleActionsAccepted, ActionsAfterLease,
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
-	DuplicateRecords, MissingReinvites, NeedlessReinvites, WrongRefusals,
+	DuplicateRecords, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
 }
+
+// ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
+var ZeroUnlessLimited = []Figure{MissingReinvites, NeedlessReinvites, FalseTakeovers}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP99, RefusedShare, RecordError}

@@ -71,7 +71,8 @@ func (p Phone) Flows() int {
 type Quirks struct {
 	StrictSource, FollowsAnySource, SlowReinvite, SilenceSuppression bool
 	LateOffer, NearWrap, ObeysStaleCSeq, OutboundProxyOnly           bool
-	NoReplaces                                                       bool
+	NoReplaces, IgnoresOptions, RTCP, SessionTimer                   bool
+	ReliableProvisional, NATRebinds, Challenges                      bool
 }
 
 // Number is a public number. It rings Phone; while that is busy, callers dial the Direct number
@@ -209,7 +210,11 @@ func (q QuirkShares) draw(random *rand.Rand) Quirks {
 	// One draw for the two source rules, which contradict each other.
 	source := random.Float64()
 	quirks.StrictSource, quirks.FollowsAnySource = source < q.StrictSource, source >= 1-q.FollowsAnySource
-	quirks.NoReplaces = q.NoReplaces > 0 && has(q.NoReplaces)
+	// A quirk that a scenario leaves out takes no draw, so its seed keeps its population.
+	optional := func(share float64) bool { return share > 0 && has(share) }
+	quirks.NoReplaces, quirks.IgnoresOptions, quirks.RTCP = optional(q.NoReplaces), optional(q.IgnoresOptions), optional(q.RTCP)
+	quirks.SessionTimer, quirks.ReliableProvisional = optional(q.SessionTimer), optional(q.ReliableProvisional)
+	quirks.NATRebinds, quirks.Challenges = optional(q.NATRebinds), optional(q.Challenges)
 	return quirks
 }
 

@@ -142,15 +142,21 @@ type Actions struct {
 
 // QuirkShares are shares of endpoints.
 type QuirkShares struct {
-	StrictSource       float64 `yaml:"strict_source"`
-	FollowsAnySource   float64 `yaml:"follows_any_source"`
-	SlowReinvite       float64 `yaml:"slow_reinvite"`
-	SilenceSuppression float64 `yaml:"silence_suppression"`
-	LateOffer          float64 `yaml:"late_offer"`
-	NearWrap           float64 `yaml:"near_wrap"`
-	ObeysStaleCSeq     float64 `yaml:"obeys_stale_cseq"`
-	OutboundProxyOnly  float64 `yaml:"outbound_proxy_only"`
-	NoReplaces         float64 `yaml:"no_replaces"`
+	StrictSource        float64 `yaml:"strict_source"`
+	FollowsAnySource    float64 `yaml:"follows_any_source"`
+	SlowReinvite        float64 `yaml:"slow_reinvite"`
+	SilenceSuppression  float64 `yaml:"silence_suppression"`
+	LateOffer           float64 `yaml:"late_offer"`
+	NearWrap            float64 `yaml:"near_wrap"`
+	ObeysStaleCSeq      float64 `yaml:"obeys_stale_cseq"`
+	OutboundProxyOnly   float64 `yaml:"outbound_proxy_only"`
+	NoReplaces          float64 `yaml:"no_replaces"`
+	IgnoresOptions      float64 `yaml:"ignores_options"`
+	RTCP                float64 `yaml:"rtcp"`
+	SessionTimer        float64 `yaml:"session_timer"`
+	ReliableProvisional float64 `yaml:"reliable_provisional"`
+	NATRebinds          float64 `yaml:"nat_rebinds"`
+	Challenges          float64 `yaml:"challenges"`
 }
 
 // Burst is many endpoints doing the same thing at once.

@@ -123,6 +123,7 @@ const (
 	Patience    Cause = "patience"    // This end sent BYE after too much silence.
 	Timeout     Cause = "timeout"     // A request got no answer, or a 200 no ACK.
 	Gone        Cause = "gone"        // A request got 481 or 408.
+	Expired     Cause = "expired"     // Its session timer ran out.
 	Transferred Cause = "transferred" // This end transferred the call and left.
 	Unanswered  Cause = "unanswered"  // Refused or cancelled; see Status.
 	Stuck       Cause = "stuck"       // Still up or ringing after settling.
@@ -136,11 +137,13 @@ type End struct {
 	Caller    bool   `json:"caller,omitempty"`
 	SIPCallID string `json:"sip_call_id"`
 	Invited   Time   `json:"invited"`
-	Answered  Time   `json:"answered,omitempty"` // When its 200 was received, or reached the cluster.
-	Ended     Time   `json:"ended"`
-	Status    int    `json:"status"`
-	Cause     Cause  `json:"cause"`
-	Audio     Counts `json:"audio"`
+	// Through is the service address from which a callee's INVITE came.
+	Through  netip.AddrPort `json:"through,omitzero"`
+	Answered Time           `json:"answered,omitempty"` // When its 200 was received, or reached the cluster.
+	Ended    Time           `json:"ended"`
+	Status   int            `json:"status"`
+	Cause    Cause          `json:"cause"`
+	Audio    Counts         `json:"audio"`
 }
 
 // Counts are one end's audio packets.
@@ -242,10 +245,11 @@ type OddAudio struct {
 // Reason is why a phone registered.
 type Reason string
 
-// The reasons. All but Boot and Refresh are early.
+// The reasons. Retry and Reconnect are early.
 const (
 	Boot      Reason = "boot"
 	Refresh   Reason = "refresh"
+	Rebind    Reason = "rebind"    // Its NAT gave it another port.
 	Retry     Reason = "retry"     // The attempt before failed.
 	Reconnect Reason = "reconnect" // The connection was reset, or did not answer.
 )

@@ -28,8 +28,9 @@ func newBench(habits Habits) *bench {
 	b := &bench{}
 	engine := &Engine{threshold: trace.GapThreshold, config: Config{Log: func(e trace.Event) { b.events = append(b.events, e) }}}
 	b.lane = &lane{engine: engine}
-	b.listener = newStream(engine, &port{}, netip.Addr{}, Owner{End: 1, Habits: habits})
-	b.speaker = newStream(engine, &port{}, netip.Addr{}, Owner{End: 2})
+	b.listener = newStream(engine, netip.Addr{}, Owner{End: 1, Habits: habits})
+	b.speaker = newStream(engine, netip.Addr{}, Owner{End: 2})
+	b.listener.port, b.speaker.port = &port{}, &port{}
 	b.listener.session = Session{Remote: anchor, Send: true, Receive: true}
 	Introduce(b.listener, b.speaker)
 	b.listener.Listen(b.speaker, time.Second, nil)

@@ -90,6 +90,9 @@ func (s *Stream) checkSilence(now trace.Time) {
 }
 
 func (s *Stream) receive(l *lane, packet *udp.Packet) {
+	if isRTCP(packet.Data) {
+		return
+	}
 	payload, ok := s.admit(l, packet)
 	if !ok {
 		s.counts.Filtered++

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/lab/endpoint/nat"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/trace"
 )
@@ -199,25 +200,49 @@ var ErrNoPort = errors.New("no free audio port on this address")
 
 // Open starts a silent stream on the next free port of host.Address. It is called from one goroutine.
 func (e *Engine) Open(host *Host, owner Owner) (*Stream, error) {
+	p := e.lockFreePort(host)
+	if p == nil {
+		return nil, ErrNoPort
+	}
+	defer p.mu.Unlock()
+	e.opened++
+	s := newStream(e, host.Address, owner)
+	s.phase, s.otherPort = e.opened%phases, e.ports[(host.next+1)%len(e.ports)].number
+	s.joinPort(p)
+	return s, nil
+}
+
+// Rebind moves a stream to another port, as a NAT does that has lost its mapping. It reports false, and does nothing,
+// unless the stream is about to go on sending, since no server could find it. It is called from Open's goroutine.
+func (e *Engine) Rebind(s *Stream, host *Host) bool {
+	p := e.lockFreePort(host)
+	if p == nil {
+		return false
+	}
+	defer p.mu.Unlock()
+	old := s.port
+	old.mu.Lock()
+	defer old.mu.Unlock()
+	if !s.talksOn(trace.At(time.Now().Add(time.Second))) {
+		return false
+	}
+	s.leavePort()
+	s.filter = nat.Filter{Timeout: s.owner.NATTimeout}
+	s.joinPort(p)
+	return true
+}
+
+// lockFreePort returns the host's next port that has no stream, or nil.
+func (e *Engine) lockFreePort(host *Host) *port {
 	for range e.ports {
 		host.next++
-		index := host.next % len(e.ports)
-		p := e.ports[index]
-		p.mu.Lock()
-		if p.streams[host.Address.As4()] != nil {
-			p.mu.Unlock()
-			continue
+		p := e.ports[host.next%len(e.ports)]
+		if p.mu.Lock(); p.streams[host.Address.As4()] == nil {
+			return p
 		}
-		e.opened++
-		s := newStream(e, p, host.Address, owner)
-		s.phase = e.opened % phases
-		s.otherPort = e.ports[(index+1)%len(e.ports)].number
-		p.streams[host.Address.As4()] = s
-		p.phases[s.phase] = append(p.phases[s.phase], s)
 		p.mu.Unlock()
-		return s, nil
 	}
-	return nil, ErrNoPort
+	return nil
 }
 
 // Host is an IP address. It takes its ports in turn, so that a freed one rests.

@@ -19,6 +19,7 @@ type Habits struct {
 	StrictSource       bool
 	FollowsAnySource   bool
 	SilenceSuppression bool
+	RTCP               bool
 	WrapAt             trace.Time // When the RTP sequence should wrap; 0 for any time.
 }
 
@@ -54,20 +55,24 @@ type Stream struct {
 	counter   atomic.Uint32 // Of the last packet sent. Listeners on other ports read it.
 
 	// The rest is guarded by port.mu.
-	session Session
-	filter  nat.Filter
-	counts  trace.Counts
-	voice   voice
-	ear     ear
+	session  Session
+	filter   nat.Filter
+	counts   trace.Counts
+	voice    voice
+	ear      ear
+	reporter *reporter // Nil without RTCP.
 }
 
-func newStream(e *Engine, p *port, address netip.Addr, owner Owner) *Stream {
+func newStream(e *Engine, address netip.Addr, owner Owner) *Stream {
 	random := rand.New(rand.NewPCG(owner.Seed, uint64(owner.End)))
 	s := &Stream{
-		engine: e, port: p, address: address, owner: owner, filter: nat.Filter{Timeout: owner.NATTimeout},
+		engine: e, address: address, owner: owner, filter: nat.Filter{Timeout: owner.NATTimeout},
 		voice: voice{random: random, ssrc: random.Uint32(), sequence: uint16(random.Uint32()), timestamp: random.Uint32()},
 	}
 	s.ear.speakers = s.ear.room[:0]
+	if owner.RTCP {
+		s.reporter = &reporter{}
+	}
 	return s
 }
 
@@ -86,6 +91,11 @@ func (s *Stream) Negotiate(session Session) error {
 	if !bytes.Equal(session.SendKey, s.session.SendKey) {
 		if s.voice.cipher, err = newSealer(session.SendKey); err != nil {
 			return err
+		}
+		if s.reporter != nil {
+			if err := s.reporter.rekey(session.SendKey); err != nil {
+				return err
+			}
 		}
 	}
 	if !bytes.Equal(session.ReceiveKey, s.session.ReceiveKey) {
@@ -110,6 +120,16 @@ func (s *Stream) Close() {
 	s.StopListening()
 	s.port.mu.Lock()
 	defer s.port.mu.Unlock()
+	s.leavePort()
+}
+
+// joinPort and leavePort need the port's lock.
+func (s *Stream) joinPort(p *port) {
+	s.port, p.streams[s.address.As4()] = p, s
+	p.phases[s.phase] = append(p.phases[s.phase], s)
+}
+
+func (s *Stream) leavePort() {
 	delete(s.port.streams, s.address.As4())
 	s.port.phases[s.phase] = slices.DeleteFunc(s.port.phases[s.phase], func(other *Stream) bool { return other == s })
 }

@@ -70,6 +70,9 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	if s.ear.source != nil && now.Sub(s.ear.at) > 2*PacketTime { // Else spare a look at the far stream.
 		s.checkSilence(now)
 	}
+	if s.reporter != nil {
+		s.report(l, now)
+	}
 	if !v.onWire.to.IsValid() {
 		v.spoke = false
 		return
@@ -88,6 +91,11 @@ func (s *Stream) speak(l *lane, now trace.Time) {
 	s.counts.Sent++
 	s.send(l, l.packet, 0, !v.spoke, v.timestamp, now)
 	v.spoke = true
+}
+
+// talksOn says whether the stream speaks now, and plans no pause before the given time.
+func (s *Stream) talksOn(until trace.Time) bool {
+	return s.voice.spoke && s.session.Send && (s.voice.until == 0 || s.voice.until > until)
 }
 
 // pauses alternates talk and silence, starting with talk.
@@ -141,8 +149,12 @@ func (s *Stream) send(l *lane, packet []byte, payloadType uint8, marker bool, ti
 	}
 	// The NAT is beside the phone, so it opens to a new address before the cluster sees a packet there.
 	s.filter.Sent(v.decided.to, now)
+	s.transmit(l, packet, v.onWire.to)
+}
+
+func (s *Stream) transmit(l *lane, packet []byte, to netip.AddrPort) {
 	l.sent++
-	if !l.loses() && (l.link == nil || !l.link.Add(packet, s.Local(), v.onWire.to)) {
-		l.out.Add(s.port.socket, packet, s.address, v.onWire.to)
+	if !l.loses() && (l.link == nil || !l.link.Add(packet, s.Local(), to)) {
+		l.out.Add(s.port.socket, packet, s.address, to)
 	}
 }

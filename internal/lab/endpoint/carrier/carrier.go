@@ -102,6 +102,9 @@ func Start(config Config) ([]*Carrier, error) {
 			Habits: config.Habits(trunk), User: trunk.Name, Domain: config.Hosts[i].Addr().String(),
 			Flows: []ua.Flow{flow}, AudioHost: config.AudioHost,
 		}}
+		if trunk.Quirks.Challenges {
+			carriers[i].Challenger = newChallenger(trunk)
+		}
 	}
 	tunnel.Receive = func(data []byte, from netip.AddrPort) {
 		if len(data) < frameHeaderBytes || !slices.Contains(config.Tunnels, from) {

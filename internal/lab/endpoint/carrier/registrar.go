@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/emiago/sipgo/sip"
-	"github.com/icholy/digest"
 
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/scenario"
@@ -16,11 +15,11 @@ import (
 
 // registrar holds at most one contact, by Kamailio's rules: CSeq is compared only for the same Call-ID and contact.
 type registrar struct {
-	trunk     scenario.Trunk
-	second    scenario.SecondRegister
-	interval  int
-	challenge *digest.Challenge
-	contact   contact
+	trunk      scenario.Trunk
+	second     scenario.SecondRegister
+	interval   int
+	challenger *ua.Challenger
+	contact    contact
 }
 
 type contact struct {
@@ -34,8 +33,12 @@ type contact struct {
 func newRegistrar(trunk scenario.Trunk, s *scenario.Scenario) *registrar {
 	return &registrar{
 		trunk: trunk, second: s.TrunkSecondRegister, interval: int(s.TrunkRegisterInterval),
-		challenge: &digest.Challenge{Realm: trunk.Name, Nonce: rand.Text(), Algorithm: "MD5", QOP: []string{"auth"}},
+		challenger: newChallenger(trunk),
 	}
+}
+
+func newChallenger(trunk scenario.Trunk) *ua.Challenger {
+	return ua.NewChallenger(trunk.Name, rand.Text(), trunk.Username, trunk.Password)
 }
 
 func (r *registrar) held(now time.Time) (contact, bool) {
@@ -50,8 +53,8 @@ func (r *registrar) register(m *ua.Message, now time.Time) (status int, headers 
 	if !r.trunk.Registers {
 		return sip.StatusForbidden, nil, nil
 	}
-	if !r.authentic(m) {
-		return sip.StatusUnauthorized, []string{"WWW-Authenticate: " + r.challenge.String()}, nil
+	if !r.challenger.Authentic(m, "Authorization") {
+		return sip.StatusUnauthorized, []string{"WWW-Authenticate: " + r.challenger.Challenge.String()}, nil
 	}
 	event = &trace.TrunkBinding{Trunk: r.trunk.Index, From: m.Peer, SIPCallID: m.SIPCallID, CSeq: m.Sequence}
 	event.Status, event.Displaced = r.update(m, now)
@@ -62,17 +65,6 @@ func (r *registrar) register(m *ua.Message, now time.Time) (status int, headers 
 		}
 	}
 	return event.Status, headers, event
-}
-
-func (r *registrar) authentic(m *ua.Message) bool {
-	given, err := digest.ParseCredentials(m.Header("Authorization"))
-	if err != nil {
-		return false
-	}
-	expected, err := digest.Digest(r.challenge, digest.Options{
-		Method: m.Method, URI: given.URI, Count: given.Nc, Cnonce: given.Cnonce, Username: r.trunk.Username, Password: r.trunk.Password,
-	})
-	return err == nil && expected.Response == given.Response
 }
 
 // update applies all of a request's contacts, or none.

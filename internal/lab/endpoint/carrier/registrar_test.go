@@ -27,7 +27,7 @@ type step struct {
 
 func (s step) request(t *testing.T, r *registrar) *ua.Message {
 	t.Helper()
-	credentials, err := digest.Digest(r.challenge, digest.Options{Method: "REGISTER", URI: "sip:carrier", Count: 1, Username: "a", Password: s.password})
+	credentials, err := digest.Digest(r.challenger.Challenge, digest.Options{Method: "REGISTER", URI: "sip:carrier", Count: 1, Username: "a", Password: s.password})
 	if err != nil {
 		t.Fatal(err)
 	}

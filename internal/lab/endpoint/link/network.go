@@ -44,7 +44,7 @@ type Network struct {
 func NewNetwork(l *loop.Real, loss float64) (*Network, error) {
 	n := &Network{loop: l, loss: loss, ports: map[netip.AddrPort]*Port{}, out: udp.NewBatch(1, maxMessageBytes), turns: newTurns()}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	for range PortsPerAddress {
+	for range 2 * PortsPerAddress { // The second half is for NATs that change a port.
 		socket, err := udp.Open(udp.AnyAddress)
 		if err != nil {
 			n.Close()
@@ -121,7 +121,7 @@ type Port struct {
 	delay   Delay
 }
 
-// Shared returns the port with the given index, below PortsPerAddress, on an address.
+// Shared returns the port with the given index, below twice PortsPerAddress, on an address.
 func (n *Network) Shared(address netip.Addr, index int, conditions Conditions) *Port {
 	return n.addPort(n.sockets[index], address, conditions)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/lab/endpoint/audio"
@@ -18,7 +19,7 @@ import (
 type Site struct {
 	Network *link.Network
 	Host    *audio.Host    // The public address, which an office's phones share.
-	Port    *link.Port     // For a UDP phone.
+	Ports   []*link.Port   // For a UDP phone. A NAT that changes its port takes them in turn.
 	Hidden  netip.AddrPort // What it believes its address to be, if NAT hides that. A connection has its own port.
 	Servers []netip.AddrPort
 	TLS     func(server netip.Addr) *tls.Config
@@ -125,14 +126,26 @@ type datagrams struct {
 }
 
 func newDatagrams(p *Phone) *datagrams {
-	port := p.site.Port
-	d := &datagrams{phone: p, port: port, sentBy: cmp.Or(p.site.Hidden, port.Local())}
-	port.Receive = func(data []byte, from netip.AddrPort) {
-		if p.on {
-			p.Receive(data, from, d)
+	ports := p.site.Ports
+	d := &datagrams{phone: p, port: ports[0], sentBy: cmp.Or(p.site.Hidden, ports[0].Local())}
+	for _, port := range ports {
+		port.Receive = func(data []byte, from netip.AddrPort) {
+			if p.on && d.port == port {
+				p.Receive(data, from, d)
+			}
 		}
 	}
+	p.Rebind = d.rebind
 	return d
+}
+
+// rebind moves to the NAT's next port, and registers from there as a phone does that has noticed.
+func (d *datagrams) rebind() {
+	p, ports := d.phone, d.phone.site.Ports
+	d.port = ports[(slices.Index(ports, d.port)+1)%len(ports)]
+	if p.on {
+		p.registrations[0].Register(trace.Rebind)
+	}
 }
 
 func (d *datagrams) Send(data []byte, to netip.AddrPort) {

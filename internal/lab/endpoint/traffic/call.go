@@ -195,6 +195,9 @@ func (c *call) answered() {
 	}
 	t.after(c.length, c.hangUp)
 	c.scheduleAction()
+	for _, e := range c.pair {
+		e.RebindWithin(min(c.length, t.Scenario.Length()))
+	}
 }
 
 // hangUp has one party end the call. The cluster must clear the other.

@@ -109,6 +109,10 @@ type Agent struct {
 	Hidden    netip.Addr
 	// Incoming gets each new INVITE's leg, and must Accept or Reject it at once.
 	Incoming func(*Leg)
+	// Challenger, if set, challenges each request that can be.
+	Challenger *Challenger
+	// Rebind, if set, has the agent's NAT give its SIP another port.
+	Rebind func()
 
 	clients map[string]*client
 	servers map[string]*server
@@ -152,9 +156,14 @@ func (a *Agent) Handle(m *Message) {
 		}
 		return
 	}
+	if m.Method == "OPTIONS" && a.Quirks.IgnoresOptions {
+		return
+	}
 	s, repeated := a.serve(m)
 	switch {
 	case repeated:
+	case a.Challenger != nil && m.Method != "CANCEL" && !a.Challenger.Authentic(m, "Proxy-Authorization"):
+		s.respond(sip.StatusProxyAuthRequired, "", "Proxy-Authenticate: "+a.Challenger.Challenge.String())
 	case m.Method == "CANCEL" && invite != nil:
 		s.tag = invite.tag
 		s.respond(sip.StatusOK, "")
@@ -180,8 +189,9 @@ func (a *Agent) Handle(m *Message) {
 
 // unsupported returns an extension that a request requires and we lack, or "" (RFC 3261 §8.2.2.3).
 func (a *Agent) unsupported(m *Message) string {
+	supported := map[string]bool{"replaces": !a.Quirks.NoReplaces, "timer": a.Quirks.SessionTimer, "100rel": a.Quirks.ReliableProvisional}
 	for _, header := range m.GetHeaders("Require") {
-		if header.Value() != "replaces" || a.Quirks.NoReplaces {
+		if !supported[header.Value()] {
 			return header.Value()
 		}
 	}

@@ -15,6 +15,7 @@ func (a *Agent) invited(s *server) *Leg {
 	m := s.request
 	l := a.newLeg(s.tag, m.SIPCallID, m.Flow)
 	l.state, l.incoming, l.remoteSequence = ringing, s, int64(m.Sequence)
+	l.Through = m.Peer
 	l.join(s)
 	return l
 }
@@ -47,10 +48,10 @@ func (l *Leg) Accept(use Use, earlyMedia bool) {
 		}
 	}
 	if offer := l.session.remote; earlyMedia && offer != nil {
-		s.respond(sip.StatusSessionInProgress, l.session.describe(offer), l.dialogHeaders()...)
+		l.ring(sip.StatusSessionInProgress, l.session.describe(offer))
 		l.apply(offer)
 	} else {
-		s.respond(sip.StatusRinging, "", l.dialogHeaders()...)
+		l.ring(sip.StatusRinging, "")
 	}
 }
 
@@ -66,13 +67,16 @@ func (l *Leg) Reject(status int) {
 
 // Answer picks up a call that rings.
 func (l *Leg) Answer() {
+	if l.reliable.answered = true; l.reliable.awaited != "" {
+		return
+	}
 	l.state, l.Status, l.Answered = answered, sip.StatusOK, l.agent.World.Now().Add(l.agent.Habits.RTT)
 	l.sendOK(l.session.remote)
 }
 
 // sendOK accepts the incoming INVITE, and makes the offer if that had none.
 func (l *Leg) sendOK(offer *description) {
-	l.incoming.respond(sip.StatusOK, l.session.describe(offer), l.dialogHeaders()...)
+	l.incoming.respond(sip.StatusOK, l.session.describe(offer), append(l.dialogHeaders(), l.grantTimer(l.incoming.request)...)...)
 	if l.offered = offer == nil; !l.offered {
 		l.apply(offer)
 	}
@@ -111,7 +115,7 @@ func (l *Leg) receive(s *server) {
 	m := s.request
 	event := trace.Event{At: l.agent.World.Now(), Request: &trace.Request{
 		End: l.ID, Call: l.Call, Method: m.Method, CSeq: m.Sequence, From: m.Peer, Status: sip.StatusOK,
-		Stale: int64(m.Sequence) <= l.remoteSequence, Prompted: l.user.Prompted(),
+		Stale: int64(m.Sequence) <= l.remoteSequence, Prompted: l.user.Prompted() || l.refreshDue(),
 	}}
 	request := event.Request
 	defer l.agent.World.Log(event) // Once the request is complete.
@@ -127,6 +131,8 @@ func (l *Leg) receive(s *server) {
 		s.respond(request.Status, "")
 	case m.Method == "INVITE":
 		l.reinvited(s, request)
+	case m.Method == "PRACK" && l.agent.Quirks.ReliableProvisional:
+		request.Status = l.pracked(s)
 	case m.Method == "REFER" && l.agent.takesRefer():
 		l.referred(s)
 	case m.Method == "BYE":

@@ -28,7 +28,7 @@ func (a *Agent) Dial(from, number string, use Use) (*Leg, error) {
 	if !a.Quirks.LateOffer {
 		offer = l.session.describe(nil)
 	}
-	a.send(l.request("INVITE", offer, l.dialogHeaders()...), l.dialled)
+	a.send(l.request("INVITE", offer, slices.Concat(l.dialogHeaders(), l.askForTimer(), l.askForReliability())...), l.dialled)
 	return l, nil
 }
 
@@ -41,6 +41,7 @@ func (l *Leg) dialled(c *client, r reply) {
 				l.sendCancel()
 			}
 		}
+		l.acknowledge(r.Message)
 		if len(r.Body()) > 0 && c.request.body != "" {
 			if early := l.read(r.Body()); early != nil {
 				l.apply(early)
@@ -68,9 +69,14 @@ func (l *Leg) dialled(c *client, r reply) {
 // accepted acknowledges the 2xx of an INVITE, and says whether its session can be used.
 func (l *Leg) accepted(c *client, response *Message) bool {
 	l.retarget(response)
+	l.timerGranted(response)
 	var d *description
 	var answer string
-	if l.state != over {
+	switch {
+	case l.state == over:
+	case len(response.Body()) == 0 && l.state == calling && l.reliable.acknowledged != "" && l.session.remote != nil:
+		d = l.session.remote // A reliable provisional response had the answer (RFC 3262 §5).
+	default:
 		d = l.read(response.Body())
 	}
 	if d != nil {
@@ -127,7 +133,7 @@ func (l *Leg) reinvite(change func(), done func(status int)) {
 	holding, local := l.session.holding, l.session.local
 	change()
 	l.inviting = true
-	l.agent.send(l.request("INVITE", l.session.describe(nil), l.dialogHeaders()...), func(c *client, r reply) {
+	l.agent.send(l.request("INVITE", l.session.describe(nil), append(l.dialogHeaders(), l.askForTimer()...)...), func(c *client, r reply) {
 		if !final(r.status) {
 			return
 		}

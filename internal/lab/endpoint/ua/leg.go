@@ -3,6 +3,7 @@ package ua
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/emiago/sipgo/sip"
 
@@ -54,7 +55,9 @@ type Leg struct {
 	sequence            uint32
 	remoteSequence      int64 // -1 until the cluster has sent a request.
 
-	session session
+	session  session
+	timer    sessionTimer
+	reliable reliability
 	// incoming is the cluster's INVITE, until it fails or its 200 is acknowledged. offered says that the 200 had the offer.
 	incoming    *server
 	offered     bool
@@ -77,7 +80,7 @@ type Use struct {
 func (a *Agent) newLeg(tag, callID string, flow Flow) *Leg {
 	l := &Leg{
 		End:   trace.End{ID: trace.EndID(a.World.NextID()), Party: a.Party, SIPCallID: callID, Invited: a.World.Now()},
-		agent: a, callID: callID, localTag: tag, flow: flow, remoteSequence: -1, stopAckWait: nothing,
+		agent: a, callID: callID, localTag: tag, flow: flow, remoteSequence: -1, stopAckWait: nothing, timer: sessionTimer{stop: nothing},
 	}
 	put(&a.legs, tag, l)
 	return l
@@ -225,6 +228,24 @@ func (l *Leg) logPath() {
 	}
 }
 
+// RebindWithin has the NAT of a phone with the quirk nat_rebinds change its ports once, before long.
+func (l *Leg) RebindWithin(limit time.Duration) {
+	const retry = 500 * time.Millisecond
+	a := l.agent
+	if !a.Quirks.NATRebinds || !a.Party.NAT {
+		return
+	}
+	a.World.Loop.After(a.World.Between(0, limit), func() {
+		switch {
+		case l.state == over:
+		case !l.Confirmed() || !a.World.Audio.Rebind(l.Stream, a.AudioHost()):
+			l.RebindWithin(retry)
+		case a.Rebind != nil:
+			a.Rebind()
+		}
+	})
+}
+
 // LogError logs a dialog error.
 func (l *Leg) LogError(kind, detail string) {
 	l.agent.World.Log(trace.Event{DialogError: &trace.DialogError{End: l.ID, Call: l.Call, Kind: kind, Detail: detail}})
@@ -262,6 +283,7 @@ func (l *Leg) Drop(cause trace.Cause) {
 	}
 	delete(l.agent.legs, l.localTag)
 	l.stopAckWait()
+	l.timer.stop()
 	if s := l.incoming; s != nil && s.status < sip.StatusOK {
 		s.respond(sip.StatusRequestTerminated, "")
 	} else if s != nil && success(s.status) {

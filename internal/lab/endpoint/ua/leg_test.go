@@ -50,7 +50,7 @@ func offer(version int, address string) string {
 }
 
 // request returns the status of the phone's last response, or 0 if it sent none.
-func (s *script) request(method string, sequence int, from netip.AddrPort, sdp string) int {
+func (s *script) request(method string, sequence int, from netip.AddrPort, sdp string, headers ...string) int {
 	s.branches++
 	to := "<sip:100@t>"
 	if s.leg != nil {
@@ -58,7 +58,7 @@ func (s *script) request(method string, sequence int, from netip.AddrPort, sdp s
 	}
 	request := outgoing{
 		method: method, uri: "sip:100@t", from: "<sip:200@t>;tag=server", to: to, callID: "call", sequence: uint32(sequence), body: sdp,
-		via: fmt.Sprintf("SIP/2.0/UDP %s;branch=z9hG4bK%d", from, s.branches), headers: []string{"Contact: <sip:" + from.String() + ">"},
+		via: fmt.Sprintf("SIP/2.0/UDP %s;branch=z9hG4bK%d", from, s.branches), headers: append(headers, "Contact: <sip:"+from.String()+">"),
 	}
 	s.sent = nil
 	s.agent.Receive(request.bytes(), from, s)

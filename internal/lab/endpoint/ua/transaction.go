@@ -210,6 +210,7 @@ func (s *server) respond(status int, sdp string, headers ...string) {
 	if status < sip.StatusOK {
 		return
 	}
+	s.stopRepeating() // A reliable provisional response.
 	world := s.agent.World
 	// An INVITE's 2xx is repeated on any transport (§13.3.1.4), its failures only on UDP (§17.2.1).
 	if s.request.Method == "INVITE" && (status < 300 || s.request.Flow.Transport() == scenario.UDP) {

@@ -963,6 +963,12 @@ components:
         started_at:
           format: date-time
           type: string
+        troubles:
+          items:
+            $ref: "#/components/schemas/Trouble"
+          type:
+            - array
+            - "null"
         waiting:
           description: Why its member does not vote.
           type: string
@@ -989,6 +995,12 @@ components:
         revision:
           format: int64
           type: integer
+        troubles:
+          items:
+            $ref: "#/components/schemas/Trouble"
+          type:
+            - array
+            - "null"
         trunks:
           items:
             $ref: "#/components/schemas/TrunkState"
@@ -1221,6 +1233,29 @@ components:
         - at
         - by
         - to
+      type: object
+    Trouble:
+      additionalProperties: false
+      properties:
+        detail:
+          type: string
+        kind:
+          description: Its name, as in the metric stayline_trouble.
+          type: string
+        last_seen:
+          format: date-time
+          type: string
+        node:
+          type: string
+        since:
+          format: date-time
+          type: string
+      required:
+        - node
+        - kind
+        - detail
+        - since
+        - last_seen
       type: object
     Trunk:
       additionalProperties: false

@@ -16,6 +16,10 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not vote; `stayline status` says why"}
+      - alert: StaylineTrouble
+        expr: stayline_trouble == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has the trouble {{ $labels.kind }}; `stayline status` gives the details"}
       - alert: StaylineTrunkDown
         expr: max by (trunk) (stayline_trunk_up) == 0
         for: 2m

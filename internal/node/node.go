@@ -18,6 +18,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin"
 	"stayline/internal/operation/capture"
@@ -112,7 +113,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}})
 	api := admin.Config{
 		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
-		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Log: n.log,
+		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
 	}
 	if voter := n.member.Load(); voter != nil {
 		api.Waiting = voter.Waiting

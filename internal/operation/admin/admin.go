@@ -17,6 +17,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/capture"
@@ -49,7 +50,8 @@ type Config struct {
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName
 	// Waiting, if set, says why the node's member does not vote; "" while it does.
-	Waiting func() string
+	Waiting  func() string
+	Troubles *trouble.Board
 	// Local is nil on a node that is not a server.
 	Local Local
 	Log   *slog.Logger

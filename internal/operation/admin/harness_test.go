@@ -17,6 +17,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/capture"
@@ -46,6 +47,7 @@ type testNode struct {
 	capture      capture.Recorder
 	hungUp       chan ident.CallID
 	learning     atomic.Bool
+	troubles     trouble.Board
 }
 
 func (n *testNode) HangUp(id ident.CallID) bool { n.hungUp <- id; return true }
@@ -107,7 +109,7 @@ func newHarness(t *testing.T) *harness {
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
 				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, View: h.view.Load, Records: h,
-				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Log: log,
+				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Troubles: &node.troubles, Log: log,
 			}); err != nil {
 				t.Error(err)
 			}

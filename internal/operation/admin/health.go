@@ -68,6 +68,6 @@ func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	return api.Self{
 		Build: version.String(), OpenFiles: files.Cur,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
-		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(),
+		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(), Troubles: s.troubles(),
 	}, err
 }

@@ -20,6 +20,7 @@ var (
 	kernelGate    = prometheus.NewDesc("stayline_kernel_gate", "1 while the kernel enforces this server's lease.", nil, nil)
 	addresses     = prometheus.NewDesc("stayline_addresses", "Service addresses that this server holds.", nil, nil)
 	registrations = prometheus.NewDesc("stayline_registrations", "Registrations at this server's addresses.", nil, nil)
+	troubled      = prometheus.NewDesc("stayline_trouble", "1 for each trouble that this node has had in the last minute.", []string{"kind"}, nil)
 	trunkUp       = prometheus.NewDesc("stayline_trunk_up", "1 while the trunk works. Every node reports every trunk.", []string{"trunk"}, nil)
 )
 
@@ -44,6 +45,9 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 	_, unreachable := s.health(ctx, &healthInput{Store: true})
 	gauge(buildInfo, 1, version.String())
 	gauge(storeUp, flag[unreachable == nil])
+	for _, t := range s.troubles() {
+		gauge(troubled, 1, t.Kind)
+	}
 	view := s.View()
 	for _, trunk := range s.trunkStates(view) {
 		gauge(trunkUp, flag[trunk.State != "down"], trunk.Name)

@@ -100,7 +100,8 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 			node.Registrations += held.registrations[ip]
 		}
 	}
-	status.Warnings = warningsOf(status)
+	status.Troubles = troublesOf(status.Nodes)
+	status.Warnings = append(warningsOf(status), troubleWarnings(status)...)
 	return status, nil
 }
 

@@ -61,7 +61,20 @@ func Examine(ctx context.Context, node config.Node, client *api.Client) []Findin
 		e.certificate()
 	}
 	e.cluster()
+	e.troubles()
 	return e.findings
+}
+
+// troubles passes on what the running nodes have found themselves. This node's own need no store.
+func (e *exam) troubles() {
+	troubles := e.status.Troubles
+	if e.running != nil {
+		others := slices.DeleteFunc(slices.Clone(troubles), func(t api.Trouble) bool { return t.Node == e.node.Name })
+		troubles = slices.Concat(e.running.Troubles, others)
+	}
+	for _, t := range troubles {
+		e.note(Failure, t.Kind, "%s", t)
+	}
 }
 
 func (e *exam) certificate() {

@@ -21,6 +21,7 @@ type Status struct {
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
 	Majority bool           `json:"majority"`
 	Revision store.Revision `json:"revision"`
+	Troubles []Trouble      `json:"troubles,omitempty"`
 	Warnings []string       `json:"warnings,omitempty"`
 }
 
@@ -55,6 +56,7 @@ type Self struct {
 	LeaseMS      int64          `json:"lease_ms"`
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
+	Troubles     []Trouble      `json:"troubles,omitempty"`
 }
 
 // Page is part of a list.

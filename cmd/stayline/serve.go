@@ -2,14 +2,18 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/grpclog"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/logbuffer"
 	"stayline/internal/node"
 )
 
@@ -32,7 +36,14 @@ func init() {
 				return badInput(err)
 			}
 			ctx, leave := serveSignals(cmd.Context())
-			return node.Run(ctx, cfg, leave, slog.New(slog.NewJSONHandler(os.Stderr, &options)).With("node", cfg.Name))
+			// Go would end the process when the reader of its standard error has gone.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+			out := logbuffer.New(os.Stderr)
+			defer out.Close(time.Second)
+			log := slog.New(slog.NewJSONHandler(out, &options)).With("node", cfg.Name)
+			slog.SetDefault(log) // Libraries would write to standard error themselves.
+			grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(log.Handler(), slog.LevelError).Writer()))
+			return node.Run(ctx, cfg, leave, log)
 		},
 	}
 	serve.Flags().StringVar(&path, "config", "", "the node's configuration file")

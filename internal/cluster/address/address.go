@@ -41,6 +41,8 @@ type Gate interface {
 type Config struct {
 	config.Addresses
 	Gate Gate
+	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
+	OnRestored func(ip netip.Addr)
 	// HookTimeout ends one run of the hook: 10 s, if zero.
 	HookTimeout time.Duration
 	Log         *slog.Logger

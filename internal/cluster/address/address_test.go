@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/nftables"
 	"github.com/mdlayher/arp"
 	"github.com/vishvananda/netlink"
 
@@ -166,6 +167,43 @@ func TestReleasedAddressLingersInSilence(t *testing.T) {
 		t.Fatal("answered after Release")
 	}
 	eventually(t, "address removed", func() bool { return !l.has(service.String()) })
+}
+
+func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	var restored atomic.Int32
+	mover, err := New(Config{
+		Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: gate.New(gate.Config{Interface: "near", Log: slog.Default()}),
+		OnRestored: func(netip.Addr) { restored.Add(1) }, Log: slog.Default(),
+	})
+	nettest.Must(t, err)
+	nettest.Must(t, mover.Hold(service))
+	for round := range int32(2) {
+		eventually(t, "address removed", func() bool { return netlink.AddrDel(l.near, hostAddress(service)) == nil })
+		eventually(t, "address put back and told of", func() bool { return l.has(service.String()) && restored.Load() > round })
+	}
+}
+
+// Nothing of a server is left to remove its addresses when its warden is killed with it.
+func TestAnAddressThatNobodyRenewsGoesEvenWithoutTheGate(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	d, err := openDevice("near", gate.New(gate.Config{Interface: "near", Log: slog.Default()}))
+	nettest.Must(t, err)
+	_, err = d.add(service)
+	nettest.Must(t, err)
+	firewall := &nftables.Conn{}
+	firewall.FlushRuleset()
+	nettest.Must(t, firewall.Flush())
+	eventually(t, "address expired", func() bool { return !l.has(service.String()) })
+	if answers, _ := l.ask(service); answers != 0 || !l.has("192.0.2.1") {
+		t.Fatalf("%d answers; the machine has its own address: %v", answers, l.has("192.0.2.1"))
+	}
 }
 
 func TestStaleAddressesAreRemovedAtStart(t *testing.T) {

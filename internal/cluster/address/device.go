@@ -4,13 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
-// label tells the addresses that this package added from the operator's, which it never removes.
-const label = "stayline"
+const (
+	// label tells the addresses that this package added from the operator's, which it never removes.
+	label = "stayline"
+	// The kernel removes an address by itself after lifetime seconds. So a machine whose server is dead or frozen
+	// stops answering for it even if the gate's rules are flushed.
+	lifetime   = 3
+	renewEvery = 500 * time.Millisecond
+)
 
 // device is the interface that carries service addresses.
 type device struct {
@@ -19,7 +26,15 @@ type device struct {
 }
 
 func openDevice(name string, gate Gate) (*device, error) {
-	d := &device{name: name, gate: gate}
+	removed, err := Clear(name)
+	for _, ip := range removed {
+		err = errors.Join(err, gate.Unguard(ip))
+	}
+	return &device{name: name, gate: gate}, err
+}
+
+// Clear removes the addresses that a server has left on an interface, and returns them.
+func Clear(name string) (removed []netip.Addr, err error) {
 	link, err := netlink.LinkByName(name)
 	if err != nil {
 		return nil, fmt.Errorf("interface %s: %w", name, err)
@@ -33,37 +48,51 @@ func openDevice(name string, gate Gate) (*device, error) {
 	}
 	for _, address := range addresses {
 		if ip, _ := netip.AddrFromSlice(address.IP); address.Label == label {
-			if err := d.remove(ip.Unmap()); err != nil {
-				return nil, fmt.Errorf("remove the stale address %s from %s: %w", address.IP, name, err)
+			if err := netlink.AddrDel(link, hostAddress(ip.Unmap())); err != nil && !errors.Is(err, unix.EADDRNOTAVAIL) {
+				return removed, fmt.Errorf("remove the stale address %s from %s: %w", address.IP, name, err)
 			}
+			removed = append(removed, ip.Unmap())
 		}
 	}
-	return d, nil
+	return removed, nil
 }
 
-// add guards the address first, so that the kernel never answers for it without a lease.
-func (d *device) add(ip netip.Addr) error {
+// add guards the address first, so that the kernel never answers for it without a lease. It reports false if the
+// address was there already.
+func (d *device) add(ip netip.Addr) (added bool, err error) {
 	if err := d.gate.Guard(ip); err != nil {
-		return err
+		return false, err
 	}
-	return d.change(netlink.AddrAdd, ip, unix.EEXIST)
+	return d.restore(ip)
 }
+
+// restore is add for an address that is guarded already.
+func (d *device) restore(ip netip.Addr) (added bool, err error) {
+	if err = d.change(netlink.AddrAdd, ip); errors.Is(err, unix.EEXIST) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// renew starts the address's lifetime again.
+func (d *device) renew(ip netip.Addr) error { return d.change(netlink.AddrReplace, ip) }
 
 func (d *device) remove(ip netip.Addr) error {
-	if err := d.change(netlink.AddrDel, ip, unix.EADDRNOTAVAIL); err != nil {
+	if err := d.change(netlink.AddrDel, ip); err != nil && !errors.Is(err, unix.EADDRNOTAVAIL) {
 		return err
 	}
 	return d.gate.Unguard(ip)
 }
 
-// change uses a host prefix, so that the machine's own traffic never takes the address as its source.
-func (d *device) change(apply func(netlink.Link, *netlink.Addr) error, ip netip.Addr, alreadySo error) error {
+func (d *device) change(apply func(netlink.Link, *netlink.Addr) error, ip netip.Addr) error {
 	link, err := netlink.LinkByName(d.name)
-	if err == nil {
-		err = apply(link, &netlink.Addr{IPNet: netlink.NewIPNet(ip.AsSlice()), Label: label})
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, alreadySo) {
-		return nil
-	}
-	return err
+	return apply(link, hostAddress(ip))
+}
+
+// hostAddress has a host prefix, so that the machine's own traffic never takes the address as its source.
+func hostAddress(ip netip.Addr) *netlink.Addr {
+	return &netlink.Addr{IPNet: netlink.NewIPNet(ip.AsSlice()), Label: label, ValidLft: lifetime, PreferedLft: lifetime}
 }

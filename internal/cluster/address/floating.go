@@ -30,9 +30,10 @@ var failures = promauto.NewCounter(prometheus.CounterOpts{
 
 // floating gives each held address a goroutine, so that a slow one delays no other.
 type floating struct {
-	gate   Gate
-	log    *slog.Logger
-	device *device // Nil if the addresses are not put on an interface.
+	gate     Gate
+	log      *slog.Logger
+	restored func(ip netip.Addr)
+	device   *device // Nil if the addresses are not put on an interface.
 	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
 	attract func(ctx context.Context, ip netip.Addr, drawn func())
 	// expected, released and closed may be nil.
@@ -56,7 +57,7 @@ type tenure struct {
 }
 
 func newFloating(c Config) (*floating, error) {
-	f := &floating{gate: c.Gate, log: c.Log, tenures: map[netip.Addr]*tenure{}}
+	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, tenures: map[netip.Addr]*tenure{}}
 	if c.Interface == "" {
 		return f, nil
 	}
@@ -128,10 +129,14 @@ func (f *floating) Close() {
 }
 
 func (f *floating) serve(t *tenure, ip netip.Addr) {
+	var keeping sync.WaitGroup
 	if f.device != nil {
-		f.retry(t.ctx, "add", ip, func() error { return f.device.add(ip) })
+		var ours bool
+		f.retry(t.ctx, "add", ip, func() (err error) { ours, err = f.device.add(ip); return err })
+		keeping.Go(func() { f.keep(t.ctx, ip, ours) })
 	}
 	f.attract(t.ctx, ip, func() { t.drawn.Store(true) })
+	keeping.Wait()
 	if f.device != nil {
 		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
 			clock.Pause(t.stay, linger)
@@ -143,6 +148,26 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	}
 	if f.released != nil {
 		f.released(ip)
+	}
+}
+
+// keep renews the address, unless it is the operator's own, and puts it back when something else has removed it.
+func (f *floating) keep(ctx context.Context, ip netip.Addr, ours bool) {
+	for clock.Pause(ctx, renewEvery) {
+		added, err := f.device.restore(ip)
+		switch {
+		case added:
+			ours = true
+			f.log.Warn("a service address was missing from its interface, and has been put back", "address", ip)
+			if f.restored != nil {
+				f.restored(ip)
+			}
+		case err == nil && ours:
+			err = f.device.renew(ip)
+		}
+		if err != nil {
+			f.failed("renew", ip, err)
+		}
 	}
 }
 

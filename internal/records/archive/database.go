@@ -68,7 +68,10 @@ func openDatabase(path string) (*database, error) {
 		_ = file.Close()
 	}
 	open := func(connections int, pragmas ...string) (*sql.DB, error) {
-		source := url.URL{Scheme: "file", Path: path, RawQuery: url.Values{"_pragma": append(pragmas, "busy_timeout(10000)")}.Encode()}
+		// unix-excl keeps the journal's index on the heap, and other processes out. In a mapped file, a write to the index
+		// would wait for a frozen disk where Go cannot interrupt it, and the next collection would stop every goroutine.
+		options := url.Values{"vfs": {"unix-excl"}, "_pragma": append(pragmas, "busy_timeout(10000)")}
+		source := url.URL{Scheme: "file", Path: path, RawQuery: options.Encode()}
 		db, err := sql.Open("sqlite", source.String())
 		if err == nil {
 			db.SetMaxOpenConns(connections)

@@ -1,5 +1,5 @@
 /*
- * Reopening a lost server's audio before its call is claimed (internal/server: listing.go, reopen and claim). There
+ * Reopening a lost server's audio before its call is claimed (internal/server/takeover: listing.go and sweep.go). There
  * is one call, its first owner, two survivors that may both think it theirs, and the heir of its anchor's address.
  *
  * The claims: an anchor that is reopened for talking belongs to a call that was talking, under the lost owner, at the

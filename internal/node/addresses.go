@@ -7,13 +7,13 @@ import (
 	"stayline/internal/cluster"
 )
 
-// Expect implements server.Addresses.
+// Expect implements holder.Service.
 func (in *incarnation) Expect(ip netip.Addr) {
 	in.relay.Expect(ip)
 	in.mover.Expect(ip)
 }
 
-// Hold implements server.Addresses.
+// Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
 	if in.view.Reachable(held.IP) {
 		for _, hold := range []func(netip.Addr) error{in.mover.Hold, in.relay.Hold, in.transport.Hold} {
@@ -26,10 +26,10 @@ func (in *incarnation) Hold(held cluster.Address) {
 	in.trunks.Hold(held)
 }
 
-// Drawn implements server.Addresses.
+// Drawn implements holder.Service.
 func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
 
-// Release implements server.Addresses.
+// Release implements holder.Service.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	in.transport.Release(ip)

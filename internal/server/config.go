@@ -15,8 +15,9 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
+	"stayline/internal/server/edge"
+	"stayline/internal/server/holder"
 	"stayline/internal/sip"
-	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
@@ -38,11 +39,11 @@ type Config struct {
 	Log         *slog.Logger
 	Store       store.Session
 	Directory   func() directory.Directory
-	Guard       Guard
+	Guard       edge.Guard
 	Relay       media.Relay
-	Addresses   Addresses
+	Addresses   holder.Service
 	Trunks      Trunks
-	Connections Connections // Nil where there are no sockets.
+	Connections holder.Connections // Nil where there are no sockets.
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
@@ -53,23 +54,6 @@ type Config struct {
 	AskReplacement func()
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
-}
-
-// Guard authenticates a first INVITE, or returns its challenge or refusal.
-type Guard interface {
-	Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (auth.Caller, *sip.Packet)
-}
-
-// Addresses starts and stops everything else that serves a service address: the IP itself, the SIP sockets,
-// the relay, the registrations and the trunks.
-type Addresses interface {
-	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
-	Expect(ip netip.Addr)
-	Hold(address cluster.Address)
-	// Drawn reports whether the network has been told to deliver a held address here.
-	Drawn(ip netip.Addr) bool
-	// Release has no heir for an address that is retired.
-	Release(ip netip.Addr, heir ident.Incarnation)
 }
 
 // Trunks is the trunk manager.

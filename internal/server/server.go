@@ -1,125 +1,148 @@
-// Package server is the core of one incarnation: it holds service addresses, owns calls, and takes both over
-// from servers that are lost or draining. All of it runs on one loop and reaches the world only through the
-// ports in Config, so that a simulation can drive it.
+// Package server wires the parts of one incarnation together, the same for a real node and the simulation:
+//
+//	edge       takes messages from phones and carriers, and admits new calls
+//	router     brings each message to its call's owner
+//	owner      runs the calls that this server owns
+//	callstore  is the one door to what is stored for each call
+//	holder     holds service addresses, and carries out owners' orders on them
+//	takeover   replaces a lost server, and drain empties this one; plan says who gets what
+//	health     knows whether this server can send, write and reach its ends
+//
+// All of it runs on one loop and reaches the world only through the ports in Config.
 //
 // Nothing here checks the lease. A server without one goes on thinking; the gate stops what it sends, the
 // store refuses what it writes once it is fenced, and other servers refuse its orders.
 package server
 
 import (
-	"maps"
-	"net/netip"
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/drain"
+	"stayline/internal/server/edge"
+	"stayline/internal/server/health"
+	"stayline/internal/server/holder"
+	"stayline/internal/server/owner"
+	"stayline/internal/server/part"
+	"stayline/internal/server/router"
 	"stayline/internal/server/takeover"
-	"stayline/internal/store"
 )
 
 // Server is one incarnation. Its methods are called on its loop.
 type Server struct {
-	cfg  Config
-	self ident.Incarnation
-	view *cluster.View
-	plan *takeover.Plan
+	env     *part.Env
+	granted bool // The lease has held at least once.
 
-	standing   // standing.go
-	fencing    // fencing.go
-	holding    // addresses.go
-	relaying   // holder.go
-	routing    // routes.go
-	replaying  // replay.go
-	suspension // suspension.go
-	adopting   // losses.go
-	pacing     // pacing.go
-	congestion // congestion.go
-	handing    // handover.go
-	moving     // moving.go
-	reach      // reach.go
-	ringing    // ringing.go
-
-	// writing has, for each key of the view that is being written, the revision from which the view shows the outcome.
-	writing map[string]store.Revision
-
-	calls map[ident.CallID]*hosted
-	// joins lists, for a call that an attended transfer needs, the call that waits for it.
-	joins   map[ident.CallID]*hosted
-	tickets uint64
+	outages   *health.Outages
+	heartbeat *health.Heartbeat
+	reach     *health.Reach
+	takeover  *takeover.Takeover
+	addresses *holder.Addresses
+	mover     *holder.Mover
+	orders    *holder.Orders
+	routes    *router.Routes
+	router    *router.Router
+	owner     *owner.Owner
+	edge      *edge.Edge
+	drain     *drain.Drain
 }
 
 // New starts a server from a view that includes its incarnation. It holds nothing until Granted.
 func New(cfg Config, view *cluster.View) *Server {
-	s := &Server{
-		cfg: cfg, self: cfg.Self.Incarnation, view: view, plan: takeover.NewPlan(view),
-		fencing:  fencing{reported: map[ident.Incarnation]report{}},
-		holding:  holding{held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}},
-		routing:  routing{routes: map[ident.CallID]*route{}, lookups: map[ident.CallID]*lookup{}},
-		adopting: adopting{lost: map[ident.Incarnation]*loss{}, claiming: map[ident.CallID]bool{}, ahead: map[ident.Incarnation]*listAhead{}},
-		ringing:  ringing{invites: map[connectedCall]time.Time{}, wantedSince: map[netip.Addr]time.Time{}},
-		reach:    reach{travelling: map[netip.Addr]time.Time{}},
-		writing:  map[string]store.Revision{},
-		calls:    map[ident.CallID]*hosted{},
-		joins:    map[ident.CallID]*hosted{},
+	s := &Server{}
+	s.env = &part.Env{
+		Self: cfg.Self.Incarnation, Name: cfg.Self.Name, Lease: cfg.Lease,
+		Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, SendPeer: cfg.SendPeer, Reconcile: s.reconcile,
 	}
-	s.noteFences()
-	s.every(heartbeatEvery, s.heartbeat)
-	s.every(aheadLifetime, s.forgetListsAhead)
-	s.every(wakeEvery, s.noticeStall)
-	s.every(routeLifetime, s.forgetRoutes)
-	s.every(patienceStep, s.forgetInvites)
-	s.every(drainEvery, s.drain)
-	s.every(probeEvery, s.probe)
-	s.every(probeEvery, s.askIfStalled)
+	s.env.Root = part.NewRoot(s.env, cfg.Store)
+	s.env.SetView(view)
+	s.wire(cfg)
+	s.takeover.NoteFences()
+
+	loop.Every(cfg.Loop, callstore.HeartbeatEvery, s.heartbeat.Beat)
+	loop.Every(cfg.Loop, takeover.AheadLifetime, s.takeover.ForgetListsAhead)
+	loop.Every(cfg.Loop, health.WakeEvery, s.outages.NoticeStall)
+	loop.Every(cfg.Loop, router.RouteLifetime, s.routes.ForgetIdle)
+	loop.Every(cfg.Loop, holder.PatienceStep, s.mover.ForgetInvites)
+	loop.Every(cfg.Loop, drain.StepEvery, func() {
+		if s.outages.Leased() {
+			s.drain.Step()
+		}
+	})
+	loop.Every(cfg.Loop, health.ProbeEvery, s.reach.Probe)
+	loop.Every(cfg.Loop, health.ProbeEvery, s.heartbeat.AskIfStalled)
 	return s
 }
 
-// SetView gives the server a newer view.
-func (s *Server) SetView(view *cluster.View) {
-	before := s.view
-	s.view, s.plan = view, takeover.NewPlan(view)
-	maps.DeleteFunc(s.writing, func(_ string, shown store.Revision) bool { return shown <= view.Rev })
-	s.noteFences()
-	s.reconcile()
-	s.repairCalls(before)
+// wire makes the parts, the lower ones first. A closure is a call upwards, to a part that is made later.
+func (s *Server) wire(cfg Config) {
+	env := s.env
+	calls, pacer, accounts := callstore.New(env), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
+	s.routes = router.NewRoutes(env)
+	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
+	s.takeover = takeover.New(env, pacer, takeover.Effects{
+		List: calls.List, Fence: calls.Fence, FenceUnchanged: calls.FenceUnchanged, Record: accounts.Record, Remove: accounts.Remove,
+		Reserve: cfg.Relay.Reserve,
+		Fenced:  func(inc ident.Incarnation) { s.router.Gap(inc) },
+		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
+		Claim:   func(bids []takeover.Bid) { s.owner.Claim(bids) },
+	})
+	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: cfg.Addresses, Takeover: s.takeover})
+	s.mover = holder.NewMover(s.addresses, cfg.Connections)
+	s.reach = health.NewReach(health.ReachConfig{
+		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
+		SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.Fence,
+	})
+	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
+		Env: env, SteadyAfter: cfg.SteadyAfter, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
+		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome,
+	})
+	s.orders = holder.NewOrders(holder.OrdersConfig{
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, SendSIP: cfg.SendSIP, OnInvite: s.reach.NoteInvite,
+		Tell: func(owner ident.Incarnation, message peer.ToOwner) { s.router.Tell(owner, message) },
+	})
+	s.router = router.New(router.Config{
+		Env: env, Routes: s.routes, Store: calls, Outages: s.outages, Reply: s.orders.Reply, RemoveAnchor: s.orders.RemoveAnchor,
+		Deliver:  func(message peer.ToOwner) bool { return s.owner.Deliver(message) },
+		Admit:    func(invite peer.ToOwner) { s.edge.Admit(invite) },
+		FailJoin: func(id ident.CallID) { s.owner.FailJoin(id) },
+	})
+	s.owner = owner.New(owner.Config{
+		Env: env, SIPPort: cfg.SIPPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
+		Routes: s.routes, Router: s.router, Takeover: s.takeover, Pacer: pacer,
+		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
+	})
+	s.edge = edge.New(edge.Config{
+		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
+		Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
+		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, Congested: calls.Congested,
+	})
+	s.drain = drain.New(env, s.owner, s.mover)
 }
 
-// reconcile does whatever the view and the grantors' verdicts call for. It is safe to call at any time.
 func (s *Server) reconcile() {
-	if !s.granted || !s.view.Live(s.self) {
+	if !s.granted || !s.env.View.Live(s.env.Self) {
 		return
 	}
-	s.claimAddresses()
-	s.sweepLosses()
-	s.holdAddresses()
-	s.retryParked()
+	s.addresses.Claim()
+	s.takeover.Sweep()
+	s.addresses.Hold()
+	s.orders.RetryParked()
 }
 
-// FromPeer handles another server's message.
-func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
-	switch {
-	case s.view.Fenced(from):
-		staleRefused.WithLabelValues("fenced").Inc()
-	case message.ToHolder != nil:
-		s.toHolder(*message.ToHolder)
-	case message.ToOwner != nil:
-		s.forwarded(*message.ToOwner)
-	case message.Offer != nil:
-		s.offered(*message.Offer)
-	case message.Shipment != nil:
-		s.shipped(from, *message.Shipment)
+// sendHome gives inherited addresses back, unless a takeover is under way.
+func (s *Server) sendHome() {
+	if s.outages.Leased() && !s.takeover.Active() {
+		s.mover.SendHome()
 	}
 }
 
+// Serving reports whether the server has had its lease, and each address that it brings has a live holder.
+func (s *Server) Serving() bool { return s.granted && s.addresses.Served() }
+
 // Calls returns the number of calls that the server runs.
-func (s *Server) Calls() int { return len(s.calls) }
-
-func (s *Server) every(period time.Duration, f func()) {
-	s.cfg.Loop.After(period, func() {
-		f()
-		s.every(period, f)
-	})
-}
-
-func (s *Server) now() time.Time { return s.cfg.Loop.Now() }
+func (s *Server) Calls() int { return s.owner.Calls() }

@@ -181,7 +181,7 @@ func (in *incarnation) act(forCall bool, f func()) {
 	in.loop.do(f)
 }
 
-// Expect implements server.Addresses. If another server holds the address by then, its next announcement undoes this one.
+// Expect implements holder.Service. If another server holds the address by then, its next announcement undoes this one.
 func (in *incarnation) Expect(ip netip.Addr) {
 	w := in.world
 	in.renewer.later(w.delay(20*time.Millisecond), func() {
@@ -195,7 +195,7 @@ func (in *incarnation) Expect(ip netip.Addr) {
 	})
 }
 
-// Hold implements server.Addresses.
+// Hold implements holder.Service.
 func (in *incarnation) Hold(address cluster.Address) {
 	if in.view.Reachable(address.IP) {
 		in.held[address.IP] = true
@@ -206,14 +206,14 @@ func (in *incarnation) Hold(address cluster.Address) {
 	in.trunks.Hold(address)
 }
 
-// Drawn implements server.Addresses.
+// Drawn implements holder.Service.
 func (in *incarnation) Drawn(ip netip.Addr) bool { return in.world.routes[ip] == in }
 
 func (r *relay) Bridging() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.anchors)), func(a *anchor) bool { return a.Bridges() })
 }
 
-// Release implements server.Addresses.
+// Release implements holder.Service.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)

@@ -9,7 +9,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
-	"stayline/internal/server/takeover"
+	"stayline/internal/server/plan"
 )
 
 func (s *stage) owner() *incarnation { return s.world.incarnations[s.owned().Owner] }
@@ -107,7 +107,7 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 		s.suspect(lost, w.nodes[:4]...)
 		// As in a transfer, it goes to another server than its heir, which so hears nothing of it.
 		entry := w.store.core.List(cluster.OwnedPrefix)[0]
-		heir := takeover.NewPlan(w.store.view).Adopter(s.owned())
+		heir := plan.New(w.store.view).Adopter(s.owned())
 		taker := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.current != lost && n.current.self.Incarnation != heir })].current
 		taker.server.FromPeer(lost.self.Incarnation, peer.Message{Offer: &peer.Offer{Call: s.owned(), Rev: entry.Rev}})
 		if !s.await(time.Second, func() bool { return s.owner() == taker }) {

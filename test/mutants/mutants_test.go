@@ -29,13 +29,13 @@ var mutants = []struct {
 		"sim", "EveryStep/internal/freeze", "the store took a write from",
 	},
 	{
-		"store takes a claim without its revision", []cut{{"server/claim.go", `txn.If = append\(txn.If, store.Cond\{Key: was.Key\(\), Rev: was.Rev\}\)`, ""}},
+		"store takes a claim without its revision", []cut{{"server/callstore/claim.go", `txn.If = append\(txn.If, store.Cond\{Key: was.Key\(\), Rev: was.Rev\}\)`, ""}},
 		"sim", "EveryStep/internal/drain", "takes call|revives call",
 	},
 	{
 		"servers obey a fenced owner", []cut{
-			{"server/server.go", `case s.view.Fenced\(from\):`, "case false:"},
-			{"server/holder.go", `func \(s \*Server\) accepts\(.*\{`, "$0 return true;"},
+			{"server/events.go", `case s.env.View.Fenced\(from\):`, "case false:"},
+			{"server/holder/orders.go", `func \(o \*Orders\) accepts\(.*\{`, "$0 return true;"},
 		},
 		"sim", "EveryStep/internal/late_words", "which it knows to be fenced",
 	},
@@ -68,10 +68,10 @@ var mutants = []struct {
 		"sim", "Seeds$", "for a second request",
 	},
 	{
-		"200 OK goes before its write", []cut{{"server/owner.go", `func \(s \*Server\) apply\(st step\) \{`, `$0
-			if st.call.rev != 0 && st.call.machine.Summary().Answered && !st.call.machine.Summary().Ended {
+		"200 OK goes before its write", []cut{{"server/owner/steps.go", `func \(o \*Owner\) apply\(st step\) \{`, `$0
+			if st.call.admitted() && st.call.machine.Summary().Answered && !st.call.machine.Summary().Ended {
 				for _, message := range st.effects.Send {
-					s.sendToEnd(st.call, message)
+					o.sendToEnd(st.call, message)
 				}
 				st.effects.Send = nil
 			}`}},

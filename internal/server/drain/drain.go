@@ -1,0 +1,83 @@
+// Package drain empties a server that is to stop: first its calls, so that their re-INVITEs still find the phones'
+// connections, and then its addresses.
+package drain
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+)
+
+const (
+	// StepEvery is how often a drain hands over batch calls, or one address.
+	StepEvery = 50 * time.Millisecond
+	batch     = 50
+	// leaveTime is how long a fixed address goes on carrying audio while its ends answer their re-INVITEs.
+	leaveTime = 4 * time.Second
+)
+
+// Calls are the calls that the server owns.
+type Calls interface {
+	HandOver(n int)
+	Empty() bool
+}
+
+// Addresses are the addresses that the server holds.
+type Addresses interface {
+	MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready func(netip.Addr) bool) bool
+	Lull(ip netip.Addr) bool
+}
+
+// Drain does nothing until the view shows the server as draining.
+type Drain struct {
+	*part.Env
+	calls      Calls
+	addresses  Addresses
+	emptySince time.Time
+}
+
+// New returns the Drain of a server's calls and addresses.
+func New(env *part.Env, calls Calls, addresses Addresses) *Drain {
+	return &Drain{Env: env, calls: calls, addresses: addresses}
+}
+
+// Begin marks the server as draining, as an operator can from any node. It reports whether the server has
+// nothing left, or nobody to give it to.
+func (d *Drain) Begin() bool {
+	if self := d.View.Servers[d.Self]; !self.Draining {
+		self.Draining = true
+		d.Root.Write(cluster.Update(self))
+		return false
+	}
+	holds := slices.ContainsFunc(d.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == d.Self })
+	return d.alone() || !holds && d.calls.Empty()
+}
+
+// alone reports whether every live server is draining.
+func (d *Drain) alone() bool {
+	for _, server := range d.View.Servers {
+		if !server.Fenced && !server.Draining {
+			return false
+		}
+	}
+	return true
+}
+
+// Step hands over the next calls, or the next address. It is called only while the lease holds.
+func (d *Drain) Step() {
+	if !d.Draining() || d.alone() {
+		return
+	}
+	if !d.calls.Empty() || d.emptySince.IsZero() {
+		d.calls.HandOver(batch)
+		d.emptySince = d.Now()
+		return
+	}
+	d.addresses.MoveOne(func(address cluster.Address) ident.Incarnation { return d.Plan.Holder(address.IP) }, func(ip netip.Addr) bool {
+		return d.addresses.Lull(ip) && (!d.View.Leaving(ip) || d.Now().Sub(d.emptySince) > leaveTime)
+	})
+}

@@ -1,0 +1,112 @@
+package server
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
+	"stayline/internal/server/part"
+	"stayline/internal/sip"
+)
+
+// SetView gives the server a newer view.
+func (s *Server) SetView(view *cluster.View) {
+	before := s.env.View
+	s.env.SetView(view)
+	s.env.Root.ForgetShown()
+	s.takeover.NoteFences()
+	s.reconcile()
+	s.owner.Repair(before)
+}
+
+// Receive handles a message that was read from one of the server's addresses at the given time. REGISTER goes to the registrar instead.
+func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
+	s.edge.Receive(message, flow, at)
+}
+
+// FromPeer handles another server's message.
+func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
+	switch {
+	case s.env.View.Fenced(from):
+		part.StaleRefused.WithLabelValues("fenced").Inc()
+	case message.ToHolder != nil:
+		s.orders.Submit(*message.ToHolder)
+	case message.ToOwner != nil:
+		s.router.Forwarded(*message.ToOwner)
+	case message.Offer != nil:
+		s.owner.Offered(*message.Offer)
+	case message.Shipment != nil:
+		s.mover.Shipped(from, *message.Shipment)
+	}
+}
+
+// Gap says that recent messages to a server may not have arrived.
+func (s *Server) Gap(to ident.Incarnation) { s.router.Gap(to) }
+
+// Report passes an anchor's report to the call's owner.
+func (s *Server) Report(report media.Report) { s.router.Report(report) }
+
+// FlowFailed tells a call that one of its messages found no connection.
+func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }
+
+// HangUp ends a call, wherever it runs.
+func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id, HangUp: true}) }
+
+// Drain marks the server as draining. It reports whether the server has nothing left, or nobody to give it to.
+func (s *Server) Drain() bool { return s.drain.Begin() }
+
+// Suspected says that a majority of grantors have not heard the incarnation for half its lease.
+func (s *Server) Suspected(inc ident.Incarnation) { s.takeover.Suspected(inc) }
+
+// Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
+func (s *Server) Reported(verdict lease.Verdict) {
+	if !verdict.Asked || !s.heartbeat.SharesStall() {
+		s.takeover.Reported(verdict)
+	}
+}
+
+// Quiet says that a majority of grantors have applied the incarnation's fence and that their grants have run out.
+func (s *Server) Quiet(inc ident.Incarnation) { s.takeover.Quiet(inc) }
+
+// Granted says that the lease holds, for the first time or again.
+func (s *Server) Granted() {
+	s.granted = true
+	s.outages.SetLeased(true)
+	s.resume()
+	s.heartbeat.Beat()
+	s.reconcile()
+}
+
+// Suspended says that the lease lapsed at the given time. The server keeps its state, in case nobody fences it.
+func (s *Server) Suspended(at time.Time) {
+	s.outages.SetLeased(false)
+	s.suspend(at)
+}
+
+// Interrupted says that the gate has been shut since the given time and is open again, whatever the lease did.
+func (s *Server) Interrupted(since time.Time) {
+	s.outages.NoticeStall()
+	lapsed := s.outages.Suspended()
+	if s.suspend(since); !lapsed {
+		s.resume()
+		s.reconcile()
+	}
+}
+
+func (s *Server) suspend(at time.Time) {
+	s.outages.Suspend(at)
+	s.router.Suspend(at)
+}
+
+func (s *Server) resume() {
+	if since := s.outages.SuspendedAt(); !since.IsZero() {
+		s.outages.Resume()
+		s.router.Resume(since)
+		s.takeover.Resweep()
+	}
+}

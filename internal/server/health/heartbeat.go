@@ -1,0 +1,90 @@
+package health
+
+import (
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+)
+
+const (
+	// A server that holds its lease while a write waits this long asks to be replaced.
+	stallAfter = 3 * time.Second
+	// One whose own write has waited for sharedAfter grants no such request, nor for sharedFor after that write is done.
+	sharedAfter = time.Second
+	sharedFor   = 4 * time.Second
+)
+
+// HeartbeatConfig is what a Heartbeat needs.
+type HeartbeatConfig struct {
+	*part.Env
+	// SteadyAfter is how long the lease must have held before the server asks for work back.
+	SteadyAfter time.Duration
+	Outages     *Outages
+	Reach       *Reach
+	// Store stores when the server was last known to work.
+	Store func(alive time.Time, done func())
+	// AskReplacement asks the grantors to report this server, for the next second.
+	AskReplacement func()
+	// OnQuick is called after a write that was quick enough for audio to wait for.
+	OnQuick func()
+}
+
+// Heartbeat writes to the store once a second, and so knows whether the store takes this server's writes.
+type Heartbeat struct {
+	HeartbeatConfig
+
+	beatSent   time.Time // Zero unless a heartbeat is in flight.
+	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
+	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
+}
+
+// NewHeartbeat returns a Heartbeat that writes nothing until Beat.
+func NewHeartbeat(cfg HeartbeatConfig) *Heartbeat { return &Heartbeat{HeartbeatConfig: cfg} }
+
+// Beat leaves the time in the store, where it bounds the end of calls that nobody saw end.
+func (h *Heartbeat) Beat() {
+	if !h.Outages.Leased() || !h.beatSent.IsZero() {
+		return
+	}
+	h.beatSent = h.Now()
+	h.Store(h.lastAlive(), func() {
+		took := h.Now().Sub(h.beatSent)
+		if took > sharedAfter {
+			h.slowBeatAt = h.Now()
+		}
+		if h.beatSent = (time.Time{}); took < part.QuickWrite {
+			h.OnQuick()
+		}
+	})
+	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter {
+		self.Steady = true
+		h.Root.Write(cluster.Update(self))
+	}
+	h.Reconcile()
+}
+
+// lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.
+func (h *Heartbeat) lastAlive() time.Time {
+	if h.Outages.NoticeStall(); h.Now().Sub(h.Outages.backAt) < saveTime {
+		return h.Outages.awaySince
+	}
+	return h.Reach.lastInTouch()
+}
+
+// SharesStall reports whether the store, and not the server that asks, may be at fault. A fence would wait for the
+// store too, and strike a healthy server once the trouble was over.
+func (h *Heartbeat) SharesStall() bool {
+	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sharedAfter || h.Now().Sub(h.slowBeatAt) < sharedFor
+}
+
+// AskIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
+func (h *Heartbeat) AskIfStalled() {
+	if !h.beatSent.IsZero() && h.Outages.Leased() && min(h.Now().Sub(h.beatSent), h.Now().Sub(h.Outages.leaseSince)) > stallAfter && !h.Outages.thawing() {
+		if h.askedFor != h.beatSent {
+			h.askedFor = h.beatSent
+			h.Log.Warn("the store takes no writes from this server; asking to be replaced")
+		}
+		h.AskReplacement()
+	}
+}

@@ -1,0 +1,107 @@
+// Package health is what a server knows of its own fitness: whether it can send, whether the store takes its writes,
+// and whether it still reaches phones and carriers.
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/server/part"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// WakeEvery is how often NoticeStall must be called on an idle loop.
+	WakeEvery = 100 * time.Millisecond
+	// A loop that has not run for stallTime was frozen or starved, whatever became of the lease.
+	stallTime = time.Second
+	// saveTime is how long the calls may take to save that there was an outage.
+	saveTime = 2 * time.Second
+)
+
+// Outages follows the times in which the server can send nothing. Its calls then take no steps and the ends'
+// messages wait. Afterwards each call hears of the outage before anything that happened in it.
+type Outages struct {
+	*part.Env
+	onResume func(since time.Time)
+
+	leaseSince  time.Time // Zero unless the lease holds.
+	suspendedAt time.Time // Zero unless the lease has lapsed or the gate is shut.
+	awakeAt     time.Time // When the loop last ran.
+	pausedAt    time.Time // The end of its last pause, however short, that could make a BYE late.
+	thawedAt    time.Time // The end of its last stall.
+	// awaySince and backAt bound the last outage, with those that ran into it.
+	awaySince, backAt time.Time
+}
+
+// NewOutages calls onResume at the end of each outage, with its beginning.
+func NewOutages(env *part.Env, onResume func(since time.Time)) *Outages {
+	return &Outages{Env: env, onResume: onResume}
+}
+
+// SetLeased says whether the lease holds from now on.
+func (o *Outages) SetLeased(holds bool) {
+	if o.leaseSince = (time.Time{}); holds {
+		o.leaseSince = o.Now()
+	}
+}
+
+// Leased reports whether the lease holds.
+func (o *Outages) Leased() bool { return !o.leaseSince.IsZero() }
+
+// Suspended reports whether an outage is under way.
+func (o *Outages) Suspended() bool { return !o.suspendedAt.IsZero() }
+
+// SuspendedAt returns when the present outage began, or zero.
+func (o *Outages) SuspendedAt() time.Time { return o.suspendedAt }
+
+// Suspend says that the server has been unable to send since the given time.
+func (o *Outages) Suspend(at time.Time) {
+	if !o.Suspended() || at.Before(o.suspendedAt) {
+		o.suspendedAt = at
+	}
+}
+
+// Resume ends the present outage.
+func (o *Outages) Resume() {
+	since := o.suspendedAt
+	o.suspendedAt, o.awakeAt = time.Time{}, o.Now()
+	o.resumed(since)
+}
+
+// NoticeStall comes before every step, since after a freeze messages are read before the lease's verdict.
+func (o *Outages) NoticeStall() {
+	since := o.awakeAt
+	if o.awakeAt = o.Now(); !since.IsZero() && o.awakeAt.Sub(since) > txn.T1 {
+		o.pausedAt = o.awakeAt
+	}
+	if !since.IsZero() && o.awakeAt.Sub(since) > stallTime && !o.Suspended() {
+		o.thawedAt = o.awakeAt
+		o.resumed(since)
+	}
+}
+
+// thawing reports whether what the loop is reading may have lain unread through a stall.
+func (o *Outages) thawing() bool {
+	o.NoticeStall()
+	return o.Now().Sub(o.thawedAt) < WakeEvery
+}
+
+// JustBack reports whether ends had not been heard for a whole retransmission interval yet, now or when the present
+// outage began. Besides this server's own outages it counts others, that ended at the given times.
+func (o *Outages) JustBack(others ...time.Time) bool {
+	o.NoticeStall()
+	since := cmp.Or(o.suspendedAt, o.Now()).Add(-txn.T2 - txn.T1)
+	return o.Now().Sub(o.pausedAt) < WakeEvery || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
+}
+
+func (o *Outages) resumed(since time.Time) {
+	if o.Now().Sub(since) > stallTime {
+		if since.Sub(o.backAt) > saveTime {
+			o.awaySince = since
+		}
+		o.backAt = o.Now()
+	}
+	o.onResume(since)
+}

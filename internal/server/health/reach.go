@@ -1,0 +1,236 @@
+package health
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+	"stayline/internal/sip"
+)
+
+const (
+	// ProbeEvery is how often Probe must be called.
+	ProbeEvery = 100 * time.Millisecond
+	// probeRest keeps a server with few phones from pestering them.
+	probeRest = time.Second
+	// After doubtProbes probes in a row without an answer a server is in doubt, and after cutOffProbes it is cut off.
+	// Unless a call's audio depends on it, they must have gone to cutOffHosts hosts.
+	doubtProbes  = 4
+	cutOffProbes = 15
+	cutOffHosts  = 3
+	// arrivalTime is how long the network may take to follow an address that has been announced.
+	arrivalTime = time.Second
+	// A server that has been in doubt replaces nobody for sharedDoubt: the cause may have been common to all, and
+	// the others find at their next probe that it is over.
+	sharedDoubt = probeRest + 500*time.Millisecond
+	// tryAfter is how long a server without targets waits, for one with some to act or to find itself cut off too.
+	tryAfter = probeRest + 2*ProbeEvery
+)
+
+// Addresses are the service addresses that the server holds.
+type Addresses interface {
+	Holds(ip netip.Addr) bool
+	// Usable lists those that work, the best first.
+	Usable(near netip.Addr) []netip.Addr
+	// InheritedAt returns when an address came from another holder, or zero.
+	InheritedAt(ip netip.Addr) time.Time
+}
+
+// ReachConfig is what a Reach needs.
+type ReachConfig struct {
+	*part.Env
+	Outages   *Outages
+	Addresses Addresses
+	Trunks    call.Trunks
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn func(ip netip.Addr) bool
+	// Bridging reports whether any call's audio depends on this server.
+	Bridging func() bool
+	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
+	SamplePhones func(n int, done func([]sip.Flow))
+	SendSIP      func(sip.Packet)
+	Fence        func(cluster.Server)
+}
+
+// Reach notices that the server has lost its way to the phones while its lease still holds, and replaces
+// others that have. It goes by round trips, since a way can be lost in one direction.
+type Reach struct {
+	ReachConfig
+
+	// targets are whom the server can ask: the ends of its addresses' calls and, when those do not do, carriers and
+	// registered phones. They are probed in turn, the next one first.
+	targets   []*target
+	sampledAt time.Time
+
+	// tested says that a round trip has shown the way to work. Until then, the silence of any target counts.
+	tested     bool
+	probesWork bool         // Some end has answered a probe.
+	unanswered []netip.Addr // The hosts of the probes that count, since touchedAt.
+	touchedAt  time.Time    // Of the last round trip or, until it is tested, of the first probe that counts.
+	doubtedAt  time.Time
+	// awaited are the calls whose INVITE has passed since touchedAt. The first response or ACK ends a round trip.
+	awaited map[connectedCall]bool
+	// travelling is when each address was last known not to have been drawn here yet.
+	travelling     map[netip.Addr]time.Time
+	askedSince     time.Time // Since when another server has asked to be replaced; zero while none does.
+	severalAskedAt time.Time // When several last did.
+}
+
+type connectedCall struct {
+	id   ident.CallID
+	flow sip.Flow
+}
+
+// NewReach returns a Reach that asks nobody until Probe.
+func NewReach(cfg ReachConfig) *Reach {
+	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}}
+}
+
+// DoubtedAt returns when the server was last in doubt that it reaches the ends.
+func (r *Reach) DoubtedAt() time.Time { return r.doubtedAt }
+
+// NoteInvite is called for each INVITE that is sent or admitted on one of the server's addresses.
+func (r *Reach) NoteInvite(id ident.CallID, flow sip.Flow) {
+	r.addTarget(flow, maxTargets)
+	if r.awaited == nil || len(r.awaited) >= maxTargets {
+		r.awaited = map[connectedCall]bool{}
+	}
+	r.awaited[connectedCall{id, flow}] = true
+}
+
+// NoteReply is called for each message of a call. Most may be repeats from an end that hears nothing.
+func (r *Reach) NoteReply(id ident.CallID, flow sip.Flow, message sipgo.Message) {
+	if request, _ := message.(*sipgo.Request); (request == nil || request.IsAck()) && r.awaited[connectedCall{id, flow}] {
+		r.touched()
+	}
+}
+
+// touched notes a round trip. Only then is the server sure to do better than one that asks to be replaced.
+func (r *Reach) touched() {
+	if !r.askedSince.IsZero() {
+		if min(r.Now().Sub(r.askedSince), r.Now().Sub(r.touchedAt)) > doubtProbes*ProbeEvery {
+			r.doubtedAt = r.Now() // Nobody has answered this server either, though no silence counted.
+		}
+		r.replace(r.requesters())
+	}
+	r.tested, r.unanswered, r.touchedAt = true, nil, r.Now()
+	clear(r.awaited)
+}
+
+// Probe is one round: it judges what came of the last ones, and asks again.
+func (r *Reach) Probe() {
+	if !r.Outages.Leased() {
+		r.unanswered = nil
+		return
+	}
+	answering := slices.ContainsFunc(r.targets, func(w *target) bool { return w.answers })
+	// The relay is asked only when the answer matters.
+	bridging := (!answering || len(r.unanswered) >= cutOffProbes) && r.Bridging()
+	mustAnswer := func(w *target) bool {
+		// A connection dies in a takeover, and its phone may be slow to come back.
+		return w.answers || !r.tested && bridging && (w.flow.Transport == sip.UDP || r.View.Addresses[w.flow.Local.Addr()].Planned)
+	}
+	// While others answer, an end that stays silent has gone away.
+	r.targets = slices.DeleteFunc(r.targets, func(w *target) bool {
+		return !r.Addresses.Holds(w.flow.Local.Addr()) || w.missed > 1 && (!mustAnswer(w) || w.askedAt.Before(r.touchedAt) && r.tested)
+	})
+	r.judgeReach(bridging)
+	asked := r.heedRequesters(slices.ContainsFunc(r.targets, mustAnswer))
+
+	doubts := len(r.unanswered) >= doubtProbes
+	if doubts {
+		r.doubtedAt = r.Now()
+	}
+	if doubts || !answering && (bridging || asked) {
+		r.sampleTargets()
+	}
+	// Silence is followed up at once, so that a few targets tell as soon as many. New ones take none of their turns.
+	rest := probeRest
+	if len(r.unanswered) < cutOffProbes && (len(r.unanswered) > 0 || !r.tested || asked) {
+		rest = 0
+	}
+	if w := r.askNext(mustAnswer, rest); w != nil && r.arrived(w.flow.Local.Addr()) {
+		if !r.tested && len(r.unanswered) == 0 {
+			r.touchedAt = r.Now()
+		}
+		r.unanswered = append(r.unanswered[max(0, len(r.unanswered)-maxTargets):], w.flow.Remote.Addr())
+	}
+	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
+}
+
+// arrived reports whether answers to the address can be expected here.
+func (r *Reach) arrived(ip netip.Addr) bool {
+	if !r.Drawn(ip) {
+		r.travelling[ip] = r.Now()
+	}
+	return min(r.Now().Sub(r.travelling[ip]), r.Now().Sub(r.Addresses.InheritedAt(ip))) > arrivalTime
+}
+
+// judgeReach tells the cluster whether the server is cut off.
+func (r *Reach) judgeReach(bridging bool) {
+	silent := len(r.unanswered) >= cutOffProbes
+	cutOff := silent && (bridging || r.tested && len(slices.Compact(slices.SortedFunc(slices.Values(r.unanswered), netip.Addr.Compare))) >= cutOffHosts)
+	if silent && !cutOff || len(r.targets) == 0 && (r.probesWork || len(r.unanswered) > 0) {
+		// A few idle phones may simply have been switched off. Without them the server is as if it had just begun.
+		r.targets, r.unanswered, r.tested, cutOff = nil, nil, false, false
+	}
+	if self := r.View.Servers[r.Self]; r.View.Live(r.Self) && self.CutOff != cutOff {
+		self.CutOff, self.Untested = cutOff, cutOff && !r.tested
+		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", cutOff)
+		r.Root.Write(cluster.Update(self))
+	}
+}
+
+// requesters lists the other servers that say they are cut off.
+func (r *Reach) requesters() (requesters []cluster.Server) {
+	for _, server := range r.View.SortedServers() {
+		if server.CutOff && !server.Fenced && server.Incarnation != r.Self {
+			requesters = append(requesters, server)
+		}
+	}
+	return requesters
+}
+
+// heedRequesters reports whether there are any. A server with no target cannot show that it would do better, but is
+// worth a try if only one asks: when several do, the fault is more likely beyond them all.
+func (r *Reach) heedRequesters(hasTarget bool) bool {
+	requesters := r.requesters()
+	if len(requesters) == 0 {
+		r.askedSince = time.Time{}
+		return false
+	}
+	if r.askedSince = cmp.Or(r.askedSince, r.Now()); len(requesters) > 1 {
+		r.severalAskedAt = r.Now()
+	}
+	if !hasTarget && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
+		r.replace(requesters)
+	}
+	return true
+}
+
+// replace believes an untested server only where ends are known to answer probes.
+func (r *Reach) replace(requesters []cluster.Server) {
+	if r.Now().Sub(r.doubtedAt) < sharedDoubt {
+		return
+	}
+	for _, server := range requesters {
+		if r.probesWork || !server.Untested {
+			r.Fence(server)
+		}
+	}
+}
+
+// lastInTouch is now, unless the ends have stopped answering: then a BYE may have gone unheard since.
+func (r *Reach) lastInTouch() time.Time {
+	if len(r.unanswered) >= doubtProbes {
+		return r.touchedAt
+	}
+	return r.Now()
+}

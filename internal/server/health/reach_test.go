@@ -1,0 +1,100 @@
+package health
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/base/loop"
+	"stayline/internal/server/part/parttest"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+	"stayline/internal/store"
+)
+
+// prober is a server that has just inherited an address, and all of its ports that probes use.
+type prober struct {
+	*Reach
+	inheritedAt                time.Time
+	loop                       *looptest.Loop
+	connected, bridging, drawn bool
+	probes                     int
+	saidCutOff                 bool
+}
+
+func newProber(t *testing.T, ends int) *prober {
+	p, ip := &prober{loop: looptest.New(), connected: true, drawn: true}, netip.MustParseAddr("192.0.2.1")
+	env := parttest.Env(p.loop, parttest.View(1), 1, p)
+	outages := NewOutages(env, nil)
+	p.Reach = NewReach(ReachConfig{
+		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
+		SendSIP: func(probe sip.Packet) {
+			if p.probes++; p.connected {
+				answer := sip.Reply(siptest.Parse[*sipgo.Request](t, probe.Data), probe.Flow, sipgo.StatusOK, "OK")
+				p.loop.After(30*time.Millisecond, func() { p.Answered(siptest.Parse[*sipgo.Response](t, answer.Data)) })
+			}
+		},
+	})
+	p.inheritedAt = p.loop.Now()
+	outages.SetLeased(true)
+	loop.Every(p.loop, ProbeEvery, p.Probe)
+	for i := range ends { // As after a takeover, they have sent no INVITE of their own.
+		remote := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 5060)
+		p.NoteInvite("", sip.Flow{Transport: sip.Transport(i % 2), Local: netip.AddrPortFrom(ip, 5060), Remote: remote})
+	}
+	return p
+}
+
+func (p *prober) Holds(netip.Addr) bool            { return true }
+func (p *prober) Usable(netip.Addr) []netip.Addr   { return nil }
+func (p *prober) InheritedAt(netip.Addr) time.Time { return p.inheritedAt }
+
+func (p *prober) Submit(txn store.Txn, _ func(store.Result)) {
+	if txn.Then[0].Key == p.View.Servers[p.Self].Key() {
+		self, _ := codec.Decode[cluster.Server](txn.Then[0].Value)
+		p.saidCutOff = self.CutOff
+	}
+}
+
+func TestACutOffIsNoticedSoonAfterTheFirstCalls(t *testing.T) {
+	for _, ends := range []int{1, cutOffHosts, maxTargets} {
+		p := newProber(t, ends)
+		p.bridging = ends < cutOffHosts
+		if p.loop.Advance(time.Second); p.saidCutOff || p.probes > 2*min(ends, 10) {
+			t.Fatalf("%d ends that answer got %d probes in a second; cut off: %t", ends, p.probes, p.saidCutOff)
+		}
+		p.connected = false
+		if p.loop.Advance(probeRest + cutOffProbes*ProbeEvery); !p.saidCutOff {
+			t.Errorf("with %d ends it has not noticed", ends)
+		}
+	}
+}
+
+func TestAFewIdlePhonesMayBeSwitchedOff(t *testing.T) {
+	p := newProber(t, cutOffHosts-1)
+	p.loop.Advance(2 * time.Second)
+	p.connected = false
+	p.loop.Advance(5 * time.Second)
+	probes := p.probes
+	if p.loop.Advance(time.Minute); p.saidCutOff || p.probes > probes {
+		t.Errorf("cut off: %t; %d more probes", p.saidCutOff, p.probes-probes)
+	}
+}
+
+func TestSilenceCountsOnceTheHookHasMovedTheAddress(t *testing.T) {
+	p := newProber(t, 1)
+	p.connected, p.bridging, p.drawn = false, true, false
+	if p.loop.Advance(time.Minute); p.saidCutOff {
+		t.Fatal("it gave up while the hook ran")
+	}
+	p.drawn = true
+	if p.loop.Advance(arrivalTime + (cutOffProbes+1)*ProbeEvery); !p.saidCutOff {
+		t.Error("it has not noticed")
+	}
+}

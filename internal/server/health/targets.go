@@ -1,0 +1,108 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+)
+
+const (
+	maxTargets = 64
+	// A server that is short of targets picks up to sampleSize carriers and as many phones, once in sampleEvery.
+	sampleSize  = 3
+	sampleEvery = 2 * time.Second
+)
+
+// target is an end that is probed with OPTIONS.
+type target struct {
+	flow    sip.Flow
+	callID  string
+	cseq    uint32
+	askedAt time.Time
+	missed  int
+	answers bool // It has answered a probe. Some ends ignore them.
+}
+
+// addTarget does nothing if there are limit already.
+func (r *Reach) addTarget(flow sip.Flow, limit int) {
+	if len(r.targets) < limit && !slices.ContainsFunc(r.targets, func(t *target) bool { return t.flow.Remote == flow.Remote }) {
+		r.targets = slices.Insert(r.targets, 0, &target{flow: flow, callID: fmt.Sprintf("reach-%016x", r.Rand.Uint64())})
+	}
+}
+
+// sampleTargets has room beyond maxTargets, since all of those may be the ones that have gone.
+func (r *Reach) sampleTargets() {
+	own := r.Addresses.Usable(netip.Addr{})
+	if len(own) == 0 || r.Now().Sub(r.sampledAt) < sampleEvery {
+		return
+	}
+	r.sampledAt = r.Now()
+	add := func(flows []sip.Flow) {
+		for _, flow := range flows {
+			r.addTarget(flow, maxTargets+2*sampleSize)
+		}
+	}
+	add(r.carriers(own[0]))
+	r.SamplePhones(sampleSize, func(flows []sip.Flow) { r.Loop.Post(func() { add(flows) }) })
+}
+
+// carriers returns flows to a few trunks. One that is pinned to another server is asked from the given address,
+// unless that would take a connection.
+func (r *Reach) carriers(from netip.Addr) (flows []sip.Flow) {
+	for _, name := range slices.Sorted(maps.Keys(r.View.Trunks)) {
+		ways := r.Trunks.Flows(name)
+		if len(ways) == 0 {
+			continue
+		}
+		if flow := ways[0]; r.Addresses.Holds(flow.Local.Addr()) {
+			flows = append(flows, flow)
+		} else if flow.Transport == sip.UDP {
+			flow.Local = netip.AddrPortFrom(from, flow.Local.Port())
+			flows = append(flows, flow)
+		}
+	}
+	r.Rand.Shuffle(len(flows), func(i, j int) { flows[i], flows[j] = flows[j], flows[i] })
+	return flows[:min(len(flows), sampleSize)]
+}
+
+// askNext probes the first of the chosen targets, if it has had its rest, and returns it.
+func (r *Reach) askNext(chosen func(*target) bool, rest time.Duration) *target {
+	i := slices.IndexFunc(r.targets, chosen)
+	if i < 0 || r.Now().Sub(r.targets[i].askedAt) < rest {
+		return nil
+	}
+	t := r.targets[i]
+	r.targets = append(slices.Delete(r.targets, i, i+1), t)
+	t.askedAt, t.cseq, t.missed = r.Now(), t.cseq+1, t.missed+1
+	r.SendSIP(sip.Packet{Flow: t.flow, Data: t.options(r.View)})
+	return t
+}
+
+func (t *target) options(view *cluster.View) []byte {
+	local := netip.AddrPortFrom(view.Advertised(t.flow.Local.Addr()), t.flow.Local.Port())
+	target := "sip:" + t.flow.Remote.String()
+	return sip.Lone{
+		Method: sipgo.OPTIONS, Target: target, Transport: t.flow.Transport, SentBy: local, Branch: fmt.Sprintf("z9hG4bK%s-%d", t.callID, t.cseq),
+		From: "sip:" + local.String(), To: target, CallID: t.callID, Seq: t.cseq,
+	}.Bytes()
+}
+
+// Answered takes the response if it is a target's. Any status will do.
+func (r *Reach) Answered(response *sipgo.Response) bool {
+	if response.CSeq().MethodName != sipgo.OPTIONS {
+		return false
+	}
+	i := slices.IndexFunc(r.targets, func(t *target) bool { return t.callID == response.CallID().Value() })
+	if i >= 0 {
+		r.targets[i].missed, r.targets[i].answers, r.probesWork = 0, true, true
+		r.touched()
+	}
+	return i >= 0
+}

@@ -1,0 +1,181 @@
+// Package holder is a server's side of the service addresses: it holds them, carries out owners' orders on them, and
+// hands them to other servers.
+package holder
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/store"
+)
+
+// Service starts and stops everything else that serves a service address: the IP itself, the SIP sockets,
+// the relay, the registrations and the trunks.
+type Service interface {
+	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
+	Expect(ip netip.Addr)
+	Hold(address cluster.Address)
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
+	// Release has no heir for an address that is retired.
+	Release(ip netip.Addr, heir ident.Incarnation)
+}
+
+// Takeover is what the holder needs to know of lost servers, and tells of their addresses.
+type Takeover interface {
+	IsQuiet(inc ident.Incarnation) bool
+	ReportedAt(inc ident.Incarnation) time.Time
+	Inherited(ip netip.Addr)
+}
+
+// AddressesConfig is what Addresses needs.
+type AddressesConfig struct {
+	*part.Env
+	// Own are the addresses that this node brings: their IP, Fixed and Public.
+	Own      []cluster.Address
+	Service  Service
+	Takeover Takeover
+}
+
+// Addresses are the service addresses that the server holds.
+type Addresses struct {
+	AddressesConfig
+
+	held map[netip.Addr]heldAddress
+	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
+	given map[netip.Addr]ident.Epoch
+	// home is the result of Home under homeView, which is nil once the held addresses have changed.
+	home     netip.Addr
+	homeView *cluster.View
+}
+
+type heldAddress struct {
+	epoch ident.Epoch
+	// inherited is when it came from another holder; zero for the first.
+	inherited time.Time
+	// wantedSince is when a planned move began to wait for a lull.
+	wantedSince time.Time
+}
+
+// NewAddresses returns Addresses that hold nothing yet.
+func NewAddresses(cfg AddressesConfig) *Addresses {
+	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}}
+}
+
+// Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
+func (a *Addresses) Claim() {
+	for _, own := range a.Own {
+		stored, known := a.View.Addresses[own.IP]
+		switch {
+		case !known:
+			own.Home = a.Name
+			a.pass(own, a.Self, false)
+		case a.Holds(own.IP) && (stored.Home != a.Name || stored.Fixed != own.Fixed || stored.Public != own.Public):
+			stored.Home, stored.Fixed, stored.Public = a.Name, own.Fixed, own.Public
+			a.give(stored, a.Self)
+		}
+	}
+	for _, address := range a.View.SortedAddresses() {
+		switch {
+		case a.Takeover.IsQuiet(address.Holder) && a.Plan.Holder(address.IP) == a.Self:
+			a.inherit(address)
+		case address.Holder != a.Self:
+		case a.retired(address):
+			a.release(address.IP, 0)
+			a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP)}})
+		case address.Epoch <= a.given[address.IP]:
+			// Either the write that gave it away is on its way, or its heir died first.
+			a.pass(address, a.Plan.Holder(address.IP), true)
+		}
+	}
+}
+
+// inherit writes this server in for a holder that is quiet.
+func (a *Addresses) inherit(address cluster.Address) {
+	switch {
+	case a.Root.Writes(address.Key()):
+	case address.Fixed: // No audio waits for it, so it goes behind the claims.
+		a.Loop.Post(func() { a.pass(address, a.Self, false) })
+	default:
+		a.pass(address, a.Self, false)
+		// The ends' next packets come while the write is under way. They would not keep until a slow one is done.
+		if a.Now().Sub(a.Takeover.ReportedAt(address.Holder)) < part.QuickWrite {
+			a.Service.Expect(address.IP)
+		}
+	}
+}
+
+// retired reports whether this node brought the address and no longer lists it.
+func (a *Addresses) retired(address cluster.Address) bool {
+	return address.Home == a.Name && !slices.ContainsFunc(a.Own, func(own cluster.Address) bool { return own.IP == address.IP })
+}
+
+// pass raises the address's epoch, unless it or the heir has changed in the store.
+func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned bool) {
+	heir := a.View.Servers[to]
+	conditions := []store.Cond{{Key: address.Key(), Rev: address.Rev}, {Key: heir.Key(), Rev: heir.Rev}}
+	address.Holder, address.Planned = to, planned
+	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
+	a.Root.Write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
+}
+
+// give stops using the address before the write is sent, since the write may commit at any later time.
+func (a *Addresses) give(address cluster.Address, to ident.Incarnation) {
+	a.release(address.IP, to)
+	a.pass(address, to, true)
+}
+
+func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {
+	if held, holds := a.held[ip]; holds {
+		a.given[ip] = held.epoch
+		delete(a.held, ip)
+		a.homeView = nil
+		a.Service.Release(ip, heir)
+		a.Log.Info("address released", "address", ip, "epoch", held.epoch)
+	}
+}
+
+// Hold starts to serve the addresses that the view gives to this server.
+func (a *Addresses) Hold() {
+	for _, address := range a.View.SortedAddresses() {
+		if address.Holder != a.Self || a.Holds(address.IP) || address.Epoch <= a.given[address.IP] || a.retired(address) {
+			continue
+		}
+		held := heldAddress{epoch: address.Epoch}
+		if address.Epoch > 1 {
+			held.inherited = a.Now()
+		}
+		a.held[address.IP], a.homeView = held, nil
+		a.Service.Hold(address)
+		a.Takeover.Inherited(address.IP)
+		a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
+	}
+}
+
+// Served reports whether each address that this node brings has a live holder.
+func (a *Addresses) Served() bool {
+	return !slices.ContainsFunc(a.Own, func(own cluster.Address) bool {
+		holder := a.View.Addresses[own.IP].Holder
+		return !a.View.Live(holder) || holder == a.Self && !a.Holds(own.IP)
+	})
+}
+
+// Holds reports whether this server serves the address.
+func (a *Addresses) Holds(ip netip.Addr) bool {
+	_, holds := a.held[ip]
+	return holds
+}
+
+// InheritedAt returns when a held address came from another holder, or zero.
+func (a *Addresses) InheritedAt(ip netip.Addr) time.Time { return a.held[ip].inherited }
+
+func (a *Addresses) sorted() []netip.Addr {
+	return slices.SortedFunc(maps.Keys(a.held), netip.Addr.Compare)
+}

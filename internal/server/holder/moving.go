@@ -1,0 +1,153 @@
+package holder
+
+import (
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/part"
+	"stayline/internal/sip"
+)
+
+const (
+	// moveEvery paces addresses that go home: each has its connections to move.
+	moveEvery = 2 * time.Second
+	// unpackTime is how long an address waits for its heir to have the connections. What is missing then is reset.
+	unpackTime = time.Second
+	// shipmentSize is where a shipment is cut, so that with its last parcel it still fits one message.
+	shipmentSize = 32 << 10
+)
+
+// Connections moves an address's TCP and TLS connections between servers. The transport implements it.
+type Connections interface {
+	Movable(flow sip.Flow) bool
+	Pack(ip netip.Addr, done func(parcels [][]byte))
+	Unpack(parcels [][]byte, done func())
+}
+
+// Mover is the planned passing of an address with its connections. They go ahead of it, so that no segment
+// reaches the heir before its socket, and the audio waits for none of this. One address moves at a time.
+type Mover struct {
+	*part.Env
+	addresses   *Addresses
+	connections Connections
+
+	tickets    uint64
+	departure  *departure
+	sentHomeAt time.Time
+	// invites are those that are unanswered on flows that a move would cut: those of a fixed address, and connections
+	// that cannot move. Many phones give such an INVITE up, so the move waits for a lull.
+	invites map[connectedCall]time.Time
+}
+
+type departure struct {
+	ip          netip.Addr
+	heir        ident.Incarnation
+	ticket      uint64
+	unconfirmed int
+}
+
+// NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
+func NewMover(addresses *Addresses, connections Connections) *Mover {
+	return &Mover{Env: addresses.Env, addresses: addresses, connections: connections, invites: map[connectedCall]time.Time{}}
+}
+
+// SendHome gives inherited addresses back to the servers that brought them.
+func (m *Mover) SendHome() {
+	home := func(address cluster.Address) ident.Incarnation {
+		inc, _ := m.Plan.Home(address)
+		return inc
+	}
+	if m.MoveOne(home, func(ip netip.Addr) bool { return m.Now().Sub(m.sentHomeAt) >= moveEvery && m.Lull(ip) }) {
+		m.sentHomeAt = m.Now()
+	}
+}
+
+// MoveOne hands over the first address that has another heir and is ready, and reports whether there was one.
+// A fixed address that is away from home serves nobody, and waits for nothing.
+func (m *Mover) MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready func(netip.Addr) bool) (moved bool) {
+	for _, ip := range m.addresses.sorted() {
+		address := m.View.Addresses[ip]
+		switch heir := heirOf(address); {
+		case heir == 0 || heir == m.Self:
+		case !m.View.Reachable(ip):
+			m.addresses.give(address, heir)
+		case !moved && ready(ip):
+			m.handAddress(address, heir)
+			moved = true
+		}
+	}
+	return moved
+}
+
+// handAddress gives an address to a live server, unless another is on its way.
+func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
+	if m.departure != nil {
+		return
+	}
+	if m.connections == nil || address.Fixed {
+		m.addresses.give(address, heir)
+		return
+	}
+	m.tickets++
+	d := &departure{ip: address.IP, heir: heir, ticket: m.tickets}
+	m.departure = d
+	m.connections.Pack(d.ip, func(parcels [][]byte) {
+		m.Loop.Post(func() { m.ship(d, parcels) })
+	})
+}
+
+func (m *Mover) ship(d *departure, parcels [][]byte) {
+	start, size := 0, 0
+	for i, parcel := range parcels {
+		if size += len(parcel); size >= shipmentSize || i == len(parcels)-1 {
+			m.SendPeer(d.heir, peer.Message{Shipment: &peer.Shipment{Ticket: d.ticket, Parcels: parcels[start : i+1]}})
+			d.unconfirmed++
+			start, size = i+1, 0
+		}
+	}
+	if d.unconfirmed == 0 {
+		m.depart(d)
+	} else {
+		m.Loop.After(unpackTime, func() { m.depart(d) })
+	}
+}
+
+// Shipped takes a shipment, or the receipt for one.
+func (m *Mover) Shipped(from ident.Incarnation, shipment peer.Shipment) {
+	if len(shipment.Parcels) > 0 {
+		m.connections.Unpack(shipment.Parcels, func() {
+			m.Loop.Post(func() { m.SendPeer(from, peer.Message{Shipment: &peer.Shipment{Ticket: shipment.Ticket}}) })
+		})
+	} else if d := m.departure; d != nil && d.ticket == shipment.Ticket {
+		if d.unconfirmed--; d.unconfirmed == 0 {
+			m.depart(d)
+		}
+	}
+}
+
+// depart gives the address away whatever has become of its heir, since its connections are gone from here.
+func (m *Mover) depart(d *departure) {
+	if m.departure != d {
+		return
+	}
+	if m.departure = nil; !m.View.Live(d.heir) {
+		d.heir = m.Plan.Holder(d.ip)
+	}
+	if m.addresses.Holds(d.ip) {
+		m.addresses.give(m.View.Addresses[d.ip], d.heir)
+	}
+}
+
+// awaitsHeir reports whether an order is for a connection that has been packed.
+func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
+	return m.departure != nil && m.departure.ip == order.IP && order.Send != nil && order.Send.Flow.Transport != sip.UDP
+}
+
+// cutByMove reports whether a flow would break if its address were handed over now.
+func (m *Mover) cutByMove(flow sip.Flow) bool {
+	return m.View.Addresses[flow.Local.Addr()].Fixed ||
+		flow.Transport != sip.UDP && (m.connections == nil || !m.connections.Movable(flow))
+}

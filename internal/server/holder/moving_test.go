@@ -1,0 +1,100 @@
+package holder
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/server/part/parttest"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/sip"
+	"stayline/internal/store"
+)
+
+// mover is a server that holds one address, and all of its ports that a move uses.
+type mover struct {
+	*Mover
+	orders    *Orders
+	loop      *looptest.Loop
+	ip        netip.Addr
+	parcels   [][]byte
+	shipments []peer.Shipment
+	sent      []sip.Transport
+	givenTo   ident.Incarnation
+}
+
+const leaver, firstHeir, secondHeir ident.Incarnation = 1, 2, 3
+
+func newMover(parcels int) *mover {
+	m := &mover{loop: looptest.New(), ip: netip.MustParseAddr("192.0.2.1"), parcels: slices.Repeat([][]byte{make([]byte, 1000)}, parcels)}
+	view := &cluster.View{
+		Servers:   map[ident.Incarnation]cluster.Server{leaver: {Incarnation: leaver, Draining: true}, firstHeir: {Incarnation: firstHeir}, secondHeir: {Incarnation: secondHeir}},
+		Addresses: map[netip.Addr]cluster.Address{m.ip: {IP: m.ip, Holder: leaver, Epoch: 1}},
+	}
+	env := parttest.Env(m.loop, view, leaver, m)
+	env.SendPeer = func(_ ident.Incarnation, message peer.Message) { m.shipments = append(m.shipments, *message.Shipment) }
+	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m}), m)
+	m.orders = NewOrders(OrdersConfig{
+		Env: env, Addresses: m.addresses, Mover: m.Mover, SendSIP: func(packet sip.Packet) { m.sent = append(m.sent, packet.Flow.Transport) },
+	})
+	m.addresses.held[m.ip] = heldAddress{epoch: 1}
+	m.handAddress(view.Addresses[m.ip], firstHeir)
+	m.loop.Advance(time.Millisecond)
+	return m
+}
+
+func (m *mover) Expect(netip.Addr)                      {}
+func (m *mover) Hold(cluster.Address)                   {}
+func (m *mover) Release(netip.Addr, ident.Incarnation)  {}
+func (m *mover) Drawn(netip.Addr) bool                  { return true }
+func (m *mover) Movable(sip.Flow) bool                  { return true }
+func (m *mover) Pack(_ netip.Addr, done func([][]byte)) { done(m.parcels) }
+func (m *mover) Unpack(_ [][]byte, done func())         { done() }
+
+func (m *mover) Submit(txn store.Txn, _ func(store.Result)) {
+	if len(txn.Then) > 0 && txn.Then[0].Key == m.View.Addresses[m.ip].Key() {
+		address, _ := codec.Decode[cluster.Address](txn.Then[0].Value)
+		m.givenTo = address.Holder
+	}
+}
+
+func TestAnAddressFollowsItsConnections(t *testing.T) {
+	m := newMover(100)
+	for _, transport := range []sip.Transport{sip.UDP, sip.TLS} {
+		m.orders.Reply(sip.Packet{Flow: sip.Flow{Transport: transport, Local: netip.AddrPortFrom(m.ip, 5060)}})
+	}
+	if !slices.Equal(m.sent, []sip.Transport{sip.UDP}) || len(m.orders.parked) != 1 {
+		t.Errorf("meanwhile it sent over %v, and kept %d messages", m.sent, len(m.orders.parked))
+	}
+	shipped := 0
+	for _, shipment := range m.shipments {
+		if shipped += len(shipment.Parcels); m.givenTo != 0 {
+			t.Fatalf("it was given before the receipt for %d parcels", shipped)
+		}
+		m.Shipped(firstHeir, peer.Shipment{Ticket: shipment.Ticket})
+	}
+	if len(m.shipments) < 2 || shipped != len(m.parcels) || m.givenTo != firstHeir {
+		t.Errorf("%d parcels in %d shipments, and it went to %d", shipped, len(m.shipments), m.givenTo)
+	}
+}
+
+func TestAnAddressWithoutConnectionsGoesAtOnce(t *testing.T) {
+	if m := newMover(0); m.givenTo != firstHeir || len(m.shipments) > 0 {
+		t.Errorf("it went to %d after %d shipments", m.givenTo, len(m.shipments))
+	}
+}
+
+func TestAPackedAddressGoesElsewhereIfItsHeirDies(t *testing.T) {
+	m := newMover(1)
+	m.View.Servers[firstHeir] = cluster.Server{Incarnation: firstHeir, Fenced: true}
+	m.SetView(m.View)
+	if m.loop.Advance(unpackTime); m.givenTo != secondHeir {
+		t.Errorf("it went to %d", m.givenTo)
+	}
+}

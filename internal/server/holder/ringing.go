@@ -1,0 +1,64 @@
+package holder
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/sip"
+)
+
+const (
+	// PatienceStep is how long a move waits before it accepts cutting one more INVITE.
+	PatienceStep = 6 * time.Second
+	// longestWait keeps a drain within its 30 s.
+	longestWait = 20 * time.Second
+	longestRing = 3 * time.Minute
+)
+
+type connectedCall struct {
+	id   ident.CallID
+	flow sip.Flow
+}
+
+// NoteInvite says that a call's INVITE on the flow is open, or no longer is.
+func (m *Mover) NoteInvite(id ident.CallID, flow sip.Flow, open bool) {
+	if key := (connectedCall{id, flow}); !open {
+		delete(m.invites, key)
+	} else if m.cutByMove(flow) {
+		m.invites[key] = m.Now()
+	}
+}
+
+// NoteReceived is called for each message of a call from an end.
+func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Message) {
+	if response, ok := message.(*sipgo.Response); ok && !response.IsProvisional() && response.CSeq().MethodName == sipgo.INVITE {
+		m.NoteInvite(id, flow, false)
+	}
+}
+
+// Lull reports whether a held address should move now. A busy address is never free of INVITEs, so the longer
+// it has waited, the more it may cut.
+func (m *Mover) Lull(ip netip.Addr) bool {
+	held := m.addresses.held[ip]
+	held.wantedSince = cmp.Or(held.wantedSince, m.Now())
+	m.addresses.held[ip] = held
+	waited, open := m.Now().Sub(held.wantedSince), 0
+	for invite := range m.invites {
+		if invite.flow.Local.Addr() == ip {
+			open++
+		}
+	}
+	return open <= int(waited/PatienceStep) || waited > longestWait
+}
+
+// ForgetInvites forgets the INVITEs whose answer is no longer expected here.
+func (m *Mover) ForgetInvites() {
+	maps.DeleteFunc(m.invites, func(invite connectedCall, at time.Time) bool {
+		return !m.addresses.Holds(invite.flow.Local.Addr()) || m.Now().Sub(at) > longestRing
+	})
+}

@@ -1,0 +1,177 @@
+package owner
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
+)
+
+const (
+	// answerTime is how long an owner waits for a holder before it asks again.
+	answerTime      = 300 * time.Millisecond
+	allocationTries = 10
+)
+
+var errNoAnswer = errors.New("no holder answered")
+
+// anchoring is an owner's account of what it has asked of holders for one call.
+type anchoring struct {
+	anchors     []*anchor
+	allocations []allocation
+	// addresses are those of the call's ends, each with the newest epoch that the call has been told of.
+	addresses []watchedAddress
+	// moves wait for their turn to be told to the call.
+	moves     []call.Moved
+	reinstall loop.Timer
+}
+
+type anchor struct {
+	spec         media.Spec
+	addressEpoch ident.Epoch // Of the holder that was last sent the spec; 0 if none was.
+	ticket       uint64      // Of the Install that has no answer yet, else 0.
+	muting                   // muting.go
+}
+
+type allocation struct {
+	ticket uint64
+	leg    call.LegID
+	holder ident.Incarnation // The live one that was asked; 0 if the request waits for an heir.
+	again  func()
+	cancel func()
+}
+
+func (o *Owner) syncAnchors(c *hosted, specs []media.Spec) {
+	specs = c.withFormer(specs)
+	for _, a := range slices.Clone(c.anchors) {
+		if !slices.ContainsFunc(specs, func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }) {
+			c.anchors = slices.DeleteFunc(c.anchors, func(other *anchor) bool { return other == a })
+			o.Orders.RemoveAnchor(c.id, c.epoch, a.spec.Anchor)
+			o.stopWithholding(c, a)
+		}
+	}
+	for _, spec := range specs {
+		spec.Call, spec.Epoch, spec.Owner, spec.Planned = c.id, c.epoch, o.Self, c.planned
+		a := c.anchorAt(spec.Anchor)
+		if a == nil {
+			a = &anchor{}
+			c.anchors = append(c.anchors, a)
+		}
+		if a.spec != spec {
+			a.noteOrder(spec)
+			a.spec, a.addressEpoch = spec, 0
+			o.install(c, a)
+		}
+	}
+	o.tellMuted(c)
+}
+
+func (c *hosted) anchorAt(at netip.AddrPort) *anchor {
+	if i := slices.IndexFunc(c.anchors, func(a *anchor) bool { return a.spec.Anchor == at }); i >= 0 {
+		return c.anchors[i]
+	}
+	return nil
+}
+
+// install leaves an anchor whose address is between holders to Repair.
+func (o *Owner) install(c *hosted, a *anchor) {
+	address := o.View.Addresses[a.spec.Anchor.Addr()]
+	if !o.View.Live(address.Holder) || !o.View.Reachable(address.IP) {
+		a.addressEpoch, a.ticket = 0, 0
+		return
+	}
+	if a.ticket == 0 || a.addressEpoch != address.Epoch { // A slow holder's answer to an earlier copy counts.
+		o.tickets++
+		a.addressEpoch, a.ticket = address.Epoch, o.tickets
+	}
+	spec := a.spec
+	o.Orders.Submit(o.order(c, address.IP, peer.ToHolder{Install: &spec, Ticket: a.ticket}))
+	if a.ticket != 0 && !c.reinstall.Running() {
+		c.reinstall.Start(o.Loop, answerTime, func() {
+			o.reinstall(c, func(a *anchor) bool { return a.ticket != 0 })
+			o.limitWithholding(c)
+		})
+	}
+}
+
+// reinstall works on a copy of the list, which a local holder's refusal can change at once.
+func (o *Owner) reinstall(c *hosted, needed func(*anchor) bool) {
+	for _, a := range slices.Clone(c.anchors) {
+		if o.runs(c) && slices.Contains(c.anchors, a) && needed(a) {
+			o.install(c, a)
+		}
+	}
+	o.tellMuted(c)
+}
+
+// requestAnchor asks again until a holder answers: the first may be dead and not yet known to be.
+func (o *Owner) requestAnchor(c *hosted, wanted call.Allocation, tries int) {
+	ip := wanted.Near
+	if !o.Addresses.Lasting(ip) && o.Addresses.Holds(c.near) {
+		ip = c.near // Both anchors then go to one heir.
+	}
+	if !o.Addresses.Lasting(ip) {
+		ip = o.Addresses.Home()
+	}
+	o.tickets++
+	ticket := o.tickets
+	asked := allocation{ticket: ticket, leg: wanted.Leg, again: func() {
+		if _, open := c.takeAllocation(ticket); !open {
+			return
+		}
+		if tries > 1 && o.runs(c) {
+			o.requestAnchor(c, wanted, tries-1)
+		} else {
+			o.feed(c, call.Anchored{Leg: wanted.Leg, Err: errNoAnswer})
+		}
+	}}
+	if holder := o.View.Addresses[ip].Holder; o.View.Live(holder) {
+		asked.holder = holder
+	}
+	asked.cancel = o.Loop.After(answerTime, asked.again)
+	c.allocations = append(c.allocations, asked)
+	o.Orders.Submit(o.order(c, ip, peer.ToHolder{Allocate: &wanted.Leg, Ticket: ticket}))
+}
+
+func (c *hosted) takeAllocation(ticket uint64) (allocation, bool) {
+	i := slices.IndexFunc(c.allocations, func(a allocation) bool { return a.ticket == ticket })
+	if i < 0 {
+		return allocation{}, false
+	}
+	taken := c.allocations[i]
+	c.allocations = slices.Delete(c.allocations, i, i+1)
+	return taken, true
+}
+
+func (o *Owner) answered(c *hosted, answer peer.Answer) {
+	var refusal error
+	if answer.Refusal != "" {
+		refusal = errors.New(answer.Refusal)
+	}
+	if asked, ok := c.takeAllocation(answer.Ticket); ok {
+		asked.cancel()
+		o.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
+	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
+		a.ticket = 0
+		o.tellMuted(c)
+		if refusal != nil {
+			o.Log.Warn("an anchor could not be opened", "call", c.id, "epoch", c.epoch, "anchor", answer.Anchor, "error", refusal)
+			o.feed(c, call.AnchorLost{Anchor: answer.Anchor})
+		}
+	}
+}
+
+// reportFor also removes an anchor whose Remove was lost.
+func (o *Owner) reportFor(c *hosted, report media.Report) {
+	if c.anchorAt(report.Anchor) == nil {
+		o.Orders.RemoveAnchor(c.id, c.epoch, report.Anchor)
+		return
+	}
+	o.feed(c, call.Reported{Report: report})
+}

@@ -1,0 +1,113 @@
+package owner
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/takeover"
+)
+
+// An owner that is fenced within repairTime of an address's move may not have sent the re-INVITEs for that move.
+const repairTime = 3 * time.Second
+
+// Claim bids for the calls together. Submitted one by one, the first would leave alone, and the rest would wait for it
+// and then behind the writes that other servers' re-INVITEs cause.
+func (o *Owner) Claim(bids []takeover.Bid) {
+	for some := range slices.Chunk(bids, callstore.MaxClaims) {
+		o.claim(some...)
+	}
+}
+
+// claim takes and reads the calls in one transaction. If any has changed, each is tried by itself.
+func (o *Owner) claim(bids ...takeover.Bid) {
+	var (
+		placed []takeover.Bid
+		claims []callstore.Claim
+		calls  []*hosted
+	)
+	for _, b := range bids {
+		if o.claiming[b.Was.ID] {
+			b.Done(false)
+			continue
+		}
+		o.claiming[b.Was.ID] = true
+		c, claim := o.prepareClaim(&b)
+		placed, claims, calls = append(placed, b), append(claims, claim), append(calls, c)
+	}
+	if len(placed) == 0 {
+		return
+	}
+	o.Store.Claim(claims, func(won []callstore.Claimed) {
+		for i, b := range placed {
+			delete(o.claiming, b.Was.ID)
+			switch {
+			case won != nil:
+				o.adopt(calls[i], won[i], b.Adopted)
+				b.Done(true)
+			case len(placed) > 1:
+				o.claim(b)
+			default:
+				b.Done(false)
+			}
+		}
+	})
+}
+
+// prepareClaim completes a bid's event, and returns the call as it will be hosted and as it will be stored.
+func (o *Owner) prepareClaim(b *takeover.Bid) (*hosted, callstore.Claim) {
+	was, owned := b.Was, b.Was
+	owned.Offered = false
+	owned.Owner, owned.Epoch, owned.LastAlive = o.Self, was.Epoch+1, b.Adopted.LastAlive
+	b.Adopted.Epoch, b.Adopted.Local = owned.Epoch, o.local(was)
+	owned.Via = o.Plan.Via(owned)
+	c := &hosted{id: owned.ID, epoch: owned.Epoch, planned: b.Adopted.Planned}
+	o.watchAddresses(c, owned.Summary, true)
+	return c, callstore.Claim{Was: was, Owned: owned}
+}
+
+// local lists the call's addresses whose ends need no re-INVITE from this server. A save that followed an address's
+// move does not prove that its end was told: the write may have been on its way, or the owner lost just after it.
+func (o *Owner) local(was cluster.Owned) []netip.Addr {
+	fencedAt := cmp.Or(o.Takeover.FencedAt(was.Owner), o.Now())
+	return slices.DeleteFunc(o.Plan.Local(was, o.Self), func(ip netip.Addr) bool {
+		return !o.View.Addresses[ip].Planned && fencedAt.Sub(o.Addresses.InheritedAt(ip)) < repairTime
+	})
+}
+
+// adopt starts the audio at once, and leaves the signalling until every claimed call has its audio.
+func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, adopted call.Adopted) {
+	if err := claimed.Err; err != nil {
+		o.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
+		return
+	}
+	if duplicate := o.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.
+		o.drop(duplicate)
+	}
+	c.machine, c.stored = claimed.Machine, claimed.Version
+	c.busy, c.queue = true, []call.Event{adopted}
+	if c.epoch >= ident.MaxEpoch {
+		c.queue = append(c.queue, call.HangUp{})
+	}
+	o.host(c)
+	o.Routes.Learn(c.id, o.Self, c.epoch)
+	o.syncAnchors(c, c.machine.Anchors())
+	o.noteMoves(c)
+	o.saveSoon(c)
+	o.Router.Arrived(c.id)
+	o.Loop.Post(func() {
+		o.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
+		c.busy = false
+		o.run(c)
+	})
+	if adopted.Planned {
+		callsClaimed.WithLabelValues("handover").Inc()
+	} else {
+		callsClaimed.WithLabelValues("takeover").Inc()
+	}
+}

@@ -1,0 +1,58 @@
+package owner
+
+import (
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/takeover"
+)
+
+// offerTime is how long an offered call may stay unclaimed before its last owner claims it back.
+const offerTime = 500 * time.Millisecond
+
+// HandOver begins to pass up to n calls to the servers that the plan names.
+func (o *Owner) HandOver(n int) {
+	calls := o.sortedCalls()
+	for _, c := range calls[:min(len(calls), n)] {
+		if c.admitted() {
+			o.yield(c, o.Plan.Adopter(o.owned(c)))
+		}
+	}
+}
+
+// Empty reports whether the server runs no call, and each that it offered has been claimed.
+func (o *Owner) Empty() bool { return len(o.calls)+o.offers == 0 }
+
+func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
+	o.tellMoves(c)
+	// Of two calls that each ask for the other, one has to stay.
+	if heir != o.Self && (c.joining == "" || o.Draining() || heir < o.Self) {
+		c.heir = heir
+		o.run(c)
+	}
+}
+
+// handOver saves the call and stops running it. From there it is a takeover with the anchors still open:
+// the heir claims the call, and whoever claims first wins.
+func (o *Owner) handOver(c *hosted) {
+	began := o.Now()
+	o.commit([]step{{c, call.Effects{Save: true}}}, func(_ step, owned cluster.Owned) {
+		o.drop(c)
+		o.offers++
+		owned.LastAlive = began
+		offer := peer.Offer{Call: owned, Rev: owned.Rev}
+		o.SendPeer(c.heir, peer.Message{Offer: &offer})
+		o.Loop.After(offerTime, func() {
+			o.claim(takeover.Bid{Was: owned, Adopted: call.Adopted{Planned: true, LastAlive: began}, Done: func(bool) { o.offers-- }})
+		})
+	})
+}
+
+// Offered claims a call that another server has stopped running.
+func (o *Owner) Offered(offer peer.Offer) {
+	offer.Call.Rev = offer.Rev
+	o.claim(takeover.Bid{Was: offer.Call, Adopted: call.Adopted{Planned: true, LastAlive: offer.Call.LastAlive}, Done: func(bool) {}})
+}

@@ -1,0 +1,110 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/part"
+)
+
+// maxQueued bounds the messages and reports that wait for a call's save. Past it they are dropped, the reports first.
+const maxQueued = 64
+
+// Deliver takes the message if this server runs its call.
+func (o *Owner) Deliver(message peer.ToOwner) bool {
+	c := o.calls[message.Call]
+	if c != nil {
+		o.deliver(c, message)
+	}
+	return c != nil
+}
+
+func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
+	switch {
+	case message.Answer != nil:
+		o.answered(c, *message.Answer)
+	case len(c.queue) >= maxQueued || message.Report != nil && len(c.queue) >= maxQueued/2:
+		part.Dropped.WithLabelValues("call").Inc()
+	case message.SIP != nil:
+		o.deliverSIP(c, message)
+	case message.Report != nil:
+		o.reportFor(c, *message.Report)
+	case message.FlowFailed != nil:
+		o.tellMoves(c) // Or the end would seem to have been lost before the fault.
+		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed})
+	case message.HangUp:
+		o.feed(c, call.HangUp{})
+	case message.YieldTo != 0:
+		o.yield(c, message.YieldTo)
+	}
+}
+
+func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
+	received := message.SIP
+	feed := func() {
+		o.trace(c, received)
+		// A hang-up is dated by what the call knows of the fault. Other messages keep their place: one may show that its
+		// end was there, which the call would doubt after the move.
+		if tellsOfHangUp(received.Message) {
+			o.tellMoves(c)
+		}
+		o.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At, Late: received.Late})
+	}
+	switch {
+	case c.machine.Claims(received.Message):
+		feed()
+	case !received.Rerouted:
+		o.Router.Reroute(message, func() {
+			if o.runs(c) {
+				feed()
+			} else { // The call ended or moved during the read.
+				o.Router.Route(message)
+			}
+		})
+	}
+}
+
+func tellsOfHangUp(m sipgo.Message) bool {
+	if response, ok := m.(*sipgo.Response); ok {
+		return response.StatusCode == sipgo.StatusCallTransactionDoesNotExists
+	}
+	return m.CSeq().MethodName == sipgo.BYE
+}
+
+func (o *Owner) trace(c *hosted, received *peer.SIP) {
+	if o.Trace != nil {
+		o.Trace(c.id, max(c.epoch, 1), received.Flow, false, received.Text())
+	}
+}
+
+func (o *Owner) feed(c *hosted, event call.Event) {
+	if o.runs(c) {
+		c.queue = append(c.queue, event)
+		o.run(c)
+	}
+}
+
+// Resume tells each call of an outage that has just ended, before anything that happened in it.
+func (o *Owner) Resume(since time.Time) {
+	for _, c := range o.sortedCalls() {
+		first := 0
+		for first < len(c.queue) && precedesOutage(c.queue[first]) {
+			first++
+		}
+		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since, Until: o.Now()}))
+		o.Loop.Post(func() { o.run(c) })
+	}
+}
+
+// precedesOutage reports whether an event opens its call, or tells of an earlier outage.
+func precedesOutage(event call.Event) bool {
+	switch event.(type) {
+	case call.Invited, call.Adopted, call.Resumed:
+		return true
+	}
+	return false
+}

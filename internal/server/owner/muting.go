@@ -1,0 +1,109 @@
+package owner
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
+)
+
+// longestMuting is how long messages wait for a holder that has its lease and does not answer. Past it the end is
+// told all the same, since it would otherwise give the call up.
+const longestMuting = 4 * time.Second
+
+// muting keeps an end from being told that it is on hold, transferred or cleared while its anchor may still pass
+// audio. The order and the message can take different ways, and the order can be lost. Only that end's messages
+// wait; the call goes on.
+type muting struct {
+	unconfirmed bool
+	source      netip.AddrPort // The anchor whose audio it passed, if that is known.
+	waited      time.Duration  // While this server could send.
+	withheld    []call.Message
+}
+
+// noteOrder comes before the anchor's spec is replaced. What an earlier owner left at the holder is unknown.
+func (a *anchor) noteOrder(spec media.Spec) {
+	open := !a.spec.Mute && (a.spec.Anchor.IsValid() || spec.Epoch > 1)
+	if open && spec.Mute && !a.unconfirmed {
+		a.unconfirmed, a.source = true, a.spec.Peer
+	}
+}
+
+func sameEnd(a, b media.Spec) bool { return a.Remote.IsValid() && a.Remote == b.Remote }
+
+// withFormer adds the anchors from which ends have just moved, muted, until that is confirmed. A removal has no answer.
+func (c *hosted) withFormer(specs []media.Spec) []media.Spec {
+	for _, a := range c.anchors {
+		listed := func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }
+		succeeds := func(spec media.Spec) bool { return sameEnd(spec, a.spec) }
+		if (!a.spec.Mute || a.ticket != 0) && !slices.ContainsFunc(specs, listed) && slices.ContainsFunc(specs, succeeds) {
+			muted := a.spec
+			muted.Mute, muted.Peer, muted.Music = true, netip.AddrPort{}, media.Music{}
+			specs = append(specs, muted)
+		}
+	}
+	return specs
+}
+
+// tellMuted sends the messages that need wait no longer. Audio passes two anchors, so the other's order is as good.
+func (o *Owner) tellMuted(c *hosted) {
+	for _, a := range c.anchors {
+		if !a.unconfirmed {
+			continue
+		}
+		dry := o.Addresses.Holds(a.source.Addr())
+		if source := c.anchorAt(a.source); source != nil {
+			dry = source.ticket == 0 && source.spec.Peer != a.spec.Anchor
+		}
+		former := func(other *anchor) bool { return other != a && other.ticket != 0 && sameEnd(other.spec, a.spec) }
+		if (dry || a.ticket == 0) && !slices.ContainsFunc(c.anchors, former) || !a.spec.Mute {
+			o.stopWithholding(c, a)
+		}
+	}
+}
+
+func (c *hosted) withholds() bool {
+	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 })
+}
+
+func (o *Owner) sendToEnd(c *hosted, message call.Message) {
+	if a := c.anchorAt(message.Anchor); a != nil && a.unconfirmed {
+		if len(a.withheld) < maxQueued { // The rest are lost, as on any network.
+			a.withheld = append(a.withheld, message)
+		}
+		return
+	}
+	packet := message.Packet
+	packet.Call = c.id
+	if o.Trace != nil {
+		o.Trace(c.id, max(c.epoch, 1), packet.Flow, true, packet.Data)
+	}
+	o.Orders.Submit(o.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet, Repeated: message.Repeated}))
+}
+
+func (o *Owner) stopWithholding(c *hosted, a *anchor) {
+	withheld := a.withheld
+	a.muting = muting{}
+	for _, message := range withheld {
+		o.sendToEnd(c, message)
+	}
+	if len(withheld) > 0 && c.heir != 0 {
+		o.Loop.Post(func() { o.run(c) })
+	}
+}
+
+// limitWithholding is called each answerTime while an order has no answer.
+func (o *Owner) limitWithholding(c *hosted) {
+	for _, a := range c.anchors {
+		if !a.unconfirmed || o.Outages.Suspended() {
+			continue
+		}
+		if a.waited += answerTime; a.waited > longestMuting {
+			o.Log.Warn("a holder has not confirmed that an end is muted", "call", c.id, "epoch", c.epoch, "anchor", a.spec.Anchor)
+			o.stopWithholding(c, a)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package owner runs the calls that this server owns. Each has one ordered inbox. The owner steps the call with each
+// event in turn, and carries out the step's effects in a fixed order: store, then anchors, then send.
+package owner
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/provision/directory"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/health"
+	"stayline/internal/server/holder"
+	"stayline/internal/server/part"
+	"stayline/internal/server/router"
+	"stayline/internal/server/takeover"
+	"stayline/internal/sip"
+	"stayline/internal/sip/registrar"
+)
+
+// Store is where calls are saved and claimed.
+type Store interface {
+	Save(writes []callstore.Write, done func([]callstore.Saved, error))
+	Claim(claims []callstore.Claim, done func([]callstore.Claimed))
+}
+
+// Config is what an Owner needs.
+type Config struct {
+	*part.Env
+	SIPPort uint16
+
+	Store     Store
+	Outages   *health.Outages
+	Addresses *holder.Addresses
+	Orders    *holder.Orders
+	Routes    *router.Routes
+	Router    *router.Router
+	Takeover  *takeover.Takeover
+	Pacer     *takeover.Pacer
+
+	Directory func() directory.Directory
+	Trunks    call.Trunks
+	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
+	Resolve   func(host string, done func([]netip.AddrPort))
+	// Trace sees each message of a call. It may be nil.
+	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
+}
+
+// Owner has the calls that this server runs.
+type Owner struct {
+	Config
+
+	calls    map[ident.CallID]*hosted
+	claiming map[ident.CallID]bool
+	// joins lists, for a call that an attended transfer needs, the call that waits for it.
+	joins   map[ident.CallID]*hosted
+	offers  int    // Calls that are offered and not known to be claimed.
+	tickets uint64 // Numbers the orders that holders must answer.
+}
+
+// New returns an Owner without calls.
+func New(cfg Config) *Owner {
+	return &Owner{Config: cfg, calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}}
+}
+
+// hosted is a call that this server runs.
+type hosted struct {
+	id      ident.CallID
+	machine call.Machine
+	// stored and epoch are unset until the call is admitted.
+	stored  callstore.Version
+	epoch   ident.Epoch
+	via     netip.Addr // Under which this server last saved it.
+	invite  *peer.SIP  // Kept until the call is admitted.
+	near    netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
+	planned bool       // This epoch came by handover.
+
+	queue []call.Event
+	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
+	busy    bool
+	sentAt  time.Time // When they last were.
+	saveDue bool
+	heir    ident.Incarnation // The server to which the call is handed once it is idle.
+	joining ident.CallID
+
+	anchoring // anchors.go
+
+	tickAt                   time.Time
+	tick, saveSoon, joinWait loop.Timer
+}
+
+func (c *hosted) admitted() bool { return c.stored.Admitted() }
+
+// Calls returns the number of calls that the server runs.
+func (o *Owner) Calls() int { return len(o.calls) }
+
+// Runs reports whether this server runs the call.
+func (o *Owner) Runs(id ident.CallID) bool { return o.calls[id] != nil }
+
+// Start begins a call with its authenticated first INVITE.
+func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP) {
+	c := o.host(&hosted{id: id, machine: call.New(id), invite: invite, near: invite.Near})
+	o.trace(c, invite)
+	o.feed(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller})
+	o.Router.Arrived(id)
+}
+
+// Refuse sends no Retry-After, which would ask a carrier to send nothing at all (RFC 3261 §21.5.4).
+func (o *Owner) Refuse(id ident.CallID, request *sipgo.Request, flow sip.Flow) {
+	callsRefused.Inc()
+	refusal := sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable")
+	refusal.Call = id
+	o.Orders.Reply(refusal)
+}
+
+func (o *Owner) host(c *hosted) *hosted {
+	o.calls[c.id] = c
+	callsOwned.Set(float64(len(o.calls)))
+	return c
+}
+
+// drop forgets a call in silence. The messages that waited for it go to whoever owns it now.
+func (o *Owner) drop(c *hosted) {
+	if o.runs(c) { // Otherwise it was a repeated INVITE, and the call itself has since been adopted.
+		delete(o.calls, c.id)
+	}
+	callsOwned.Set(float64(len(o.calls)))
+	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall} {
+		t.Stop()
+	}
+	o.stopJoining(c)
+	for _, event := range c.queue {
+		switch event := event.(type) {
+		case call.Received:
+			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late}})
+		case call.HangUp:
+			o.Router.LookUp(peer.ToOwner{Call: c.id, HangUp: true})
+		}
+	}
+	c.queue = nil
+}
+
+func (o *Owner) runs(c *hosted) bool { return o.calls[c.id] == c }
+
+func (o *Owner) sortedCalls() []*hosted {
+	return slices.SortedFunc(maps.Values(o.calls), func(a, b *hosted) int { return cmp.Compare(a.id, b.id) })
+}

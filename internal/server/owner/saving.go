@@ -1,0 +1,113 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/server/callstore"
+)
+
+const (
+	saveSoonTime    = 250 * time.Millisecond
+	longestSaveWait = 5 * time.Second
+)
+
+// save writes the calls in one transaction, and then carries out their effects.
+func (o *Owner) save(steps ...step) {
+	o.commit(steps, func(st step, _ cluster.Owned) {
+		o.carryOut(st)
+		o.run(st.call)
+	})
+}
+
+// commit calls done for each call once the write is acknowledged. A call whose write is refused has another
+// owner, and is dropped.
+func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
+	writes := make([]callstore.Write, len(steps))
+	for i, st := range steps {
+		c := st.call
+		c.busy, c.saveDue = true, false
+		c.saveSoon.Stop()
+		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c), Machine: c.machine, Record: st.effects.Record, Done: st.effects.Done}
+	}
+	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
+		if err != nil {
+			for _, st := range steps {
+				o.refused(st.call, err)
+			}
+			return
+		}
+		for i, st := range steps {
+			o.committed(st, saves[i])
+		}
+		for i, st := range steps {
+			done(st, saves[i].Owned)
+		}
+	})
+}
+
+// owned returns the ownership record that the call's next save writes.
+func (o *Owner) owned(c *hosted) cluster.Owned {
+	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary(), Offered: c.heir != 0}
+	// An ended call is soon gone, and filing it elsewhere would cost the store another key.
+	if owned.Via = c.via; !owned.Summary.Ended || !c.via.IsValid() {
+		owned.Via = o.Plan.Via(owned)
+	}
+	if owned.Summary.Answered && !owned.Summary.Ended {
+		owned.Audio = codec.Encode(c.machine.Anchors())
+	}
+	return owned
+}
+
+func (o *Owner) committed(st step, saved callstore.Saved) {
+	c := st.call
+	c.stored, c.epoch, c.via, c.invite = saved.Version, saved.Owned.Epoch, saved.Owned.Via, nil
+	o.Routes.Learn(c.id, o.Self, c.epoch)
+	o.watchAddresses(c, saved.Owned.Summary, false)
+	if len(saved.Counts) > 0 {
+		c.queue = slices.Insert(c.queue, 0, call.Event(call.Counted{Uses: saved.Counts}))
+	}
+	if record := st.effects.Record; record != nil {
+		callsEnded.WithLabelValues(record.Cause).Inc()
+		o.Log.Debug("call ended", "call", c.id, "epoch", c.epoch, "cause", record.Cause, "billable_ms", record.BillableMS)
+	}
+}
+
+func (o *Owner) refused(c *hosted, err error) {
+	switch {
+	case c.admitted():
+		o.Log.Warn("the store refused a call's write", "call", c.id, "epoch", c.epoch, "error", err)
+	case !errors.Is(err, callstore.ErrTaken):
+		if request, ok := c.invite.Message.(*sipgo.Request); ok {
+			o.Refuse(c.id, request, c.invite.Flow)
+		}
+	default: // The INVITE was a retransmission, and the call's owner repeats its last response.
+		c.queue = append(c.queue, call.Received{Message: c.invite.Message, Flow: c.invite.Flow, At: c.invite.At})
+	}
+	o.drop(c)
+}
+
+func (o *Owner) saveSoon(c *hosted) {
+	if !c.saveSoon.Running() {
+		o.saveWhenIdle(c, o.Now().Add(longestSaveWait))
+	}
+}
+
+// saveWhenIdle waits again while the loop is behind: ends are waiting for the rest of its work, and not for this.
+func (o *Owner) saveWhenIdle(c *hosted, latest time.Time) {
+	due := o.Now().Add(saveSoonTime)
+	c.saveSoon.Start(o.Loop, saveSoonTime, func() {
+		if o.Now().Sub(due) > saveSoonTime && o.Now().Before(latest) {
+			o.saveWhenIdle(c, latest)
+			return
+		}
+		c.saveDue = true
+		o.run(c)
+	})
+}

@@ -1,0 +1,123 @@
+package owner
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/sip/registrar"
+)
+
+// locatedLife is how long the look-up that placed a call is taken for fresh. An INVITE can wait out an outage.
+const locatedLife = 100 * time.Millisecond
+
+// run steps the call until it has nothing to do or waits for the store.
+func (o *Owner) run(c *hosted) {
+	o.Outages.NoticeStall()
+	for o.runs(c) && !c.busy && !o.Outages.Suspended() {
+		switch {
+		case len(c.queue) > 0:
+			event := c.queue[0]
+			c.queue = slices.Delete(c.queue, 0, 1)
+			c.busy = true
+			o.apply(step{c, c.machine.Step(o.env(c), event)})
+		case c.heir != 0 && c.admitted() && !c.withholds():
+			o.handOver(c)
+		case c.saveDue && c.admitted():
+			o.save(step{c, call.Effects{Save: true}})
+		default:
+			o.tryJoin(c)
+			return
+		}
+	}
+}
+
+func (o *Owner) env(c *hosted) *call.Env {
+	return &call.Env{
+		Now: o.Now(), Node: o.Name, Self: o.Self, View: o.View, Directory: o.Directory(), Rand: o.Rand,
+		Home: netip.AddrPortFrom(o.Addresses.Home(), o.SIPPort), Trunks: o.Trunks, SentAt: c.sentAt,
+	}
+}
+
+// step is a call and the effects of its last step, none of which has been carried out.
+type step struct {
+	call    *hosted
+	effects call.Effects
+}
+
+// apply is the one place that holds to "store first, then send".
+func (o *Owner) apply(st step) {
+	if st.effects.Save || st.effects.Record != nil || st.effects.Done && st.call.admitted() {
+		o.save(st)
+		return
+	}
+	o.carryOut(st)
+}
+
+func (o *Owner) carryOut(st step) {
+	c, effects := st.call, st.effects
+	if effects.Done {
+		o.syncAnchors(c, nil)
+	} else if c.admitted() {
+		o.syncAnchors(c, c.machine.Anchors())
+	}
+	c.sentAt = o.Now()
+	for _, message := range effects.Send {
+		o.sendToEnd(c, message)
+	}
+	if effects.Done {
+		o.drop(c)
+		return
+	}
+	o.ask(c, effects)
+	if effects.SaveSoon {
+		o.saveSoon(c)
+	}
+	o.schedule(c)
+	c.busy = false
+}
+
+// ask starts the call's lookups and allocations.
+func (o *Owner) ask(c *hosted, effects call.Effects) {
+	later := func(event call.Event) { o.Loop.Post(func() { o.feed(c, event) }) }
+	for _, phone := range effects.Locate {
+		if in := c.invite; in != nil && in.Located != nil && in.Located.Phone == phone && o.Now().Sub(in.At) < locatedLife {
+			later(call.Located{Phone: phone, Contacts: in.Located.Contacts})
+			in.Located = nil
+			continue
+		}
+		o.Locate(phone, func(contacts []registrar.Contact, err error) {
+			later(call.Located{Phone: phone, Contacts: contacts, Err: err})
+		})
+	}
+	for _, host := range effects.Resolve {
+		o.Resolve(host, func(remotes []netip.AddrPort) { later(call.Resolved{Host: host, Remotes: remotes}) })
+	}
+	for _, allocation := range effects.Allocate {
+		o.requestAnchor(c, allocation, allocationTries)
+	}
+	for _, anchor := range effects.Ask {
+		o.Orders.Submit(o.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))
+	}
+	if effects.Join != "" {
+		o.startJoining(c, effects.Join)
+	}
+}
+
+func (o *Owner) order(c *hosted, ip netip.Addr, order peer.ToHolder) peer.ToHolder {
+	order.Call, order.Owner, order.Epoch, order.IP = c.id, o.Self, c.epoch, ip
+	return order
+}
+
+func (o *Owner) schedule(c *hosted) {
+	deadline := c.machine.Deadline()
+	switch {
+	case deadline.IsZero():
+		c.tick.Stop()
+	case !c.tick.Running() || !deadline.Equal(c.tickAt):
+		c.tickAt = deadline
+		c.tick.Start(o.Loop, deadline.Sub(o.Now()), func() { o.feed(c, call.Tick{}) })
+	}
+}

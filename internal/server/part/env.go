@@ -1,0 +1,43 @@
+// Package part has what every part of a server is given: who the server is, its loop, its view of the cluster, and
+// its way to change that view.
+package part
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/plan"
+)
+
+// Env is shared by the parts of one incarnation, and is used only on its loop.
+type Env struct {
+	Self  ident.Incarnation
+	Name  ident.NodeName
+	Lease time.Duration
+
+	Loop     loop.Loop
+	Rand     *rand.Rand
+	Log      *slog.Logger
+	SendPeer func(to ident.Incarnation, message peer.Message)
+	Root     *Root
+	// Reconcile has every part do what the view and the grantors' verdicts call for. It is safe to call at any time.
+	Reconcile func()
+
+	// View and Plan change together, in SetView.
+	View *cluster.View
+	Plan *plan.Plan
+}
+
+// SetView replaces the view, and the plan that follows from it.
+func (e *Env) SetView(view *cluster.View) { e.View, e.Plan = view, plan.New(view) }
+
+// Now returns the loop's time.
+func (e *Env) Now() time.Time { return e.Loop.Now() }
+
+// Draining reports whether the view shows this server as draining.
+func (e *Env) Draining() bool { return e.View.Servers[e.Self].Draining }

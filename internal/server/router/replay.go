@@ -1,0 +1,112 @@
+package router
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// ReplayTime outlasts the longest that an owner can be useless before it is fenced.
+	ReplayTime = 5 * time.Second
+	maxReplays = 1 << 15
+)
+
+// replaying keeps the ends' messages, each with its first arrival, for as long as they may not have reached an
+// owner. An end on TCP never repeats a message, and one on UDP would wait, and so be billed for longer. A message
+// that did arrive comes again as a retransmission, which every call expects.
+type replaying struct {
+	kept []kept // Oldest first. When it is full, the oldest go.
+	// copies has the digests of what came in the present suspension.
+	copies map[[sha256.Size]byte]bool
+}
+
+type kept struct {
+	message   peer.ToOwner
+	to        ident.Incarnation // Where it was passed; 0 if it has still to be.
+	at, until time.Time
+}
+
+func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
+	if r.Outages.Suspended() {
+		digest := sha256.Sum256(message.SIP.Text())
+		if r.copies[digest] || len(r.copies) >= maxReplays {
+			return
+		}
+		if r.copies == nil {
+			r.copies = map[[sha256.Size]byte]bool{}
+		}
+		r.copies[digest], to = true, 0
+	}
+	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime)})
+	r.forgetKept()
+}
+
+// forgetKept lets nothing age in a suspension.
+func (r *Router) forgetKept() {
+	now := cmp.Or(r.Outages.SuspendedAt(), r.Now())
+	for len(r.kept) > 0 && (len(r.kept) > maxReplays || r.kept[0].to != 0 && r.kept[0].until.Before(now)) {
+		r.kept[0] = kept{}
+		r.kept = r.kept[1:]
+	}
+}
+
+// Suspend says that nothing has left the server since the given time, and perhaps for a lease before that.
+func (r *Router) Suspend(at time.Time) {
+	r.takeBack(func(k kept) bool { return k.at.After(at.Add(-r.Lease)) })
+}
+
+// Resume passes on what waited through an outage. It keeps the rest for that much longer, since a link that broke
+// before the outage is found out only afterwards.
+func (r *Router) Resume(since time.Time) {
+	r.copies = nil
+	for i := range r.kept {
+		r.kept[i].until = r.kept[i].until.Add(r.Now().Sub(since))
+	}
+	r.replay()
+}
+
+// Gap says that recent messages to a server may not have arrived.
+func (r *Router) Gap(to ident.Incarnation) {
+	r.takeBack(func(k kept) bool { return k.to == to })
+	r.replay()
+}
+
+func (r *Router) takeBack(lost func(kept) bool) {
+	r.forgetKept()
+	for i, k := range r.kept {
+		if lost(k) {
+			r.kept[i].to = 0
+		}
+	}
+}
+
+// replay passes what waits to whoever owns its call now, unless the server is suspended.
+func (r *Router) replay() {
+	if r.Outages.Suspended() {
+		return
+	}
+	var waiting []peer.ToOwner
+	r.kept = slices.DeleteFunc(r.kept, func(k kept) bool {
+		if k.to == 0 && !abandoned(k.message.SIP, r.Now()) {
+			waiting = append(waiting, k.message)
+		}
+		return k.to == 0
+	})
+	for _, message := range waiting {
+		r.Route(message)
+	}
+}
+
+// abandoned reports whether an end has given up a request that would start something.
+func abandoned(received *peer.SIP, now time.Time) bool {
+	request, ok := received.Message.(*sipgo.Request)
+	return ok && !request.IsAck() && !request.IsCancel() && request.Method != sipgo.BYE && now.Sub(received.At) >= txn.Timeout
+}

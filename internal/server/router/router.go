@@ -1,0 +1,247 @@
+// Package router brings each message for a call to the call's owner, on this server or another, also while the call
+// changes hands.
+package router
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
+	"stayline/internal/server/part"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	maxHops    = 4
+	maxLookups = 1 << 13
+	maxWaiting = 16
+	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
+	lookupRetry = 25 * time.Millisecond
+	lookupTries = 200
+)
+
+// Store finds calls in the store.
+type Store interface {
+	Find(id ident.CallID, done func(cluster.Head, error))
+	Takers(id ident.CallID, done func([]ident.CallID, error))
+}
+
+// Outages says whether the server can send.
+type Outages interface {
+	Suspended() bool
+	SuspendedAt() time.Time
+}
+
+// Config is what a Router needs.
+type Config struct {
+	*part.Env
+	Routes  *Routes
+	Store   Store
+	Outages Outages
+	// Deliver takes the message if this server runs its call.
+	Deliver func(peer.ToOwner) bool
+	// Admit takes the authenticated first INVITE of a call that this server does not run.
+	Admit func(peer.ToOwner)
+	// FailJoin says that a call which an attended transfer waits for is over.
+	FailJoin     func(ident.CallID)
+	Reply        func(sip.Packet)
+	RemoveAnchor func(ident.CallID, ident.Epoch, netip.AddrPort)
+}
+
+// Router holds the messages whose owner is not known yet, or may not have had them.
+type Router struct {
+	Config
+
+	// lookups hold messages while their call's owner is read. Past maxLookups or maxWaiting, messages are dropped.
+	lookups map[ident.CallID]*lookup
+	replaying
+}
+
+type lookup struct {
+	waiting []peer.ToOwner
+	tries   int // Counted, since one read may wait for the whole of an outage.
+}
+
+// New returns a Router that holds no message.
+func New(cfg Config) *Router { return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}} }
+
+// Forwarded handles what another server took for this one's.
+func (r *Router) Forwarded(message peer.ToOwner) {
+	if message.SIP != nil {
+		received := *message.SIP
+		if err := received.Parse(); err != nil {
+			r.Log.Error("a forwarded message does not parse", "call", message.Call, "error", err)
+			return
+		}
+		received.At, message.SIP = txn.Earliest(received.At, r.Now().Add(-received.Age)), &received
+	}
+	if message.Report != nil {
+		report := *message.Report
+		report.At, message.Report = txn.Earliest(report.At, r.Now()), &report
+	}
+	r.Route(message)
+}
+
+// Report passes an anchor's report to the call's owner. An anchor that still names a lost one, after all its calls
+// have been claimed, may be unknown to the heir, which then removes it.
+func (r *Router) Report(report media.Report) {
+	message := peer.ToOwner{Call: report.Call, Report: &report}
+	switch _, listed := r.View.Servers[report.Owner]; {
+	case r.View.Live(report.Owner):
+		r.Tell(report.Owner, message)
+	case r.View.Fenced(report.Owner) && !listed:
+		r.Route(message)
+	}
+}
+
+// FlowFailed tells a call that one of its messages found no connection.
+func (r *Router) FlowFailed(packet sip.Packet) {
+	if packet.Call != "" {
+		r.Route(peer.ToOwner{Call: packet.Call, FlowFailed: &packet.Flow})
+	}
+}
+
+// Route brings a message to whoever owns its call.
+func (r *Router) Route(message peer.ToOwner) {
+	if message.SIP != nil && r.Outages.Suspended() {
+		r.keepForReplay(message, 0)
+		return
+	}
+	if r.Deliver(message) {
+		return
+	}
+	switch owner, known := r.Routes.Owner(message.Call); {
+	case message.Answer != nil: // A new owner asks for itself.
+	case message.SIP != nil && message.SIP.Caller != nil:
+		r.Admit(message)
+	case known && message.Hops == 0 && r.lookups[message.Call] == nil:
+		r.Tell(owner, message)
+	default:
+		r.LookUp(message)
+	}
+}
+
+// Tell passes a message to a server that is taken for the call's owner.
+func (r *Router) Tell(owner ident.Incarnation, message peer.ToOwner) {
+	if owner == r.Self {
+		r.Route(message)
+		return
+	}
+	if message.SIP != nil {
+		message.SIP.Text()
+		aged := *message.SIP
+		aged.Age, message.SIP = r.Now().Sub(aged.At), &aged
+	}
+	if message.SIP != nil && message.Hops == 0 {
+		r.keepForReplay(message, owner)
+	}
+	message.Hops++
+	r.SendPeer(owner, peer.Message{ToOwner: &message})
+}
+
+// LookUp holds a message until the store has said who owns its call.
+func (r *Router) LookUp(message peer.ToOwner) {
+	l := r.lookups[message.Call]
+	switch {
+	case l != nil && slices.ContainsFunc(l.waiting, func(earlier peer.ToOwner) bool { return repeats(message, earlier) }):
+	case message.Hops >= maxHops || l == nil && len(r.lookups) >= maxLookups || l != nil && len(l.waiting) >= maxWaiting:
+		r.undelivered(message)
+	case l != nil:
+		l.waiting = append(l.waiting, message)
+	default:
+		l = &lookup{waiting: []peer.ToOwner{message}}
+		r.lookups[message.Call] = l
+		r.readHead(message.Call, l)
+	}
+}
+
+// repeats reports whether a message is a retransmission of another.
+func repeats(a, b peer.ToOwner) bool {
+	return a.SIP != nil && b.SIP != nil && a.SIP.Flow == b.SIP.Flow && a.SIP.Rerouted == b.SIP.Rerouted && !a.SIP.At.Before(b.SIP.At) &&
+		bytes.Equal(a.SIP.Text(), b.SIP.Text())
+}
+
+func (r *Router) readHead(id ident.CallID, l *lookup) {
+	r.Store.Find(id, func(head cluster.Head, err error) {
+		if r.lookups[id] != l {
+			return
+		}
+		switch {
+		case err == nil && head.Gone:
+			r.endLookup(id, r.ownerless)
+		case err == nil && head.Owner != r.Self && r.View.Live(head.Owner):
+			r.Routes.Learn(id, head.Owner, head.Epoch)
+			r.endLookup(id, func(message peer.ToOwner) { r.Tell(head.Owner, message) })
+		case l.tries >= lookupTries:
+			r.endLookup(id, r.undelivered)
+		default:
+			l.tries++
+			r.Loop.After(lookupRetry, func() { r.readHead(id, l) })
+		}
+	})
+}
+
+// undelivered gives up a message whose owner could not be found.
+func (r *Router) undelivered(message peer.ToOwner) {
+	if message.SIP != nil && message.SIP.Challenge != nil {
+		r.Reply(*message.SIP.Challenge)
+		return
+	}
+	part.Dropped.WithLabelValues("owner").Inc()
+}
+
+// Arrived says that this server now runs the call, and gives it the messages that waited.
+func (r *Router) Arrived(id ident.CallID) { r.endLookup(id, r.Route) }
+
+func (r *Router) endLookup(id ident.CallID, each func(peer.ToOwner)) {
+	if l := r.lookups[id]; l != nil {
+		delete(r.lookups, id)
+		for _, message := range l.waiting {
+			each(message)
+		}
+	}
+}
+
+// ownerless handles a message for a call that does not exist.
+func (r *Router) ownerless(message peer.ToOwner) {
+	switch {
+	case message.Report != nil:
+		r.RemoveAnchor(message.Call, ident.MaxEpoch, message.Report.Anchor)
+	case message.YieldTo != 0:
+		r.FailJoin(message.Call)
+	case message.SIP != nil && message.SIP.Challenge != nil:
+		r.undelivered(message)
+	case message.SIP != nil && !message.SIP.Rerouted:
+		r.Reroute(message, func() {
+			for _, answer := range call.Stray(r.View, message.SIP.Message, message.SIP.Flow) {
+				r.Reply(answer.Packet)
+			}
+		})
+	}
+}
+
+// Reroute passes a message to the calls that took a leg from the one that its tag names. If there is none,
+// it calls otherwise.
+func (r *Router) Reroute(message peer.ToOwner, otherwise func()) {
+	r.Store.Takers(message.Call, func(takers []ident.CallID, err error) {
+		if err != nil {
+			part.Dropped.WithLabelValues("owner").Inc()
+			return
+		}
+		for _, taker := range takers {
+			rerouted := *message.SIP
+			rerouted.Rerouted = true
+			r.Route(peer.ToOwner{Call: taker, SIP: &rerouted})
+		}
+		if len(takers) == 0 {
+			otherwise()
+		}
+	})
+}

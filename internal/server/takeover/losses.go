@@ -1,0 +1,170 @@
+package takeover
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/cluster"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/part"
+)
+
+// loss is one fenced incarnation that is still in the view.
+type loss struct {
+	account   cluster.Takeover
+	addresses []netip.Addr // What it held.
+	lastAlive time.Time
+	unlisted  []func() // What waits for the first list of its calls.
+	quiet     bool
+	listing   bool
+	replanned bool // Another server has been fenced since the last list was asked for.
+	// inheriting holds the calls that this server has listed as its share, until their claims are settled.
+	inheriting map[ident.CallID]bool
+	resweep    loop.Timer
+	accounted  int // The calls and addresses in the account as last written; -1 before that.
+}
+
+// Quiet says that a majority of grantors have applied the incarnation's fence and that their grants have run
+// out. Only then may a survivor act on what it had.
+func (t *Takeover) Quiet(inc ident.Incarnation) {
+	if inc == t.Self || t.View.Fenced(inc) && t.lost[inc] == nil {
+		return
+	}
+	if l := t.lossOf(inc); !l.quiet {
+		l.quiet, l.account.QuietAt = true, t.Now()
+		t.Reconcile()
+	}
+}
+
+// IsQuiet reports whether a survivor may act on what the server had.
+// It also waits for the fence in the server's own view, so that whatever it lists is at or after the fence.
+func (t *Takeover) IsQuiet(inc ident.Incarnation) bool {
+	return t.lost[inc] != nil && t.lost[inc].quiet && t.View.Fenced(inc)
+}
+
+func (t *Takeover) lossOf(inc ident.Incarnation) *loss {
+	if t.lost[inc] == nil {
+		t.lost[inc] = &loss{accounted: -1, inheriting: map[ident.CallID]bool{}, account: cluster.Takeover{
+			Lost: inc, Survivor: t.Self, SurvivorName: t.Name, Lease: t.Lease,
+		}}
+	}
+	return t.lost[inc]
+}
+
+// NoteFences is called for each new view. It opens a loss for each server that is newly fenced, and closes that of each
+// that has been removed.
+func (t *Takeover) NoteFences() {
+	for _, server := range t.View.SortedServers() {
+		if !server.Fenced || server.Incarnation == t.Self {
+			continue
+		}
+		if l := t.lossOf(server.Incarnation); l.account.FencedAt.IsZero() {
+			l.account.LostName, l.account.FencedAt = server.Name, t.Now()
+			report := t.reported[server.Incarnation]
+			l.account.ReportedAt, l.account.Unheard = cmp.Or(report.at, t.Now()), report.unheard
+			for _, address := range t.View.SortedAddresses() {
+				if address.Holder == server.Incarnation {
+					l.addresses = append(l.addresses, address.IP)
+				}
+			}
+			// Whatever was planned for this server is now someone else's.
+			for _, other := range t.lost {
+				other.replanned = true
+			}
+			t.do.Fenced(server.Incarnation)
+			t.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
+		}
+	}
+	maps.DeleteFunc(t.reported, func(inc ident.Incarnation, _ report) bool { return t.View.Fenced(inc) })
+	for _, inc := range slices.Sorted(maps.Keys(t.lost)) {
+		if _, listed := t.View.Servers[inc]; !listed && inc <= t.View.Last {
+			t.listed(t.lost[inc])
+			t.writeAccount(t.lost[inc])
+			delete(t.lost, inc)
+		}
+	}
+}
+
+func (t *Takeover) writeAccount(l *loss) {
+	account := l.account
+	if taken := account.Calls + account.Addresses; taken > 0 && taken != l.accounted {
+		l.accounted = taken
+		t.Log.Info("took over", "server", account.LostName, "calls", account.Calls, "addresses", account.Addresses,
+			"claimed_after_ms", cmp.Or(account.ClaimedAt, account.AddressesAt).Sub(account.ReportedAt).Milliseconds())
+		t.do.Record(account)
+	}
+}
+
+// Active reports whether any lost server is still in the view.
+func (t *Takeover) Active() bool { return len(t.lost) > 0 }
+
+// ReportedAt returns when a quiet server was reported.
+func (t *Takeover) ReportedAt(inc ident.Incarnation) time.Time { return t.lost[inc].account.ReportedAt }
+
+// FencedAt returns when this server saw the other's fence, or zero.
+func (t *Takeover) FencedAt(inc ident.Incarnation) time.Time {
+	if l := t.lost[inc]; l != nil {
+		return l.account.FencedAt
+	}
+	return time.Time{}
+}
+
+// Inherited says that this server has begun to hold an address.
+func (t *Takeover) Inherited(ip netip.Addr) {
+	if l := t.lossAt(ip); l != nil {
+		l.account.Addresses++
+		l.account.AddressesAt = t.Now()
+	}
+}
+
+// AwaitList reports whether the address's holder was lost and its calls are not listed yet. If so, it runs then once they are.
+func (t *Takeover) AwaitList(ip netip.Addr, then func()) bool {
+	l := t.lossAt(ip)
+	if l == nil || !l.account.ListedAt.IsZero() {
+		return false
+	}
+	l.unlisted = append(l.unlisted, then)
+	return true
+}
+
+// LastAlive returns when the address's holder last worked, if it was lost. The list of its calls tells.
+func (t *Takeover) LastAlive(ip netip.Addr) (at time.Time, lost bool) {
+	if l := t.lossAt(ip); l != nil {
+		return l.lastAlive, true
+	}
+	return time.Time{}, false
+}
+
+// lossAt returns the first of the lost servers that held the address, or nil.
+func (t *Takeover) lossAt(ip netip.Addr) (first *loss) {
+	for inc, l := range t.lost {
+		if slices.Contains(l.addresses, ip) && (first == nil || inc < first.account.Lost) {
+			first = l
+		}
+	}
+	return first
+}
+
+// listed releases what waited for the loss's first list, to run after the audio has been reopened.
+func (t *Takeover) listed(l *loss) {
+	l.account.ListedAt = cmp.Or(l.account.ListedAt, t.Now())
+	for _, f := range l.unlisted {
+		t.Loop.Post(f)
+	}
+	l.unlisted = nil
+}
+
+// stoppedAt returns when the server stopped working, between its last heartbeat and the one that never came. Its last
+// renewal tells when, unless its lease outlasted its work. The middle then halves the error.
+func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
+	renewed := l.account.ReportedAt.Add(-l.account.Unheard)
+	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > callstore.HeartbeatEvery+part.QuickWrite {
+		return heartbeat.Add(callstore.HeartbeatEvery / 2)
+	}
+	return heartbeat.Add(max(0, renewed.Sub(heartbeat)))
+}

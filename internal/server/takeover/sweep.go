@@ -1,0 +1,129 @@
+package takeover
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
+)
+
+const (
+	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
+	sweepEvery = 100 * time.Millisecond
+	// What is left after strayTime may be filed under an address that is in nobody's share, so the coordinator lists it all.
+	strayTime = 2 * time.Second
+)
+
+// Sweep takes what is due of each quiet server's calls.
+func (t *Takeover) Sweep() {
+	for _, inc := range slices.Sorted(maps.Keys(t.lost)) {
+		l := t.lost[inc]
+		if t.IsQuiet(inc) && !l.listing && !t.listingAhead(inc) && (l.replanned || len(l.inheriting) == 0 && !l.resweep.Running()) {
+			t.sweep(inc, l)
+		}
+	}
+}
+
+// Resweep has the next Sweep reopen every share again. It follows an outage of this server: the orders may have met
+// the gate, and nobody answers those.
+func (t *Takeover) Resweep() {
+	for _, l := range t.lost {
+		l.replanned = true
+	}
+}
+
+// sweep takes this server's share of a lost server's calls, from the list that was read ahead or from a new one.
+func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
+	l.replanned = false
+	if found := t.takeListAhead(inc); found != nil {
+		t.takeShare(l, found)
+		return
+	}
+	l.listing = true
+	coordinates := t.Plan.Coordinator(inc) == t.Self
+	share := callstore.Share{Of: inc, Via: t.Plan.Share(t.Self), Count: coordinates, All: coordinates && t.Now().Sub(l.account.QuietAt) > strayTime}
+	t.do.List(share, func(found *callstore.Listing) {
+		l.listing = false
+		t.takeShare(l, found)
+		t.Sweep()
+	})
+}
+
+// takeShare reopens the audio of all of this server's share before it claims any. The calls whose audio waits for
+// a re-INVITE are claimed at once, and the others in their turn.
+func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
+	l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
+	if found == nil {
+		return
+	}
+	t.listed(l)
+	if found.NoneLeft {
+		t.remove(l.account.Lost)
+	}
+	if !found.LastAlive.IsZero() {
+		l.lastAlive = l.stoppedAt(found.LastAlive)
+	}
+	share := slices.DeleteFunc(found.Calls, func(o callstore.Listed) bool { return t.Plan.Adopter(o.Owned) != t.Self })
+	for _, o := range share {
+		t.reopen(o)
+	}
+	var silent []Bid
+	for _, o := range share {
+		if l.inheriting[o.ID] {
+			continue
+		}
+		if b := t.inherit(l, o.Owned); o.Summary.Answered && t.Plan.NeedsNewAnchor(o.Summary) {
+			silent = append(silent, b)
+		} else {
+			t.pacer.AfterAudio(func() { t.do.Claim([]Bid{b}) })
+		}
+	}
+	t.do.Claim(silent)
+}
+
+// inherit counts a lost server's call as this server's until the bid for it is settled.
+func (t *Takeover) inherit(l *loss, owned cluster.Owned) Bid {
+	l.inheriting[owned.ID] = true
+	adopted := call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt), Back: t.Now()}
+	return Bid{owned, adopted, func(won bool) {
+		if won {
+			l.account.Calls++
+			l.account.ClaimedAt = t.Now()
+		}
+		if delete(l.inheriting, owned.ID); len(l.inheriting) == 0 {
+			l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
+		}
+	}}
+}
+
+// reopen starts a lost server's call's audio again before the call is claimed, exactly as last saved: its owner is
+// quiet and can save nothing more. Every anchor gets the epoch that the claim will bring, whoever wins it, so that
+// the claim changes nothing for the audio. The orders bear the old epoch, and so give way to the winner's.
+func (t *Takeover) reopen(owned callstore.Listed) {
+	for _, end := range owned.Summary.Ends {
+		if ip := end.Anchor.Addr(); t.Plan.Holder(ip) == t.Self && t.View.Reachable(ip) {
+			t.do.Reserve([]netip.AddrPort{end.Anchor})
+		}
+	}
+	for _, spec := range owned.Anchors {
+		if ip := spec.Anchor.Addr(); t.View.Reachable(ip) {
+			spec.Call, spec.Epoch, spec.Owner, spec.Unclaimed = owned.ID, owned.Epoch+1, owned.Owner, true
+			t.do.Order(peer.ToHolder{Call: owned.ID, Owner: t.Self, Epoch: owned.Epoch, IP: ip, Install: &spec})
+		}
+	}
+}
+
+// remove takes a lost server out of the view once it has nothing left.
+func (t *Takeover) remove(inc ident.Incarnation) {
+	server, listed := t.View.Servers[inc]
+	if listed && !slices.ContainsFunc(t.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc }) {
+		t.do.Remove(server)
+	}
+}

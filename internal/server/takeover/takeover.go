@@ -1,0 +1,70 @@
+// Package takeover replaces a lost server, as one survivor sees it. It has no store, socket or call of its own:
+// events come in as method calls, and effects go out through Effects.
+//
+//	event       what follows
+//	Suspected   list this survivor's share of the server's calls, ahead of need (listing.go)
+//	Reported    fence the server (fencing.go)
+//	NoteFences  open an account of the loss (losses.go)
+//	Quiet       allow Sweep, and allow the holder to inherit addresses
+//	Sweep       reopen the audio of the share, then claim its calls; in the end, remove the server (sweep.go)
+//
+// Package plan says who gets what. Conditional writes settle any disagreement between survivors.
+package takeover
+
+import (
+	"net/netip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/part"
+)
+
+// Effects are all that a takeover does. Callbacks run later, on the loop.
+type Effects struct {
+	// List gives done nil if the store refuses.
+	List  func(share callstore.Share, done func(*callstore.Listing))
+	Fence func(server cluster.Server)
+	// FenceUnchanged fences the server if it has written nothing since server.LastWrite, and otherwise calls changed.
+	FenceUnchanged func(server cluster.Server, changed func())
+	// Fenced says that recent messages to the server may not have arrived.
+	Fenced func(inc ident.Incarnation)
+	// Reserve keeps new calls off anchors that are about to be reopened.
+	Reserve func(anchors []netip.AddrPort)
+	// Order passes an order to the holder of its address.
+	Order func(order peer.ToHolder)
+	Claim func(bids []Bid)
+	// Record stores this survivor's account of a takeover.
+	Record func(account cluster.Takeover)
+	// Remove takes a lost server out of the view.
+	Remove func(server cluster.Server)
+}
+
+// Bid asks for a call under the next epoch, if its ownership record is still at the revision given.
+// It serves takeovers and handovers alike.
+type Bid struct {
+	Was     cluster.Owned
+	Adopted call.Adopted
+	Done    func(won bool)
+}
+
+// Takeover is this server's part in replacing others.
+type Takeover struct {
+	*part.Env
+	do    Effects
+	pacer *Pacer
+
+	ahead    map[ident.Incarnation]*listAhead // The suspected.
+	reported map[ident.Incarnation]report     // The reported, until they are fenced.
+	lost     map[ident.Incarnation]*loss      // The fenced, until they are removed.
+}
+
+// New returns a Takeover that knows of no loss until NoteFences.
+func New(env *part.Env, pacer *Pacer, effects Effects) *Takeover {
+	return &Takeover{
+		Env: env, do: effects, pacer: pacer,
+		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
+	}
+}

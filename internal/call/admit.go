@@ -13,6 +13,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/privacy"
 )
 
 // The extensions that we support.
@@ -20,8 +21,8 @@ var extensions = []string{"timer", "100rel", "replaces", "norefersub"}
 
 // IsEmergency reports whether an INVITE is for an emergency number.
 func IsEmergency(dir directory.Directory, req *sipgo.Request) bool {
-	_, ok := dir.Emergency(sip.User(req.Recipient))
-	return ok
+	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
+	return routing.IsEmergency(dir, tenant.Name, sip.User(req.Recipient))
 }
 
 // Place returns the phone that a trunk's call will most likely ring.
@@ -39,10 +40,13 @@ func Place(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (Pho
 // route returns who is calling, and what.
 func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (routing.Party, routing.Target) {
 	from, dialled := sip.User(req.From().Address), sip.User(req.Recipient)
-	privacy := strings.ToLower(header(req, "Privacy"))
-	party := routing.Party{Withheld: strings.EqualFold(from, "anonymous") || privacy != "" && privacy != "none"}
+	wish := privacy.Asked(req)
+	party := routing.Party{Withheld: wish.Number, Nameless: wish.Name && !wish.Number, KeepsName: wish.Number && !wish.Name}
 	if caller.Trunk == "" {
 		party.Tenant, party.Extension = caller.Tenant, caller.Extension
+		if number, withheld := routing.CutWithholding(dir, caller.Tenant, dialled); withheld {
+			dialled, party.Withheld, party.KeepsName = number, true, false
+		}
 		return party, routing.Dial(dir, caller.Tenant, dialled)
 	}
 	trunk, _ := dir.Trunk(caller.Trunk)
@@ -93,7 +97,7 @@ func (s *step) invited(e Invited) {
 func (s *step) openRecord(caller *leg, target routing.Target, dialled string) {
 	r := &s.Record
 	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, s.Now.UTC()
-	r.From, r.FromName = caller.Party.String(), caller.Party.Name
+	r.From, r.FromName = caller.Party.String(), caller.Party.ShownName()
 	r.To = cmp.Or(target.Number, target.Name, plainText(dialled))
 	r.Owners = []records.Owner{{Node: s.Node, Epoch: s.Epoch, Since: r.StartedAt}}
 	owner, _, _ := s.Directory.Number(target.Number)

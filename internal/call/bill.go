@@ -136,7 +136,7 @@ func (s *step) closeBill(l *leg) {
 
 func (l *leg) line(endedAt time.Time) records.Leg {
 	r := records.Leg{
-		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(),
+		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
 		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
 	}
 	if !l.AnsweredAt.IsZero() {

@@ -39,6 +39,8 @@ type Env struct {
 type Trunks interface {
 	// Flows lead from the trunk's pinned address to its hosts, healthy ones first; none if it is down.
 	Flows(trunk string) []sip.Flow
+	// AllFlows lead to its hosts even if it seems to be down. They are for emergency calls.
+	AllFlows(trunk string) []sip.Flow
 	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
 	Pace(trunk string, now time.Time) time.Time
 }

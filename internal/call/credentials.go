@@ -1,37 +1,36 @@
 package call
 
 import (
-	"strings"
-
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/txn"
 )
 
-const maxChallenges = 2 // The second allows for a stale nonce.
-
-// credentials answer a carrier's challenge to one request.
+// credentials answer a carrier's challenges to one request.
 type credentials struct {
-	Fields     txn.Fields `cbor:"1,keyasint,omitempty"`
-	Challenges int        `cbor:"2,keyasint,omitempty"`
+	Fields     txn.Fields      `cbor:"1,keyasint,omitempty"`
+	Challenges auth.Challenges `cbor:"3,keyasint,omitzero"`
 }
 
-// authorize reports whether the response is a challenge that it could answer.
-func (s *step) authorize(l *leg, c *credentials, res *sipgo.Response, uri string) bool {
-	trunk, _ := s.Directory.Trunk(l.Trunk)
-	challenged := res.StatusCode == sipgo.StatusUnauthorized || res.StatusCode == sipgo.StatusProxyAuthRequired
-	if !challenged || trunk.Username == "" || c.Challenges >= maxChallenges {
+// answer reports whether the response is a challenge that it could answer.
+func (c *credentials) answer(res *sipgo.Response, trunk directory.Trunk, uri string, body []byte) bool {
+	if trunk.Username == "" || !c.Challenges.Take(res, true) {
 		return false
 	}
-	answer, err := auth.Answer(res, res.CSeq().MethodName, uri, trunk.Username, trunk.Password)
-	if err != nil {
-		return false
+	c.Fields = ""
+	for _, h := range c.Challenges.Answer(auth.Request{Method: res.CSeq().MethodName, URI: uri, Body: body}, trunk.Username, trunk.Password) {
+		c.Fields = c.Fields.With(h.Name(), h.Value())
 	}
-	// A proxy and the server behind it may each challenge.
-	if strings.HasPrefix(string(c.Fields), answer.Name()) {
-		c.Fields = ""
-	}
-	c.Fields, c.Challenges = c.Fields.With(answer.Name(), answer.Value()), c.Challenges+1
 	return true
+}
+
+// trunkOf returns the zero Trunk for a leg that has none.
+func (e *Env) trunkOf(l *leg) directory.Trunk {
+	if l.Trunk == "" {
+		return directory.Trunk{}
+	}
+	trunk, _ := e.Directory.Trunk(l.Trunk)
+	return trunk
 }

@@ -20,6 +20,7 @@ const (
 type search struct {
 	lost        bool
 	looking     bool // A Locate is in flight.
+	checking    bool // So is one that only asks whether a NAT has moved the phone.
 	at          time.Time
 	wait, spent time.Duration
 }
@@ -45,6 +46,15 @@ func (s *step) findDevice(l *leg) {
 	}
 }
 
+// checkFlow looks up a phone on UDP that has left a message unanswered. Its NAT may have given it another port or
+// address, which only its next REGISTER shows.
+func (s *step) checkFlow(l *leg) {
+	if l.isPhone() && l.Flow.Transport == sip.UDP && !l.search.lost && !l.Guessed {
+		l.search.checking = true
+		s.locate(l.phone())
+	}
+}
+
 // relocate takes a phone's present registrations. Another device of the same extension must never be taken
 // for the end: it would answer 481, and so end the call.
 func (s *step) relocate(l *leg, contacts []registrar.Contact) {
@@ -60,12 +70,18 @@ func (s *step) relocate(l *leg, contacts []registrar.Contact) {
 		return
 	}
 	if l.Device == "" {
-		l.Device, s.out.SaveSoon = contacts[i].Device, s.Admitted
+		l.Device, s.out.SaveSoon = contacts[i].Device, s.out.SaveSoon || s.Admitted && !l.unconfirmed() // Its ACK brings a save.
 	}
 	l.Spare = slices.DeleteFunc(s.reachable(contacts[i].Flows), func(f sip.Flow) bool { return f == l.Flow })
 	if l.search.looking {
 		l.search.looking = false
 		if s.takeSpare(l) || !l.Guessed && s.View.Reachable(l.Flow.Local.Addr()) {
+			s.resend(l)
+		}
+	} else if l.search.checking {
+		l.search.checking = false
+		rebound := !slices.ContainsFunc(contacts[i].Flows, func(f sip.Flow) bool { return f.Remote == l.Flow.Remote })
+		if rebound && s.takeSpare(l) {
 			s.resend(l)
 		}
 	}

@@ -3,6 +3,7 @@ package call
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -113,6 +114,14 @@ func (s *step) openBranch(parent int, target routing.Target, reason string) {
 	if target.Failure.Status != 0 {
 		b.Next = exhausted
 	}
+	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
+		s.Record.Reach(reached(s.Directory, s.leg(h.For).Party, target, s.Now))
+	}
+	if target.Emergency { // Those that seem to be down come last.
+		b.Target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int {
+			return cmp.Compare(min(len(s.Trunks.Flows(y)), 1), min(len(s.Trunks.Flows(x)), 1))
+		})
+	}
 	h.Branches, h.gather = append(h.Branches, b), s.Now.Add(gatherTime)
 }
 
@@ -210,7 +219,9 @@ func (s *step) tryNext(i int) bool {
 		b.Flows = b.Flows[1:]
 		s.dialOutside(i, flow)
 	case b.Next < len(target.Trunks):
-		b.Flows = s.reachable(s.Trunks.Flows(target.Trunks[b.Next]))
+		if b.Flows = s.reachable(s.Trunks.Flows(target.Trunks[b.Next])); target.Emergency {
+			b.Flows = s.everyWay(target.Trunks[b.Next])
+		}
 		b.Next++
 		b.fail(routing.Unavailable)
 	case b.Next < len(target.Members):
@@ -231,6 +242,17 @@ func (s *step) tryNext(i int) bool {
 		return false
 	}
 	return true
+}
+
+// everyWay leads to each host of a trunk, from this server if the trunk's own address is gone.
+func (e *Env) everyWay(trunk string) []sip.Flow {
+	flows := e.Trunks.AllFlows(trunk)
+	for i, flow := range flows {
+		if !e.View.Reachable(flow.Local.Addr()) {
+			flows[i].Local = netip.AddrPortFrom(e.Home.Addr(), flow.Local.Port())
+		}
+	}
+	return flows
 }
 
 // legFailed notes that a leg which we were calling will not answer.

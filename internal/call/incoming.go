@@ -178,6 +178,9 @@ func (s *step) answerCall(l *leg) {
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
 	}
+	if l.isPhone() && l.Device == "" {
+		s.locate(l.phone()) // It could not be recognised once a NAT has changed its flow and its Contact.
+	}
 	l.Session.restart(s.Now)
 	if s.finish(l, sipgo.StatusOK); l.In.Severed {
 		l.In.Expires = s.Now.Add(severedPatience)
@@ -261,6 +264,7 @@ func (s *step) tickIncoming(l *leg) {
 	switch in.Tick(s.Now) {
 	case txn.Resend:
 		s.sendResponse(l)
+		s.checkFlow(l)
 	case txn.TimedOut:
 		if !in.Final() {
 			s.end(routing.Failure{Status: sipgo.StatusGatewayTimeout, Cause: vanished.Cause}, s.Now)

@@ -44,6 +44,8 @@ type outgoing struct {
 	Deaf bool `cbor:"14,keyasint,omitempty"`
 	// Missed says that the CANCEL found no INVITE, which may yet arrive.
 	Missed bool `cbor:"15,keyasint,omitempty"`
+	// Forks are its early dialogs other than the leg's own.
+	Forks []fork `cbor:"30,keyasint,omitempty"`
 }
 
 func (o *outgoing) first() bool { return o != nil && o.URI != "" }
@@ -127,8 +129,9 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		}
 	case res.IsProvisional():
 		s.proceeding(l, res)
-	case l.State != clearing && (s.authorize(l, &out.Credentials, res, l.inviteDialog().URI()) || out.first() && l.Session.raise(res)):
-		out.Seq, out.RSeq, s.out.Save = l.nextInvite(), 0, s.out.Save || out.first() || out.replacing()
+	case l.State != clearing && !res.IsSuccess() &&
+		(out.Credentials.answer(res, s.trunkOf(l), l.inviteDialog().URI(), l.body("", &out.Offer, out.Version).Body) || out.first() && l.Session.raise(res)):
+		out.Seq, out.RSeq, out.Forks, s.out.Save = l.nextInvite(), 0, nil, s.out.Save || out.first() || out.replacing()
 		s.startInvite(l)
 	case out.replacing():
 		l.Out = nil
@@ -146,7 +149,7 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 func (s *step) proceeding(l *leg, res *sipgo.Response) {
 	out := l.Out
 	if out.first() && res.StatusCode != sipgo.StatusTrying {
-		s.establish(l, res)
+		l.establish(res)
 	}
 	expires := out.Expires
 	if out.Provisional(); !out.first() || out.Cancelled {
@@ -181,16 +184,8 @@ func (s *step) proceeding(l *leg, res *sipgo.Response) {
 	}
 }
 
-// establish follows the early dialog that spoke last, when a proxy beyond the leg forks.
-func (s *step) establish(l *leg, res *sipgo.Response) {
-	if res.To().Params.GetOr("tag", "") != l.RemoteTag {
-		l.Heard, l.Out.RSeq, l.NextRemote = sdp.Description{}, 0, 0
-	}
-	l.Establish(res)
-}
-
 func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
-	s.establish(l, res)
+	l.establish(res)
 	out := l.Out
 	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
 	l.noteAbilities(res)
@@ -243,7 +238,7 @@ func (s *step) refusedBy(l *leg, res *sipgo.Response) {
 	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
 		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
 	}
-	s.legFailed(l, failure, routing.FailsOver(res.StatusCode))
+	s.legFailed(l, failure, routing.FailsOver(res.StatusCode) || b.Target.Emergency)
 }
 
 func (s *step) tickOutgoing(l *leg) {
@@ -258,6 +253,7 @@ func (s *step) tickOutgoing(l *leg) {
 	switch action {
 	case txn.Resend:
 		s.sendInvite(l)
+		s.checkFlow(l)
 	case txn.TimedOut:
 		if out.Cancelled && l.mayReconnect() {
 			l.Tries++

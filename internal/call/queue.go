@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -14,6 +15,8 @@ type request struct {
 	txn.Client  `cbor:"1,keyasint"`
 	Content     txn.Content `cbor:"2,keyasint,omitzero"`
 	Credentials credentials `cbor:"3,keyasint,omitzero"`
+	// Fork is the early dialog that it belongs to, if the leg has since followed another.
+	Fork *dialog.Dialog `cbor:"4,keyasint,omitempty"`
 }
 
 func (l *leg) enqueue(method sipgo.RequestMethod, content txn.Content) {
@@ -62,7 +65,8 @@ func (s *step) startRequest(l *leg) {
 }
 
 func (s *step) sendRequest(l *leg) {
-	r, d := l.Queue[0], &l.Dialog
+	r := l.Queue[0]
+	d := cmp.Or(r.Fork, &l.Dialog)
 	content := r.Content
 	content.Fields += r.Credentials.Fields
 	switch r.Method {
@@ -83,7 +87,7 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 	case res.IsProvisional():
 		r.Provisional()
 		return
-	case r.Method != sipgo.CANCEL && s.authorize(l, &r.Credentials, res, l.URI()):
+	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(res, s.trunkOf(l), cmp.Or(r.Fork, &l.Dialog).URI(), r.Content.Body):
 		r.Client = txn.Client{Method: r.Method}
 		return
 	case r.Method == sipgo.CANCEL:
@@ -105,6 +109,7 @@ func (s *step) tickQueue(l *leg) {
 	switch r := l.Queue[0]; r.Tick(s.Now) {
 	case txn.Resend:
 		s.sendRequest(l)
+		s.checkFlow(l)
 	case txn.TimedOut:
 		switch l.Queue = l.Queue[1:]; {
 		case r.Method == sipgo.OPTIONS && l.State != clearing:

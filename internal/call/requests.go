@@ -14,7 +14,6 @@ import (
 const (
 	maxQueued   = 32 // Past this, an end's DTMF is refused.
 	keptReplies = 4
-	maxInfo     = 512
 )
 
 // reply is our final response to a request that was answered at once.
@@ -39,6 +38,9 @@ func (s *step) received(e Received) {
 	res, _ := e.Message.(*sipgo.Response)
 	if l != nil && e.Flow == l.Flow {
 		l.Guessed = false
+	}
+	if l != nil && isRequest && req.Method != sipgo.BYE {
+		l.returnToFork(req.From().Params.GetOr("tag", ""))
 	}
 	switch {
 	case l != nil && isRequest && l.CallID != req.CallID().Value() && req.IsInvite() && callbackIn(req) != "":
@@ -123,8 +125,10 @@ func (s *step) newRequest(l *leg, req *sipgo.Request, server txn.Server, e Recei
 		s.reply(l, server, s.referred(l, req))
 	case req.Method == sipgo.INFO:
 		s.reply(l, server, s.informed(l, req))
-	case req.Method == sipgo.OPTIONS || req.Method == sipgo.NOTIFY:
+	case req.Method == sipgo.OPTIONS || sip.IsKeepAlive(req) || req.Method == sipgo.NOTIFY && sip.Event(req) == "refer":
 		s.reply(l, server, ok)
+	case req.Method == sipgo.NOTIFY:
+		s.reply(l, server, reply{Status: sip.StatusBadEvent})
 	default:
 		s.reply(l, server, reply{Status: sipgo.StatusMethodNotAllowed, Fields: txn.Fields("").With("Allow", allowed)})
 	}
@@ -149,20 +153,4 @@ func (s *step) sendReply(l *leg, server txn.Server, r reply) {
 	}
 	server.Status = r.Status
 	s.respond(l, &server, content)
-}
-
-// informed passes DTMF on to the peer. It is not saved: a digit sent twice is worse than one lost.
-func (s *step) informed(l *leg, req *sipgo.Request) reply {
-	kind, _ := contentType(&req.MessageData)
-	switch peer := s.peer(l); {
-	case len(req.Body()) == 0:
-	case kind != "application/dtmf-relay" && kind != "application/dtmf" || len(req.Body()) > maxInfo:
-		return reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
-	case peer == nil || peer.RemoteTag == "":
-	case len(peer.Queue) >= maxQueued:
-		return reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
-	default:
-		peer.enqueue(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
-	}
-	return reply{Status: sipgo.StatusOK}
 }

@@ -173,7 +173,7 @@ func (s *step) transferFailed(failure routing.Failure) {
 func (s *step) transferred() {
 	t := s.Transfer
 	if !t.Recall {
-		s.Record.Transfers = append(s.Record.Transfers, records.Transfer{At: s.Now.UTC(), By: t.Party.Extension, To: t.To, Consultation: t.Consultation})
+		s.Record.Transfers = append(s.Record.Transfers, records.Transfer{At: s.Now.UTC(), By: t.Party.Extension, To: t.To, Consultation: t.Consultation, Tenant: t.Party.Tenant})
 	}
 	s.notify(sipgo.StatusOK)
 	if l := s.transferor(); l != nil {
@@ -196,6 +196,9 @@ func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 		return s.settle(), o.settle()
 	}
 	t.Other, t.Replaces, t.Until, t.Consultation = "", replaces{}, time.Time{}, o.Record.ID
+	for _, reached := range o.Record.Reached {
+		s.Record.Reach(reached)
+	}
 	target := o.peer(replaced)
 	o.Legs = slices.DeleteFunc(o.Legs, func(l *leg) bool {
 		moves := l != replaced && l.State != clearing

@@ -57,6 +57,8 @@ type world struct {
 	garble func(data []byte) []byte
 	// local are the addresses of the heir.
 	local []netip.Addr
+	// downTrunks leave their probes unanswered.
+	downTrunks []string
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
@@ -186,7 +188,14 @@ func (w *world) carrier(trunk string) *end {
 	return w.addEnd("+12125550100", trunk+".test", auth.Caller{Trunk: trunk}, 1)
 }
 
-func (w *world) Flows(trunk string) (flows []sip.Flow) {
+func (w *world) Flows(trunk string) []sip.Flow {
+	if slices.Contains(w.downTrunks, trunk) {
+		return nil
+	}
+	return w.AllFlows(trunk)
+}
+
+func (w *world) AllFlows(trunk string) (flows []sip.Flow) {
 	for _, e := range w.ends {
 		if e.caller.Trunk == trunk {
 			flows = append(flows, sip.Flow{Transport: e.Flow.Transport, Local: w.home, Remote: e.Flow.Remote})

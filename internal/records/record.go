@@ -32,6 +32,8 @@ type Record struct {
 	Legs       []Leg        `json:"legs" cbor:"14,keyasint"`
 	Owners     []Owner      `json:"owners" cbor:"15,keyasint"`
 	Transfers  []Transfer   `json:"transfers,omitempty" cbor:"16,keyasint,omitempty"`
+	// Reached lists the other tenants whose numbers it rang.
+	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 }
 
 // Leg is one dialog of a call. Trunk is empty for a phone.
@@ -43,6 +45,8 @@ type Leg struct {
 	Packets     uint64  `json:"packets" cbor:"5,keyasint,omitempty"`
 	LostPackets uint64  `json:"lost_packets" cbor:"6,keyasint,omitempty"`
 	JitterMS    float64 `json:"jitter_ms" cbor:"7,keyasint,omitempty"`
+	// Tenant has the phone, or pays for the trunk. If empty, it is the record's.
+	Tenant string `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
 }
 
 // Owner is one of the servers that ran a call, in turn.
@@ -59,6 +63,8 @@ type Transfer struct {
 	To string    `json:"to" cbor:"3,keyasint"`
 	// Consultation is the other call of an attended transfer.
 	Consultation ident.CallID `json:"consultation,omitempty" cbor:"4,keyasint,omitempty"`
+	// Tenant is By's. If empty, it is the record's.
+	Tenant string `json:"tenant,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // Put returns the write that goes into the transaction which ends the call.

@@ -12,36 +12,59 @@ const (
 	northAmerica = "1"
 	minDigits    = 7
 	maxDigits    = 15 // ITU-T E.164 §6.1.
+	// americanDigits follow the country code in North America.
+	americanDigits = 10
+	// A number dialled without its area code has so many digits.
+	minLocalDigits, maxLocalDigits = 5, 8
 )
 
 // plan is how numbers are dialled in one country.
-type plan struct{ country, national, international string }
+type plan struct{ country, national, international, area string }
 
 func planOf(country, national, international string) plan {
 	if country = cmp.Or(country, northAmerica); country == northAmerica {
-		return plan{country, cmp.Or(national, "1"), cmp.Or(international, "011")}
+		return plan{country, cmp.Or(national, "1"), cmp.Or(international, "011"), ""}
 	}
-	return plan{country, cmp.Or(national, "0"), cmp.Or(international, "00")}
+	if !slices.Contains(withoutNationalPrefix, country) {
+		national = cmp.Or(national, "0")
+	}
+	return plan{country, national, cmp.Or(international, "00"), ""}
+}
+
+// withoutNationalPrefix lists countries whose numbers are always dialled whole. In Italy a leading 0 is part of one.
+var withoutNationalPrefix = strings.Fields("30 34 39 45 47 48 52 65 351 352 354 356 357 371 372 378 420 852 853 965 968 973 974")
+
+func tenantPlan(t directory.Tenant) plan {
+	p := planOf(t.CountryCode, t.NationalPrefix, t.InternationalPrefix)
+	p.area = t.AreaCode
+	return p
 }
 
 var separators = strings.NewReplacer("-", "", ".", "", "(", "", ")", "", " ", "")
 
-// e164 returns dialled digits as a number with its plus.
-func (p plan) e164(dialled string) (string, bool) {
+// e164 returns dialled digits as a number with its plus, and whether they are a whole one. A local number is whole
+// only with the plan's area code.
+func (p plan) e164(dialled string) (number string, whole bool) {
 	digits, plus := strings.CutPrefix(separators.Replace(dialled), "+")
-	if len(digits) < minDigits || strings.Trim(digits, "0123456789") != "" {
+	if len(digits) < minDigits && (plus || p.area == "") || digits == "" || strings.Trim(digits, "0123456789") != "" {
 		return "", false
 	}
+	american, whole := p.country == northAmerica, true
 	switch {
 	case plus:
 	case strings.HasPrefix(digits, p.international):
 		digits = digits[len(p.international):]
-	case strings.HasPrefix(digits, p.national):
-		digits = p.country + digits[len(p.national):]
-	case p.country != northAmerica || len(digits) <= 10:
-		digits = p.country + digits
+	case p.national != "" && strings.HasPrefix(digits, p.national):
+		digits = digits[len(p.national):]
+		digits, whole = p.country+digits, !american || len(digits) == americanDigits
+	case p.area != "" && minLocalDigits <= len(digits) && len(digits) <= maxLocalDigits:
+		digits, whole = p.country+p.area+digits, !american || len(p.area+digits) == americanDigits
+	case american && len(digits) <= americanDigits:
+		digits, whole = p.country+digits, len(digits) == americanDigits
+	case !american:
+		digits, whole = p.country+digits, p.national == "" || len(digits) > maxLocalDigits
 	}
-	return "+" + digits, digits != "" && digits[0] != '0' && len(digits) <= maxDigits
+	return "+" + digits, whole && len(digits) >= minDigits && digits[0] != '0' && len(digits) <= maxDigits
 }
 
 // FromTrunk returns a number that a carrier wrote, in E.164; or unchanged, if it is not a public number.

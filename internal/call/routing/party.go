@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"strings"
 
 	"stayline/internal/provision/directory"
 )
@@ -12,16 +13,35 @@ type Party struct {
 	Extension string `cbor:"2,keyasint,omitempty"`
 	Number    string `cbor:"3,keyasint,omitempty"`
 	Name      string `cbor:"4,keyasint,omitempty"`
-	Withheld  bool   `cbor:"5,keyasint,omitempty"`
+	// Withheld hides its number, and its name too unless it KeepsName. Nameless hides only the name.
+	Withheld  bool `cbor:"5,keyasint,omitempty"`
+	KeepsName bool `cbor:"6,keyasint,omitempty"`
+	Nameless  bool `cbor:"7,keyasint,omitempty"`
 }
 
-// String names the party in a record.
-func (p Party) String() string { return cmp.Or(p.Extension, p.Number) }
+// Anonymous stands in a record for a number that its tenant must not learn.
+const Anonymous = "anonymous"
+
+// String names the party in its tenant's record.
+func (p Party) String() string {
+	if p.Extension == "" && p.Withheld {
+		return Anonymous
+	}
+	return cmp.Or(p.Extension, p.Number)
+}
+
+// ShownName returns its name, unless that is to be hidden.
+func (p Party) ShownName() string {
+	if p.Nameless || p.Withheld && !p.KeepsName {
+		return ""
+	}
+	return p.Name
+}
 
 // Identity is how a caller appears to a target.
 type Identity struct {
 	Number, Name string
-	// Withheld hides Number and Name from the person called.
+	// Withheld hides Number from the person called.
 	Withheld bool
 	// Asserted is the number that a carrier is asked to trust and bill (RFC 3325).
 	Asserted string
@@ -31,21 +51,23 @@ type Identity struct {
 // what the phone wrote.
 func Present(dir directory.Directory, party Party, target Target) Identity {
 	payer, _ := dir.Tenant(target.Tenant)
-	if party.Extension == "" {
-		return Identity{party.Number, party.Name, party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
-	}
 	phone, _ := dir.Phone(party.Tenant, party.Extension)
-	public := PublicNumber(dir, party.Tenant, party.Extension)
 	switch {
 	case target.Emergency:
-		number := cmp.Or(phone.EmergencyCallerID, public)
-		return Identity{Number: number, Name: phone.Name, Asserted: number}
+		return emergencyIdentity(dir, party, phone, target.Tenant)
+	case party.Extension == "":
+		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
 	case target.Tenant == party.Tenant && target.Kind != Trunks:
 		return Identity{Number: party.Extension, Name: phone.Name}
-	case target.Tenant == party.Tenant:
-		return Identity{public, phone.Name, party.Withheld || phone.Withhold, public}
 	}
-	return Identity{public, phone.Name, party.Withheld || phone.Withhold, cmp.Or(target.Number, payer.CallerID)}
+	if party.Name = phone.Name; phone.Withhold {
+		party.Withheld, party.KeepsName = true, false
+	}
+	public := PublicNumber(dir, party.Tenant, party.Extension)
+	if target.Tenant == party.Tenant {
+		return Identity{public, party.ShownName(), party.Withheld, public}
+	}
+	return Identity{public, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID)}
 }
 
 // PublicNumber returns the caller ID of an extension: its own, else its tenant's, else the extension.
@@ -53,4 +75,15 @@ func PublicNumber(dir directory.Directory, tenant, extension string) string {
 	phone, _ := dir.Phone(tenant, extension)
 	t, _ := dir.Tenant(tenant)
 	return cmp.Or(phone.CallerID, t.CallerID, extension)
+}
+
+// CutWithholding takes off a code by which a caller hides its number for one call: *67 in North America, #31#
+// elsewhere.
+func CutWithholding(dir directory.Directory, tenant, dialled string) (number string, withheld bool) {
+	for _, code := range [...]string{"*67", "#31#"} {
+		if number, withheld = strings.CutPrefix(dialled, code); withheld {
+			return number, Dial(dir, tenant, dialled).Kind == Refusal // An extension may begin so.
+		}
+	}
+	return dialled, false
 }

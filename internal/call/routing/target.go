@@ -30,7 +30,7 @@ type Kind uint8
 const (
 	Refusal Kind = iota // Failure says why.
 	Phone               // The devices of the extension Name.
-	Forward             // The extension Name sends all calls to Members[0].
+	Forward             // The extension or public number Name sends all calls to Members[0].
 	Group               // The Members of the group Name.
 	Trunks              // The number Name, on the first of Trunks that takes it.
 	URI                 // The SIP URI Name.
@@ -100,6 +100,9 @@ func (r router) number(number string) (tenant string, target Target, ours bool) 
 		target = Refuse(Loop)
 	default:
 		target = router{r.dir, r.redirects - 1}.follow(tenant, to)
+		if target.Number != "" && target.Kind != Refusal { // It leads to another of our numbers, which may be another tenant's.
+			target = Target{Kind: Forward, Tenant: tenant, Name: number, Members: []directory.Destination{to}}
+		}
 	}
 	target.Number = number
 	return tenant, target, ours
@@ -118,7 +121,7 @@ func (r router) follow(tenant string, to directory.Destination) Target {
 
 func (r router) dial(tenant, dialled string) Target {
 	if emergency, ok := r.dir.Emergency(dialled); ok {
-		return Target{Kind: Trunks, Tenant: tenant, Name: dialled, Trunks: emergency.Trunks, Emergency: true}
+		return emergencyTarget(tenant, emergency)
 	}
 	if phone, ok := r.dir.Phone(tenant, dialled); ok {
 		return phoneTarget(tenant, phone)
@@ -131,12 +134,16 @@ func (r router) dial(tenant, dialled string) Target {
 		return Target{Kind: Group, Tenant: tenant, Name: dialled, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring)}
 	}
 	t, _ := r.dir.Tenant(tenant)
-	number, ok := planOf(t.CountryCode, t.NationalPrefix, t.InternationalPrefix).e164(dialled)
-	if !ok {
-		return Refuse(NotFound)
+	p := tenantPlan(t)
+	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok {
+		return emergencyTarget(tenant, emergency)
 	}
+	number, whole := p.e164(dialled)
 	if _, target, ours := r.number(number); ours {
 		return target
+	}
+	if !whole {
+		return Refuse(NotFound)
 	}
 	route, _ := r.dir.Route(tenant, number)
 	return r.outside(tenant, number, route.Trunks)

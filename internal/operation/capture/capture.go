@@ -4,7 +4,6 @@ package capture
 import (
 	"bytes"
 	"encoding/binary"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -86,20 +85,8 @@ func (r *Recorder) Messages(call ident.CallID) (messages []Message) {
 	return messages
 }
 
-// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys and keypad digits.
-var secrets = regexp.MustCompile(`(?im)^(?:proxy-)?authorization[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|^(?:k=|a=ice-pwd:|a=key-mgmt:|signal[ \t]*=)(.*)`)
-
-// decode hides secrets in place, so that Content-Length stays right.
 func decode(encoded []byte) Message {
 	m, _ := codec.Decode[Message](encoded) // Record encoded it.
-	for _, match := range secrets.FindAllSubmatchIndex(m.Data, -1) {
-		for group := range slices.Chunk(match[2:], 2) {
-			for i := group[0]; i < group[1]; i++ {
-				if m.Data[i] > ' ' {
-					m.Data[i] = 'x'
-				}
-			}
-		}
-	}
+	mask(m.Data)
 	return m
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -44,6 +45,7 @@ var (
 	numberPrefix = newForm(`\+\d{0,15}`, "a plus and the first digits of a number, such as +1")
 	dialled      = newForm(`\+?\d{1,15}`, "digits")
 	digits       = newForm(`\d{1,5}`, "up to five digits")
+	areaCode     = newForm(`[1-9]\d{0,4}`, "up to five digits, without the national prefix")
 	transport    = newForm(`udp|tcp|tls`, "udp, tcp or tls")
 	numberFormat = newForm(`\+e164|e164|national`, "+e164, e164 or national")
 	trunkTarget  = newForm(`trunk:[\w.-]+/[\w.*+-]+`, "written as trunk:NAME/NUMBER")
@@ -93,6 +95,10 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	e.optional(at, "country_code", t.CountryCode, digits)
 	e.optional(at, "national_prefix", t.NationalPrefix, digits)
 	e.optional(at, "international_prefix", t.InternationalPrefix, digits)
+	e.optional(at, "area_code", t.AreaCode, areaCode)
+	if cmp.Or(t.CountryCode, "1") == "1" && t.AreaCode != "" && len(t.AreaCode) != 3 {
+		e.fail(at, "area_code", "area_code must have three digits in North America")
+	}
 	e.within(at, "max_calls", t.MaxCalls, maxCount)
 	e.within(at, "max_call_s", t.MaxCallSeconds, maxCallSeconds)
 	e.listed(at, "allow", len(t.Allow), 0, maxListLength)

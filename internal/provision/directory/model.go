@@ -29,6 +29,8 @@ type Tenant struct {
 	CountryCode         string `yaml:"country_code,omitempty" json:"country_code,omitempty"`
 	NationalPrefix      string `yaml:"national_prefix,omitempty" json:"national_prefix,omitempty"`
 	InternationalPrefix string `yaml:"international_prefix,omitempty" json:"international_prefix,omitempty"`
+	// AreaCode goes before a local number, which is refused without it.
+	AreaCode string `yaml:"area_code,omitempty" json:"area_code,omitempty"`
 	// Allow lifts the bar on international and premium numbers for these E.164 prefixes; "+" allows all.
 	Allow []string `yaml:"allow,omitempty" json:"allow,omitempty"`
 	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 takes the default.
@@ -129,6 +131,8 @@ type Directory interface {
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
 	Number(e164 string) (tenant string, to Destination, ok bool)
+	// Callback returns the number on which an emergency service can best call an extension back, or "".
+	Callback(tenant, extension string) string
 	Trunk(name string) (Trunk, bool)
 	Trunks() []Trunk // In order of name.
 	Route(tenant, e164 string) (Route, bool)

@@ -21,6 +21,7 @@ import (
 	"stayline/internal/base/keys"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
+	"stayline/internal/sip/privacy"
 )
 
 var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -60,7 +61,7 @@ type account struct {
 }
 
 func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
-	uri := request.From().Address
+	uri := privacy.Claimed(request)
 	if request.Method == sipgo.REGISTER {
 		uri = request.To().Address
 	}

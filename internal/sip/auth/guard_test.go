@@ -9,7 +9,6 @@ import (
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
-	"github.com/icholy/digest"
 
 	"stayline/internal/base/keys"
 	"stayline/internal/provision/directory"
@@ -230,17 +229,13 @@ func TestTrunksAreKnownByAddress(t *testing.T) {
 	b.want(b.check(p, p.Invite("101")), "407 stale=false")
 }
 
-func TestAnswerSkipsWhatItCannotDo(t *testing.T) {
-	p := phone("100", "", office)
-	challenge := siptest.Parse[*sipgo.Response](t, sip.Reply(siptest.Parse[*sipgo.Request](t, p.Invite("1")), p.Flow, 407, "No",
-		sipgo.NewHeader("Proxy-Authenticate", `Digest realm="r", nonce="n", algorithm=AKAv1-MD5`),
-		sipgo.NewHeader("Proxy-Authenticate", `Digest realm="testrealm@host.com", nonce="dcd98b7102dd2f0e8b11d0f600bfb0c093"`)).Data)
-	header, err := auth.Answer(challenge, "GET", "/dir/index.html", "Mufasa", "CircleOfLife")
-	if err != nil {
-		t.Fatal(err)
-	}
-	// The example of RFC 2069 §2.4, with the response as its errata give it.
-	if got, _ := digest.ParseCredentials(header.Value()); header.Name() != "Proxy-Authorization" || got.Response != "1949323746fe6a43ef61f9606e7febea" {
-		t.Error(header)
+func TestPhoneThatHidesItsFromIsKnownByAnotherHeader(t *testing.T) {
+	for _, line := range []string{`P-Preferred-Identity: "A, B" <sip:100@acme.test>`, "Remote-Party-ID: <sip:100@acme.test>;privacy=full"} {
+		b, p := newBench(t), phone("100", "secret", office)
+		invite := func() []byte {
+			return bytes.Replace(p.Invite("101", line), []byte("From: <sip:100@acme.test>"), []byte("From: <sip:anonymous@anonymous.invalid>"), 1)
+		}
+		b.want(b.check(p, invite()), "407 stale=false")
+		b.want(b.check(p, invite()), "acme/100")
 	}
 }

@@ -143,6 +143,17 @@ func (m *Manager) Flows(name string) []sip.Flow {
 	return flows
 }
 
+// AllFlows lead to every known host of the trunk, best first, whatever its probes and its registration say.
+func (m *Manager) AllFlows(name string) []sip.Flow {
+	record := m.view.Trunks[name]
+	spec, _ := m.dir.Trunk(name)
+	var flows []sip.Flow
+	for _, host := range bestFirst(record.Hosts) {
+		flows = append(flows, m.flow(&spec, record.IP, host.Remote))
+	}
+	return flows
+}
+
 func (m *Manager) flow(spec *directory.Trunk, ip netip.Addr, remote netip.AddrPort) sip.Flow {
 	flow := sip.Flow{Transport: sip.ParseTransport(spec.Transport), Local: netip.AddrPortFrom(ip, m.cfg.SIP.Port), Remote: remote}
 	if flow.Transport == sip.TLS {

@@ -21,7 +21,7 @@ const (
 	registerTimeout = 8 * time.Second
 	maxBackoff      = 32 * time.Second
 	// maxRepeats bounds the challenges and corrections within one attempt.
-	maxRepeats = 3
+	maxRepeats = 5
 	maxRetired = 8
 )
 
@@ -44,6 +44,8 @@ type attempt struct {
 	contact string // Empty if it only removes.
 	retired []string
 	repeats int
+	// challenges are answered in each of its requests.
+	challenges auth.Challenges
 }
 
 // chooseContact keeps the Contact for as long as the address stays, because a carrier compares CSeq only for
@@ -88,12 +90,12 @@ func (l *line) registerIfDue() {
 		a.contact = ""
 	}
 	l.asking = true
-	l.register(a, nil)
+	l.register(a)
 }
 
 // register removes old contacts and adds the new one in a single request, which works at a limit of one
 // contact and leaves no moment with two or none. It never sends "Contact: *", which no CSeq guards.
-func (l *line) register(a *attempt, credentials sipgo.Header) {
+func (l *line) register(a *attempt) {
 	var contacts []string
 	for _, old := range a.retired {
 		contacts = append(contacts, "<"+old+">;expires=0")
@@ -104,15 +106,13 @@ func (l *line) register(a *attempt, credentials sipgo.Header) {
 		contacts = append(contacts, "<"+a.contact+">;expires="+seconds)
 	}
 	headers := []sipgo.Header{sipgo.NewHeader("Contact", strings.Join(contacts, ", ")), sipgo.NewHeader("Expires", seconds)}
-	if credentials != nil {
-		headers = append(headers, credentials)
-	}
+	headers = append(headers, a.challenges.Answer(auth.Request{Method: sipgo.REGISTER, URI: l.target()}, l.spec.Username, l.spec.Password)...)
 	l.sent++
 	l.exchange(request{
 		method: sipgo.REGISTER, remote: a.remote, callID: l.record.CallID, seq: l.record.Epoch.Sequence(l.sent),
 		headers: headers, timeout: registerTimeout,
 	}, func(response *sipgo.Response) {
-		if a.repeats++; response != nil && a.repeats <= maxRepeats && l.repeat(a, response, credentials != nil) {
+		if a.repeats++; response != nil && a.repeats <= maxRepeats && l.repeat(a, response) {
 			return
 		}
 		l.conclude(a, response)
@@ -124,22 +124,19 @@ func (l *line) seconds() uint32 {
 }
 
 // repeat sends the request again if the response says how to mend it.
-func (l *line) repeat(a *attempt, response *sipgo.Response, answered bool) bool {
+func (l *line) repeat(a *attempt, response *sipgo.Response) bool {
 	switch response.StatusCode {
 	case sipgo.StatusUnauthorized, sipgo.StatusProxyAuthRequired:
-		if answered && !auth.Stale(response) {
-			return false // The password is wrong, and carriers block those who insist.
+		worthAnswering := a.challenges.Take(response, false) // Carriers block those who insist on a wrong password.
+		if worthAnswering {
+			l.register(a)
 		}
-		credentials, err := auth.Answer(response, sipgo.REGISTER, l.target(), l.spec.Username, l.spec.Password)
-		if err == nil {
-			l.register(a, credentials)
-		}
-		return err == nil
+		return worthAnswering
 	case sipgo.StatusIntervalToBrief:
 		minimum, err := strconv.ParseUint(strings.Join(sip.Values(response, "Min-Expires"), ""), 10, 31)
 		if err == nil {
-			l.minimum = uint32(minimum)
-			l.register(a, nil)
+			l.minimum, a.challenges = uint32(minimum), auth.Challenges{}
+			l.register(a)
 		}
 		return err == nil
 	}

@@ -1,0 +1,68 @@
+package call
+
+import (
+	"slices"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/sdp"
+)
+
+// A proxy beyond a leg may fork our first INVITE. Each fork is an early dialog with its own answer and its own
+// reliable responses (RFC 3261 §12.1.2, RFC 3262 §4). The leg follows the one that spoke last, and keeps the others
+// aside, since any of them may give the 200 and need not repeat its answer there.
+
+// maxForks bounds those kept aside. The oldest is forgotten.
+const maxForks = 16
+
+type fork struct {
+	Dialog   dialog.Dialog   `cbor:"1,keyasint"`
+	Told     sdp.Description `cbor:"2,keyasint,omitzero"`
+	Heard    sdp.Description `cbor:"3,keyasint,omitzero"`
+	Version  uint32          `cbor:"4,keyasint,omitempty"` // Of Told.
+	Misaimed bool            `cbor:"5,keyasint,omitempty"`
+	RSeq     uint32          `cbor:"6,keyasint,omitempty"`
+}
+
+// establish follows the dialog of a response to our first INVITE.
+func (l *leg) establish(res *sipgo.Response) {
+	if tag := res.To().Params.GetOr("tag", ""); tag != l.RemoteTag && !l.returnToFork(tag) {
+		l.setForkAside()
+		l.Heard, l.Out.RSeq, l.NextRemote = sdp.Description{}, 0, 0
+	}
+	l.Establish(res)
+}
+
+// returnToFork reports whether the tag is of a fork that was kept aside, and if so follows that.
+func (l *leg) returnToFork(tag string) bool {
+	if l.Out == nil {
+		return false
+	}
+	i := slices.IndexFunc(l.Out.Forks, func(f fork) bool { return f.Dialog.RemoteTag == tag })
+	if i < 0 {
+		return false
+	}
+	f := l.Out.Forks[i]
+	l.Out.Forks = slices.Delete(l.Out.Forks, i, i+1)
+	l.setForkAside()
+	f.Dialog.Seq = l.Seq // One count serves all forks, so that no two requests share a branch.
+	l.Dialog, l.Heard, l.Misaimed, l.Out.RSeq = f.Dialog, f.Heard, f.Misaimed, f.RSeq
+	if f.Heard.Known() {
+		l.Told, l.Origin.Version = f.Told, f.Version
+	}
+	return true
+}
+
+func (l *leg) setForkAside() {
+	if l.RemoteTag == "" {
+		return
+	}
+	for _, r := range l.Queue {
+		if r.Fork == nil && r.Method != sipgo.CANCEL {
+			r.Fork = new(l.Dialog)
+		}
+	}
+	kept := l.Out.Forks[max(0, len(l.Out.Forks)-maxForks+1):]
+	l.Out.Forks, l.Replies = append(kept, fork{l.Dialog, l.Told, l.Heard, l.Origin.Version, l.Misaimed, l.Out.RSeq}), nil
+}

@@ -1,0 +1,51 @@
+package routing
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+
+	"stayline/internal/provision/directory"
+)
+
+// habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line.
+var habit = regexp.MustCompile(`^(?:\*\d\d#?|#\d\d#)?[089]{0,2}$`)
+
+// maxEmergencyDigits keeps ordinary numbers from costing any lookups.
+const maxEmergencyDigits = 6
+
+// IsEmergency reports whether a tenant's phone has dialled an emergency number. It is cheap, for a server in overload.
+func IsEmergency(dir directory.Directory, tenant, dialled string) bool {
+	t, _ := dir.Tenant(tenant)
+	_, exact := dir.Emergency(dialled)
+	_, prefixed := tenantPlan(t).prefixedEmergency(dir, dialled)
+	return exact || prefixed && Dial(dir, tenant, dialled).Emergency
+}
+
+func emergencyTarget(tenant string, emergency directory.Emergency) Target {
+	return Target{Kind: Trunks, Tenant: tenant, Name: emergency.Number, Trunks: emergency.Trunks, Emergency: true}
+}
+
+// prefixedEmergency finds an emergency number behind a habit, the plan's prefixes, or both: 9911, 1911, 9+1911.
+func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (directory.Emergency, bool) {
+	dialled = strings.TrimSuffix(strings.ReplaceAll(separators.Replace(dialled), ",", ""), "#")
+	for i := max(0, len(dialled)-maxEmergencyDigits); i < len(dialled); i++ {
+		for _, prefix := range [...]string{"", p.national, "+", "+" + p.country, p.international + p.country} {
+			if before, cut := strings.CutSuffix(dialled[:i], prefix); cut && len(before) <= len("#31#99") && habit.MatchString(before) {
+				if emergency, ok := dir.Emergency(dialled[i:]); ok {
+					return emergency, true
+				}
+			}
+		}
+	}
+	return directory.Emergency{}, false
+}
+
+// emergencyIdentity is never withheld, and is a number that can be called back if there is any.
+func emergencyIdentity(dir directory.Directory, party Party, phone directory.Phone, payer string) Identity {
+	number := party.Number
+	if !strings.HasPrefix(number, "+") {
+		number = cmp.Or(dir.Callback(party.Tenant, party.Extension), dir.Callback(payer, ""), party.Extension, number)
+	}
+	return Identity{Number: number, Name: cmp.Or(phone.Name, party.Name), Asserted: number}
+}

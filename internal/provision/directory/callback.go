@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Callback implements Directory. Where no caller ID is set, it is the tenant's number that leads closest to the phone.
+func (s *Snapshot) Callback(tenant, extension string) string {
+	phone, _ := s.Phone(tenant, extension)
+	t, exists := s.Tenant(tenant)
+	if set := cmp.Or(phone.EmergencyCallerID, phone.CallerID, t.CallerID); set != "" || !exists {
+		return set
+	}
+	best, bestRank := "", -1
+	for _, number := range collect[NumberRow](s, KindNumber, tenant) {
+		rank := 0
+		group, isGroup := s.Group(tenant, string(number.Destination))
+		switch _, isPhone := s.Phone(tenant, string(number.Destination)); {
+		case string(number.Destination) == extension:
+			rank = 3
+		case slices.Contains(group.Members, Destination(extension)):
+			rank = 2
+		case isGroup || isPhone:
+			rank = 1
+		}
+		if rank > bestRank {
+			best, bestRank = number.Number, rank
+		}
+	}
+	return best
+}
+
+// EmergencyWarnings names the first tenants whose phones have no caller ID for an emergency call.
+func (s *Snapshot) EmergencyWarnings() []string {
+	return s.emergencyWarnings(func(string) bool { return true })
+}
+
+func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warnings []string) {
+	if len(collect[Emergency](s, KindEmergency, "")) == 0 {
+		return nil
+	}
+	for ref := range s.Refs(KindTenant, "", "") {
+		if !concerns(ref.Name) {
+			continue
+		}
+		if tenant, _ := decode[Tenant](s.table.Get(ref.key())); tenant.CallerID != "" {
+			continue
+		}
+		for phone := range s.Phones(ref.Name) {
+			if phone.EmergencyCallerID != "" || phone.CallerID != "" || phone.HA1 == "" && phone.HA1SHA256 == "" {
+				continue
+			}
+			if len(warnings) == maxProblems {
+				return append(warnings, "more tenants have no caller ID for emergency calls")
+			}
+			shown := cmp.Or(s.Callback(ref.Name, phone.Extension), "only its extension, which cannot be called back")
+			warnings = append(warnings, fmt.Sprintf("an emergency call from phone %s of %s would show %s; give the tenant a caller_id, "+
+				"or each of its phones an emergency_caller_id", phone.Extension, ref.Name, shown))
+			break
+		}
+	}
+	return warnings
+}
+
+// warnings are those for the tenants that the edit touches. An emergency number touches all.
+func (e *edit) warnings(next *Snapshot) []string {
+	touched, all := map[string]bool{}, false
+	for key := range e.writes {
+		switch ref := refOf(key); ref.Kind {
+		case KindEmergency:
+			all = true
+		case KindTenant:
+			touched[ref.Name] = true
+		case KindPhone, kindTenantNumber:
+			touched[ref.Tenant] = true
+		}
+	}
+	return next.emergencyWarnings(func(tenant string) bool { return all || touched[tenant] })
+}

@@ -1,0 +1,53 @@
+package records
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Reached is another tenant that a call came to, and how the call looked there.
+type Reached struct {
+	Tenant   string    `json:"tenant" cbor:"1,keyasint"`
+	From     string    `json:"from" cbor:"2,keyasint"`
+	FromName string    `json:"from_name" cbor:"3,keyasint,omitempty"`
+	To       string    `json:"to" cbor:"4,keyasint"`
+	At       time.Time `json:"at" cbor:"5,keyasint"`
+}
+
+// Reach notes the first time that the call comes to a tenant other than its own.
+func (r *Record) Reach(reached Reached) {
+	if reached.Tenant != r.Tenant && !slices.ContainsFunc(r.Reached, func(known Reached) bool { return known.Tenant == reached.Tenant }) {
+		r.Reached = append(r.Reached, reached)
+	}
+}
+
+// For returns the record as one of its tenants sees it: with its own legs and transfers only, and as an inbound
+// call if another tenant's call reached it. So each leg is in one tenant's records, and none learns of another's phones.
+func (r Record) For(tenant string) Record {
+	foreign := func(owner string) bool { return cmp.Or(owner, r.Tenant) != tenant }
+	view := r
+	view.Legs = slices.DeleteFunc(slices.Clone(r.Legs), func(l Leg) bool { return foreign(l.Tenant) })
+	view.Transfers = slices.DeleteFunc(slices.Clone(r.Transfers), func(t Transfer) bool { return foreign(t.Tenant) })
+	view.Reached = nil
+	i := slices.IndexFunc(r.Reached, func(reached Reached) bool { return reached.Tenant == tenant })
+	if i < 0 {
+		return view
+	}
+	at := r.Reached[i]
+	view.Tenant, view.Direction, view.From, view.FromName, view.To, view.StartedAt = tenant, "inbound", at.From, at.FromName, at.To, at.At
+	view.SIPCallID, view.AnsweredAt, view.BillableMS = "", nil, 0
+	for _, l := range slices.Backward(view.Legs) {
+		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)
+	}
+	switch {
+	case r.AnsweredAt == nil:
+	case view.BillableMS == 0:
+		view.Cause = "no_answer" // Somebody else took it.
+	case r.AnsweredAt.After(at.At):
+		view.AnsweredAt = r.AnsweredAt
+	default: // It was transferred here.
+		view.AnsweredAt = new(r.EndedAt.Add(-time.Duration(view.BillableMS) * time.Millisecond))
+	}
+	return view
+}

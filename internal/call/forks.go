@@ -63,6 +63,6 @@ func (l *leg) setForkAside() {
 			r.Fork = new(l.Dialog)
 		}
 	}
-	kept := l.Out.Forks[max(0, len(l.Out.Forks)-maxForks+1):]
-	l.Out.Forks, l.Replies = append(kept, fork{l.Dialog, l.Told, l.Heard, l.Origin.Version, l.Misaimed, l.Out.RSeq}), nil
+	aside := fork{l.Dialog, l.Told, l.Heard, l.Origin.Version, l.Misaimed, l.Out.RSeq}
+	l.Out.Forks, l.Replies = append(l.Out.Forks[max(0, len(l.Out.Forks)-maxForks+1):], aside), nil
 }

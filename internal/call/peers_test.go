@@ -80,35 +80,31 @@ func TestDigestCoversTheBodyIfTheCarrierAsks(t *testing.T) {
 }
 
 func TestPhoneIsFollowedToTheNATsNewPort(t *testing.T) {
-	for _, calls := range []bool{true, false} {
-		for _, ring := range []bool{true, false} {
-			scripted(t, func(w *world) {
-				desk, carrier := w.phone("100"), w.carrier("first")
-				desk.hidden = true
-				var ours, theirs *calltest.Call
-				if calls {
-					ours, theirs = desk.Dial(outside), w.rings(carrier)
-				} else {
-					theirs, ours = carrier.Dial(reception), w.rings(desk)
-				}
-				if calls && ring {
-					theirs.Answer()
-					w.talks(ours, theirs)
-					w.takeOver()
-				} else if calls {
-					theirs.Answer()
-					w.talks(ours, theirs)
-				} else if !ring {
-					ours.Answer()
-					w.talks(ours, theirs)
-				}
-				desk.Flow.Remote = netip.AddrPortFrom(desk.Flow.Remote.Addr(), 40000)
-				desk.flows = []sip.Flow{desk.Flow}
-				theirs.HangUp()
-				w.wait(time.Second)
-				expect(w, "the phone's call", ours.State, calltest.Down)
-			})
-		}
+	for _, start := range []func(w *world, desk, carrier *end) (ours, theirs *calltest.Call){
+		func(w *world, desk, carrier *end) (_, _ *calltest.Call) { return w.connect(desk, outside, carrier) },
+		func(w *world, desk, carrier *end) (_, _ *calltest.Call) {
+			defer w.takeOver()
+			return w.connect(desk, outside, carrier)
+		},
+		func(w *world, desk, carrier *end) (ours, theirs *calltest.Call) {
+			theirs, ours = w.connect(carrier, reception, desk)
+			return ours, theirs
+		},
+		func(w *world, desk, carrier *end) (_, _ *calltest.Call) {
+			theirs := carrier.Dial(reception)
+			return w.rings(desk), theirs
+		},
+	} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			desk.hidden = true
+			ours, theirs := start(w, desk, w.carrier("first"))
+			desk.Flow.Remote = netip.AddrPortFrom(desk.Flow.Remote.Addr(), 40000)
+			desk.flows = []sip.Flow{desk.Flow}
+			theirs.HangUp()
+			w.wait(time.Second)
+			expect(w, "the phone's call", ours.State, calltest.Down)
+		})
 	}
 }
 

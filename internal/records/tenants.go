@@ -51,3 +51,9 @@ func (r Record) For(tenant string) Record {
 	}
 	return view
 }
+
+// Heading is the little of a stored Record that a listing for one tenant must decode.
+type Heading struct {
+	EndedAt time.Time `cbor:"9,keyasint"`
+	Reached []Reached `cbor:"24,keyasint,omitempty"`
+}

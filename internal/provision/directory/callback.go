@@ -64,18 +64,18 @@ func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warning
 	return warnings
 }
 
-// warnings are those for the tenants that the edit touches. An emergency number touches all.
-func (e *edit) warnings(next *Snapshot) []string {
-	touched, all := map[string]bool{}, false
-	for key := range e.writes {
-		switch ref := refOf(key); ref.Kind {
-		case KindEmergency:
-			all = true
-		case KindTenant:
-			touched[ref.Name] = true
-		case KindPhone, kindTenantNumber:
-			touched[ref.Tenant] = true
-		}
+// Warnings returns the EmergencyWarnings that concern a change which led to this snapshot.
+func (s *Snapshot) Warnings(change Change) []string {
+	named := map[string]bool{}
+	for _, tenant := range change.File.Tenants {
+		named[tenant.Name] = true
 	}
-	return next.emergencyWarnings(func(tenant string) bool { return all || touched[tenant] })
+	for _, row := range change.Phones {
+		named[row.Tenant] = true
+	}
+	for _, row := range change.Numbers {
+		named[row.Tenant] = true
+	}
+	all := len(change.File.Emergency)+len(change.Delete) > 0 || change.Prune
+	return s.emergencyWarnings(func(tenant string) bool { return all || named[tenant] })
 }

@@ -46,6 +46,8 @@ components:
             - "null"
         file:
           $ref: "#/components/schemas/File"
+        move_numbers:
+          type: boolean
         numbers:
           items:
             $ref: "#/components/schemas/NumberRow"
@@ -624,6 +626,21 @@ components:
       required:
         - items
       type: object
+    PageRefused:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            $ref: "#/components/schemas/Refused"
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageRegistration:
       additionalProperties: false
       properties:
@@ -769,7 +786,11 @@ components:
       properties:
         auth_user:
           type: string
+        caller_id:
+          type: string
         domain:
+          type: string
+        emergency_caller_id:
           type: string
         extension:
           type: string
@@ -871,6 +892,23 @@ components:
       required:
         - kind
         - name
+      type: object
+    Refused:
+      additionalProperties: false
+      properties:
+        reason:
+          type: string
+        record:
+          $ref: "#/components/schemas/Record"
+        refused_at:
+          format: date-time
+          type: string
+        resending:
+          type: boolean
+      required:
+        - record
+        - reason
+        - refused_at
       type: object
     Registration:
       additionalProperties: false
@@ -1682,6 +1720,38 @@ paths:
       security:
         - token: []
       summary: Get one emergency
+    patch:
+      description: Not for a tenant's token.
+      operationId: patch-v1-emergency-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one emergency; null clears a field
     put:
       description: Not for a tenant's token.
       operationId: put-v1-emergency-by-name
@@ -2037,6 +2107,38 @@ paths:
       security:
         - token: []
       summary: Get one number
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-numbers-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one number; null clears a field
     put:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-numbers-by-name
@@ -2178,6 +2280,13 @@ paths:
           schema:
             description: Calls that ended before this date or time.
             type: string
+        - description: Calls that ended within an hour of this time.
+          explode: false
+          in: query
+          name: near
+          schema:
+            description: Calls that ended within an hour of this time.
+            type: string
         - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
           explode: false
           in: query
@@ -2200,12 +2309,12 @@ paths:
           name: newest_first
           schema:
             type: boolean
-        - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+        - description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
           explode: false
           in: query
           name: q
           schema:
-            description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+            description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
             type: string
       responses:
         "200":
@@ -2274,6 +2383,13 @@ paths:
           schema:
             description: Calls that ended before this date or time.
             type: string
+        - description: Calls that ended within an hour of this time.
+          explode: false
+          in: query
+          name: near
+          schema:
+            description: Calls that ended within an hour of this time.
+            type: string
         - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
           explode: false
           in: query
@@ -2296,13 +2412,20 @@ paths:
           name: newest_first
           schema:
             type: boolean
-        - description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+        - description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
           explode: false
           in: query
           name: q
           schema:
-            description: A call's id, or part of the SIP Call-ID, the tenant or either party.
+            description: A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation.
             type: string
+        - description: A row for each leg, in place of one for each call.
+          explode: false
+          in: query
+          name: legs
+          schema:
+            description: A row for each leg, in place of one for each call.
+            type: boolean
       responses:
         "200":
           description: OK
@@ -2377,6 +2500,13 @@ paths:
           schema:
             description: Calls that ended before this date or time.
             type: string
+        - description: Calls that ended within an hour of this time.
+          explode: false
+          in: query
+          name: near
+          schema:
+            description: Calls that ended within an hour of this time.
+            type: string
         - description: The time zone of the period and of the records' times, such as America/New_York. UTC if empty.
           explode: false
           in: query
@@ -2415,6 +2545,69 @@ paths:
       security:
         - token: []
       summary: List call records as they are stored, for this build's own commands
+  /v1/records/refused:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-records-refused
+      parameters:
+        - description: The previous page's next.
+          explode: false
+          in: query
+          name: cursor
+          schema:
+            description: The previous page's next.
+            type: string
+        - explode: false
+          in: query
+          name: limit
+          schema:
+            default: 100
+            format: int64
+            maximum: 5000
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageRefused"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List the call records that the webhook refused
+  /v1/records/refused/{id}/resend:
+    post:
+      description: Not for a tenant's token.
+      operationId: post-v1-records-refused-by-id-resend
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/None"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Send a refused record again; it has been taken once it is not listed
   /v1/registrations:
     get:
       description: A tenant's token sees only that tenant.
@@ -2581,6 +2774,43 @@ paths:
       security:
         - token: []
       summary: Get one route
+    patch:
+      description: Not for a tenant's token.
+      operationId: patch-v1-routes-by-name
+      parameters:
+        - explode: false
+          in: query
+          name: tenant
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one route; null clears a field
     put:
       description: Not for a tenant's token.
       operationId: put-v1-routes-by-name
@@ -2888,6 +3118,38 @@ paths:
       security:
         - token: []
       summary: Get one tenant
+    patch:
+      description: Not for a tenant's token.
+      operationId: patch-v1-tenants-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one tenant; null clears a field
     put:
       description: Not for a tenant's token.
       operationId: put-v1-tenants-by-name
@@ -2980,6 +3242,43 @@ paths:
       security:
         - token: []
       summary: Get one group
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-groups-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one group; null clears a field
     put:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-groups-by-name
@@ -3077,6 +3376,43 @@ paths:
       security:
         - token: []
       summary: Get one phone
+    patch:
+      description: A tenant's token sees only that tenant.
+      operationId: patch-v1-tenants-by-tenant-phones-by-name
+      parameters:
+        - in: path
+          name: tenant
+          required: true
+          schema:
+            type: string
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one phone; null clears a field
     put:
       description: A tenant's token sees only that tenant.
       operationId: put-v1-tenants-by-tenant-phones-by-name
@@ -3321,6 +3657,38 @@ paths:
       security:
         - token: []
       summary: Get one trunk
+    patch:
+      description: Not for a tenant's token.
+      operationId: patch-v1-trunks-by-name
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              additionalProperties: {}
+              type: object
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Changed"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Change some fields of one trunk; null clears a field
     put:
       description: Not for a tenant's token.
       operationId: put-v1-trunks-by-name

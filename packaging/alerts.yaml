@@ -67,6 +67,19 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Call records are held up at {{ $labels.task }} on {{ $labels.instance }}"}
+      - alert: StaylineRecordsRefused
+        expr: max(stayline_records_refused) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The webhook has refused call records; see `stayline refused list`"}
+      - alert: StaylineNodeRestarted
+        expr: changes(process_start_time_seconds{job="stayline"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has restarted; unless that was planned, its log says why"}
+      - alert: StaylineCertificateExpiring
+        expr: stayline_sip_certificate_expiry_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The SIP certificate of {{ $labels.instance }} expires within two weeks, or its files cannot be read"}
       - alert: StaylinePasswordGuessing
         expr: sum(rate(stayline_auth_refusals_total{reason="throttled"}[10m])) > 1
         for: 10m

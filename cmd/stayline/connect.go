@@ -38,18 +38,21 @@ func clusterFlags(cmd *cobra.Command) func() (*api.Client, error) {
 	return func() (client *api.Client, err error) {
 		switch remote := cmp.Or(*addresses, os.Getenv("STAYLINE_ADMIN")); {
 		case *dir != "":
-			cluster, err := localcluster.Open(*dir)
-			if err != nil {
-				return nil, badInput(err)
+			var cluster *localcluster.Cluster
+			if cluster, err = localcluster.Open(*dir); err == nil {
+				client = cluster.Client()
 			}
-			return cluster.Client(), nil
 		case remote != "" && !flags.Changed("config"):
 			client, err = remoteClient(remote, *tokenFile)
+			return client, badInput(err)
 		default:
 			if _, err := os.Stat(*nodeFile); errors.Is(err, fs.ErrNotExist) && !flags.Changed("config") {
 				return nil, badInput(errors.New("name a cluster with --dir, or with --admin and a token"))
 			}
 			_, _, client, err = openNode(*nodeFile)
+		}
+		if err == nil && *tokenFile != "" {
+			client, err = remoteClient(strings.Join(client.Addresses(), ","), *tokenFile)
 		}
 		return client, badInput(err)
 	}

@@ -20,7 +20,7 @@ func init() {
 			return badInput(err)
 		}
 		defer client.Close()
-		findings := doctor.Examine(cmd.Context(), node, client)
+		findings := doctor.Examine(cmd.Context(), *path, node, client)
 		if *asJSON {
 			err = printLines(cmd.OutOrStdout(), each(findings))
 		} else {

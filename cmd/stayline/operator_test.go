@@ -151,6 +151,10 @@ func TestALocalClusterFromStartToRestart(t *testing.T) {
 	viewer.env = append(viewer.env, "STAYLINE_ADMIN="+o.status().Nodes[2].Admin, "STAYLINE_TOKEN="+o.run("token create viewer --read-only --dir c", 0, "stayline_"))
 	o.await("the token works", func() bool { return viewer.command("list phones").Run() == nil })
 	viewer.run("apply one.yaml", 1, "read-only")
+	o.write("viewer.token", strings.TrimPrefix(viewer.env[len(viewer.env)-1], "STAYLINE_TOKEN="))
+	o.run("apply one.yaml --dir c --token-file viewer.token", 1, "read-only")
+	o.run("apply one.yaml --config c/s3/node.yaml --token-file viewer.token", 1, "read-only")
+	o.run("refused resend --dir c", 0, "0 records were taken")
 
 	stop()
 	o.run("status --dir c", 1, "no node answers")
@@ -173,6 +177,10 @@ func TestDoctorFindsWhatIsWrongBeforeTheStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer taken.Close()
+	if err := os.MkdirAll(filepath.Join(o.folder, "used", "data", "store"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	o.run("init --members-only --config used/node.yaml 127.0.0.1", 2, "holds an earlier node's data")
 	o.run("init --members-only --config node.yaml "+taken.Addr().String(), 0, "this machine is m1")
 	o.run("init --members-only --config node.yaml 127.0.0.1", 2, "part of a cluster already")
 	if findings := o.run("doctor --json --config node.yaml", 1, `{"level":"failure","check":"ports"`); !strings.Contains(findings, "syncs in") {

@@ -16,7 +16,7 @@ import (
 func init() {
 	imports := &cobra.Command{Use: "import", Short: "Add or update phones or numbers from CSV"}
 	root.AddCommand(imports)
-	changeCommand(imports, "phones FILE", "Columns: tenant,domain,extension,password; optional: auth_user, realm, ha1, name", source.Phones)
+	changeCommand(imports, "phones FILE", "Columns: tenant,domain,extension,password; optional: auth_user, realm, ha1, name, caller_id, emergency_caller_id", source.Phones)
 	changeCommand(imports, "numbers FILE", "Columns: tenant,number,destination", source.Numbers)
 
 	var prune bool
@@ -47,11 +47,13 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the difference, and change nothing")
 	asJSON := cmd.Flags().Bool("json", false, "print the outcome as JSON")
+	move := cmd.Flags().Bool("move-numbers", false, "let a number pass from one tenant to another")
 	return clusterCommand(parent, cmd, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		file, err := read(args[0])
 		if err != nil {
 			return err
 		}
+		file.Change.MoveNumbers = *move
 		if len(file.Ignored) > 0 {
 			cmd.PrintErrf("ignoring the columns %q\n", file.Ignored)
 		}

@@ -19,11 +19,14 @@ func init() {
 	flags.StringVar(&selection.Month, "month", "", "calls that ended in this month, such as 2027-01")
 	flags.StringVar(&selection.Since, "since", "", "calls that ended at or after this date or time")
 	flags.StringVar(&selection.Until, "until", "", "calls that ended before this date or time")
+	flags.StringVar(&selection.Near, "near", "", "calls that ended within an hour of this time, such as \"2027-01-31 14:30\"")
 	flags.StringVar(&selection.Zone, "tz", "UTC", "the time zone of the period and of the output, such as America/New_York")
 	tenant, id := flags.String("tenant", "", "only this tenant's"), flags.String("id", "", "only this call's")
-	search := flags.String("search", "", "only those that contain this text")
+	search := flags.String("search", "", "only those that contain this text or phone number")
+	legs := flags.Bool("legs", false, "print CSV with a row for each leg")
 	asJSON, asCSV := flags.Bool("json", false, "print one JSON object a line"), flags.Bool("csv", false, "print CSV")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
+	cmd.MarkFlagsMutuallyExclusive("json", "legs")
 
 	clusterCommand(root, cmd, func(cmd *cobra.Command, client *api.Client, _ []string) error {
 		period, err := selection.Period()
@@ -41,7 +44,7 @@ func init() {
 		}
 		filter := url.Values{
 			"month": {selection.Month}, "since": {selection.Since}, "until": {selection.Until}, "tz": {selection.Zone},
-			"tenant": {*tenant}, "id": {*id},
+			"near": {selection.Near}, "tenant": {*tenant}, "id": {*id},
 		}
 		if *search != "" {
 			filter.Set("q", *search)
@@ -50,8 +53,8 @@ func init() {
 		switch out := cmd.OutOrStdout(); {
 		case *asJSON:
 			err = printLines(out, calls)
-		case *asCSV:
-			err = billing.WriteCSV(out, calls)
+		case *asCSV || *legs:
+			err = billing.WriteCSV(out, calls, *legs)
 		default:
 			err = printTable(out, "ID ENDED TENANT FROM TO BILLABLE CAUSE TAKEOVERS", calls, func(r records.Record) []any {
 				return []any{r.ID, r.EndedAt.Format(time.DateTime), r.Tenant, r.From, r.To, time.Duration(r.BillableMS) * time.Millisecond, r.Cause, r.Takeovers}

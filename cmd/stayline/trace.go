@@ -8,14 +8,16 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/records"
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "trace CALL", Short: "Print a call's owners and SIP messages from all servers", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "trace CALL", Short: "Print a call's legs, audio quality, owners and SIP messages from all servers", Args: cobra.ExactArgs(1)}
 	asJSON, brief := cmd.Flags().Bool("json", false, "print JSON"), cmd.Flags().Bool("brief", false, "print one line for each message")
 	clusterCommand(root, cmd, func(cmd *cobra.Command, client *api.Client, args []string) error {
 		trace, err := api.Fetch[api.Trace](cmd.Context(), client, api.Request{Path: "/v1/calls/" + url.PathEscape(args[0]) + "/trace"})
@@ -39,6 +41,9 @@ func printTrace(out io.Writer, trace api.Trace, brief bool) {
 	} else {
 		r := trace.Record
 		fmt.Fprintln(out, printable(fmt.Sprintf("call %s of %s, from %s to %s, ended: %s", r.ID, r.Tenant, r.From, r.To, r.Cause)))
+		_ = printTable(out, "PARTY TRUNK BILLABLE PACKETS LOST JITTER_MS SIP_CALL_ID", each(r.Legs), func(l records.Leg) []any { // Like the lines around it.
+			return []any{l.Party, l.Trunk, time.Duration(l.BillableMS) * time.Millisecond, l.Packets, l.LostPackets, fmt.Sprintf("%.1f", l.JitterMS), l.SIPCallID}
+		})
 	}
 	owners, messages := trace.Owners(), trace.Messages
 	for _, epoch := range slices.Sorted(maps.Keys(owners)) {

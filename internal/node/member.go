@@ -14,7 +14,7 @@ import (
 
 // startMember starts the three things that a member is: a voter, a keeper of records and a grantor.
 func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
-	sinks, err := sink.Open(n.cfg.Records)
+	sinks, err := sink.Open(ctx, n.cfg.Records, n.store)
 	if err != nil {
 		return nil, err
 	}

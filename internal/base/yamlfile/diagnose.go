@@ -1,6 +1,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"encoding"
 	"fmt"
 	"maps"
@@ -37,8 +38,19 @@ func misfit(node *yaml.Node, want reflect.Type, name string) *Error {
 				return mistake
 			}
 		}
+	case node.Kind == yaml.MappingNode && want.Kind() == reflect.Map:
+		for pair := range slices.Chunk(node.Content, 2) {
+			if pair[0].Tag == "!!merge" {
+				continue
+			}
+			if mistake := cmp.Or(misfit(pair[0], want.Key(), "each name in "+name), misfit(pair[1], want.Elem(), pair[0].Value)); mistake != nil {
+				return mistake
+			}
+		}
 	case node.Decode(reflect.New(want).Interface()) != nil:
 		return &Error{Line: node.Line, Message: fmt.Sprintf("%s must be %s", name, describe(want))}
+	default:
+		return misread(node, want, name)
 	}
 	return nil
 }

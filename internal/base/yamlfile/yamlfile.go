@@ -54,6 +54,12 @@ func Load(path string, target any) (*Source, error) {
 	} else if err != nil {
 		return nil, source.explain(err, target)
 	}
+	if mayMisread.Match(text) {
+		if mistake := diagnose(source.root(), target); mistake != nil {
+			mistake.File = path
+			return nil, mistake
+		}
+	}
 	var next yaml.Node
 	if err := decoder.Decode(&next); err != nil && !errors.Is(err, io.EOF) {
 		return nil, source.explain(err, target)

@@ -48,7 +48,18 @@ func (s *service) change(ctx context.Context, in *changeInput) (api.Changed, err
 
 // apply returns once every live server uses the change.
 func (s *service) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
+	// A tenant's tokens go with it. That is done before each change too, so that none outlives a crash to see its name reused.
+	tokens, allow := s.tokens.ofTenants(), options.Allow
+	options.Allow = func(snapshot *directory.Snapshot) error {
+		if err := s.revokeOrphans(ctx, tokens, snapshot); err != nil || allow == nil {
+			return err
+		}
+		return allow(snapshot)
+	}
 	outcome, err := s.Provisioning.Apply(ctx, change, options)
+	if err == nil && outcome.Diff.Deleted > 0 {
+		err = s.revokeOrphans(ctx, tokens, s.Provisioning.Current())
+	}
 	changed := api.Changed{Version: uint64(outcome.Version), Diff: outcome.Diff}
 	if err != nil || options.DryRun {
 		return changed, err

@@ -27,6 +27,9 @@ var (
 func (s *service) metrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(stateCollector{s})
+	if s.Node.SIP.TLSCert != "" {
+		registry.MustRegister(certificateExpiry(s.Node.SIP))
+	}
 	return promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{})
 }
 

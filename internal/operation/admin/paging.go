@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -37,8 +38,20 @@ type search string
 
 func (q search) in(fields ...string) bool {
 	wanted := strings.ToLower(string(q))
-	return q == "" || slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(strings.ToLower(field), wanted) })
+	digits := wanted
+	if writtenNumber.MatchString(wanted) {
+		digits = strings.TrimLeft(nonDigit.ReplaceAllString(wanted, ""), "0") // Without the prefix for dialling it.
+	}
+	return q == "" || slices.ContainsFunc(fields, func(field string) bool {
+		return strings.Contains(strings.ToLower(field), wanted) || digits != "" && strings.Contains(field, digits)
+	})
 }
+
+// writtenNumber is a phone number as people write it, such as (202) 555-0100 or 020 7946 0000.
+var (
+	writtenNumber = regexp.MustCompile(`^\+?(?:[ ().-]*\d){7,}$`)
+	nonDigit      = regexp.MustCompile(`\(0\)|\D`)
+)
 
 const (
 	// A filtered page ends after this many entries, however few matched, so that no request ties up the store.

@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/records/billing"
 )
@@ -28,7 +29,7 @@ type RecordRange struct {
 // RecordFilter selects call records by their text too.
 type RecordFilter struct {
 	RecordRange
-	Search search `query:"q" doc:"A call's id, or part of the SIP Call-ID, the tenant or either party."`
+	Search search `query:"q" doc:"A call's id, or part of a SIP Call-ID, the tenant or any party. A phone number may be written with punctuation."`
 }
 
 type packedInput struct {
@@ -36,22 +37,34 @@ type packedInput struct {
 	RecordRange
 }
 
+type csvInput struct {
+	RecordFilter
+	Legs bool `query:"legs" doc:"A row for each leg, in place of one for each call."`
+}
+
 type recordsInput struct {
 	Paging
 	RecordFilter
 }
 
-func (f RecordRange) query(ctx context.Context) (records.Query, billing.Period, error) {
+func (s *service) recordQuery(ctx context.Context, f RecordRange) (records.Query, billing.Period, error) {
 	period, err := f.Period()
 	if err != nil {
 		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
 	}
 	tenant, err := scope(ctx, f.Tenant)
+	if bound := grantOf(ctx).Tenant; bound != "" && err == nil {
+		// An earlier tenant of the same name was somebody else.
+		var snapshot *directory.Snapshot
+		if snapshot, err = s.latest(ctx); err == nil && period.Since.Before(snapshot.DeletedAt(bound)) {
+			period.Since = snapshot.DeletedAt(bound)
+		}
+	}
 	return records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, err
 }
 
 func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
-	query, period, err := in.query(ctx)
+	query, period, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[records.Record]{}, err
 	}
@@ -66,7 +79,8 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 			return page, err
 		}
 		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
-			return !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To)
+			return !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) &&
+				!slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return in.Search.in(leg.Party, leg.SIPCallID) })
 		})
 		// Only a whole batch has a cursor, so one that does not fit is read again in halves.
 		if len(matches) > in.Limit {
@@ -85,7 +99,7 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 }
 
 func (s *service) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
-	query, _, err := in.query(ctx)
+	query, _, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[[]byte]{}, err
 	}
@@ -101,8 +115,8 @@ func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, 
 	return api.Completeness{Until: until.UTC()}, err
 }
 
-func (s *service) recordsCSV(ctx context.Context, in *RecordFilter) (*huma.StreamResponse, error) {
-	_, period, err := in.query(ctx)
+func (s *service) recordsCSV(ctx context.Context, in *csvInput) (*huma.StreamResponse, error) {
+	_, period, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return nil, err
 	}
@@ -113,12 +127,12 @@ func (s *service) recordsCSV(ctx context.Context, in *RecordFilter) (*huma.Strea
 	all := api.Items(ctx, func(ctx context.Context, cursor string) (api.Page[records.Record], error) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		return s.listRecords(ctx, &recordsInput{Paging{cursor, api.MaxPage}, *in})
+		return s.listRecords(ctx, &recordsInput{Paging{cursor, api.MaxPage}, in.RecordFilter})
 	})
 	return &huma.StreamResponse{Body: func(call huma.Context) {
 		call.SetHeader("Content-Type", "text/csv; charset=utf-8")
 		call.SetHeader("Stayline-Complete-Until", complete.Until.In(period.Zone).Format(time.RFC3339))
-		if err := billing.WriteCSV(call.BodyWriter(), all); err != nil {
+		if err := billing.WriteCSV(call.BodyWriter(), all, in.Legs); err != nil {
 			s.Log.Warn("an export of records was cut short", "error", err)
 			panic(http.ErrAbortHandler) // A clean end would pass for a whole file.
 		}

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/time/rate"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -69,6 +71,7 @@ func newRouter(s *service) router {
 	config.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeStrictly}}
 	config.Formats["json"] = config.Formats["application/json"]
 	config.Formats["application/x-www-form-urlencoded"] = config.Formats["json"] // What curl calls any body.
+	config.Formats["application/merge-patch+json"] = config.Formats["json"]
 	config.Transformers = []huma.Transformer{hideValues}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	return router{s, mux, humago.New(mux, config)}
@@ -133,6 +136,7 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		switch {
 		case route.access == anyone:
 		case !known:
+			r.logFailedLogin(call)
 			call.SetHeader("WWW-Authenticate", "Bearer")
 			_ = huma.WriteErr(r.api, call, http.StatusUnauthorized, "the token is missing, wrong or revoked")
 			return
@@ -163,6 +167,16 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		if writes || route.access == secret {
 			r.Log.Info("admin request", "token", grant.Name, "from", call.RemoteAddr(), "method", call.Method(), "path", call.URL().Path, "status", call.Status())
 		}
+	}
+}
+
+// failedLogins bounds what strangers can make a node log.
+var failedLogins = rate.NewLimiter(100, 100)
+
+// logFailedLogin writes the line that packaging/fail2ban.conf matches. A request without a token is no attempt.
+func (r router) logFailedLogin(call huma.Context) {
+	if source, err := netip.ParseAddrPort(call.RemoteAddr()); err == nil && call.Header("Authorization") != "" && failedLogins.Allow() {
+		r.Log.Warn("login failed", "service", "api", "source", source.Addr())
 	}
 }
 

@@ -37,6 +37,8 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.listRecords)
 	handle(r, route{pattern: "GET /v1/records/packed", summary: "List call records as they are stored, for this build's own commands", access: tenants}, s.listPacked)
 	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.completeness)
+	handle(r, route{pattern: "GET /v1/records/refused", summary: "List the call records that the webhook refused"}, s.listRefused)
+	handle(r, route{pattern: "POST /v1/records/refused/{id}/resend", summary: "Send a refused record again; it has been taken once it is not listed"}, s.resendRefused)
 	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.recordsCSV)
 	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.restoreRecords)
 	handle(r, route{pattern: "GET /v1/identity", summary: "Get what tells this cluster from one with another secret"}, s.identity)

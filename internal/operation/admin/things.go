@@ -25,38 +25,38 @@ type collection[T any] struct {
 
 func provisioningRoutes(r router) {
 	s := r.service
-	addCollection[TopLevel, putTopLevel[directory.Tenant]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
+	addCollection[TopLevel, putTopLevel[directory.Tenant], putTopLevel[mergePatch]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
 		func(ref directory.Ref, t directory.Tenant) (directory.File, error) {
 			err := agree(&t.Name, ref.Name)
 			return directory.File{Tenants: []directory.Tenant{t}}, err
 		}})
-	addCollection[InTenant, putInTenant[directory.TenantPhone]](r, collection[directory.TenantPhone]{s, directory.KindPhone, "phones", tenants, tenants,
+	addCollection[InTenant, putInTenant[directory.TenantPhone], putInTenant[mergePatch]](r, collection[directory.TenantPhone]{s, directory.KindPhone, "phones", tenants, tenants,
 		func(ref directory.Ref, p directory.TenantPhone) (directory.File, error) {
 			err := cmp.Or(agree(&p.Extension, ref.Name), agree(&p.Tenant, ref.Tenant))
 			return directory.File{Tenants: []directory.Tenant{{Name: p.Tenant, Phones: []directory.Phone{p.Phone}}}}, err
 		}})
-	addCollection[InTenant, putInTenant[directory.TenantGroup]](r, collection[directory.TenantGroup]{s, directory.KindGroup, "groups", tenants, tenants,
+	addCollection[InTenant, putInTenant[directory.TenantGroup], putInTenant[mergePatch]](r, collection[directory.TenantGroup]{s, directory.KindGroup, "groups", tenants, tenants,
 		func(ref directory.Ref, g directory.TenantGroup) (directory.File, error) {
 			err := cmp.Or(agree(&g.Extension, ref.Name), agree(&g.Tenant, ref.Tenant))
 			return directory.File{Tenants: []directory.Tenant{{Name: g.Tenant, Groups: []directory.Group{g.Group}}}}, err
 		}})
-	addCollection[TopLevel, putTopLevel[directory.NumberRow]](r, collection[directory.NumberRow]{s, directory.KindNumber, "numbers", tenants, tenants,
+	addCollection[TopLevel, putTopLevel[directory.NumberRow], putTopLevel[mergePatch]](r, collection[directory.NumberRow]{s, directory.KindNumber, "numbers", tenants, tenants,
 		func(ref directory.Ref, n directory.NumberRow) (directory.File, error) {
 			err := agree(&n.Number, ref.Name)
 			numbers := []directory.Number{{Number: n.Number, Destination: n.Destination}}
 			return directory.File{Tenants: []directory.Tenant{{Name: n.Tenant, Numbers: numbers}}}, err
 		}})
-	addCollection[TopLevel, putTopLevel[directory.Trunk]](r, collection[directory.Trunk]{s, directory.KindTrunk, "trunks", operators, operators,
+	addCollection[TopLevel, putTopLevel[directory.Trunk], putTopLevel[mergePatch]](r, collection[directory.Trunk]{s, directory.KindTrunk, "trunks", operators, operators,
 		func(ref directory.Ref, t directory.Trunk) (directory.File, error) {
 			err := agree(&t.Name, ref.Name)
 			return directory.File{Trunks: []directory.Trunk{t}}, err
 		}})
-	addCollection[MaybeInTenant, putMaybeInTenant[directory.Route]](r, collection[directory.Route]{s, directory.KindRoute, "routes", operators, operators,
+	addCollection[MaybeInTenant, putMaybeInTenant[directory.Route], putMaybeInTenant[mergePatch]](r, collection[directory.Route]{s, directory.KindRoute, "routes", operators, operators,
 		func(ref directory.Ref, route directory.Route) (directory.File, error) {
 			err := cmp.Or(agree(&route.Prefix, ref.Name), agree(&route.Tenant, ref.Tenant))
 			return directory.File{Routes: []directory.Route{route}}, err
 		}})
-	addCollection[TopLevel, putTopLevel[directory.Emergency]](r, collection[directory.Emergency]{s, directory.KindEmergency, "emergency", operators, operators,
+	addCollection[TopLevel, putTopLevel[directory.Emergency], putTopLevel[mergePatch]](r, collection[directory.Emergency]{s, directory.KindEmergency, "emergency", operators, operators,
 		func(ref directory.Ref, e directory.Emergency) (directory.File, error) {
 			err := agree(&e.Number, ref.Name)
 			return directory.File{Emergency: []directory.Emergency{e}}, err
@@ -95,7 +95,7 @@ func (l MaybeInTenant) names() (tenant, name string) { return l.Tenant, l.Name }
 
 type locator interface{ names() (tenant, name string) }
 
-// The inputs of PUT. A type parameter cannot be embedded, so there is one for each locator.
+// The inputs of PUT and PATCH. A type parameter cannot be embedded, so there is one for each locator.
 type (
 	putTopLevel[T any] struct {
 		TopLevel
@@ -115,10 +115,12 @@ func (p putTopLevel[T]) thing() T      { return p.Body }
 func (p putInTenant[T]) thing() T      { return p.Body }
 func (p putMaybeInTenant[T]) thing() T { return p.Body }
 
-func addCollection[L locator, Put interface {
+type withBody[T any] interface {
 	locator
 	thing() T
-}, T any](r router, c collection[T]) {
+}
+
+func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any](r router, c collection[T]) {
 	path, one := "/v1/"+c.plural+"/{name}", c.kind.String()
 	if _, nested := any(*new(L)).(InTenant); nested {
 		path = "/v1/tenants/{tenant}/" + c.plural + "/{name}"
@@ -131,7 +133,13 @@ func addCollection[L locator, Put interface {
 	handle(r, route{pattern: "GET " + path, summary: "Get one " + one, access: c.readers},
 		func(ctx context.Context, in *L) (T, error) { return c.get(ctx, ref(*in)) })
 	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers},
-		func(ctx context.Context, in *Put) (api.Changed, error) { return c.put(ctx, ref(*in), (*in).thing()) })
+		func(ctx context.Context, in *Put) (api.Changed, error) {
+			return c.put(ctx, ref(*in), (*in).thing(), func(*directory.Snapshot) error { return nil })
+		})
+	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: c.writers},
+		func(ctx context.Context, in *Patch) (api.Changed, error) {
+			return c.patch(ctx, ref(*in), (*in).thing())
+		})
 	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: c.writers},
 		func(ctx context.Context, in *L) (api.Changed, error) { return c.delete(ctx, ref(*in)) })
 }
@@ -191,14 +199,16 @@ func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err
 // wrapping is the part of a problem's path that put added around the request's body.
 var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers)\.0)?`)
 
-func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T) (api.Changed, error) {
+// put replaces the thing, unless the condition refuses the version that it would change.
+func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, condition func(*directory.Snapshot) error) (api.Changed, error) {
 	file, err := c.file(ref, thing)
 	if err != nil {
 		return api.Changed{}, err
 	}
-	changed, err := c.apply(ctx, directory.Change{File: file}, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
-		if ref.Kind == directory.KindTenant || len(file.Tenants) == 0 {
-			return nil
+	change := directory.Change{File: file, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
+	changed, err := c.apply(ctx, change, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
+		if err := condition(snapshot); err != nil || ref.Kind == directory.KindTenant || len(file.Tenants) == 0 {
+			return err
 		}
 		if _, err := scope(ctx, file.Tenants[0].Name); err != nil {
 			return err

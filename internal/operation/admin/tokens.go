@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"maps"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -17,6 +19,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/store"
 )
 
@@ -46,6 +49,7 @@ type storedToken struct {
 type bearer struct {
 	api.Grant
 	allowance *allowance
+	stored    store.Cond // Holds while the token is not revoked or issued anew.
 }
 
 // tokens mirrors the issued tokens, so that they work while the store has no majority.
@@ -80,7 +84,7 @@ func (t *tokens) apply(_ store.Revision, changes []store.Entry) {
 		delete(t.grants, t.hashes[entry.Key])
 		delete(t.hashes, entry.Key)
 		if stored, err := codec.Decode[storedToken](entry.Value); err == nil && !entry.Deleted {
-			t.hashes[entry.Key], t.grants[string(stored.Hash)] = string(stored.Hash), bearer{stored.Grant, newAllowance()}
+			t.hashes[entry.Key], t.grants[string(stored.Hash)] = string(stored.Hash), bearer{stored.Grant, newAllowance(), store.Cond{Key: entry.Key, Rev: entry.Rev}}
 		}
 	}
 }
@@ -92,6 +96,26 @@ func (t *tokens) bearer(authorization string) (bearer, bool) {
 	defer t.mu.RUnlock()
 	grant, ok := t.grants[string(hashToken(api.Token(token)))]
 	return grant, ok && strings.EqualFold(scheme, "Bearer")
+}
+
+// ofTenants returns the tokens that are bound to a tenant.
+func (t *tokens) ofTenants() []bearer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(t.grants)), func(b bearer) bool { return b.Tenant == "" })
+}
+
+// revokeOrphans revokes those of the tokens whose tenant is gone. They were listed before the snapshot was read.
+func (s *service) revokeOrphans(ctx context.Context, tokens []bearer, snapshot *directory.Snapshot) error {
+	for _, token := range tokens {
+		if _, exists := snapshot.Tenant(token.Tenant); exists {
+			continue
+		}
+		if _, err := s.Store.Do(ctx, store.Txn{If: []store.Cond{token.stored}, Then: []store.Op{{Key: token.stored.Key, Delete: true}}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *service) issueToken(ctx context.Context, in *body[api.Grant]) (issued api.Issued, err error) {

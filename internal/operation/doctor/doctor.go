@@ -42,7 +42,7 @@ func (e *exam) note(level Level, check, message string, args ...any) {
 }
 
 // Examine runs every check. It disturbs no running node: it asks that node instead.
-func Examine(ctx context.Context, node config.Node, client *api.Client) []Finding {
+func Examine(ctx context.Context, configFile string, node config.Node, client *api.Client) []Finding {
 	e := &exam{node: node}
 	asking, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -51,6 +51,7 @@ func Examine(ctx context.Context, node config.Node, client *api.Client) []Findin
 		e.running = &self
 		e.status, _ = own.Status(asking) // Without it, the checks that need it say less.
 	}
+	e.files(configFile)
 	free := e.ports()
 	e.openFiles()
 	e.disk()

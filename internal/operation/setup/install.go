@@ -21,7 +21,7 @@ import (
 const (
 	InstalledConfig = "/etc/stayline/node.yaml"
 	installedData   = "/var/lib/stayline"
-	serviceGroup    = "stayline"
+	ServiceUser     = "stayline" // And its group.
 )
 
 const (
@@ -57,7 +57,7 @@ func Networks() ([]Network, error) {
 }
 
 // Install writes the configuration, the secret and the API's root certificate of the invitation's node that is
-// this machine. It never replaces a configuration or a secret.
+// this machine. It never replaces a configuration or a secret, and takes no data directory that is in use.
 func (i Invitation) Install(path string, networks []Network) (config.Node, error) {
 	node, err := i.ownNode(networks)
 	if err != nil {
@@ -75,6 +75,13 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 	if node.SecretFile, node.DataDir = secretFile, "data"; path == InstalledConfig {
 		node.DataDir = installedData
 	}
+	data := node.DataDir
+	if !filepath.IsAbs(data) {
+		data = filepath.Join(folder, data)
+	}
+	if err := requireUnused(data); err != nil {
+		return node, err
+	}
 	root, err := admin.Authority(i.Secret)
 	if err != nil {
 		return node, err
@@ -90,6 +97,19 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 		return node, err
 	}
 	return node, shareWithService(path, secret)
+}
+
+func requireUnused(dataDir string) error {
+	entries, err := os.ReadDir(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" {
+			return fmt.Errorf("%s holds an earlier node's data, which may be another cluster's call records; move it away first", dataDir)
+		}
+	}
+	return err
 }
 
 func (i Invitation) ownNode(networks []Network) (config.Node, error) {
@@ -121,7 +141,7 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 }
 
 func shareWithService(files ...string) error {
-	group, err := user.LookupGroup(serviceGroup)
+	group, err := user.LookupGroup(ServiceUser)
 	if _, unpackaged := errors.AsType[user.UnknownGroupError](err); unpackaged {
 		return nil
 	} else if err != nil {

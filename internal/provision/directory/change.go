@@ -14,6 +14,8 @@ type Change struct {
 	File File `json:"file,omitzero"`
 	// Prune deletes everything that the change does not name.
 	Prune bool `json:"prune,omitempty"`
+	// MoveNumbers lets a number pass from one tenant to another. Prune implies it.
+	MoveNumbers bool `json:"move_numbers,omitempty"`
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
@@ -31,6 +33,9 @@ type PhoneRow struct {
 	Realm     string `json:"realm,omitempty"`
 	HA1       string `json:"ha1,omitempty"`
 	Name      string `json:"name,omitempty"`
+
+	CallerID          string `json:"caller_id,omitempty"`
+	EmergencyCallerID string `json:"emergency_caller_id,omitempty"`
 }
 
 // NumberRow is a public number with its tenant.
@@ -82,6 +87,7 @@ type Difference struct {
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := len(change.Phones) + len(change.Numbers)
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}}
+	e.moveNumbers = change.MoveNumbers || change.Prune
 	e.file(change.File, change.Prune)
 	for i, row := range change.Phones {
 		e.phoneRow(place{list: "phones", index: i}, row)
@@ -132,6 +138,8 @@ type edit struct {
 	domains  []domainClaim
 	later    []reference
 	problems Problems
+
+	moveNumbers bool
 }
 
 func (e *edit) fail(at place, field, message string, args ...any) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 )
 
@@ -137,6 +138,9 @@ func (e *edit) number(at place, number NumberRow) {
 	e.match(at, "number", number.Number, e164)
 	e.needsDestination(at, "destination", number.Tenant, number.Destination)
 	if owner, _, exists := e.base.Number(number.Number); exists {
+		if owner != number.Tenant && !e.moveNumbers {
+			e.fail(at, "number", "number %s belongs to tenant %s; to give it to %s, use --move-numbers", number.Number, owner, number.Tenant)
+		}
 		e.writes[Ref{kindTenantNumber, owner, number.Number}.key()] = nil
 	}
 	e.put(at, Ref{Kind: KindNumber, Name: number.Number}, codec.Encode(number))
@@ -254,6 +258,7 @@ func (e *edit) remove(ref Ref) {
 	case KindTenant:
 		tenant, _ := e.base.Tenant(ref.Name)
 		e.writes[Ref{Kind: kindDomain, Name: tenant.Domain}.key()] = nil
+		e.writes[Ref{Kind: kindDeleted, Name: ref.Name}.key()] = codec.Encode(clock.Now())
 	case KindNumber:
 		owner, _, _ := e.base.Number(ref.Name)
 		e.writes[Ref{kindTenantNumber, owner, ref.Name}.key()] = nil

@@ -22,6 +22,8 @@ func (e *edit) phoneRow(at place, row PhoneRow) {
 	}
 	phone, _ := e.base.Phone(row.Tenant, row.Extension)
 	phone.Extension, phone.Name = row.Extension, cmp.Or(row.Name, phone.Name)
+	phone.CallerID = cmp.Or(e.withPlus(at, "caller_id", tenant, row.CallerID), phone.CallerID)
+	phone.EmergencyCallerID = cmp.Or(e.withPlus(at, "emergency_caller_id", tenant, row.EmergencyCallerID), phone.EmergencyCallerID)
 	phone.AuthUser = cmp.Or(row.AuthUser, phone.AuthUser)
 	phone.Realm = cmp.Or(row.Realm, phone.Realm)
 	if row.HA1 != "" && row.Password == "" && domain != row.Domain {
@@ -62,12 +64,20 @@ func (e *edit) numberRow(at place, row NumberRow) {
 			return
 		}
 	}
-	if !strings.HasPrefix(row.Number, "+") && dialled.fits(row.Number) {
-		if cmp.Or(tenant.CountryCode, "1") != "1" || !northAmerican.MatchString(row.Number) {
-			e.fail(at, "number", "number %s has no plus, which spreadsheets drop; format the column as text, and write the plus and the country code", row.Number)
-			return
-		}
-		row.Number = "+" + row.Number
+	problems := len(e.problems)
+	if row.Number = e.withPlus(at, "number", tenant, row.Number); len(e.problems) == problems {
+		e.number(at, row)
 	}
-	e.number(at, row)
+}
+
+// withPlus returns a public number as it was before a spreadsheet dropped its plus, or "" if that cannot be known.
+func (e *edit) withPlus(at place, field string, tenant Tenant, number string) string {
+	if number == "" || strings.HasPrefix(number, "+") || !dialled.fits(number) {
+		return number
+	}
+	if cmp.Or(tenant.CountryCode, "1") != "1" || !northAmerican.MatchString(number) {
+		e.fail(at, field, "%s %s has no plus, which spreadsheets drop; format the column as text, and write the plus and the country code", field, number)
+		return ""
+	}
+	return "+" + number
 }

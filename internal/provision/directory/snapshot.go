@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strings"
 	"sync"
+	"time"
 
 	"stayline/internal/provision/directory/table"
 )
@@ -42,6 +43,12 @@ func (s *Snapshot) Table() table.Table { return s.table }
 
 func (s *Snapshot) get(kind Kind, tenant, name string) []byte {
 	return s.table.Get(Ref{kind, tenant, name}.key())
+}
+
+// DeletedAt returns when a tenant of the name was last deleted, or zero. What came before is not a later tenant's.
+func (s *Snapshot) DeletedAt(tenant string) time.Time {
+	at, _ := decode[time.Time](s.get(kindDeleted, "", tenant))
+	return at
 }
 
 // Tenant implements Directory.

@@ -28,6 +28,7 @@ const (
 const (
 	kindDomain       Kind = 'd' // Domain to tenant.
 	kindTenantNumber Kind = 'o' // A tenant's numbers.
+	kindDeleted      Kind = 'x' // When a tenant of that name was last deleted.
 	kindAudio        Kind = 'a' // Its "tenant" is the music's name, and its name the number of a part.
 )
 

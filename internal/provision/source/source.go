@@ -99,6 +99,7 @@ func Phones(path string) (*Source, error) {
 	table, err := sheet.Read(path, []sheet.Column{
 		{Name: "tenant", Required: true}, {Name: "domain", Required: true}, {Name: "extension", Required: true},
 		{Name: "password", Exact: true}, {Name: "auth_user"}, {Name: "realm"}, {Name: "ha1"}, {Name: "name"},
+		{Name: "caller_id"}, {Name: "emergency_caller_id"},
 	})
 	if err != nil {
 		return nil, err
@@ -110,6 +111,7 @@ func Phones(path string) (*Source, error) {
 		}
 		source.Change.Phones = append(source.Change.Phones, directory.PhoneRow{
 			Tenant: row[0], Domain: row[1], Extension: row[2], Password: row[3], AuthUser: row[4], Realm: row[5], HA1: row[6], Name: row[7],
+			CallerID: unpunctuated(row[8]), EmergencyCallerID: unpunctuated(row[9]),
 		})
 	}
 	return source, nil

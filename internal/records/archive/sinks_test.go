@@ -21,6 +21,7 @@ import (
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store"
+	"stayline/internal/store/memory"
 	"stayline/internal/store/storetest"
 )
 
@@ -83,7 +84,7 @@ func (r *receiver) await(t *testing.T, want int) {
 }
 
 func (r *receiver) attach(t *testing.T, config *archive.Config) {
-	webhook, err := sink.NewWebhook(r.URL, webhookSecret)
+	webhook, err := sink.NewWebhook(t.Context(), r.URL, webhookSecret, memory.New())
 	if err != nil {
 		t.Fatal(err)
 	}

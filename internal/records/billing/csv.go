@@ -19,33 +19,60 @@ var heading = []string{
 	"billable_ms", "direction", "cause", "takeovers", "legs", "from_name",
 }
 
-// WriteCSV writes a row for each call, with its legs as JSON in one cell. Its semicolons are escaped, so
-// that a spreadsheet which splits on them finds no formula inside.
-func WriteCSV(out io.Writer, calls iter.Seq2[records.Record, error]) error {
-	rows := csv.NewWriter(out)
-	if err := rows.Write(heading); err != nil {
+var legHeading = []string{
+	"id", "leg", "tenant", "from", "to", "started_at", "ended_at", "direction", "cause",
+	"party", "trunk", "sip_call_id", "billable_ms", "packets", "lost_packets", "jitter_ms",
+}
+
+// WriteCSV writes a row for each call, or for each leg.
+func WriteCSV(out io.Writer, calls iter.Seq2[records.Record, error], byLeg bool) error {
+	file, first, write := csv.NewWriter(out), heading, writeCall
+	if byLeg {
+		first, write = legHeading, writeLegs
+	}
+	if err := file.Write(first); err != nil {
 		return err
 	}
 	for r, err := range calls {
+		if err == nil {
+			err = write(file, &r)
+		}
 		if err != nil {
 			return err
 		}
-		legs, err := json.Marshal(r.Legs)
-		if err != nil {
-			return err
-		}
-		answered := ""
-		if r.AnsweredAt != nil {
-			answered = r.AnsweredAt.Format(timeLayout)
-		}
-		if err := rows.Write([]string{
-			string(r.ID), sheet.Text(r.SIPCallID), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
-			r.StartedAt.Format(timeLayout), answered, r.EndedAt.Format(timeLayout), strconv.FormatInt(r.BillableMS, 10),
-			r.Direction, sheet.Text(r.Cause), strconv.Itoa(r.Takeovers), strings.ReplaceAll(string(legs), ";", `\u003b`), sheet.Text(r.FromName),
+	}
+	file.Flush()
+	return file.Error()
+}
+
+// writeCall puts the legs as JSON in one cell. Its semicolons are escaped, so that a spreadsheet which splits on them
+// finds no formula inside.
+func writeCall(file *csv.Writer, r *records.Record) error {
+	legs, err := json.Marshal(r.Legs)
+	if err != nil {
+		return err
+	}
+	answered := ""
+	if r.AnsweredAt != nil {
+		answered = r.AnsweredAt.Format(timeLayout)
+	}
+	return file.Write([]string{
+		string(r.ID), sheet.Text(r.SIPCallID), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
+		r.StartedAt.Format(timeLayout), answered, r.EndedAt.Format(timeLayout), strconv.FormatInt(r.BillableMS, 10),
+		r.Direction, sheet.Text(r.Cause), strconv.Itoa(r.Takeovers), strings.ReplaceAll(string(legs), ";", `\u003b`), sheet.Text(r.FromName),
+	})
+}
+
+func writeLegs(file *csv.Writer, r *records.Record) error {
+	for i, leg := range r.Legs {
+		if err := file.Write([]string{
+			string(r.ID), strconv.Itoa(i + 1), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
+			r.StartedAt.Format(timeLayout), r.EndedAt.Format(timeLayout), r.Direction, sheet.Text(r.Cause),
+			sheet.Text(leg.Party), sheet.Text(leg.Trunk), sheet.Text(leg.SIPCallID), strconv.FormatInt(leg.BillableMS, 10),
+			strconv.FormatUint(leg.Packets, 10), strconv.FormatUint(leg.LostPackets, 10), strconv.FormatFloat(leg.JitterMS, 'f', 1, 64),
 		}); err != nil {
 			return err
 		}
 	}
-	rows.Flush()
-	return rows.Error()
+	return nil
 }

@@ -17,6 +17,7 @@ type Selection struct {
 	Month string `query:"month" doc:"Calls that ended in this month, such as 2027-01."`
 	Since string `query:"since" doc:"Calls that ended at or after this date or time (RFC 3339; the offset may be left out)."`
 	Until string `query:"until" doc:"Calls that ended before this date or time."`
+	Near  string `query:"near" doc:"Calls that ended within an hour of this time."`
 	Zone  string `query:"tz" doc:"The time zone of the period and of the records' times, such as America/New_York. UTC if empty."`
 }
 
@@ -31,6 +32,14 @@ func (s Selection) Period() (p Period, err error) {
 	// "Local" would be the zone of whichever node answers.
 	if p.Zone, err = time.LoadLocation(s.Zone); err != nil || s.Zone == "Local" {
 		return p, fmt.Errorf("unknown time zone %q; write one such as America/New_York or UTC", s.Zone)
+	}
+	if s.Near != "" {
+		if s.Month != "" || s.Since != "" || s.Until != "" {
+			return p, errors.New("give near without month, since and until")
+		}
+		near, err := p.instant(s.Near)
+		p.Since, p.Until = near.Add(-time.Hour), near.Add(time.Hour)
+		return p, err
 	}
 	if s.Month != "" {
 		if s.Since != "" || s.Until != "" {

@@ -1,23 +1,25 @@
 package sink
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"strings"
 
 	"stayline/internal/base/config"
 	"stayline/internal/records/archive"
+	"stayline/internal/store"
 )
 
-// Open returns the sinks that a node's configuration names.
-func Open(settings config.Records) ([]archive.Sink, error) {
+// Open returns the sinks that a node's configuration names. They work until ctx ends.
+func Open(ctx context.Context, settings config.Records, client store.Client) ([]archive.Sink, error) {
 	var sinks []archive.Sink
 	for _, kind := range []struct {
 		file string
 		open func(secret string) (archive.Sink, error)
 	}{
 		{settings.PostgresURLFile, func(url string) (archive.Sink, error) { return NewPostgres(url) }},
-		{settings.WebhookSecretFile, func(secret string) (archive.Sink, error) { return NewWebhook(settings.WebhookURL, secret) }},
+		{settings.WebhookSecretFile, func(secret string) (archive.Sink, error) { return NewWebhook(ctx, settings.WebhookURL, secret, client) }},
 	} {
 		if kind.file == "" {
 			continue

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/records/sink"
+	"stayline/internal/store/memory"
 )
 
 // Delivery is tested with the archive, against real receivers.
@@ -21,7 +22,7 @@ func file(t *testing.T, text string) string {
 }
 
 func TestAFileAsAnEditorSavesIt(t *testing.T) {
-	sinks, err := sink.Open(config.Records{PostgresURLFile: file(t, "\ufeffpostgres://billing:hush@127.0.0.1/calls\r\n")})
+	sinks, err := sink.Open(t.Context(), config.Records{PostgresURLFile: file(t, "\ufeffpostgres://billing:hush@127.0.0.1/calls\r\n")}, memory.New())
 	if err != nil || sinks[0].Name() != "postgres://127.0.0.1:5432/calls" {
 		t.Fatal(sinks, err)
 	}
@@ -34,7 +35,7 @@ func TestARefusalNamesTheFileAndNotTheSecret(t *testing.T) {
 		"at least 16 characters":          {WebhookURL: "http://127.0.0.1/", WebhookSecretFile: file(t, "hush")},
 		"no such file":                    {PostgresURLFile: file(t, "") + "-missing"},
 	} {
-		_, err := sink.Open(settings)
+		_, err := sink.Open(t.Context(), settings, memory.New())
 		if err == nil {
 			t.Fatalf("%+v was accepted", settings)
 		}

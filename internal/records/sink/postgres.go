@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -52,6 +53,8 @@ ON CONFLICT DO NOTHING`
 // stop every later record. An escaped backslash is matched first, so that it does not start a false escape.
 var withoutNUL = strings.NewReplacer(`\\`, `\\`, `\u0000`, `\ufffd`)
 
+var givesMode = regexp.MustCompile(`(^|[?&\s])sslmode\s*=`)
+
 // Postgres inserts records into the table stayline_records, which it creates if need be.
 type Postgres struct {
 	config *pgx.ConnConfig
@@ -60,13 +63,28 @@ type Postgres struct {
 
 // NewPostgres takes a connection URL. It does not connect yet.
 func NewPostgres(url string) (*Postgres, error) {
-	config, err := pgx.ParseConfig(url)
+	config, err := pgx.ParseConfig(verifiedByDefault(url))
 	if err != nil || url == "" {
 		// The parser's own message may quote the password.
 		return nil, errors.New("not a PostgreSQL connection URL, such as postgres://USER:PASSWORD@HOST/DATABASE")
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // No prepared statements, which a pooler may lose.
 	return &Postgres{config: config}, nil
+}
+
+// verifiedByDefault gives a URL without sslmode the safe one. The library's default would send the password and the
+// records in clear text to whoever declines TLS.
+func verifiedByDefault(url string) string {
+	const mode = "sslmode=verify-full"
+	switch {
+	case givesMode.MatchString(url):
+		return url
+	case !strings.Contains(url, "://"):
+		return mode + " " + url
+	case strings.Contains(url, "?"):
+		return url + "&" + mode
+	}
+	return url + "?" + mode
 }
 
 // Name implements archive.Sink. It names the database, so that a new one is sent every record.
@@ -107,6 +125,9 @@ func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
 
 func (p *Postgres) connect(ctx context.Context) (err error) {
 	if p.conn, err = pgx.ConnectConfig(ctx, p.config); err != nil {
+		if p.config.TLSConfig != nil && strings.Contains(err.Error(), "tls error") {
+			return fmt.Errorf("%w; name its authority with sslrootcert in the URL, or choose another sslmode there", err)
+		}
 		return err
 	}
 	// Asking first lets an operator make the table, and give this user no right but to insert.

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync"
 	"time"
@@ -20,12 +19,15 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
+	"stayline/internal/store"
 )
 
 const (
 	webhookPatience = 15 * time.Second
 	webhookParallel = 32
 	minSecret       = 16
+	// refusalsForGood is how often in a row the receiver must refuse a record before that is set aside.
+	refusalsForGood = 3
 )
 
 // Webhook posts each record as JSON, signed with a secret that the receiver shares.
@@ -33,65 +35,106 @@ type Webhook struct {
 	url    string
 	secret []byte
 	client http.Client
+	store  store.Client
 
 	mu sync.Mutex
 	// taken holds the records of an unfinished batch that the receiver has confirmed.
 	taken map[ident.CallID]bool
+	// refusals counts, for the others, how often it has refused them.
+	refusals map[ident.CallID]int
 }
 
-// NewWebhook returns a sink for one URL.
-func NewWebhook(url, secret string) (*Webhook, error) {
+// NewWebhook returns a sink for one URL. Until ctx ends, it also resends what an operator asks for.
+func NewWebhook(ctx context.Context, url, secret string, client store.Client) (*Webhook, error) {
 	if len(secret) < minSecret {
 		return nil, fmt.Errorf("a webhook's secret has at least %d characters; `openssl rand -hex 32` makes one", minSecret)
 	}
-	return &Webhook{url: url, secret: []byte(secret), taken: map[ident.CallID]bool{}, client: http.Client{
+	w := &Webhook{url: url, secret: []byte(secret), store: client, taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
 		Transport: &http.Transport{MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
 		Timeout:   webhookPatience,
 		// Following one would turn the POST into a GET, whose success would pass for a delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+	}}
+	go w.tendRefused(ctx)
+	return w, nil
 }
 
 // Name implements archive.Sink. It leaves the URL out, so that a receiver which moves is not sent its past again.
 func (*Webhook) Name() string { return "webhook" }
 
-// Deliver implements archive.Sink.
+// refusal is an answer other than 2xx.
+type refusal int
+
+func (r refusal) Error() string {
+	return fmt.Sprintf("the receiver answered %d %s", int(r), http.StatusText(int(r)))
+}
+
+// ofAll says that the receiver takes nothing now, whatever the record.
+func (r refusal) ofAll() bool {
+	return r == http.StatusRequestTimeout || r == http.StatusTooManyRequests || r >= http.StatusBadGateway && r <= http.StatusGatewayTimeout
+}
+
+// ofRecord says that the answer finds fault with the record itself.
+func (r refusal) ofRecord() bool {
+	return r == http.StatusBadRequest || r == http.StatusConflict || r == http.StatusRequestEntityTooLarge || r == http.StatusUnprocessableEntity
+}
+
+// Deliver implements archive.Sink. A record that the receiver keeps refusing is set aside, if the answer finds fault
+// with it or the receiver has taken others meanwhile.
 func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	posts, failed := errgroup.WithContext(ctx)
 	posts.SetLimit(webhookParallel)
-	for _, record := range batch {
-		posts.Go(func() error {
+	refused := make([]refusal, len(batch))
+	for i, record := range batch {
+		posts.Go(func() (err error) {
 			// After a failure no more are started, but those under way finish: cancelling them would only repeat them.
 			if failed.Err() != nil {
 				return failed.Err()
 			}
-			return w.postOnce(ctx, record)
+			refused[i], err = w.postOnce(ctx, record)
+			return err
 		})
 	}
 	if err := posts.Wait(); err != nil {
 		return err
 	}
-	clear(w.taken)
-	return nil
+	var waiting error
+	for i, answer := range refused {
+		if answer == 0 {
+			continue
+		}
+		id := batch[i].ID
+		if w.refusals[id]++; w.refusals[id] < refusalsForGood || !answer.ofRecord() && len(w.taken) == 0 {
+			waiting = fmt.Errorf("record %s: %w", id, answer)
+		} else if err := w.setAside(ctx, batch[i], answer); err != nil {
+			return err
+		}
+	}
+	if waiting == nil {
+		clear(w.taken)
+		clear(w.refusals)
+	}
+	return waiting
 }
 
-func (w *Webhook) postOnce(ctx context.Context, record records.Record) error {
+// postOnce returns an error if the receiver takes no records, and a refusal if it may be this one alone.
+func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal, error) {
 	w.mu.Lock()
 	taken := w.taken[record.ID]
 	w.mu.Unlock()
 	if taken {
-		return nil
+		return 0, nil
 	}
-	if err := w.post(ctx, record); err != nil {
-		if failure, ok := errors.AsType[*url.Error](err); ok {
-			err = failure.Err // The URL may hold a credential.
-		}
-		return fmt.Errorf("record %s: %w", record.ID, err)
+	err := w.post(ctx, record)
+	if answer, refused := errors.AsType[refusal](err); refused && !answer.ofAll() {
+		return answer, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("record %s: %w", record.ID, err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.taken[record.ID] = true
-	return nil
+	return 0, nil
 }
 
 func (w *Webhook) post(ctx context.Context, record records.Record) error {
@@ -111,12 +154,12 @@ func (w *Webhook) post(ctx context.Context, record records.Record) error {
 	request.Header.Set("Webhook-Signature", "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
 	response, err := w.client.Do(request)
 	if err != nil {
-		return err
+		return errors.Unwrap(err) // Without the URL, which may hold a credential.
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // So that the connection can be used again.
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered %s", response.Status)
+		return refusal(response.StatusCode)
 	}
 	return nil
 }

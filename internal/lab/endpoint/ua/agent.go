@@ -156,7 +156,7 @@ func (a *Agent) Handle(m *Message) {
 		}
 		return
 	}
-	if m.Method == "OPTIONS" && a.Quirks.IgnoresOptions {
+	if m.Method == string(sip.OPTIONS) && a.Quirks.IgnoresOptions {
 		return
 	}
 	s, repeated := a.serve(m)

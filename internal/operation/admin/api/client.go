@@ -60,6 +60,21 @@ func (c *Client) At(address string) *Client {
 	return &Client{addresses: []string{address}, token: c.token, transport: c.transport}
 }
 
+// Addresses returns those of the client's nodes.
+func (c *Client) Addresses() []string { return c.addresses }
+
+// widened returns a client that also knows the nodes that c's own can name, for an operation that must outlast those.
+func (c *Client) widened(ctx context.Context) (*Client, error) {
+	status, err := c.Status(ctx)
+	addresses := slices.Clone(c.addresses)
+	for _, node := range status.Nodes {
+		if node.Admin != "" && !slices.Contains(addresses, node.Admin) {
+			addresses = append(addresses, node.Admin)
+		}
+	}
+	return &Client{addresses: addresses, token: c.token, transport: c.transport}, err
+}
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

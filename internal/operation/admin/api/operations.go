@@ -145,18 +145,32 @@ func (c *Client) Takeovers(ctx context.Context) ([]cluster.Takeover, error) {
 	return collect(List[cluster.Takeover](ctx, c, "/v1/takeovers", nil))
 }
 
-const drainPoll = 100 * time.Millisecond
+const (
+	drainPoll = 100 * time.Millisecond
+	// drainPatience is how long a drain that has begun waits for any node to answer.
+	drainPatience = 30 * time.Second
+)
 
-// Drain returns once the node holds nothing. Progress may be nil.
+// Drain returns once the node holds nothing. It goes on through the loss of the node that it asks. Progress may be nil.
 func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(Draining)) error {
 	request := Request{Method: http.MethodPost, Path: "/v1/nodes/" + url.PathEscape(string(name)) + "/drain"}
+	c, err := c.widened(ctx)
+	if err != nil {
+		return err
+	}
+	giveUp := time.Now().Add(drainPatience)
 	for {
 		left, err := Fetch[Draining](ctx, c, request)
-		if err != nil || left == (Draining{}) {
+		refusal, refused := errors.AsType[*Error](err)
+		switch {
+		case err == nil && left == (Draining{}):
+			return nil
+		case err == nil:
+			if giveUp = time.Now().Add(drainPatience); progress != nil {
+				progress(left)
+			}
+		case refused && refusal.Status < http.StatusInternalServerError || time.Now().After(giveUp):
 			return err
-		}
-		if progress != nil {
-			progress(left)
 		}
 		if !clock.Pause(ctx, drainPoll) {
 			return ctx.Err()

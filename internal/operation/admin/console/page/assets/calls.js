@@ -6,12 +6,14 @@ import { button, confirmed, dateTime, element, fillTable, find, pill } from "./d
  * @typedef {{id: string, tenant: string, from: string, to: string}} Parties
  * @typedef {Parties & {owner: string, epoch: number, answered: boolean, started_at: string}} Call
  * @typedef {Parties & {from_name: string, ended_at: string, billable_ms: number, cause: string, takeovers: number}} CallRecord
+ * @typedef {{party: string, trunk: string, billable_ms: number, packets: number, lost_packets: number, jitter_ms: number}} Leg
  * @typedef {{at: string, node: string, epoch: number, sent: boolean, remote: string, text: string}} Message
  * @typedef {import("./api.js").Session} Session
  */
 
 const query = /** @type {HTMLInputElement} */ (find("#query"));
 const which = /** @type {HTMLSelectElement} */ (find("#which"));
+const near = /** @type {HTMLInputElement} */ (find("#near"));
 
 let cursor = "";
 let next = "";
@@ -32,14 +34,16 @@ export function watchSearch(session) {
 }
 
 /** A search costs the cluster more than a first page, so it is not repeated every second. */
-export const searching = () => query.value !== "" || cursor !== "";
+export const searching = () => query.value !== "" || near.value !== "" || cursor !== "";
 
 /** @param {Session} session */
 export async function showCalls(session) {
   const turn = ++latest;
   const live = which.value === "live";
   const filter = { q: query.value.trim(), limit: "50", cursor };
-  const page = await (live ? request("calls", filter) : request("records", { ...filter, newest_first: "true" }));
+  near.hidden = live;
+  const time = near.value && new Date(near.value).toISOString();
+  const page = await (live ? request("calls", filter) : request("records", { ...filter, near: time, newest_first: "true" }));
   if (turn !== latest) return;
   next = page.next ?? "";
   find("#more").hidden = next === "";
@@ -87,7 +91,7 @@ async function hangUp(call, session) {
 
 /** @param {string} id */
 async function showTrace(id) {
-  /** @type {{messages: Message[], unreachable?: string[]}} */
+  /** @type {{messages: Message[], record?: {legs: Leg[]}, unreachable?: string[]}} */
   const trace = await request(`calls/${encodeURIComponent(id)}/trace`);
   const parts = [...Map.groupBy(trace.messages, (message) => message.epoch)].flatMap(([epoch, messages]) => [
     element("h3", "", `Epoch ${epoch}, owned by ${messages[0].node}`),
@@ -95,6 +99,13 @@ async function showTrace(id) {
       element("summary", "mono", `${new Date(message.at).toISOString().slice(11)} ${message.sent ? "→" : "←"} ${message.remote} ${message.text.split("\r\n")[0]}`),
       element("pre", "", message.text))),
   ]);
+  if (trace.record) {
+    const legs = element("table", "");
+    fillTable(legs, ["Party", "Trunk", "Billable", "Packets", "Lost", "Jitter"], trace.record.legs.map((leg) => [
+      leg.party, leg.trunk, minutes(leg.billable_ms), String(leg.packets), String(leg.lost_packets), `${leg.jitter_ms.toFixed(1)} ms`,
+    ]), "No legs.");
+    parts.unshift(legs);
+  }
   const missing = trace.unreachable ? ` No answer came from ${trace.unreachable.join(", ")}.` : "";
   find("#trace h2").textContent = `Call ${id}`;
   find("#trace div").replaceChildren(...parts, element("p", "faint", `Each server keeps only its recent messages, in memory.${missing}`));

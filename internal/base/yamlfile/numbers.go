@@ -1,0 +1,34 @@
+package yamlfile
+
+import (
+	"fmt"
+	"reflect"
+	"regexp"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	// The library reads 010 as 8, and cuts 1.5 to 1 where a whole number is wanted.
+	leadingZero = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
+	// mayMisread spares a file without such a value its second parse.
+	mayMisread = regexp.MustCompile(`(?m)(?:^|[\s:\[,])[-+]?(?:0[0-9_]+|[0-9_]*\.[0-9_]+)\s*(?:$|[,\]}#])`)
+)
+
+// misread finds a number that the library takes for another one than its writer meant.
+func misread(node *yaml.Node, want reflect.Type, name string) *Error {
+	if node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	zero := reflect.Zero(want)
+	whole := zero.CanInt() || zero.CanUint()
+	var value float64
+	switch {
+	case !whole && !zero.CanFloat() || node.Decode(&value) != nil:
+	case leadingZero.MatchString(node.Value):
+		return &Error{Line: node.Line, Message: fmt.Sprintf("%s starts with a zero, which YAML reads as octal; remove the zero", name)}
+	case whole && node.Tag == "!!float" && value != float64(int64(value)):
+		return &Error{Line: node.Line, Message: fmt.Sprintf("%s must be %s", name, describe(want))}
+	}
+	return nil
+}

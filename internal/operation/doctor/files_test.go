@@ -1,0 +1,33 @@
+package doctor
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"stayline/internal/base/config"
+)
+
+func TestAFileThatOnlyRootCanReadFails(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a folder to another user")
+	}
+	const nobody = 65534
+	dir := t.TempDir()
+	file, key, data := filepath.Join(dir, "node.yaml"), filepath.Join(dir, "sip.key"), filepath.Join(dir, "data")
+	if err := errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.WriteFile(file, nil, 0o600), os.Chmod(file, 0o644),
+		os.WriteFile(key, nil, 0o600), os.Mkdir(data, 0o700), os.Chown(data, nobody, nobody)); err != nil {
+		t.Fatal(err)
+	}
+	e := &exam{node: config.Node{DataDir: data, SIP: config.SIP{TLSKey: key}}}
+	e.files(file)
+	if err := os.Chown(key, nobody, nobody); err != nil {
+		t.Fatal(err)
+	}
+	e.files(file)
+	if got := e.findings; got[0].Level != Failure || !strings.Contains(got[0].Message, "sip.key: permission denied") || got[1].Level != OK {
+		t.Errorf("%+v", got)
+	}
+}

@@ -1,0 +1,90 @@
+package sink
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/records"
+	"stayline/internal/store"
+)
+
+var refusedGauge = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "stayline_records_refused", Help: "Call records that the webhook refused, and that are set aside.",
+})
+
+// Resend gives a record that is set aside another try, at whichever member first sees it. It reports false if there
+// is no such record.
+func Resend(ctx context.Context, client store.Client, id ident.CallID) (bool, error) {
+	for {
+		found, err := client.Do(ctx, store.Txn{Reads: []store.Query{{Key: records.RefusedKey(id)}}})
+		if err != nil || len(found.Pages[0].Entries) == 0 {
+			return false, err
+		}
+		entry := found.Pages[0].Entries[0]
+		refused, err := codec.Decode[records.Refused](entry.Value)
+		if err != nil {
+			return false, err
+		}
+		refused.Resending = true
+		if result, err := client.Do(ctx, replace(entry, refused)); err != nil || result.OK {
+			return true, err
+		}
+	}
+}
+
+func replace(entry store.Entry, refused records.Refused) store.Txn {
+	return store.Txn{If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}}, Then: []store.Op{{Key: entry.Key, Value: codec.Encode(refused)}}}
+}
+
+// maxRefused keeps a receiver that refuses everything from filling the store. Past it, records wait as in an outage.
+const maxRefused = 10_000
+
+// setAside keeps a whole copy, so retention cannot take the record from under it.
+func (w *Webhook) setAside(ctx context.Context, record records.Record, reason error) error {
+	counted, err := w.store.Do(ctx, store.Txn{Reads: []store.Query{{Key: records.RefusedPrefix, Prefix: true, CountOnly: true}}})
+	if err != nil {
+		return err
+	}
+	if counted.Pages[0].Count >= maxRefused {
+		return fmt.Errorf("%d records are set aside already: %w", maxRefused, reason)
+	}
+	refused := records.Refused{Record: record, Reason: reason.Error(), At: clock.Now().UTC()}
+	_, err = w.store.Do(ctx, store.Txn{Then: []store.Op{{Key: records.RefusedKey(record.ID), Value: codec.Encode(refused)}}})
+	return err
+}
+
+// tendRefused counts the records that are set aside, and sends those that an operator asks for, until ctx ends.
+// Several members may send the same one, which the receiver knows by its id.
+func (w *Webhook) tendRefused(ctx context.Context) {
+	known := map[string]struct{}{}
+	w.store.Mirror(ctx, records.RefusedPrefix, func(_ store.Revision, changes []store.Entry) {
+		for _, entry := range changes {
+			if known[entry.Key] = struct{}{}; entry.Deleted {
+				delete(known, entry.Key)
+			} else if refused, err := codec.Decode[records.Refused](entry.Value); err == nil && refused.Resending {
+				w.resend(ctx, entry, refused)
+			}
+		}
+		refusedGauge.Set(float64(len(known)))
+	})
+}
+
+func (w *Webhook) resend(ctx context.Context, entry store.Entry, refused records.Refused) {
+	if ctx.Err() != nil {
+		return
+	}
+	txn := store.Txn{Then: []store.Op{{Key: entry.Key, Delete: true}}}
+	if err := w.post(ctx, refused.Record); err != nil {
+		txn = replace(entry, records.Refused{Record: refused.Record, Reason: err.Error(), At: clock.Now().UTC()})
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_, _ = w.store.Do(ctx, txn) // The record stays listed, and can be sent again.
+}

@@ -1,0 +1,87 @@
+package sink_test
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"stayline/internal/records"
+	"stayline/internal/records/sink"
+	"stayline/internal/store"
+	"stayline/internal/store/memory"
+	"stayline/internal/store/storetest"
+)
+
+func TestARecordThatIsRefusedForGoodIsSetAside(t *testing.T) {
+	bad, good := records.Record{ID: "bad"}, records.Record{ID: "good"}
+	for _, tc := range []struct {
+		status int
+		batch  []records.Record
+		aside  bool
+	}{
+		{http.StatusUnprocessableEntity, []records.Record{bad}, true},
+		{http.StatusInternalServerError, []records.Record{bad, good}, true},
+		{http.StatusInternalServerError, []records.Record{bad}, false},
+		{http.StatusUnauthorized, []records.Record{bad}, false},
+		{http.StatusServiceUnavailable, []records.Record{bad, good}, false},
+	} {
+		var mended atomic.Bool
+		receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.Header.Get("Webhook-Id") == "bad" && !mended.Load() {
+				w.WriteHeader(tc.status)
+			}
+		}))
+		t.Cleanup(receiver.Close)
+		client := memory.New()
+		webhook := must(sink.NewWebhook(t.Context(), receiver.URL, "a secret that is long enough", client))
+		listed := func() bool {
+			return len(must(client.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: records.RefusedKey("bad")}}})).Pages[0].Entries) == 1
+		}
+		for attempt := 1; attempt <= 3; attempt++ {
+			if err, want := webhook.Deliver(t.Context(), tc.batch), tc.aside && attempt == 3; (err == nil) != want || listed() != want {
+				t.Fatalf("status %d, attempt %d: %v, listed %t", tc.status, attempt, err, listed())
+			}
+		}
+		mended.Store(true)
+		if found, err := sink.Resend(t.Context(), client, "bad"); found != tc.aside || err != nil {
+			t.Fatal(found, err)
+		}
+		storetest.Eventually(t, "the record is taken", func() bool { return !listed() })
+	}
+}
+
+func TestPostgresSendsNothingInClearTextUnlessAsked(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	var sawUser atomic.Bool
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			buffer := make([]byte, 512)
+			n, _ := conn.Read(buffer)
+			sawUser.Store(sawUser.Load() || strings.Contains(string(buffer[:n]), "billing"))
+			_, _ = conn.Write([]byte("N")) // It declines TLS.
+			conn.Close()
+		}
+	}()
+	host, port, _ := net.SplitHostPort(listener.Addr().String())
+	url := "postgres://billing:hush@" + listener.Addr().String() + "/calls"
+	for _, tc := range []struct {
+		url   string
+		clear bool
+	}{{url, false}, {url + "?connect_timeout=30", false}, {"user=billing host=" + host + " port=" + port, false}, {url + "?sslmode=disable", true}} {
+		err := must(sink.NewPostgres(tc.url)).Deliver(t.Context(), nil)
+		if sawUser.Load() != tc.clear || !tc.clear && !strings.Contains(err.Error(), "sslmode") {
+			t.Errorf("%s: clear text %t, %v", tc.url, sawUser.Load(), err)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

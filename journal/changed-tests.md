@@ -3,6 +3,12 @@
 A fault test that fails is easiest to mend by weakening it. So each change to an existing test, judge, scenario or benchmark's accounting
 was read by [the audit](audit.md), a model that had not made the change.
 
+## Changed with format 2
+
+| Test | Change and reason |
+|---|---|
+| `TestDeletingLeavesNothingBehind`, `TestANumberMovesBetweenTenants` | The behaviour changed on purpose: a deleted tenant leaves its date, and a move must be asked for. All else is still compared. |
+
 ## In force
 
 | Change | Verdict |

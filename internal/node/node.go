@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/clock/agree"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/agree"
 	"stayline/internal/operation/admin"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision"

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"regexp"
+	"strconv"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -22,9 +23,9 @@ func misread(node *yaml.Node, want reflect.Type, name string) *Error {
 	}
 	zero := reflect.Zero(want)
 	whole := zero.CanInt() || zero.CanUint()
-	var value float64
+	value, _ := strconv.ParseFloat(node.Value, 64) // What is no number has no fraction.
 	switch {
-	case !whole && !zero.CanFloat() || node.Decode(&value) != nil:
+	case !whole && !zero.CanFloat():
 	case leadingZero.MatchString(node.Value):
 		return &Error{Line: node.Line, Message: fmt.Sprintf("%s starts with a zero, which YAML reads as octal; remove the zero", name)}
 	case whole && node.Tag == "!!float" && value != float64(int64(value)):

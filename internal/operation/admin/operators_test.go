@@ -18,7 +18,7 @@ func TestPatchChangesOnlyWhatItNames(t *testing.T) {
 		{"PATCH" + phone, `{"name":"Ann","forward":{"busy":"+12025550199"}}`, 200, `"fields":["name","forward"]`},
 		{"PATCH" + phone, `{"ring_s":9,"name":null}`, 200, `"fields":["name","ring_s"]`},
 		{"GET" + phone, "", 200, `"extension":"100","ring_s":9,"forward":{"busy":"+12025550199"}}`},
-		{"PATCH" + phone, `{"nmae":null}`, 422, "nmae"}, {"PATCH" + phone, `{"ring_s":"x"}`, 422, "ring_s"},
+		{"PATCH" + phone, `{"nickname":null}`, 422, "nickname"}, {"PATCH" + phone, `{"ring_s":"x"}`, 422, "ring_s"},
 		{"PATCH" + phone, `{"extension":"101"}`, 422, "the body says"}, {"PATCH /v1/tenants/acme/phones/9", `{"name":"x"}`, 404, "no phone"},
 		{"PATCH /v1/trunks/main", `{"max_calls":5}`, 200, `"fields":["max_calls"]`},
 	})

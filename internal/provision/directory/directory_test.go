@@ -3,6 +3,7 @@ package directory
 import (
 	"encoding/base64"
 	"errors"
+	"maps"
 	"net/netip"
 	"reflect"
 	"slices"
@@ -116,15 +117,22 @@ func TestANewDomainKeepsPasswordsWorking(t *testing.T) {
 	}
 }
 
-func TestDeletingLeavesNothingBehind(t *testing.T) {
+// undated returns all that the snapshot stores, but for the dates on which tenants were deleted.
+func undated(s *Snapshot) map[string][]byte {
+	entries := maps.Collect(s.table.Scan("", ""))
+	maps.DeleteFunc(entries, func(key string, _ []byte) bool { return refOf(key).Kind == kindDeleted })
+	return entries
+}
+
+func TestDeletingLeavesOnlyItsDateBehind(t *testing.T) {
 	s := built(t)
-	if next, _ := with(t, s, Change{Prune: true}); len(next.Table()) != 0 {
+	if next, _ := with(t, s, Change{Prune: true}); len(undated(next)) != 0 || next.DeletedAt("acme").IsZero() {
 		t.Error("prune left entries")
 	}
 	next, diff := with(t, s, Change{Delete: []Ref{{Kind: KindTenant, Name: "acme"}}})
 	file := sample()
 	file.Tenants = file.Tenants[1:]
-	if want, _ := with(t, Open(nil), Change{File: file}); !reflect.DeepEqual(next.Table(), want.Table()) || diff.Deleted != 5 {
+	if want, _ := with(t, Open(nil), Change{File: file}); !reflect.DeepEqual(undated(next), undated(want)) || diff.Deleted != 5 {
 		t.Errorf("deleting a tenant: %+v", diff)
 	}
 }
@@ -142,7 +150,7 @@ func TestAForwardOfAnyLengthProtectsItsTarget(t *testing.T) {
 }
 
 func TestANumberMovesBetweenTenants(t *testing.T) {
-	next, _ := with(t, built(t), Change{Numbers: []NumberRow{{"beta", "12025550100", "100"}}})
+	next, _ := with(t, built(t), Change{MoveNumbers: true, Numbers: []NumberRow{{"beta", "12025550100", "100"}}})
 	for tenant, want := range map[string]int{"acme": 0, "beta": 1, "": 1} {
 		if refs := slices.Collect(next.Refs(KindNumber, tenant, "")); len(refs) != want {
 			t.Errorf("%q lists %v", tenant, refs)

@@ -6,6 +6,8 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, nilerr, revive, rowserrcheck, unconvert, unparam, usestdlibvars, wastedassign]
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - {linters: [unparam], text: 'ledger\.Done\) is always nil'} # Every command has an answer.
   settings:
     depguard:
       rules:

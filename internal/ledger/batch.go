@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/replica"
+)
+
+// format begins each batch and snapshot.
+const format = 1
+
+// The errors of a whole batch, besides store.ErrFenced.
+var (
+	ErrNotOpen    = errors.New("the ledger is not open yet")
+	ErrUnreadable = errors.New("the ledger cannot read the request: the members may run an older version")
+)
+
+// outcome is the first byte of a result. The answers follow if it is served.
+type outcome = byte
+
+const (
+	served outcome = iota
+	fenced
+	notOpen
+	unreadable
+	forgotten // A late copy of a batch whose sender has had the result.
+)
+
+func errorOf(result []byte) error {
+	switch {
+	case len(result) == 0 || result[0] >= unreadable:
+		return ErrUnreadable
+	case result[0] == fenced:
+		return store.ErrFenced
+	case result[0] == notOpen:
+		return ErrNotOpen
+	}
+	return nil
+}
+
+// header begins a batch of commands. One without a writer has only commands that may be applied twice.
+type header struct {
+	writer ident.Incarnation
+	// run is random. It tells apart two incarnations with one number, which a root store that has gone back can make.
+	run    uint64
+	urgent bool
+	// number counts the writer's equally urgent batches from 1. It has had the results up to answered.
+	number, answered uint64
+	uptime           uint64 // The session's, in seconds.
+}
+
+func (h *header) code(c *coder) {
+	version := uint8(format)
+	if number(c, &version); version != format {
+		c.fail()
+	}
+	number(c, &h.writer)
+	number(c, &h.run)
+	c.flag(&h.urgent)
+	number(c, &h.number)
+	number(c, &h.answered)
+	number(c, &h.uptime)
+}
+
+// Apply implements replica.Machine.
+func (s *State) Apply(_ replica.Index, batch []byte) []byte {
+	c := reader(batch)
+	var h header
+	if h.code(c); c.failed {
+		return []byte{unreadable}
+	}
+	if h.writer == 0 {
+		return s.serve(c, commands, 0)
+	}
+	if !s.open {
+		return []byte{notOpen}
+	}
+	w := s.writer(h.writer)
+	if w.run == 0 {
+		w.run = h.run
+	}
+	counter := w.counter(h.urgent)
+	// The log keeps a writer's batches in order, so a gap means that confirmed ones have been lost.
+	if w.run != h.run || h.number > counter.applied+1 {
+		w.fence()
+	}
+	switch {
+	case w.fenced:
+		return []byte{fenced}
+	case h.number <= counter.applied:
+		return counter.result(h.number)
+	}
+	s.tick(w, h.uptime)
+	result := s.serve(c, commands, h.writer)
+	counter.add(result, h.answered)
+	return result
+}
+
+// Read implements replica.Machine.
+func (s *State) Read(batch []byte) []byte { return s.serve(reader(batch), queries, 0) }
+
+// serve runs all of a batch's requests, or none.
+func (s *State) serve(in *coder, kinds []kind, by ident.Incarnation) []byte {
+	requests, err := readRequests(in, kinds)
+	switch {
+	case err != nil:
+		return []byte{unreadable}
+	case !s.open && slices.ContainsFunc(requests, func(r request) bool { return !r.early }):
+		return []byte{notOpen}
+	}
+	out := coder{data: append(make([]byte, 0, 1+16*len(requests)), served)}
+	for _, r := range requests {
+		r.run(s, by, r.value).code(&out)
+	}
+	return out.data
+}

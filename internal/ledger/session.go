@@ -1,0 +1,209 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/store"
+	"stayline/internal/store/replica"
+)
+
+const (
+	// maxInFlight is how many batches of one lane may wait for the log.
+	maxInFlight = 4
+	// A batch follows another that is still in flight only when it is full or that one is late. Each costs the members
+	// a round of messages and a write to disk, so commands that come close together should share one.
+	fullBatch = 256 << 10
+	lateAfter = 2 * time.Millisecond
+	// maxWaiting bounds the ordinary requests of a lane that have not been sent. Past it they get store.ErrBusy.
+	maxWaiting = 1 << 16
+)
+
+// Priority is how urgent a request is. Only equally urgent commands apply in the order submitted.
+type Priority bool
+
+// Urgent work (fences, claims and heartbeats) goes ahead of the rest, and is never refused with store.ErrBusy.
+const (
+	Usual  Priority = false
+	Urgent Priority = true
+)
+
+// SessionConfig is what a Session needs.
+type SessionConfig struct {
+	Log  replica.Log
+	Self ident.Incarnation
+	Run  uint64 // Random, and not 0.
+	// Uptime reads a clock that is never set.
+	Uptime func() time.Duration
+	// OnFenced is called when the ledger refuses the incarnation, which must then end whatever the root store says.
+	OnFenced func()
+}
+
+// Session is one incarnation's way to the ledger. It puts requests together in batches, and has each command applied at
+// most once. It has no goroutine or timer, and is safe for concurrent use.
+type Session struct {
+	cfg           SessionConfig
+	ctx           context.Context
+	writes, reads [2]lane // The usual one, and the urgent one.
+}
+
+// NewSession serves the incarnation until ctx ends.
+func NewSession(ctx context.Context, cfg SessionConfig) *Session {
+	s := &Session{cfg: cfg, ctx: ctx}
+	for i := range s.writes {
+		s.writes[i].session, s.writes[i].urgent, s.writes[i].writes = s, i == 1, true
+		s.reads[i].session, s.reads[i].urgent = s, i == 1
+	}
+	return s
+}
+
+// Submit never blocks, and is done with the command when it returns. It calls done once, from any goroutine, with the
+// true outcome; done must not block. After store.ErrFenced or store.ErrClosed the outcome is not known.
+func Submit[A any](s *Session, priority Priority, command Command[A], done func(A, error)) {
+	s.writes[priority.lane()].push(command, decoding(done))
+}
+
+// Ask is Submit for a query. The answer reflects every command whose answer anyone had when Ask was called.
+func Ask[A any](s *Session, priority Priority, query Query[A], done func(A, error)) {
+	s.reads[priority.lane()].push(query, decoding(done))
+}
+
+func (p Priority) lane() int {
+	if p == Urgent {
+		return 1
+	}
+	return 0
+}
+
+// receiver takes a request's answer from a result, unless there is an error.
+type receiver func(result *coder, err error)
+
+func decoding[A any](done func(A, error)) receiver {
+	return func(result *coder, err error) {
+		var answer A
+		if err == nil {
+			if any(&answer).(coded).code(result); result.failed {
+				err = ErrUnreadable
+			}
+		}
+		done(answer, err)
+	}
+}
+
+// batch is requests that are encoded, and who waits for them.
+type batch struct {
+	data      []byte
+	receivers []receiver
+}
+
+// lane sends one kind of request in order.
+type lane struct {
+	session        *Session
+	urgent, writes bool
+
+	mu             sync.Mutex
+	unsent         []batch
+	waiting        int // The requests in them.
+	sent, answered uint64
+	sentAt         time.Duration
+	sending        bool // One caller at a time passes batches to the log, which keeps their order without holding mu.
+}
+
+func (l *lane) push(request coded, done receiver) {
+	l.mu.Lock()
+	if !l.urgent && l.waiting >= maxWaiting {
+		l.mu.Unlock()
+		done(nil, store.ErrBusy)
+		return
+	}
+	if n := len(l.unsent); n == 0 || len(l.unsent[n-1].data) >= fullBatch {
+		l.unsent = append(l.unsent, batch{})
+	}
+	b := &l.unsent[len(l.unsent)-1]
+	b.data, b.receivers = appendRequest(b.data, request), append(b.receivers, done)
+	l.waiting++
+	l.sendAndUnlock()
+}
+
+func (l *lane) due(now time.Duration) bool {
+	inFlight := l.sent - l.answered
+	return len(l.unsent) > 0 && inFlight < maxInFlight && (inFlight == 0 || l.urgent || len(l.unsent) > 1 || now-l.sentAt >= lateAfter)
+}
+
+func (l *lane) sendAndUnlock() {
+	defer l.mu.Unlock()
+	s := l.session
+	for now := s.cfg.Uptime(); !l.sending && l.due(now); {
+		b := l.unsent[0]
+		l.unsent[0] = batch{}
+		l.unsent, l.waiting, l.sent, l.sentAt, l.sending = l.unsent[1:], l.waiting-len(b.receivers), l.sent+1, now, true
+		h := header{writer: s.cfg.Self, run: s.cfg.Run, urgent: l.urgent, number: l.sent, answered: l.answered, uptime: uint64(now / time.Second)}
+		l.mu.Unlock()
+		done := func(result []byte, err error) { l.receive(b.receivers, result, err) }
+		if l.writes {
+			s.cfg.Log.Propose(s.ctx, withHeader(h, b.data), l.urgent, done)
+		} else {
+			s.cfg.Log.Read(s.ctx, b.data, l.urgent, done)
+		}
+		l.mu.Lock()
+		l.sending = false
+	}
+}
+
+func withHeader(h header, requests []byte) []byte {
+	const room = 64
+	c := coder{data: make([]byte, 0, room+len(requests))}
+	h.code(&c)
+	return append(c.data, requests...)
+}
+
+func (l *lane) receive(receivers []receiver, result []byte, err error) {
+	s := l.session
+	if s.ctx.Err() != nil {
+		err = store.ErrClosed
+	}
+	answers, err := answersOf(result, err)
+	for _, receive := range receivers {
+		receive(answers, err)
+	}
+	if errors.Is(err, store.ErrFenced) {
+		s.cfg.OnFenced()
+	}
+	l.mu.Lock()
+	l.answered++
+	l.sendAndUnlock()
+}
+
+func answersOf(result []byte, err error) (*coder, error) {
+	if err == nil {
+		err = errorOf(result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reader(result[1:]), nil
+}
+
+// Do sends a command outside any session, and waits for its answer. The command may be applied again at any later time.
+func Do[A any](ctx context.Context, log replica.Log, command Command[A]) (A, error) {
+	return await[A](ctx, log.Propose, withHeader(header{}, appendRequest(nil, command)))
+}
+
+// Get asks a query outside any session, and waits for its answer.
+func Get[A any](ctx context.Context, log replica.Log, query Query[A]) (A, error) {
+	return await[A](ctx, log.Read, appendRequest(nil, query))
+}
+
+func await[A any](ctx context.Context, send func(context.Context, []byte, bool, func([]byte, error)), request []byte) (answer A, err error) {
+	answered := make(chan struct{})
+	receive := decoding(func(a A, failure error) {
+		answer, err = a, failure
+		close(answered)
+	})
+	send(ctx, request, false, func(result []byte, err error) { receive(answersOf(result, err)) })
+	<-answered
+	return answer, err
+}

@@ -25,7 +25,7 @@ func (c *call) Anchors() []media.Spec {
 
 func (c *call) spec(l *leg) media.Spec {
 	spec := media.Spec{
-		Anchor: l.Anchor, Call: c.Record.ID, Epoch: c.Epoch, SignalIP: l.Flow.Remote.Addr(), Learnt: l.Learnt,
+		Anchor: l.Anchor, Call: c.Record.ID, Epoch: c.Epoch, SignalIP: l.Flow.Remote.Addr(), Learnt: l.Learnt, Carrier: l.Trunk != "",
 		Mute: l.State == clearing || !l.Heard.Known() && !l.presumed() || !l.Heard.Direction.Receives(),
 	}
 	if l.Heard.RTP.IsValid() && !l.Misaimed {

@@ -38,6 +38,8 @@ type Spec struct {
 	Renumber [4]Renumbering `cbor:"15,keyasint"`
 	// Unclaimed is set by a survivor that has yet to claim the call. It never replaces a claimed Spec of its epoch.
 	Unclaimed bool `cbor:"16,keyasint,omitempty"`
+	// Carrier says that the end is on a trunk, and so shares its addresses with no stranger.
+	Carrier bool `cbor:"17,keyasint,omitempty"`
 }
 
 // Outranks reports whether the Spec must stay when another of the same call comes after it.
@@ -74,9 +76,8 @@ type Learnt struct {
 	Source netip.AddrPort `cbor:"1,keyasint"`
 	SSRC   uint32         `cbor:"2,keyasint,omitempty"`
 	Remote netip.AddrPort `cbor:"3,keyasint"`
-	// Received and Sent hold the SRTP rollover counters.
+	// Received holds the rollover counter of the end's SRTP. Stored calls may still have a field 5.
 	Received Position `cbor:"4,keyasint,omitzero"`
-	Sent     Run      `cbor:"5,keyasint,omitzero"`
 }
 
 // Position is a recent packet of an SRTP stream. Its Index is the rollover counter and the sequence
@@ -84,20 +85,8 @@ type Learnt struct {
 type Position struct {
 	SSRC  uint32 `cbor:"1,keyasint,omitempty"`
 	Index uint64 `cbor:"2,keyasint,omitempty"`
-	// Key is a digest of the key under which it was received; 0 in a Run, and where that is not known.
+	// Key is a digest of the key under which it was received; 0 where that is not known.
 	Key uint32 `cbor:"3,keyasint,omitempty"`
-}
-
-// Run is one stream of a peer, as it is encrypted for the end under an SSRC of ours.
-type Run struct {
-	Position Position `cbor:"1,keyasint"`
-	// Scope is a digest of the key, the anchor and the peer. A run goes on only within its scope.
-	Scope uint64 `cbor:"2,keyasint"`
-	From  uint32 `cbor:"3,keyasint"`           // The peer's SSRC.
-	Shift uint16 `cbor:"4,keyasint,omitempty"` // Added to the peer's sequence numbers.
-	// The holder of the address's Epoch counts its SRTCP packets from FirstRTCP.
-	Epoch     ident.Epoch `cbor:"5,keyasint"`
-	FirstRTCP uint32      `cbor:"6,keyasint,omitempty"`
 }
 
 // Report tells a call's owner about an anchor: when Learnt changes, when the first packet arrives after

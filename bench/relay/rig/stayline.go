@@ -104,6 +104,7 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 		}
 		view, self := viewOf(job.Servers), ident.Incarnation(1+job.Server)
 		r, err := relay.Start(context.Background(), relay.Config{
+			SIP:         config.SIP{Port: 5060, TLSPort: 5061},
 			Incarnation: self, Endpoint: view.Servers[self].Endpoint, Gate: keeper, Media: config.Media{Engine: engine}, Interface: Interface,
 		})
 		if err != nil {

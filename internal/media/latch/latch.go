@@ -2,8 +2,8 @@
 // (RFC 4961, RFC 7362).
 //
 // Only the IP addresses of the end's signalling and SDP are considered. Since a whole office may share
-// one, a latched source gives way only to one with a better claim: it goes on with the same RTP stream, it
-// fits the SDP better, or it holds the SRTP key. Silence alone never frees the latch.
+// one, a phone that has talked for a second gives way only to a source that goes on with its RTP stream or holds
+// its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
 package latch
 
 import (
@@ -29,14 +29,18 @@ const (
 // Latch is one end's source. Times are monotonic. The zero Latch admits nothing.
 type Latch struct {
 	// The fields that every packet needs come first.
-	source    netip.AddrPort
-	heard     time.Duration
-	stream    stream // The source's.
-	otherSSRC uint8  // Packets in a row from the source that were not of its stream.
-	final     bool
+	source     netip.AddrPort
+	heard      time.Duration
+	stream     stream // The source's.
+	otherSSRC  uint8  // Packets in a row from the source that were not of its stream.
+	final      bool
+	carrier    bool
+	asymmetric bool // The source is a carrier's, and is not where its SDP asks for audio.
 
-	changed                        time.Duration // When the source last stopped being final.
-	former                         stream        // That of the last final source, which may always come back.
+	changed time.Duration // When the source last stopped being final.
+	former  stream        // That of the last final source, which may always come back.
+	// displaced lost the latch by being silent, and may come back. outgoing was the source before the SDP changed.
+	displaced, outgoing            netip.AddrPort
 	shunned                        Speaker
 	vetting                        vetting
 	signal                         netip.Addr
@@ -56,11 +60,13 @@ type stream struct {
 // after returns the stream of which p is the latest packet.
 func (s stream) after(p packet.RTP) stream {
 	run := uint8(1)
-	if s.ssrc == p.SSRC() && (s.run == steadyRun || p.Sequence() == s.sequence+1) {
+	if s.ssrc == p.SSRC() && (s.steady() || p.Sequence() == s.sequence+1) {
 		run = min(s.run+1, steadyRun)
 	}
 	return stream{true, true, run, p.SSRC(), p.Sequence()}
 }
+
+func (s stream) steady() bool { return s.run == steadyRun }
 
 func (s stream) continuedBy(p packet.RTP) bool {
 	return s.known && s.ssrc == p.SSRC() && (!s.counted || int16(p.Sequence()-s.sequence) > 0)
@@ -69,16 +75,26 @@ func (s stream) continuedBy(p packet.RTP) bool {
 // Expect takes what signalling says about the end, and forgets a source that no longer fits it.
 func (l *Latch) Expect(spec *media.Spec) {
 	moved := l.remote.IsValid() && spec.Remote != l.remote
-	l.signal, l.remote, l.remoteRTCP = spec.SignalIP, spec.Remote, spec.RemoteRTCP
+	l.signal, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Remote, spec.RemoteRTCP, spec.Carrier
 	if moved || !l.fitsSignalling(l.source) {
-		*l = Latch{shunned: l.shunned, vetting: l.vetting, signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP}
+		l.vetting.challengers = [len(l.vetting.challengers)]challenger{}
+		*l = Latch{
+			outgoing: cmp.Or(l.source, l.outgoing), shunned: l.shunned, vetting: l.vetting,
+			signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
+		}
 	}
+	l.latch(l.source, l.stream)
+}
+
+func (l *Latch) latch(source netip.AddrPort, s stream) {
+	l.source, l.stream, l.asymmetric = source, s, l.carrier && source != l.remote
 }
 
 // Inherit takes the source that an earlier holder found, unless one is known or the SDP has changed since.
 func (l *Latch) Inherit(learnt media.Learnt) {
 	if !l.source.IsValid() && l.Considers(learnt.Source) && (learnt.Remote == l.remote || !learnt.Remote.IsValid()) {
-		l.source, l.stream, l.final = learnt.Source, stream{known: true, ssrc: learnt.SSRC}, true
+		l.latch(learnt.Source, stream{known: true, ssrc: learnt.SSRC})
+		l.final = true
 	}
 }
 
@@ -147,30 +163,60 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 	if !l.Considers(from) || (Speaker{from.Addr(), p.SSRC()}) == l.shunned && !proven && from != l.remote {
 		return false
 	}
-	v := &l.vetting
+	v, next := &l.vetting, stream{}.after(p)
 	v.first = cmp.Or(v.first, now)
-	loose := v.doubts(now) || !l.final && now-l.heard >= yieldTime
-	vacant := !l.source.IsValid() || loose && l.fit(from) == l.fit(l.source)
 	switch {
 	case proven:
 		v.doubted = false
-	case l.stream.continuedBy(p) || l.former.continuedBy(p):
-	case l.fit(from) > l.fit(l.source) || vacant && v.passes(from, p):
-		// A doubted source has had audio, and so knows the port. It gets no second chance.
-		l.final, l.changed, v.doubted = v.doubted, now, false
+	case l.stream.continuedBy(p):
+	case l.former.continuedBy(p):
+		l.final, l.displaced = true, netip.AddrPort{}
 	default:
-		return false
+		c := v.note(from, p, l.source.IsValid() && now-l.changed < yieldTime, now)
+		if !l.yieldsTo(c, now) {
+			return false
+		}
+		returns, doubted := from == l.displaced, v.doubts(now)
+		// A doubted source has had audio, and so knows the port. It gets no second chance.
+		if l.displaced = (netip.AddrPort{}); !returns && !doubted && !l.carrier && now-l.heard >= yieldTime {
+			l.displaced = l.source
+		}
+		l.final, l.changed, v.doubted = returns || doubted, now, false
+		next, *c = c.stream, challenger{}
 	}
 	if l.former.ssrc == p.SSRC() {
 		l.former = stream{}
 	}
-	l.source, l.stream = from, stream{}.after(p)
+	l.latch(from, next)
 	return true
+}
+
+// yieldsTo is the rule for a source that has neither the key nor the end's stream.
+func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
+	better, silent := l.fit(c.from)-l.fit(l.source), now-l.heard >= yieldTime
+	switch {
+	case !l.source.IsValid():
+		return c.stream.steady() || !l.vetting.wary || c.from == l.remote
+	case better > 0 && (l.carrier || l.source == l.outgoing):
+		return true
+	case !c.stream.steady():
+		return false
+	case l.vetting.doubts(now):
+		return better >= 0
+	case c.from == l.displaced:
+		return true
+	case l.carrier && silent && !c.rival:
+		return true
+	case l.final:
+		return false
+	}
+	return better > 0 || silent && (better == 0 || !l.stream.steady() && !l.carrier)
 }
 
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
-	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP || l.stream.known && p.SSRC() == l.stream.ssrc
+	direct := l.carrier || !l.source.IsValid() || l.source == l.remote // No NAT is known to change its ports.
+	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP && direct || l.stream.known && p.SSRC() == l.stream.ssrc
 	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && (Speaker{from.Addr(), p.SSRC()}) != l.shunned
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
@@ -184,17 +230,38 @@ func (l *Latch) Source() (netip.AddrPort, uint32) { return l.source, l.stream.ss
 
 // Target returns where to send RTP or RTCP; unset if nowhere.
 func (l *Latch) Target(kind packet.Kind) netip.AddrPort {
-	source, asked := &l.source, &l.remote
-	if kind == packet.IsRTCP {
-		source, asked = &l.sourceRTCP, &l.remoteRTCP
-	}
-	switch {
-	case source.IsValid():
+	source, asked := l.ports(kind)
+	if source.IsValid() {
 		return *source
-	case asked.Port() != 0 && plausible(asked.Addr(), l.signal):
-		return *asked
 	}
-	return netip.AddrPort{}
+	return l.ifPlausible(*asked)
+}
+
+// SecondTarget returns where to send a copy; usually nowhere. A carrier that sends from another port than its SDP's
+// either listens on its SDP's, or is behind a NAT and reached only at its source. No packet tells which.
+func (l *Latch) SecondTarget(kind packet.Kind) netip.AddrPort {
+	if kind == packet.IsRTP && !l.asymmetric || !l.carrier {
+		return netip.AddrPort{}
+	}
+	source, asked := l.ports(kind)
+	if !source.IsValid() || *source == *asked {
+		return netip.AddrPort{}
+	}
+	return l.ifPlausible(*asked)
+}
+
+func (l *Latch) ports(kind packet.Kind) (source, asked *netip.AddrPort) {
+	if kind == packet.IsRTCP {
+		return &l.sourceRTCP, &l.remoteRTCP
+	}
+	return &l.source, &l.remote
+}
+
+func (l *Latch) ifPlausible(asked netip.AddrPort) netip.AddrPort {
+	if asked.Port() == 0 || !plausible(asked.Addr(), l.signal) {
+		return netip.AddrPort{}
+	}
+	return asked
 }
 
 // plausible reports whether audio may go to an address on the word of the SDP alone. An address that is

@@ -85,10 +85,100 @@ func TestFollowsTheHolderOfTheKey(t *testing.T) {
 	}
 }
 
-func TestBetterFitBeatsWhoeverCameFirst(t *testing.T) {
-	b, first := settled(t)
-	b.hears(&sender{from: at("203.0.113.5:4000"), ssrc: 7}, 1, true)
+func atSDPPort() *sender { return &sender{from: at("203.0.113.5:4000"), ssrc: 7} }
+
+// takes has a new source keep up a stream, of which the last packet wins the latch.
+func (b *bench) takes(s *sender) {
+	b.t.Helper()
+	b.hears(s, steadyRun-1, false)
+	b.hears(s, 1, true)
+}
+
+func TestANeighbourAtTheSDPsPortGetsNothing(t *testing.T) {
+	for _, sdp := range []string{"192.168.1.9:4000", "203.0.113.5:4000"} { // The phone may have its address from STUN.
+		for _, talked := range []int{1, 10, 100} {
+			b, phone := &bench{t: t, now: time.Hour}, &sender{from: at("203.0.113.5:30001"), ssrc: 1}
+			b.Expect(&media.Spec{SignalIP: natSpec.SignalIP, Remote: at(sdp)})
+			b.hears(phone, talked, true)
+			b.now += time.Minute
+			b.hears(atSDPPort(), steadyRun-1, false)
+			b.hears(phone, 100, true)
+			b.hears(atSDPPort(), 500, false)
+			if copyTo := b.SecondTarget(packet.IsRTP); copyTo.IsValid() {
+				t.Errorf("a copy goes to %s", copyTo)
+			}
+		}
+	}
+}
+
+func TestAPacketAheadOfThePhoneWinsNothingForGood(t *testing.T) {
+	b, phone := ringing(t)
+	b.connects()
+	neighbour := atSDPPort()
+	b.hears(neighbour, 1, true)
+	b.takes(phone)
+	b.hears(neighbour, 1, false)
+	b.hears(phone, 100, true)
+}
+
+func TestOfTwoStreamsThatBeginTogetherTheBetterFitWins(t *testing.T) {
+	b, first := ringing(t)
+	b.hears(first, 10, true)
+	second := atSDPPort()
+	for range steadyRun - 1 {
+		b.hears(second, 1, false)
+		b.hears(first, 1, true)
+	}
+	b.hears(second, 1, true)
 	b.hears(first, 100, false)
+}
+
+func TestAPhoneThatWasSilentAtFirstWinsBack(t *testing.T) {
+	b, phone := ringing(t)
+	b.hears(phone, 1, true)
+	other := atSDPPort()
+	b.takes(other)
+	b.hears(other, 100, true)
+	b.takes(phone)
+	b.hears(other, 100, false)
+}
+
+var carrierSpec = media.Spec{Carrier: true, SignalIP: netip.MustParseAddr("198.51.100.1"), Remote: at("198.51.100.2:4000"), RemoteRTCP: at("198.51.100.2:4001")}
+
+func TestACarrierIsFollowedToANewPortAndSSRC(t *testing.T) {
+	for _, overlap := range []int{0, 3, 200} {
+		b, old := &bench{t: t, now: time.Hour}, &sender{from: carrierSpec.Remote, ssrc: 1}
+		b.Expect(&carrierSpec)
+		b.hears(old, 100, true)
+		for i := range uint32(3) {
+			next := &sender{from: netip.AddrPortFrom(old.from.Addr(), old.from.Port()+10), ssrc: 2 + i}
+			for range overlap {
+				b.hears(next, 1, false)
+				b.hears(old, 1, true)
+			}
+			b.takes(next)
+			b.hears(next, 100, true)
+			if copyTo := b.SecondTarget(packet.IsRTP); copyTo != carrierSpec.Remote {
+				t.Errorf("a copy goes to %s", copyTo)
+			}
+			old = next
+		}
+		b.hears(&sender{from: at("198.51.100.3:4000"), ssrc: 9}, 100, false)
+		b.hears(&sender{from: carrierSpec.Remote, ssrc: 9}, 1, true)
+		if copyTo := b.SecondTarget(packet.IsRTP); copyTo.IsValid() {
+			t.Errorf("a copy goes to %s", copyTo)
+		}
+	}
+}
+
+func TestAStreamLeftOverFromAnotherCallDoesNotFillACarriersPause(t *testing.T) {
+	b, leftover, own := &bench{t: t, now: time.Hour}, &sender{from: at("198.51.100.2:5000"), ssrc: 1}, &sender{from: carrierSpec.Remote, ssrc: 2}
+	b.Expect(&carrierSpec)
+	b.hears(leftover, 100, true)
+	b.hears(own, 1, true)
+	b.hears(leftover, 500, false)
+	b.hears(own, 100, true)
+	b.hears(leftover, 500, false)
 }
 
 func TestHeirKeepsASilentPhonesSource(t *testing.T) {
@@ -117,6 +207,7 @@ func TestResumeAllowsANewStreamButThePhoneWinsBack(t *testing.T) {
 	b.now += time.Minute
 	b.Loosen(b.now)
 	other := colleague()
+	b.takes(other)
 	b.hears(other, 100, true)
 	b.hears(phone, 1, true)
 	b.hears(other, 100, false)
@@ -129,8 +220,13 @@ func TestNewSDPOutlivesPacketsInFlight(t *testing.T) {
 	b.Expect(&moved)
 	b.hears(old, 1, true)
 	b.now += yieldTime
-	b.hears(colleague(), 100, true)
+	b.takes(colleague())
 	b.hears(old, 1, false)
+
+	b, old = settled(t)
+	b.Expect(&moved)
+	b.hears(old, 100, true)
+	b.hears(&sender{from: at("203.0.113.5:4010"), ssrc: 3}, 1, true)
 }
 
 func TestRTCPMustNameTheStream(t *testing.T) {

@@ -16,16 +16,25 @@ const (
 	doubtTime = 10 * time.Second
 )
 
-// vetting deals with a neighbour behind the end's NAT who sweeps the audio ports. He has all the time that
-// the call rings to come first, but doing so gives him away.
+// vetting follows the sources that want the latch. A neighbour behind the end's NAT who sweeps the audio ports
+// has all the time that the call rings to come first, but doing so gives him away.
 type vetting struct {
 	first, connected time.Duration // Of the first packet, and of Connect; 0 for not yet.
-	// wary says that a packet came early. From then on a new source has to keep up a stream.
+	// wary says that a packet came early. From then on even a first source has to keep up a stream.
 	wary bool
 	// doubted says that the source came early.
-	doubted    bool
-	challenger netip.AddrPort
-	stream     stream // The challenger's.
+	doubted bool
+	// There are several, so that stray packets do not keep the end from becoming steady.
+	challengers [3]challenger
+}
+
+// challenger is a source other than the latched one.
+type challenger struct {
+	from   netip.AddrPort
+	stream stream
+	heard  time.Duration
+	// rival says that it was there when the latched source began, and so is not that source's successor.
+	rival bool
 }
 
 // Connect says that the end now has something to hear. Only the first call counts.
@@ -35,26 +44,29 @@ func (l *Latch) Connect(now time.Duration) {
 		return
 	}
 	v.connected = now
-	if v.wary = v.first != 0 && now-v.first > earlyBy && l.fit(l.source) == 0; !v.wary {
+	if v.wary = v.first != 0 && now-v.first > earlyBy && l.source != l.remote; !v.wary {
 		return
 	}
-	l.former, l.sourceRTCP = stream{}, netip.AddrPort{}
-	if v.doubted = l.stream.run >= steadyRun; !v.doubted {
+	l.former, l.displaced, l.sourceRTCP = stream{}, netip.AddrPort{}, netip.AddrPort{}
+	if v.doubted = l.stream.steady(); !v.doubted {
 		l.source, l.stream = netip.AddrPort{}, stream{}
 	}
 }
 
-// doubts reports whether the source still gives way to any other that passes.
+// doubts reports whether the source still gives way to any other steady stream.
 func (v *vetting) doubts(now time.Duration) bool { return v.doubted && now-v.connected < doubtTime }
 
-// passes notes a packet from a source that has nothing but its address to speak for it.
-func (v *vetting) passes(from netip.AddrPort, p packet.RTP) bool {
-	if !v.wary {
-		return true
+// note counts a challenger's packet. A new challenger replaces the one that has been silent longest.
+func (v *vetting) note(from netip.AddrPort, p packet.RTP, rival bool, now time.Duration) *challenger {
+	c := &v.challengers[0]
+	for i := range v.challengers {
+		if other := &v.challengers[i]; other.from == from || c.from != from && other.heard < c.heard {
+			c = other
+		}
 	}
-	if from != v.challenger {
-		v.challenger, v.stream = from, stream{}
+	if c.from != from || c.stream.ssrc != p.SSRC() {
+		*c = challenger{from: from, rival: rival}
 	}
-	v.stream = v.stream.after(p)
-	return v.stream.run >= steadyRun
+	c.stream, c.heard = c.stream.after(p), now
+	return c
 }

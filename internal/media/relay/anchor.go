@@ -46,6 +46,7 @@ type anchor struct {
 
 	spec     media.Spec
 	learnt   media.Learnt
+	keying   *keying // Outlives a time of plain RTP, so that a key which comes back still refuses what it has had.
 	player   *music.Player
 	reportAt time.Duration
 	began    time.Duration // When it first heard its end.
@@ -104,9 +105,6 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	if spec.Peer.IsValid() || spec.Music.On {
 		a.latch.Connect(now)
 	}
-	if a.srtp != nil && (spec.Mute || spec.Music.On || !first && spec.Peer != old.Peer) {
-		a.srtp.out.Interrupt()
-	}
 	if a.state != installed {
 		a.opened, a.reportAt = change, now+media.ReportEvery
 	}
@@ -143,9 +141,10 @@ func (a *anchor) setKeys(keys media.SRTP) error {
 	if err := errors.Join(remoteErr, localErr); err != nil {
 		return err
 	}
-	if a.srtp == nil {
-		a.srtp = &keying{}
+	if a.keying == nil {
+		a.keying = &keying{}
 	}
+	a.srtp = a.keying
 	a.srtp.in.SetKey(remote)
 	a.srtp.out.SetKey(local)
 	return nil
@@ -156,7 +155,6 @@ func (a *anchor) inherit(learnt media.Learnt) {
 	a.latch.Inherit(learnt)
 	if a.srtp != nil {
 		a.srtp.in.Inherit(learnt.Received)
-		a.srtp.out.Inherit(learnt.Sent)
 	}
 }
 
@@ -169,8 +167,8 @@ func (a *anchor) learn() {
 	if a.srtp == nil {
 		return
 	}
-	if received, sent := a.srtp.in.Position(), a.srtp.out.Run(); received != a.learnt.Received || sent != a.learnt.Sent {
-		a.learnt.Received, a.learnt.Sent = received, sent
+	if received := a.srtp.in.Position(); received != a.learnt.Received {
+		a.learnt.Received = received
 		a.hasNews = true
 	}
 }

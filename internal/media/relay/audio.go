@@ -5,7 +5,6 @@ import (
 
 	"stayline/internal/media/link"
 	"stayline/internal/media/packet"
-	"stayline/internal/media/secure"
 )
 
 // What an anchor does to packets. All of it runs under the anchor's lock.
@@ -115,13 +114,15 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 		return false
 	}
 	if a.srtp != nil {
-		origin := secure.Origin{Anchor: a.at, Peer: peer, Epoch: w.routes.ownEpoch(a.at.Addr())}
 		if kind == packet.IsRTP {
-			data = a.srtp.out.RTP(w.sealed[:], data, origin)
+			data = a.srtp.out.RTP(w.sealed[:], data, peer)
 		} else {
-			data = a.srtp.out.RTCP(w.sealed[:], data, origin)
+			data = a.srtp.out.RTCP(w.sealed[:], data, peer)
 		}
-		a.learn()
+	}
+	if w.copyTo = a.latch.SecondTarget(kind); w.copyTo.IsValid() && w.routes.own.has(w.copyTo) {
+		toOwnPort.Inc()
+		w.copyTo = netip.AddrPort{}
 	}
 	w.out.Local, w.out.Remote, w.out.Data = from, to, data
 	return data != nil

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"maps"
 	"net/netip"
 	"testing"
 	"time"
@@ -58,16 +59,20 @@ func TestEncryptedPhoneAndPlainCarrierThroughTakeoverAndWrap(t *testing.T) {
 	}
 	counts(t, forged, func() { phone.misses(carrier) })
 	phone.spec.Learnt = x.reported(t, phone.spec.Anchor, func(r media.Report) bool {
-		return r.Learnt.Sent.Position.Index > 1<<16+50000 && r.Learnt.Received.Index > 1<<16+50000
+		return r.Learnt.Received.Index > 1<<16+50000
 	}).Learnt
 	talk(5)
 
 	x.Close()
 	s.change(move(x.ip, y, false))
 	phone.reopenAt(y)
+	before := maps.Clone(heard)
+	clear(heard)
 	talk(100)
-	if len(heard) != 1 {
-		t.Errorf("the phone heard %d SSRCs", len(heard))
+	for ssrc := range heard {
+		if len(before) != 1 || len(heard) != 1 || before[ssrc] {
+			t.Errorf("the phone heard the SSRCs %v from one holder, and %v from the next", before, heard)
+		}
 	}
 	carrier.control.carry(above(carrier.spec.Anchor), func() []byte {
 		for ssrc := range heard {
@@ -255,4 +260,18 @@ func TestSuccessorAvoidsItsPredecessorsPorts(t *testing.T) {
 		}
 		holder.Close()
 	}
+}
+
+func TestACarrierThatListensOnlyOnItsSDPsPortHears(t *testing.T) {
+	s := newSite(t)
+	x := s.server()
+	phone, carrier := s.call(x, x, func(_, b *media.Spec) { b.Carrier = true })
+	mouth := listen(t, carrier.at().Addr())
+	phone.carry(phone.spec.Anchor, func() []byte {
+		said := carrier.next()
+		mouth.send(said, carrier.spec.Anchor)
+		return said
+	})
+	phone.reaches(carrier)
+	mouth.carry(carrier.spec.Anchor, phone.speak) // Behind a NAT, it would hear only there.
 }

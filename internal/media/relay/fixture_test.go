@@ -16,6 +16,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
@@ -26,6 +27,8 @@ const (
 	patience = 10 * time.Second       // For what must happen.
 	hush     = 150 * time.Millisecond // For what must not.
 )
+
+var usualSIP = config.SIP{Port: 5060, TLSPort: 5061}
 
 type testGate struct {
 	closed atomic.Bool
@@ -106,7 +109,7 @@ func (s *site) server(edits ...func(*Config)) *server {
 	srv := &server{ip: s.ip(10 + n), gate: &testGate{}, reports: map[netip.AddrPort][]media.Report{}}
 	c := Config{
 		Incarnation: ident.Incarnation(n), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(n), 7000)},
-		Secret: s.secret, Gate: srv.gate,
+		Secret: s.secret, Gate: srv.gate, SIP: usualSIP,
 		OnReport: func(r media.Report) {
 			srv.mu.Lock()
 			defer srv.mu.Unlock()

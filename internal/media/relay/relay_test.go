@@ -302,7 +302,7 @@ func TestAnchorOutlivesItsOwnersFenceForATime(t *testing.T) {
 
 func BenchmarkReopen1400(b *testing.B) {
 	s := &site{net: [2]byte{251, 1}}
-	c := Config{Incarnation: 1, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(1), 7000)}, Gate: &testGate{}}
+	c := Config{Incarnation: 1, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(s.ip(1), 7000)}, Gate: &testGate{}, SIP: usualSIP}
 	for b.Loop() {
 		b.StopTimer()
 		r := must(Start(b.Context(), c))

@@ -58,6 +58,7 @@ func newWired(t *testing.T, g gate.Gate) *wired {
 	}
 	w.server = &server{ip: netip.MustParseAddr("198.18.0.11")}
 	w.Relay = must(Start(t.Context(), Config{
+		SIP:         usualSIP,
 		Incarnation: 1, Endpoint: ident.Endpoint{AddrPort: netip.MustParseAddrPort("198.18.0.1:7000")}, Gate: g, Interface: "near",
 	}))
 	t.Cleanup(w.Close)

@@ -59,8 +59,8 @@ func (w *worker) warmKeys(a *anchor, arrival bool) {
 	if keys == nil {
 		return
 	}
-	w.touch(front(&a.learnt, unsafe.Sizeof(a.learnt)))
 	if arrival {
+		w.touch(front(&a.learnt, unsafe.Sizeof(a.learnt)))
 		w.touch(front(&keys.in, unsafe.Sizeof(keys.in)))
 	} else {
 		w.touch(front(&keys.out, secure.SenderPerPacket))

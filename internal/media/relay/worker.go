@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ type worker struct {
 	changes uint64
 	routes  *routes
 	out     engine.Packet
+	copyTo  netip.AddrPort // Where out goes as well, if anywhere.
 	sent    int
 	touched byte // Keeps warm's reads from being compiled away.
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
@@ -58,6 +60,10 @@ func (w *worker) begin() {
 func (w *worker) send() {
 	w.ends.Send(w.out)
 	w.sent++
+	if w.copyTo.IsValid() {
+		w.out.Remote = w.copyTo
+		w.ends.Send(w.out)
+	}
 }
 
 func (w *worker) flush() {

@@ -64,7 +64,7 @@ type session struct {
 	streams   int           // The SSRCs that control remembers.
 }
 
-// maxStreams bounds those, since a context never forgets one.
+// maxStreams bounds those, since a context never forgets one. It guards no index, so it can be made afresh.
 const maxStreams = 64
 
 // readyForRTP reports whether there is a key.
@@ -79,7 +79,7 @@ func (s *session) readyForRTP() bool {
 func (s *session) readyForRTCP() bool {
 	if s.control == nil && s.key != (Key{}) || s.streams > maxStreams {
 		// ParseKey has checked all that could fail, and a failure leaves no context.
-		s.control, _ = srtp.CreateContext([]byte(s.key.key), []byte(s.key.salt), s.key.profile, srtp.SRTCPReplayProtection(windowSize))
+		s.control, _ = srtp.CreateContext([]byte(s.key.key), []byte(s.key.salt), s.key.profile)
 		s.streams = 0
 	}
 	return s.control != nil

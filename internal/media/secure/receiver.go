@@ -1,6 +1,7 @@
 package secure
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"stayline/internal/media"
@@ -17,17 +18,13 @@ type Receiver struct {
 	position media.Position
 	failures int64 // Packets for which no index was found.
 	current  keyed
+	streams  streams
 }
 
 type keyed struct {
 	session
-	known recent[stream]
-}
-
-type stream struct {
-	ssrc      uint32
-	window    window
-	published uint64
+	digest uint32
+	used   bool
 }
 
 // SetKey takes the end's key.
@@ -35,18 +32,19 @@ func (r *Receiver) SetKey(key Key) {
 	if key == r.current.key {
 		return
 	}
-	if r.current.known.count > 0 {
+	if r.current.used {
 		r.previous = new(r.current)
 	}
-	r.current = keyed{session: session{key: key}}
+	r.current = keyed{session: session{key: key}, digest: key.digest()}
 }
 
 // Inherit takes the position that an earlier holder stored, and refuses the stream up to there. It follows SetKey.
 // What that holder received later is not known, and can be replayed until the end has sent something newer.
 func (r *Receiver) Inherit(position media.Position) {
 	r.position = position
-	if position.Key == r.current.key.digest() {
-		r.current.known.add(stream{position.SSRC, spentUpTo(position.Index), position.Index})
+	if id := (streamID{position.Key, position.SSRC}); position.Key == r.current.digest {
+		r.current.used = true
+		r.streams.keep(stream{id: id, rtp: spentUpTo(position.Index), published: position.Index})
 	}
 }
 
@@ -68,11 +66,11 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 	if !k.readyForRTP() {
 		return nil, false
 	}
-	s := k.known.find(func(s *stream) bool { return s.ssrc == p.SSRC() })
-	var w window
-	if s != nil {
-		w = s.window
+	s, room := r.streams.get(streamID{k.digest, p.SSRC()})
+	if !room {
+		return nil, false
 	}
+	w := s.rtp
 	// The tag tells which index is right. The stream's own estimate nearly always is; the others serve a
 	// new holder whose stored position is old or missing, and a new key, at which some ends restart the count.
 	// The last goes through the further rollovers, one for each packet that fails.
@@ -86,14 +84,13 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 		if plain = k.transform.open(buffer, p, index); plain == nil {
 			continue
 		}
-		if s == nil {
-			s = k.known.add(stream{ssrc: p.SSRC()})
-		}
 		if !w.started() || index >= s.published+publishEvery {
-			s.published, r.position = index, media.Position{SSRC: s.ssrc, Index: index, Key: k.key.digest()}
+			s.published, r.position = index, media.Position{SSRC: s.id.ssrc, Index: index, Key: k.digest}
 		}
-		s.window.use(index)
-		return plain, index == s.window.highest
+		s.rtp.use(index)
+		r.streams.keep(s)
+		k.used = true
+		return plain, index == s.rtp.highest
 	}
 	r.failures++
 	return nil, false
@@ -101,25 +98,36 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 
 // RTCP decrypts into buffer. It returns nil for a packet that is forged or repeated.
 func (r *Receiver) RTCP(buffer []byte, p packet.RTCP) packet.RTCP {
-	plain := r.current.decryptRTCP(buffer, p)
+	plain := r.decryptRTCP(&r.current, buffer, p)
 	if plain == nil && r.previous != nil {
-		return r.previous.decryptRTCP(buffer, p)
+		return r.decryptRTCP(r.previous, buffer, p)
 	}
 	return plain
 }
 
-// decryptRTCP counts only authentic streams, or forgeries could have the context forget what it has seen.
-func (k *keyed) decryptRTCP(buffer []byte, p packet.RTCP) packet.RTCP {
-	if !k.readyForRTCP() {
+func (r *Receiver) decryptRTCP(k *keyed, buffer []byte, p packet.RTCP) packet.RTCP {
+	s, room := r.streams.get(streamID{k.digest, p.SSRC()})
+	if !room || !k.readyForRTCP() {
 		return nil
 	}
-	_, known := k.control.Index(p.SSRC())
+	// The index, behind a flag, comes just before HMAC's tag, or last under GCM (RFC 3711 §3.4, RFC 7714 §9.1).
+	tagSize, _ := k.key.profile.AuthTagRTCPLen()
+	at := len(p) - tagSize - 4
+	if at < 0 {
+		return nil
+	}
+	index := binary.BigEndian.Uint32(p[at:]) % maxRTCP
+	if !s.rtcp.unused(int64(index)) {
+		return nil
+	}
+	if _, known := k.control.Index(p.SSRC()); !known {
+		k.streams++
+	}
 	plain, err := k.control.DecryptRTCP(buffer[:0], p, nil)
 	if err != nil {
 		return nil
 	}
-	if !known {
-		k.streams++
-	}
+	s.rtcp.use(uint64(index))
+	r.streams.keep(s)
 	return plain
 }

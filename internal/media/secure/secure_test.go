@@ -11,7 +11,6 @@ import (
 	"github.com/pion/srtp/v3"
 	"pgregory.net/rapid"
 
-	"stayline/internal/base/ident"
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
@@ -30,7 +29,7 @@ func keyOf(suite string, fill byte) Key {
 
 var (
 	usual  = keyOf("AES_CM_128_HMAC_SHA1_80", 1)
-	origin = Origin{Anchor: netip.MustParseAddrPort("192.0.2.1:10000"), Peer: netip.MustParseAddrPort("192.0.2.1:10002"), Epoch: 1}
+	origin = netip.MustParseAddrPort("192.0.2.1:10002")
 )
 
 // phone is an end's own SRTP, which counts rollovers and refuses replays by itself.
@@ -168,22 +167,17 @@ func TestAnHeirFindsARolloverThatWasNotStored(t *testing.T) {
 	}
 }
 
-func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
+func TestAnEndDecryptsEveryPacketThroughTakeoverAndWrap(t *testing.T) {
 	for _, start := range []int{32_767, 65_000, 65_535} {
-		end, s, o := phone(usual), new(Sender), origin
+		end, s, holders := phone(usual), new(Sender), 1
 		s.SetKey(usual)
-		var stored media.Run
-		heard := map[uint32]bool{}
-		for n := start; n < 132_000; n++ {
+		heard, latest := map[uint32]bool{}, uint32(0)
+		for n := start; n < 200_000; n++ {
 			if takeovers[n] {
-				s, o.Epoch = new(Sender), o.Epoch+1
+				s, holders = new(Sender), holders+1
 				s.SetKey(usual)
-				s.Inherit(stored)
 			}
-			sealed := s.RTP(nil, audio(7, n), o)
-			if n%1000 == 0 || n == start {
-				stored = s.Run()
-			}
+			sealed := s.RTP(nil, audio(7, n), origin)
 			if n == start {
 				continue // The first packet is lost.
 			}
@@ -191,17 +185,60 @@ func TestSenderKeepsOneStreamThroughTakeoverAndWrap(t *testing.T) {
 			if err != nil || !bytes.Equal(plain[12:], audio(7, n)[12:]) {
 				t.Fatalf("packet %d became %q: %v", n, plain, err)
 			}
-			heard[packet.RTP(plain).SSRC()] = true
+			latest = packet.RTP(plain).SSRC()
+			heard[latest] = true
 			if n%250 == 0 {
-				heard[packet.RTCP(must(end.DecryptRTCP(nil, s.RTCP(nil, report(7, 9), o), nil))).SSRC()] = true
+				heard[packet.RTCP(must(end.DecryptRTCP(nil, s.RTCP(nil, report(7, 9), origin), nil))).SSRC()] = true
 			}
 		}
-		if len(heard) != 1 {
-			t.Errorf("the end heard %d SSRCs", len(heard))
+		if len(heard) != holders {
+			t.Errorf("the end heard %d SSRCs from %d holders", len(heard), holders)
 		}
-		own := report(9, stored.Position.SSRC)
+		own := report(9, latest)
 		if s.Restore(own); !bytes.Equal(own, report(9, 7)) {
 			t.Errorf("the end's report reaches its peer as %x", own)
+		}
+	}
+}
+
+func TestAPeerThatKeepsChangingItsStreamIsHeardUnderFewSSRCs(t *testing.T) {
+	end, s, heard := phone(usual), new(Sender), map[uint32]bool{}
+	s.SetKey(usual)
+	for n := range 100_000 {
+		plain, err := end.DecryptRTP(nil, s.RTP(nil, audio(uint32(n/2), n%2), origin), nil) // The end refuses an index twice.
+		if err != nil {
+			t.Fatalf("packet %d: %v", n, err)
+		}
+		heard[packet.RTP(plain).SSRC()] = true
+		if _, err := end.DecryptRTCP(nil, s.RTCP(nil, report(uint32(n/2), 9), origin), nil); err != nil {
+			t.Fatalf("report %d: %v", n, err)
+		}
+	}
+	if len(heard) != maxSSRCs {
+		t.Errorf("the end heard %d SSRCs", len(heard))
+	}
+}
+
+func TestNothingIsAcceptedTwiceHoweverManyStreamsAndKeysFollow(t *testing.T) {
+	for suite := range suites {
+		key, r := keyOf(suite, 1), new(Receiver)
+		r.SetKey(key)
+		var packets, reports [][]byte
+		for end, ssrc := phone(key), uint32(0); ssrc <= maxKnown; ssrc++ {
+			packets, reports = append(packets, must(end.EncryptRTP(nil, audio(ssrc, 1), nil))), append(reports, must(end.EncryptRTCP(nil, report(ssrc, 9), nil)))
+			if plain, _ := r.RTP(nil, packets[ssrc]); plain == nil || r.RTCP(nil, reports[ssrc]) == nil {
+				t.Fatalf("%s: stream %d was refused", suite, ssrc)
+			}
+		}
+		if plain, _ := r.RTP(nil, must(phone(key).EncryptRTP(nil, audio(1<<20, 1), nil))); plain != nil {
+			t.Errorf("%s: accepted a stream that there is no room to remember", suite)
+		}
+		r.SetKey(keyOf(suite, 2))
+		r.SetKey(key)
+		for i := range packets {
+			if plain, _ := r.RTP(nil, packets[i]); plain != nil || r.RTCP(nil, reports[i]) != nil {
+				t.Fatalf("%s: accepted stream %d again", suite, i)
+			}
 		}
 	}
 }
@@ -222,17 +259,19 @@ func TestAnEndThatMissesMinutesOfANewRunCanJoinIt(t *testing.T) {
 
 // Every plaintext is zeros, so each ciphertext is its keystream.
 func TestNoKeystreamIsUsedTwice(t *testing.T) {
-	peers := []netip.AddrPort{{}, origin.Peer, netip.MustParseAddrPort("192.0.2.2:10000")}
-	keys := []Key{usual, keyOf("AES_CM_128_HMAC_SHA1_80", 2)}
+	peers := []netip.AddrPort{{}, origin, netip.MustParseAddrPort("192.0.2.2:10000")}
+	keys := []Key{usual, keyOf("AES_CM_128_HMAC_SHA1_80", 2), keyOf("AEAD_AES_128_GCM", 1)}
 	rapid.Check(t, func(t *rapid.T) {
-		s, o, key := new(Sender), origin, usual
-		s.SetKey(key)
-		stored, used := []media.Run{{}}, map[string]bool{}
-		type stream struct {
-			peer netip.AddrPort
-			ssrc uint32
+		s, peer, key, ssrc, sequence := new(Sender), origin, usual, uint32(0), uint16(0)
+		senders := uint32(0)
+		setKey := func() {
+			if s.key != key {
+				s.SetKey(key)
+				s.firstSSRC, senders = senders<<16, senders+1 // No test may hang on the chance that two meet.
+			}
 		}
-		sequences, ssrc := map[stream]uint16{}, uint32(0)
+		setKey()
+		used := map[string]bool{}
 		note := func(sealed []byte) {
 			if sealed != nil && used[string(sealed[12:28])] {
 				t.Fatalf("keystream %x was used twice", sealed[12:28])
@@ -240,40 +279,33 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 				used[string(sealed[12:28])] = true
 			}
 		}
-		send := func(sequence uint16) {
-			note(s.RTP(nil, append(audio(ssrc, int(sequence))[:12], make([]byte, 16)...), o))
-			stored = append(stored, s.Run())
+		send := func() {
+			sequence++
+			note(s.RTP(nil, append(audio(ssrc, int(sequence))[:12], make([]byte, 16)...), peer))
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"talk": func(t *rapid.T) {
 				for range rapid.IntRange(1, 80).Draw(t, "packets") {
-					sequences[stream{o.Peer, ssrc}]++
-					send(sequences[stream{o.Peer, ssrc}])
+					send()
 				}
 			},
-			"rtcp":     func(*rapid.T) { note(s.RTCP(nil, report(ssrc, 0), o)) },
-			"new ssrc": func(t *rapid.T) { ssrc = rapid.Uint32Range(0, 5).Draw(t, "ssrc") },
-			"transfer": func(t *rapid.T) { o.Peer = rapid.SampledFrom(peers).Draw(t, "peer") },
+			"use up the SSRCs": func(*rapid.T) {
+				for ssrc = range uint32(maxSSRCs + 1) {
+					send()
+				}
+			},
+			"rtcp":      func(*rapid.T) { note(s.RTCP(nil, report(ssrc, 0), peer)) },
+			"new ssrc":  func(t *rapid.T) { ssrc = rapid.Uint32Range(0, 5).Draw(t, "ssrc") },
+			"transfer":  func(t *rapid.T) { peer = rapid.SampledFrom(peers).Draw(t, "peer") },
+			"step back": func(t *rapid.T) { sequence -= rapid.Uint16Range(0, 200).Draw(t, "by") },
+			"jump":      func(t *rapid.T) { sequence = rapid.Uint16().Draw(t, "to") },
 			"rekey": func(t *rapid.T) {
 				key = rapid.SampledFrom(keys).Draw(t, "key")
-				s.SetKey(key)
+				setKey()
 			},
-			"step back": func(t *rapid.T) {
-				last := sequences[stream{o.Peer, ssrc}]
-				send(last) // A holder cannot know of a repeat that spans a takeover.
-				back := last - rapid.Uint16Range(0, 200).Draw(t, "by")
-				if s.runOf(o, ssrc).window.highest > 0 && s.runOf(o, ssrc).Epoch == 1 {
-					send(back)
-					send(back + 1)
-				}
-			},
-			"takeover": func(t *rapid.T) {
-				for st := range sequences {
-					sequences[st] += 2
-				}
-				s, o.Epoch = new(Sender), o.Epoch+ident.Epoch(rapid.IntRange(1, 2).Draw(t, "epochs"))
-				s.SetKey(key)
-				s.Inherit(rapid.SampledFrom(stored).Draw(t, "stored"))
+			"takeover": func(*rapid.T) {
+				s = new(Sender)
+				setKey()
 			},
 		})
 	})

@@ -53,6 +53,14 @@ func (r *recent[T]) find(wanted func(*T) bool) *T {
 	return nil
 }
 
+// oldest returns the item that the next add pushes out, if any.
+func (r *recent[T]) oldest() *T {
+	if r.count < len(r.items) {
+		return nil
+	}
+	return &r.items[r.count-1]
+}
+
 func (r *recent[T]) add(item T) *T {
 	copy(r.items[1:], r.items[:])
 	r.items[0], r.count = item, min(r.count+1, len(r.items))

@@ -1,0 +1,43 @@
+package secure
+
+// maxKnown bounds the streams of one end: a new SSRC or key every second for an hour fits. Further ones are
+// refused, since the packets of a forgotten stream would be new again.
+const maxKnown = 4096
+
+// streamID is an SSRC under a key, which is named by its digest.
+type streamID struct{ key, ssrc uint32 }
+
+// stream is what has been received of one.
+type stream struct {
+	id        streamID
+	rtp, rtcp window
+	published uint64 // The index that was last given as the Position.
+}
+
+// streams remembers every stream of which an authentic packet has come.
+type streams struct {
+	latest  stream // Nearly every packet is of it. Its id is zero at first, which no digest is.
+	earlier map[streamID]stream
+}
+
+// get returns a stream as it was last kept, and reports whether there is room to keep it.
+func (s *streams) get(id streamID) (_ stream, room bool) {
+	if id == s.latest.id {
+		return s.latest, true
+	}
+	if known, found := s.earlier[id]; found {
+		return known, true
+	}
+	return stream{id: id}, len(s.earlier) < maxKnown
+}
+
+func (s *streams) keep(next stream) {
+	if next.id != s.latest.id && s.latest.id != (streamID{}) {
+		if s.earlier == nil {
+			s.earlier = map[streamID]stream{}
+		}
+		delete(s.earlier, next.id)
+		s.earlier[s.latest.id] = s.latest
+	}
+	s.latest = next
+}

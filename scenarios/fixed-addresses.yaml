@@ -45,7 +45,8 @@ call_length: {distribution: lognormal, median_s: 110, sigma: 1.1, max_s: 7200}
 patience_s: [6, 15]
 call_mix: {inbound: 0.35, outbound: 0.35, internal: 0.3}
 actions_per_call_minute: {refresh: 0.1}
-quirks: {strict_source: 0.5, follows_any_source: 0.15, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3}
+quirks: {strict_source: 0.5, follows_any_source: 0.15, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3,
+  ignores_options: 0.1, rtcp: 0.3, session_timer: 0.1, reliable_provisional: 0.1, nat_rebinds: 0.02, challenges: 0.2}
 
 faults:
   - {id: f1, at_s: 5, kind: machine_loss, target: busiest_server, expect: survive}

@@ -116,8 +116,12 @@ func measure(ctx context.Context, sys system, lan *network.Network, cores sandbo
 		best = rate
 	}
 	found, err := sys.audit(ctx, made)
-	if err == nil {
-		fmt.Printf("sustained %.0f calls/s; %s\n", best, found)
+	if err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("sustained %.0f calls/s; %s\n", best, found)
+	if c, ours := sys.(*cluster); ours && *overloadBy > 0 && best > 0 {
+		return c.overload(ctx, lan, town, best)
+	}
+	return nil
 }

@@ -29,6 +29,7 @@ type end struct {
 	server      netip.AddrPort
 	servers     [][]netip.Addr
 	inbox       chan sipgo.Message
+	abandoned   chan struct{} // Closed for a callee whose caller has failed.
 }
 
 // request is what differs between an end's requests.
@@ -112,6 +113,8 @@ func (e *end) await(what string, data []byte, wanted func(sipgo.Message) bool) e
 			e.send(data)
 			interval *= 2
 			again = time.After(interval)
+		case <-e.abandoned:
+			return errors.New("no " + what)
 		case <-timeout:
 			return errors.New("no " + what)
 		}
@@ -130,6 +133,9 @@ func (e *end) transact(r request, ack []byte) (final *sipgo.Response, err error)
 	})
 	if err == nil && r.method == sipgo.INVITE && !final.IsSuccess() {
 		e.send(e.format(request{method: sipgo.ACK, target: r.target, to: final.To().Value(), seq: r.seq}))
+		if final.StatusCode == sipgo.StatusServiceUnavailable {
+			err = refusal{retryAfter: len(sip.Values(final, "Retry-After")) > 0}
+		}
 	}
 	return final, err
 }
@@ -176,6 +182,7 @@ func (e *end) dial(extension string, talk time.Duration, o *outcome) error {
 	start, target := time.Now(), fmt.Sprintf("sip:%s@%s", extension, e.domain)
 	answer, err := e.authenticate(request{method: sipgo.INVITE, target: target, to: "<" + target + ">", lines: e.contact(), body: e.sdp()})
 	if err != nil {
+		o.lasted = time.Since(start)
 		return err
 	}
 	o.setup = time.Since(start)

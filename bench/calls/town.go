@@ -37,6 +37,9 @@ type town struct {
 	// inboxes has a chan sipgo.Message for each end: by its tag, and for a callee also by its pairing.
 	inboxes sync.Map
 	calls   int
+	// surge is the part of the calls that the largest tenant makes beyond its usual ones. extraTalk lengthens each call.
+	surge     float64
+	extraTalk time.Duration
 }
 
 func pairing(callerExtension, calleeUser string) string { return callerExtension + ">" + calleeUser }
@@ -76,6 +79,11 @@ func (t *town) read(conn *net.UDPConn) {
 		case *sipgo.Response:
 			t.deliver(m.From().Params.GetOr("tag", ""), m)
 		case *sipgo.Request:
+			if m.IsInvite() && m.To().Params.Has("tag") { // After a takeover.
+				self := &end{conn: conn}
+				_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "Contact: <"+m.Recipient.String()+">\r\n", self.sdp()), from)
+				continue
+			}
 			delivered := t.deliver(m.To().Params.GetOr("tag", pairing(m.From().Address.User, m.Recipient.User)), m)
 			if m.Method == sipgo.OPTIONS || m.Method == sipgo.BYE && !delivered {
 				_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "", ""), from)
@@ -101,6 +109,7 @@ func (t *town) open(index int, tag string) *end {
 	e := &end{
 		Phone: phone, domain: t.population.Tenants[phone.Tenant].Domain, tag: tag, conn: t.offices[index%officeCount],
 		server: netip.AddrPortFrom(phone.Address(t.servers), sipPort), servers: t.servers, inbox: make(chan sipgo.Message, inboxSize),
+		abandoned: make(chan struct{}),
 	}
 	t.inboxes.Store(tag, e.inbox)
 	return e
@@ -133,8 +142,13 @@ func (t *town) offer(rate float64, period time.Duration) []outcome {
 	for i := range outcomes {
 		due = due.Add(time.Duration(t.random.ExpFloat64() / rate * float64(time.Second)))
 		time.Sleep(time.Until(due))
-		caller, callee := t.pick(func() int { return tenants.Pick(t.random) })
-		talk := shortestTalk + time.Duration(t.random.Int64N(int64(longestTalk-shortestTalk)))
+		caller, callee := t.pick(func() int {
+			if t.random.Float64() < t.surge {
+				return 0
+			}
+			return tenants.Pick(t.random)
+		})
+		talk := t.extraTalk + shortestTalk + time.Duration(t.random.Int64N(int64(longestTalk-shortestTalk)))
 		group.Go(func() { outcomes[i] = t.call(caller, callee, talk) })
 	}
 	group.Wait()
@@ -161,7 +175,10 @@ func (t *town) call(caller, callee *end, talk time.Duration) outcome {
 	answered := make(chan error, 1)
 	go func() { answered <- callee.answer() }()
 	o := outcome{id: caller.callID(), tenant: t.population.Tenants[caller.Tenant].Name, from: caller.Extension, to: callee.Extension}
-	o.err = cmp.Or(caller.dial(callee.Extension, talk, &o), <-answered)
+	if o.err = caller.dial(callee.Extension, talk, &o); o.err != nil {
+		close(callee.abandoned)
+	}
+	o.err = cmp.Or(o.err, <-answered)
 	for _, key := range []string{caller.tag, callee.tag, pairing(caller.Extension, callee.user())} {
 		t.inboxes.Delete(key)
 	}

@@ -132,6 +132,7 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 	switch at := in.loop.Now(); { // The loop may be seconds behind, and a BYE ends its bill.
 	case request != nil && request.Method == sipgo.REGISTER:
 		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
+	case request != nil && in.server.Screen(request, flow, at):
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
 		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow, at) })
 		if !taken && flow.Transport != sip.UDP && request.IsInvite() { // Nobody repeats it on a connection.

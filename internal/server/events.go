@@ -24,6 +24,11 @@ func (s *Server) SetView(view *cluster.View) {
 	s.owner.Repair(before)
 }
 
+// Screen sees each request other than REGISTER before the loop does, on any goroutine. What it does not take is for Receive.
+func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
+	return s.edge.Screen(request, flow, at)
+}
+
 // Receive handles a message that was read from one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	s.edge.Receive(message, flow, at)
@@ -101,6 +106,7 @@ func (s *Server) Interrupted(since time.Time) {
 func (s *Server) suspend(at time.Time) {
 	s.outages.Suspend(at)
 	s.router.Suspend(at)
+	s.admission.SetPaused(true, s.env.Now())
 }
 
 func (s *Server) resume() {
@@ -108,5 +114,6 @@ func (s *Server) resume() {
 		s.outages.Resume()
 		s.router.Resume(since)
 		s.takeover.Resweep()
+		s.admission.SetPaused(false, s.env.Now())
 	}
 }

@@ -1,6 +1,6 @@
 // Package server wires the parts of one incarnation together, the same for a real node and the simulation:
 //
-//	edge       takes messages from phones and carriers, and admits new calls
+//	edge       takes messages from phones and carriers, and places new calls; admission decides which are let in
 //	router     brings each message to its call's owner
 //	owner      runs the calls that this server owns
 //	callstore  is the one door to what is stored for each call
@@ -21,6 +21,7 @@ import (
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/server/admission"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/drain"
 	"stayline/internal/server/edge"
@@ -30,9 +31,10 @@ import (
 	"stayline/internal/server/part"
 	"stayline/internal/server/router"
 	"stayline/internal/server/takeover"
+	"stayline/internal/sip"
 )
 
-// Server is one incarnation. Its methods are called on its loop.
+// Server is one incarnation. Its methods, but for Screen, are called on its loop.
 type Server struct {
 	env     *part.Env
 	granted bool // The lease has held at least once.
@@ -48,12 +50,13 @@ type Server struct {
 	router    *router.Router
 	owner     *owner.Owner
 	edge      *edge.Edge
+	admission *admission.Queue
 	drain     *drain.Drain
 }
 
 // New starts a server from a view that includes its incarnation. It holds nothing until Granted.
 func New(cfg Config, view *cluster.View) *Server {
-	s := &Server{}
+	s := &Server{admission: admission.New()}
 	s.env = &part.Env{
 		Self: cfg.Self.Incarnation, Name: cfg.Self.Name, Lease: cfg.Lease,
 		Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, SendPeer: cfg.SendPeer, Reconcile: s.reconcile,
@@ -75,6 +78,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	})
 	loop.Every(cfg.Loop, health.ProbeEvery, s.reach.Probe)
 	loop.Every(cfg.Loop, health.ProbeEvery, s.heartbeat.AskIfStalled)
+	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
 }
 
@@ -102,7 +106,11 @@ func (s *Server) wire(cfg Config) {
 		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome,
 	})
 	s.orders = holder.NewOrders(holder.OrdersConfig{
-		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, SendSIP: cfg.SendSIP, OnInvite: s.reach.NoteInvite,
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnInvite: s.reach.NoteInvite,
+		SendSIP: func(packet sip.Packet) {
+			cfg.SendSIP(packet)
+			s.edge.NoteSent(packet)
+		},
 		Tell: func(owner ident.Incarnation, message peer.ToOwner) { s.router.Tell(owner, message) },
 	})
 	s.router = router.New(router.Config{
@@ -119,7 +127,7 @@ func (s *Server) wire(cfg Config) {
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
 		Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
-		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, Congested: calls.Congested,
+		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
 }

@@ -268,18 +268,27 @@ func (in *incarnation) sendOnceOpen(c *connection, data []byte, giveUp time.Dura
 func (in *incarnation) receive(data []byte, flow sip.Flow) {
 	in.renewer.do(func() {
 		at := in.renewer.Now()
-		in.loop.do(func() { in.handle(data, flow, at) })
+		message, err := sip.Parse(data)
+		request, _ := message.(*sipgo.Request)
+		switch {
+		case !in.hears(flow):
+		case err != nil:
+			in.world.fail("an endpoint's message does not parse: %v", err)
+		case request == nil || request.Method == sipgo.REGISTER || !in.server.Screen(request, flow, at):
+			in.loop.do(func() { in.handle(message, flow, at) })
+		}
 	})
 }
 
-func (in *incarnation) handle(data []byte, flow sip.Flow, at time.Time) {
-	if !in.held[flow.Local.Addr()] || slices.Contains(in.world.faults.unhearing, in.node) {
+func (in *incarnation) hears(flow sip.Flow) bool {
+	return in.held[flow.Local.Addr()] && !slices.Contains(in.world.faults.unhearing, in.node)
+}
+
+func (in *incarnation) handle(message sipgo.Message, flow sip.Flow, at time.Time) {
+	if !in.hears(flow) {
 		return
 	}
-	message, err := sip.Parse(data)
-	if err != nil {
-		in.world.fail("an endpoint's message does not parse: %v", err)
-	} else if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {
+	if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {
 		in.registrar.Handle(request, flow)
 	} else {
 		if ok && request.Method == sipgo.BYE {

@@ -8,9 +8,11 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/provision/directory"
+	"stayline/internal/server/admission"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
 	"stayline/internal/server/owner"
@@ -23,6 +25,9 @@ import (
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY"
 
+// locateTime is how long a carrier's call waits to learn where its phone is, before it starts here.
+const locateTime = time.Second
+
 // Guard authenticates a first INVITE, or returns its challenge or refusal.
 type Guard interface {
 	Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (auth.Caller, *sip.Packet)
@@ -34,6 +39,7 @@ type Config struct {
 	MaxCalls int
 	CallKey  []byte
 
+	Queue     *admission.Queue
 	Outages   *health.Outages
 	Reach     *health.Reach
 	Addresses *holder.Addresses
@@ -48,11 +54,10 @@ type Config struct {
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	// ForTrunk takes the response if it answers a trunk's REGISTER or probe.
 	ForTrunk func(response *sipgo.Response) bool
-	// Congested reports whether the store has more work than it can do.
-	Congested func() bool
+	SendSIP  func(sip.Packet)
 }
 
-// Edge keeps no state of its own.
+// Edge keeps no state but its Queue.
 type Edge struct{ Config }
 
 // New returns an Edge.
@@ -65,11 +70,10 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 		return
 	}
 	id, known := call.Identify(e.CallKey, message)
-	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.InheritedAt(flow.Local.Addr()))
-	received := peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late}}
+	received := e.received(id, message, flow, at)
 	switch {
 	case known && request != nil && call.Opens(request):
-		e.screen(request, received)
+		e.repeated(request, received)
 	case known:
 		e.Mover.NoteReceived(id, flow, message)
 		e.Reach.NoteReply(id, flow, message)
@@ -84,14 +88,17 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	}
 }
 
-// screen authenticates a first INVITE and places its call where its ends are. A carrier's call goes to the
-// server of the phone that it rings, so that a busy trunk's holder does not carry all its audio.
-func (e *Edge) screen(request *sipgo.Request, invite peer.ToOwner) {
+func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
+	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.InheritedAt(flow.Local.Addr()))
+	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late}}
+}
+
+// repeated takes a first INVITE that Screen has left, since it repeats an admitted one or may do so.
+func (e *Edge) repeated(request *sipgo.Request, invite peer.ToOwner) {
 	if e.Owner.Deliver(invite) {
 		return
 	}
-	dir := e.Directory()
-	caller, refusal := e.Guard.Check(e.Now(), dir, request, invite.SIP.Flow)
+	caller, refusal := e.Guard.Check(e.Now(), e.Directory(), request, invite.SIP.Flow)
 	if refusal != nil && auth.StaleRefusal(refusal) {
 		// A phone that has lost its connection repeats its INVITE on a new one, where the nonce is no good.
 		// A challenge would make it raise its CSeq, and so start a second call.
@@ -103,6 +110,12 @@ func (e *Edge) screen(request *sipgo.Request, invite peer.ToOwner) {
 		e.Orders.Reply(*refusal)
 		return
 	}
+	e.start(request, invite, caller)
+}
+
+// start places a call where its ends are. A carrier's call goes to the server of the phone that it rings, so that a
+// busy trunk's holder does not carry all its audio.
+func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Caller) {
 	invite.SIP.Caller = &caller
 	e.Reach.NoteInvite(invite.Call, invite.SIP.Flow)
 	e.Mover.NoteInvite(invite.Call, invite.SIP.Flow, true)
@@ -111,13 +124,19 @@ func (e *Edge) screen(request *sipgo.Request, invite peer.ToOwner) {
 		e.place(invite, e.Self)
 		return
 	}
-	phone, ringsPhone := call.Place(dir, caller, request)
+	phone, ringsPhone := call.Place(e.Directory(), caller, request)
 	if !ringsPhone {
 		e.place(invite, e.Plan.Any(invite.Call))
 		return
 	}
+	var wait loop.Timer
+	wait.Start(e.Loop, locateTime, func() { e.place(invite, e.Self) })
 	e.Locate(phone, func(contacts []registrar.Contact, err error) {
 		e.Loop.Post(func() {
+			if !wait.Running() {
+				return
+			}
+			wait.Stop()
 			near := e.Self
 			if err == nil && len(contacts) > 0 && len(contacts[0].Flows) > 0 {
 				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
@@ -153,19 +172,28 @@ func (e *Edge) Admit(invite peer.ToOwner) {
 		e.Router.Route(invite)
 		return
 	}
-	if e.Congested() && !call.IsEmergency(e.Directory(), request) { // Every server has the same store.
-		e.Owner.Refuse(invite.Call, request, invite.SIP.Flow)
+	emergency := call.IsEmergency(e.Directory(), request)
+	switch {
+	case emergency:
+	case e.Now().Sub(invite.SIP.At) >= admission.Patience: // It has waited out an outage, unless another server has admitted it.
+		refusal := admission.Refusal(request, invite.SIP.Flow, invite.SIP.Caller.Trunk != "")
+		refusal.Call = invite.Call
+		invite.SIP.Caller, invite.SIP.Challenge = nil, &refusal
+		e.Router.LookUp(invite)
+		return
+	case e.Owner.Stalled(): // Every server has the same store.
+		e.Owner.Refuse(invite.Call, invite.SIP)
 		return
 	}
-	full := e.Owner.Calls() >= e.MaxCalls && !call.IsEmergency(e.Directory(), request)
+	full := e.Owner.Calls() >= e.MaxCalls && !emergency
 	if other := e.Plan.Any(invite.Call); (full || e.Draining()) && other != e.Self && other != 0 && invite.Hops < 2 {
 		e.Routes.Place(invite.Call, other)
 		e.Router.Tell(other, invite)
 		return
 	}
 	if full {
-		e.Owner.Refuse(invite.Call, request, invite.SIP.Flow)
+		e.Owner.Refuse(invite.Call, invite.SIP)
 		return
 	}
-	e.Owner.Start(invite.Call, request, invite.SIP)
+	e.Owner.Start(invite.Call, request, invite.SIP, emergency)
 }

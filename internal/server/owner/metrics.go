@@ -12,9 +12,6 @@ var (
 	callsEnded = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_calls_ended_total", Help: "Call records written, by cause.",
 	}, []string{"cause"})
-	callsRefused = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stayline_calls_refused_total", Help: "New calls refused with 503 because the server or the store was full.",
-	})
 	callsClaimed = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_calls_claimed_total", Help: "Calls claimed from another server, by takeover or handover.",
 	}, []string{"by"})

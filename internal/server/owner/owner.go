@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
@@ -63,6 +61,7 @@ type Owner struct {
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
 	joins   map[ident.CallID]*hosted
 	offers  int    // Calls that are offered and not known to be claimed.
+	overdue int    // Calls that are past their patience while their first write is under way.
 	tickets uint64 // Numbers the orders that holders must answer.
 }
 
@@ -79,7 +78,6 @@ type hosted struct {
 	stored  callstore.Version
 	epoch   ident.Epoch
 	via     netip.Addr // Under which this server last saved it.
-	invite  *peer.SIP  // Kept until the call is admitted.
 	near    netip.Addr // Where its phone is, and so where a carrier's anchor goes best.
 	planned bool       // This epoch came by handover.
 
@@ -91,6 +89,7 @@ type hosted struct {
 	heir    ident.Incarnation // The server to which the call is handed once it is idle.
 	joining ident.CallID
 
+	admitting // admitting.go
 	anchoring // anchors.go
 
 	tickAt                   time.Time
@@ -105,22 +104,6 @@ func (o *Owner) Calls() int { return len(o.calls) }
 // Runs reports whether this server runs the call.
 func (o *Owner) Runs(id ident.CallID) bool { return o.calls[id] != nil }
 
-// Start begins a call with its authenticated first INVITE.
-func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP) {
-	c := o.host(&hosted{id: id, machine: call.New(id), invite: invite, near: invite.Near})
-	o.trace(c, invite)
-	o.feed(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller})
-	o.Router.Arrived(id)
-}
-
-// Refuse sends no Retry-After, which would ask a carrier to send nothing at all (RFC 3261 §21.5.4).
-func (o *Owner) Refuse(id ident.CallID, request *sipgo.Request, flow sip.Flow) {
-	callsRefused.Inc()
-	refusal := sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable")
-	refusal.Call = id
-	o.Orders.Reply(refusal)
-}
-
 func (o *Owner) host(c *hosted) *hosted {
 	o.calls[c.id] = c
 	callsOwned.Set(float64(len(o.calls)))
@@ -133,7 +116,7 @@ func (o *Owner) drop(c *hosted) {
 		delete(o.calls, c.id)
 	}
 	callsOwned.Set(float64(len(o.calls)))
-	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall} {
+	for _, t := range []*loop.Timer{&c.tick, &c.saveSoon, &c.joinWait, &c.reinstall, &c.patience} {
 		t.Stop()
 	}
 	o.stopJoining(c)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
-
 	"stayline/internal/base/codec"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
@@ -37,6 +35,10 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c), Machine: c.machine, Record: st.effects.Record, Done: st.effects.Done}
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
+		if steps[0].call.overdue {
+			o.settleOverdue(steps[0], saves)
+			return
+		}
 		if err != nil {
 			for _, st := range steps {
 				o.refused(st.call, err)
@@ -68,6 +70,7 @@ func (o *Owner) owned(c *hosted) cluster.Owned {
 func (o *Owner) committed(st step, saved callstore.Saved) {
 	c := st.call
 	c.stored, c.epoch, c.via, c.invite = saved.Version, saved.Owned.Epoch, saved.Owned.Via, nil
+	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)
 	if len(saved.Counts) > 0 {
@@ -84,9 +87,7 @@ func (o *Owner) refused(c *hosted, err error) {
 	case c.admitted():
 		o.Log.Warn("the store refused a call's write", "call", c.id, "epoch", c.epoch, "error", err)
 	case !errors.Is(err, callstore.ErrTaken):
-		if request, ok := c.invite.Message.(*sipgo.Request); ok {
-			o.Refuse(c.id, request, c.invite.Flow)
-		}
+		o.Refuse(c.id, c.invite)
 	default: // The INVITE was a retransmission, and the call's owner repeats its last response.
 		c.queue = append(c.queue, call.Received{Message: c.invite.Message, Flow: c.invite.Flow, At: c.invite.At})
 	}

@@ -1,0 +1,195 @@
+// Package admission decides which new calls a server lets in, so that one which is offered more than it can carry
+// refuses the rest quickly and fairly. It works on the goroutines that read from the network, ahead of the call loop.
+//
+// Only so many calls may be in set-up at once, from their INVITE to their first response. That spans every queue
+// on the way: this server's loop, other servers' and the store's. The number follows the time that set-ups take
+// (window.go). The other calls wait here, each tenant's by themselves (tenants.go). A burst or a stall only makes them
+// wait. If more and more wait although set-ups go on, the server is overloaded: it then keeps the queue short, at
+// the cost of the tenants that have had the most.
+package admission
+
+import (
+	"sync"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/sip/recent"
+)
+
+const (
+	// Patience is how long after its arrival a call may still be admitted. By then its caller may have given up, and
+	// cannot say so: CANCEL needs a provisional response first (RFC 3261 §9.1).
+	Patience = 4 * time.Second
+	// TickEvery is how often Tick must be called. Under load the calls themselves keep the time.
+	TickEvery = 100 * time.Millisecond
+
+	// longestWait leaves a call a part of its Patience for the set-up.
+	longestWait = Patience - time.Second
+	// maxWaiting bounds the queue in a stall. Past it the busiest tenant's oldest call is refused.
+	maxWaiting = 4096
+	// Overload begins once the queue has grown for growingTicks in a row and a call has waited for standingWait.
+	// It ends when nothing has been refused for calmTime.
+	growingTicks = 3
+	standingWait = 150 * time.Millisecond
+	calmTime     = 2 * time.Second
+	// remembered calls' fates are kept, at least, for their retransmissions.
+	remembered = 1 << 15
+)
+
+// Fate is what has become of a call here.
+type Fate uint8
+
+// The fates. A retransmitted INVITE must meet the same one as the first copy.
+const (
+	Unknown Fate = iota
+	Waiting
+	Admitted
+	Refused
+)
+
+// Call is an authenticated new call. Exactly one of its functions is called. They must not block or use the Queue.
+type Call struct {
+	ID            ident.CallID
+	Tenant        string
+	Emergency     bool // It neither waits nor is refused.
+	At            time.Time
+	Admit, Refuse func()
+}
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	mu      sync.Mutex
+	fates   *recent.Map[ident.CallID, Fate]
+	window  window
+	tenants tenants
+	paused  bool
+
+	tickedAt   time.Time
+	overloaded bool
+	refusedAt  time.Time
+	// growing counts the ticks with finished set-ups at which more calls waited than at the one before: lastWaiting.
+	growing, lastWaiting int
+}
+
+// New returns an empty queue.
+func New() *Queue {
+	return &Queue{fates: recent.New[ident.CallID, Fate](remembered), window: newWindow(), tenants: tenants{byName: map[string]*tenant{}}}
+}
+
+// Fate returns what has become of a call.
+func (q *Queue) Fate(id ident.CallID) Fate {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	fate, _ := q.fates.Get(id)
+	return fate
+}
+
+// Sheds reports whether to refuse a tenant's call before it is even challenged, which costs a fraction of refusing it
+// afterwards. Anyone can name a tenant, so asking takes nothing from the tenant's share.
+func (q *Queue) Sheds(id ident.CallID, tenant string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := q.tenants.byName[tenant]
+	if !q.overloaded || t == nil || t.challenges() {
+		return false
+	}
+	q.fates.Put(id, Refused)
+	return true
+}
+
+// Offer admits a call now or in its turn, or refuses it.
+func (q *Queue) Offer(call Call) {
+	q.change(call.At, func() {
+		if call.Emergency {
+			q.fates.Put(call.ID, Admitted)
+			call.Admit()
+		} else {
+			q.fates.Put(call.ID, Waiting)
+			q.tenants.add(call)
+		}
+	})
+}
+
+// Withdraw refuses a call whose caller has given up, if it still waits. It returns the call's fate.
+func (q *Queue) Withdraw(id ident.CallID, now time.Time) Fate {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if fate, _ := q.fates.Get(id); fate != Waiting {
+		return fate
+	}
+	for _, call := range q.tenants.remove(func(call Call) bool { return call.ID == id }) {
+		q.refuse(call, now)
+	}
+	return Refused
+}
+
+// Responded is called for each response to a caller or callee. A call's first ends its set-up, and may be a refusal.
+func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) {
+	q.change(now, func() {
+		if q.window.leave(id, now) && refusal {
+			q.fates.Put(id, Refused)
+		}
+	})
+}
+
+// SetPaused says whether the server is unable to send. Calls then wait, for it could not even refuse them.
+func (q *Queue) SetPaused(paused bool, now time.Time) {
+	q.change(now, func() {
+		if q.paused = paused; !paused {
+			q.expire(now)
+		}
+	})
+}
+
+// Tick refuses the calls that have waited too long.
+func (q *Queue) Tick(now time.Time) { q.change(now, func() {}) }
+
+// change applies an event, and then admits and refuses whatever it calls for.
+func (q *Queue) change(now time.Time, event func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	event()
+	if now.Sub(q.tickedAt) >= TickEvery && !q.paused {
+		q.tick(now)
+	}
+	for !q.paused && q.tenants.waiting > 0 && q.window.hasRoom() {
+		call := q.tenants.takeLightest()
+		q.window.enter(call.ID, now)
+		q.fates.Put(call.ID, Admitted)
+		call.Admit()
+	}
+	for q.tenants.waiting > maxWaiting || q.overloaded && !q.paused && q.tenants.tooMany() {
+		q.refuse(q.tenants.takeHeaviest(), now)
+	}
+}
+
+func (q *Queue) tick(now time.Time) {
+	q.tickedAt = now
+	q.expire(now)
+	if q.window.finished > 0 {
+		if q.growing++; q.tenants.waiting <= q.lastWaiting {
+			q.growing = 0
+		}
+		q.lastWaiting = q.tenants.waiting
+	}
+	if q.growing >= growingTicks && now.Sub(q.tenants.oldest(now)) > standingWait {
+		q.overloaded, q.refusedAt = true, now
+	} else if now.Sub(q.refusedAt) > calmTime {
+		q.overloaded = false
+	}
+	q.window.adjust(now, q.overloaded)
+	q.tenants.age(q.overloaded)
+	observe(q.overloaded, q.tenants.waiting)
+}
+
+func (q *Queue) expire(now time.Time) {
+	for _, call := range q.tenants.remove(func(call Call) bool { return now.Sub(call.At) > longestWait }) {
+		q.refuse(call, now)
+	}
+}
+
+func (q *Queue) refuse(call Call, now time.Time) {
+	q.fates.Put(call.ID, Refused)
+	q.refusedAt = now
+	call.Refuse()
+}

@@ -1,0 +1,91 @@
+package edge
+
+import (
+	"bytes"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/provision/directory"
+	"stayline/internal/server/admission"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+)
+
+// Screen takes the part of a new call that needs no call loop: its challenge, its wait for admission, its refusal,
+// and the ACKs of those. It may be called from any goroutine. What it does not take is for Receive.
+func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
+	if !request.IsAck() && request.To().Params.Has("tag") {
+		return false
+	}
+	id, known := call.Identify(e.CallKey, request)
+	switch {
+	case request.IsAck():
+		return !known
+	case request.IsCancel() && e.Queue.Withdraw(id, at) == admission.Refused:
+		e.SendSIP(sip.Reply(request, flow, sipgo.StatusOK, "OK"))
+		return true
+	case !call.Opens(request):
+		return false
+	}
+	dir := e.Directory()
+	switch e.Queue.Fate(id) {
+	case admission.Waiting:
+		return true
+	case admission.Admitted:
+		return false
+	case admission.Refused:
+		e.SendSIP(admission.Refusal(request, flow, claimedTenant(dir, request) == ""))
+		return true
+	case admission.Unknown:
+	}
+	return e.screenNew(id, dir, request, flow, at)
+}
+
+func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
+	emergency := call.IsEmergency(dir, request)
+	if tenant := claimedTenant(dir, request); tenant != "" && !emergency && !signed(request) && e.Queue.Sheds(id, tenant) {
+		e.SendSIP(admission.Refusal(request, flow, false))
+		return true
+	}
+	caller, refusal := e.Guard.Check(at, dir, request, flow)
+	if refusal != nil {
+		if auth.StaleRefusal(refusal) {
+			return false
+		}
+		e.SendSIP(*refusal)
+		return true
+	}
+	e.Queue.Offer(admission.Call{
+		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: emergency, At: at,
+		Admit: func() {
+			e.Loop.Post(func() {
+				if invite := e.received(id, request, flow, at); !e.Owner.Deliver(invite) {
+					e.start(request, invite, caller)
+				}
+			})
+		},
+		Refuse: func() { e.SendSIP(admission.Refusal(request, flow, caller.Trunk != "")) },
+	})
+	return true
+}
+
+// claimedTenant returns the tenant whose phone a request claims to come from, if any.
+func claimedTenant(dir directory.Directory, request *sipgo.Request) string {
+	tenant, _ := dir.TenantByDomain(strings.ToLower(request.From().Address.Host))
+	return tenant.Name
+}
+
+func signed(request *sipgo.Request) bool {
+	return len(sip.Values(request, "Proxy-Authorization")) > 0 || len(sip.Values(request, "Authorization")) > 0
+}
+
+// NoteSent is called for each message that leaves from the server's addresses. It reads only the start line.
+func (e *Edge) NoteSent(packet sip.Packet) {
+	if status, responds := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); responds && packet.Call != "" {
+		e.Queue.Responded(packet.Call, bytes.HasPrefix(status, []byte("503")), e.Now())
+	}
+}

@@ -1,0 +1,93 @@
+package owner
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/admission"
+	"stayline/internal/server/callstore"
+)
+
+// refusalRetry is how often a refusal that waits for the end of an outage looks whether it can leave.
+const refusalRetry = 50 * time.Millisecond
+
+// admitting is a call from its INVITE to its first save. Nothing has been sent for it yet.
+type admitting struct {
+	invite   *peer.SIP // Nil once it is admitted.
+	patience loop.Timer
+	// An overdue call takes no more steps. It is refused as soon as the server can send, and forgotten once it is
+	// both refused and has no write under way.
+	overdue, refused, writing bool
+}
+
+// Start begins a call with its authenticated first INVITE. Unless it is an emergency call, it is refused if the store
+// has not admitted it within admission.Patience.
+func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) {
+	c := o.host(&hosted{id: id, machine: call.New(id), admitting: admitting{invite: invite}, near: invite.Near})
+	if !emergency {
+		c.patience.Start(o.Loop, invite.At.Add(admission.Patience).Sub(o.Now()), func() { o.giveUp(c) })
+	}
+	o.trace(c, invite)
+	o.feed(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller})
+	o.Router.Arrived(id)
+}
+
+// Stalled reports whether the store has left a new call's write unanswered past that call's patience. Another would
+// only wait behind it.
+func (o *Owner) Stalled() bool { return o.overdue > 0 }
+
+// Refuse answers an authenticated first INVITE with 503.
+func (o *Owner) Refuse(id ident.CallID, invite *peer.SIP) {
+	if request, ok := invite.Message.(*sipgo.Request); ok {
+		refusal := admission.Refusal(request, invite.Flow, invite.Caller.Trunk != "")
+		refusal.Call = id
+		o.Orders.Reply(refusal)
+	}
+}
+
+func (o *Owner) giveUp(c *hosted) {
+	if !c.overdue {
+		c.overdue, c.writing, c.busy = true, c.busy, true
+		if c.writing {
+			o.overdue++
+		}
+	}
+	if o.Outages.Suspended() {
+		c.patience.Start(o.Loop, refusalRetry, func() { o.giveUp(c) })
+		return
+	}
+	o.Refuse(c.id, c.invite)
+	c.refused = true
+	o.discard(c)
+}
+
+// settleOverdue takes the outcome of an overdue call's first write.
+func (o *Owner) settleOverdue(st step, saves []callstore.Saved) {
+	c := st.call
+	o.overdue--
+	if c.writing = false; len(saves) > 0 && !st.effects.Done {
+		c.stored = saves[0].Version
+	}
+	o.discard(c)
+}
+
+// discard takes an overdue call out of the store again, with its record. None of its messages is sent.
+func (o *Owner) discard(c *hosted) {
+	switch {
+	case !c.refused || c.writing:
+	case c.admitted():
+		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c), Done: true}
+		if write.Record != nil { // Else it ended in its first step.
+			write.Record.Cause = "overloaded"
+			callsEnded.WithLabelValues(write.Record.Cause).Inc()
+		}
+		o.Store.Save([]callstore.Write{write}, func([]callstore.Saved, error) { o.drop(c) })
+	default:
+		o.drop(c)
+	}
+}

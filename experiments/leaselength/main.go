@@ -1,4 +1,5 @@
-// Command leaselength counts the lapses and false reports that each lease length suffers on a busy machine.
+// Command leaselength counts the lapses and false reports that each lease length suffers on a busy machine
+// when holders and grantors run inside the busy process, which is the design that the warden replaced.
 //
 // It starts five processes. Each runs a real holder for every setting, the first three a real grantor too,
 // and all settings feel the same load at the same time. Nobody fails and nobody is fenced, so every report is false.
@@ -12,7 +13,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -22,20 +22,19 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
-	"stayline/internal/store"
-	"stayline/internal/store/memory"
 )
 
 const (
 	nodes, members = 5, 3
-	warmUp         = 3 * time.Second
+	warmUp         = 6 * time.Second
 )
 
 var (
@@ -43,7 +42,7 @@ var (
 	busy     = flag.Int("busy", 0, "goroutines in each process that compute and allocate, in bursts of up to 2 s")
 	node     = flag.Int("node", -1, "run as one of the processes")
 	network  = flag.Int("net", 128+rand.N(100), "use 127.NET.0.0/16")
-	lengths  = []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, lease.Default, 400 * time.Millisecond, lease.Max}
+	lengths  = []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, lease.Cautious, 400 * time.Millisecond, lease.Max}
 )
 
 // tally is what one process saw of one setting.
@@ -52,9 +51,6 @@ type tally struct {
 	Muted   time.Duration
 	Reports map[ident.Incarnation]int // Episodes, by whom they were about.
 }
-
-// Setting 2i is lengths[i] held fixed, and 2i+1 the same free to lengthen.
-func settings() int { return 2 * len(lengths) }
 
 func main() {
 	flag.Parse()
@@ -84,8 +80,8 @@ func compare() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	fmt.Println("| Lease | Lengthens | Lapses | Time without a lease | False reports |\n|---|---|---|---|---|")
-	for s := range settings() {
+	fmt.Println("| Lease | Lapses | Time without a lease | False reports |\n|---|---|---|---|")
+	for s := range len(lengths) {
 		var sum tally
 		reports := 0
 		for n := range nodes {
@@ -96,7 +92,7 @@ func compare() error {
 			}
 			reports += most
 		}
-		fmt.Printf("| %v | %v | %d | %v | %d |\n", lengths[s/2], s%2 == 1, sum.Lapses, sum.Muted.Round(time.Millisecond), reports)
+		fmt.Printf("| %v | %d | %v | %d |\n", lengths[s], sum.Lapses, sum.Muted.Round(time.Millisecond), reports)
 	}
 	return nil
 }
@@ -107,7 +103,7 @@ func serve() error {
 	defer cancel()
 	counting := func() bool { now := clock.BootNow(); return now > from && now < from.Add(*duration) }
 	group, ctx := errgroup.WithContext(ctx)
-	tallies := make([]tally, settings())
+	tallies := make([]tally, len(lengths))
 	for s := range tallies {
 		group.Go(func() error { return measure(ctx, s, counting, &tallies[s]) })
 	}
@@ -128,43 +124,53 @@ func endpoint(setting, n int) ident.Endpoint {
 
 func name(n int) ident.NodeName { return ident.NodeName(fmt.Sprint("n", n)) }
 
-// found gives each process a store of its own with the same contents, which never change.
-func found(ctx context.Context, setting int) (store.Client, *cluster.View, error) {
-	list := cluster.Members{Version: 1}
-	var txn store.Txn
+// found returns a view that never changes.
+func found(setting int) *cluster.View {
+	view := &cluster.View{Members: cluster.Members{Version: 1}, Servers: map[ident.Incarnation]cluster.Server{}}
 	for n := range nodes {
-		server := cluster.Server{Incarnation: ident.Incarnation(n + 1), Name: name(n), Lease: lengths[setting/2]}
-		if setting%2 == 0 {
-			server.Lease /= 4 // Grantors give at most four times this, so they refuse to lengthen.
-		}
-		txn.Then = append(txn.Then, store.Op{Key: server.Key(), Value: codec.Encode(server)})
+		view.Last++
+		view.Servers[view.Last] = cluster.Server{Incarnation: view.Last, Name: name(n), Lease: lengths[setting]}
 		if n < members {
-			list.List = append(list.List, cluster.Member{Name: name(n), Endpoint: endpoint(setting, n)})
+			view.Members.List = append(view.Members.List, cluster.Member{Name: name(n), Endpoint: endpoint(setting, n)})
 		}
 	}
-	txn.Then = append(txn.Then, store.Op{Key: cluster.MembersKey, Value: codec.Encode(list)})
-	txn.Reads = []store.Query{{Key: cluster.Prefix, Prefix: true}}
-	client := memory.New()
-	result, err := client.Do(ctx, txn)
-	if err != nil {
-		return nil, nil, err
-	}
-	view, err := new(cluster.View).With(result.Rev, result.Pages[0].Entries)
-	return client, view, err
+	return view
 }
 
-func measure(ctx context.Context, setting int, counting func() bool, t *tally) error {
-	client, view, err := found(ctx, setting)
+// part is a holder or a grantor.
+type part interface {
+	FD() int
+	Deadline() clock.Boot
+	SetView(*cluster.View)
+	Step()
+}
+
+// drive runs a part on a raised thread.
+func drive(ctx context.Context, p part, view *cluster.View) error {
+	bell, err := priority.NewBell(p.FD())
 	if err != nil {
 		return err
 	}
+	priority.Raise()
+	for p.SetView(view); ctx.Err() == nil; p.Step() {
+		timeout := time.Second
+		if deadline := p.Deadline(); deadline != 0 {
+			timeout = max(0, deadline.Sub(clock.BootNow()))
+		}
+		bell.Wait(new(unix.NsecToTimespec(int64(timeout))))
+	}
+	return nil
+}
+
+func measure(ctx context.Context, setting int, counting func() bool, t *tally) error {
 	var secret keys.Secret
 	var deadline clock.Boot
-	quiet, length := slog.New(slog.DiscardHandler), lengths[setting/2]
+	view, length := found(setting), lengths[setting]
 	reportedAt := map[ident.Incarnation]clock.Boot{}
 	t.Reports = map[ident.Incarnation]int{}
-	holder, err := lease.StartHolder(ctx, lease.HolderConfig{
-		Incarnation: ident.Incarnation(*node + 1), Endpoint: endpoint(setting, *node), Secret: secret, Lease: length, Log: quiet,
+	holder, err := lease.NewHolder(lease.HolderConfig{
+		Incarnation: ident.Incarnation(*node + 1), Endpoint: endpoint(setting, *node), Secret: secret, Lease: length,
+		Dropped: new(lease.Dropped), OnExcuse: func(lease.Datagrams) {},
 		Extend: func(until clock.Boot) {
 			if muted := clock.BootNow().Sub(deadline); muted > 0 && counting() {
 				t.Lapses, t.Muted = t.Lapses+1, t.Muted+muted
@@ -183,15 +189,18 @@ func measure(ctx context.Context, setting int, counting func() bool, t *tally) e
 	if err != nil {
 		return err
 	}
-	holder.SetView(view)
+	var group errgroup.Group
+	group.Go(func() error { return drive(ctx, holder, view) })
 	if *node < members {
-		config := lease.GrantorConfig{Name: name(*node), Endpoint: endpoint(setting, *node), Secret: secret, Store: client, Log: quiet}
-		if err := lease.RunGrantor(ctx, config); err != nil {
+		grantor, err := lease.NewGrantor(lease.GrantorConfig{
+			Name: name(*node), Endpoint: endpoint(setting, *node), Secret: secret, Dropped: new(lease.Dropped), OnEffects: func(lease.GrantorEffects) {},
+		})
+		if err != nil {
 			return err
 		}
+		group.Go(func() error { return drive(ctx, grantor, view) })
 	}
-	holder.Wait()
-	return nil
+	return group.Wait()
 }
 
 // work stands for a server's other goroutines, which compete for processors and make garbage.

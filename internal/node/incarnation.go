@@ -41,7 +41,7 @@ type incarnation struct {
 	end context.CancelFunc
 
 	gate      *gate.Keeper
-	holder    atomic.Pointer[lease.Holder]
+	warden    *warden.Warden
 	mover     address.Mover
 	relay     *relay.Relay
 	link      *link.Link
@@ -69,22 +69,29 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	in.ctx, in.end = context.WithCancel(ctx)
 	var closers []func()
 	defer func() {
-		_ = in.gate.Close() // First of all, and the holder reports a failure.
 		in.end()
+		_ = in.gate.Close() // It shuts at once. If the kernel fails, the warden surrenders nothing.
 		n.running.Store(nil)
 		for _, closer := range closers {
 			closer()
 		}
 	}()
 
-	in.gate = gate.New(gate.Config{
-		Interface: n.cfg.Addresses.Interface, OnFailure: in.askReplacement, OnRefresh: in.onGateRefresh, OnReopen: in.onGateReopen, Log: n.log,
-	})
+	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Until: &n.page.Until, OnMended: onGateMended, Log: n.log})
 	var err error
-	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Log: n.log}); err != nil {
+	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, OnRestored: onAddressRestored, Log: n.log}); err != nil {
 		return nil, err
 	}
 	closers = append(closers, in.mover.Close)
+	in.warden, err = warden.Start(in.ctx, warden.Config{
+		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Lease: n.cfg.Lease, Page: n.page, Gate: in.gate.Key(),
+		Interface: n.cfg.Addresses.Interface, Floating: n.cfg.Addresses.Mode != config.ModeFixed,
+		OnVerdict: in.onVerdict, OnReopen: in.onGateReopen, OnRemade: in.onGateRemade, Log: n.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	closers = append(closers, in.warden.Wait)
 	n.catchUp(ctx) // The bulk of it, while nobody waits for a renewal.
 	in.self, err = n.join(ctx, cluster.Server{
 		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Lease: n.cfg.Lease, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
@@ -104,7 +111,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	n.running.Store(in)
 	in.setView(in.view)
 	n.mu.Unlock()
-	if err := runWatched(in.ctx, in.askReplacement, in.log, in.loop, in.registrarLoop); err != nil {
+	if err := runWatched(in.ctx, in.node.page.AskReplacement, in.log, in.loop, in.registrarLoop); err != nil {
 		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.
 		return nil, err
 	}
@@ -117,7 +124,7 @@ func (in *incarnation) open(closers *[]func()) error {
 	var err error
 	in.relay, err = relay.Start(in.ctx, relay.Config{
 		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media,
-		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Log: in.log,
+		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Pulse: in.node.page.Pulse, Log: in.log,
 		Music: func(name string) []int16 { return in.directory().Music(name) },
 	})
 	if err != nil {
@@ -139,26 +146,6 @@ func (in *incarnation) open(closers *[]func()) error {
 		return err
 	}
 	*closers = append(*closers, in.transport.Close)
-
-	var standIn lease.Warden
-	if in.gate.Unavailable() == nil {
-		second, err := warden.Start(warden.Config{Gate: in.gate.Key(), From: cfg.Endpoint.Addr(), Lease: cfg.Lease, OnSurrender: in.end, Log: in.log})
-		if err != nil {
-			in.log.Warn("running without a warden: the takeover of a dead process will wait for its lease", "reason", err)
-		} else {
-			standIn, *closers = second, append(*closers, second.Close)
-		}
-	}
-
-	holder, err := lease.StartHolder(in.ctx, lease.HolderConfig{
-		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Lease: cfg.Lease,
-		Extend: in.gate.Extend, CloseGate: in.gate.Close, Warden: standIn, OnVerdict: in.onVerdict, Log: in.log,
-	})
-	if err != nil {
-		return err
-	}
-	in.holder.Store(holder)
-	*closers = append(*closers, holder.Wait)
 	return nil
 }
 
@@ -182,10 +169,10 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		own[i] = cluster.Address{IP: ip, Fixed: cfg.Addresses.Mode == config.ModeFixed, Public: cfg.Addresses.Public[ip]}
 	}
 	in.server = server.New(server.Config{
-		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: cfg.Lease, SteadyAfter: steadyAfter,
+		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
 		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
-		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.askReplacement,
+		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement,
 		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
 		},
@@ -202,12 +189,6 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 }
 
 func (in *incarnation) directory() directory.Directory { return in.node.provisioning.Current() }
-
-func (in *incarnation) askReplacement() {
-	if holder := in.holder.Load(); holder != nil {
-		holder.AskReplacement()
-	}
-}
 
 // drain asks the server to drain, and reports whether it has.
 func (in *incarnation) drain(ctx context.Context) bool {

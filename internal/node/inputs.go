@@ -56,6 +56,7 @@ func (in *incarnation) setView(view *cluster.View) {
 		in.end()
 		return
 	}
+	in.warden.SetView(in.self.Incarnation, view)
 	in.relay.SetView(view)
 	in.link.SetView(view)
 	// A loop that is behind goes straight to the newest view, which may give it an address that is silent until then.
@@ -67,7 +68,6 @@ func (in *incarnation) setView(view *cluster.View) {
 			in.noteServing()
 		})
 	}
-	in.holder.Load().SetView(view)
 	if view.Servers[in.self.Incarnation].Draining && !in.draining.Swap(true) {
 		go in.node.resign(in.ctx)
 	}
@@ -107,12 +107,6 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 	}
 }
 
-func (in *incarnation) onGateRefresh(took time.Duration) {
-	if holder := in.holder.Load(); holder != nil {
-		holder.GateTook(took)
-	}
-}
-
 // timeOf reads the clocks in the order in which a pause between them makes the result earlier.
 func (in *incarnation) timeOf(past clock.Boot) time.Time {
 	now := in.loop.Now()
@@ -122,7 +116,7 @@ func (in *incarnation) timeOf(past clock.Boot) time.Time {
 func (in *incarnation) onGateReopen(shutAt clock.Boot) {
 	since, shutFor := in.timeOf(shutAt), clock.BootNow().Sub(shutAt)
 	in.loop.Post(func() {
-		in.log.Warn("the gate shut while the kernel was moving its deadline", "shut_ms", shutFor.Milliseconds())
+		in.log.Warn("the gate shut before its deadline was moved", "shut_ms", shutFor.Milliseconds())
 		in.server.Interrupted(since)
 	})
 }

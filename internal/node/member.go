@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/cluster/lease"
+	"stayline/internal/cluster/warden"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store/member"
@@ -31,7 +31,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	}
 	n.member.Store(voter)
 	group.Go(func() error {
-		return lease.RunGrantor(ctx, lease.GrantorConfig{
+		return warden.RunGrantor(ctx, warden.GrantorConfig{
 			Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Store: n.store, Log: n.log,
 			OnLapsed: func(name ident.NodeName) {
 				n.store.Avoid(name)

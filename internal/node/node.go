@@ -20,6 +20,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/agree"
+	"stayline/internal/cluster/warden"
 	"stayline/internal/operation/admin"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision"
@@ -41,6 +42,7 @@ type node struct {
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
 	time         *agree.Keeper
+	page         *warden.Page // Nil unless the node is a server.
 
 	// mu orders the views that the running incarnation is given.
 	mu      sync.Mutex
@@ -63,6 +65,9 @@ func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.
 	n.view.Store(&cluster.View{})
 	if cfg.Server {
 		if err := n.checkGate(); err != nil {
+			return err
+		}
+		if n.page, err = warden.NewPage(); err != nil {
 			return err
 		}
 	}
@@ -123,6 +128,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	}
 	group.Go(func() error { return admin.Serve(ctx, api) })
 	group.Go(func() error { return n.paceCollector(ctx) })
+	group.Go(func() error { return n.watchDisk(ctx) })
 	if err := n.provisioning.Follow(ctx); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func TestEndLeavesAFixedAddressThatIsLostBeforeTheCallIsSavedOnIt(t *testing.T) 
 				s.broken("the callee is on %v, and the call is saved as %+v", ip, s.owned())
 			}
 			w.faults.strike(Fault{Kind: Crash}, w.routes[ip].node)
-			if !s.await(lease.Default+100*time.Millisecond, func() bool {
+			if !s.await(lease.Cautious+100*time.Millisecond, func() bool {
 				return callee.anchor.Addr() != ip && s.hears(caller, callee) && s.hears(callee, caller)
 			}) {
 				s.broken("the callee has not left %v", ip)

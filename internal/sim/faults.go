@@ -48,7 +48,7 @@ func Draw(seed uint64) Plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	plan := Plan{
 		Seed: seed, Servers: 2 + r.IntN(3), Separate: r.IntN(3) == 0, Fixed: r.IntN(5) == 0, Rough: r.IntN(5) > 0,
-		Lease: pick(r, 60*time.Millisecond, lease.Default, lease.Default, 400*time.Millisecond, 400*time.Millisecond, 400*time.Millisecond),
+		Lease: pick(r, 60*time.Millisecond, lease.Cautious, lease.Cautious, 400*time.Millisecond, 400*time.Millisecond, 400*time.Millisecond),
 	}
 	for range 1 + r.IntN(tenants) {
 		plan.Calls = append(plan.Calls, pick(r, Stories()...))

@@ -139,7 +139,7 @@ func TestRequestDoesNotFollowItsAddressPastALaterOne(t *testing.T) {
 // Restarted grantors assume that the longest lease is outstanding, so no address is served before that has run out.
 func TestHoldSentAsEveryNodeDiesIsAnsweredAtItsFirstCopyAfterwards(t *testing.T) {
 	for _, copyAt := range []time.Duration{15500 * time.Millisecond, 31500 * time.Millisecond} {
-		for back := 4*lease.Default + 10*time.Millisecond; back <= 2*time.Second; back += 100 * time.Millisecond {
+		for back := 4*lease.Cautious + 10*time.Millisecond; back <= 2*time.Second; back += 100 * time.Millisecond {
 			for name, plan := range map[string]Plan{"floating": {}, "fixed": {Fixed: true}} {
 				t.Run(fmt.Sprint(name, copyAt, "-", back), func(t *testing.T) {
 					tellIn(t, plan, func(s *stage) {

@@ -25,7 +25,7 @@ func tell(t *testing.T, story func(*stage)) {
 
 func tellIn(t *testing.T, plan Plan, story func(*stage)) {
 	t.Helper()
-	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, lease.Default, []string{t.Name()}
+	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, lease.Cautious, []string{t.Name()}
 	stories[t.Name()] = story
 	defer delete(stories, t.Name())
 	if outcome := play(plan); outcome.Broken != nil || outcome.Told != 1 {

@@ -42,7 +42,7 @@ func TestAudioIsBackBeforeTheClaimAndDoesNotNoticeIt(t *testing.T) {
 		lost := s.owner()
 		flows := func() bool { return s.hears(caller, callee) && s.hears(callee, caller) }
 		w.faults.strike(Fault{Kind: Crash}, lost.node)
-		if !s.await(lease.Default+40*time.Millisecond, flows) || s.owner() != lost {
+		if !s.await(lease.Cautious+40*time.Millisecond, flows) || s.owner() != lost {
 			s.broken("the audio was not back before the claim")
 		}
 		heir := w.routes[caller.anchor.Addr()]

@@ -18,7 +18,7 @@ func TestACallToALostServersPhoneRingsAsSoonAsItHasAnHeir(t *testing.T) {
 		s.hangUp(caller, callee)
 		w.faults.strike(Fault{Kind: Crash}, lost.node)
 		caller = s.dial(s.alice, bob)
-		if !s.await(lease.Default+80*time.Millisecond, func() bool { return len(s.bob.offered) > 0 }) {
+		if !s.await(lease.Cautious+80*time.Millisecond, func() bool { return len(s.bob.offered) > 0 }) {
 			s.broken("the phone does not ring yet")
 		}
 		callee = s.mustRing(caller, s.bob)

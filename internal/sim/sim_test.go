@@ -70,7 +70,7 @@ func TestEveryStep(t *testing.T) {
 		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: LateWords, For: time.Second}, {Kind: Drain, For: time.Second}} {
 			t.Run(story+"/"+string(fault.Kind), func(t *testing.T) {
 				t.Parallel()
-				plan := Plan{Servers: 3, Lease: lease.Default, Calls: []string{story}}
+				plan := Plan{Servers: 3, Lease: lease.Cautious, Calls: []string{story}}
 				calm := Run(plan, nil)
 				if calm.Broken != nil || calm.Steps == 0 {
 					t.Fatalf("without a fault, in %d steps: %v", calm.Steps, play(plan).Broken)

@@ -89,8 +89,8 @@ func OpenGate() (*gate.Keeper, error) {
 func renewedGate() *gate.Keeper {
 	keeper := gate.New(gate.Config{Interface: Interface, Log: slog.Default()})
 	go func() {
-		for ; ; time.Sleep(lease.Default / 10) {
-			keeper.Extend(clock.BootNow().Add(lease.Default))
+		for ; ; time.Sleep(lease.Cautious / 10) {
+			keeper.Extend(clock.BootNow().Add(lease.Cautious))
 		}
 	}()
 	return keeper

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	minLease = 20 * time.Millisecond
+	minLease = 10 * time.Millisecond
 	maxLease = 3 * time.Second
 )
 

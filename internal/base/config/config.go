@@ -19,7 +19,7 @@ type Node struct {
 	Member   bool           `yaml:"member"`
 	// Members are the store's founders; a node that is not among them joins through them.
 	Members []Member `yaml:"members"`
-	// Lease is how long a server may act without a renewal: 160ms.
+	// Lease is the shortest time for which a server asks to act without a renewal: 30ms.
 	Lease      time.Duration `yaml:"lease,omitempty"`
 	KernelGate KernelGate    `yaml:"kernel_gate,omitempty"`
 	Addresses  Addresses     `yaml:"addresses,omitempty"`

@@ -13,7 +13,7 @@ import (
 
 // The defaults that other packages name.
 const (
-	DefaultLease    = 160 * time.Millisecond
+	DefaultLease    = 30 * time.Millisecond
 	DefaultSIPPort  = 5060
 	DefaultMaxCalls = 4000
 	// DefaultPort is the first of a node's ports, where a command is given only an IP address.

@@ -4,6 +4,7 @@ package logbuffer
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -11,8 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/queue"
+	"stayline/internal/base/trouble"
 )
+
+// Blocked says that the log's destination takes nothing.
+const Blocked trouble.Kind = "log_blocked"
 
 // maxLines may wait, and as many be on their way out. Later ones are dropped.
 const maxLines = 10000
@@ -34,6 +40,7 @@ func New(out io.Writer) *Buffer {
 	ctx, stop := context.WithCancel(context.Background())
 	b := &Buffer{lines: queue.New[[]byte](), stop: stop, done: make(chan struct{})}
 	go b.run(ctx, out)
+	go b.watch(ctx)
 	return b
 }
 
@@ -77,5 +84,13 @@ func (b *Buffer) run(ctx context.Context, out io.Writer) {
 			}
 		}
 		b.writing.Store(nil)
+	}
+}
+
+func (b *Buffer) watch(ctx context.Context) {
+	for clock.Pause(ctx, time.Second) {
+		if stall := b.Stall(); stall > time.Second {
+			trouble.Node.Raise(Blocked, fmt.Sprintf("its standard error has taken nothing for %v, so its log waits or is dropped", stall.Round(time.Second)))
+		}
 	}
 }

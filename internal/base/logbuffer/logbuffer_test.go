@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"stayline/internal/base/trouble"
 )
 
 func TestALogThatNobodyReadsHoldsUpNoWriter(t *testing.T) {
@@ -18,9 +20,11 @@ func TestALogThatNobodyReadsHoldsUpNoWriter(t *testing.T) {
 		for i := range 3 * maxLines {
 			fmt.Fprintln(b, i+1)
 		}
-		if b.Close(time.Minute); b.Stall() != time.Minute {
-			t.Errorf("stalled for %v, want a minute", b.Stall())
+		time.Sleep(3 * time.Second)
+		if named := trouble.Node.Current(); len(named) != 1 || named[0].Kind != Blocked {
+			t.Errorf("troubles: %v", named)
 		}
+		b.Close(time.Minute)
 		go func() { <-b.done; _ = pipe.Close() }()
 		count := 0
 		for lines := bufio.NewScanner(reader); lines.Scan(); count++ {

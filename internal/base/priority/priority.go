@@ -18,10 +18,14 @@ const (
 // first. It reports whether the process was allowed to, which takes CAP_SYS_NICE or RLIMIT_NICE.
 func Raise() bool {
 	runtime.LockOSThread()
+	return raise(unix.Gettid())
+}
+
+func raise(thread int) bool {
 	// Since Linux 6.12 a thread with a short slice runs sooner after it wakes, and that needs no privilege.
-	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+	if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
 		attr.Runtime = uint64(slice)
-		_ = unix.SchedSetAttr(0, attr, 0) // The thread works without it.
+		_ = unix.SchedSetAttr(thread, attr, 0) // The thread works without it.
 	}
-	return unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nice) == nil
+	return unix.Setpriority(unix.PRIO_PROCESS, thread, nice) == nil
 }

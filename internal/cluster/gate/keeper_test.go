@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -115,7 +114,7 @@ func TestBarOutweighsTheOwnersExtensions(t *testing.T) {
 		return
 	}
 	k, other := newKeeper(t), newKeeper(t)
-	nettest.Must(t, Bar(k.Key()))
+	nettest.Must(t, NewExtender(k.Key(), "", new(atomic.Int64)).Bar())
 	openFor(k, long)
 	openFor(other, long)
 	marked(t, k).expect(false, "barred")
@@ -157,7 +156,7 @@ func TestEachConditionHoldsAlone(t *testing.T) {
 	setBack := newKeeper(t)
 	allow(setBack, short, 0, long)
 	allow(setBack, 0, 0, short)
-	time.Sleep(short + 5*shortestTimeout)
+	time.Sleep(short + 50*time.Millisecond)
 	marked(t, setBack).expect(false, "wall clock set back")
 
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
@@ -295,53 +294,54 @@ func TestWithoutPrivilegeTheGateSaysWhyAndStillShuts(t *testing.T) {
 	}
 }
 
-// A last server guards the addresses of a whole cluster at once.
-func TestOtherWorkOfTheKernelHoldsUpNoRefresh(t *testing.T) {
+func TestAnExtenderTellsOfAGateThatWasShutOrGone(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	k := newKeeper(t)
-	openFor(k, long)
-	var others sync.WaitGroup
-	var finished atomic.Int32
-	const count = 100
-	for range count {
-		others.Go(func() {
-			_ = k.withKernel(func() error { time.Sleep(5 * time.Millisecond); finished.Add(1); return nil })
-		})
+	until := new(atomic.Int64)
+	k := New(Config{Until: until, Log: slog.Default()})
+	defer k.Close()
+	s, e := marked(t, k), NewExtender(k.Key(), "", until)
+	extend := func(d time.Duration) Extension {
+		done, err := e.Extend(clock.BootNow().Add(d))
+		nettest.Must(t, err)
+		return done
 	}
-	for finished.Load() < count/10 {
-		time.Sleep(time.Millisecond)
+	for !k.Open() {
+		extend(short)
 	}
-	for until := openFor(k, long); k.until.Load() < int64(until.Add(-slot)); {
-		time.Sleep(time.Millisecond)
+	deadline := clock.Boot(until.Load())
+	sleepUntil(deadline.Add(short))
+	s.expect(false, "after the deadline")
+	if done := extend(long); done != (Extension{ShutAt: deadline}) || !k.Open() {
+		t.Errorf("%+v, want the gate shut at %v; open: %v", done, deadline, k.Open())
 	}
-	if finished.Load() >= count-1 {
-		t.Error("the refresh waited for all of it")
-	}
-	others.Wait()
+	s.expect(true, "after the extension")
 }
 
-func TestASlowRefreshShutsTheGateAndIsTold(t *testing.T) {
+func TestRulesThatAreTakenAwayComeBack(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	refreshes, reopenings := make(chan time.Duration, 3), make(chan time.Duration, 3)
-	k := New(Config{OnRefresh: func(d time.Duration) { refreshes <- d }, OnReopen: func(at clock.Boot) { reopenings <- clock.BootNow().Sub(at) }, Log: slog.Default()})
+	mended := make(chan struct{}, 16)
+	k := New(Config{OnMended: func() { mended <- struct{}{} }, Log: slog.Default()})
 	defer k.Close()
-	sleepUntil(openFor(k, short))
-	s, until := marked(t, k), openFor(k, short)
-	<-refreshes
-	if <-refreshes; len(reopenings) > 0 {
-		t.Error("a lapse of the lease was told as the gate's own")
+	ip, table := netip.MustParseAddr("127.0.0.9"), newRuleset().table
+	nettest.Must(t, k.Guard(ip))
+	unmarked := newSender(t, net.Dialer{LocalAddr: &net.UDPAddr{IP: ip.AsSlice()}})
+	for name, flush := range map[string]func(*nftables.Conn){
+		"every table": (*nftables.Conn).FlushRuleset,
+		"the rules":   func(c *nftables.Conn) { c.FlushTable(table) },
+		"a hook":      func(c *nftables.Conn) { c.FlushChain(&nftables.Chain{Table: table, Name: link{name: "lo"}.chain()}) },
+		"the guards":  func(c *nftables.Conn) { c.FlushSet(newRuleset().addresses) },
+	} {
+		firewall := &nftables.Conn{}
+		flush(firewall)
+		nettest.Must(t, firewall.Flush())
+		<-mended
+		unmarked.expect(false, "without a lease, after a flush of "+name)
 	}
-	k.mu.Lock() // As the kernel holds its own lock while another program loads its rules.
-	openFor(k, long)
-	sleepUntil(until)
-	s.expect(false, "while the refresh waits")
-	k.mu.Unlock()
-	if took, shutFor := <-refreshes, <-reopenings; took < quietFor || shutFor < quietFor {
-		t.Errorf("it is said to have taken %v, and to have been shut for %v", took, shutFor)
+	if time.Sleep(2 * inspectEvery); len(mended) > 0 {
+		t.Error("a table that was whole was mended")
 	}
-	s.expect(true, "after the refresh")
 }

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -10,13 +11,12 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 )
 
 const (
-	// shortestTimeout is one tick of the slowest kernel. A timeout that rounds down to no ticks never expires.
-	shortestTimeout = 10 * time.Millisecond
 	// slotLinger keeps a slot well past its time, since the kernel's ticks may lag; its timeout only clears it away.
 	slotLinger = time.Second
 	// furthest bounds how far ahead slots are added, which keeps them within one netlink attribute.
@@ -32,12 +32,16 @@ type link struct {
 	index int
 }
 
+func (l link) chain() string { return "egress-" + l.name }
+
 // kernel is one incarnation's part of the table. It is for one goroutine at a time.
 type kernel struct {
 	ruleset
-	mark    []byte
-	links   []link
-	guarded map[netip.Addr][]byte // The mark that each address has been given.
+	mark     []byte
+	extra    string // An interface that is covered even without an address.
+	links    []link
+	installs int
+	guarded  map[netip.Addr][]byte // The mark that each address has been given.
 
 	conn   *nftables.Conn // Nil until needed, and after a failure.
 	socket *netlink.Conn
@@ -46,16 +50,23 @@ type kernel struct {
 	offset   time.Duration // The wall clock less the boot clock, when slots were last added.
 }
 
-func openKernel(mark uint32, extra string) (*kernel, error) {
-	links, err := egressLinks(extra)
-	if err != nil {
-		return nil, err
-	}
-	k := &kernel{ruleset: newRuleset(), mark: markBytes(mark), links: links, guarded: map[netip.Addr][]byte{}}
-	if err := k.reinstall(); err != nil {
-		return nil, err
-	}
-	return k, nil
+// tick is the step of the kernel's timeouts. One that rounds down to no ticks never expires.
+var tick = func() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGetres(unix.CLOCK_MONOTONIC_COARSE, &ts) // Fails only for an unknown clock.
+	return time.Duration(ts.Nano())
+}()
+
+// sinceTick is how much of the kernel's present tick has passed.
+func sinceTick() time.Duration {
+	var exact, coarse unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &exact)
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &coarse)
+	return min(max(time.Duration(exact.Nano()-coarse.Nano()), 0), tick)
+}
+
+func newKernel(mark uint32, extra string) *kernel {
+	return &kernel{ruleset: newRuleset(), mark: markBytes(mark), extra: extra, guarded: map[netip.Addr][]byte{}}
 }
 
 // egressLinks lists the interfaces by which an IPv4 packet may leave.
@@ -82,32 +93,64 @@ func isIPv4(address net.Addr) bool {
 	return ok && network.IP.To4() != nil
 }
 
-func (k *kernel) cover(links []link) error {
-	if slices.Equal(links, k.links) {
-		return nil
+// cover makes the table again if the interfaces have changed or it has lost something, and reports the latter.
+func (k *kernel) cover(links []link) (mended bool, err error) {
+	same := slices.Equal(links, k.links)
+	if same && k.intact() {
+		return false, nil
 	}
-	before := k.links
-	k.links = links
-	err := k.reinstall()
-	if err != nil {
-		k.links = before
-	}
-	return err
+	return same, k.reinstall()
+}
+
+// intact reports whether the chains have rules, and the addresses their guards.
+func (k *kernel) intact() bool {
+	return k.commit(func() error {
+		chains := []string{gateChain}
+		for _, l := range k.links {
+			chains = append(chains, l.chain())
+		}
+		for _, name := range chains {
+			if rules, err := k.conn.GetRules(k.table, &nftables.Chain{Name: name}); len(rules) == 0 {
+				return cmp.Or[error](err, unix.ENOENT)
+			}
+		}
+		elements, err := k.conn.GetSetElements(k.addresses)
+		for ip := range k.guarded {
+			if !hasAddress(elements, ip) {
+				return cmp.Or[error](err, unix.ENOENT)
+			}
+		}
+		return err
+	}) == nil
+}
+
+func hasAddress(elements []nftables.SetElement, ip netip.Addr) bool {
+	return slices.ContainsFunc(elements, func(e nftables.SetElement) bool { return slices.Equal(e.Key, ip.AsSlice()) })
 }
 
 func (k *kernel) reinstall() error {
+	links, err := egressLinks(k.extra)
+	if err != nil {
+		return err
+	}
 	k.offset = 0 // The slots may be gone.
-	return k.commit(func() error {
-		err := k.install(k.conn, k.links)
+	err = k.commit(func() error {
+		err := k.install(k.conn, links)
 		for ip, mark := range k.guarded {
 			err = errors.Join(err, k.replace(k.addresses, nftables.SetElement{Key: ip.AsSlice(), Val: mark}))
 		}
 		return err
 	})
+	if err == nil {
+		k.links = links
+		k.installs++
+	}
+	return err
 }
 
-func (k *kernel) extend(until clock.Boot) error {
-	return k.change(func() error {
+// extend returns until when the kernel is sure to let packets pass.
+func (k *kernel) extend(until clock.Boot) (clock.Boot, error) {
+	return until.Add(-max(slot, tick)), k.change(func() error {
 		// In this order, a pause between the two readings makes the deadline earlier.
 		wall, now := time.Duration(time.Now().UnixNano()), clock.BootNow()
 		return k.allow(wall, now, min(until.Sub(now), furthest))
@@ -138,12 +181,13 @@ func (k *kernel) allow(wall time.Duration, now clock.Boot, span time.Duration) e
 	default:
 		err = k.conn.SetAddElements(k.slots, slots)
 	}
-	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: k.mark, Timeout: max(span, shortestTimeout)}))
+	// The kernel counts whole ticks from the last one, and rounds down.
+	return errors.Join(err, k.replace(k.leased, nftables.SetElement{Key: k.mark, Timeout: max(span+sinceTick(), tick+time.Millisecond)}))
 }
 
 // bar outweighs any extension, even by a process that does not know of it.
 func (k *kernel) bar() error {
-	return k.commit(func() error {
+	return k.change(func() error {
 		return k.conn.SetAddElements(k.barred, []nftables.SetElement{{Key: k.mark, Timeout: barredFor}})
 	})
 }
@@ -164,7 +208,7 @@ func (k *kernel) unguard(ip netip.Addr) error {
 // forget looks before it deletes: the entry may have another mark, and then cannot be added first as replace does.
 func (k *kernel) forget(ip netip.Addr) error {
 	elements, err := k.conn.GetSetElements(k.addresses)
-	if err != nil || !slices.ContainsFunc(elements, func(e nftables.SetElement) bool { return slices.Equal(e.Key, ip.AsSlice()) }) {
+	if err != nil || !hasAddress(elements, ip) {
 		return err
 	}
 	return k.conn.SetDeleteElements(k.addresses, []nftables.SetElement{{Key: ip.AsSlice()}})

@@ -33,6 +33,8 @@ const (
 	markTag  uint32 = 0x53000000
 )
 
+const gateChain = "gate"
+
 // slot is the step of the wall-clock deadline, about 2 ms. A power of two, so that a mask rounds to it.
 const slot time.Duration = 1 << 21
 
@@ -74,7 +76,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 			return err
 		}
 	}
-	gate := r.fill(conn, &nftables.Chain{Name: "gate"},
+	gate := r.fill(conn, &nftables.Chain{Name: gateChain},
 		append([]expr.Any{
 			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
 			&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
@@ -88,7 +90,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	)
 	for _, l := range links {
 		r.fill(conn, &nftables.Chain{
-			Name: "egress-" + l.name, Device: l.name, Type: nftables.ChainTypeFilter,
+			Name: l.chain(), Device: l.name, Type: nftables.ChainTypeFilter,
 			Hooknum: nftables.ChainHookEgress, Priority: nftables.ChainPriorityRaw,
 		}, []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: gate.Name}})
 	}

@@ -17,11 +17,13 @@ const step = time.Millisecond
 // bench runs cores in steps of a millisecond, which is also how long a packet and a fence take.
 // Machine i has the holder of incarnation i+1, and a grantor if it is a member.
 type bench struct {
-	t        *testing.T
-	now      clock.Boot
-	view     *cluster.View
-	machines []*machine
-	fences   []ident.Incarnation
+	t          *testing.T
+	now        clock.Boot
+	view       *cluster.View
+	machines   []*machine
+	fences     []ident.Incarnation
+	delay      time.Duration
+	travelling map[clock.Boot][]func()
 	// cut says whether packets from one machine to another are lost.
 	cut func(from, to int) bool
 }
@@ -44,6 +46,7 @@ type machine struct {
 	verdicts  map[about]clock.Boot // When each first came.
 	silent    map[ident.NodeName]clock.Boot
 	installed uint64
+	lengths   map[ident.NodeName][]time.Duration
 	unheard   time.Duration // The longest that a verdict gave.
 }
 
@@ -55,10 +58,16 @@ func (m *machine) endpoint() ident.Endpoint {
 
 // newBench returns a cluster that has run for longer than any allowance for starting.
 func newBench(t *testing.T, servers, members int, lease time.Duration) *bench {
-	b := &bench{t: t, now: clock.Boot(time.Hour), cut: func(int, int) bool { return false }}
+	return newDistantBench(t, servers, members, lease, 0)
+}
+
+// newDistantBench is newBench with packets between machines that take that much longer.
+func newDistantBench(t *testing.T, servers, members int, lease, delay time.Duration) *bench {
+	b := &bench{t: t, delay: delay, travelling: map[clock.Boot][]func(){}, now: clock.Boot(time.Hour), cut: func(int, int) bool { return false }}
 	b.view = &cluster.View{Members: cluster.Members{Version: 1}, Servers: map[ident.Incarnation]cluster.Server{}}
 	for i := range servers {
 		m := &machine{bench: b, index: i, verdicts: map[about]clock.Boot{}, silent: map[ident.NodeName]clock.Boot{}}
+		m.lengths = map[ident.NodeName][]time.Duration{}
 		m.holder = NewHolderCore(ident.Incarnation(i+1), 1, lease)
 		b.machines = append(b.machines, m)
 		b.view.Last++
@@ -69,7 +78,7 @@ func newBench(t *testing.T, servers, members int, lease time.Duration) *bench {
 		}
 	}
 	b.change(func(*cluster.View) {})
-	b.run(Max + time.Second)
+	b.run(2*stretchFor + time.Second)
 	return b
 }
 
@@ -98,6 +107,10 @@ func (b *bench) run(d time.Duration) {
 			})
 		}
 		b.fences = nil
+		for _, arrive := range b.travelling[b.now] {
+			arrive()
+		}
+		delete(b.travelling, b.now)
 		due := make([]int, len(b.machines))
 		for i, m := range b.machines {
 			due[i] = len(m.inbox)
@@ -125,7 +138,11 @@ func (m *machine) work(due int) {
 
 func (m *machine) send(address netip.AddrPort, deliver func(to *machine)) {
 	if to := m.machines[address.Addr().As4()[3]]; to == m || !m.cut(m.index, to.index) {
-		to.inbox = append(to.inbox, func() { deliver(to) })
+		arrive, at := func() { to.inbox = append(to.inbox, func() { deliver(to) }) }, m.now.Add(step+m.delay)
+		if to == m {
+			at = m.now.Add(step)
+		}
+		m.travelling[at] = append(m.travelling[at], arrive)
 	}
 }
 
@@ -152,6 +169,9 @@ func (m *machine) held(effects HolderEffects) {
 
 func (m *machine) granted(effects GrantorEffects) {
 	m.installed = max(m.installed, effects.Installed)
+	if changed := effects.Changed; changed.Lease != 0 {
+		m.lengths[changed.Server] = append(m.lengths[changed.Server], changed.Lease)
+	}
 	for _, name := range effects.Silent {
 		if m.silent[name] == 0 {
 			m.silent[name] = m.now

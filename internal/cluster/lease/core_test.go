@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,15 +15,15 @@ import (
 const overhead = 6 * step
 
 func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
-	for _, lease := range []time.Duration{60 * time.Millisecond, Default, time.Second} {
+	for _, lease := range []time.Duration{Min, Default, 60 * time.Millisecond, Cautious, time.Second} {
 		b := newBench(t, 4, 3, lease)
-		died := b.now
+		died, early := b.now, lease/2-b.machines[0].holder.Interval()
 		b.freeze(true, 0)
 		b.expectQuiet(lease+overhead, 3, 0)
-		if warned := b.machines[1].silent["n0"].Sub(died); warned < lease/3 || warned > lease/2+overhead {
+		if warned := b.machines[1].silent["n0"].Sub(died); warned < early || warned > lease/2+overhead {
 			t.Errorf("lease %v: warned of the silence after %v", lease, warned)
 		}
-		if suspected := b.machines[3].verdicts[about{Suspected, 1}].Sub(died); suspected < lease/3 || suspected > lease/2+overhead {
+		if suspected := b.machines[3].verdicts[about{Suspected, 1}].Sub(died); suspected < early || suspected > lease/2+overhead {
 			t.Errorf("lease %v: suspected after %v", lease, suspected)
 		}
 		if unheard := b.machines[3].unheard; unheard < lease || unheard > lease+overhead {
@@ -62,17 +64,17 @@ func TestExcusesPutOffAReportAndGrantNothing(t *testing.T) {
 }
 
 func TestLastSurvivorFencesAllTheOthers(t *testing.T) {
-	b := newBench(t, 12, 3, Default)
+	b := newBench(t, 12, 3, Cautious)
 	b.cut = func(from, _ int) bool { return from > 2 && from < 11 }
 	for _, m := range b.machines[:3] { // These are members only from now on.
-		m.holder = NewHolderCore(m.holder.self, 2, Default)
+		m.holder = NewHolderCore(m.holder.self, 2, Cautious)
 	}
-	b.expectQuiet(Default+overhead, 11, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	b.expectQuiet(Cautious+overhead, 11, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 }
 
 func TestStallOfEveryMachineFencesNobody(t *testing.T) {
-	for stall := 10 * step; stall < 3*Default; stall += 10 * step {
-		b := newBench(t, 5, 3, Default)
+	for stall := 10 * step; stall < 3*Cautious; stall += 10 * step {
+		b := newBench(t, 5, 3, Cautious)
 		b.freeze(true, 0, 1, 2, 3, 4)
 		b.run(stall)
 		for i := range b.machines { // They do not wake at the same instant.
@@ -89,9 +91,9 @@ func TestLossOfTheMajorityIsASuspension(t *testing.T) {
 		"all cut apart":  func(b *bench, on bool) { b.cut = func(int, int) bool { return on } },
 	}
 	for name, fault := range faults {
-		b := newBench(t, 5, 3, Default)
+		b := newBench(t, 5, 3, Cautious)
 		fault(b, true)
-		b.run(Default)
+		b.run(Cautious)
 		last := b.machines[4]
 		if last.until > b.now || last.verdicts[about{Suspended, 5}] == 0 {
 			t.Fatalf("%s: not suspended within the lease", name)
@@ -106,28 +108,28 @@ func TestLossOfTheMajorityIsASuspension(t *testing.T) {
 }
 
 func TestDeafServerIsReplaced(t *testing.T) {
-	b := newBench(t, 4, 3, Default)
+	b := newBench(t, 4, 3, Cautious)
 	b.cut = func(_, to int) bool { return to == 3 }
-	b.expectQuiet(Default*3/2+2*overhead, 0, 3)
+	b.expectQuiet(Cautious*3/2+2*overhead, 0, 3)
 	b.expectServing(3)
 }
 
 func TestServerThatReachesOneOfTwoLiveGrantorsIsReplaced(t *testing.T) {
-	b := newBench(t, 4, 3, Default)
+	b := newBench(t, 4, 3, Cautious)
 	b.freeze(true, 0)
 	b.cut = func(from, to int) bool { return from == 3 && to == 2 }
-	b.expectQuiet(3*Default, 1, 0, 3)
+	b.expectQuiet(3*Cautious, 1, 0, 3)
 	b.expectServing(0, 3)
 }
 
 func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
-	b := newBench(t, 4, 3, Default)
+	b := newBench(t, 4, 3, Cautious)
 	slow := b.machines[3]
 	b.freeze(true, 3)
-	b.run(Default * 3 / 4)
+	b.run(Cautious * 3 / 4)
 	b.freeze(false, 3)
-	b.run(Default)
-	if left := slow.until.Sub(b.now); left < Default*5/4 {
+	b.run(Cautious)
+	if left := slow.until.Sub(b.now); left < Cautious*5/4 {
 		t.Fatalf("after a slow renewal %v of the lease is left", left)
 	}
 	b.freeze(true, 3)
@@ -135,22 +137,22 @@ func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
 		m.grantor = NewGrantorCore(m.name(), 2, b.now)
 	}
 	b.fences = append(b.fences, 4)
-	b.expectQuiet(longest(Default)+overhead, 0, 3)
+	b.expectQuiet(longest(Cautious)+overhead, 0, 3)
 	b.expectServing(3)
 }
 
 func TestStretchedLeaseReturnsToItsBase(t *testing.T) {
-	b := newBench(t, 3, 3, Default)
+	b := newBench(t, 3, 3, Cautious)
 	b.freeze(true, 0)
-	b.run(Default * 3 / 4)
+	b.run(Cautious * 3 / 4)
 	b.freeze(false, 0)
-	b.run(stretchFor + time.Second)
+	b.run(rememberFor)
 	b.freeze(true, 0)
-	b.expectQuiet(Default+overhead, 1, 0)
+	b.expectQuiet(Cautious+overhead, 1, 0)
 }
 
 func TestFreshIncarnationHasTimeForItsFirstRenewal(t *testing.T) {
-	b := newBench(t, 3, 3, Default)
+	b := newBench(t, 3, 3, Cautious)
 	b.change(func(v *cluster.View) { v.Last, v.Servers[4] = 4, cluster.Server{Incarnation: 4} })
 	if b.run(firstRenewal - step); !b.view.Live(4) {
 		t.Fatal("fenced early")
@@ -159,7 +161,7 @@ func TestFreshIncarnationHasTimeForItsFirstRenewal(t *testing.T) {
 }
 
 func TestOneAskerIsReplacedButNotAll(t *testing.T) {
-	b := newBench(t, 4, 3, Default)
+	b := newBench(t, 4, 3, Cautious)
 	for round := range 10 {
 		for i, m := range b.machines {
 			if round < 6+i { // They recover one after another.
@@ -171,11 +173,11 @@ func TestOneAskerIsReplacedButNotAll(t *testing.T) {
 	b.expectServing()
 	b.run(aloneFor + AskFor)
 	b.machines[3].holder.AskReplacement(b.now)
-	b.expectQuiet(2*Default, 0, 3)
+	b.expectQuiet(2*Cautious, 0, 3)
 }
 
 func TestSeveralAskersAreNotReplacedByThoseThatDoNotAsk(t *testing.T) {
-	b := newBench(t, 5, 3, Default)
+	b := newBench(t, 5, 3, Cautious)
 	b.machines[3].holder.AskReplacement(b.now)
 	b.machines[4].holder.AskReplacement(b.now)
 	b.run(5 * AskFor)
@@ -186,7 +188,7 @@ func TestSeveralAskersAreNotReplacedByThoseThatDoNotAsk(t *testing.T) {
 }
 
 func TestSurrenderSparesTheWait(t *testing.T) {
-	b := newBench(t, 4, 3, Default)
+	b := newBench(t, 4, 3, Cautious)
 	leaver := b.machines[3]
 	leaver.until = 0
 	leaver.held(HolderEffects{Send: leaver.holder.Surrender()})
@@ -195,12 +197,12 @@ func TestSurrenderSparesTheWait(t *testing.T) {
 }
 
 func TestNewListCountsAsInstalledOnlyWhenOldGrantsAreOver(t *testing.T) {
-	b := newBench(t, 4, 4, Default)
+	b := newBench(t, 4, 4, Cautious)
 	b.change(func(v *cluster.View) { v.Members = cluster.Members{Version: 2, List: v.Members.List[:3]} })
-	if b.run(Default * 3 / 4); b.machines[0].installed != 1 {
+	if b.run(Cautious * 3 / 4); b.machines[0].installed != 1 {
 		t.Fatalf("installed version %d too soon", b.machines[0].installed)
 	}
-	if b.run(Default / 2); b.machines[0].installed != 2 {
+	if b.run(Cautious / 2); b.machines[0].installed != 2 {
 		t.Fatalf("installed version is still %d", b.machines[0].installed)
 	}
 	if b.machines[3].verdicts[about{Suspended, 4}] != 0 {
@@ -209,17 +211,17 @@ func TestNewListCountsAsInstalledOnlyWhenOldGrantsAreOver(t *testing.T) {
 }
 
 func TestGrantorRefuses(t *testing.T) {
-	b := newBench(t, 3, 3, Default)
+	b := newBench(t, 3, 3, Cautious)
 	grantor := b.machines[0].grantor
 	granted := func(edit func(*Renewal)) bool {
 		b.now++
-		r := Renewal{Incarnation: 2, GrantorRun: 1, Sent: b.now, Version: 1, Base: Default, Lease: Default}
+		r := Renewal{Incarnation: 2, GrantorRun: 1, Sent: b.now, Version: 1, Base: Cautious, Lease: Cautious}
 		edit(&r)
 		answers := grantor.Receive(b.now, netip.AddrPort{}, r).Send
 		return len(answers) > 0 && answers[len(answers)-1].Message.Granted > 0
 	}
 	for name, edit := range map[string]func(*Renewal){
-		"a replay":               func(r *Renewal) { r.Sent -= clock.Boot(Default) },
+		"a replay":               func(r *Renewal) { r.Sent -= clock.Boot(Cautious) },
 		"another run's renewal":  func(r *Renewal) { r.GrantorRun = 2 },
 		"another member list":    func(r *Renewal) { r.Version = 2 },
 		"an unknown incarnation": func(r *Renewal) { r.Incarnation = 9 },
@@ -234,5 +236,67 @@ func TestGrantorRefuses(t *testing.T) {
 	grantor = NewGrantorCore("n0", 1, b.now)
 	if granted(func(*Renewal) {}) {
 		t.Error("granted before catching up")
+	}
+}
+
+func TestLeaseFollowsTheDelaysDownAndUp(t *testing.T) {
+	b := newBench(t, 4, 3, Default)
+	m := b.machines[3]
+	expect := func(when string, least, most time.Duration) {
+		t.Helper()
+		if lease := m.holder.Lease(b.now); lease < least || lease > most {
+			t.Errorf("%s: a lease of %v, want %v to %v", when, lease, least, most)
+		}
+	}
+	expect("on a quiet network", Default, Default)
+	b.freeze(true, 3)
+	b.run(15 * step)
+	b.freeze(false, 3)
+	b.run(Default)
+	expect("after a stall", 36*step, 70*step)
+	b.run(rememberFor)
+	expect("long after it", Default, Default)
+	if m.verdicts[about{Suspended, 4}] != 0 {
+		t.Error("the stall cost the lease")
+	}
+}
+
+func TestDefaultLeaseFindsItsLengthAcrossSites(t *testing.T) {
+	for _, oneWay := range []time.Duration{5 * step, 15 * step, 40 * step, 100 * step} {
+		b := newDistantBench(t, 4, 3, Default, oneWay)
+		b.expectServing()
+		for _, m := range b.machines {
+			m.verdicts = map[about]clock.Boot{}
+		}
+		b.run(3 * stretchFor)
+		for _, m := range b.machines {
+			if len(m.verdicts) > 0 {
+				t.Errorf("%v each way: %s had the verdicts %v", oneWay, m.name(), m.verdicts)
+			}
+		}
+		lease := b.machines[3].holder.Lease(b.now)
+		b.freeze(true, 3)
+		b.expectQuiet(lease+3*oneWay+overhead, 0, 3)
+	}
+}
+
+func TestLostPacketsCostNoLease(t *testing.T) {
+	for _, loss := range []float64{0.01, 0.05} {
+		b, random := newBench(t, 5, 3, Default), rand.New(rand.NewPCG(1, 2))
+		b.cut = func(int, int) bool { return random.Float64() < loss }
+		b.run(5 * time.Minute)
+		b.expectServing()
+		for _, m := range b.machines {
+			if m.verdicts[about{Suspended, m.holder.self}] != 0 {
+				t.Errorf("%v lost: the lease of %s lapsed", loss, m.name())
+			}
+		}
+	}
+}
+
+func TestAGrantorSaysWhenALengthChanges(t *testing.T) {
+	b := newBench(t, 3, 3, Default)
+	if got, want := b.machines[0].lengths["n1"], []time.Duration{Cautious, Default}; !slices.Equal(got, want) {
+		t.Errorf("lengths %v, want %v", got, want)
 	}
 }

@@ -16,7 +16,7 @@ const (
 	firstRenewal = 2 * time.Second
 	// longestExcuse is how long after its last renewal excuses can keep a server from being reported. Since they
 	// are sealed in advance, it is also all that replaying them gains.
-	longestExcuse = 4 * Default
+	longestExcuse = 4 * Cautious
 )
 
 // GrantorEffects is what a step of a grantor asks for.
@@ -24,6 +24,8 @@ type GrantorEffects struct {
 	Send []Addressed[Status]
 	// Silent lists servers unheard for half their lease, and again when all of it has passed.
 	Silent []ident.NodeName
+	// Changed, unless zero, says that a server is granted another length than before.
+	Changed Length
 	// Installed, unless zero, is a version of the member list to be written under cluster.InstalledKey.
 	// No grant of this grantor under an earlier version is still running.
 	Installed uint64
@@ -57,7 +59,8 @@ type grant struct {
 	lackingSince   clock.Boot // Since when every renewal has said that it holds no lease; else zero.
 	last           Renewal    // The newest that was not a probe.
 	from           netip.AddrPort
-	heardAt        clock.Boot // When the last renewal came; a surrender is none.
+	length         time.Duration // Of the last grant.
+	heardAt        clock.Boot    // When the last renewal came; a surrender is none.
 }
 
 // NewGrantorCore returns a grantor whose earlier runs all ended before now.
@@ -106,6 +109,7 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 		return c.Tick(now)
 	}
 	var granted time.Duration
+	var changed Length
 	if g := find(c.grants, r.Incarnation); g != nil && r.GrantorRun == c.run {
 		if r.Sent <= g.last.Sent { // Nothing is newer than a surrender.
 			return GrantorEffects{}
@@ -114,12 +118,16 @@ func (c *GrantorCore) Receive(now clock.Boot, from netip.AddrPort, r Renewal) Gr
 		if !g.server.Fenced && !r.Surrendered && r.Version == c.view.Members.Version {
 			granted = min(r.Lease, longestOf(g.server))
 			g.until = max(g.until, now.Add(granted))
+			if granted != g.length {
+				g.length, changed = granted, Length{g.server.Name, granted}
+			}
 			if r.Holding {
 				c.witness(now, r.Base/2)
 			}
 		}
 	}
 	effects := c.Tick(now)
+	effects.Changed = changed
 	answer := c.status(now, from, r)
 	answer.Message.Granted = granted
 	effects.Send = append(effects.Send, answer)
@@ -236,7 +244,7 @@ func (g *grant) lapsesAt(from clock.Boot) clock.Boot {
 	if g.lackingSince != 0 {
 		at = min(at, g.lackingSince.Add(g.last.Lease/2))
 	}
-	grace := max(g.last.Lease, Default)
+	grace := max(g.last.Lease, Cautious)
 	return max(at, g.excusedUntil, from.Add(grace))
 }
 

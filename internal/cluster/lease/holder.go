@@ -1,185 +1,92 @@
 package lease
 
 import (
-	"cmp"
-	"context"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
-	"stayline/internal/base/priority"
 	"stayline/internal/cluster"
 )
 
-// relogEvery repeats the log of a lease that stays lengthened.
-const relogEvery = 4 * time.Second
-
-// HolderConfig configures an incarnation's holder. Its functions run on the holder's thread and must not block.
+// HolderConfig configures an incarnation's holder.
 type HolderConfig struct {
 	Incarnation ident.Incarnation
 	Endpoint    ident.Endpoint // Renewals leave from its IP address.
 	Secret      keys.Secret
-	Lease       time.Duration // Default, if zero.
+	Lease       time.Duration // The shortest.
 	// Extend moves the gate's deadline. It is called before the verdict that follows from it.
 	Extend    func(clock.Boot)
 	OnVerdict func(Verdict)
-	// CloseGate, if set, closes the gate for good when the holder stops. If it succeeds the holder surrenders
-	// the lease, and a takeover need not wait for it to run out.
-	CloseGate func() error
-	// Warden may be nil.
-	Warden Warden
-	Log    *slog.Logger
-}
-
-// Warden is another process, which speaks for the holder when that cannot. Its methods must not block.
-type Warden interface {
-	// Bequeath is called whenever the will changes.
-	Bequeath(Will)
-	// Pulse is called with each round of renewals.
-	Pulse()
-}
-
-// Will holds the sealed messages of HolderCore's Surrender and Excuse.
-type Will struct {
-	Surrender Datagrams `cbor:"1,keyasint"`
-	Excuse    Datagrams `cbor:"2,keyasint"`
+	// OnExcuse is given the sealed messages of HolderCore.Excuse whenever they change.
+	OnExcuse func(Datagrams)
+	Dropped  *Dropped
 }
 
 // Datagrams has one for each grantor.
 type Datagrams map[netip.AddrPort][]byte
 
-// Holder keeps one incarnation's lease. Its methods may be called from any goroutine.
+// Holder keeps one incarnation's lease, from the first SetView on. It is for one goroutine, which calls Step
+// whenever FD can be read or the Deadline has come.
 type Holder struct {
-	config     HolderConfig
-	socket     *socket[Status, Renewal]
-	view       atomic.Pointer[cluster.View] // The newest that the core has not seen.
-	asked      atomic.Bool
-	gateTook   atomic.Int64 // The longest that the core has not seen.
-	extendedAt clock.Boot
-	bequeathed []Addressed[Renewal]
-	notedAt    clock.Boot
-	noted      time.Duration
-	// lengthened takes leases to the log, which may block. It drops them when full.
-	lengthened chan time.Duration
-	done       sync.WaitGroup
+	*HolderCore
+	// Withhold keeps renewals from being sent, so that the lease runs out.
+	Withhold bool
+
+	config HolderConfig
+	socket *socket[Status, Renewal]
+	runs   []Run // Of the grantors, as the last excuses name them.
 }
 
-// StartHolder renews the lease from the first SetView until ctx ends.
-func StartHolder(ctx context.Context, config HolderConfig) (*Holder, error) {
-	config.Lease = cmp.Or(config.Lease, Default)
+// NewHolder opens a holder's socket.
+func NewHolder(config HolderConfig) (*Holder, error) {
 	if config.Lease < Min || config.Lease > Max {
 		return nil, fmt.Errorf("a lease of %v is outside %v to %v", config.Lease, Min, Max)
 	}
-	socket, err := listen[Status, Renewal](netip.AddrPortFrom(config.Endpoint.Addr(), 0), config.Secret)
+	socket, err := listen[Status, Renewal](netip.AddrPortFrom(config.Endpoint.Addr(), 0), config.Secret, config.Dropped)
 	if err != nil {
 		return nil, err
 	}
-	h := &Holder{config: config, socket: socket, lengthened: make(chan time.Duration, 16)}
-	h.done.Go(func() { h.serve(ctx) })
-	h.done.Go(func() {
-		for lease := range h.lengthened {
-			config.Log.Info("lease lengthened", "lease_ms", (lease + time.Millisecond - 1).Milliseconds())
-		}
-	})
-	return h, nil
+	return &Holder{HolderCore: NewHolderCore(config.Incarnation, newRun(), config.Lease), config: config, socket: socket}, nil
 }
+
+// FD is the socket's descriptor.
+func (h *Holder) FD() int { return h.socket.fd }
 
 // SetView gives the member list and the fences. Views must come in order.
-func (h *Holder) SetView(view *cluster.View) {
-	h.view.Store(view)
-	h.socket.wake()
-}
+func (h *Holder) SetView(view *cluster.View) { h.carryOut(h.HolderCore.SetView(clock.BootNow(), view)) }
 
-// AskReplacement asks that a healthy server fence this one. The request stands for AskFor, so call it again
-// for as long as the trouble lasts. When every server asks, none is reported.
-func (h *Holder) AskReplacement() { h.asked.Store(true) }
-
-// GateTook says how long a deadline took to reach the gate. A slow gate needs a longer lease, as slow renewals do.
-func (h *Holder) GateTook(d time.Duration) { h.gateTook.Store(max(h.gateTook.Load(), int64(d))) }
-
-// Wait returns once the holder has stopped.
-func (h *Holder) Wait() { h.done.Wait() }
-
-func (h *Holder) serve(ctx context.Context) {
-	defer close(h.lengthened)
-	defer h.socket.close()
-	defer context.AfterFunc(ctx, h.socket.wake)()
-	if !priority.Raise() {
-		h.config.Log.Info("lease renewals run at normal priority; CAP_SYS_NICE would raise it")
-	}
-	core := NewHolderCore(h.config.Incarnation, newRun(), h.config.Lease)
-	for ctx.Err() == nil {
-		if h.asked.Swap(false) {
-			core.AskReplacement(clock.BootNow())
+// Step takes the grantors' answers, and renews if that is due.
+func (h *Holder) Step() {
+	h.socket.receive(func(_ netip.AddrPort, s Status) { h.carryOut(h.Receive(clock.BootNow(), s)) })
+	h.carryOut(h.Tick(clock.BootNow()))
+	if !slices.EqualFunc(h.runs, h.grantors, func(run Run, g grantorState) bool { return run == g.last.GrantorRun }) {
+		sealed := Datagrams{}
+		h.runs = nil
+		for _, m := range h.Excuse() {
+			h.runs, sealed[m.To] = append(h.runs, m.Message.GrantorRun), slices.Clone(h.socket.seal(m.Message))
 		}
-		if took := h.gateTook.Swap(0); took != 0 {
-			core.stretch(clock.BootNow(), time.Duration(took))
-		}
-		if view := h.view.Swap(nil); view != nil {
-			h.carryOut(core.SetView(clock.BootNow(), view))
-		}
-		h.socket.receive(func(_ netip.AddrPort, s Status) { h.carryOut(core.Receive(clock.BootNow(), s)) })
-		now := clock.BootNow()
-		h.carryOut(core.Tick(now))
-		h.noteLength(now, core.Lease(now))
-		h.bequeath(core)
-		h.socket.wait(core.Deadline())
-	}
-	if h.config.CloseGate != nil && h.config.CloseGate() == nil {
-		h.socket.send(core.Surrender())
+		h.config.OnExcuse(sealed)
 	}
 }
 
-func (h *Holder) noteLength(now clock.Boot, lease time.Duration) {
-	leaseLength.Set(lease.Seconds())
-	if lease > h.config.Lease && (lease > h.noted || now.Sub(h.notedAt) >= relogEvery) {
-		h.notedAt = now
-		select {
-		case h.lengthened <- lease:
-		default:
-		}
-	}
-	h.noted = lease
-}
+// Surrender tells the grantors not to wait for the lease to run out. The gate must be closed for good.
+func (h *Holder) Surrender() { h.socket.send(h.HolderCore.Surrender()) }
 
-func (h *Holder) bequeath(core *HolderCore) {
-	surrender := core.Surrender()
-	if h.config.Warden != nil && !slices.Equal(surrender, h.bequeathed) {
-		h.bequeathed = surrender
-		h.config.Warden.Bequeath(Will{Surrender: h.seal(surrender), Excuse: h.seal(core.Excuse())})
-	}
-}
-
-func (h *Holder) seal(messages []Addressed[Renewal]) Datagrams {
-	sealed := Datagrams{}
-	for _, m := range messages {
-		sealed[m.To] = h.socket.seal(m.Message)
-	}
-	return sealed
-}
+// Close closes the socket.
+func (h *Holder) Close() { h.socket.close() }
 
 func (h *Holder) carryOut(effects HolderEffects) {
+	if !h.Withhold {
+		h.socket.send(effects.Send)
+	}
 	if effects.Extend != 0 {
 		h.config.Extend(effects.Extend)
-		now := clock.BootNow()
-		if h.extendedAt != 0 {
-			renewalGap.Observe(now.Sub(h.extendedAt).Seconds())
-		}
-		h.extendedAt = now
-	}
-	h.socket.send(effects.Send)
-	if len(effects.Send) > 0 && h.config.Warden != nil {
-		h.config.Warden.Pulse()
 	}
 	for _, verdict := range effects.Verdicts {
-		verdicts.WithLabelValues(verdict.Kind.String()).Inc()
 		h.config.OnVerdict(verdict)
 	}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,10 +12,8 @@ import (
 )
 
 const (
-	// deafAfter is the number of unanswered renewals after which a holder only probes a grantor.
-	deafAfter = renewalsPerLease / 2
-	// stretchFor is how long a slow renewal keeps the lease longer.
-	stretchFor = 5 * time.Second
+	// retries is how many times as often a holder renews while a majority's grant is overdue.
+	retries = 4
 	// AskFor is how long one AskReplacement stands.
 	AskFor = time.Second
 )
@@ -29,9 +28,9 @@ type HolderEffects struct {
 
 // HolderCore is a holder's rules.
 type HolderCore struct {
-	self ident.Incarnation
-	run  Run
-	base time.Duration
+	self   ident.Incarnation
+	run    Run
+	length length // length.go
 
 	view     *cluster.View
 	grantors []grantorState // One for each member of the view.
@@ -40,43 +39,45 @@ type HolderCore struct {
 	until   clock.Boot // The incarnation may act before this.
 	renewed clock.Boot // When the newest renewal that a majority granted was sent.
 	renewAt clock.Boot
+	retryAt clock.Boot // When to renew out of turn, unless a majority has granted a newer renewal by then.
 
-	stretched      time.Duration // The lease to ask for before stretchedUntil.
-	stretchedUntil clock.Boot
-	askedAt        clock.Boot // Zero if never.
+	askedAt clock.Boot // Zero if never.
 
 	others // holder_verdicts.go
 }
 
 // grantorState is what a holder knows of one grantor under one version of the member list.
 type grantorState struct {
-	member     cluster.Member
-	last       Status
-	unanswered int
-	granted    clock.Boot // When the newest renewal that it granted was sent.
-	until      clock.Boot // On the holder's clock, and earlier than the grantor's own end of the grant.
+	member  cluster.Member
+	last    Status
+	awaited clock.Boot // When the first renewal since its last status was sent; zero if none was.
+	granted clock.Boot // When the newest renewal that it granted was sent.
+	until   clock.Boot // On the holder's clock, and earlier than the grantor's own end of the grant.
 }
 
 // NewHolderCore returns a holder that does nothing until it has a view. The lease is between Min and Max.
 func NewHolderCore(self ident.Incarnation, run Run, lease time.Duration) *HolderCore {
-	return &HolderCore{self: self, run: run, base: lease, view: &cluster.View{}, others: newOthers()}
+	return &HolderCore{self: self, run: run, length: length{configured: lease}, view: &cluster.View{}, others: newOthers()}
 }
 
 // Deadline is when the holder next needs a Tick; zero for never.
 func (c *HolderCore) Deadline() clock.Boot {
 	if c.holding() {
-		return min(c.renewAt, c.until)
+		return min(c.renewAt, c.retryAt, c.until)
 	}
 	return c.renewAt
 }
 
 // Lease is the length that the holder asks for now.
 func (c *HolderCore) Lease(now clock.Boot) time.Duration {
-	if now < c.stretchedUntil {
-		return c.stretched
-	}
-	return c.base
+	return c.length.at(now)
 }
+
+// Interval is the time between renewals.
+func (c *HolderCore) Interval() time.Duration { return c.length.interval() }
+
+// Stumbled says that the gate shut although the lease held, so the lease is too short for this machine.
+func (c *HolderCore) Stumbled(now clock.Boot) { c.length.waited(now, usable(c.Lease(now))) }
 
 // SetView gives the member list and the fences.
 func (c *HolderCore) SetView(now clock.Boot, view *cluster.View) HolderEffects {
@@ -92,6 +93,7 @@ func (c *HolderCore) SetView(now clock.Boot, view *cluster.View) HolderEffects {
 		c.grantors, c.renewAt = grantors, now
 	}
 	c.view = view
+	c.length.serve(now, len(view.Servers))
 	c.forget(view)
 	var effects HolderEffects
 	if view.Fenced(c.self) {
@@ -108,8 +110,8 @@ func (c *HolderCore) Receive(now clock.Boot, s Status) HolderEffects {
 	if g == nil || s.HolderRun != c.run || !s.follows(g.last) {
 		return effects
 	}
-	probed := g.unanswered > deafAfter || s.GrantorRun != g.last.GrantorRun
-	g.last, g.unanswered = s, 0
+	probed := c.deafTo(now, g) || s.GrantorRun != g.last.GrantorRun
+	g.last, g.awaited = s, 0
 	c.notice(now, &effects)
 	switch {
 	case s.Fenced:
@@ -141,12 +143,12 @@ func (c *HolderCore) Surrender() []Addressed[Renewal] {
 }
 
 // Excuse returns the messages that ask the grantors to wait one more lease before they report. They may be sent
-// at any later time, by anyone who sees that the holder is late and that its process lives.
+// at any later time, by anyone who sees that the holder is late and that its server runs.
 func (c *HolderCore) Excuse() []Addressed[Renewal] { return c.toAll(Renewal{Excused: true}) }
 
 func (c *HolderCore) toAll(r Renewal) (messages []Addressed[Renewal]) {
 	for _, g := range c.grantors {
-		r.Incarnation, r.HolderRun, r.GrantorRun, r.Base = c.self, c.run, g.last.GrantorRun, c.base
+		r.Incarnation, r.HolderRun, r.GrantorRun, r.Base = c.self, c.run, g.last.GrantorRun, c.length.base()
 		messages = append(messages, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
 	}
 	return messages
@@ -154,8 +156,8 @@ func (c *HolderCore) toAll(r Renewal) (messages []Addressed[Renewal]) {
 
 func (c *HolderCore) advance(now clock.Boot, effects *HolderEffects) {
 	c.notice(now, effects)
-	if now >= c.renewAt {
-		c.renewAt = now.Add(c.base / renewalsPerLease)
+	if now >= c.renewAt || c.holding() && now >= c.retryAt {
+		c.renewAt, c.retryAt = now.Add(c.Interval()), max(c.retryAt, now.Add(c.Interval()/retries))
 		for i := range c.grantors {
 			c.renew(now, &c.grantors[i], effects)
 		}
@@ -178,13 +180,13 @@ func (c *HolderCore) renew(now clock.Boot, g *grantorState, effects *HolderEffec
 	}
 	r := Renewal{
 		Incarnation: c.self, HolderRun: c.run, Sent: now, Version: c.view.Members.Version,
-		Base: c.base, Lease: c.Lease(now),
+		Base: c.length.base(), Lease: c.Lease(now),
 		Holding: c.holding(), Asking: c.askedWithin(now, AskFor),
 	}
-	if g.unanswered < deafAfter {
+	if !c.deafTo(now, g) {
 		r.GrantorRun = g.last.GrantorRun
 	}
-	g.unanswered++
+	g.awaited = cmp.Or(g.awaited, now)
 	effects.Send = append(effects.Send, Addressed[Renewal]{To: g.member.Endpoint.For(ident.Grantor), Message: r})
 }
 
@@ -193,9 +195,9 @@ func (c *HolderCore) extend(now clock.Boot, effects *HolderEffects) {
 	// The deadline stands still for a while after a stretch ends, so slowness is judged by what was granted.
 	if sent := c.byMajority(func(g *grantorState) clock.Boot { return g.granted }); sent > c.renewed {
 		if c.renewed != 0 {
-			c.stretch(now, now.Sub(c.renewed))
+			c.length.waited(now, now.Sub(c.renewed))
 		}
-		c.renewed = sent
+		c.renewed, c.retryAt = sent, now.Add(c.Interval()+c.Interval()/retries)
 	}
 	until := c.byMajority(func(g *grantorState) clock.Boot { return g.until })
 	if c.state == Fenced || until <= max(c.until, now) {
@@ -221,12 +223,9 @@ func (c *HolderCore) byMajority(of func(*grantorState) clock.Boot) clock.Boot {
 	return times[len(times)-c.majority()]
 }
 
-// stretch keeps the lease well above the longest recent wait for a renewal, so that a server which is
-// getting slow, perhaps under the load of a takeover, is not the next to be taken over.
-func (c *HolderCore) stretch(now clock.Boot, waited time.Duration) {
-	if wanted := min(waited*5/2, longest(c.base)); wanted > c.base && wanted >= c.Lease(now) {
-		c.stretched, c.stretchedUntil = wanted, now.Add(stretchFor)
-	}
+// deafTo reports whether a grantor's answer is half a lease overdue. The holder then only probes it.
+func (c *HolderCore) deafTo(now clock.Boot, g *grantorState) bool {
+	return g.awaited != 0 && now.Sub(g.awaited) >= c.Lease(now)/2
 }
 
 func (c *HolderCore) become(state Kind, effects *HolderEffects) {

@@ -52,7 +52,7 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 			continue
 		}
 		quiet = append(quiet, s.Findings.Quiet...)
-		if c.holding() && now.Sub(s.Echo) < c.base {
+		if c.holding() && now.Sub(s.Echo) < c.Lease(now) {
 			silent = append(silent, s.Findings.Silent...)
 			reported = append(reported, s.Findings.Lapsed...)
 			asking = append(asking, s.Findings.Asking...)
@@ -73,7 +73,7 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 		}
 	}
 	for _, inc := range c.agreed(reported) {
-		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.base) {
+		if last, said := c.reportedAt[inc]; c.view.Live(inc) && (!said || now.Sub(last) >= c.length.base()) {
 			c.reportedAt[inc] = now
 			effects.Verdicts = append(effects.Verdicts, Verdict{
 				Kind: Reported, Incarnation: inc, Unheard: c.unheard(inc), Asked: !slices.Contains(lapsed, inc),

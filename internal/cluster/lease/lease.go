@@ -1,8 +1,8 @@
 // Package lease decides how long an incarnation may act, and when others may act in its place.
 //
 // Each incarnation has a holder, which renews one lease directly at the store's members, the grantors.
-// The rules live in GrantorCore and HolderCore, which have no sockets, clock or goroutines; RunGrantor and
-// StartHolder put them on the network.
+// The rules live in GrantorCore and HolderCore, which have no sockets, clock or goroutines; Grantor and
+// Holder put them on the network, and package warden gives each a process of its own.
 //
 // Anyone's view may be stale. A grantor that has not seen a fence goes on granting, but does not call the
 // incarnation quiet; a holder that has not seen its own fence goes on acting, but only until its deadline.
@@ -19,16 +19,17 @@ import (
 
 // The lengths of a lease.
 const (
-	Default = 160 * time.Millisecond
-	Min     = 20 * time.Millisecond //nolint:revive // The least, not minutes.
+	// Default is the shortest that a server asks for unless it is configured otherwise.
+	Default = 30 * time.Millisecond
+	// Cautious is the lease of a server that has not measured its delays yet, or has no real-time priority.
+	Cautious = 160 * time.Millisecond
+	Min      = 10 * time.Millisecond //nolint:revive // The least, not minutes.
 	// Max is the longest lease that is ever granted.
 	Max = 3 * time.Second
 )
 
-const renewalsPerLease = 10
-
 // longest is the most that a holder configured with base asks for.
-func longest(base time.Duration) time.Duration { return min(4*base, Max) }
+func longest(base time.Duration) time.Duration { return min(4*max(base, Cautious), Max) }
 
 // usable is the part of a lease in which the holder acts. The rest allows for a grantor's clock running
 // faster than the holder's: chrony slews a clock by up to 8.3%.
@@ -46,14 +47,14 @@ type Renewal struct {
 	GrantorRun Run        `cbor:"3,keyasint,omitempty"`
 	Sent       clock.Boot `cbor:"4,keyasint"` // On the holder's clock. It also orders the renewals.
 	Version    uint64     `cbor:"5,keyasint"` // Of the member list.
-	// Base is the configured lease, which never changes. Lease is what is asked for now.
+	// Base is the shortest lease that the holder asks for, which sets the pace of its renewals. Lease is what is asked for now.
 	Base    time.Duration `cbor:"6,keyasint"`
 	Lease   time.Duration `cbor:"7,keyasint"`
 	Holding bool          `cbor:"8,keyasint,omitempty"`
 	Asking  bool          `cbor:"9,keyasint,omitempty"` // To be replaced.
 	// Surrendered says that the incarnation's gate is closed for good, so nobody need wait for its grant.
 	Surrendered bool `cbor:"10,keyasint,omitempty"`
-	// Excused says that the holder is late although its process lives. It gets no grant and no answer, and only
+	// Excused says that the holder is late although its server runs. It gets no grant and no answer, and only
 	// puts off a report.
 	Excused bool `cbor:"11,keyasint,omitempty"`
 }
@@ -129,6 +130,12 @@ type Verdict struct {
 	Asked bool
 	// At, with Suspended, is when the lease ran out. A freeze may lie before the verdict, or between it and its reader.
 	At clock.Boot
+}
+
+// Length is the lease that a server is now being granted.
+type Length struct {
+	Server ident.NodeName
+	Lease  time.Duration
 }
 
 // soonest returns the earliest of the times that lie after now, or zero if none does.

@@ -10,10 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/keys"
-	"stayline/internal/base/priority"
 )
 
 const (
@@ -24,16 +22,19 @@ const (
 	networkControl = 48 << 2
 )
 
+// Dropped counts packets.
+type Dropped struct{ Forged, Malformed, Unsent int }
+
 // socket carries messages as CBOR followed by a truncated HMAC, with a key for each direction.
-// All but wake is for one goroutine.
+// It is for one goroutine.
 type socket[In, Out Renewal | Status] struct {
 	fd      int
-	bell    *priority.Bell
+	dropped *Dropped
 	in, out hash.Hash
 	buffer  []byte
 }
 
-func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret) (*socket[In, Out], error) {
+func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret, dropped *Dropped) (*socket[In, Out], error) {
 	if !local.Addr().Is4() {
 		return nil, fmt.Errorf("lease socket: %s is not an IPv4 address", local.Addr())
 	}
@@ -45,16 +46,12 @@ func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret) 
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, networkControl)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, 6)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, 1<<20)
-	var bell *priority.Bell
-	if err = unix.Bind(fd, sockaddr(local)); err == nil {
-		bell, err = priority.NewBell(fd)
-	}
-	if err != nil {
+	if err := unix.Bind(fd, sockaddr(local)); err != nil {
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("lease socket on %s: %w", local, err)
 	}
 	return &socket[In, Out]{
-		fd: fd, bell: bell, in: macFor[In](secret), out: macFor[Out](secret), buffer: make([]byte, 1<<16),
+		fd: fd, dropped: dropped, in: macFor[In](secret), out: macFor[Out](secret), buffer: make([]byte, 1<<16),
 	}, nil
 }
 
@@ -87,21 +84,10 @@ func (s *socket[In, Out]) seal(message Out) []byte {
 func (s *socket[In, Out]) send(messages []Addressed[Out]) {
 	for _, m := range messages {
 		if !m.To.Addr().Is4() || unix.Sendto(s.fd, s.seal(m.Message), 0, sockaddr(m.To)) != nil {
-			droppedPackets.WithLabelValues("unsent").Inc()
+			s.dropped.Unsent++
 		}
 	}
 }
-
-// wait returns when a packet has come, wake was called, or the deadline (unless zero) has passed.
-func (s *socket[In, Out]) wait(deadline clock.Boot) {
-	var timeout *unix.Timespec
-	if deadline != 0 {
-		timeout = new(unix.NsecToTimespec(int64(max(0, deadline.Sub(clock.BootNow())))))
-	}
-	s.bell.Wait(timeout)
-}
-
-func (s *socket[In, Out]) wake() { s.bell.Ring() }
 
 // receive passes on the authentic messages that wait.
 func (s *socket[In, Out]) receive(handle func(from netip.AddrPort, message In)) {
@@ -112,19 +98,16 @@ func (s *socket[In, Out]) receive(handle func(from netip.AddrPort, message In)) 
 			return
 		}
 		if n < macSize || !hmac.Equal(s.buffer[n-macSize:n], sum(s.in, s.buffer[:n-macSize])) {
-			droppedPackets.WithLabelValues("forged").Inc()
+			s.dropped.Forged++
 			continue
 		}
 		message, err := codec.Decode[In](s.buffer[:n-macSize])
 		if err != nil {
-			droppedPackets.WithLabelValues("malformed").Inc()
+			s.dropped.Malformed++
 			continue
 		}
 		handle(netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port)), message)
 	}
 }
 
-func (s *socket[In, Out]) close() {
-	_ = unix.Close(s.fd)
-	s.bell.Close()
-}
+func (s *socket[In, Out]) close() { _ = unix.Close(s.fd) }

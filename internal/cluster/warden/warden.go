@@ -1,116 +1,162 @@
-// Package warden shortens the takeover of a server whose process dies or freezes on a machine that lives.
+// Package warden runs the lease in small processes of its own, with real-time priority where that is allowed, so
+// that it shares neither Go's scheduler nor its collector with calls and the store.
 //
-// The warden is a second, small process. When the server's is gone, or has been stopped, the
-// warden shuts its gate in the kernel for good and then surrenders its lease, so that nobody waits for the
-// lease to run out. When the server is only late, the warden asks the grantors to wait a little for it.
-// No promise rests on it: without a warden, or with a slow one, the lease decides.
+// A server's warden renews the lease and moves the gate's deadline, for as long as the server's audio thread runs.
+// When the server is gone or has been stopped, the warden shuts the gate for good and surrenders the lease, so that
+// nobody waits for it to run out. When the warden is the one that is late, the server asks the grantors to wait.
+// A member's grantor grants leases for as long as the member's process runs.
+//
+// Either is started again if it ends. Neither knows anything that a restart must keep.
 package warden
 
 import (
-	"errors"
-	"fmt"
+	"cmp"
+	"context"
 	"log/slog"
-	"net/netip"
-	"os"
-	"os/exec"
+	"net"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"stayline/internal/base/codec"
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/cluster/lease"
 )
 
-// Config configures one incarnation's warden.
+// looksPerLease is how often the server sees whether its warden runs, which is less often than that renews.
+const looksPerLease = 3
+
+// Config configures one incarnation's warden. Its functions run on one raised thread, and must not block.
 type Config struct {
-	Gate  gate.Key // Of a gate that the kernel enforces.
-	From  netip.Addr
-	Lease time.Duration
-	// OnSurrender is called, when the process runs again, if the warden has given the lease up.
-	// The incarnation must then end as if it were fenced.
-	OnSurrender func()
-	Log         *slog.Logger
-}
-
-// word is a pulse from the server, and from the warden the news that it has surrendered.
-var word = []byte{1}
-
-// orders is what the warden is told, each time in full.
-type orders struct {
-	Gate  gate.Key      `cbor:"1,keyasint"`
-	From  netip.Addr    `cbor:"2,keyasint"`
-	Lease time.Duration `cbor:"3,keyasint"`
-	Will  lease.Will    `cbor:"4,keyasint"`
+	Name     ident.NodeName
+	Endpoint ident.Endpoint
+	Secret   keys.Secret
+	Lease    time.Duration // The shortest.
+	Page     *Page
+	Gate     gate.Key
+	// Interface is the gate's. With Floating, it is cleared of service addresses when the server is gone.
+	Interface string
+	Floating  bool
+	// OnVerdict is also given Fenced when the warden has surrendered the lease.
+	OnVerdict func(lease.Verdict)
+	// OnReopen is told since when the gate had been shut although the lease held.
+	OnReopen func(shutAt clock.Boot)
+	// OnRemade says that the gate's table was gone, and has been made again without the guards of the addresses.
+	OnRemade func()
+	Log      *slog.Logger
 }
 
 // Warden is the server's handle on the other process.
 type Warden struct {
-	config  Config
-	line    *os.File
-	process *os.Process
-	done    sync.WaitGroup
+	config Config
+	self   atomic.Uint64
+	child  *child
+	conn   *net.UDPConn // For excuses.
+	done   sync.WaitGroup
+
+	// These belong to the child's thread.
+	excuses lease.Datagrams
+	rounds  int64 // The page's, at the last look.
+	holding bool
 }
 
-// Start runs this same program again as a warden. It does nothing until the first Bequeath.
-func Start(config Config) (*Warden, error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+// Start returns once the warden runs, which it does until ctx ends. It then surrenders the lease.
+func Start(ctx context.Context, config Config) (*Warden, error) {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: config.Endpoint.Addr().AsSlice()})
 	if err != nil {
-		return nil, fmt.Errorf("warden: %w", err)
+		return nil, err
 	}
-	ours, theirs := os.NewFile(uintptr(ends[0]), "warden"), os.NewFile(uintptr(ends[1]), "server")
-	defer theirs.Close()
-	// A group of its own keeps a terminal's signals, Ctrl-Z included, from reaching both.
-	command := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{programName}, Env: []string{"GOMAXPROCS=1"}, Stdin: theirs, Stderr: os.Stderr,
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	config.Page.asked.Store(false)
+	w := &Warden{config: config, conn: conn}
+	w.child = &child{
+		program: wardenProgram, file: config.Page.file, log: config.Log, lookEvery: config.Lease / looksPerLease,
+		setup: setup{
+			Name: config.Name, Endpoint: config.Endpoint, Secret: config.Secret.Reveal(), Lease: config.Lease,
+			Gate: config.Gate, Interface: config.Interface, Floating: config.Floating,
+		},
+		onReport: w.heed, onLook: w.excuse, onEnd: w.ended, ready: make(chan struct{}),
 	}
-	if err := command.Start(); err != nil {
-		_ = ours.Close()
-		return nil, fmt.Errorf("warden: %w", err)
-	}
-	w := &Warden{config: config, line: ours, process: command.Process}
+	failed := make(chan error, 1)
 	w.done.Go(func() {
-		if w.surrendered() {
-			config.Log.Warn("this process was frozen, and its warden gave up the lease")
-			config.OnSurrender()
-		}
-		if err := command.Wait(); command.ProcessState.ExitCode() > 0 {
-			config.Log.Warn("the warden failed; a takeover will wait for the lease", "error", err)
+		defer conn.Close()
+		err := w.child.supervise(ctx)
+		if failed <- err; err != nil {
+			config.OnVerdict(lease.Verdict{Kind: lease.Fenced})
 		}
 	})
-	return w, nil
+	select {
+	case <-w.child.ready:
+		return w, nil
+	case err := <-failed:
+		return nil, cmp.Or(err, ctx.Err())
+	}
 }
 
-// surrendered waits for the warden's one word, or its end.
-func (w *Warden) surrendered() bool {
-	for {
-		// A peer that exits with orders unread is reported once, ahead of what it sent.
-		if n, err := w.line.Read(make([]byte, 1)); !errors.Is(err, unix.ECONNRESET) {
-			return n > 0
+// SetView gives the member list and the fences, and the incarnation, which never changes. Renewals begin with the
+// first view. Views must come in order. It never waits for the warden.
+func (w *Warden) SetView(self ident.Incarnation, view *cluster.View) {
+	w.self.Store(uint64(self))
+	w.child.order(ordersFor(self, view))
+}
+
+// Wait returns once the warden has ended.
+func (w *Warden) Wait() { w.done.Wait() }
+
+func (w *Warden) heed(r report) {
+	switch {
+	case r.Verdict != nil:
+		w.verdict(*r.Verdict)
+	case r.Excuses != nil:
+		w.excuses = r.Excuses
+	case r.ShutAt != 0:
+		w.config.OnReopen(r.ShutAt)
+	case r.Remade:
+		w.config.OnRemade()
+	case r.Length != nil:
+		leaseLength.Set(r.Length.Lease.Seconds())
+		logLength(w.config.Log, "lease asked for", *r.Length)
+	case r.Ready && !r.RealTime:
+		w.child.lookEvery = ordinaryLease(w.config.Lease) / looksPerLease
+	}
+}
+
+func (w *Warden) verdict(v lease.Verdict) {
+	if self := ident.Incarnation(w.self.Load()); v.Kind <= lease.Fenced {
+		v.Incarnation = self
+		w.holding = v.Kind == lease.Granted || v.Kind == lease.Resumed
+	}
+	verdicts.WithLabelValues(v.Kind.String()).Inc()
+	w.config.OnVerdict(v)
+}
+
+// ended says that nobody renews the lease, until the next warden does.
+func (w *Warden) ended() {
+	if w.holding {
+		w.verdict(lease.Verdict{Kind: lease.Suspended, At: min(clock.BootNow(), clock.Boot(w.config.Page.Until.Load()))})
+	}
+}
+
+// excuse puts off a report while the warden is being restarted, waits for the kernel, or has lost its virtual processor.
+func (w *Warden) excuse() {
+	before := w.rounds
+	if w.rounds = w.config.Page.rounds.Load(); w.rounds == before {
+		for to, datagram := range w.excuses {
+			_, _ = w.conn.WriteToUDPAddrPort(datagram, to) // If all are lost, the lease decides.
 		}
 	}
 }
 
-// Bequeath implements lease.Warden. A warden that misses a will has an older one, which grantors may ignore.
-func (w *Warden) Bequeath(will lease.Will) {
-	w.send(codec.Encode(orders{Gate: w.config.Gate, From: w.config.From, Lease: w.config.Lease, Will: will}))
-}
-
-// Pulse implements lease.Warden.
-func (w *Warden) Pulse() { w.send(word) }
-
-func (w *Warden) send(message []byte) {
-	if raw, err := w.line.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.Send(int(fd), message, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL) })
+// ordinaryLease is the shortest lease of a warden without real-time priority, which any busy program can delay.
+func ordinaryLease(configured time.Duration) time.Duration {
+	if configured == lease.Default {
+		return lease.Cautious
 	}
+	return configured
 }
 
-// Close ends the warden.
-func (w *Warden) Close() {
-	_ = w.process.Kill() // It may have ended already.
-	w.done.Wait()
-	_ = w.line.Close()
+func logLength(log *slog.Logger, message string, length lease.Length) {
+	log.Info(message, "server", length.Server, "lease_ms", (length.Lease + time.Millisecond - 1).Milliseconds())
 }

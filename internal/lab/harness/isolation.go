@@ -62,12 +62,14 @@ func (h *harness) watchLink(ctx context.Context, n *node) {
 	h.record(func(o *judge.Observed) { o.Emissions = append(o.Emissions, emitted.List...) })
 }
 
+// noteLengthenedLeases goes by what the other members say that they granted, and not by a server's own word.
 func (h *harness) noteLengthenedLeases() {
-	for _, n := range h.cluster.Nodes {
-		asked, _ := site.ReadLengthenings(h.cluster.LogFile(n.Name)) // Without them, the configured lease is the limit.
-		for i := range h.observed.Isolations {
-			if isolation := &h.observed.Isolations[i]; isolation.Node == n.Name {
-				isolation.Lengthened = asked.At(isolation.From, h.Scenario.Lease.Duration())
+	for i := range h.observed.Isolations {
+		isolation := &h.observed.Isolations[i]
+		for _, n := range h.cluster.Nodes {
+			if n.Member && n.Name != isolation.Node {
+				granted, _ := site.ReadLengthenings(h.cluster.LogFile(n.Name), site.Granted, isolation.Node) // Without them, the configured lease is the limit.
+				isolation.Lengthened = max(isolation.Lengthened, granted.At(isolation.From))
 			}
 		}
 	}

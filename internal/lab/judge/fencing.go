@@ -87,11 +87,11 @@ func (j *judge) leaseless(emission Emission) (since trace.Time, why string) {
 	return 0, ""
 }
 
-// longestLease is how many times its configured length a server under stress may ask for.
-const longestLease = 4
+// A server under stress may ask for longestLease times its configured length, and always for that of cautiousLease.
+const longestLease, cautiousLease = 4, 160 * time.Millisecond
 
-// lease is the scenario's, or the longer one that the server had asked for when it was cut off.
+// lease is the scenario's, or the longer one that the server was being granted when it was cut off.
 func (j *judge) lease(isolation Isolation) time.Duration {
 	base := j.scenario.Lease.Duration()
-	return min(max(base, isolation.Lengthened), longestLease*base)
+	return min(max(base, isolation.Lengthened), longestLease*max(base, cautiousLease))
 }

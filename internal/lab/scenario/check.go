@@ -101,7 +101,7 @@ func (s *Scenario) checkCluster(c *checker) {
 	c.require(s.StorePlacement == Separate || s.StoreMembers <= s.Servers, "store_members",
 		"is %d, but shared members need as many servers, and there are %d", s.StoreMembers, s.Servers)
 	oneOf(c, "addresses", s.Addresses, Floating, Fixed)
-	within(c, "lease_ms", s.Lease, 20, 3000)
+	within(c, "lease_ms", s.Lease, 10, 3000)
 	within(c, "max_calls", s.MaxCalls, 1, MaxPhones)
 	within(c, "network.sites", s.Network.Sites, 1, max(1, s.Servers))
 	within(c, "network.cluster_rtt_ms", s.Network.ClusterRTT, 0, 10_000)

@@ -13,7 +13,7 @@ func defaults() *Scenario {
 		StoreMembers:          3,
 		StorePlacement:        Shared,
 		Addresses:             Floating,
-		Lease:                 160,
+		Lease:                 30,
 		MaxCalls:              config.DefaultMaxCalls,
 		Network:               Network{Sites: 1, EndpointRTT: Range[Millis]{0, 0}},
 		Tenants:               1,

@@ -116,6 +116,6 @@ func addIsolation(s *scenario.Scenario, fault judge.Fault, node ident.NodeName, 
 		return
 	}
 	observed.Isolations = append(observed.Isolations, judge.Isolation{
-		Node: node, From: fault.At, To: fault.End, Lengthened: links[i].Lengthenings.At(fault.At, s.Lease.Duration()),
+		Node: node, From: fault.At, To: fault.End, Lengthened: links[i].Lengthenings.At(fault.At),
 	})
 }

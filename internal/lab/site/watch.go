@@ -70,7 +70,7 @@ func (l *Layout) watch(ctx context.Context, steady Clock, server Watched, from, 
 	link.To = trace.At(steady.Now())
 	stop()
 	if link.Emissions = emitted.List; server.Log != "" {
-		link.Lengthenings, err = ReadLengthenings(server.Log)
+		link.Lengthenings, err = ReadLengthenings(server.Log, Asked, server.Node.Name)
 	}
 	for i, entry := range link.Lengthenings {
 		link.Lengthenings[i].Time = steady.Of(entry.Time)

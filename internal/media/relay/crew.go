@@ -86,7 +86,9 @@ func (c *crew) turn(t *thread, active int) {
 		count, behind, parked = count+n, behind || more, parked || waits
 		t.polled = append(t.polled, unix.PollFd{Fd: int32(c.lanes[i].fd), Events: unix.POLLIN})
 	}
-	t.finish()
+	if t.finish(); t.number == 0 && c.relay.config.Pulse != nil {
+		c.relay.config.Pulse()
+	}
 	t.escort.Follow() // The thread that waits is the one that has to wake promptly.
 	now := c.relay.now()
 	rest := t.pace.passed(t.began, now)

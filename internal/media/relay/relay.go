@@ -38,7 +38,9 @@ type Config struct {
 	Music func(name string) []int16
 	// OnReport is called from one goroutine, and must not block.
 	OnReport func(media.Report)
-	Log      *slog.Logger
+	// Pulse, if set, is called by the first audio thread at each of its turns, and so at least every idleWait.
+	Pulse func()
+	Log   *slog.Logger
 }
 
 // maxThreads bounds the threads that relay audio, and is the most lanes of an engine.

@@ -82,8 +82,8 @@ func TestALossCostsTheStoreLittleMoreInALargeCluster(t *testing.T) {
 	}
 	report := func(s *Takeover) { s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}) }
 
-	all(lease.Default/2, func(s *Takeover) { s.Suspected(lost) })
-	if all(lease.Default, report); len(asked["fence"]) == 0 || len(asked["fence"]) > 2*firstFencers {
+	all(lease.Cautious/2, func(s *Takeover) { s.Suspected(lost) })
+	if all(lease.Cautious, report); len(asked["fence"]) == 0 || len(asked["fence"]) > 2*firstFencers {
 		t.Errorf("%d servers wrote the fence at the first report", len(asked["fence"]))
 	}
 	if all(0, report); len(asked["fence"]) != len(survivors) {
@@ -112,7 +112,7 @@ func TestAnHeirLeavesTheFenceToOthersForAMoment(t *testing.T) {
 		if s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}); asked["fence"][heir] == waits {
 			t.Errorf("among %d servers, fenced at once: %t", servers, !waits)
 		}
-		if loop.Advance(lease.Default / 4); !asked["fence"][heir] {
+		if loop.Advance(lease.Cautious / 4); !asked["fence"][heir] {
 			t.Errorf("among %d servers it never fenced", servers)
 		}
 	}

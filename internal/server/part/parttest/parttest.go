@@ -26,7 +26,7 @@ var Dead = Session(func(store.Txn, func(store.Result)) {})
 // Env returns the Env of one of the view's servers. Its messages to other servers are lost.
 func Env(l loop.Loop, view *cluster.View, self ident.Incarnation, session store.Session) *part.Env {
 	env := &part.Env{
-		Self: self, Name: view.Servers[self].Name, Lease: lease.Default, Loop: l, Rand: rand.New(rand.NewPCG(1, uint64(self))),
+		Self: self, Name: view.Servers[self].Name, Lease: lease.Cautious, Loop: l, Rand: rand.New(rand.NewPCG(1, uint64(self))),
 		Log: slog.New(slog.DiscardHandler), SendPeer: func(ident.Incarnation, peer.Message) {}, Reconcile: func() {},
 	}
 	env.Root = part.NewRoot(env, session)

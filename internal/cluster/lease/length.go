@@ -1,0 +1,92 @@
+package lease
+
+import (
+	"time"
+
+	"stayline/internal/base/clock"
+)
+
+const (
+	// A slow renewal keeps the lease at about 2.5 times its wait for up to stretchFor, so that a server which is getting
+	// slow, perhaps under the load of a takeover, is not the next to be taken over.
+	stretchFor = 5 * time.Second
+	// It keeps the lease at 1.5 times its wait, but no more than Cautious, for up to rememberFor: a machine that has
+	// stalled once does so again.
+	rememberFor = 10 * time.Minute
+	// Each server of the cluster adds perServer to the shortest lease, which bounds the renewals that a grantor gets.
+	perServer = 600 * time.Microsecond
+)
+
+// length chooses the lease to ask for, from the waits for recent renewals.
+type length struct {
+	configured    time.Duration
+	servers       int
+	began         clock.Boot
+	recent, older peak
+}
+
+// serve gives the number of servers. The first call starts the time in which nothing is known of the delays.
+func (l *length) serve(now clock.Boot, servers int) {
+	if l.servers = servers; l.began == 0 {
+		l.began = now
+	}
+}
+
+// base is the shortest lease to ask for.
+func (l *length) base() time.Duration {
+	return max(l.configured, min(time.Duration(l.servers)*perServer, Cautious))
+}
+
+// interval is the time between renewals that are all granted. Each costs every grantor a wake-up, so a short lease
+// has only four, and makes up for that by repeating one that is lost.
+func (l *length) interval() time.Duration {
+	return min(l.base()/4, max(l.base(), Cautious)/10)
+}
+
+func (l *length) at(now clock.Boot) time.Duration {
+	lease := max(l.base(), l.recent.at(now, stretchFor), l.older.at(now, rememberFor))
+	if now.Sub(l.began) < stretchFor {
+		return max(lease, Cautious)
+	}
+	return lease
+}
+
+// waited takes the time from sending one renewal that a majority granted until the next was granted.
+func (l *length) waited(now clock.Boot, wait time.Duration) {
+	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), longest(l.configured)))
+	// A longer wait was an outage, which no short lease would have bridged.
+	if wait < Cautious {
+		l.older.note(now, rememberFor, min(l.step(wait*3/2), Cautious))
+	}
+}
+
+// step rounds up to one of a few lengths, since every change is logged.
+func (l *length) step(wanted time.Duration) time.Duration {
+	lease := l.base()
+	for lease < min(wanted, Max) {
+		lease += (lease / 5).Truncate(time.Millisecond)
+	}
+	return lease
+}
+
+// peak is the greatest value of the last half span for certain, and of none before the last span.
+type peak struct {
+	period            clock.Boot // The number of the half span that latest belongs to.
+	latest, preceding time.Duration
+}
+
+func (p *peak) at(now clock.Boot, span time.Duration) time.Duration {
+	switch period := now / clock.Boot(span/2); period {
+	case p.period:
+	case p.period + 1:
+		*p = peak{period: period, preceding: p.latest}
+	default:
+		*p = peak{period: period}
+	}
+	return max(p.latest, p.preceding)
+}
+
+func (p *peak) note(now clock.Boot, span, value time.Duration) {
+	p.at(now, span)
+	p.latest = max(p.latest, value)
+}

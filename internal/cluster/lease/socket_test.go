@@ -1,0 +1,53 @@
+package lease
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/nettest"
+)
+
+const patience = 30 * time.Second
+
+func randomEndpoint(t *testing.T) ident.Endpoint {
+	ip := nettest.Loopback24(t).Addr().Next()
+	return ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7000)}
+}
+
+func TestSocketTakesOnlyAuthenticMessages(t *testing.T) {
+	secret, address := keys.NewSecret(), randomEndpoint(t).AddrPort
+	var dropped Dropped
+	receiver, err := listen[Renewal, Status](address, secret, &dropped)
+	nettest.Must(t, err)
+	defer receiver.close()
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(address))
+	nettest.Must(t, err)
+	defer conn.Close()
+	body := func(inc ident.Incarnation) []byte { return codec.Encode(Renewal{Incarnation: inc}) }
+	for _, packet := range [][]byte{
+		{},
+		body(1),
+		append(body(2), sum(macFor[Renewal](keys.NewSecret()), body(2))...),
+		append(body(3), sum(macFor[Status](secret), body(3))...),
+		append(body(4), sum(macFor[Renewal](secret), body(5))...),
+		sum(macFor[Renewal](secret), nil),
+		append(body(6), sum(macFor[Renewal](secret), body(6))...),
+	} {
+		_, err := conn.Write(packet)
+		nettest.Must(t, err)
+	}
+	var got []ident.Incarnation
+	for limit := clock.BootNow().Add(patience); len(got) == 0 && clock.BootNow() < limit; {
+		time.Sleep(time.Millisecond)
+		receiver.receive(func(_ netip.AddrPort, r Renewal) { got = append(got, r.Incarnation) })
+	}
+	if len(got) != 1 || got[0] != 6 || dropped != (Dropped{Forged: 5, Malformed: 1}) {
+		t.Fatalf("received %v, want only 6; dropped %+v", got, dropped)
+	}
+}

@@ -1,0 +1,156 @@
+package warden
+
+import (
+	"errors"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/cluster/address"
+	"stayline/internal/cluster/gate"
+	"stayline/internal/cluster/lease"
+)
+
+const (
+	// audioPatience is how long the lease is renewed after the last pulse. A server that is starved for less, on a
+	// machine that works, is better waited for than replaced: its heirs may be as busy.
+	audioPatience = 4 * lease.Cautious
+	// A surrender is sent again, in case it is lost.
+	surrenders, surrenderEvery = 3, 2 * time.Millisecond
+)
+
+// renewer is the warden's program.
+type renewer struct {
+	*program
+	page   *shared
+	gate   *gate.Extender
+	holder *lease.Holder // Nil until the first orders.
+
+	pulses     int64
+	still      time.Duration // For how long there has been no pulse, with a stall of the whole machine counted once.
+	steppedAt  clock.Boot
+	extendedAt clock.Boot
+	leaseUntil clock.Boot
+	length     time.Duration
+	failing    bool
+}
+
+func renew(p *program) error {
+	page, err := mapShared(pageFD)
+	if err != nil {
+		return err
+	}
+	r := &renewer{program: p, page: page, gate: gate.NewExtender(p.Gate, p.Interface, &page.Until)}
+	if !p.realTime {
+		p.Lease = ordinaryLease(p.Lease)
+	}
+	p.tell(report{Ready: true, RealTime: p.realTime})
+	if err := r.run(); err != nil && !errors.Is(err, errClosed) {
+		return err
+	}
+	return r.surrender()
+}
+
+// run returns when the server has ended, died or been stopped.
+func (r *renewer) run() error {
+	for socket, deadline := -1, clock.Boot(0); ; socket, deadline = r.holder.FD(), r.holder.Deadline() {
+		o, err := r.await(socket, deadline)
+		for err == nil && o == nil && r.holder == nil {
+			o, err = r.await(socket, deadline)
+		}
+		if err == nil && o != nil {
+			err = r.obey(o)
+		}
+		if err != nil {
+			return err
+		}
+		now := clock.BootNow()
+		state := r.node.look(now)
+		// Without the kernel's gate nothing can be surrendered, so a server that was stopped may as well go on later.
+		if state == gone || state == stopped && r.Gate != 0 {
+			return nil
+		}
+		r.holder.Withhold = !r.audioRuns(now) || state == stopped
+		r.step(now)
+	}
+}
+
+func (r *renewer) obey(o *orders) (err error) {
+	if r.holder == nil {
+		r.holder, err = lease.NewHolder(lease.HolderConfig{
+			Incarnation: o.Self, Endpoint: r.Endpoint, Secret: r.secret, Lease: r.Lease, Dropped: &r.tally.Dropped,
+			Extend:    r.extend,
+			OnVerdict: func(v lease.Verdict) { r.tell(report{Verdict: &v}) },
+			OnExcuse:  func(excuses lease.Datagrams) { r.tell(report{Excuses: excuses}) },
+		})
+		if err != nil {
+			return err
+		}
+	}
+	r.holder.SetView(o.view())
+	return nil
+}
+
+func (r *renewer) audioRuns(now clock.Boot) bool {
+	r.still += min(now.Sub(r.steppedAt), 2*r.holder.Interval())
+	if pulses := r.page.pulses.Load(); pulses != r.pulses {
+		r.pulses, r.still = pulses, 0
+	}
+	r.steppedAt = now
+	return r.still < audioPatience
+}
+
+func (r *renewer) step(now clock.Boot) {
+	// A gate that cannot be moved shuts although the lease holds.
+	if r.page.asked.Swap(false) || r.failing {
+		r.holder.AskReplacement(now)
+	}
+	r.holder.Step()
+	r.page.rounds.Add(1)
+	if length := r.holder.Lease(now); length != r.length {
+		r.length = length
+		r.tell(report{Length: &lease.Length{Server: r.Name, Lease: length}})
+	}
+}
+
+func (r *renewer) extend(until clock.Boot) {
+	began := clock.BootNow()
+	done, err := r.gate.Extend(until)
+	now := clock.BootNow()
+	if r.tally.Refreshes = append(r.tally.Refreshes, now.Sub(began)); r.extendedAt != 0 {
+		r.tally.Gaps = append(r.tally.Gaps, now.Sub(r.extendedAt))
+	}
+	if err != nil {
+		if r.tally.Failures++; !r.failing {
+			r.tell(report{Problem: "cannot move the kernel's deadline: " + err.Error()})
+		}
+	}
+	if done.Remade {
+		r.tell(report{Remade: true})
+	}
+	// After a lapse of the lease itself, the verdicts tell the server.
+	if done.ShutAt != 0 && began < r.leaseUntil {
+		r.holder.Stumbled(now)
+		r.tell(report{ShutAt: done.ShutAt})
+	}
+	r.extendedAt, r.leaseUntil, r.failing = now, until, err != nil
+}
+
+func (r *renewer) surrender() error {
+	if r.holder == nil {
+		return nil
+	}
+	// The server is told first, in case it runs again.
+	r.tell(report{Verdict: &lease.Verdict{Kind: lease.Fenced}})
+	if r.gate.Bar() == nil {
+		for range surrenders {
+			r.holder.Surrender()
+			time.Sleep(surrenderEvery)
+		}
+	}
+	if r.Floating && r.Interface != "" {
+		if _, err := address.Clear(r.Interface); err != nil {
+			r.tell(report{Problem: err.Error()})
+		}
+	}
+	return nil
+}

@@ -27,7 +27,7 @@ func clusterUpCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&options.Servers, "servers", 3, "how many nodes carry calls")
 	flags.IntVar(&options.Members, "members", 3, "how many nodes vote in the store: 3 or 5")
-	flags.DurationVar(&options.Lease, "lease", config.DefaultLease, "how long a server may act without a renewal")
+	flags.DurationVar(&options.Lease, "lease", config.DefaultLease, "the shortest time for which a server asks to act without a renewal")
 	flags.TextVar(&options.Net, "net", localcluster.DefaultNet, "the loopback `network` of the nodes")
 	placement := flags.String("store", "shared", "shared: the members are servers too; separate: they are not")
 	addresses := flags.String("addresses", "floating", "floating: a dead server's addresses move; fixed: they do not")

@@ -35,14 +35,19 @@ func (o *operator) save(name, text string) {
 	}
 }
 
-// saveScenario copies a shipped scenario to s.yaml, with pairs of old and new text replaced.
+// saveScenario copies a shipped scenario to s.yaml, with pairs of old and new text replaced. Its lease outlasts the stalls
+// of a virtual machine on a crowded host, which a test cannot rule out.
 func (o *operator) saveScenario(name string, replacements ...string) {
 	o.Helper()
 	text, err := os.ReadFile("../../scenarios/" + name + ".yaml")
 	if err != nil {
 		o.Fatal(err)
 	}
-	o.save("s.yaml", strings.NewReplacer(replacements...).Replace(string(text)))
+	edited := strings.NewReplacer(replacements...).Replace(string(text))
+	if !strings.Contains(edited, "lease_ms:") {
+		edited += "lease_ms: 160\n"
+	}
+	o.save("s.yaml", edited)
 }
 
 // judged runs a command that writes r.json, and checks that only a pass exits with 0.
@@ -134,7 +139,7 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 			return output.String()
 		}
 	}
-	background(fmt.Sprintf("cluster up --dir c --net 127.%d.0.0/16", net))
+	background(fmt.Sprintf("cluster up --dir c --lease 160ms --net 127.%d.0.0/16", net))
 	var state localcluster.State
 	for deadline := time.Now().Add(time.Minute); len(state.Nodes) == 0 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		text, _ := os.ReadFile(filepath.Join(o.folder, "c/cluster.json"))

@@ -81,7 +81,7 @@ func compare() error {
 		return err
 	}
 	fmt.Println("| Lease | Lapses | Time without a lease | False reports |\n|---|---|---|---|")
-	for s := range len(lengths) {
+	for s := range lengths {
 		var sum tally
 		reports := 0
 		for n := range nodes {

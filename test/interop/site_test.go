@@ -9,6 +9,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
@@ -61,7 +62,7 @@ func newSite(t *testing.T, mode config.AddressMode) *site {
 	nettest.Must(t, err)
 	t.Cleanup(s.net.Close)
 
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode})
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode, Lease: 160 * time.Millisecond})
 	nettest.Must(t, err)
 	names := []string{domain}
 	for host := range network.Host(servers) {

@@ -91,7 +91,7 @@ func (l *Layout) AddFaults(s *scenario.Scenario, faults []Injected, links []Link
 		observed.Faults = append(observed.Faults, fault)
 		for _, node := range injected.Nodes {
 			if _, limited := s.Pass[scenario.ActionsAfterLease]; limited && injected.isolates() {
-				addIsolation(s, fault, node, links, observed)
+				addIsolation(fault, node, links, observed)
 			}
 		}
 	}
@@ -107,7 +107,7 @@ func (f Injected) isolates() bool {
 }
 
 // addIsolation trusts a watch only if it covered the fault and saw the server send, as one on the wrong link does not.
-func addIsolation(s *scenario.Scenario, fault judge.Fault, node ident.NodeName, links []Link, observed *judge.Observed) {
+func addIsolation(fault judge.Fault, node ident.NodeName, links []Link, observed *judge.Observed) {
 	i := slices.IndexFunc(links, func(link Link) bool {
 		return link.Node == node && link.From < fault.At && link.To >= fault.End.Add(Afterglow) && len(link.Emissions) > 0
 	})

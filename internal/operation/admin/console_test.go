@@ -85,7 +85,7 @@ func TestTheWebPage(t *testing.T) {
 	p.shows("#sign-in-error", "wrong or revoked")
 	p.do(chromedp.SetValue("#token", string(token), chromedp.ByQuery))
 	p.click("#sign-in button")
-	p.shows("#nodes", "leader", "160 ms", p.nodes[0].address.String())
+	p.shows("#nodes", "leader", "30 ms", p.nodes[0].address.String())
 	p.shows("#takeovers", "s9 lost", "700 calls and 2 addresses to s1, s2", "191 ms")
 	p.shows("#trunks", "main")
 	var buttons int

@@ -2,6 +2,7 @@ name: story
 warmup_s: 10
 run_s: 60
 settle_s: 10
+lease_ms: 160
 servers: 4
 phones: 100
 concurrent_calls: 3

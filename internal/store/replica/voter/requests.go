@@ -1,0 +1,139 @@
+package voter
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxBacklog bounds the ordinary batches that a leader has put in its log and not applied. It is all that an urgent
+// one can have to wait for. Slow disks, slow followers and a slow machine all fill it, and the rest then waits.
+const maxBacklog = 2 << 20
+
+var errNotLeader = errors.New("this member does not lead the ledger")
+
+// request is a proposal or a read.
+type request struct {
+	ctx   context.Context // Ends when nobody waits for the answer.
+	data  []byte
+	reply func([]byte) // It must not block.
+	index uint64       // Of the proposal's entry, or the one that a read must see.
+}
+
+// proposals are a leader's, in one term.
+type proposals struct {
+	urgent, ordinary []request // Not yet in the log. Each connection bounds its own.
+	admitted         []request // Given to Raft, which has yet to say where it put them.
+	placed           []request // In the log, in order.
+	queued, backlog  int       // Bytes that wait for the log, and that wait in it for a majority.
+}
+
+func (p *proposals) add(r request, urgent bool) {
+	if p.queued += cost(r.data); urgent {
+		p.urgent = append(p.urgent, r)
+	} else {
+		p.ordinary = append(p.ordinary, r)
+	}
+}
+
+// admit gives Raft what may go now. Ordinary batches gather while the disk is busy, as they would have to
+// anyway, and then share one message to each follower.
+func (p *proposals) admit(node *raft.RawNode, diskIdle bool, applying int) {
+	p.urgent = p.take(p.urgent, func() bool { return true })
+	p.ordinary = p.take(p.ordinary, func() bool { return diskIdle && p.backlog+applying < maxBacklog })
+	if len(p.admitted) == 0 {
+		return
+	}
+	entries := make([]*raftpb.Entry, len(p.admitted))
+	for i, r := range p.admitted {
+		entries[i] = &raftpb.Entry{Data: r.data}
+	}
+	// Raft takes all that a leader proposes outside a transfer. To go on without these would leave a gap.
+	if err := node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), Entries: entries}); err != nil {
+		panic(err)
+	}
+}
+
+func (p *proposals) take(waiting []request, room func() bool) []request {
+	taken := 0
+	for ; taken < len(waiting) && room(); taken++ {
+		r := waiting[taken]
+		if p.queued -= cost(r.data); r.ctx.Err() == nil {
+			p.admitted, p.backlog = append(p.admitted, r), p.backlog+cost(r.data)
+		}
+	}
+	return slices.Delete(waiting, 0, taken)
+}
+
+// place learns the indexes of those just admitted: they are the last of the new entries.
+func (p *proposals) place(entries []*raftpb.Entry) {
+	for i, r := range p.admitted {
+		r.index = entries[len(entries)-len(p.admitted)+i].GetIndex()
+		p.placed = append(p.placed, r)
+	}
+	p.admitted = slices.Delete(p.admitted, 0, len(p.admitted))
+}
+
+// upTo removes those that are committed.
+func (p *proposals) upTo(index uint64) []request {
+	count := 0
+	for ; count < len(p.placed) && p.placed[count].index <= index; count++ {
+		p.backlog -= cost(p.placed[count].data)
+	}
+	committed := slices.Clone(p.placed[:count])
+	p.placed = slices.Delete(p.placed, 0, count)
+	return committed
+}
+
+// reads are a leader's, in one term. A majority confirms that it still leads, once for all that waited (Raft thesis §6.4).
+type reads struct {
+	waiting    []request
+	confirming []request
+	round      []byte    // Names the confirmation under way.
+	confirmed  []request // In order of index.
+}
+
+func (r *reads) confirm(node *raft.RawNode, rounds *uint64) {
+	if len(r.confirming) == 0 && len(r.waiting) > 0 {
+		*rounds++
+		r.confirming, r.waiting, r.round = r.waiting, nil, binary.BigEndian.AppendUint64(nil, *rounds)
+		node.ReadIndex(r.round)
+	}
+}
+
+func (r *reads) note(states []raft.ReadState) {
+	for _, state := range states {
+		if bytes.Equal(state.RequestCtx, r.round) {
+			for _, read := range r.confirming {
+				read.index = state.Index
+				r.confirmed = append(r.confirmed, read)
+			}
+			r.confirming = nil
+		}
+	}
+}
+
+// due removes those that the applier can answer after the entries that it has.
+func (r *reads) due(handed uint64) (due []request) {
+	for len(r.confirmed) > 0 && r.confirmed[0].index <= handed {
+		due, r.confirmed = append(due, r.confirmed[0]), r.confirmed[1:]
+	}
+	return due
+}
+
+// whileLeading calls do under the core's lock, if the member leads in that term.
+func (c *core) whileLeading(term uint64, do func(*raft.RawNode)) error {
+	err := errNotLeader
+	c.drive(func(node *raft.RawNode) {
+		if status := c.status.Load(); status.Term == term && status.Leader == c.self.ID {
+			do(node)
+			err = nil
+		}
+	})
+	return err
+}

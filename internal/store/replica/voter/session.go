@@ -1,0 +1,140 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"golang.org/x/sync/semaphore"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/store/quorum"
+	"stayline/internal/store/replica/wire"
+)
+
+// sessionWindow bounds the bytes of one connection's unanswered requests. Past it, the member stops reading.
+const sessionWindow = 2 * maxBacklog
+
+// session serves one connection from a client.
+type session struct {
+	core    *core
+	ctx     context.Context
+	end     context.CancelFunc
+	outbox  wire.Outbox
+	window  *semaphore.Weighted
+	term    atomic.Uint64 // That of its first request.
+	pending atomic.Int64
+	beat    *time.Timer
+}
+
+func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
+	s := &session{core: v.core, outbox: wire.NewOutbox(), window: semaphore.NewWeighted(sessionWindow), beat: time.NewTimer(time.Hour)}
+	s.ctx, s.end = context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer s.end()
+	tasks.Go(func() {
+		defer s.end()
+		s.outbox.Drain(s.ctx, conn)
+	})
+	tasks.Go(s.inform)
+	for {
+		frame, err := conn.Read()
+		if err != nil {
+			return err
+		}
+		if frame.Kind == wire.Relay {
+			return s.relay(v.config.Dialer, conn, &tasks)
+		}
+		if err := s.submit(frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) submit(frame wire.Frame) error {
+	size := int64(min(cost(frame.Body), sessionWindow))
+	if s.pending.Add(1) == 1 {
+		s.beat.Reset(wire.BeatEvery)
+	}
+	if err := s.window.Acquire(s.ctx, size); err != nil {
+		return err
+	}
+	id := frame.ID
+	r := request{ctx: s.ctx, data: frame.Body, reply: func(result []byte) {
+		s.outbox.Add(wire.Frame{Kind: wire.Result, ID: id, Body: result})
+		s.window.Release(size)
+		if s.pending.Add(-1) == 0 {
+			s.beat.Stop()
+			if s.pending.Load() > 0 { // The next request has set the timer meanwhile.
+				s.beat.Reset(wire.BeatEvery)
+			}
+		}
+	}}
+	s.term.CompareAndSwap(0, s.core.Status().Term)
+	switch frame.Kind {
+	case wire.Read:
+		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.waiting = append(s.core.reads.waiting, r) })
+	case wire.Propose, wire.ProposeUrgent:
+		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.proposals.add(r, frame.Kind == wire.ProposeUrgent) })
+	}
+	return fmt.Errorf("a client sent a frame of kind %d", frame.Kind)
+}
+
+// inform tells the client who leads, and that its requests are in hand. It ends the session with its term.
+func (s *session) inform() {
+	defer s.end()
+	for {
+		status := s.core.Status()
+		if term := s.term.Load(); term != 0 && (status.Term != term || status.Leader != s.core.self.ID) {
+			return
+		}
+		leader, _ := quorum.Find(status.Seats, status.Leader)
+		s.outbox.Add(wire.Frame{Kind: wire.News, Body: codec.Encode(wire.Leadership{Term: status.Term, Leader: leader.Member})})
+		for changed := false; !changed; {
+			select {
+			case <-s.ctx.Done():
+				return
+			case <-status.Changed:
+				changed = true
+			case <-s.beat.C:
+				if s.pending.Load() > 0 {
+					s.outbox.Add(wire.Frame{Kind: wire.Beat})
+					s.beat.Reset(wire.BeatEvery)
+				}
+			}
+		}
+	}
+}
+
+// relay joins the client to the leader, which it cannot reach by itself.
+func (s *session) relay(dialer *wire.Dialer, client *wire.Conn, tasks *sync.WaitGroup) error {
+	status := s.core.Status()
+	leader, known := quorum.Find(status.Seats, status.Leader)
+	if !known {
+		return errNotLeader
+	}
+	onward, err := dialer.Dial(s.ctx, leader.Member.Endpoint, wire.ClientPath)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.ctx, onward.Close)
+	tasks.Go(func() {
+		defer s.end()
+		for frame, err := onward.Read(); err == nil; frame, err = onward.Read() {
+			s.outbox.Add(frame)
+		}
+	})
+	for {
+		frame, err := client.Read()
+		if err == nil {
+			err = onward.Send(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store/probe"
+)
+
+// Kind says what a frame holds.
+type Kind byte
+
+// Frames from a client. A member serves one connection's requests in one term only, and then closes it. So the
+// batches that reach the log from a connection are always the first of those sent on it.
+const (
+	Propose Kind = iota + 1 // An entry from Pack.
+	ProposeUrgent
+	Read  // A query.
+	Relay // Asks a follower to pass the rest of the connection on to its leader.
+)
+
+// Frames to a client.
+const (
+	Result Kind = iota + 16
+	News        // A Leadership, at first and at each change.
+	Beat        // The member still works on a request from this connection.
+)
+
+// Frames between members.
+const (
+	Hello Kind = iota + 32 // The sender's quorum.Seat.
+	Raft                   // A raftpb.Message. On SnapshotPath the file follows it.
+	Chunk                  // Part of a snapshot's file. An empty one is the end.
+	Echo                   // To be sent back.
+)
+
+// BeatEvery is how often a member shows that it still works on a request.
+const BeatEvery = 15 * time.Millisecond
+
+// Leadership is who leads, as far as one member knows.
+type Leadership struct {
+	Term   uint64         `cbor:"1,keyasint"`
+	Leader cluster.Member `cbor:"2,keyasint"` // Zero if it knows of none.
+}
+
+// Poll answers a query from a member's own copy. It answers nil after PollFor.
+const Poll probe.Method[[]byte, []byte] = "/ledger/poll"
+
+// PollFor is how long a member holds a Poll.
+const PollFor = 200 * time.Millisecond
+
+// The first byte of an entry's data says what it holds. An entry without data changes nothing.
+const (
+	BatchEntry byte = iota + 1 // A batch, compressed.
+	ForkEntry                  // A fork's name.
+)
+
+// Pack makes an entry of a batch. The client compresses it, once for the leader's link, every disk and every memory.
+func Pack(batch []byte) []byte {
+	room := make([]byte, 1+s2.MaxEncodedLen(len(batch)))
+	room[0] = BatchEntry
+	return room[:1+len(s2.Encode(room[1:], batch))]
+}
+
+// Unpack returns the batch in an entry from Pack.
+func Unpack(entry []byte) ([]byte, error) { return s2.Decode(nil, entry[1:]) }

@@ -1,11 +1,8 @@
 package member
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +11,6 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
-	"stayline/internal/store/etcd"
 )
 
 const (
@@ -28,7 +24,7 @@ const (
 
 // boot is one stopped member's way back to running.
 type boot struct {
-	*Member
+	*supervisor
 	found *disk
 	began time.Time
 	// patience is for the others' write. It grows while they stay too slow for it.
@@ -37,8 +33,8 @@ type boot struct {
 }
 
 // decide returns once the member may start, and says how.
-func (m *Member) decide(ctx context.Context, found *disk) (plan, error) {
-	b := &boot{Member: m, found: found, began: time.Now(), patience: quickPatience}
+func (m *supervisor) decide(ctx context.Context, found *disk) (plan, error) {
+	b := &boot{supervisor: m, found: found, began: time.Now(), patience: quickPatience}
 	for pause := retryEvery; ; {
 		plan, err := b.try(ctx)
 		if err == nil {
@@ -63,14 +59,14 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 		return plan{}, err
 	}
 	answers := b.canvass(ctx)
-	if slices.ContainsFunc(answers, report.commits) {
-		return b.besideMajority(ctx, own, answers)
+	if leader := slices.IndexFunc(answers, report.commits); leader >= 0 {
+		return b.besideMajority(ctx, own, answers[leader].Member, answers)
 	}
 	b.patience = quickPatience
 	switch {
 	case own.ID == 0:
-		return b.foundCluster(append(answers, own))
-	case forced(b.dir):
+		return b.raftLog.found(ctx, b, append(answers, own))
+	case b.force.given():
 		b.log.Warn("store member starts as the only one, on the operator's order")
 		return b.resume(true), nil
 	}
@@ -115,7 +111,7 @@ func (b *boot) canvass(ctx context.Context) (answers []report) {
 
 // acquaintances lists every other member that this one has heard of, from any source.
 func (b *boot) acquaintances() []cluster.Member {
-	members := slices.Concat(b.config.Founders, b.config.Store.Members())
+	members := slices.Concat(b.founders, b.client.Members())
 	seats := slices.Clone(b.found.Seats)
 	for _, heard := range b.peers.all() {
 		members, seats = append(members, heard.Member), append(seats, heard.Seats...)
@@ -131,89 +127,49 @@ func (b *boot) acquaintances() []cluster.Member {
 	})
 }
 
-func (b *boot) foundCluster(answers []report) (plan, error) {
-	founders := b.config.Founders
-	var everHeard []report
-	for _, heard := range b.peers.all() {
-		everHeard = append(everHeard, heard.report)
-	}
-	switch {
-	case b.found.Problem != nil:
-		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
-	case !slices.Contains(founders, b.self) || !mayFound(everHeard):
-		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
-	case len(founders) == 1 && time.Since(b.began) < soleFounderWait:
-		return plan{}, errors.New("listening for an existing cluster")
-	}
-	for _, founder := range founders {
-		if !slices.ContainsFunc(answers, func(r report) bool { return r.Member == founder }) {
-			return plan{}, fmt.Errorf("the disk is empty: waiting for the founder %s at %s", founder.Name, founder.Endpoint)
-		}
-	}
-	// The first founder draws a token and the others copy it, so that no disk of an earlier cluster
-	// at the same addresses can pass for one of this.
-	var token string
-	for _, answer := range answers {
-		token = max(token, answer.Founding)
-	}
-	if first := slices.MinFunc(founders, byName); token == "" && first != b.self {
-		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
-	}
-	path, err := freshDir(b.dir)
-	return plan{path: path, fresh: true, founders: founders, founding: cmp.Or(token, rand.Text())}, err
-}
+var errNoMajority = errors.New("waiting for a majority of the other members")
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
-func (b *boot) besideMajority(ctx context.Context, own report, answers []report) (plan, error) {
+func (b *boot) besideMajority(ctx context.Context, own report, leader cluster.Member, answers []report) (plan, error) {
 	for _, answer := range answers {
 		if answer.Leader != 0 {
-			b.config.Store.Introduce(answer.Member)
+			b.client.Introduce(answer.Member)
 		}
 	}
-	seats, term, err := b.proveMajority(ctx)
+	proving, cancel := context.WithTimeout(ctx, b.patience)
+	defer cancel()
+	b.patience = min(2*b.patience, storePatience)
+	seats, term, err := b.raftLog.prove(proving, leader)
 	if err != nil {
 		return plan{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	reason := b.unfit(own, seats, term, answers)
+	if reason == "" {
+		return b.resume(false), nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	if own.ID == 0 {
-		reason := "its disk is empty"
-		if b.found.Problem != nil {
-			reason = b.found.Problem.Error()
-		}
-		return b.join(ctx, seats, reason)
+	joined, err := b.raftLog.join(ctx, leader, seats)
+	if err == nil {
+		rejoins.Inc()
+		b.log.Warn("store member joins as a learner", "because", reason)
+	}
+	return joined, err
+}
+
+// unfit says why the member must join anew, or readies its disk to resume.
+func (b *boot) unfit(own report, seats []seat, term uint64, answers []report) string {
+	switch {
+	case b.found.Problem != nil:
+		return b.found.Problem.Error()
+	case own.ID == 0:
+		return "its disk is empty"
 	}
 	if reason := objection(own, seats, answers); reason != "" {
-		return b.join(ctx, seats, reason)
+		return reason
 	}
-	if err := b.found.spendVotes(term, b.log); err != nil {
-		return b.join(ctx, seats, err.Error())
+	if err := b.raftLog.spendVotes(b.found, term); err != nil {
+		return err.Error()
 	}
-	return b.resume(false), nil
-}
-
-// proveMajority has the others commit a write, and returns their seats and term from after it.
-func (b *boot) proveMajority(ctx context.Context) ([]seat, uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, b.patience)
-	defer cancel()
-	client, proof := b.config.Store, store.Txn{If: []store.Cond{{Key: retiredKey(b.self.Name)}}}
-	b.patience = min(2*b.patience, storePatience)
-	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
-		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", b.self.Name)
-	}
-	proof.Then = []store.Op{{Key: proofKey(b.self.Name), Fleeting: true}}
-	if result, err := client.Do(ctx, proof); err == nil && result.OK {
-		if seats, term, err := listSeats(ctx, client); err == nil {
-			return seats, term, nil
-		}
-	}
-	return nil, 0, errors.New("waiting for a majority of the other members")
-}
-
-func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {
-	list, err := client.Seats(ctx)
-	for _, m := range list.GetMembers() {
-		seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
-	}
-	return seats, list.GetHeader().GetRaftTerm(), err
+	return ""
 }

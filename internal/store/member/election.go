@@ -3,11 +3,7 @@ package member
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
@@ -26,28 +22,8 @@ const (
 	recently = 3 * greetEvery
 )
 
-// LeaderLost says that a node's lease has run out. If it leads the store, the member calls an election now.
-// It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
-func (m *Member) LeaderLost(name ident.NodeName) {
-	m.config.Store.Avoid(name)
-	if r := m.raft.Load(); r != nil {
-		select {
-		case r.lost <- name:
-		default:
-		}
-	}
-}
-
-func (r *raftServer) leader() (seat, bool) {
-	leader := r.Cluster().Member(r.Leader())
-	if leader == nil {
-		return seat{}, false
-	}
-	return seatOf(leader), true
-}
-
 // watchLeader calls an election when the leader is reported lost, is silent, has stepped down or is missing.
-func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
+func (m *supervisor) watchLeader(ctx context.Context, r server) {
 	ticker := time.NewTicker(greetLeaderEvery / 2)
 	defer ticker.Stop()
 	var (
@@ -60,11 +36,10 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		select {
 		case <-ctx.Done():
 			return
-		case reported = <-r.lost:
+		case reported = <-m.lost:
 		case <-ticker.C:
 		}
-		r.strides.note(r.CommittedIndex())
-		leader, known := r.leader()
+		leader, known := leaderOf(r)
 		// Time in which this process did not run is no evidence against the leader.
 		if leader.ID != current || time.Since(checked) > leaderSilence/2 {
 			current, since = leader.ID, time.Now()
@@ -77,15 +52,15 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 		silent := (!alive || stalled) && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		vacant := alive && heard.Leader != leader.ID || !known && r.followed()
-		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || r.leads() || !r.votes() {
+		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
 			continue
 		}
 		if known {
-			m.config.Store.Avoid(leader.Member.Name)
+			m.client.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		r.replaceLeader(ctx, leader.ID, sync, m.peers.returned)
-		switch next, elected := r.leader(); {
+		replaceLeader(ctx, r, leader.ID, sync, m.peers.returned)
+		switch next, elected := leaderOf(r); {
 		case !known || !elected:
 		case next.ID != leader.ID:
 			m.log.Info("store leader replaced", "lost", leader.Member.Name, "leader", next.Member.Name, "took", time.Since(start))
@@ -100,9 +75,9 @@ func (m *Member) watchLeader(ctx context.Context, r *raftServer) {
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.Duration, returned <-chan struct{}) {
-	elected := r.LeaderChangedNotify()
-	r.step(ctx, raftpb.MsgForgetLeader)
+func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duration, returned <-chan struct{}) {
+	elected := r.elected()
+	r.forgetLeader(ctx)
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
@@ -126,33 +101,8 @@ func (r *raftServer) replaceLeader(ctx context.Context, lost raftID, sync time.D
 	}
 }
 
-// strides follows the end of the entries that Raft has handed to etcd. It hands over more only once it has been told
-// that the last are applied, so it knows of all up to from.
-type strides struct {
-	mu       sync.Mutex
-	from, to uint64
-}
-
-// note returns how many of the entries handed over Raft may still take for unapplied.
-func (s *strides) note(handed uint64) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if handed > s.to {
-		s.from, s.to = s.to, handed
-	}
-	return s.to - s.from
-}
-
-// campaign starts a pre-vote, unless Raft might then look for compacted entries (see catchUpEntries). The member
-// still votes, and Raft's own timeout is safe.
-func (r *raftServer) campaign(ctx context.Context) {
-	if r.strides.note(r.CommittedIndex()) <= catchUpEntries {
-		r.step(ctx, raftpb.MsgHup)
-	}
-}
-
 // majoritySync returns how long a synced write takes on the quickest majority that leaves one member out.
-func (m *Member) majoritySync(r *raftServer, without raftID) time.Duration {
+func (m *supervisor) majoritySync(r server, without raftID) time.Duration {
 	var syncs []time.Duration
 	if r.id() != without {
 		syncs = append(syncs, time.Duration(m.health.sync.Load()))
@@ -171,9 +121,3 @@ func (m *Member) majoritySync(r *raftServer, without raftID) time.Duration {
 
 // electionTime is a generous guess: an election is a few round trips and syncs in a row.
 func electionTime(sync time.Duration) time.Duration { return leastTurn + 4*sync }
-
-// step hands Raft a message as from the member itself, which is the only sender whose MsgHup it takes.
-func (r *raftServer) step(ctx context.Context, kind raftpb.MessageType) {
-	// It fails only when the server stops.
-	_ = r.Process(ctx, &raftpb.Message{Type: kind.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(r.id()))})
-}

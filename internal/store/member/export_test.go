@@ -7,7 +7,7 @@ const CatchUpEntries = catchUpEntries
 
 // Campaign starts a pre-vote now, and reports whether the member runs.
 func (m *Member) Campaign(ctx context.Context) bool {
-	r := m.raft.Load()
+	r := m.root.running()
 	if r != nil {
 		r.campaign(ctx)
 	}

@@ -13,6 +13,7 @@ import (
 
 var (
 	errBroken  = errors.New("the store's disk cannot be used")
+	errStopped = errors.New("the member does not run")
 	errRemoved = errors.New("the other members have removed this one")
 )
 

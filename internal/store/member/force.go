@@ -13,14 +13,21 @@ import (
 	"stayline/internal/store"
 )
 
-func forcePath(dir string) string { return filepath.Join(dir, "force") }
+// forceOrder is the path of the file that tells one log to go on alone.
+type forceOrder string
+
+func rootOrder(dir string) forceOrder { return forceOrder(filepath.Join(dir, "force")) }
+
+func ledgerOrder(dir string) forceOrder { return forceOrder(filepath.Join(dir, "force-ledger")) }
 
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
 // this data directory, running or not, becomes the only one as soon as it finds no leader. Writes that it
 // does not hold are lost. Every other member is removed, and so can come back only as a learner.
 func Force(dataDir string) error {
-	if err := writeSynced(forcePath(storeDir(dataDir)), nil); err != nil {
-		return err
+	for _, order := range []forceOrder{ledgerOrder(storeDir(dataDir)), rootOrder(storeDir(dataDir))} {
+		if err := writeSynced(string(order), nil); err != nil {
+			return err
+		}
 	}
 	// The order must outlast a loss of power: without it, the member could go on alone and store no fork.
 	dir, err := os.Open(storeDir(dataDir))
@@ -30,12 +37,12 @@ func Force(dataDir string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-func forced(dir string) bool {
-	_, err := os.Stat(forcePath(dir))
+func (o forceOrder) given() bool {
+	_, err := os.Stat(string(o))
 	return err == nil
 }
 
-func clearForce(dir string) { _ = os.Remove(forcePath(dir)) } // Usually there is none.
+func (o forceOrder) clear() { _ = os.Remove(string(o)) } // Usually there is none.
 
 // storeFork makes a forced member the only one in the list, and says where its history parts from the others'.
 func (r *raftServer) storeFork(ctx context.Context, self cluster.Member) error {

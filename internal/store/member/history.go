@@ -61,8 +61,8 @@ func (p *past) note(now checkpoint, size int64, slice time.Duration) (rev store.
 }
 
 // compact notes a checkpoint, and drops old history if that is due.
-func (m *Member) compact(ctx context.Context, r *raftServer, slice time.Duration) error {
-	found, err := m.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: pastKey}}})
+func (m *rootLog) compact(ctx context.Context, r *raftServer, slice time.Duration) error {
+	found, err := m.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: pastKey}}})
 	if err != nil {
 		return err
 	}
@@ -77,6 +77,6 @@ func (m *Member) compact(ctx context.Context, r *raftServer, slice time.Duration
 			return err
 		}
 	}
-	_, err = m.config.Store.Do(ctx, store.Txn{Then: []store.Op{{Key: pastKey, Value: codec.Encode(p)}}})
+	_, err = m.client.Do(ctx, store.Txn{Then: []store.Op{{Key: pastKey, Value: codec.Encode(p)}}})
 	return err
 }

@@ -1,5 +1,6 @@
-// Package member runs one voter of the store, an embedded etcd server, and everything that keeps it fit to
-// vote: the proof that its disk is current, joining and leaving, quick elections, and upkeep.
+// Package member runs one member of the store, and everything that keeps it fit to vote in the store's two logs,
+// the root (an embedded etcd server) and the ledger:
+// the proof that its disk is current, joining and leaving, quick elections, and upkeep.
 //
 // A member never ends the process. When its disk is full, old or broken it stops voting, says why, and
 // comes back by itself as soon as that is safe.
@@ -16,17 +17,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store/etcd"
+	"stayline/internal/store/probe"
+	"stayline/internal/store/replica/voter"
 )
-
-// firstLeaderPatience is how long a new disk waits for a leader. It holds nothing yet, so it can start over.
-const firstLeaderPatience = 10 * time.Second
 
 // Config describes a member. Its name, endpoint and keys are those of Store.
 type Config struct {
@@ -36,6 +34,10 @@ type Config struct {
 	Founders []cluster.Member
 	DataDir  string
 	Archive  Archive // Optional.
+	// Ledger is the member's copy of the ledger. Without one it votes only in the root.
+	Ledger *voter.State
+	// LedgerRetain is voter.Config's Retain.
+	LedgerRetain int
 	// Serve, if set, adds further methods to the probe port.
 	Serve func(*http.ServeMux)
 	// History is how long the store keeps past changes at least, and half of the most: 90 s if 0.
@@ -53,165 +55,132 @@ type Archive interface {
 
 // Member is a running member.
 type Member struct {
-	config Config
-	self   cluster.Member
-	dir    string
-	log    *slog.Logger
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
-
-	peers  *peers
-	health health
-	// disk is what the stopped member's disk holds, and nil while that is not known.
-	disk    atomic.Pointer[disk]
-	raft    atomic.Pointer[raftServer] // nil while it does not run.
-	waiting atomic.Pointer[string]
+	site         *site
+	root, ledger *supervisor
+	logs         []*supervisor
+	cancel       context.CancelFunc
+	gauge        sync.Mutex
 }
 
 // Start returns once the probe port is open. The member then founds, joins or resumes in the background,
 // until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) (*Member, error) {
-	m := &Member{config: config, self: config.Store.Self(), dir: storeDir(config.DataDir), log: config.Log, peers: newPeers()}
-	if err := os.MkdirAll(m.dir, 0o700); err != nil {
+	s := &site{self: config.Store.Self(), dir: storeDir(config.DataDir), client: config.Store, founders: config.Founders}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", m.self.Endpoint.For(ident.MemberProbe).String())
+	listener, err := net.Listen("tcp", s.self.Endpoint.For(ident.MemberProbe).String())
 	if err != nil {
 		return nil, err
 	}
-	mux := http.NewServeMux()
-	exchange.Serve(mux, m.answer)
+	ctx, cancel := context.WithCancel(ctx)
+	m, mux := &Member{site: s, cancel: cancel}, http.NewServeMux()
+	m.root = m.supervisor(mux, "/member/exchange", rootOrder(s.dir), config.Log)
+	root := &rootLog{supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
+	m.root.raftLog = root
+	if config.Ledger != nil {
+		m.ledger = m.supervisor(mux, "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
+		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain}
+		m.ledger.raftLog = ledger
+		ledger.serve(mux)
+		s.tasks.Go(func() {
+			defer ledger.closeDisk()
+			m.ledger.supervise(ctx)
+		})
+	}
+	root.logs = m.logs
+	describe.Serve(mux, m.describe)
 	if config.Archive != nil {
 		config.Archive.Serve(mux)
 	}
 	if config.Serve != nil {
 		config.Serve(mux)
 	}
-	server := m.httpServer(mux)
-	ctx, m.cancel = context.WithCancel(ctx)
-	m.tasks.Go(func() { _ = server.Serve(tls.NewListener(listener, config.Store.TLS())) })
-	m.tasks.Go(func() {
+	server := httpServer(mux, config.Log)
+	s.tasks.Go(func() { _ = server.Serve(tls.NewListener(listener, config.Store.TLS())) })
+	s.tasks.Go(func() {
 		<-ctx.Done()
 		_ = server.Close()
 	})
-	m.tasks.Go(func() { m.health.watch(ctx, m.dir) })
-	m.tasks.Go(func() { m.supervise(ctx) })
+	s.tasks.Go(func() { s.health.watch(ctx, s.dir) })
+	s.tasks.Go(func() { m.root.supervise(ctx) })
 	return m, nil
+}
+
+func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force forceOrder, log *slog.Logger) *supervisor {
+	s := &supervisor{
+		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
+	}
+	exchange.Serve(mux, s.answer)
+	m.logs = append(m.logs, s)
+	return s
 }
 
 func storeDir(dataDir string) string { return filepath.Join(dataDir, "store") }
 
-func (m *Member) httpServer(handler http.Handler) *http.Server {
+func httpServer(handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 
 // Close stops the member without handing leadership away, and waits until its disk and ports are free.
 func (m *Member) Close() {
 	m.cancel()
-	m.tasks.Wait()
+	m.site.tasks.Wait()
 }
 
-// Waiting says why the member does not vote. It is empty when it does.
+// Waiting says why the member does not vote. It is empty when it votes in both logs.
 func (m *Member) Waiting() string {
-	if reason := m.waiting.Load(); reason != nil {
-		return *reason
+	if reason := m.root.reason(); reason != "" || m.ledger == nil {
+		return reason
 	}
-	return "starting"
+	if reason := m.LedgerWaiting(); reason != "" {
+		return "the ledger: " + reason
+	}
+	return ""
 }
 
-func (m *Member) wait(reason string) {
-	if m.Waiting() == reason {
-		return
-	}
-	m.waiting.Store(&reason)
-	if reason == "" {
+// LedgerWaiting is Waiting for the ledger alone.
+func (m *Member) LedgerWaiting() string { return m.ledger.reason() }
+
+func (m *Member) noteVoting() {
+	m.gauge.Lock()
+	defer m.gauge.Unlock()
+	if m.Waiting() == "" {
 		voting.Set(1)
-		m.log.Info("store member votes")
-		return
-	}
-	voting.Set(0)
-	m.log.Warn("store member does not vote", "reason", reason)
-}
-
-// supervise runs one etcd server after another, each only after its disk has been judged.
-func (m *Member) supervise(ctx context.Context) {
-	var broken error
-	for ctx.Err() == nil {
-		found := &disk{Problem: broken}
-		if broken == nil {
-			found = readDisk(m.dir, m.log)
-		}
-		m.disk.Store(found)
-		plan, err := m.decide(ctx, found)
-		if err != nil {
-			return
-		}
-		err = m.run(ctx, plan)
-		if broken = nil; errors.Is(err, errBroken) {
-			broken = err
-		}
-		if ctx.Err() == nil {
-			m.wait(err.Error())
-			clock.Pause(ctx, retryEvery)
-		}
+	} else {
+		voting.Set(0)
 	}
 }
 
-// run serves until ctx ends or the server has to stop, and returns the cause.
-func (m *Member) run(ctx context.Context, plan plan) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	server, err := m.startRaft(ctx, plan, stop)
-	if err != nil {
-		return err
-	}
-	m.raft.Store(server)
-	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context, *raftServer){m.greetPeers, m.watchLeader, m.resignIfSlow, m.reconcile, m.tidy} {
-		duties.Go(func() { duty(ctx, server) })
-	}
-	stop(server.failure.guard(func() error { return m.watchFitness(ctx, server) }))
-	m.disk.Store(nil)
-	m.raft.Store(nil)
-	server.close(&duties)
-	return cmp.Or(server.failure.err(), context.Cause(ctx))
-}
-
-// watchFitness returns when the server must stop.
-func (m *Member) watchFitness(ctx context.Context, server *raftServer) error {
-	for led := time.Now(); clock.Pause(ctx, retryEvery); {
+// LeaderLost says that a node's lease has run out. If it leads a log, the member calls an election now.
+// It never blocks, and a false alarm deposes nobody unless a majority of members raise it together.
+func (m *Member) LeaderLost(name ident.NodeName) {
+	m.site.client.Avoid(name)
+	for _, log := range m.logs {
 		select {
-		case <-server.StoppingNotify():
-			return errRemoved
+		case log.lost <- name:
 		default:
 		}
-		switch {
-		case m.health.free.Load() < minFree:
-			resigning, cancel := context.WithTimeout(ctx, time.Second)
-			_ = m.Resign(resigning) // Failing that, the others elect.
-			cancel()
-			return errDiskFull
-		case server.Lead() == 0 && !server.alone.Load() && forced(m.dir):
-			return errors.New("the operator ordered a restart as the only member")
-		case server.Lead() == 0 && !server.followed() && time.Since(led) > firstLeaderPatience:
-			return errors.New("no leader has made contact since the member took its seat")
-		case server.Lead() == 0:
-			if time.Since(led) > lastRound {
-				m.wait("no leader is elected")
-			}
-			continue
-		case !server.votes():
-			m.wait("catching up as a learner")
-		default:
-			m.wait("")
-			if forced(m.dir) && !server.alone.Load() && server.inTouch(ctx) {
-				clearForce(m.dir) // It is done or was not needed, and must not apply to some later start.
-			}
-		}
-		led = time.Now()
 	}
-	return ctx.Err()
+}
+
+// Resign hands each log's leadership to the live member with the quickest disk. It does nothing on a follower or a
+// lone member.
+func (m *Member) Resign(ctx context.Context) (err error) {
+	for _, log := range m.logs {
+		err = errors.Join(err, log.resign(ctx))
+	}
+	return err
+}
+
+// describe returns the root's report and then the ledger's.
+func (m *Member) describe(context.Context, struct{}) (reports []report, _ error) {
+	for _, log := range m.logs {
+		own, _ := log.report() // One that is reading its disk does not run, and the report says that.
+		reports = append(reports, own)
+	}
+	return reports, nil
 }

@@ -6,12 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
+	"stayline/internal/store/probe"
+	"stayline/internal/store/quorum"
 )
+
+// describe asks a member for its reports: the root's, and then the ledger's.
+const describe probe.Method[struct{}, []report] = "/member/describe"
 
 // ErrRefused marks a change of members that cannot be made as asked.
 var ErrRefused = errors.New("refused")
@@ -29,11 +35,25 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 		return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
 	}
 	rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
-	if alive := o.Client.CountVoters(ctx, rest, store.Majority(len(rest))); alive < store.Majority(len(rest)) {
+	alive := min(o.Client.CountVoters(ctx, rest, store.Majority(len(rest))), o.countLedgerVoters(ctx, rest))
+	if alive < store.Majority(len(rest)) {
 		return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
 	}
 	_, err = o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})
 	return err
+}
+
+// countLedgerVoters stops at a majority.
+func (o Operator) countLedgerVoters(ctx context.Context, members []cluster.Member) (count int) {
+	for _, reports := range describe.Each(ctx, o.Client.Probe(), members, greetPatience, struct{}{}) {
+		if role := reports[len(reports)-1].role(); role == Leader || role == Follower {
+			count++
+		}
+		if count >= store.Majority(len(members)) {
+			break
+		}
+	}
+	return count
 }
 
 // Readmit lets a retired name join again.
@@ -46,7 +66,10 @@ func (o Operator) Readmit(ctx context.Context, name ident.NodeName) error {
 type State struct {
 	Name     ident.NodeName
 	Endpoint ident.Endpoint
-	Role     Role
+	// Role is the root's, unless the member does not vote in the ledger.
+	Role Role
+	// LeadsLedger is true of the root's leader, but for two seconds after an election.
+	LeadsLedger bool
 }
 
 // Role is what a member does now.
@@ -88,13 +111,53 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 			roles[s.Member] = Joining
 		}
 	}
-	var states []State
+	var (
+		states   []State
+		voting   []cluster.Member
+		ledger   = map[cluster.Member]Role{}
+		seatsNow = map[cluster.Member]bool{}
+	)
 	for member, role := range roles {
-		if current.retired[member.Name] {
-			role = Leaving
+		if role == Leader || role == Follower {
+			voting, ledger[member] = append(voting, member), Down
 		}
-		states = append(states, State{member.Name, member.Endpoint, role})
+	}
+	for member, reports := range describe.Each(ctx, o.Client.Probe(), voting, time.Second, struct{}{}) {
+		ledger[member] = reports[len(reports)-1].role()
+		// A voter that still counts a removed member would wait for it after a restart.
+		for _, own := range reports {
+			for _, s := range own.Seats {
+				seatsNow[s.Member] = seatsNow[s.Member] || own.Running && !current.retired[member.Name]
+			}
+		}
+	}
+	for member, seated := range seatsNow {
+		if seated && roles[member] == "" && current.retired[member.Name] {
+			roles[member] = Leaving
+		}
+	}
+	for member, role := range roles {
+		state := State{member.Name, member.Endpoint, role, ledger[member] == Leader}
+		if current.retired[member.Name] {
+			state.Role = Leaving
+		} else if ledger[member] == Joining || ledger[member] == Down {
+			state.Role = ledger[member]
+		}
+		states = append(states, state)
 	}
 	slices.SortFunc(states, func(a, b State) int { return cmp.Compare(a.Name, b.Name) })
 	return states, nil
+}
+
+func (r report) role() Role {
+	own, seated := quorum.Find(r.Seats, r.ID)
+	switch {
+	case r.ID == 0 && !r.Damaged || r.Running && (!seated || own.Learner):
+		return Joining
+	case r.Leader == 0:
+		return Down
+	case r.Leader == r.ID:
+		return Leader
+	}
+	return Follower
 }

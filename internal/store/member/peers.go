@@ -13,7 +13,6 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
-	"stayline/internal/store/probe"
 )
 
 const (
@@ -44,8 +43,6 @@ type report struct {
 	Deserted bool `cbor:"12,keyasint,omitempty"`
 }
 
-const exchange probe.Method[report, report] = "/member/exchange"
-
 // peers is what this process has heard from other members.
 type peers struct {
 	returned chan struct{} // A member that was stopped or silent runs.
@@ -61,10 +58,11 @@ func newPeers() *peers {
 
 type hearing struct {
 	report
-	at time.Time
+	at       time.Time
+	ownIndex uint64 // What this member had applied then.
 }
 
-func (p *peers) note(heard report) (witnessed uint64) {
+func (p *peers) note(heard, own report) (witnessed uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if before := p.latest[heard.Member.Endpoint]; heard.Running && (!before.Running || time.Since(before.at) > recently) {
@@ -73,7 +71,7 @@ func (p *peers) note(heard report) (witnessed uint64) {
 		default:
 		}
 	}
-	p.latest[heard.Member.Endpoint] = hearing{heard, time.Now()}
+	p.latest[heard.Member.Endpoint] = hearing{heard, time.Now(), own.Last.Index}
 	if heard.Running {
 		p.witnessed[heard.ID] = max(p.witnessed[heard.ID], heard.Last.Index)
 	}
@@ -94,18 +92,27 @@ func (p *peers) all() []hearing {
 	return slices.Collect(maps.Values(p.latest))
 }
 
+// reports returns the latest of every member that was ever heard.
+func (p *peers) reports() (reports []report) {
+	for _, heard := range p.all() {
+		reports = append(reports, heard.report)
+	}
+	return reports
+}
+
 // report describes this member. It fails while the member is between running and having read its disk.
-func (m *Member) report() (report, error) {
+func (m *supervisor) report() (report, error) {
 	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load())}
-	if r := m.raft.Load(); r != nil {
-		own.ID, own.Running, own.Founding = r.id(), true, r.founding
+	if r := m.running(); r != nil {
+		own.ID, own.Running = r.id(), true
+		r.describe(&own)
 		// A learner names its last leader for ever.
-		leader, _ := r.leader()
-		if _, heard := m.peers.heardWithin(leader, recently); heard || r.leads() {
+		leader, _ := leaderOf(r)
+		if _, heard := m.peers.heardWithin(leader, recently); heard || leads(r) {
 			own.Leader = leader.ID
 		}
-		own.Last, own.Seats = position{r.Term(), r.AppliedIndex()}, r.seats()
-		own.Deserted = r.leads() && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))
+		own.Last, own.Seats = r.position(), r.seats()
+		own.Deserted = leads(r) && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))
 		return own, nil
 	}
 	found := m.disk.Load()
@@ -116,26 +123,26 @@ func (m *Member) report() (report, error) {
 	return own, nil
 }
 
-func (m *Member) answer(_ context.Context, asker report) (report, error) {
+func (m *supervisor) answer(_ context.Context, asker report) (report, error) {
 	own, err := m.report()
-	own.Witnessed = m.peers.note(asker)
+	own.Witnessed = m.peers.note(asker, own)
 	return own, err
 }
 
 // greet exchanges reports with several members, and passes on each answer as it comes.
-func (m *Member) greet(ctx context.Context, each func(report), members ...cluster.Member) {
+func (m *supervisor) greet(ctx context.Context, each func(report), members ...cluster.Member) {
 	own, err := m.report()
 	if err != nil {
 		return
 	}
-	for _, answer := range exchange.Each(ctx, m.config.Store.Probe(), members, greetPatience, own) {
-		m.peers.note(answer)
+	for _, answer := range m.exchange.Each(ctx, m.client.Probe(), members, greetPatience, own) {
+		m.peers.note(answer, own)
 		each(answer)
 	}
 }
 
 // greetPeers keeps one exchange going with each other member, so that a dead one delays no other.
-func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
+func (m *supervisor) greetPeers(ctx context.Context, r server) {
 	var greeters sync.WaitGroup
 	defer greeters.Wait()
 	greeted := map[raftID]bool{r.id(): true}
@@ -152,12 +159,12 @@ func (m *Member) greetPeers(ctx context.Context, r *raftServer) {
 	}
 }
 
-func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
-	for !r.IsIDRemoved(uint64(s.ID)) && ctx.Err() == nil {
-		elected := r.LeaderChangedNotify()
-		m.greet(ctx, func(report) { r.listener.resetStuck(s.Member.Endpoint.Addr()) }, s.Member)
+func (m *supervisor) greetSeat(ctx context.Context, r server, s seat) {
+	for !r.removed(s.ID) && ctx.Err() == nil {
+		elected := r.elected()
+		m.greet(ctx, func(report) { r.answered(s.Member) }, s.Member)
 		pause := greetEvery
-		if raftID(r.Lead()) == s.ID {
+		if r.leaderID() == s.ID {
 			pause = greetLeaderEvery
 		}
 		select {
@@ -169,7 +176,7 @@ func (m *Member) greetSeat(ctx context.Context, r *raftServer, s seat) {
 }
 
 // liveFollowers returns the reports of the other voters that run: the silent last, else the quickest disk first.
-func (m *Member) liveFollowers(r *raftServer) []hearing {
+func (m *supervisor) liveFollowers(r server) []hearing {
 	var live []hearing
 	for _, s := range voters(r.seats()) {
 		if heard, alive := m.peers.heardWithin(s, recently); alive && s.ID != r.id() {

@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
@@ -19,14 +16,9 @@ import (
 // There are two lists of members: Raft's seats, and cluster.Members, which names the grantors and archives.
 // A node joins by taking a seat, and an operator removes one by retiring its name. The leader then brings
 // both lists in line a step at a time, so a change that a crash interrupts is finished by the next leader.
+// The ledger's leader in turn follows cluster.Members (see followRoster).
 
-const (
-	retiredPrefix  = "member/retired/"
-	reconcileEvery = 100 * time.Millisecond
-	// maxLag is how many entries a learner may be behind, by a report that is itself a little old, and be promoted.
-	maxLag          = 1000
-	learnerPatience = time.Minute
-)
+const retiredPrefix = "member/retired/"
 
 func retiredKey(name ident.NodeName) string { return retiredPrefix + string(name) }
 
@@ -88,35 +80,15 @@ func (r roster) replace(ctx context.Context, client store.Client, list []cluster
 	return err
 }
 
-func (m *Member) reconcile(ctx context.Context, r *raftServer) {
-	var last string
-	for ctx.Err() == nil {
-		elected := r.LeaderChangedNotify()
-		if r.leads() {
-			step, cancel := context.WithTimeout(ctx, storePatience)
-			if err := m.reconcileOnce(step, r); err != nil && err.Error() != last && ctx.Err() == nil {
-				last = err.Error()
-				m.log.Info("a change of the store's members waits", "reason", err)
-			}
-			cancel()
-		}
-		select {
-		case <-ctx.Done():
-		case <-elected:
-		case <-time.After(reconcileEvery):
-		}
-	}
-}
-
-func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
-	client := m.config.Store
+func (m *rootLog) reconcileOnce(ctx context.Context, r *raftServer, lastHeard learners) error {
+	client := m.client
 	client.Introduce(m.self)
 	current, err := readRoster(ctx, client)
 	if err != nil {
 		return err
 	}
 	if current.rev == 0 {
-		return current.replace(ctx, client, m.config.Founders, store.Fork(0))
+		return current.replace(ctx, client, m.founders, store.Fork(0))
 	}
 	var waits []error
 	for _, s := range r.seats() {
@@ -126,7 +98,7 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 			waits = append(waits, m.unseat(ctx, r, s))
 		case current.retired[name]:
 		case s.Learner:
-			waits = append(waits, m.tendLearner(ctx, r, s))
+			waits = append(waits, m.tendLearner(ctx, r, s, name != "", lastHeard))
 		case !current.lists(name) && current.installed && name != "":
 			m.log.Info("adding a member of the store", "member", name)
 			return current.replace(ctx, client, append(current.List, s.Member))
@@ -134,53 +106,24 @@ func (m *Member) reconcileOnce(ctx context.Context, r *raftServer) error {
 	}
 	for _, listed := range current.List {
 		if current.retired[listed.Name] && current.installed {
-			return m.delist(ctx, r, current, listed.Name)
+			return m.delist(ctx, current, listed.Name)
 		}
 	}
 	return errors.Join(waits...)
 }
 
-// tendLearner promotes a learner that has caught up, and frees the seat of one that has gone.
-func (m *Member) tendLearner(ctx context.Context, r *raftServer, s seat) error {
-	heard, alive := m.peers.heardWithin(s, recently)
-	if _, known := r.learners[s.ID]; alive || !known {
-		r.learners[s.ID] = time.Now()
-	}
-	switch {
-	case time.Since(r.learners[s.ID]) > learnerPatience:
-		return m.unseat(ctx, r, s)
-	// Its own word is needed too: Raft's test of having caught up is a share of the whole log's length.
-	case alive && s.Member.Name != "" && heard.Last.Index+maxLag > r.AppliedIndex():
-		if _, err := r.PromoteMember(ctx, uint64(s.ID)); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
-			return err
+func (m *rootLog) delist(ctx context.Context, current roster, name ident.NodeName) error {
+	rest := current.without(name)
+	for _, log := range m.logs {
+		if alive := log.aliveAmong(rest); alive < store.Majority(len(rest)) {
+			return fmt.Errorf("without %s, only %d of %d members would be alive", name, alive, len(rest))
 		}
 	}
-	return nil
-}
-
-func (m *Member) delist(ctx context.Context, r *raftServer, current roster, name ident.NodeName) error {
-	rest, alive := current.without(name), 0
-	for _, s := range voters(r.seats()) {
-		if _, heard := m.peers.heardWithin(s, recently); (heard || s.ID == r.id()) && slices.Contains(rest, s.Member) {
-			alive++
-		}
-	}
-	if alive < store.Majority(len(rest)) {
-		return fmt.Errorf("without %s, only %d of %d members would be alive", name, alive, len(rest))
-	}
-	if m.config.Archive != nil {
-		if err := m.config.Archive.HeldBy(ctx, rest); err != nil {
+	if m.archive != nil {
+		if err := m.archive.HeldBy(ctx, rest); err != nil {
 			return err
 		}
 	}
 	m.log.Info("removing a member of the store", "member", name)
-	return current.replace(ctx, m.config.Store, rest)
-}
-
-func (m *Member) unseat(ctx context.Context, r *raftServer, s seat) error {
-	if s.ID == r.id() {
-		return m.Resign(ctx)
-	}
-	_, err := r.RemoveMember(ctx, uint64(s.ID))
-	return err
+	return current.replace(ctx, m.client, rest)
 }

@@ -43,7 +43,7 @@ func init() {
 	wal.SegmentSizeBytes = 16 << 20
 }
 
-func (m *Member) settings(plan plan, log *zap.Logger) config.ServerConfig {
+func (m *rootLog) settings(plan plan, log *zap.Logger) config.ServerConfig {
 	urls := func(endpoint ident.Endpoint, service ident.Service) types.URLs {
 		return types.URLs{url.URL{Scheme: "https", Host: endpoint.For(service).String()}}
 	}

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,8 +20,8 @@ const (
 )
 
 // tidy keeps the store small.
-func (m *Member) tidy(ctx context.Context, r *raftServer) {
-	history := cmp.Or(m.config.History, defaultHistory)
+func (m *rootLog) tidy(ctx context.Context, r *raftServer) {
+	history := m.history
 	slice := history / historySlices
 	for last, snug := (time.Time{}), time.Now(); clock.Pause(ctx, tidyEvery); {
 		if time.Since(last) < slice || r.Lead() == 0 {
@@ -31,7 +30,7 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 		last = time.Now()
 		step, cancel := context.WithTimeout(ctx, storePatience)
 		var err error
-		if r.leads() {
+		if leads(r) {
 			err = m.compact(step, r, slice)
 		}
 		// Members find the same waste at the same time, and must not all stop applying together.
@@ -49,14 +48,14 @@ func (m *Member) tidy(ctx context.Context, r *raftServer) {
 	}
 }
 
-func (m *Member) couldShrink(r *raftServer) bool {
+func (m *rootLog) couldShrink(r *raftServer) bool {
 	size, used := r.Backend().Size(), r.Backend().SizeInUse()
 	return size >= 2*used && size-used >= minWaste && m.health.free.Load() >= uint64(used)+resumeFree
 }
 
 // defragment gives free pages back. The member applies nothing meanwhile, so a leader first steps down.
-func (m *Member) defragment(ctx context.Context, r *raftServer) error {
-	if err := m.Resign(ctx); err != nil {
+func (m *rootLog) defragment(ctx context.Context, r *raftServer) error {
+	if err := m.resign(ctx); err != nil {
 		return err
 	}
 	m.log.Info("defragmenting the store", "bytes", r.Backend().Size(), "in_use", r.Backend().SizeInUse())

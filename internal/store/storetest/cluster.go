@@ -19,6 +19,8 @@ import (
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
+	"stayline/internal/store/replica/client"
+	"stayline/internal/store/replica/voter"
 )
 
 // Patience bounds every wait of a test. It is long, for the sake of busy machines.
@@ -31,6 +33,7 @@ type Site struct {
 	Network  netip.Prefix
 	Founders int
 	History  time.Duration
+	Retain   int // voter.Config's.
 }
 
 // NewSite picks a folder, a secret and a network.
@@ -77,8 +80,16 @@ func (s Site) Client(t testing.TB) *etcd.Client {
 	return client
 }
 
+// LedgerClient returns a client of the ledger that is not a member, until the test ends.
+func (s Site) LedgerClient(t testing.TB) *client.Client {
+	t.Helper()
+	ledger := client.Dial(t.Context(), s.Client(t))
+	t.Cleanup(ledger.Close)
+	return ledger
+}
+
 // Start runs node i's member. In place of a grantor, it reports each list of members as installed.
-func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive member.Archive, log *slog.Logger) (*member.Member, error) {
+func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive member.Archive, ledger *voter.State, log *slog.Logger) (*member.Member, error) {
 	go client.Mirror(ctx, cluster.MembersKey, func(_ store.Revision, changes []store.Entry) {
 		for _, change := range changes {
 			if members, err := codec.Decode[cluster.Members](change.Value); err == nil {
@@ -87,7 +98,9 @@ func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive mem
 			}
 		}
 	})
-	return member.Start(ctx, member.Config{Store: client, Founders: s.founders(), DataDir: s.DataDir(i), Archive: archive, History: s.History, Log: log})
+	return member.Start(ctx, member.Config{
+		Store: client, Founders: s.founders(), DataDir: s.DataDir(i), Archive: archive, Ledger: ledger, LedgerRetain: s.Retain, History: s.History, Log: log,
+	})
 }
 
 // Node is a member in the test's own process.
@@ -103,7 +116,9 @@ type Cluster struct {
 	Nodes map[int]*Node
 	// Archive, if set, starts a node's archive, and returns what stops it.
 	Archive func(i int, client *etcd.Client, log *slog.Logger) (member.Archive, func())
-	t       testing.TB
+	// Ledger, if set, returns a node's copy of the ledger, and is called before Archive. Otherwise it is a Journal.
+	Ledger func(i int) *voter.State
+	t      testing.TB
 }
 
 // New returns a cluster none of whose nodes run. Those that do when the test ends are stopped.
@@ -126,12 +141,16 @@ func (c *Cluster) Launch(nodes ...int) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
+		ledger := voter.NewState(NewJournal())
+		if c.Ledger != nil {
+			ledger = c.Ledger(i)
+		}
 		archive, stopArchive := member.Archive(nil), func() {}
 		if c.Archive != nil {
 			archive, stopArchive = c.Archive(i, client, log)
 		}
 		ctx, cancel := context.WithCancel(context.Background())
-		m, err := c.Start(ctx, client, i, archive, log)
+		m, err := c.Start(ctx, client, i, archive, ledger, log)
 		if err != nil {
 			c.t.Fatal(err)
 		}

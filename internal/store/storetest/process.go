@@ -11,6 +11,8 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+
+	"stayline/internal/store/replica/voter"
 )
 
 const orderVariable = "STAYLINE_TEST_MEMBER"
@@ -45,7 +47,7 @@ func serve(text string) error {
 	if err != nil {
 		return err
 	}
-	m, err := o.Site.Start(context.Background(), client, o.Node, nil, log)
+	m, err := o.Site.Start(context.Background(), client, o.Node, nil, voter.NewState(NewJournal()), log)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ type Status struct {
 	Leader  quorum.ID     // 0 if it knows of none.
 	Seats   []quorum.Seat // In order of ID. A learner knows none until it has a snapshot.
 	Changed <-chan struct{}
+	Elected <-chan struct{} // Closed when a new leader is known.
 }
 
 // core drives Raft, and hands what that asks for to the other parts.
@@ -44,14 +45,14 @@ type core struct {
 	fail        func(error)
 	status      atomic.Pointer[Status]
 
-	mu         sync.Mutex
-	node       *raft.RawNode // nil once Raft has failed.
-	roll       disk.Roll     // As of handed.
-	handed     uint64        // The last entry that was given to the applier.
-	proposals  proposals
-	reads      reads
-	readRounds uint64
-	changed    chan struct{}
+	mu               sync.Mutex
+	node             *raft.RawNode // nil once Raft has failed.
+	roll             disk.Roll     // As of handed.
+	handed           uint64        // The last entry that was given to the applier.
+	proposals        proposals
+	reads            reads
+	readRounds       uint64
+	changed, elected chan struct{}
 }
 
 func (c *core) begin(log *slog.Logger) (err error) {
@@ -68,8 +69,8 @@ func (c *core) begin(log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	c.changed = make(chan struct{})
-	c.status.Store(&Status{Changed: c.changed})
+	c.changed, c.elected = make(chan struct{}), make(chan struct{})
+	c.status.Store(&Status{Changed: c.changed, Elected: c.elected})
 	c.links.connect(c.roll.Seats)
 	c.settle()
 	return nil
@@ -188,7 +189,11 @@ func (c *core) publish(basic raft.BasicStatus) {
 	}
 	changed := c.changed
 	c.changed = make(chan struct{})
-	now.Changed = c.changed
+	if elected && now.Leader != 0 {
+		defer close(c.elected)
+		c.elected = make(chan struct{})
+	}
+	now.Changed, now.Elected = c.changed, c.elected
 	c.status.Store(new(now))
 	close(changed)
 }

@@ -29,7 +29,7 @@ func Serve(mux *http.ServeMux, running func() *Voter) {
 	} {
 		mux.HandleFunc("GET "+string(path), func(w http.ResponseWriter, _ *http.Request) {
 			v := running()
-			if v == nil {
+			if v == nil || path == wire.ClientPath && !v.serving.Load() {
 				http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
 				return
 			}
@@ -44,7 +44,7 @@ func Serve(mux *http.ServeMux, running func() *Voter) {
 	}
 	wire.Poll.Serve(mux, func(ctx context.Context, query []byte) ([]byte, error) {
 		v := running()
-		if v == nil || !v.inTouch() {
+		if v == nil || !v.serving.Load() || !v.inTouch() {
 			return nil, errStopped
 		}
 		ctx, cancel := context.WithTimeout(ctx, wire.PollFor)
@@ -52,6 +52,9 @@ func Serve(mux *http.ServeMux, running func() *Voter) {
 		return v.config.State.poll(ctx, query), nil
 	})
 }
+
+// ServeClients lets clients connect. Until then only members can.
+func (v *Voter) ServeClients() { v.serving.Store(true) }
 
 // inTouch reports whether the member votes, and leads or has just heard its leader.
 func (c *core) inTouch() (inTouch bool) {
@@ -132,7 +135,7 @@ func (v *Voter) serveSnapshot(_ context.Context, conn *wire.Conn) error {
 		return err
 	}
 	// Its file would replace one of the same index, from what may be another history.
-	if quorum.ID(m.GetTo()) != v.self.ID || v.removed(from.ID) {
+	if quorum.ID(m.GetTo()) != v.self.ID || v.Removed(from.ID) {
 		return errStopped
 	}
 	if _, err := v.config.Disk.Snapshots.Receive(m.GetSnapshot().GetMetadata().GetIndex(), func(file io.Writer) error {
@@ -154,7 +157,8 @@ func (v *Voter) serveSnapshot(_ context.Context, conn *wire.Conn) error {
 	return err
 }
 
-func (c *core) removed(id quorum.ID) (removed bool) {
+// Removed reports whether an ID has lost its seat.
+func (c *core) Removed(id quorum.ID) (removed bool) {
 	c.drive(func(*raft.RawNode) { removed = slices.Contains(c.roll.Removed, id) })
 	return removed
 }

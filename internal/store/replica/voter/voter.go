@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/store/replica/disk"
@@ -43,9 +44,10 @@ type Config struct {
 // Voter is one run of a member's Raft. A learner is one too.
 type Voter struct {
 	*core
-	config Config
-	ctx    context.Context
-	stop   context.CancelCauseFunc
+	config  Config
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	serving atomic.Bool
 
 	mu    sync.Mutex // Keeps a task from starting while Close waits.
 	tasks sync.WaitGroup

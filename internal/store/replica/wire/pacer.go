@@ -25,7 +25,7 @@ const (
 type Pacer struct {
 	conn        *Conn
 	burst, sent int
-	began       time.Time
+	began, last time.Time
 	roundTrip   time.Duration
 	echoes      chan struct{} // Closed when the connection ends.
 }
@@ -54,7 +54,7 @@ func (p *Pacer) Close() {
 
 // Write is the connection's, but blocks at the end of a burst.
 func (p *Pacer) Write(ctx context.Context, frame Frame) error {
-	if p.sent == 0 || time.Since(p.began) > echoWithin {
+	if p.sent == 0 || time.Since(p.last) > burstTime {
 		asked := time.Now()
 		if p.sent = 0; p.roundTrip == math.MaxInt64 {
 			if err := p.Echo(); err != nil {
@@ -65,6 +65,7 @@ func (p *Pacer) Write(ctx context.Context, frame Frame) error {
 		p.began = time.Now()
 	}
 	p.conn.Write(frame)
+	p.last = time.Now()
 	if p.sent += len(frame.Body); p.sent < p.burst {
 		return nil
 	}

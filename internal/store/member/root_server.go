@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"google.golang.org/grpc"
 
 	"stayline/internal/base/clock"
@@ -27,32 +27,17 @@ import (
 	"stayline/internal/store/etcd"
 )
 
-// maxLost bounds the reports of dead nodes that wait. Past it, the leader's silence has to tell.
-const maxLost = 128
-
-// plan says how to start the etcd server.
-type plan struct {
-	path  string
-	fresh bool // The disk is new: a founder's or a learner's.
-	// Founders derive their IDs from the token in founding.
-	founders []cluster.Member
-	founding string
-	alone    bool
-	logStart uint64 // The index of a kept disk's last snapshot.
-}
-
 // raftServer is one run of the etcd server. It is served here and not by etcd's embed package, whose stop waits
 // for every stream and whose TLS needs keys on disk.
 type raftServer struct {
 	*etcdserver.EtcdServer
 	founding string
 	fresh    bool        // It started with a new disk.
-	alone    atomic.Bool // It was forced, and the store does not say so yet.
+	forced   atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
 	strides  strides
 	failure  *failure
-	lost     chan ident.NodeName  // Nodes reported dead.
-	learners map[raftID]time.Time // When each was last heard. Only reconcile uses it.
+	log      *rootLog
 	clients  *grpc.Server
 	peers    *http.Server
 	listener *peerListener
@@ -60,10 +45,10 @@ type raftServer struct {
 	serving  sync.WaitGroup
 }
 
-func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCauseFunc) (_ *raftServer, err error) {
+func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	r := &raftServer{
 		founding: plan.founding, fresh: plan.fresh, strides: strides{from: plan.logStart, to: plan.logStart},
-		failure: newFailure(), learners: map[raftID]time.Time{}, lost: make(chan ident.NodeName, maxLost),
+		failure: newFailure(), log: m,
 	}
 	defer func() {
 		if err != nil {
@@ -81,7 +66,7 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 	}
 	r.files = append(r.files, clientListener)
 	settings := m.settings(plan, r.failure.logger(m.log))
-	if settings.PeerTLSInfo, err = r.peerTLS(m.config.Store); err != nil {
+	if settings.PeerTLSInfo, err = r.peerTLS(m.client); err != nil {
 		return nil, err
 	}
 	if err := r.failure.guard(func() (err error) {
@@ -93,49 +78,42 @@ func (m *Member) startRaft(ctx context.Context, plan plan, stop context.CancelCa
 	}); err != nil {
 		return nil, err
 	}
-	r.alone.Store(plan.alone)
+	r.forced.Store(plan.alone)
 	r.startRev = store.Revision(r.KV().Rev())
 	if r.fresh {
 		r.ForceSnapshot() // See catchUpEntries.
 	}
 	r.Start()
-	r.peers = m.httpServer(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer)))
-	r.clients = v3rpc.Server(r.EtcdServer, m.config.Store.TLS(), r.abandonAtElection,
+	r.peers = httpServer(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer)), m.log)
+	r.clients = v3rpc.Server(r.EtcdServer, m.client.TLS(), r.abandonAtElection,
 		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8), grpc.WaitForHandlers(true))
 	// A member that has been removed stops by itself, and a request that then reads its closed database would crash.
 	r.GoAttach(func() {
 		<-r.StoppingNotify()
 		r.clients.Stop()
 	})
-	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(r.listener, m.config.Store.TLS())) })
+	r.serving.Go(func() { _ = r.peers.Serve(tls.NewListener(r.listener, m.client.TLS())) })
 	r.serving.Go(func() { m.serveClients(ctx, r, clientListener) })
-	r.serving.Go(func() {
-		select {
-		case <-r.failure.happened:
-			stop(r.failure.cause)
-		case <-ctx.Done():
-		}
-	})
 	return r, nil
 }
 
 // serveClients does not wait for etcd's own sign of readiness, which comes seven seconds late when it misses the
 // answer to its first proposal. A forced member first stores its fork: until then a write would reuse a revision
 // of the old history unannounced, and an archive would take the two histories for one.
-func (m *Member) serveClients(ctx context.Context, r *raftServer, listener net.Listener) {
-	for r.alone.Load() && r.storeFork(ctx, m.self) != nil {
+func (m *rootLog) serveClients(ctx context.Context, r *raftServer, listener net.Listener) {
+	for r.forced.Load() && r.storeFork(ctx, m.self) != nil {
 		if !clock.Pause(ctx, retryEvery) {
 			return
 		}
 	}
-	r.alone.Store(false)
+	r.forced.Store(false)
 	_ = r.clients.Serve(listener)
 }
 
 // status answers a client's poll without etcd's own handler. That needs the database, which a snapshot may be
 // replacing, and gives up if the member has no seat.
 func (r *raftServer) status() *pb.StatusResponse {
-	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !r.votes()}
+	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes(r)}
 }
 
 // abandonAtElection fails a request when the leader that it was passed to is replaced. Raft drops such a
@@ -165,17 +143,18 @@ func (r *raftServer) abandonAtElection(ctx context.Context, request any, _ *grpc
 }
 
 // close stops the server once the duties that use it have ended. What is left of a failed one is abandoned.
-func (r *raftServer) close(duties *sync.WaitGroup) {
+func (r *raftServer) close(wait func()) error {
 	_ = r.peers.Close()
 	r.PauseSending()
 	_ = r.failure.guard(func() error {
 		r.clients.Stop()
-		duties.Wait()
+		wait()
 		r.HardStop()
 		r.serving.Wait()
 		return nil
 	})
 	r.closeFiles()
+	return r.failure.err()
 }
 
 func (r *raftServer) closeFiles() {
@@ -184,8 +163,11 @@ func (r *raftServer) closeFiles() {
 	}
 }
 
-// inTouch reports whether the member has just caught up with a leader that a majority follow.
-func (r *raftServer) inTouch(ctx context.Context) bool {
+// settled holds once the member has just caught up with a leader that a majority follow.
+func (r *raftServer) settled(ctx context.Context) bool {
+	if r.alone() {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
@@ -194,12 +176,8 @@ func (r *raftServer) inTouch(ctx context.Context) bool {
 
 func (r *raftServer) id() raftID { return raftID(r.MemberID()) }
 
-// followed reports whether the member has ever had a leader.
 func (r *raftServer) followed() bool { return !r.fresh || r.Term() > foundingTerm }
 
-func (r *raftServer) leads() bool { return raftID(r.Lead()) == r.id() }
-
-// seats lists the members in order of ID.
 func (r *raftServer) seats() []seat {
 	var seats []seat
 	for _, m := range r.Cluster().Members() {
@@ -208,10 +186,41 @@ func (r *raftServer) seats() []seat {
 	return seats
 }
 
-func (r *raftServer) votes() bool {
-	return slices.ContainsFunc(r.seats(), func(s seat) bool { return s.ID == r.id() && !s.Learner })
+func (r *raftServer) leaderID() raftID               { return raftID(r.Lead()) }
+func (r *raftServer) position() position             { return position{r.Term(), r.AppliedIndex()} }
+func (r *raftServer) removed(id raftID) bool         { return r.IsIDRemoved(uint64(id)) }
+func (r *raftServer) elected() <-chan struct{}       { return r.LeaderChangedNotify() }
+func (r *raftServer) describe(own *report)           { own.Founding = r.founding }
+func (r *raftServer) answered(member cluster.Member) { r.listener.resetStuck(member.Endpoint.Addr()) }
+func (r *raftServer) alone() bool                    { return r.forced.Load() }
+func (r *raftServer) guard(watch func() error) error { return r.failure.guard(watch) }
+
+func (r *raftServer) stopped() error {
+	select {
+	case <-r.StoppingNotify():
+		return errRemoved
+	default:
+		return nil
+	}
 }
 
-func voters(seats []seat) []seat {
-	return slices.DeleteFunc(slices.Clone(seats), func(s seat) bool { return s.Learner })
+func (r *raftServer) promote(ctx context.Context, s seat) error {
+	if _, err := r.PromoteMember(ctx, uint64(s.ID)); !errors.Is(err, etcderrors.ErrLearnerNotReady) {
+		return err
+	}
+	return nil
+}
+
+func (r *raftServer) remove(ctx context.Context, s seat) error {
+	_, err := r.RemoveMember(ctx, uint64(s.ID))
+	return err
+}
+
+func (r *raftServer) duties() []func(context.Context) {
+	step := func(ctx context.Context, lastHeard learners) error { return r.log.reconcileOnce(ctx, r, lastHeard) }
+	return []func(context.Context){
+		r.followStrides,
+		func(ctx context.Context) { r.log.reconcile(ctx, r, step) },
+		func(ctx context.Context) { r.log.tidy(ctx, r) },
+	}
 }

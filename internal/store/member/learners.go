@@ -1,0 +1,78 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store/quorum"
+)
+
+const (
+	reconcileEvery = 100 * time.Millisecond
+	// maxLag is how many entries a learner may be behind, by a report that is itself a little old, and be promoted.
+	maxLag          = 1000
+	learnerPatience = time.Minute
+)
+
+// learners says when each was last heard.
+type learners map[raftID]time.Time
+
+// reconcile makes one step of a change of members after another, for as long as the member leads.
+func (m *supervisor) reconcile(ctx context.Context, r server, step func(context.Context, learners) error) {
+	last, heard := "", learners{}
+	for ctx.Err() == nil {
+		elected := r.elected()
+		if leads(r) {
+			stepping, cancel := context.WithTimeout(ctx, storePatience)
+			if err := step(stepping, heard); err != nil && err.Error() != last && ctx.Err() == nil {
+				last = err.Error()
+				m.log.Info("a change of the store's members waits", "reason", err)
+			}
+			cancel()
+		}
+		select {
+		case <-ctx.Done():
+		case <-elected:
+		case <-time.After(reconcileEvery):
+		}
+	}
+}
+
+// tendLearner promotes a learner that may vote and has caught up, and frees the seat of one that has gone.
+func (m *supervisor) tendLearner(ctx context.Context, r server, s seat, mayVote bool, lastHeard learners) error {
+	heard, alive := m.peers.heardWithin(s, recently)
+	if _, known := lastHeard[s.ID]; alive || !known {
+		lastHeard[s.ID] = time.Now()
+	}
+	switch {
+	case time.Since(lastHeard[s.ID]) > learnerPatience:
+		return m.unseat(ctx, r, s)
+	// Its own word is needed too: Raft knows what a learner has stored, but not what it has applied.
+	case alive && mayVote && heard.Last.Index+maxLag > heard.ownIndex:
+		return r.promote(ctx, s)
+	}
+	return nil
+}
+
+func (m *supervisor) unseat(ctx context.Context, r server, s seat) error {
+	if s.ID == r.id() {
+		return m.resign(ctx)
+	}
+	return r.remove(ctx, s)
+}
+
+// aliveAmong counts those of some members that vote and answer.
+func (m *supervisor) aliveAmong(members []cluster.Member) (alive int) {
+	r := m.running()
+	if r == nil {
+		return 0
+	}
+	for _, s := range quorum.Voters(r.seats()) {
+		if _, heard := m.peers.heardWithin(s, recently); (heard || s.ID == r.id()) && slices.Contains(members, s.Member) {
+			alive++
+		}
+	}
+	return alive
+}

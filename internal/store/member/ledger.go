@@ -1,0 +1,236 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+	"stayline/internal/store/probe"
+	"stayline/internal/store/quorum"
+	ledgerdisk "stayline/internal/store/replica/disk"
+	"stayline/internal/store/replica/voter"
+	"stayline/internal/store/replica/wire"
+)
+
+const (
+	ledgerDirs diskDirs = "ledger-*"
+	// foundingKey holds the ledger's founding.
+	foundingKey = "member/ledger"
+
+	// Only the ledger's leader answers these.
+	proveLedger probe.Method[struct{}, standing] = "/ledger/prove"
+	joinLedger  probe.Method[seat, struct{}]     = "/ledger/join"
+)
+
+// founding is agreed in the root, whose members of the moment become the ledger's first.
+type founding struct {
+	Fork  string `cbor:"1,keyasint"`
+	Seats []seat `cbor:"2,keyasint"`
+	// Begun is set before any client is served. From then on empty disks mean a loss, and found nothing.
+	Begun bool `cbor:"3,keyasint,omitempty"`
+}
+
+type standing struct {
+	Term  uint64 `cbor:"1,keyasint"`
+	Seats []seat `cbor:"2,keyasint"`
+}
+
+// ledgerLog is the ledger, as a raftLog.
+type ledgerLog struct {
+	*supervisor
+	root   *supervisor
+	state  *voter.State
+	retain int
+	// open is the disk from when it is read or made until a voter takes it.
+	open *ledgerdisk.Log
+}
+
+func (l *ledgerLog) serve(mux *http.ServeMux) {
+	voter.Serve(mux, l.voter)
+	proveLedger.Serve(mux, func(ctx context.Context, _ struct{}) (standing, error) {
+		v := l.voter()
+		if v == nil {
+			return standing{}, errStopped
+		}
+		status, err := v.Commit(ctx)
+		return standing{status.Term, status.Seats}, err
+	})
+	joinLedger.Serve(mux, func(ctx context.Context, joiner seat) (struct{}, error) {
+		return struct{}{}, l.admit(ctx, joiner)
+	})
+}
+
+func (l *ledgerLog) voter() *voter.Voter {
+	if r, runs := l.running().(*ledgerServer); runs {
+		return r.Voter
+	}
+	return nil
+}
+
+// admit seats a learner in place of the member's old disk.
+func (l *ledgerLog) admit(ctx context.Context, joiner seat) error {
+	v := l.voter()
+	if v == nil {
+		return errStopped
+	}
+	for _, s := range v.Status().Seats {
+		if s.Member.Endpoint == joiner.Member.Endpoint {
+			if _, err := v.Remove(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	status, err := v.AddLearner(ctx, joiner)
+	if _, seated := quorum.Find(status.Seats, joiner.ID); err == nil && !seated {
+		return errors.New("another change of members is under way")
+	}
+	return err
+}
+
+func (l *ledgerLog) closeDisk() {
+	if l.open != nil {
+		_ = l.open.Close() // All that counts is synced.
+		l.open = nil
+	}
+}
+
+func (l *ledgerLog) readDisk() *disk {
+	l.closeDisk()
+	path, err := ledgerDirs.only(l.dir)
+	if err != nil || path == "" || !ledgerdisk.Exists(path) {
+		return &disk{Problem: err}
+	}
+	open, err := ledgerdisk.Open(path)
+	if err != nil {
+		return &disk{Problem: fmt.Errorf("%w: %w", errBroken, err)}
+	}
+	l.open = open
+	held := open.Found
+	if held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm {
+		return &disk{} // It never took part in an election, or is a learner that was sent nothing.
+	}
+	found := &disk{Path: path, ID: open.Self.ID, Seats: held.Roll(held.State.GetCommit()).Seats, state: held.State}
+	found.Last.Term, found.Last.Index = held.Last()
+	return found
+}
+
+func (l *ledgerLog) create(self seat) (err error) {
+	l.closeDisk()
+	path, err := ledgerDirs.fresh(l.dir)
+	if err != nil {
+		return err
+	}
+	open, err := ledgerdisk.Create(path, self)
+	if err == nil {
+		l.open = open
+	}
+	return err
+}
+
+func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error) {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	if l.root.running() == nil {
+		return plan{}, errors.New("waiting for the root")
+	}
+	current, err := readRoster(ctx, l.client)
+	if err != nil || current.rev == 0 {
+		return plan{}, errors.New("waiting for the root")
+	}
+	agreed, forced := newFounding(current.List), l.force.given() && slices.Equal(current.List, []cluster.Member{l.self})
+	if !forced {
+		if agreed, err = agreeFounding(ctx, l.client, agreed); err != nil {
+			return plan{}, err
+		}
+	}
+	own := slices.IndexFunc(agreed.Seats, func(s seat) bool { return s.Member == l.self })
+	switch {
+	case forced:
+		l.log.Warn("store member begins an empty ledger, on the operator's order")
+	case b.found.Problem != nil:
+		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
+	case agreed.Begun || own < 0 || !mayFound(l.peers.reports()):
+		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
+	}
+	if err := l.create(agreed.Seats[own]); err != nil {
+		return plan{}, err
+	}
+	return plan{fresh: true, alone: forced}, l.open.Begin(agreed.Seats, agreed.Fork, l.state.Empty)
+}
+
+func newFounding(members []cluster.Member) founding {
+	proposed := founding{Fork: rand.Text()}
+	for _, member := range members {
+		proposed.Seats = append(proposed.Seats, seat{ID: quorum.NewID(), Member: member})
+	}
+	return proposed
+}
+
+// agreeFounding stores a founding unless there is one, and returns the one that holds.
+func agreeFounding(ctx context.Context, client store.Client, proposed founding) (founding, error) {
+	txn := store.Txn{Reads: []store.Query{{Key: foundingKey}}}
+	for {
+		result, err := client.Do(ctx, txn)
+		if err != nil {
+			return founding{}, err
+		}
+		if found := result.Pages[0].Entries; len(found) > 0 {
+			return codec.Decode[founding](found[0].Value)
+		}
+		txn.If, txn.Then = []store.Cond{{Key: foundingKey}}, []store.Op{{Key: foundingKey, Value: codec.Encode(proposed)}}
+	}
+}
+
+func (l *ledgerLog) prove(ctx context.Context, leader cluster.Member) ([]seat, uint64, error) {
+	after, err := proveLedger.Call(ctx, l.client.Probe(), leader.Endpoint, struct{}{})
+	if err != nil {
+		return nil, 0, errNoMajority
+	}
+	return after.Seats, after.Term, nil
+}
+
+func (l *ledgerLog) spendVotes(found *disk, term uint64) error {
+	if found.hasSpent(term) {
+		return nil
+	}
+	return l.open.Vote(term)
+}
+
+// join follows the root, which alone decides who may be a member.
+func (l *ledgerLog) join(ctx context.Context, leader cluster.Member, _ []seat) (plan, error) {
+	current, err := readRoster(ctx, l.client)
+	if err != nil || current.retired[l.self.Name] || l.root.running() == nil {
+		return plan{}, errors.New("waiting for a seat in the root")
+	}
+	self := seat{ID: quorum.NewID(), Member: l.self}
+	if _, err := joinLedger.Call(ctx, l.client.Probe(), leader.Endpoint, self); err != nil {
+		return plan{}, fmt.Errorf("joining the ledger: %w", err)
+	}
+	return plan{fresh: true}, l.create(self)
+}
+
+func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {
+	if l.open == nil { // A join failed after it had deleted the old disk.
+		return nil, errStopped
+	}
+	if plan.alone && !plan.fresh {
+		if err := l.open.GoOnAlone(rand.Text()); err != nil {
+			return nil, fmt.Errorf("%w: %w", errBroken, err)
+		}
+	}
+	open := l.open
+	l.open = nil
+	v, err := voter.Start(voter.Config{
+		Disk: open, State: l.state, Dialer: wire.NewDialer(l.self.Endpoint, l.client.TLS()), Retain: l.retain, Log: l.log,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBroken, err)
+	}
+	return &ledgerServer{Voter: v, log: l, plan: plan}, nil
+}

@@ -1,0 +1,138 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+	"stayline/internal/store/etcd"
+)
+
+// rootLog is the root, as a raftLog.
+type rootLog struct {
+	*supervisor
+	logs    []*supervisor // Both.
+	archive Archive
+	history time.Duration
+}
+
+func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, error) {
+	founders := l.founders
+	switch {
+	case b.found.Problem != nil:
+		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
+	case !slices.Contains(founders, b.self) || !mayFound(l.peers.reports()):
+		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
+	case len(founders) == 1 && time.Since(b.began) < soleFounderWait:
+		return plan{}, errors.New("listening for an existing cluster")
+	}
+	for _, founder := range founders {
+		if !slices.ContainsFunc(answers, func(r report) bool { return r.Member == founder }) {
+			return plan{}, fmt.Errorf("the disk is empty: waiting for the founder %s at %s", founder.Name, founder.Endpoint)
+		}
+	}
+	// The first founder draws a token and the others copy it, so that no disk of an earlier cluster
+	// at the same addresses can pass for one of this.
+	var token string
+	for _, answer := range answers {
+		token = max(token, answer.Founding)
+	}
+	if first := slices.MinFunc(founders, byName); token == "" && first != b.self {
+		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
+	}
+	path, err := rootDirs.fresh(b.dir)
+	return plan{path: path, fresh: true, founders: founders, founding: cmp.Or(token, rand.Text())}, err
+}
+
+func (l *rootLog) prove(ctx context.Context, _ cluster.Member) ([]seat, uint64, error) {
+	client, proof := l.client, store.Txn{If: []store.Cond{{Key: retiredKey(l.self.Name)}}}
+	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
+		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", l.self.Name)
+	}
+	proof.Then = []store.Op{{Key: proofKey(l.self.Name), Fleeting: true}}
+	if result, err := client.Do(ctx, proof); err == nil && result.OK {
+		if seats, term, err := listSeats(ctx, client); err == nil {
+			return seats, term, nil
+		}
+	}
+	return nil, 0, errNoMajority
+}
+
+func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {
+	list, err := client.Seats(ctx)
+	for _, m := range list.GetMembers() {
+		seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
+	}
+	return seats, list.GetHeader().GetRaftTerm(), err
+}
+
+func (l *rootLog) join(ctx context.Context, _ cluster.Member, seats []seat) (plan, error) {
+	var added *pb.MemberAddResponse
+	err := l.client.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) (err error) {
+		for _, s := range seats {
+			switch {
+			case s.Member.Endpoint == l.self.Endpoint:
+				if _, err := raft.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: uint64(s.ID)}); err != nil {
+					return err
+				}
+			case s.Member.Name == l.self.Name:
+				return fmt.Errorf("the member at %s has the same name: remove it first", s.Member.Endpoint)
+			}
+		}
+		added, err = raft.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL(l.self.Endpoint)}, IsLearner: true})
+		return err
+	})
+	if err != nil {
+		return plan{}, fmt.Errorf("joining the store: %w", err)
+	}
+	path, err := rootDirs.fresh(l.dir)
+	if err != nil {
+		return plan{}, err
+	}
+	failure := newFailure()
+	return plan{path: path, fresh: true}, failure.guard(func() error { return seed(failure.logger(l.log), path, added) })
+}
+
+// seed writes a learner's first disk: its ID and the list of seats, which the leader's snapshot then replaces.
+// Given no disk, etcd would ask every member for these and for its version, and wait 10 s for a silent one.
+func seed(log *zap.Logger, path string, added *pb.MemberAddResponse) error {
+	if err := os.MkdirAll(datadir.ToSnapDir(path), 0o700); err != nil {
+		return err
+	}
+	database := backend.NewDefaultBackend(log, datadir.ToBackendFileName(path))
+	seats := schema.NewMembershipBackend(log, database)
+	seats.MustCreateBackendBuckets()
+	for _, m := range added.Members {
+		seats.MustSaveMemberToBackend(&membership.Member{
+			ID:             types.ID(m.ID),
+			RaftAttributes: membership.RaftAttributes{PeerURLs: m.PeerURLs, IsLearner: m.IsLearner},
+			Attributes:     membership.Attributes{Name: m.Name},
+		})
+	}
+	header, err := proto.Marshal(&pb.Metadata{NodeID: &added.Member.ID, ClusterID: &added.Header.ClusterId})
+	if err := errors.Join(err, database.Close()); err != nil {
+		return err
+	}
+	file, err := wal.Create(log, datadir.ToWALDir(path), header)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

@@ -1,0 +1,127 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
+
+func peerURL(endpoint ident.Endpoint) string {
+	return "https://" + endpoint.For(ident.StorePeer).String()
+}
+
+func newSeat(id uint64, name string, peerURLs []string, learner bool) seat {
+	peer, _ := netip.ParseAddrPort(strings.TrimPrefix(peerURLs[0], "https://")) // It came from peerURL.
+	endpoint := ident.Endpoint{AddrPort: netip.AddrPortFrom(peer.Addr(), peer.Port()-uint16(ident.StorePeer))}
+	return seat{ID: raftID(id), Member: cluster.Member{Name: ident.NodeName(name), Endpoint: endpoint}, Learner: learner}
+}
+
+func seatOf(m *membership.Member) seat { return newSeat(uint64(m.ID), m.Name, m.PeerURLs, m.IsLearner) }
+
+const rootDirs diskDirs = "raft-*"
+
+func (l *rootLog) readDisk() *disk {
+	path, err := rootDirs.only(l.dir)
+	if err != nil || path == "" || !wal.Exist(datadir.ToWALDir(path)) {
+		return &disk{Problem: err}
+	}
+	found, failure := &disk{Path: path}, newFailure()
+	if err := failure.guard(func() error { return found.read(failure.logger(l.log)) }); err != nil {
+		return &disk{Problem: err}
+	}
+	if found.Last.Term <= foundingTerm {
+		return &disk{} // It never followed a leader, so it holds nothing.
+	}
+	return found
+}
+
+func (d *disk) read(log *zap.Logger) error {
+	if err := d.readLog(log); err != nil {
+		return fmt.Errorf("%w: %w", errBroken, err)
+	}
+	if d.Last.Term <= foundingTerm {
+		return nil
+	}
+	path := datadir.ToBackendFileName(d.Path)
+	if _, err := os.Stat(path); err != nil {
+		return fmt.Errorf("%w: %w", errBroken, err)
+	}
+	database := backend.NewDefaultBackend(log, path, backend.WithTimeout(5*time.Second))
+	members, _ := schema.NewMembershipBackend(log, database).MustReadMembersFromBackend()
+	for _, m := range members {
+		d.Seats = append(d.Seats, seatOf(m))
+	}
+	return database.Close()
+}
+
+func (d *disk) readLog(log *zap.Logger) error {
+	dir := datadir.ToWALDir(d.Path)
+	snapshots, err := wal.ValidSnapshotEntries(log, dir)
+	if err != nil {
+		return err
+	}
+	if len(snapshots) == 0 {
+		return errors.New("the log has no beginning")
+	}
+	start := snapshots[len(snapshots)-1]
+	file, err := wal.OpenForRead(log, dir, start)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	header, state, entries, err := file.ReadAll()
+	if err != nil {
+		return err
+	}
+	var metadata pb.Metadata
+	if err := proto.Unmarshal(header, &metadata); err != nil {
+		return err
+	}
+	d.start, d.state = start, state
+	d.ID, d.Last = raftID(metadata.GetNodeID()), position{start.GetTerm(), start.GetIndex()}
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		d.Last = position{last.GetTerm(), last.GetIndex()}
+	}
+	return nil
+}
+
+func (l *rootLog) spendVotes(found *disk, term uint64) error { return found.spendVotes(term, l.log) }
+
+func (d *disk) spendVotes(term uint64, log *slog.Logger) error {
+	if d.hasSpent(term) {
+		return nil
+	}
+	failure := newFailure()
+	return failure.guard(func() error {
+		log, dir := failure.logger(log), datadir.ToWALDir(d.Path)
+		if !wal.Repair(log, dir) { // A crash can leave half a record.
+			return fmt.Errorf("%w: the end of the log cannot be repaired", errBroken)
+		}
+		file, err := wal.Open(log, dir, d.start)
+		if err != nil {
+			return err
+		}
+		if _, _, _, err = file.ReadAll(); err == nil {
+			err = file.Save(&raftpb.HardState{Term: &term, Vote: new(uint64(d.ID)), Commit: d.state.Commit}, nil)
+		}
+		return errors.Join(err, file.Close())
+	})
+}

@@ -1,0 +1,55 @@
+package member
+
+import (
+	"context"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"stayline/internal/base/clock"
+)
+
+// strides follows the end of the entries that Raft has handed to etcd. It hands over more only once it has been told
+// that the last are applied, so it knows of all up to from.
+type strides struct {
+	mu       sync.Mutex
+	from, to uint64
+}
+
+// note returns how many of the entries handed over Raft may still take for unapplied.
+func (s *strides) note(handed uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if handed > s.to {
+		s.from, s.to = s.to, handed
+	}
+	return s.to - s.from
+}
+
+// campaign starts a pre-vote, unless Raft might then look for compacted entries (see catchUpEntries). The member
+// still votes, and Raft's own timeout is safe.
+func (r *raftServer) campaign(ctx context.Context) {
+	if r.strides.note(r.CommittedIndex()) <= catchUpEntries {
+		r.step(ctx, raftpb.MsgHup)
+	}
+}
+
+// followStrides looks often enough to see where each handout ends.
+func (r *raftServer) followStrides(ctx context.Context) {
+	for clock.Pause(ctx, greetLeaderEvery/2) {
+		r.strides.note(r.CommittedIndex())
+	}
+}
+
+func (r *raftServer) forgetLeader(ctx context.Context) { r.step(ctx, raftpb.MsgForgetLeader) }
+
+func (r *raftServer) transfer(ctx context.Context, heir raftID) {
+	_ = r.MoveLeader(ctx, uint64(r.id()), uint64(heir)) // The caller sees who leads.
+}
+
+// step hands Raft a message as from the member itself, which is the only sender whose MsgHup it takes.
+func (r *raftServer) step(ctx context.Context, kind raftpb.MessageType) {
+	// It fails only when the server stops.
+	_ = r.Process(ctx, &raftpb.Message{Type: kind.Enum(), From: new(raft.LocalAppendThread), To: new(uint64(r.id()))})
+}

@@ -1,0 +1,164 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/probe"
+)
+
+const (
+	// firstLeaderPatience is how long a new disk waits for a leader. It holds nothing yet, so it can start over.
+	firstLeaderPatience = 10 * time.Second
+	// maxLost bounds the reports of dead nodes that wait. Past it, the leader's silence has to tell.
+	maxLost = 128
+)
+
+// site is what a member's two logs share.
+type site struct {
+	self     cluster.Member
+	dir      string
+	client   *etcd.Client
+	founders []cluster.Member
+	health   health
+	tasks    sync.WaitGroup
+}
+
+// supervisor keeps a member fit to vote in one log.
+type supervisor struct {
+	*site
+	raftLog  raftLog
+	exchange probe.Method[report, report]
+	force    forceOrder
+	log      *slog.Logger
+	onWait   func()
+
+	peers *peers
+	lost  chan ident.NodeName // Nodes reported dead.
+	// disk is what the stopped member's disk holds, and nil while that is not known.
+	disk    atomic.Pointer[disk]
+	server  atomic.Pointer[server] // nil while it does not run.
+	waiting atomic.Pointer[string]
+}
+
+// running returns nil while no server runs.
+func (m *supervisor) running() server {
+	if r := m.server.Load(); r != nil {
+		return *r
+	}
+	return nil
+}
+
+// reason says why the member does not vote. It is empty when it does.
+func (m *supervisor) reason() string {
+	if reason := m.waiting.Load(); reason != nil {
+		return *reason
+	}
+	return "starting"
+}
+
+func (m *supervisor) wait(reason string) {
+	if m.reason() == reason {
+		return
+	}
+	m.waiting.Store(&reason)
+	m.onWait()
+	if reason == "" {
+		m.log.Info("store member votes")
+	} else {
+		m.log.Warn("store member does not vote", "reason", reason)
+	}
+}
+
+// supervise runs one server after another, each only after its disk has been judged.
+func (m *supervisor) supervise(ctx context.Context) {
+	var broken error
+	for ctx.Err() == nil {
+		found := &disk{Problem: broken}
+		if broken == nil {
+			found = m.raftLog.readDisk()
+		}
+		m.disk.Store(found)
+		plan, err := m.decide(ctx, found)
+		if err != nil {
+			return
+		}
+		err = m.run(ctx, plan)
+		if broken = nil; errors.Is(err, errBroken) {
+			broken = err
+		}
+		if ctx.Err() == nil {
+			m.wait(err.Error())
+			clock.Pause(ctx, retryEvery)
+		}
+	}
+}
+
+// run serves until ctx ends or the server has to stop, and returns the cause.
+func (m *supervisor) run(ctx context.Context, plan plan) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	r, err := m.raftLog.start(ctx, plan)
+	if err != nil {
+		return err
+	}
+	for len(m.lost) > 0 {
+		<-m.lost // These are from before the server ran.
+	}
+	m.server.Store(&r)
+	var duties sync.WaitGroup
+	for _, duty := range []func(context.Context, server){m.greetPeers, m.watchLeader, m.resignIfSlow} {
+		duties.Go(func() { duty(ctx, r) })
+	}
+	for _, duty := range r.duties() {
+		duties.Go(func() { duty(ctx) })
+	}
+	stop(r.guard(func() error { return m.watchFitness(ctx, r) }))
+	m.disk.Store(nil)
+	m.server.Store(nil)
+	return cmp.Or(r.close(duties.Wait), context.Cause(ctx))
+}
+
+// watchFitness returns when the server must stop.
+func (m *supervisor) watchFitness(ctx context.Context, r server) error {
+	for led := time.Now(); clock.Pause(ctx, retryEvery); {
+		if err := r.stopped(); err != nil {
+			return err
+		}
+		switch leaderless := r.leaderID() == 0; {
+		case m.health.free.Load() < minFree:
+			m.wait(errDiskFull.Error())
+			resigning, cancel := context.WithTimeout(ctx, time.Second)
+			_ = m.resign(resigning) // Failing that, the others elect.
+			cancel()
+			return errDiskFull
+		case leaderless && !r.alone() && m.force.given():
+			return errors.New("the operator ordered a restart as the only member")
+		case leaderless && !r.followed() && time.Since(led) > firstLeaderPatience:
+			return errors.New("no leader has made contact since the member took its seat")
+		case leaderless:
+			if time.Since(led) > lastRound {
+				m.wait("no leader is elected")
+			}
+			continue
+		case !votes(r):
+			m.wait("catching up as a learner")
+		default:
+			m.wait("")
+			if m.force.given() && r.settled(ctx) {
+				m.force.clear() // It must not apply to some later start.
+			}
+		}
+		led = time.Now()
+	}
+	return ctx.Err()
+}

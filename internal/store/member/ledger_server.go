@@ -171,10 +171,18 @@ func (r *ledgerServer) rootsLeader() seat {
 	return seat{}
 }
 
-// followRoster makes the ledger's voters those that the root lists. It works from the two lists alone, so it mends
+// followRoster makes the ledger's voters those that the root lists or lets vote. It works from the lists alone, so it mends
 // whatever a crash left half done.
 func (r *ledgerServer) followRoster(ctx context.Context, lastHeard learners) error {
-	if r.matchesRoot() {
+	root := r.log.root.running()
+	if root == nil {
+		return nil
+	}
+	rooted, known := membersOf(voters(root.seats())), r.log.client.Members()
+	// The root is spared a read while the same members vote in both logs.
+	if !slices.ContainsFunc(r.seats(), func(s seat) bool {
+		return s.Learner || !slices.Contains(known, s.Member) || !slices.Contains(rooted, s.Member)
+	}) {
 		return nil
 	}
 	current, err := readRoster(ctx, r.log.client)
@@ -183,27 +191,18 @@ func (r *ledgerServer) followRoster(ctx context.Context, lastHeard learners) err
 	}
 	var waits []error
 	for _, s := range r.seats() {
-		listed, retired := slices.Contains(current.List, s.Member), current.retired[s.Member.Name]
+		retired := current.retired[s.Member.Name]
+		belongs := slices.Contains(current.List, s.Member) || slices.Contains(rooted, s.Member) && !retired
 		switch {
 		case s.Learner && !retired:
-			waits = append(waits, r.log.tendLearner(ctx, r, s, listed, lastHeard))
+			waits = append(waits, r.log.tendLearner(ctx, r, s, belongs, lastHeard))
 		case s.Learner:
 			waits = append(waits, r.log.unseat(ctx, r, s))
-		case !listed:
+		case !belongs:
 			waits = append(waits, r.unseatVoter(ctx, s))
 		}
 	}
 	return errors.Join(waits...)
-}
-
-// matchesRoot spares the root a read while nothing changes: the same members vote in both logs.
-func (r *ledgerServer) matchesRoot() bool {
-	listed := r.log.client.Members()
-	root := r.log.root.running()
-	return root != nil && !slices.ContainsFunc(r.seats(), func(s seat) bool {
-		return s.Learner || !slices.Contains(listed, s.Member) ||
-			!slices.ContainsFunc(root.seats(), func(rooted seat) bool { return rooted.Member == s.Member })
-	})
 }
 
 func (r *ledgerServer) unseatVoter(ctx context.Context, s seat) error {

@@ -16,7 +16,7 @@ import (
 // There are two lists of members: Raft's seats, and cluster.Members, which names the grantors and archives.
 // A node joins by taking a seat, and an operator removes one by retiring its name. The leader then brings
 // both lists in line a step at a time, so a change that a crash interrupts is finished by the next leader.
-// The ledger's leader in turn follows cluster.Members (see followRoster).
+// The ledger's leader in turn follows both (see followRoster).
 
 const retiredPrefix = "member/retired/"
 

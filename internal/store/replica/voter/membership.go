@@ -32,8 +32,8 @@ func (v *Voter) Commit(ctx context.Context) (Status, error) {
 	return status, errNotLeader
 }
 
-// AddLearner, Promote and Remove return once the change is committed, or Raft has dropped it because another was
-// under way. The status that they return tells which.
+// AddLearner returns once the change is committed, or Raft has dropped it because another was under way. The status
+// tells which. Promote and Remove do the same.
 func (v *Voter) AddLearner(ctx context.Context, s quorum.Seat) (Status, error) {
 	return v.change(ctx, raftpb.ConfChangeAddLearnerNode, s)
 }

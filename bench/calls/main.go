@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -27,6 +28,8 @@ var (
 	scenarioFile = flag.String("scenario", "bench/calls/phones.yaml", "the tenants and phones")
 	systemNames  = flag.String("systems", "stayline,rival", "what to measure")
 	coreCount    = flag.Int("cores", 12, "the cores that all of a system's servers have together; the phones get the rest")
+	memberCores  = flag.Int("member-cores", 0, "give the store three nodes of its own, on this many more cores, and count only the servers' CPU")
+	serverCount  = flag.Int("servers", 0, "the number of servers, in place of the scenario's")
 	rateList     = flag.String("rates", "250,500,1000,1500,2000,3000,4000,5000,6000,8000", "the calls a second to offer in turn, until one rate is not sustained")
 	period       = flag.Duration("for", 5*time.Second, "how long each rate is offered")
 	profiles     = flag.String("profiles", "", "a folder for a CPU profile of each node, over the first 30 s of each rate")
@@ -61,16 +64,18 @@ func measureAll(ctx context.Context) error {
 		return err
 	}
 	s.Seed = 1 + rand.Uint64N(1e9)
+	s.Servers = cmp.Or(*serverCount, s.Servers)
 	cores, err := sandbox.SplitCores(*coreCount, s.Servers)
 	if err != nil {
 		return err
 	}
-	lan, err := network.New(ctx, network.Config{Sites: make([]int, max(s.Servers, 2))})
+	ours := &cluster{servers: s.Servers, memberCores: takeCores(&cores.Phones, *memberCores)}
+	lan, err := network.New(ctx, network.Config{Sites: make([]int, s.Servers+members)})
 	if err != nil {
 		return err
 	}
 	defer lan.Close()
-	systems := map[string]system{"stayline": &cluster{servers: s.Servers}, "rival": &rival{}}
+	systems := map[string]system{"stayline": ours, "rival": &rival{}}
 	for name := range strings.SplitSeq(*systemNames, ",") {
 		if systems[name] == nil {
 			return fmt.Errorf("no such system: %s", name)
@@ -105,9 +110,9 @@ func measure(ctx context.Context, sys system, lan *network.Network, cores sandbo
 		if c, ours := sys.(*cluster); ours && *profiles != "" {
 			profiled = c.profile(ctx, filepath.Join(*profiles, fmt.Sprint(rate)))
 		}
-		before := othersCPU()
+		before := othersCPU(sys)
 		outcomes := town.offer(rate, *period)
-		step := summarize(outcomes, othersCPU()-before)
+		step := summarize(outcomes, othersCPU(sys)-before)
 		profiled()
 		fmt.Printf("%6.0f/s: %s\n", rate, step)
 		if made = append(made, outcomes...); !step.sustained() {

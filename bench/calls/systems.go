@@ -8,8 +8,11 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"stayline/bench/pair"
 	"stayline/bench/sandbox"
@@ -44,23 +47,27 @@ func (r *rival) stop() {
 	}
 }
 
-// cluster is Stayline with its default settings. The first three servers are the store's members.
+const members = 3
+
+// cluster is Stayline with its default settings. The first servers are the store's members, unless those have cores of their own.
 type cluster struct {
-	servers int
-	dir     string
-	client  *api.Client
-	admins  []string
-	running []*exec.Cmd
+	memberCores unix.CPUSet
+	servers     int
+	dir         string
+	client      *api.Client
+	admins      []string
+	running     []*exec.Cmd
 }
 
 func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox.Cores, population *scenario.Population) (servers [][]netip.Addr, err error) {
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: c.servers})
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: c.servers, Members: members, Separate: c.memberCores.Count() > 0})
 	if err != nil {
 		return nil, err
 	}
-	if len(nodes) > c.servers {
-		return nil, errors.New("the scenario needs at least three servers")
+	if len(nodes) > c.servers && c.memberCores.Count() == 0 {
+		return nil, errors.New("the scenario needs at least three servers, or -member-cores")
 	}
+	nodes = slices.Concat(nodes[len(nodes)-c.servers:], nodes[:len(nodes)-c.servers]) // Servers first.
 	harness.PlaceOnHosts(nodes)
 	if c.dir, err = os.MkdirTemp("", "stayline-calls-"); err != nil {
 		return nil, err
@@ -71,13 +78,17 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox
 	}
 	for i, node := range nodes {
 		cmd, err := local.Command(*binary, node.Name)
-		if err := errors.Join(err, lan.Boot(network.Host(i), nil), sandbox.MoveTo(cores.Servers[i])); err != nil {
+		own := c.memberCores
+		if node.Server {
+			own, servers = cores.Servers[i], append(servers, node.Addresses.Own)
+		}
+		if err := errors.Join(err, lan.Boot(network.Host(i), nil), sandbox.MoveTo(own)); err != nil {
 			return nil, err
 		}
 		if err := lan.Start(network.Host(i), cmd); err != nil {
 			return nil, err
 		}
-		c.running, servers = append(c.running, cmd), append(servers, node.Addresses.Own)
+		c.running = append(c.running, cmd)
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

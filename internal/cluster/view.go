@@ -43,8 +43,12 @@ type Server struct {
 	// LastWrite, if the fence gives it, is the revision of the incarnation's last write.
 	LastWrite store.Revision `cbor:"10,keyasint,omitempty"`
 	// Untested, with CutOff, says that the server has never had an answer, so its ends may just ignore probes.
-	Untested bool           `cbor:"11,keyasint,omitempty"`
-	Rev      store.Revision `cbor:"-"`
+	Untested bool `cbor:"11,keyasint,omitempty"`
+	// Limping marks a server that is replaced for a bad link or starvation, and its next incarnation until that is
+	// over. It is given work only when no other is left.
+	Limping bool           `cbor:"30,keyasint,omitempty"`
+	Health  LinkHealth     `cbor:"31,keyasint,omitzero"`
+	Rev     store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

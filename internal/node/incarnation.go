@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/base/trouble"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
@@ -24,6 +25,7 @@ import (
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server"
+	"stayline/internal/server/health"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
@@ -123,7 +125,7 @@ func (in *incarnation) open(closers *[]func()) error {
 	cfg, secret := in.node.cfg, in.node.secret
 	var err error
 	in.relay, err = relay.Start(in.ctx, relay.Config{
-		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media,
+		Incarnation: in.self.Incarnation, Endpoint: cfg.Endpoint, Secret: secret, Gate: in.gate, Media: cfg.Media, SIP: cfg.SIP,
 		Interface: cfg.Addresses.Interface, OnReport: in.onReport, Pulse: in.node.page.Pulse, Log: in.log,
 		Music: func(name string) []int16 { return in.directory().Music(name) },
 	})
@@ -172,7 +174,10 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
 		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
-		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement,
+		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement, Raise: trouble.Node.Raise,
+		Vitals: func() health.Vitals {
+			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
+		},
 		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
 		},

@@ -49,6 +49,7 @@ type node struct {
 	view    atomic.Pointer[cluster.View]
 	changed chan struct{} // Closed and replaced with each view.
 	running atomic.Pointer[incarnation]
+	limping atomic.Bool // As its latest incarnation was last seen.
 }
 
 // Run runs the node until ctx ends, which stops it at once, or until leave is closed and it has handed over

@@ -70,6 +70,7 @@ func (n *node) catchUp(ctx context.Context) {
 func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server, error) {
 	view, err := n.awaitView(ctx, 0)
 	for err == nil {
+		server.Limping = n.limping.Load()
 		joined, txn := view.Join(server)
 		result, failed := n.store.Do(ctx, txn)
 		switch {

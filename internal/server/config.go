@@ -10,12 +10,14 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/base/trouble"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/edge"
+	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
@@ -52,6 +54,9 @@ type Config struct {
 	Resolve      func(host string, done func([]netip.AddrPort))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
+	// Vitals measures the links and the machine. Raise names a trouble.
+	Vitals func() health.Vitals
+	Raise  func(trouble.Kind, string)
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }

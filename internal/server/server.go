@@ -42,6 +42,7 @@ type Server struct {
 	outages   *health.Outages
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
+	links     *health.Links
 	takeover  *takeover.Takeover
 	addresses *holder.Addresses
 	mover     *holder.Mover
@@ -77,7 +78,10 @@ func New(cfg Config, view *cluster.View) *Server {
 		}
 	})
 	loop.Every(cfg.Loop, health.ProbeEvery, s.reach.Probe)
-	loop.Every(cfg.Loop, health.ProbeEvery, s.heartbeat.AskIfStalled)
+	loop.Every(cfg.Loop, health.ProbeEvery, func() {
+		s.heartbeat.AskIfStalled()
+		s.links.Check()
+	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
 }
@@ -101,9 +105,12 @@ func (s *Server) wire(cfg Config) {
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
 		SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.Fence,
 	})
+	s.links = health.NewLinks(health.LinksConfig{
+		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
+	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, SteadyAfter: cfg.SteadyAfter, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
-		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome,
+		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Sound: s.links.Sound, Raise: cfg.Raise,
 	})
 	s.orders = holder.NewOrders(holder.OrdersConfig{
 		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnInvite: s.reach.NoteInvite,

@@ -89,6 +89,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Directory: provisioned,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
+		Vitals: in.vitals, Raise: n.raise,
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
@@ -102,6 +103,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 }
 
 func (in *incarnation) setView(view *cluster.View) {
+	in.node.noteLimping(view)
 	if view.Fenced(in.self.Incarnation) {
 		in.end()
 		return

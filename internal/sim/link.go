@@ -38,7 +38,7 @@ func (l *link) transmit() {
 	w := l.from.world
 	switch {
 	case l.to.loop.ended || l.from.loop.ended && !l.from.open():
-	case !l.from.open() || !l.from.node.reaches(l.to.node):
+	case !l.from.open() || !l.from.node.reaches(l.to.node) || l.from.node.noSignallingTo[l.to.node] != 0:
 		l.stuck += retransmit
 		w.after(retransmit, l.transmit)
 	case l.stuck > stuckTime:

@@ -22,6 +22,7 @@ const (
 
 // node is a machine and the process on it.
 type node struct {
+	ailments
 	world    *world
 	name     ident.NodeName
 	endpoint ident.Endpoint
@@ -126,7 +127,7 @@ func (n *node) join() {
 	w, main := n.world, n.main
 	main.later(w.delay(lateCommit), func() {
 		w.store.when(n, main, func() {
-			self, txn := w.store.view.Join(cluster.Server{Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease})
+			self, txn := w.store.view.Join(cluster.Server{Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Limping: n.limping})
 			w.store.apply(txn)
 			view := w.store.view
 			main.later(w.delay(lateCommit), func() { n.current = n.incarnate(self, view) })

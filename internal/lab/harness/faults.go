@@ -119,6 +119,9 @@ func (h *harness) fire(ctx, playing context.Context, f *fault) (end func() error
 			h.background.Go(func() { h.watchLink(watching, n) })
 		}
 	}
+	if f.plan.Named != "" {
+		h.background.Go(func() { h.awaitNamed(playing, f.plan) })
+	}
 	if site.Probes(f.plan) && len(addresses) > 0 {
 		h.background.Go(func() { h.probe(playing, f, addresses) })
 	}

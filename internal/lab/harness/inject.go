@@ -38,9 +38,11 @@ func (h *harness) inject(plan scenario.Fault, nodes []*node) (injection, error) 
 		return h.crash(plan, nodes), nil
 	case scenario.Pause:
 		return freeze(nodes, plan.WholeMachine), nil
-	case scenario.Partition, scenario.OneWayPartition, scenario.PacketLoss:
+	case scenario.Partition, scenario.OneWayPartition, scenario.PacketLoss, scenario.PairCut, scenario.BlockedPort:
 		heal, err := h.cut(plan, nodes)
 		return injection{undo: heal}, err
+	case scenario.BusyPrograms:
+		return starve(nodes, plan.Programs)
 	case scenario.SlowDisk:
 		return slowDisks(plan, nodes)
 	case scenario.Drain:
@@ -57,8 +59,13 @@ func (h *harness) cut(plan scenario.Fault, nodes []*node) (heal func() error, er
 		Cluster: plan.Peer != scenario.Endpoints, Endpoints: plan.Peer != scenario.Cluster,
 		Incoming: plan.Drop != scenario.Outgoing, Outgoing: plan.Drop != scenario.Incoming, Loss: 1,
 	}
-	if plan.Kind == scenario.PacketLoss {
+	switch plan.Kind {
+	case scenario.PacketLoss:
 		cut.Loss = plan.Loss
+	case scenario.PairCut:
+		*cut = network.Cut{EachOther: true, Loss: 1}
+	case scenario.BlockedPort:
+		*cut = network.Cut{Port: plan.Port, Loss: 1}
 	}
 	for _, n := range nodes {
 		cut.Hosts = append(cut.Hosts, n.host)

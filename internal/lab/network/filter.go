@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 )
 
 // Cut drops frames between a group of hosts and everyone else, silently.
@@ -15,6 +16,10 @@ type Cut struct {
 	Cluster, Endpoints bool   // Whom they are cut from.
 	Incoming, Outgoing bool
 	Loss               float64 // The share of frames dropped.
+	// EachOther cuts the hosts from each other instead.
+	EachOther bool
+	// Port, if set, is closed to the rest of the cluster, for TCP and UDP.
+	Port uint16
 }
 
 // Cut applies to all its hosts at one instant, and lasts until heal is called.
@@ -96,6 +101,16 @@ func (f *filter) addRules(cut *Cut, forward, input *nftables.Chain, ports *nftab
 	}
 	for _, host := range cut.Hosts {
 		from, to := sender(expr.CmpOpEq, host), receiver(expr.CmpOpEq, host)
+		for _, other := range cut.Hosts {
+			if cut.EachOther && other != host {
+				f.rule(forward, from, receiver(expr.CmpOpEq, other), drop)
+			}
+		}
+		for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {
+			if cut.Port != 0 {
+				f.rule(forward, to, toPort(protocol, cut.Port), drop)
+			}
+		}
 		if cut.Cluster && cut.Outgoing {
 			f.rule(forward, from, toOutside, drop)
 		}
@@ -120,6 +135,13 @@ func sender(op expr.CmpOp, host Host) []expr.Any {
 
 func receiver(op expr.CmpOp, host Host) []expr.Any {
 	return meta(expr.MetaKeyOIFNAME, op, []byte(host.port()+"\x00"))
+}
+
+func toPort(protocol byte, port uint16) []expr.Any {
+	return append(meta(expr.MetaKeyL4PROTO, expr.CmpOpEq, []byte{protocol}),
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
+	)
 }
 
 // meta compares as many bytes as data has.

@@ -177,7 +177,7 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	c.require(fault.ID != "", at+"id", "is missing")
 	c.require(!earlier(fault.ID), at+"id", "repeats %q", fault.ID)
 	within(c, at+"at_s", fault.At, 0, s.Run)
-	oneOf(c, at+"kind", fault.Kind, ProcessKill, MachineLoss, Pause, Partition, OneWayPartition, PacketLoss, SlowDisk, ClockStep, Drain, Restart)
+	oneOf(c, at+"kind", fault.Kind, ProcessKill, MachineLoss, Pause, Partition, OneWayPartition, PacketLoss, PairCut, BlockedPort, BusyPrograms, SlowDisk, ClockStep, Drain, Restart)
 	oneOf(c, at+"expect", fault.Expect, Survive, SurviveCalls, ExpectDrain, SafetyOnly)
 	within(c, at+"count", fault.Count, 0, s.Servers+s.StoreMembers)
 	within(c, at+"for_s", fault.For, 0, maxSeconds)
@@ -213,6 +213,13 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	}
 	if only("loss", fault.Loss != 0, PacketLoss) {
 		within(c, at+"loss", fault.Loss, 0.000001, 1)
+	}
+	c.require(fault.Kind != PairCut || fault.Count == 2, at+"count", "must be 2")
+	if only("port", fault.Port != 0, BlockedPort) {
+		c.require(fault.Port != 0, at+"port", "is missing")
+	}
+	if only("programs", fault.Programs != 0, BusyPrograms) {
+		within(c, at+"programs", fault.Programs, 1, 1000)
 	}
 	if only("sync_ms", fault.Sync != 0, SlowDisk) {
 		within(c, at+"sync_ms", fault.Sync, 0.1, 600_000)

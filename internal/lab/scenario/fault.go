@@ -25,6 +25,10 @@ type Fault struct {
 	Sync         Millis  `yaml:"sync_ms,omitempty"`
 	Step         Seconds `yaml:"step_s,omitempty"`
 	Disk         Disk    `yaml:"disk,omitempty"`
+	Port         uint16  `yaml:"port,omitempty"`
+	Programs     int     `yaml:"programs,omitempty"`
+	// Named is a trouble that the cluster's status must then show.
+	Named string `yaml:"named,omitempty"`
 }
 
 // Length is how long the fault lasts; zero if it is never ended.
@@ -59,6 +63,9 @@ const (
 	Partition       FaultKind = "partition"
 	OneWayPartition FaultKind = "one_way_partition"
 	PacketLoss      FaultKind = "packet_loss"
+	PairCut         FaultKind = "pair_cut"
+	BlockedPort     FaultKind = "blocked_port"
+	BusyPrograms    FaultKind = "busy_programs"
 	SlowDisk        FaultKind = "slow_disk"
 	ClockStep       FaultKind = "clock_step"
 	Drain           FaultKind = "drain"

@@ -44,6 +44,9 @@ const (
 	Audio Kind = iota
 	// Arrival is a datagram as it came from the address From to the port To, not yet looked at.
 	Arrival
+	// Probe asks for an Echo with the same number in Call. They measure the link, and have no anchors.
+	Probe
+	Echo
 )
 
 // Detour says whether an entry may go back to the last holder of its address. It is the high half of a byte.

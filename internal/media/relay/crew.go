@@ -86,6 +86,9 @@ func (c *crew) turn(t *thread, active int) {
 		count, behind, parked = count+n, behind || more, parked || waits
 		t.polled = append(t.polled, unix.PollFd{Fd: int32(c.lanes[i].fd), Events: unix.POLLIN})
 	}
+	if t.number == 0 {
+		t.probe()
+	}
 	if t.finish(); t.number == 0 && c.relay.config.Pulse != nil {
 		c.relay.config.Pulse()
 	}

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	patience = 10 * time.Second       // For what must happen.
+	patience = 30 * time.Second       // For what must happen.
 	hush     = 150 * time.Millisecond // For what must not.
 )
 

@@ -18,6 +18,7 @@ type lane struct {
 	mu sync.Mutex // Held by the worker that serves it.
 	// drained is when the queue was last known to be empty. Nothing in it is older.
 	drained time.Duration
+	asked   time.Duration // When it was last read.
 	lot     lot
 	// The worker that served it last holds its packets until its count of flushes has passed this one.
 	servedBy *worker
@@ -49,8 +50,9 @@ func bundles(from *link.Receiver) *lane {
 	return &lane{fd: from.FD(), receive: func(late bool) ([]link.Entry, bool) {
 		entries, drained := from.Receive()
 		if late {
-			stale.Add(float64(len(entries)))
-			return nil, drained
+			count := len(entries) // A late probe still shows that the link works.
+			entries = slices.DeleteFunc(entries, func(e link.Entry) bool { return e.Kind < link.Probe })
+			stale.Add(float64(count - len(entries)))
 		}
 		return entries, drained
 	}}

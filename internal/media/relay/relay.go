@@ -5,6 +5,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -55,6 +56,8 @@ type Relay struct {
 	link       *link.Link
 	crew       *crew
 	musician   *worker
+	prober     prober
+	hunger     starvation
 	stop       context.CancelFunc
 	stopped    chan struct{}
 
@@ -84,7 +87,9 @@ var _ media.Relay = (*Relay)(nil)
 func Start(ctx context.Context, c Config) (*Relay, error) {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Media.FirstPort, c.Media.LastPort = cmp.Or(c.Media.FirstPort, 10000), cmp.Or(c.Media.LastPort, 32767)
-	c.SIP.Port, c.SIP.TLSPort = cmp.Or(c.SIP.Port, 5060), cmp.Or(c.SIP.TLSPort, 5061)
+	if c.SIP.Port == 0 {
+		return nil, errors.New("the relay must be told the SIP ports, to keep audio from them")
+	}
 	if anchorsIn(c.Media) < 1 {
 		return nil, fmt.Errorf("audio ports %d to %d hold no even port with the next above it", c.Media.FirstPort, c.Media.LastPort)
 	}
@@ -96,6 +101,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
 	}
+	r.prober.peers = map[ident.Incarnation]*probed{}
 	r.publishRoutes()
 	var err error
 	lanes := min(maxThreads, priority.Cores)
@@ -115,7 +121,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 func (r *Relay) run(ctx context.Context) {
 	defer close(r.stopped)
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic} {
+	for _, task := range []func(context.Context){r.crew.run, r.keepHouse, r.openReserved, r.playMusic, r.watchCores} {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()

@@ -95,6 +95,10 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 			w.flush()
 			w.flushed = asked
 		}
+		if asked-l.drained > behindAfter {
+			w.relay.hunger.behind.Add(int64(asked - max(l.asked, l.drained)))
+		}
+		l.asked = asked
 		entries, drained := l.receive(asked-l.drained > staleAfter)
 		w.now, w.routes = w.relay.now(), w.relay.routes.Load()
 		w.retry(&l.lot)
@@ -107,9 +111,13 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		}
 		w.warm(entries)
 		for i := range entries {
-			w.route(&entries[i], &l.lot)
+			if e := &entries[i]; e.Kind < link.Probe {
+				w.route(e, &l.lot)
+				count++
+			} else {
+				w.probed(e)
+			}
 		}
-		count += len(entries)
 		if behind = !drained; drained {
 			l.drained = asked
 			break

@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
 )
@@ -13,6 +14,9 @@ const (
 	// One whose own write has waited for sharedAfter grants no such request, nor for sharedFor after that write is done.
 	sharedAfter = time.Second
 	sharedFor   = 4 * time.Second
+	// A write that takes sluggish has met a retransmission. That is a hint of a bad link for hintFor.
+	sluggish = 180 * time.Millisecond
+	hintFor  = 5 * time.Second
 )
 
 // HeartbeatConfig is what a Heartbeat needs.
@@ -22,6 +26,9 @@ type HeartbeatConfig struct {
 	SteadyAfter time.Duration
 	Outages     *Outages
 	Reach       *Reach
+	// Sound reports whether the server's links allow it to ask for work.
+	Sound func() bool
+	Raise func(trouble.Kind, string)
 	// Store stores when the server was last known to work.
 	Store func(alive time.Time, done func())
 	// AskReplacement asks the grantors to report this server, for the next second.
@@ -36,6 +43,7 @@ type Heartbeat struct {
 
 	beatSent   time.Time // Zero unless a heartbeat is in flight.
 	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
+	sluggishAt time.Time // When a sluggish heartbeat was last done.
 	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
 }
 
@@ -50,6 +58,9 @@ func (h *Heartbeat) Beat() {
 	h.beatSent = h.Now()
 	h.Store(h.lastAlive(), func() {
 		took := h.Now().Sub(h.beatSent)
+		if took > sluggish {
+			h.sluggishAt = h.Now()
+		}
 		if took > sharedAfter {
 			h.slowBeatAt = h.Now()
 		}
@@ -57,7 +68,7 @@ func (h *Heartbeat) Beat() {
 			h.OnQuick()
 		}
 	})
-	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter {
+	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter && h.Sound() {
 		self.Steady = true
 		h.Root.Write(cluster.Update(self))
 	}
@@ -78,6 +89,11 @@ func (h *Heartbeat) SharesStall() bool {
 	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sharedAfter || h.Now().Sub(h.slowBeatAt) < sharedFor
 }
 
+// SlowStore reports whether the store has lately been slow to take this server's writes.
+func (h *Heartbeat) SlowStore() bool {
+	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sluggish || h.Now().Sub(h.sluggishAt) < hintFor
+}
+
 // AskIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
 func (h *Heartbeat) AskIfStalled() {
 	if !h.beatSent.IsZero() && h.Outages.Leased() && min(h.Now().Sub(h.beatSent), h.Now().Sub(h.Outages.leaseSince)) > stallAfter && !h.Outages.thawing() {
@@ -85,6 +101,7 @@ func (h *Heartbeat) AskIfStalled() {
 			h.askedFor = h.beatSent
 			h.Log.Warn("the store takes no writes from this server; asking to be replaced")
 		}
+		h.Raise(StoreLink, "the store has taken no write from it for 3 s; check its way to the members' TCP ports")
 		h.AskReplacement()
 	}
 }

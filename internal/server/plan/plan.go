@@ -64,10 +64,14 @@ func (p *Plan) Without(inc ident.Incarnation) *Plan {
 
 // candidates prefers steady servers, then any that stay; a draining server is better than none.
 func candidates(view *cluster.View) []cluster.Server {
-	var tiers [3][]cluster.Server
+	var tiers [4][]cluster.Server
 	for _, server := range view.SortedServers() {
 		switch {
 		case server.Fenced:
+		case server.Limping: // They may not reach each other, so one takes all.
+			if len(tiers[3]) == 0 {
+				tiers[3] = append(tiers[3], server)
+			}
 		case server.Draining:
 			tiers[2] = append(tiers[2], server)
 		case server.Steady:
@@ -92,7 +96,7 @@ func (p *Plan) staying(inc ident.Incarnation) bool {
 // home without waiting for a steady server, since no other can use it.
 func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
 	home, staying := p.byName[address.Home]
-	if !staying || !address.Fixed && home.Steady != p.candidates[0].Steady {
+	if !staying || home.Limping && home.Incarnation != p.candidates[0].Incarnation || !address.Fixed && home.Steady != p.candidates[0].Steady {
 		return 0, false
 	}
 	return home.Incarnation, true

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,13 @@ const (
 	// stuckTime gives up on a connection that delivers nothing: after a partition, a new one is
 	// quicker than TCP's backed-off retransmission.
 	stuckTime = time.Second
+	// An idle connection gets an empty message every pingEvery, so that it breaks soon after its way does.
+	pingEvery = 400 * time.Millisecond
+	// unconnectedAfter is longer than one dial, which a single lost packet can spoil.
+	unconnectedAfter = dialTime + 300*time.Millisecond
+	// The kernel repeats a segment after 200 ms at the soonest, and then doubles that. From Linux 6.15 it can be told
+	// leastRTO, so that loss costs tens of milliseconds and not seconds.
+	leastRTO = 20 * time.Millisecond
 )
 
 var dropped = promauto.NewCounter(prometheus.CounterOpts{
@@ -72,13 +80,14 @@ type Link struct {
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 
-	mu    sync.Mutex
-	peers map[ident.Incarnation]*outbox
+	mu      sync.Mutex
+	peers   map[ident.Incarnation]*outbox
+	greeted map[ident.Incarnation]bool // Who has connected to this server.
 }
 
 // Start listens on the server's PeerLink port.
 func Start(ctx context.Context, cfg Config) (*Link, error) {
-	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}}
+	l := &Link{cfg: cfg, peers: map[ident.Incarnation]*outbox{}, greeted: map[ident.Incarnation]bool{}}
 	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.PeerLink).String())
 	if err != nil {
 		return nil, err
@@ -106,16 +115,31 @@ func (l *Link) SetView(view *cluster.View) {
 		if view.Fenced(inc) {
 			out.stop()
 			delete(l.peers, inc)
+			delete(l.greeted, inc)
 		}
 	}
 	for inc, server := range view.Servers {
 		if !server.Fenced && inc != l.cfg.Self.Incarnation && l.peers[inc] == nil && l.ctx.Err() == nil {
 			ctx, stop := context.WithCancel(l.ctx)
-			out := &outbox{link: l, to: server, stop: stop, wake: make(chan struct{}, 1)}
+			out := &outbox{link: l, to: server, made: time.Now(), stop: stop, wake: make(chan struct{}, 1)}
 			l.peers[inc] = out
 			l.workers.Go(func() { out.run(ctx) })
 		}
 	}
+}
+
+// Unconnected lists the servers to which no connection has been possible for some time, and those that have never
+// made one to this server: its own port may be the blocked one.
+func (l *Link) Unconnected() (servers []ident.Incarnation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for inc, out := range l.peers {
+		since := out.downSince.Load()
+		if since != nil && time.Since(*since) > unconnectedAfter || !l.greeted[inc] && time.Since(out.made) > unconnectedAfter {
+			servers = append(servers, inc)
+		}
+	}
+	return servers
 }
 
 // Send never blocks. It encodes the message at once, so the caller may go on changing it.
@@ -157,12 +181,17 @@ func (l *Link) receive(conn net.Conn) error {
 		return err
 	}
 	_ = conn.SetDeadline(time.Time{})
+	l.mu.Lock()
+	l.greeted[greeting.From] = true
+	l.mu.Unlock()
 	for {
 		message, err := readFrame[peer.Message](reader)
 		if err != nil {
 			return err
 		}
-		l.cfg.OnMessage(greeting.From, message)
+		if message != (peer.Message{}) {
+			l.cfg.OnMessage(greeting.From, message)
+		}
 	}
 }
 
@@ -170,8 +199,11 @@ func (l *Link) receive(conn net.Conn) error {
 type outbox struct {
 	link *Link
 	to   cluster.Server
+	made time.Time
 	stop context.CancelFunc
 	wake chan struct{}
+	// downSince is nil while there is a connection, and while this server may not make one.
+	downSince atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	frames []byte
@@ -204,11 +236,14 @@ func (o *outbox) run(ctx context.Context) {
 	cfg, gap := o.link.cfg, false
 	for failing := time.Now(); ctx.Err() == nil; {
 		if !cfg.Gate.Open() { // The kernel would drop the SYN, and TCP repeats it only after a second.
+			o.downSince.Store(nil)
 			clock.Pause(ctx, gatePoll)
 			continue
 		}
+		o.downSince.CompareAndSwap(nil, new(time.Now()))
 		conn, err := o.dial(ctx)
 		if err == nil {
+			o.downSince.Store(nil)
 			if gap {
 				cfg.OnGap(o.to.Incarnation)
 			}
@@ -232,6 +267,9 @@ func (o *outbox) dial(ctx context.Context) (*tls.Conn, error) {
 		LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(cfg.Self.Endpoint.Addr(), 0)),
 		Control: func(_, _ string, raw syscall.RawConn) error {
 			return rawconn.Control(raw, func(fd int) error {
+				// Older kernels lack the first. They are slower under loss, and no less right.
+				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastRTO.Microseconds()))
+				_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 				return errors.Join(cfg.Gate.Mark(uintptr(fd)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stuckTime.Milliseconds())))
 			})
 		},
@@ -262,14 +300,20 @@ func (o *outbox) send(ctx context.Context, conn *tls.Conn) error {
 		_, err := conn.Read(make([]byte, 1))
 		cancel(err)
 	})
+	pings := time.NewTicker(pingEvery)
+	defer pings.Stop()
 	for ctx.Err() == nil {
 		frames, count := o.take()
-		switch {
-		case count == 0:
+		if count == 0 {
 			select {
 			case <-o.wake:
 			case <-ctx.Done():
+			case <-pings.C:
+				frames = appendFrame(nil, peer.Message{})
 			}
+		}
+		switch {
+		case len(frames) == 0:
 		case !o.link.cfg.Gate.Open():
 			dropped.Add(float64(count))
 		default:

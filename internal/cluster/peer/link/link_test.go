@@ -147,3 +147,22 @@ func TestABrokenConnectionIsReportedOnceItIsBack(t *testing.T) {
 		t.Fatal("no gap was reported")
 	}
 }
+
+func TestAConnectionThatIsMissingEitherWayIsNamed(t *testing.T) {
+	secret := keys.NewSecret()
+	one, two := cluster.Server{Incarnation: 1, Endpoint: endpoint(t)}, cluster.Server{Incarnation: 2, Endpoint: endpoint(t)}
+	first, second := start(t, secret, one, two), start(t, secret, two)
+	await := func(what string, want int) {
+		t.Helper()
+		for deadline := time.Now().Add(30 * time.Second); len(first.Unconnected()) != want; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%s, the unconnected are %v", what, first.Unconnected())
+			}
+		}
+	}
+	await("before the other has dialled", 1)
+	second.know(one)
+	await("once both have", 0)
+	second.Close()
+	await("when the other's port is closed", 1)
+}

@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"stayline/internal/base/ident"
+	"stayline/internal/store"
+)
+
+// LinkFault is what is wrong on the way to another server.
+type LinkFault string
+
+// The faults.
+const (
+	LossyAudio   LinkFault = "lossy audio"
+	NoAudio      LinkFault = "no audio"
+	NoSignalling LinkFault = "no signalling"
+	// PeerStarved says that the other server is kept from a core. It may be too slow to publish that itself.
+	PeerStarved LinkFault = "starved"
+)
+
+// BadLink is one fault on the way to one server.
+type BadLink struct {
+	Peer  ident.Incarnation `cbor:"1,keyasint"`
+	Fault LinkFault         `cbor:"2,keyasint"`
+}
+
+// LinkHealth is what a server has measured of its links to the servers that have work. It is zero while all are good.
+type LinkHealth struct {
+	Links []BadLink `cbor:"1,keyasint,omitempty"`
+	// Both ends see a bad link alike. These tell which is the cause: the number of its links that lose any notable
+	// share, and whether the store has lately been slow to take its writes.
+	Shaky     int  `cbor:"2,keyasint,omitempty"`
+	SlowStore bool `cbor:"3,keyasint,omitempty"`
+}
+
+// SetAside returns the write that fences a server for its link to a peer. It fails if the peer has been fenced
+// meanwhile, so that one bad link never costs both of its ends.
+func SetAside(server, peer Server) store.Txn {
+	server.Limping = true
+	txn := Fence(server)
+	txn.If = append(txn.If, store.Cond{Key: peer.Key(), Rev: peer.Rev})
+	return txn
+}
+
+// Latest returns the node's newest incarnation that still has an entry.
+func (v *View) Latest(name ident.NodeName) (latest Server, found bool) {
+	for _, server := range v.Servers {
+		if server.Name == name && server.Incarnation > latest.Incarnation {
+			latest, found = server, true
+		}
+	}
+	return latest, found
+}

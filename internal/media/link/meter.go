@@ -1,0 +1,79 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// BriskProbes is the time between probes while any is missing.
+	BriskProbes = 20 * time.Millisecond
+	// A probe is missing after missingAfter, and lost after lostAfter unless its answer comes later still.
+	missingAfter = 90 * time.Millisecond
+	lostAfter    = 400 * time.Millisecond
+	// A link is bad once it has lost badShare of its round trips, and at least badCount, over some slices of time
+	// of which each had a loss. A short outage is in too few slices, and 1% of loss each way gives such a count
+	// once in years. It is good again after goodRun answers in a row.
+	sliceTime, sliceCount = 500 * time.Millisecond, 3
+	badShare, badCount    = 0.2, 14
+	goodRun               = 20
+)
+
+// Meter judges a link by which probes are answered. Times are monotonic. The zero Meter has a good link.
+type Meter struct {
+	probes []probe // The latest, oldest first.
+	next   uint32
+	bad    bool
+}
+
+type probe struct {
+	sent     time.Duration
+	answered bool
+}
+
+// Probe returns the number of the probe to send now, if one is due. They go every calm time while none is missing.
+func (m *Meter) Probe(now, calm time.Duration) (number uint32, due bool) {
+	m.probes = slices.DeleteFunc(m.probes, func(p probe) bool { return now-p.sent >= lostAfter+sliceCount*sliceTime })
+	if m.bad || slices.ContainsFunc(m.probes, func(p probe) bool { return !p.answered && now-p.sent > missingAfter }) {
+		calm = 0
+	}
+	if len(m.probes) > 0 && now-m.probes[len(m.probes)-1].sent < calm {
+		return 0, false
+	}
+	m.probes, m.next = append(m.probes, probe{sent: now}), m.next+1
+	return m.next, true
+}
+
+// Answered notes the answer to a probe.
+func (m *Meter) Answered(number uint32) {
+	if age := m.next - number; age < uint32(len(m.probes)) {
+		m.probes[len(m.probes)-1-int(age)].answered = true
+	}
+}
+
+// Reset forgets what has been measured, as after a time in which this server could not send.
+func (m *Meter) Reset() { m.probes, m.bad = m.probes[:0], false }
+
+// Judge returns the share of lost probes, and whether the link is bad.
+func (m *Meter) Judge(now time.Duration) (loss float64, bad bool) {
+	var lostIn [sliceCount]int
+	sent, lost, run := 0, 0, 0
+	for _, p := range m.probes {
+		age := now - p.sent - lostAfter
+		switch {
+		case p.answered:
+			run++
+		case now-p.sent > missingAfter:
+			run = 0
+		}
+		if age >= 0 && age < sliceCount*sliceTime {
+			if sent++; !p.answered {
+				lost++
+				lostIn[age/sliceTime]++
+			}
+		}
+	}
+	loss = float64(lost) / float64(max(1, sent))
+	m.bad = run < goodRun && (m.bad || lost >= badCount && loss >= badShare && !slices.Contains(lostIn[:], 0))
+	return loss, m.bad
+}

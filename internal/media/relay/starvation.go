@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/clock"
+)
+
+const (
+	napTime = 100 * time.Millisecond
+	// The server is judged by spans of at least spanTime. A freeze, however long, is one.
+	spanTime = 500 * time.Millisecond
+	// It is starved after starvedSpans bad spans in a row, and until fedSpans others have followed.
+	starvedSpans, fedSpans = 3, 2
+	// A lane is behind once it has not been empty for behindAfter.
+	behindAfter = 2 * idleWait
+	// In a bad span, the lanes were behind for behindShare of the time or an ordinary thread woke starvedBy late.
+	// A quarter of either is enough to doubt what the server measures.
+	behindShare = 0.2
+	starvedBy   = 60 * time.Millisecond
+	// A process that gets ownLoad of a core or more is late through its own work. Its heir would fare no better.
+	ownLoad = 0.5
+)
+
+// starvation is whether other programs keep the server from a core.
+type starvation struct {
+	behind        atomic.Int64 // The time that lanes have been behind in this span, summed.
+	late, starved atomic.Bool
+	badSpans      int // In a row.
+	goodSpans     int // In a row, and the same for calmSpans.
+	calmSpans     int
+}
+
+// lateness is what was measured over one span.
+type lateness struct {
+	behind    float64       // The share of the time.
+	overslept time.Duration // On average.
+	cores     float64       // Used by the whole process.
+}
+
+func (s *starvation) judge(l lateness) {
+	count := func(spans *int, holds bool) int {
+		if *spans++; !holds {
+			*spans = 0
+		}
+		return *spans
+	}
+	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy))
+	bad := over >= 1 && l.cores < ownLoad
+	s.late.Store(count(&s.calmSpans, over < 0.25) < starvedSpans)
+	if count(&s.badSpans, bad) >= starvedSpans {
+		s.starved.Store(true)
+	}
+	if count(&s.goodSpans, !bad) >= fedSpans {
+		s.starved.Store(false)
+	}
+}
+
+// watchCores measures on an ordinary goroutine, which is late even where there is no audio to be.
+func (r *Relay) watchCores(ctx context.Context) {
+	for ctx.Err() == nil {
+		began, used, naps := r.now(), processTime(), time.Duration(0)
+		for ; r.now()-began < spanTime && ctx.Err() == nil; naps++ {
+			clock.Pause(ctx, napTime)
+		}
+		took := r.now() - began
+		r.hunger.judge(lateness{
+			behind:    float64(r.hunger.behind.Swap(0)) / float64(took) / float64(len(r.crew.lanes)),
+			overslept: took/max(1, naps) - napTime, cores: float64(processTime()-used) / float64(took),
+		})
+	}
+}
+
+func processTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Every kernel has it.
+	return time.Duration(used.Nano())
+}

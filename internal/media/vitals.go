@@ -1,0 +1,20 @@
+package media
+
+import "stayline/internal/base/ident"
+
+// Vitals is what a relay measures of itself and its links, whether it has calls or not.
+type Vitals struct {
+	Links map[ident.Incarnation]LinkQuality
+	// Late says that this server has lately waited for a core, so that what it measures of others may be its own fault.
+	Late bool
+	// Starved says that other programs keep it from a core for so long that calls suffer.
+	Starved bool
+}
+
+// LinkQuality is that of the round trip to another server.
+type LinkQuality struct {
+	Loss float64 // The share of the latest probes that got no answer.
+	// Bad says that the loss is heavy and has lasted.
+	Bad         bool
+	PeerStarved bool
+}

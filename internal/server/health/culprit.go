@@ -1,0 +1,105 @@
+package health
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+)
+
+// working returns how many addresses each server holds that has work or may be given some. Only links between
+// these matter.
+func working(view *cluster.View) map[ident.Incarnation]int {
+	held := map[ident.Incarnation]int{}
+	for inc, server := range view.Servers {
+		if server.Steady {
+			held[inc] = 0
+		}
+	}
+	for _, address := range view.Addresses {
+		held[address.Holder]++
+	}
+	maps.DeleteFunc(held, func(inc ident.Incarnation, _ int) bool { return !view.Live(inc) || view.Servers[inc].Limping })
+	return held
+}
+
+// verdict names a server to replace, and one on whose account. The zero verdict names none.
+type verdict struct{ culprit, peer ident.Incarnation }
+
+// badLink is a fault that one working server has published about another.
+type badLink struct {
+	from ident.Incarnation
+	cluster.BadLink
+}
+
+// findCulprit is the one rule for bad links and starved servers: replace the server without which most of them are
+// gone. A fault that is common to many servers has no culprit, since moving calls would only overload the rest.
+// For loss and starvation that is over a third of them. Where nothing at all gets through, two may always go.
+func findCulprit(view *cluster.View) verdict {
+	held, live, setAside := working(view), 0, 0
+	var links []badLink
+	for _, server := range view.SortedServers() {
+		if server.Fenced {
+			continue
+		}
+		if live++; server.Limping {
+			setAside++
+		}
+		for _, l := range server.Health.Links {
+			_, reporterWorks := held[server.Incarnation]
+			if _, peerWorks := held[l.Peer]; reporterWorks && peerWorks {
+				links = append(links, badLink{server.Incarnation, l})
+			}
+		}
+	}
+	room := max(2, live/3) - setAside
+	if culprits := cover(view, held, links); len(culprits) > 0 && len(culprits) <= min(room, max(1, live/3)) {
+		return culprits[0]
+	}
+	dead := slices.DeleteFunc(links, func(l badLink) bool { return l.Fault != cluster.NoAudio && l.Fault != cluster.NoSignalling })
+	if culprits := cover(view, held, dead); len(culprits) > 0 && len(culprits) <= max(room, 1) {
+		return culprits[0]
+	}
+	return verdict{}
+}
+
+// cover lists servers, the worst first, without which no bad link is left.
+func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink) (culprits []verdict) {
+	for links = slices.Clone(links); len(links) > 0; {
+		// A starved server is to blame alone, but either end may be the cause of any other fault.
+		against := map[ident.Incarnation]map[ident.Incarnation]bool{}
+		blame := func(suspect, peer ident.Incarnation) {
+			if against[suspect] == nil {
+				against[suspect] = map[ident.Incarnation]bool{}
+			}
+			against[suspect][peer] = true
+		}
+		for _, l := range links {
+			if blame(l.Peer, l.from); l.Fault != cluster.PeerStarved {
+				blame(l.from, l.Peer)
+			}
+		}
+		worst := slices.MaxFunc(slices.Sorted(maps.Keys(against)), func(a, b ident.Incarnation) int {
+			x, y := view.Servers[a], view.Servers[b]
+			return cmp.Or(
+				cmp.Compare(len(against[a]), len(against[b])),
+				compareFlags(len(x.Health.Links) == 0, len(y.Health.Links) == 0), // It cannot even publish, or nothing reaches it.
+				cmp.Compare(x.Health.Shaky, y.Health.Shaky),
+				compareFlags(x.Health.SlowStore, y.Health.SlowStore),
+				// Nothing tells the two apart, so the one goes whose loss costs least.
+				compareFlags(x.Draining, y.Draining), cmp.Compare(held[b], held[a]), cmp.Compare(a, b),
+			)
+		})
+		culprits = append(culprits, verdict{worst, slices.Min(slices.Collect(maps.Keys(against[worst])))})
+		// That it has found another starved stays true without it.
+		links = slices.DeleteFunc(links, func(l badLink) bool { return l.Peer == worst || l.from == worst && l.Fault != cluster.PeerStarved })
+	}
+	return culprits
+}
+
+func compareFlags(a, b bool) int {
+	rank := map[bool]int{true: 1}
+	return cmp.Compare(rank[a], rank[b])
+}

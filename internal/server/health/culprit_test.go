@@ -1,0 +1,93 @@
+package health
+
+import (
+	"net/netip"
+	"testing"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part/parttest"
+)
+
+type change func(*cluster.View)
+
+func edited(inc ident.Incarnation, edit func(*cluster.Server)) change {
+	return func(v *cluster.View) {
+		server := v.Servers[inc]
+		edit(&server)
+		v.Servers[inc] = server
+	}
+}
+
+func sees(from ident.Incarnation, fault cluster.LinkFault, peers ...ident.Incarnation) change {
+	return edited(from, func(s *cluster.Server) {
+		for _, peer := range peers {
+			s.Health.Links = append(s.Health.Links, cluster.BadLink{Peer: peer, Fault: fault})
+		}
+	})
+}
+
+func between(a, b ident.Incarnation, fault cluster.LinkFault) change {
+	return func(v *cluster.View) {
+		sees(a, fault, b)(v)
+		sees(b, fault, a)(v)
+	}
+}
+
+func everywhere(fault cluster.LinkFault) change {
+	return func(v *cluster.View) {
+		for a := range v.Last {
+			for b := range a {
+				between(a+1, b+1, fault)(v)
+			}
+		}
+	}
+}
+
+func holding(inc ident.Incarnation) change {
+	return func(v *cluster.View) {
+		v.Addresses = map[netip.Addr]cluster.Address{netip.MustParseAddr("192.0.2.1"): {Holder: inc}}
+	}
+}
+
+func TestWhoIsReplaced(t *testing.T) {
+	const lossy, dead, starved = cluster.LossyAudio, cluster.NoAudio, cluster.PeerStarved
+	limping := func(s *cluster.Server) { s.Limping, s.Steady = true, false }
+	for _, test := range []struct {
+		name          string
+		servers, want ident.Incarnation
+		changes       []change
+	}{
+		{"nobody, while all is well", 3, 0, nil},
+		{"the one with the most bad links", 5, 1, []change{between(1, 2, lossy), between(1, 5, lossy)}},
+		{"the one that cannot publish", 5, 1, []change{sees(2, lossy, 1)}},
+		{"the one whose port is blocked", 2, 1, []change{sees(2, cluster.NoSignalling, 1)}},
+		{"the one that can connect to nobody", 3, 1, []change{sees(1, cluster.NoSignalling, 2, 3)}},
+		{"the one whose other links lose too", 5, 1, []change{between(1, 2, lossy), edited(1, func(s *cluster.Server) { s.Health.Shaky = 4 })}},
+		{"the one that is slow to the store", 2, 1, []change{between(1, 2, lossy), edited(1, func(s *cluster.Server) { s.Health.SlowStore = true })}},
+		{"of a pair, the one that drains", 3, 1, []change{between(1, 2, dead), edited(1, func(s *cluster.Server) { s.Draining = true })}},
+		{"of a pair, the one that holds less", 3, 1, []change{between(1, 2, dead), holding(2)}},
+		{"of a pair, the newer", 3, 2, []change{between(1, 2, dead)}},
+		{"the starved one, and never who says so", 2, 1, []change{sees(2, starved, 1)}},
+		{"nobody, if both are starved", 2, 0, []change{between(1, 2, starved)}},
+		{"nobody, if all are starved", 12, 0, []change{everywhere(starved)}},
+		{"nobody, if all links lose", 3, 0, []change{everywhere(lossy)}},
+		{"nobody, if a large cluster has a port blocked throughout", 12, 0, []change{everywhere(dead)}},
+		{"one after another, if three servers have", 3, 3, []change{everywhere(dead)}},
+		{"one after another, of two in twelve", 12, 4, []change{between(1, 2, lossy), between(1, 5, lossy), between(4, 2, lossy), between(4, 6, lossy), between(4, 7, lossy)}},
+		{"a second of three", 3, 2, []change{edited(3, limping), between(1, 2, lossy)}},
+		{"no third of five for loss", 5, 0, []change{edited(3, limping), edited(4, limping), between(1, 2, lossy)}},
+		{"a third of five for silence", 5, 2, []change{edited(3, limping), edited(4, limping), between(1, 2, dead)}},
+		{"nobody for one that is set aside", 3, 0, []change{edited(3, limping), between(1, 3, dead)}},
+		{"nobody for one that is fenced", 3, 0, []change{edited(3, func(s *cluster.Server) { s.Fenced = true }), between(1, 3, dead)}},
+		{"nobody for one that is starting", 3, 0, []change{edited(3, func(s *cluster.Server) { s.Steady = false }), between(1, 3, dead)}},
+	} {
+		view := parttest.View(test.servers)
+		for _, change := range test.changes {
+			change(view)
+		}
+		if got := findCulprit(view); got.culprit != test.want || got.culprit != 0 && (got.peer == 0 || got.peer == got.culprit) {
+			t.Errorf("%s: got %+v, want %d", test.name, got, test.want)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/server/health"
+)
+
+// noticeTime is the longest that the real links take to find a fault.
+const noticeTime = 2800 * time.Millisecond
+
+// ailments are a node's faults that leave its lease alone, each with the time at which it began. Only stories set them.
+type ailments struct {
+	noAudioTo, noSignallingTo map[*node]time.Duration
+	starvedAt                 time.Duration
+	limping                   bool
+	troubles                  map[trouble.Kind]bool
+}
+
+func (n *node) noteLimping(view *cluster.View) {
+	if latest, found := view.Latest(n.name); found {
+		n.limping = latest.Limping
+	}
+}
+
+func (n *node) raise(kind trouble.Kind, _ string) {
+	if n.troubles == nil {
+		n.troubles = map[trouble.Kind]bool{}
+	}
+	n.troubles[kind] = true
+}
+
+// vitals is what the incarnation's probes would show by now.
+func (in *incarnation) vitals() health.Vitals {
+	w, n := in.world, in.node
+	noticed := func(began time.Duration) bool { return began != 0 && w.now-began >= noticeTime }
+	vitals := health.Vitals{Vitals: media.Vitals{Late: n.starvedAt != 0, Starved: noticed(n.starvedAt)}}
+	for inc := range in.view.Servers {
+		other := w.incarnations[inc]
+		if other == nil || other == in {
+			continue
+		}
+		quality := media.LinkQuality{PeerStarved: noticed(other.node.starvedAt)}
+		if noticed(n.noAudioTo[other.node]) || noticed(other.node.noAudioTo[n]) {
+			quality = media.LinkQuality{Loss: 1, Bad: true}
+		}
+		if quality != (media.LinkQuality{}) {
+			if vitals.Links == nil {
+				vitals.Links = map[ident.Incarnation]media.LinkQuality{}
+			}
+			vitals.Links[inc] = quality
+		}
+		if noticed(n.noSignallingTo[other.node]) || in.self.Limping && noticed(other.node.noSignallingTo[n]) {
+			vitals.Unconnected = append(vitals.Unconnected, inc)
+		}
+	}
+	return vitals
+}

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/lab/harness"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
+	"stayline/internal/lab/router"
 	"stayline/internal/lab/scenario"
 )
 
@@ -39,6 +40,7 @@ func labRunCommand() *cobra.Command {
 	seed := flags.Uint64("seed", 0, "a seed in place of the scenario's")
 	randomFaults := flags.Uint16("random-faults", 0, "run this many random faults in a row, in place of the scenario's faults and run_s")
 	audioSample := flags.Float64("audio-sample", 1, "for a small machine: the share of calls with audio, beside the first server's; such a run is never a pass")
+	routed := flags.String("bgp", "", "move the addresses by BGP, with this router: bird or frr")
 	isolated := flags.String("isolated", "", "the folder of a run that is already in its namespaces")
 	_ = flags.MarkHidden("isolated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -48,6 +50,11 @@ func labRunCommand() *cobra.Command {
 		}
 		if flags.Changed("seed") {
 			s.Seed = *seed
+		}
+		if *routed != "" {
+			if s.Addresses, s.Network.Router = scenario.BGP, router.Kind(*routed); s.Network.Router != router.BIRD && s.Network.Router != router.FRR {
+				return badInput(errors.New("--bgp is bird or frr"))
+			}
 		}
 		if *randomFaults > 0 {
 			s.AddRandomFaults(int(*randomFaults))

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,19 @@ func machineFlags(cmd *cobra.Command) *setup.Options {
 	var o setup.Options
 	cmd.Flags().StringSliceVar(&o.Addresses, "addresses", nil, "spare IP addresses or ranges for phones to use, dealt out to the machines")
 	cmd.Flags().StringVar(&o.Hook, "hook", "", "the program that moves an address, where ARP cannot")
+	cmd.Flags().Uint32Var(&o.BGP.AS, "bgp-as", 0, "move the addresses by BGP, with this AS number for the cluster")
+	cmd.Flags().Uint32Var(&o.BGP.PeerAS, "bgp-peer-as", 0, "the AS number of the routers")
+	cmd.Flags().Func("bgp-peers", "the routers of all the machines, as IP,...; each machine takes those on its subnet", func(list string) error {
+		for text := range strings.SplitSeq(list, ",") {
+			peer, err := netip.ParseAddr(text)
+			if err != nil || !peer.Is4() {
+				return fmt.Errorf("%q is not an IPv4 address", text)
+			}
+			o.BGP.Peers = append(o.BGP.Peers, peer)
+		}
+		return nil
+	})
+	cmd.Flags().StringVar(&o.BGP.PasswordFile, "bgp-password-file", "", "where each machine keeps the sessions' password")
 	cmd.Flags().BoolVar(&o.Fixed, "fixed", false, "serve on each machine's own address, which does not move")
 	cmd.Flags().BoolVar(&o.MembersOnly, "members-only", false, "the machines keep the store and carry no calls")
 	return &o

@@ -10,13 +10,14 @@ import (
 // Expect implements holder.Service.
 func (in *incarnation) Expect(ip netip.Addr) {
 	in.relay.Expect(ip)
-	in.mover.Expect(ip)
+	in.mover.Expect(ip, in.view.Addresses[ip].Epoch+1)
 }
 
 // Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
 	if in.view.Reachable(held.IP) {
-		for _, hold := range []func(netip.Addr) error{in.mover.Hold, in.relay.Hold, in.transport.Hold} {
+		move := func(ip netip.Addr) error { return in.mover.Hold(ip, held.Epoch) }
+		for _, hold := range []func(netip.Addr) error{move, in.relay.Hold, in.transport.Hold} {
 			if err := hold(held.IP); err != nil {
 				in.log.Error("an address cannot be served", "address", held.IP, "error", err)
 			}

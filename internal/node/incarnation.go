@@ -81,7 +81,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 
 	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Until: &n.page.Until, OnMended: onGateMended, Log: n.log})
 	var err error
-	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, OnRestored: onAddressRestored, Log: n.log}); err != nil {
+	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, OnRestored: onAddressRestored, Log: n.log}); err != nil {
 		return nil, err
 	}
 	closers = append(closers, in.mover.Close)

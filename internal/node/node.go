@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/keys"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/address"
 	"stayline/internal/cluster/agree"
 	"stayline/internal/cluster/warden"
 	"stayline/internal/operation/admin"
@@ -42,7 +43,8 @@ type node struct {
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
 	time         *agree.Keeper
-	page         *warden.Page // Nil unless the node is a server.
+	routers      address.Routers // Nil unless addresses move by BGP.
+	page         *warden.Page    // Nil unless the node is a server.
 
 	// mu orders the views that the running incarnation is given.
 	mu      sync.Mutex

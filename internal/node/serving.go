@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/gate"
 )
 
@@ -42,8 +43,21 @@ func (n *node) checkGate() error {
 
 // serve runs one incarnation after another.
 func (n *node) serve(ctx context.Context) error {
+	if n.cfg.Addresses.Mode == config.ModeBGP {
+		speaker, err := bgp.Start(ctx, n.cfg.Addresses.BGP, n.cfg.Endpoint.Addr(), n.log)
+		if err != nil {
+			return err
+		}
+		defer speaker.Close()
+		n.routers = speaker
+	}
 	steadyAfter, draining := firstSteady, false
 	for {
+		for n.routers != nil && !n.routers.Up() { // No address could be served here.
+			if !clock.Pause(ctx, pollEvery) {
+				return nil
+			}
+		}
 		began := time.Now()
 		ended, err := n.incarnate(ctx, steadyAfter, draining)
 		if err != nil || ctx.Err() != nil {

@@ -71,7 +71,8 @@ func (c *checker) members(n Node) {
 
 func (c *checker) addresses(n Node) {
 	a := n.Addresses
-	c.require(slices.Contains([]AddressMode{ModeFixed, ModeLoopback, ModeARP, ModeHook}, a.Mode), "addresses.mode", "write arp, hook, fixed or loopback")
+	c.require(slices.Contains([]AddressMode{ModeFixed, ModeLoopback, ModeARP, ModeBGP, ModeHook}, a.Mode), "addresses.mode", "write arp, bgp, hook, fixed or loopback")
+	c.bgp(a)
 	c.require(len(a.Own) > 0, "addresses.own", "list at least one service address for this server")
 	c.require(a.Mode != ModeARP || a.Interface != "", "addresses.interface", "name the interface on the shared network, such as eth0")
 	c.require(a.Mode != ModeHook || len(a.Hook) > 0, "addresses.hook", "name the program that moves an address, such as [/usr/local/bin/move-ip]")

@@ -55,6 +55,7 @@ const (
 	ModeFixed    AddressMode = "fixed"
 	ModeLoopback AddressMode = "loopback"
 	ModeARP      AddressMode = "arp"
+	ModeBGP      AddressMode = "bgp"
 	ModeHook     AddressMode = "hook"
 )
 
@@ -62,8 +63,9 @@ const (
 type Addresses struct {
 	Mode      AddressMode  `yaml:"mode"`
 	Own       []netip.Addr `yaml:"own"`
-	Interface string       `yaml:"interface,omitempty"` // For arp and hook.
+	Interface string       `yaml:"interface,omitempty"` // For arp, bgp and hook.
 	Hook      []string     `yaml:"hook,omitempty"`      // A program and its first arguments.
+	BGP       BGP          `yaml:"bgp,omitempty"`
 	// Public gives, for an address behind a 1:1 NAT, the one that phones see.
 	Public map[netip.Addr]netip.Addr `yaml:"public,omitempty"`
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 )
 
 // Mover is one incarnation's way to take addresses. Hold and Release never wait: they are carried out in
@@ -17,9 +18,10 @@ import (
 type Mover interface {
 	// Expect tells the network once, where that costs one packet, to deliver an address here that nobody serves.
 	// The machine does not answer for it, and a holder's announcements undo it.
-	Expect(ip netip.Addr)
+	// The epoch is the one that the address is about to have.
+	Expect(ip netip.Addr, epoch ident.Epoch)
 	// Hold fails only for an address that this mode can never serve.
-	Hold(ip netip.Addr) error
+	Hold(ip netip.Addr, epoch ident.Epoch) error
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn(ip netip.Addr) bool
 	// Release stops speaking for the address at once. Packets for it are still received for a moment.
@@ -40,7 +42,8 @@ type Gate interface {
 // Config configures a Mover.
 type Config struct {
 	config.Addresses
-	Gate Gate
+	Gate    Gate
+	Routers Routers // For the bgp mode.
 	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
 	OnRestored func(ip netip.Addr)
 	// HookTimeout ends one run of the hook: 10 s, if zero.
@@ -57,6 +60,8 @@ func New(c Config) (Mover, error) {
 		return bound{loopback: true}, nil
 	case config.ModeARP:
 		return newARP(c)
+	case config.ModeBGP:
+		return newRouted(c)
 	case config.ModeHook:
 		return newHook(c)
 	}
@@ -66,17 +71,17 @@ func New(c Config) (Mover, error) {
 // bound serves the modes in which binding a socket is all that it takes.
 type bound struct{ loopback bool }
 
-func (b bound) Hold(ip netip.Addr) error {
+func (b bound) Hold(ip netip.Addr, _ ident.Epoch) error {
 	if b.loopback && !ip.IsLoopback() {
 		return fmt.Errorf("%s is not a loopback address", ip)
 	}
 	return checkIPv4(ip)
 }
 
-func (bound) Drawn(netip.Addr) bool { return true }
-func (bound) Expect(netip.Addr)     {}
-func (bound) Release(netip.Addr)    {}
-func (bound) Close()                {}
+func (bound) Drawn(netip.Addr) bool          { return true }
+func (bound) Expect(netip.Addr, ident.Epoch) {}
+func (bound) Release(netip.Addr)             {}
+func (bound) Close()                         {}
 
 func checkIPv4(ip netip.Addr) error {
 	if !ip.Is4() {

@@ -97,7 +97,7 @@ func TestARPSpeaksOnlyUnderTheLease(t *testing.T) {
 	}
 	l := newLAN(t)
 	keeper, mover := l.incarnation()
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
 	eventually(t, "address added", func() bool { return l.has(service.String()) })
 	for range 2 { // The second round is a resumption.
 		if answers, announcements := l.ask(service); answers+announcements != 0 {
@@ -116,10 +116,10 @@ func TestARPSpeaksOnlyUnderTheLease(t *testing.T) {
 		l.ask(neighbour) // Reads what was sent in time.
 	}
 	mover.Release(service)
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
 	nettest.Must(t, keeper.Close())
 	mover.Close()
-	if l.has(service.String()) || mover.Hold(service) == nil {
+	if l.has(service.String()) || mover.Hold(service, 1) == nil {
 		t.Fatal("the address outlived Close")
 	}
 }
@@ -139,7 +139,7 @@ func TestAnExpectedAddressIsAnnouncedOnceUnderTheLeaseAndNotServed(t *testing.T)
 	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{keeper}, Log: slog.Default()})
 	nettest.Must(t, err)
 	for want := range 2 {
-		mover.Expect(service)
+		mover.Expect(service, 1)
 		if answers, announcements := l.ask(service); answers != 0 || announcements != want || l.has(service.String()) {
 			t.Fatalf("%d answers and %d announcements, want none and %d", answers, announcements, want)
 		}
@@ -154,7 +154,7 @@ func TestReleasedAddressLingersInSilence(t *testing.T) {
 	l := newLAN(t)
 	keeper, mover := l.incarnation()
 	keeper.Extend(clock.BootNow().Add(3 * time.Second))
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
 	eventually(t, "address added", func() bool { return l.has(service.String()) })
 	l.ask(neighbour)
 	released := time.Now()
@@ -180,7 +180,7 @@ func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
 		OnRestored: func(netip.Addr) { restored.Add(1) }, Log: slog.Default(),
 	})
 	nettest.Must(t, err)
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
 	for round := range int32(2) {
 		eventually(t, "address removed", func() bool { return netlink.AddrDel(l.near, hostAddress(service)) == nil })
 		eventually(t, "address put back and told of", func() bool { return l.has(service.String()) && restored.Load() > round })
@@ -212,7 +212,7 @@ func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
 	}
 	l := newLAN(t)
 	_, dead := l.incarnation()
-	nettest.Must(t, dead.Hold(service))
+	nettest.Must(t, dead.Hold(service, 1))
 	eventually(t, "address added", func() bool { return l.has(service.String()) })
 	l.incarnation()
 	if l.has(service.String()) || !l.has("192.0.2.1") {
@@ -247,8 +247,8 @@ func TestHookIsRetriedAfterFailureAndTimeout(t *testing.T) {
 	gate := &switchGate{}
 	gate.open.Store(true)
 	mover, calls := startHook(t, gate, time.Second, `[ $n = 1 ] && exit 1; [ $n = 2 ] && sleep 100; exit 0`)
-	nettest.Must(t, mover.Hold(service))
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
+	nettest.Must(t, mover.Hold(service, 1))
 	eventually(t, "third attempt", func() bool { return len(calls()) == 3 })
 	mover.Close()
 	const hold = "hold=192.0.2.10"
@@ -260,7 +260,7 @@ func TestHookIsRetriedAfterFailureAndTimeout(t *testing.T) {
 func TestHookRunsOnlyUnderTheLease(t *testing.T) {
 	gate := &switchGate{}
 	mover, calls := startHook(t, gate, time.Minute, `[ $n = 1 ] && sleep 100; exit 0`)
-	nettest.Must(t, mover.Hold(service))
+	nettest.Must(t, mover.Hold(service, 1))
 	for round := range 2 {
 		time.Sleep(time.Second)
 		if len(calls()) != round {
@@ -283,8 +283,8 @@ func TestRefusals(t *testing.T) {
 	}
 	loopback, err := New(Config{Addresses: config.Addresses{Mode: config.ModeLoopback}})
 	nettest.Must(t, err)
-	nettest.Must(t, loopback.Hold(netip.MustParseAddr("127.1.2.3")))
-	if loopback.Hold(service) == nil {
+	nettest.Must(t, loopback.Hold(netip.MustParseAddr("127.1.2.3"), 1))
+	if loopback.Hold(service, 1) == nil {
 		t.Error("the loopback mode took another address")
 	}
 }

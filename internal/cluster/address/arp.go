@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/rawconn"
 
 	"github.com/mdlayher/arp"
@@ -53,8 +54,8 @@ func newARP(c Config) (Mover, error) {
 		return nil, errors.Join(fmt.Errorf("mark the ARP socket: %w", err), conn.Close())
 	}
 	f.closed = func() { _ = conn.Close() }
-	f.expected = func(ip netip.Addr) { _ = announce(conn, link.HardwareAddr, ip) } // Hold announces it again.
-	f.attract = func(ctx context.Context, ip netip.Addr, drawn func()) {
+	f.expected = func(ip netip.Addr, _ ident.Epoch) { _ = announce(conn, link.HardwareAddr, ip) } // Hold announces it again.
+	f.attract = func(ctx context.Context, ip netip.Addr, _ ident.Epoch, drawn func()) {
 		for pause := firstRepeat; ctx.Err() == nil; pause = min(2*pause, lastRepeat) {
 			if !f.gate.Open() {
 				pause = firstRepeat

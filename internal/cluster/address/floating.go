@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -35,10 +36,10 @@ type floating struct {
 	restored func(ip netip.Addr)
 	device   *device // Nil if the addresses are not put on an interface.
 	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
-	attract func(ctx context.Context, ip netip.Addr, drawn func())
+	attract func(ctx context.Context, ip netip.Addr, epoch ident.Epoch, drawn func())
 	// expected, released and closed may be nil.
-	expected func(ip netip.Addr)
-	released func(ip netip.Addr)
+	expected func(ip netip.Addr, epoch ident.Epoch)
+	released func(ip netip.Addr, epoch ident.Epoch)
 	closed   func()
 
 	running sync.WaitGroup
@@ -53,6 +54,7 @@ type tenure struct {
 	ctx, stay  context.Context
 	end, leave context.CancelFunc
 	done       chan struct{}
+	epoch      ident.Epoch
 	drawn      atomic.Bool
 }
 
@@ -66,13 +68,13 @@ func newFloating(c Config) (*floating, error) {
 	return f, err
 }
 
-func (f *floating) Expect(ip netip.Addr) {
+func (f *floating) Expect(ip netip.Addr, epoch ident.Epoch) {
 	if f.expected != nil && f.gate.Open() {
-		f.expected(ip)
+		f.expected(ip, epoch)
 	}
 }
 
-func (f *floating) Hold(ip netip.Addr) error {
+func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 	if err := checkIPv4(ip); err != nil {
 		return err
 	}
@@ -85,7 +87,7 @@ func (f *floating) Hold(ip netip.Addr) error {
 	if before != nil && before.ctx.Err() == nil {
 		return nil
 	}
-	t := &tenure{done: make(chan struct{})}
+	t := &tenure{epoch: epoch, done: make(chan struct{})}
 	t.stay, t.leave = context.WithCancel(context.Background())
 	t.ctx, t.end = context.WithCancel(t.stay)
 	f.tenures[ip] = t
@@ -135,7 +137,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		f.retry(t.ctx, "add", ip, func() (err error) { ours, err = f.device.add(ip); return err })
 		keeping.Go(func() { f.keep(t.ctx, ip, ours) })
 	}
-	f.attract(t.ctx, ip, func() { t.drawn.Store(true) })
+	f.attract(t.ctx, ip, t.epoch, func() { t.drawn.Store(true) })
 	keeping.Wait()
 	if f.device != nil {
 		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
@@ -147,7 +149,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		f.retry(limit, "remove", ip, func() error { return f.device.remove(ip) })
 	}
 	if f.released != nil {
-		f.released(ip)
+		f.released(ip, t.epoch)
 	}
 }
 

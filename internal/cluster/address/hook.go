@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 )
 
 const (
@@ -49,7 +50,7 @@ func newHook(c Config) (Mover, error) {
 	return f, nil
 }
 
-func (h hook) hold(ctx context.Context, ip netip.Addr, drawn func()) {
+func (h hook) hold(ctx context.Context, ip netip.Addr, _ ident.Epoch, drawn func()) {
 	for pause := reassertAfter; ctx.Err() == nil; pause = reassertEvery {
 		h.retry(ctx, "move", ip, func() error { return h.runUnderLease(ctx, ip) })
 		if ctx.Err() == nil {
@@ -76,7 +77,7 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 }
 
 // release is tried once: the next holder's hook is what moves the address.
-func (h hook) release(ip netip.Addr) {
+func (h hook) release(ip netip.Addr, _ ident.Epoch) {
 	if err := h.run(context.Background(), "release", ip); err != nil {
 		h.failed("release", ip, err)
 	}

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/yamlfile"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/localcluster"
 )
@@ -26,6 +27,9 @@ func (h *harness) buildNetwork(ctx context.Context) (err error) {
 	}
 	if h.network, err = network.New(ctx, config); err != nil {
 		return err
+	}
+	if s.Addresses == scenario.BGP && config.AddressMove > 0 {
+		h.notRun("address_move_ms: with BGP, the router takes its own time")
 	}
 	if s.NATShare > 0 && s.Transports.UDP < 1 {
 		if err := h.network.DropOutOfWindow(); err != nil {

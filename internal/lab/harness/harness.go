@@ -80,6 +80,12 @@ func Run(ctx context.Context, options Options) (*judge.Report, error) {
 			defer h.network.Close()
 			err = h.network.Shield(audio.FirstRingPort, audio.LastRingPort)
 		}
+		if err == nil && s.Addresses == scenario.BGP {
+			var stop func()
+			if stop, err = h.startRouter(); err == nil {
+				defer stop()
+			}
+		}
 		if err != nil {
 			return judge.Blank(s, fmt.Sprintf("the lab's network cannot be built on this machine: %v", err)), nil
 		}

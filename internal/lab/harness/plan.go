@@ -60,8 +60,11 @@ func (h *harness) plan() ([]config.Node, error) {
 	for i := range nodes {
 		if node := &nodes[i]; node.Server {
 			node.SIP, node.MaxCalls = sip, s.MaxCalls
-			if s.Addresses == scenario.Fixed {
+			switch s.Addresses {
+			case scenario.Fixed:
 				node.Addresses.Mode = config.ModeFixed
+			case scenario.BGP:
+				h.route(node, network.Host(i))
 			}
 			h.layout.Servers = append(h.layout.Servers, site.Server{Name: node.Name, Addresses: node.Addresses.Own})
 		}

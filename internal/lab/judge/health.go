@@ -55,6 +55,7 @@ func (j *judge) judgeLab() {
 	lab.Shares, lab.AudioLate, lab.SignalLate = len(shares), millis(audioLate), millis(j.signalLate)
 	for i, s := range shares {
 		if !s.last.Final {
+			j.logMissing = true
 			j.void("the log of share %d is missing or cut short", i)
 		}
 		lab.Sent, lab.Received, lab.Drops = lab.Sent+s.last.Sent, lab.Received+s.last.Received, lab.Drops+s.last.Drops

@@ -29,6 +29,7 @@ type judge struct {
 	unfired    []string
 	calls      []*call
 	signalLate time.Duration
+	logMissing bool // Some calls that were made are unknown.
 	trunkEnds  map[trunkSecond]int
 
 	measured  map[scenario.Figure]float64

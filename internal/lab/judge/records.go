@@ -26,7 +26,7 @@ func (j *judge) judgeRecords() {
 		}
 	}
 	for _, record := range j.observed.Records {
-		if !made[record.SIPCallID] {
+		if !made[record.SIPCallID] && !j.logMissing {
 			j.count(scenario.DuplicateRecords, "record %s (%s) is of no call that was made", record.ID, record.SIPCallID)
 		}
 	}

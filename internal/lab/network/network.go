@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,7 +32,7 @@ type Config struct {
 type Network struct {
 	config     Config
 	bridge     netlink.Link
-	namespaces []netns.NsHandle
+	namespaces []*Namespace
 	filter     *filter
 	stop       context.CancelFunc
 	running    sync.WaitGroup
@@ -47,10 +46,7 @@ func New(ctx context.Context, config Config) (*Network, error) {
 		return nil, errors.New("the lab's network needs a namespace of its own")
 	}
 	ctx, stop := context.WithCancel(ctx)
-	n := &Network{config: config, stop: stop}
-	for range config.Sites {
-		n.namespaces = append(n.namespaces, netns.None())
-	}
+	n := &Network{config: config, stop: stop, namespaces: make([]*Namespace, len(config.Sites))}
 	if err := n.build(ctx); err != nil {
 		n.Close()
 		return nil, err
@@ -122,25 +118,20 @@ func (n *Network) addGateway() error {
 
 // Boot gives the host a fresh namespace, as after a power cycle, with the given service addresses on its link.
 func (n *Network) Boot(host Host, fixed []netip.Addr) error {
-	if n.namespaces[host].IsOpen() {
+	if n.namespaces[host] != nil {
 		if err := netlink.LinkDel(&netlink.Veth{LinkAttrs: netlink.LinkAttrs{Name: host.port()}}); err != nil {
 			return err
 		}
-		_ = n.namespaces[host].Close()
+		n.namespaces[host].Close()
 	}
-	err := onThread(func() (err error) {
-		if n.namespaces[host], err = netns.New(); err != nil {
-			return err
-		}
-		return sysctl("ipv6/conf/default/disable_ipv6", "1")
-	})
-	if err != nil {
-		return fmt.Errorf("make a network namespace: %w", err)
+	var err error
+	if n.namespaces[host], err = NewNamespace(); err != nil {
+		return err
 	}
 	link := netlink.NewVeth(netlink.LinkAttrs{Name: host.port(), MasterIndex: n.bridge.Attrs().Index, TxQLen: -1})
-	link.PeerName, link.PeerHardwareAddr, link.PeerNamespace = Interface, host.mac(), netlink.NsFd(n.namespaces[host])
-	if err := netlink.LinkAdd(link); err != nil {
-		return fmt.Errorf("make a veth pair: %w", err)
+	link.PeerName, link.PeerHardwareAddr = Interface, host.mac()
+	if err := n.namespaces[host].Plug(link); err != nil {
+		return err
 	}
 	if err := n.filter.change(func() {}); err != nil { // The old port took its cuts with it.
 		return err
@@ -183,14 +174,7 @@ func (n *Network) configure(host Host, fixed []netip.Addr) error {
 }
 
 // Within runs f on a thread in the host's namespace. Sockets and processes that f makes stay there.
-func (n *Network) Within(host Host, f func() error) error {
-	return onThread(func() error {
-		if err := netns.Set(n.namespaces[host]); err != nil {
-			return err
-		}
-		return f()
-	})
-}
+func (n *Network) Within(host Host, f func() error) error { return n.namespaces[host].Within(f) }
 
 // Start starts a process on the host.
 func (n *Network) Start(host Host, cmd *exec.Cmd) error { return n.Within(host, cmd.Start) }
@@ -203,7 +187,9 @@ func (n *Network) Close() {
 		n.filter.close()
 	}
 	for _, namespace := range n.namespaces {
-		_ = namespace.Close()
+		if namespace != nil {
+			namespace.Close()
+		}
 	}
 }
 

@@ -35,6 +35,17 @@ func (h Host) ServiceAddress(n int) netip.Addr {
 	return netip.AddrFrom4([4]byte{198, 18, byte(h + 1), byte(11 + n)})
 }
 
+// Gateway returns the gateway's address on the hosts' link.
+func Gateway() netip.Prefix { return gateway }
+
+// RoutedNet holds the service addresses that are not on the link, for a gateway that learns their routes.
+func RoutedNet() netip.Prefix { return netip.MustParsePrefix("198.19.0.0/16") }
+
+// RoutedAddress is ServiceAddress in RoutedNet.
+func (h Host) RoutedAddress(n int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 19, byte(h + 1), byte(11 + n)})
+}
+
 // EndpointNet returns the addresses of one share of the endpoints. The lab's namespace may bind any of them.
 func EndpointNet(share int) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte{100, byte(64 + share), 0, 0}), 16)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"stayline/internal/lab/router"
 )
 
 // The largest scenario that the lab's address plan and numbering hold.
@@ -100,7 +101,8 @@ func (s *Scenario) checkCluster(c *checker) {
 	oneOf(c, "store_placement", s.StorePlacement, Shared, Separate)
 	c.require(s.StorePlacement == Separate || s.StoreMembers <= s.Servers, "store_members",
 		"is %d, but shared members need as many servers, and there are %d", s.StoreMembers, s.Servers)
-	oneOf(c, "addresses", s.Addresses, Floating, Fixed)
+	oneOf(c, "addresses", s.Addresses, Floating, Fixed, BGP)
+	oneOf(c, "network.router", s.Network.Router, router.BIRD, router.FRR)
 	within(c, "lease_ms", s.Lease, 10, 3000)
 	within(c, "max_calls", s.MaxCalls, 1, MaxPhones)
 	within(c, "network.sites", s.Network.Sites, 1, max(1, s.Servers))

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"stayline/internal/lab/router"
 	"strings"
 
 	"stayline/internal/base/config"
@@ -15,7 +16,7 @@ func defaults() *Scenario {
 		Addresses:             Floating,
 		Lease:                 30,
 		MaxCalls:              config.DefaultMaxCalls,
-		Network:               Network{Sites: 1, EndpointRTT: Range[Millis]{0, 0}},
+		Network:               Network{Sites: 1, EndpointRTT: Range[Millis]{0, 0}, Router: router.BIRD},
 		Tenants:               1,
 		RegisterInterval:      RegisterInterval{NATUDP: 60, Other: 600},
 		NATTimeout:            90,

@@ -2,7 +2,11 @@
 // docs/lab-scenarios.md describes every field.
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"stayline/internal/lab/router"
+)
 
 // Scenario is one run of the lab.
 type Scenario struct {
@@ -81,6 +85,7 @@ type AddressMode string
 const (
 	Floating AddressMode = "floating"
 	Fixed    AddressMode = "fixed"
+	BGP      AddressMode = "bgp" // Floating, by routes in place of ARP.
 )
 
 // SecondRegister is what a single-registration carrier does with a second contact.
@@ -99,6 +104,7 @@ type Network struct {
 	EndpointRTT  Range[Millis] `yaml:"endpoint_rtt_ms"`
 	EndpointLoss float64       `yaml:"endpoint_loss"`
 	AddressMove  Millis        `yaml:"address_move_ms"`
+	Router       router.Kind   `yaml:"router,omitempty"` // For BGP.
 }
 
 // RegisterInterval is the expiry that phones ask for.

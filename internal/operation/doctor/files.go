@@ -19,7 +19,7 @@ func (e *exam) files(configFile string) {
 	node := &e.node
 	paths := []string{
 		configFile, node.SecretFile, node.SIP.TLSCert, node.SIP.TLSKey, node.SIP.TLSCA,
-		node.Records.PostgresURLFile, node.Records.WebhookSecretFile,
+		node.Records.PostgresURLFile, node.Records.WebhookSecretFile, node.Addresses.BGP.PasswordFile,
 	}
 	reader, err := e.serviceUser(configFile)
 	if err == nil {

@@ -15,6 +15,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster/bgp"
 	"stayline/internal/operation/setup"
 )
 
@@ -78,6 +79,16 @@ func (e *exam) addresses() {
 			e.note(Failure, check, "%s is not on the subnet of an interface called %s; mend addresses.interface or addresses.own", ip, a.Interface)
 			return
 		}
+	}
+	for _, peer := range a.BGP.Peers {
+		if !slices.ContainsFunc(networks, func(n setup.Network) bool { return n.Prefix.Contains(peer) }) {
+			e.note(Failure, check, "the router %s is on none of this machine's subnets; mend addresses.bgp.peers", peer)
+			return
+		}
+	}
+	if _, err := bgp.ReadPassword(a.BGP); err != nil {
+		e.note(Failure, check, "%v; mend addresses.bgp.password_file", err)
+		return
 	}
 	if a.Mode == config.ModeHook {
 		if _, err := exec.LookPath(a.Hook[0]); err != nil {

@@ -123,6 +123,13 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 		switch node.Addresses.Mode {
 		case config.ModeHook:
 			node.Addresses.Interface = networks[home].Interface
+		case config.ModeBGP:
+			node.Addresses.Interface = networks[home].Interface
+			bgp := &node.Addresses.BGP
+			all := bgp.Peers
+			if bgp.Peers = slices.DeleteFunc(slices.Clone(all), func(peer netip.Addr) bool { return !networks[home].Prefix.Contains(peer) }); len(bgp.Peers) == 0 {
+				return node, fmt.Errorf("none of the routers %v is on this machine's subnet, %s; add its routers to --bgp-peers", all, networks[home].Prefix.Masked())
+			}
 		case config.ModeARP:
 			// Any of the invitation's addresses may come here, so one interface must reach them all.
 			shared := slices.IndexFunc(networks, func(n Network) bool {
@@ -131,7 +138,7 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 				})
 			})
 			if shared < 0 {
-				return node, errors.New("no interface of this machine is on the subnet of all the service addresses, so ARP cannot move them; choose others, or use --hook")
+				return node, errors.New("no interface of this machine is on the subnet of all the service addresses, so ARP cannot move them; choose others, or use --bgp-peers or --hook")
 			}
 			node.Addresses.Interface = networks[shared].Interface
 		}

@@ -2,9 +2,11 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,6 +21,8 @@ type Options struct {
 	// Addresses are spare IP addresses or ranges such as 192.0.2.10-192.0.2.15, which are dealt out evenly.
 	Addresses []string
 	Hook      string
+	// BGP, if it has peers, moves the addresses by routes. Its peers are those of all the machines.
+	BGP config.BGP
 	// Fixed makes each machine serve on its own address, which does not move.
 	Fixed bool
 	// MembersOnly makes nodes that carry no calls.
@@ -57,6 +61,13 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 		}
 		template.Records = like.Records
 	}
+	if like.Addresses.Mode == config.ModeBGP && o.Hook == "" && !o.Fixed && !o.MembersOnly {
+		old := like.Addresses.BGP
+		o.BGP = config.BGP{
+			AS: cmp.Or(o.BGP.AS, old.AS), PeerAS: cmp.Or(o.BGP.PeerAS, old.PeerAS), PasswordFile: cmp.Or(o.BGP.PasswordFile, old.PasswordFile),
+			Peers: slices.Concat(o.BGP.Peers, slices.DeleteFunc(slices.Clone(old.Peers), func(ip netip.Addr) bool { return slices.Contains(o.BGP.Peers, ip) })),
+		}
+	}
 	if o.Hook == "" && !o.Fixed && !o.MembersOnly {
 		template.Addresses.Hook = like.Addresses.Hook
 		o.Fixed = like.Addresses.Mode == config.ModeFixed && len(o.Addresses) == 0
@@ -73,9 +84,14 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 
 func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node, error) {
 	spare, err := expand(o.Addresses)
+	routed := len(o.BGP.Peers) > 0 || o.BGP.AS != 0 || o.BGP.PeerAS != 0 || o.BGP.PasswordFile != ""
 	switch {
 	case err != nil:
 		return nil, err
+	case routed && (len(o.BGP.Peers) == 0 || o.BGP.AS == 0 || o.BGP.PeerAS == 0):
+		return nil, errors.New("BGP needs all of --bgp-as, --bgp-peer-as and --bgp-peers")
+	case routed && (o.Fixed || o.MembersOnly || o.Hook != ""):
+		return nil, errors.New("BGP goes with none of --fixed, --members-only and --hook")
 	case (o.Fixed || o.MembersOnly) && (len(spare) > 0 || o.Hook != ""):
 		return nil, errors.New("--fixed and --members-only take neither --addresses nor --hook")
 	case !o.Fixed && !o.MembersOnly && len(spare) < len(o.Machines):
@@ -112,6 +128,8 @@ func plan(o Options, template config.Node, taken map[string]bool) ([]config.Node
 		case o.MembersOnly:
 		case o.Fixed:
 			node.Addresses.Mode, node.Addresses.Own = config.ModeFixed, []netip.Addr{node.Endpoint.Addr()}
+		case routed:
+			node.Addresses = config.Addresses{Mode: config.ModeBGP, Own: own, BGP: o.BGP}
 		case len(node.Addresses.Hook) > 0:
 			node.Addresses.Mode, node.Addresses.Own = config.ModeHook, own
 		default:

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,12 +20,13 @@ type Ethernet struct {
 	socket      *Socket
 	link        *net.Interface
 	count, size int
-	// changes tells of the kernel's neighbour and forwarding tables. It is read before each round of sending, so
+	// changes tells of the kernel's routes, neighbours and forwarding tables. It is read before each round of sending, so
 	// frames follow a moved address as soon as the kernel's own packets do.
 	changes    int
 	buffer     []byte
 	neighbours map[[4]byte]*station
 	stations   map[[6]byte]*station
+	via        map[[4]byte][4]byte // The neighbour to which each route of a single address leads.
 }
 
 // station is an Ethernet address. Its frames leave together, since the receiver's queue then stays in our cache.
@@ -46,7 +48,7 @@ func OpenEthernet(name string, count, size int) (*Ethernet, error) {
 	if err = errors.Join(packetErr, netlinkErr); err == nil {
 		err = errors.Join(
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
-			unix.Bind(changes, &unix.SockaddrNetlink{Groups: unix.RTMGRP_NEIGH}),
+			unix.Bind(changes, &unix.SockaddrNetlink{Groups: unix.RTMGRP_NEIGH | unix.RTMGRP_IPV4_ROUTE}),
 			e.list(),
 		)
 	}
@@ -64,7 +66,48 @@ func (e *Ethernet) list() error {
 	for _, entry := range append(neighbours, ports...) {
 		e.note(&entry)
 	}
-	return errors.Join(err, portsErr)
+	e.via = map[[4]byte][4]byte{}
+	table, routesErr := syscall.NetlinkRIB(unix.RTM_GETROUTE, unix.AF_INET)
+	e.take(table)
+	return errors.Join(err, portsErr, routesErr)
+}
+
+// take follows the kernel's reports.
+func (e *Ethernet) take(reports []byte) {
+	messages, _ := syscall.ParseNetlinkMessage(reports)
+	for _, message := range messages {
+		switch kind := message.Header.Type; kind {
+		case unix.RTM_NEWROUTE, unix.RTM_DELROUTE:
+			e.noteRoute(&message)
+		case unix.RTM_NEWNEIGH, unix.RTM_DELNEIGH:
+			if entry, err := netlink.NeighDeserialize(message.Data); err == nil {
+				if kind == unix.RTM_DELNEIGH {
+					entry.State = netlink.NUD_NONE
+				}
+				e.note(entry)
+			}
+		}
+	}
+}
+
+func (e *Ethernet) noteRoute(message *syscall.NetlinkMessage) {
+	var to, via [4]byte
+	attributes, _ := syscall.ParseNetlinkRouteAttr(message)
+	for _, attribute := range attributes {
+		switch attribute.Attr.Type {
+		case unix.RTA_DST:
+			copy(to[:], attribute.Value)
+		case unix.RTA_GATEWAY:
+			copy(via[:], attribute.Value)
+		}
+	}
+	switch {
+	case nl.DeserializeRtMsg(message.Data).Dst_len != 32:
+	case message.Header.Type == unix.RTM_NEWROUTE:
+		e.via[to] = via
+	case e.via[to] == via:
+		delete(e.via, to)
+	}
 }
 
 func (e *Ethernet) note(entry *netlink.Neigh) {
@@ -113,15 +156,7 @@ func (e *Ethernet) Refresh() {
 		if err != nil {
 			return
 		}
-		messages, _ := syscall.ParseNetlinkMessage(e.buffer[:n])
-		for _, message := range messages {
-			if entry, err := netlink.NeighDeserialize(message.Data); err == nil {
-				if message.Header.Type == unix.RTM_DELNEIGH {
-					entry.State = netlink.NUD_NONE
-				}
-				e.note(entry)
-			}
-		}
+		e.take(e.buffer[:n])
 	}
 }
 
@@ -129,6 +164,9 @@ func (e *Ethernet) Refresh() {
 // a socket then makes it ask.
 func (e *Ethernet) Add(payload []byte, from, to netip.AddrPort) bool {
 	next := e.neighbours[to.Addr().As4()]
+	if next == nil {
+		next = e.neighbours[e.via[to.Addr().As4()]]
+	}
 	if next == nil {
 		return false
 	}

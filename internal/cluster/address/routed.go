@@ -1,0 +1,79 @@
+package address
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/bgp"
+)
+
+// expectFor is how long the route to an address that was expected stays, if the address does not come.
+const expectFor = time.Second
+
+// Routers are a node's BGP sessions.
+type Routers interface {
+	Up() bool
+	Announce(ip netip.Addr, rank bgp.Rank) error
+	Withdraw(ip netip.Addr, rank bgp.Rank) error
+}
+
+// A holder outranks whoever expected the address, and both outrank every earlier holder. So an announcement that a
+// frozen server makes late, or never withdraws, changes nothing.
+func heldRank(epoch ident.Epoch) bgp.Rank     { return 2 * bgp.Rank(epoch) }
+func expectedRank(epoch ident.Epoch) bgp.Rank { return heldRank(epoch) - 1 }
+
+// routes draws addresses by announcing them.
+type routes struct {
+	*floating
+	routers Routers
+}
+
+func newRouted(c Config) (Mover, error) {
+	if c.Routers == nil {
+		return nil, errors.New("the bgp mode needs sessions with routers")
+	}
+	f, err := newFloating(c)
+	if err != nil {
+		return nil, err
+	}
+	r := routes{f, c.Routers}
+	f.attract, f.expected = r.hold, r.expect
+	// The route goes only after the address has lingered, so a planned move never leaves the routers without one.
+	f.released = func(ip netip.Addr, epoch ident.Epoch) { r.withdraw(ip, heldRank(epoch)) }
+	return f, nil
+}
+
+func (r routes) hold(ctx context.Context, ip netip.Addr, epoch ident.Epoch, drawn func()) {
+	r.retry(ctx, "announce", ip, func() error {
+		if !r.awaitGate(ctx) {
+			return ctx.Err()
+		}
+		return r.routers.Announce(ip, heldRank(epoch))
+	})
+	for ctx.Err() == nil && !r.routers.Up() {
+		clock.Pause(ctx, gatePoll)
+	}
+	if ctx.Err() == nil {
+		drawn()
+	}
+	<-ctx.Done()
+}
+
+func (r routes) expect(ip netip.Addr, epoch ident.Epoch) {
+	go func() {
+		if r.routers.Announce(ip, expectedRank(epoch)) == nil { // Hold announces it again.
+			time.Sleep(expectFor)
+			r.withdraw(ip, expectedRank(epoch))
+		}
+	}()
+}
+
+func (r routes) withdraw(ip netip.Addr, rank bgp.Rank) {
+	if err := r.routers.Withdraw(ip, rank); err != nil {
+		r.failed("withdraw", ip, err)
+	}
+}

@@ -337,6 +337,8 @@ components:
           type: string
         sip_call_id:
           type: string
+        tenant:
+          type: string
         trunk:
           type: string
       required:
@@ -809,6 +811,27 @@ components:
         - domain
         - extension
       type: object
+    Reached:
+      additionalProperties: false
+      properties:
+        at:
+          format: date-time
+          type: string
+        from:
+          type: string
+        from_name:
+          type: string
+        tenant:
+          type: string
+        to:
+          type: string
+      required:
+        - tenant
+        - from
+        - from_name
+        - to
+        - at
+      type: object
     Record:
       additionalProperties: false
       properties:
@@ -842,6 +865,12 @@ components:
         owners:
           items:
             $ref: "#/components/schemas/Owner"
+          type:
+            - array
+            - "null"
+        reached:
+          items:
+            $ref: "#/components/schemas/Reached"
           type:
             - array
             - "null"
@@ -1127,6 +1156,8 @@ components:
           type:
             - array
             - "null"
+        area_code:
+          type: string
         caller_id:
           type: string
         country_code:
@@ -1264,6 +1295,8 @@ components:
         by:
           type: string
         consultation:
+          type: string
+        tenant:
           type: string
         to:
           type: string

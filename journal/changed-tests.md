@@ -60,3 +60,5 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The store's tests tried a removal and a read until they worked | Once |
 | `TestTheStoreShrinksAgain` wrote while it waited | It is idle again |
 | The test of compaction allowed 1,900 and 1,400 MiB, and did not check how much history is kept | 1,300 and 800 again, with that check. A large store may again compact 60 times an hour, not 45. |
+| Two tests wanted an encrypted end to hear one SSRC through a takeover | They want a new one from each holder, and every packet still decrypted. The test of keystreams now lets a peer repeat any number across a takeover. |
+| The latch's tests let one packet from the SDP's port, or after a hold, take a phone's latch | It takes five in sequence, and the SDP's port wins only in the first second. |

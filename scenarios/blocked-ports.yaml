@@ -51,11 +51,11 @@ quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, sile
 faults:
   - {id: f1, at_s: 3, kind: blocked_port, port: 7405, target: busiest_server, for_s: 10, named: audio_link, expect: survive}
   - {id: f2, at_s: 18, kind: blocked_port, port: 7404, target: busiest_server, for_s: 10, named: signalling_link, expect: survive}
-  - {id: f3, at_s: 33, kind: blocked_port, port: 7400, target: store_leader, for_s: 10, expect: survive}
-  - {id: f4, at_s: 48, kind: blocked_port, port: 7401, target: store_leader, for_s: 10, expect: survive}
-  - {id: f5, at_s: 63, kind: blocked_port, port: 7402, target: store_leader, for_s: 10, expect: survive}
+  - {id: f3, at_s: 33, kind: blocked_port, port: 7400, target: store_leader, for_s: 10, named: port_blocked, expect: survive}
+  - {id: f4, at_s: 48, kind: blocked_port, port: 7401, target: store_leader, for_s: 10, named: port_blocked, expect: survive}
+  - {id: f5, at_s: 63, kind: blocked_port, port: 7402, target: store_leader, for_s: 10, named: port_blocked, expect: survive}
   - {id: f6, at_s: 78, kind: blocked_port, port: 7403, target: store_leader, for_s: 10, expect: survive}
-  - {id: f7, at_s: 93, kind: blocked_port, port: 7406, target: busiest_server, for_s: 10, expect: survive}
+  - {id: f7, at_s: 93, kind: blocked_port, port: 7406, target: busiest_server, for_s: 10, named: port_blocked, expect: survive}
 
 pass:
   min_calls_hit: 0

@@ -132,6 +132,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	group.Go(func() error { return admin.Serve(ctx, api) })
 	group.Go(func() error { return n.paceCollector(ctx) })
 	group.Go(func() error { return n.watchDisk(ctx) })
+	group.Go(func() error { return n.watchPorts(ctx) })
 	if err := n.provisioning.Follow(ctx); err != nil {
 		return err
 	}

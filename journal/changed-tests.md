@@ -62,3 +62,6 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The test of compaction allowed 1,900 and 1,400 MiB, and did not check how much history is kept | 1,300 and 800 again, with that check. A large store may again compact 60 times an hour, not 45. |
 | Two tests wanted an encrypted end to hear one SSRC through a takeover | They want a new one from each holder, and every packet still decrypted. The test of keystreams now lets a peer repeat any number across a takeover. |
 | The latch's tests let one packet from the SDP's port, or after a hold, take a phone's latch | It takes five in sequence, and the SDP's port wins only in the first second. |
+| `TestHolderThatCannotBeReachedDoesNotCostTheCall` required a hold to be confirmed within 5 s although the audio still passed | It requires that the hold is not confirmed until the holder has cut the audio, that it then is, and that the call lives. |
+| `TestListOfAnOfferedCallReopensNothing` waited for the record, which came with the save of the call's end | It waits for that save. The record now waits for the frozen holder. |
+| Simulated bills were excused 1.5 s for a lost ACK, and any excess up to a second fault | Neither is excused. |

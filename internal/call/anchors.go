@@ -60,7 +60,7 @@ func (c *call) spec(l *leg) media.Spec {
 // presumed reports whether audio passes ahead of the caller's answer to the offer in our 200, to where its own packets
 // come from. An ACK that is lost comes again only for the next copy of the 200, or on the end's next connection.
 func (l *leg) presumed() bool {
-	return !l.Heard.Known() && !l.AnsweredAt.IsZero() && !l.Ours && l.Told.Crypto.Suite == ""
+	return !l.Heard.Known() && l.Life.Answered() && !l.Ours && l.Told.Crypto.Suite == ""
 }
 
 // settleAnchors asks for the anchors that are missing. A phone's is at its own server, a carrier's at the owner.

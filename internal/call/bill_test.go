@@ -8,6 +8,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
+	"stayline/internal/sip"
 )
 
 // The carrier sends early media, so the caller's audio shows nothing about the 200.
@@ -77,16 +78,99 @@ func TestByeToASilentCarrierThatIgnoresProbesWaitsOnlyBriefly(t *testing.T) {
 	scripted(t, func(w *world) {
 		carrier := w.carrier("first")
 		carrier.silent = true
-		w.garble = func(data []byte) []byte {
-			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
-				return nil
-			}
-			return data
-		}
+		w.lose(" OPTIONS\r\n")
 		a, b := w.connect(w.phone("100"), outside, carrier)
 		w.suspend(3 * time.Second)
 		w.wait(6 * time.Second)
 		a.HangUp()
 		expect(w, "that the carrier is cleared", w.until(3*time.Second, func() bool { return b.State == calltest.Down }), true)
+	})
+}
+
+// lose has the network drop the ends' messages that contain the text.
+func (w *world) lose(text string) {
+	w.garble = func(data []byte) []byte {
+		if bytes.Contains(data, []byte(text)) {
+			return nil
+		}
+		return data
+	}
+}
+
+func TestCallerThatNeverAcknowledgesIsBilledFromTheAnswer(t *testing.T) {
+	for _, early := range []bool{false, true} {
+		for _, silent := range []bool{false, true} {
+			scripted(t, func(w *world) {
+				desk := w.phone("100")
+				desk.silent = silent
+				a := desk.Dial(outside)
+				b := w.rings(w.carrier("first"))
+				if early {
+					b.Progress(false)
+				}
+				w.wait(time.Second)
+				w.lose(" ACK\r\n")
+				b.Answer()
+				w.wait(28 * time.Second)
+				a.HangUp()
+				near(w, "the billed time", w.recordOf(a).BillableMS, 28*time.Second)
+			})
+		}
+	}
+}
+
+func TestMutedEndThatIgnoresOptionsKeepsItsCallAndItsBill(t *testing.T) {
+	for muted := 400 * time.Millisecond; muted < 2*time.Minute; muted += 200*time.Millisecond + muted/5 {
+		for _, crash := range []bool{false, true} {
+			scripted(t, func(w *world) {
+				desk := w.phone("100")
+				a, b := w.connect(desk, outside, w.carrier("first"))
+				w.lose(" OPTIONS\r\n")
+				w.wait(time.Second)
+				desk.silent = true
+				if w.wait(muted); crash {
+					w.suspend(3 * time.Second)
+					w.wait(3*time.Second + 100*time.Millisecond)
+				}
+				expect(w, "that the call is up", a.State == calltest.Up, true)
+				b.HangUp()
+				went := w.now
+				near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+			})
+		}
+	}
+}
+
+// The desk's BYE is held up between servers, and the carrier hangs up meanwhile.
+func TestRecordWaitsForAByeThatIsStillOnItsWay(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.wait(5 * time.Second)
+		var held []call.Event
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			held = append(held, call.Received{Message: parse(w.t, string(data)), Flow: flow, At: w.now})
+		}
+		went := w.now
+		a.HangUp()
+		w.wait(3 * time.Second)
+		b.HangUp()
+		w.wait(time.Second)
+		desk.Send = send
+		w.feed(w.calls()[0], held[0])
+		near(w, "the end's distance from the first BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+	})
+}
+
+// Its anchor's reports stop coming, as when the order that named a new owner was lost.
+func TestEndWhoseReportsStopIsStillAsked(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		w.wait(6 * time.Second)
+		w.unreported = true
+		a.State, b.State = calltest.Down, calltest.Down // Their BYEs are lost.
+		expect(w, "that the call has a record", w.until(time.Minute+10*time.Second, func() bool { return len(w.records) > 0 }), true)
 	})
 }

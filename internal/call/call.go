@@ -40,9 +40,8 @@ type call struct {
 	// GaveAway says that legs with this call's id in their tags live on in another call.
 	GaveAway bool `cbor:"13,keyasint,omitempty"`
 
-	handedAt time.Time // When the handover to this owner began.
-	saved    []Scope   // The Uses of the last save that anything waited for.
-	counting bool      // A Counted is on its way, and first INVITEs wait for it.
+	saved    []Scope // The Uses of the last save that anything waited for.
+	counting bool    // A Counted is on its way, and first INVITEs wait for it.
 }
 
 // New returns a call at epoch 1. Its first event is Invited.
@@ -133,6 +132,7 @@ func (s *step) settle() Effects {
 	s.releaseInvites()
 	s.settleBills()
 	for _, l := range s.Legs {
+		s.settleNews(l)
 		s.settleClearing(l)
 		s.settleQueue(l)
 	}
@@ -222,7 +222,7 @@ func (c *call) Summary() cluster.CallSummary {
 	slices.SortStableFunc(legs, func(a, b *leg) int { return cmp.Compare(a.State, b.State) })
 	for _, l := range legs {
 		end := cluster.End{Signal: l.Flow.Local.Addr()}
-		if l.State != clearing || l.Bill != nil {
+		if l.State != clearing || l.Life.Bill != nil {
 			end.Anchor = l.Anchor
 		}
 		summary.Ends = append(summary.Ends, end)

@@ -7,6 +7,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/liveness"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
@@ -57,7 +58,7 @@ func (s *step) calledBack(l *leg, req *sipgo.Request, e Received) {
 	s.changeDialog(l, dialog.Accept(req, l.LocalTag))
 	s.renewKey(l)
 	l.In, l.Ack, l.Owed, l.OfferAt, l.Tries = nil, ack{}, false, time.Time{}, 0
-	s.answered(l, e.At)
+	l.Life.Requested(liveness.Arrival{At: e.At})
 	s.followPhone(l, e.Flow)
 	s.takeReinvite(l, req, s.accept(l, req, e.Flow), offer)
 	l.In.Opens = true

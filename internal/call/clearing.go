@@ -14,7 +14,7 @@ import (
 // settleClearing tells an end that has left the call, as soon as SIP allows.
 func (s *step) settleClearing(l *leg) {
 	switch out := l.Out; {
-	case l.State != clearing || l.Bill.awaitsEnd():
+	case l.State != clearing || l.Life.HoldsBye():
 	case out != nil:
 		if out.Proceeding && !out.Cancelled { // RFC 3261 §9.1.
 			var content txn.Content

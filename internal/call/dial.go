@@ -119,7 +119,8 @@ func (s *step) dialPhone(i int, phone Phone, contact registrar.Contact) {
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
 	l := s.dial(i, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, flows[0])
 	l.Spare, l.Device, l.Guessed = flows[1:], contact.Device, !slices.Contains(contact.Flows, l.Flow)
-	if l.Rehomed = l.Guessed; l.Guessed {
+	if l.Guessed {
+		l.Life.Reroute()
 		l.leaveProxy(contact.Flows[0].Local.Addr())
 	}
 	l.Target, l.Remote = contact.URI, "<"+sipURI(phone.Extension, tenant.Domain)+">"
@@ -157,7 +158,7 @@ func (s *step) newCallID() string { return fmt.Sprintf("%016x%08x", s.Rand.Uint6
 // repeat or cancel it.
 func (s *step) prepareInvites() {
 	h := s.Hunt
-	if h == nil || !s.leg(h.For).Anchor.IsValid() || s.leg(h.For).missing() {
+	if h == nil || !s.leg(h.For).Anchor.IsValid() || s.leg(h.For).Life.Missing {
 		return
 	}
 	if !h.gather.IsZero() && (slices.ContainsFunc(h.Branches, func(b *branch) bool { return b.Looking }) ||

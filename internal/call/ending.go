@@ -7,7 +7,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/routing"
-	"stayline/internal/sip/txn"
 )
 
 // The ways in which a call ends, beside routing's failures. The status is for an INVITE that is still pending.
@@ -37,8 +36,7 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		}
 		s.leave(l)
 	}
-	// An heir of an older release, which knows no bills, gives the record at Until.
-	s.Hunt, s.Transfer, s.Until = nil, nil, s.Now.Add(txn.Timeout)
+	s.Hunt, s.Transfer, s.Until = nil, nil, time.Time{}
 }
 
 func latest(a, b time.Time) time.Time {
@@ -68,7 +66,7 @@ func (s *step) leave(l *leg) {
 		s.finish(l, sipgo.StatusRequestTerminated)
 	}
 	l.dropQueued(sipgo.INFO, sipgo.OPTIONS, sipgo.REFER)
-	l.Tries, l.probeAt, l.answerBy = 0, time.Time{}, time.Time{}
+	l.Tries, l.probeAt = 0, time.Time{}
 	l.State, l.Owed, l.OfferAt, l.Session.Due, l.allocateAt = clearing, false, time.Time{}, time.Time{}, time.Time{}
 	s.out.SaveSoon = s.Admitted
 }
@@ -85,7 +83,7 @@ func (s *step) hungUp(l *leg, e Received) {
 	case l.State == up:
 		s.departed(l, completed, e.At)
 	}
-	l.Bill.went(e.At, l.dates(e))
+	l.Life.HungUp(l.arrival(e))
 	if l.In != nil && l.In.Accepted() {
 		l.In = nil
 	}

@@ -179,6 +179,7 @@ func (s *step) flowFailed(flow sip.Flow) {
 }
 
 func (s *step) lose(l *leg) {
+	l.Life.Disconnect(s.Now)
 	if l.search.lost = true; l.search.at.IsZero() {
 		longest := quickSearch
 		if l.search.spent > eagerSearch {
@@ -243,6 +244,7 @@ func (s *step) restartTimers(l *leg) {
 			t.Expires = s.Now.Add(txn.Timeout)
 		}
 	}
+	l.Life.Postpone(s.Now)
 	if l.In != nil && !l.In.Expires.IsZero() {
 		l.In.AwaitAck(s.Now)
 	}

@@ -150,8 +150,7 @@ func (s *step) answerCaller(l *leg) {
 	}
 	switch {
 	case answered:
-		l.Previewed = !news
-		s.answerCall(l)
+		s.answerCall(l, !news)
 	case s.Hunt == nil || s.Hunt.Progress == 0 || s.Hunt.Progress == in.Status && !news && !in.remindAt.IsZero():
 	case in.Reliable && in.Late: // The first reliable response would need an offer, and we have none yet.
 	default:
@@ -171,9 +170,10 @@ func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 }
 
 // answerCall passes the 200 OK on, after the save that makes the call one that survives.
-func (s *step) answerCall(l *leg) {
+func (s *step) answerCall(l *leg, earlyMedia bool) {
 	at := s.Now.UTC()
-	l.State, l.OwesBye, l.AnsweredAt, l.Alive, l.Checked, l.Unsure = up, true, at, at, true, true
+	l.State, l.OwesBye, l.Checked = up, true, true
+	l.Life.CallerAnswered(at, earlyMedia)
 	s.Record.AnsweredAt, s.out.Save = &at, true
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
@@ -197,7 +197,7 @@ func (s *step) acked(l *leg, req *sipgo.Request, at time.Time) {
 	}
 	l.In, s.out.SaveSoon = nil, !s.Ended
 	if in.First {
-		s.answerArrived(l, at)
+		l.Life.Acknowledged(at)
 		s.findDevice(l) // Its INVITE may have come before its registration was stored.
 	}
 	if !in.Late || !in.Accepted() || l.State != up {
@@ -249,7 +249,7 @@ func (s *step) tickIncoming(l *leg) {
 		return
 	}
 	// Every takeover restarts the transaction's timer, so this limit rests on what is stored.
-	if l.unconfirmed() && s.Now.Sub(l.Alive) > txn.Timeout+in.Excused {
+	if l.unconfirmed() && s.Now.Sub(l.Life.Seen) > txn.Timeout+in.Excused {
 		s.vanish(l)
 	}
 	s.expired(&in.grace)
@@ -272,10 +272,8 @@ func (s *step) tickIncoming(l *leg) {
 		}
 		l.In = nil
 		// RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows has evidently had the response.
-		if in.Accepted() && l.State == up && (!l.Heard.Known() && !l.presumed() || (!l.Heard.Known() || in.Severed || !in.Doubtful) && !s.audible(l)) {
+		if in.Accepted() && l.State == up && (!l.Heard.Known() && !l.presumed() || (!l.Heard.Known() || in.Severed || !in.Doubtful) && !l.Life.Audible(s.Now)) {
 			s.vanish(l)
-		} else if s.audible(l) {
-			l.Unsure = false // Its ACK cannot get through.
 		}
 	}
 }

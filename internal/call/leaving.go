@@ -59,7 +59,7 @@ func (s *step) moveOnward(l *leg, offer sdp.Description) bool {
 	}
 	if s.redirected(l) {
 		s.sendFromHome(l)
-		l.Rehomed = true
+		l.Life.Reroute()
 	}
 	return moved
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
 	"stayline/internal/sip"
@@ -33,8 +34,7 @@ type leg struct {
 	Party         routing.Party `cbor:"4,keyasint"`
 	Trunk         string        `cbor:"5,keyasint,omitempty"`
 	// Branch is the index in the hunt of a leg that we are calling.
-	Branch     int       `cbor:"6,keyasint,omitempty"`
-	AnsweredAt time.Time `cbor:"7,keyasint,omitzero"`
+	Branch int `cbor:"6,keyasint,omitempty"`
 	// OwesBye is set while the end believes in the dialog and we have not yet sent it BYE.
 	OwesBye bool `cbor:"8,keyasint,omitempty"`
 
@@ -72,24 +72,15 @@ type leg struct {
 	Tries   int          `cbor:"29,keyasint,omitempty"`
 	Session sessionTimer `cbor:"30,keyasint,omitzero"`
 	// Checked says that the leg has passed the limits on concurrent calls.
-	Checked  bool `cbor:"31,keyasint,omitempty"`
-	Referred bool `cbor:"32,keyasint,omitempty"`
-	// Alive is the last sign, by SIP or audio, that the end was in the call.
-	Alive   time.Time `cbor:"33,keyasint,omitzero"`
-	Quality quality   `cbor:"34,keyasint,omitzero"`
+	Checked  bool    `cbor:"31,keyasint,omitempty"`
+	Referred bool    `cbor:"32,keyasint,omitempty"`
+	Quality  quality `cbor:"34,keyasint,omitzero"`
 	// Misaimed says that no audio may be sent to the address in Heard.
 	Misaimed bool `cbor:"35,keyasint,omitempty"`
 	// Onward is the anchor that replaces one on a leaving address, once the end accepts it.
 	Onward netip.AddrPort `cbor:"36,keyasint,omitzero"`
-	// Rehomed says that the end's address went away. One that sends everything to its outbound proxy,
-	// whatever our Contact, cannot reach us with its BYE.
-	Rehomed bool `cbor:"37,keyasint,omitempty"`
 	// Unpaced says that the re-INVITE has still to take its carrier's turn, at OfferAt.
 	Unpaced bool `cbor:"38,keyasint,omitempty"`
-	// Doubted is the end of the long outage in which the end went missing. DoubtedSeq is our CSeq after the last
-	// one, until a later request is answered.
-	Doubted    time.Time `cbor:"39,keyasint,omitzero"`
-	DoubtedSeq uint32    `cbor:"40,keyasint,omitempty"`
 	// Astray says that the end still sends its requests to an address that is gone.
 	Astray bool `cbor:"41,keyasint,omitempty"`
 	// TakesReplaces says that the end supports RFC 3891. Replacements counts the tries at a new dialog.
@@ -97,26 +88,18 @@ type leg struct {
 	Replacements  int  `cbor:"43,keyasint,omitempty"`
 	// FirstCallID names the leg in the record, once its dialog has been replaced.
 	FirstCallID string `cbor:"44,keyasint,omitempty"`
-	// Unreached says that the end has answered nothing since a fault that may have taken its BYE, or leaves a probe unanswered.
-	Unreached bool `cbor:"45,keyasint,omitempty"`
 	// TakesRefer says that the end allows REFER. Callback is the user that it has been asked to call.
 	TakesRefer bool   `cbor:"46,keyasint,omitempty"`
 	Callback   string `cbor:"47,keyasint,omitempty"`
 	// Guessed says that the phone never used Flow, and has answered nothing on it. A NAT would not admit it.
 	Guessed bool  `cbor:"48,keyasint,omitempty"`
 	Proxy   proxy `cbor:"49,keyasint,omitzero"`
-	// Flowing is by its anchor's last report since an outage. It is saved while the end is Unreached.
-	Flowing bool `cbor:"60,keyasint,omitempty"`
-	// Unsure says that nothing shows yet that the caller has had its 200. Its audio does not, if it was Previewed:
-	// told of its anchor before the 200.
-	Unsure    bool  `cbor:"61,keyasint,omitempty"`
-	Previewed bool  `cbor:"62,keyasint,omitempty"`
-	Bill      *bill `cbor:"63,keyasint,omitempty"`
+	// Life is what is known of the end. Entry goes with its open bill.
+	Life  liveness.End `cbor:"64,keyasint"`
+	Entry entry        `cbor:"65,keyasint,omitzero"`
 
-	savedSeq    uint32    // Seq, as of the last save that anything waited for.
-	away        outage    // Its last.
-	answerGiven time.Time // When its 200 was first given, once this owner has dated the answer.
-	watch                 // liveness.go
+	savedSeq uint32    // Seq, as of the last save that anything waited for.
+	probeAt  time.Time // When the end is next asked whether it is there.
 	// replied is our last answer to a request over a connection, which the end will not repeat.
 	replied    sentReply
 	allocateAt time.Time // When to ask for an anchor again.
@@ -131,7 +114,7 @@ type addressEpoch struct {
 
 func (s *step) addLeg(state legState, party routing.Party, flow sip.Flow) *leg {
 	s.LastLeg++
-	l := &leg{ID: s.LastLeg, State: state, Party: party, Flow: flow, Version: s.Epoch.Sequence(0), Alive: s.Now}
+	l := &leg{ID: s.LastLeg, State: state, Party: party, Flow: flow, Version: s.Epoch.Sequence(0), Life: liveness.End{Seen: s.Now}}
 	l.LocalTag, l.Seq = legTag(s.Record.ID, l.ID), s.Epoch.Sequence(0)
 	s.Legs = append(s.Legs, l)
 	return l
@@ -148,14 +131,11 @@ func (l *leg) calling() bool { return l.Ours && (l.State == preparing || l.State
 func (l *leg) idle() bool { return l.Out == nil && !l.Owed && len(l.Queue) == 0 }
 
 func (l *leg) cleared() bool {
-	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye && l.Bill == nil
+	return l.State == clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.OwesBye && l.Life.Bill == nil
 }
 
 func (l *leg) deadline() time.Time {
-	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.answerBy, l.Proxy.Due)
-	if l.Bill != nil {
-		next = txn.Earliest(next, l.Bill.Due, l.Bill.askAt, l.Bill.endDue)
-	}
+	next := txn.Earliest(l.OfferAt, l.Session.Due, l.allocateAt, l.search.at, l.probeAt, l.Life.Deadline(), l.Proxy.Due)
 	if l.In != nil {
 		next = txn.Earliest(next, l.In.Deadline(), l.In.grace, l.In.crossed, l.In.remindAt, l.In.Lapses)
 	}

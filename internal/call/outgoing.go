@@ -114,10 +114,10 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 		s.send(l, d, dialog.Request{Method: sipgo.ACK, Seq: seq})
 	}
 	switch {
-	case !pending && res.IsProvisional() && l.Ours && out == nil && (l.AnsweredAt.IsZero() || tag != "" && tag != l.RemoteTag):
+	case !pending && res.IsProvisional() && l.Ours && out == nil && (!l.Life.Answered() || tag != "" && tag != l.RemoteTag):
 		s.dismiss(res, flow, l.Next) // A copy of the INVITE came after its CANCEL, or after the end had forgotten it.
 	case !pending && !res.IsSuccess():
-	case !pending && (tag != l.RemoteTag || l.AnsweredAt.IsZero()):
+	case !pending && (tag != l.RemoteTag || !l.Life.Answered()):
 		s.dismiss(res, flow, l.Next) // A second fork beyond a proxy answered.
 	case !pending:
 		s.sendAck(l, seq)
@@ -187,7 +187,8 @@ func (s *step) proceeding(l *leg, res *sipgo.Response) {
 func (s *step) calleeAnswered(l *leg, res *sipgo.Response) {
 	l.establish(res)
 	out := l.Out
-	l.Out, l.OwesBye, l.AnsweredAt, l.Ack = nil, true, s.Now, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
+	l.Life.CalleeAnswered(s.Now)
+	l.Out, l.OwesBye, l.Ack = nil, true, ack{Seq: out.Seq, Credentials: out.Credentials.Fields}
 	l.noteAbilities(res)
 	l.dropQueued(sipgo.CANCEL)
 	s.followDialog(l)

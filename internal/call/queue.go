@@ -96,6 +96,10 @@ func (s *step) response(l *leg, res *sipgo.Response) {
 		l.Queue = l.Queue[1:]
 		s.end(serverLost, s.Now)
 		return
+	case r.Method == sipgo.BYE && !dialogFailed(res.StatusCode):
+		l.Life.Cleared()
+	case l.State == clearing && (r.Method == sipgo.BYE || r.Method == sipgo.OPTIONS) && dialogFailed(res.StatusCode):
+		l.Life.Disowned()
 	case r.Method == sipgo.OPTIONS && dialogFailed(res.StatusCode):
 		l.Owed = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
 	}
@@ -108,6 +112,11 @@ func (s *step) tickQueue(l *leg) {
 	}
 	switch r := l.Queue[0]; r.Tick(s.Now) {
 	case txn.Resend:
+		if r.Method == sipgo.OPTIONS && l.State == up { // Some ends ignore it, so a re-INVITE asks in place of a copy.
+			l.Queue, l.Owed = l.Queue[1:], true
+			l.Life.Insist()
+			return
+		}
 		s.sendRequest(l)
 		s.checkFlow(l)
 	case txn.TimedOut:

@@ -53,11 +53,15 @@ func (s *step) received(e Received) {
 	case isRequest:
 		s.request(l, req, e)
 	default:
-		if !dialogFailed(res.StatusCode) && res.StatusCode != sipgo.StatusTrying {
+		if res.StatusCode == sipgo.StatusTrying {
+			l.Life.Trying()
+		} else if !dialogFailed(res.StatusCode) {
 			l.search = search{}
-			s.responded(l, res.CSeq().SeqNo, e.At)
+			if res.CSeq().MethodName != sipgo.BYE { // Many answer that with 200 whatever its dialog.
+				l.Life.Responded(res.CSeq().SeqNo)
+			}
 			if res.IsSuccess() && res.CSeq().MethodName == sipgo.INVITE {
-				s.answerArrived(l, e.At)
+				l.Life.Acknowledged(e.At)
 			}
 		}
 		if res.CSeq().MethodName == sipgo.INVITE {
@@ -96,14 +100,14 @@ func (s *step) request(l *leg, req *sipgo.Request, e Received) {
 		s.sendReply(l, server, reply{Status: sipgo.StatusInternalServerError})
 	default:
 		l.NextRemote = server.Seq + 1
-		if l.Rehomed, l.Proxy = l.Rehomed && e.Late, (proxy{}); req.Method != sipgo.PRACK {
-			s.answerArrived(l, e.At)
+		if l.Proxy = (proxy{}); req.Method != sipgo.PRACK {
+			l.Life.UsedDialog(l.arrival(e))
+		}
+		if req.Method != sipgo.BYE {
+			l.Life.Requested(l.arrival(e))
 		}
 		s.followPhone(l, e.Flow)
 		s.newRequest(l, req, server, e)
-		if l.dates(e) && !l.Bill.gone() { // An ACK or a copy proves nothing: an end sends those after it has hung up, too.
-			l.Alive = latest(l.Alive, e.At)
-		}
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *step) write(l *leg, d *dialog.Dialog, r dialog.Request) Message {
 }
 
 func (s *step) begin(l *leg, method sipgo.RequestMethod, seq uint32) txn.Client {
-	l.askedSeq, l.askedAt = seq, s.Now
+	l.Life.Asked(seq, s.Now)
 	client := txn.Start(s.Now, method, seq, l.Flow.Transport)
 	client.Insist(s.Now, l.Flow.Transport)
 	return client

@@ -130,7 +130,7 @@ func (t *sessionTimer) responseFields() txn.Fields {
 func (s *step) tickSession(l *leg) {
 	switch {
 	case !s.expired(&l.Session.Due):
-	case l.Session.Ours || s.audible(l):
+	case l.Session.Ours || l.Life.Audible(s.Now):
 		// An end whose audio flows may have sent its refresh to a server that died, so it is asked.
 		l.Owed = true
 	default:

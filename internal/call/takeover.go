@@ -1,7 +1,6 @@
 package call
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,10 +8,10 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/liveness"
 	"stayline/internal/media"
 	"stayline/internal/records"
 	"stayline/internal/sip"
-	"stayline/internal/sip/txn"
 )
 
 const (
@@ -24,9 +23,7 @@ const (
 
 func (s *step) adopted(e Adopted) {
 	raised := e.Epoch - s.Epoch
-	if s.Epoch = e.Epoch; e.Planned {
-		s.handedAt = e.LastAlive
-	}
+	s.Epoch = e.Epoch
 	if !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.out.SaveSoon = s.Admitted
@@ -35,8 +32,10 @@ func (s *step) adopted(e Adopted) {
 		// Owners that died before their first save count too.
 		s.Record.Takeovers += int(raised)
 	}
-	if !e.Planned && !e.LastAlive.IsZero() {
-		s.endOutage(s.afterDeath(e.LastAlive, e.Back))
+	o := s.outage(e.LastAlive, e.Back)
+	if !e.Planned {
+		s.lostAt = o.From
+		s.interruptAll(o)
 	}
 	for _, l := range s.Legs {
 		if !e.Planned && l.State == up && s.mayGoUnheard(l) {
@@ -50,11 +49,13 @@ func (s *step) adopted(e Adopted) {
 		// A leg that came from another call has an epoch of its own, which rises in step with the call's.
 		l.Seq = (ident.Epoch(l.Seq>>16) + raised).Sequence(0)
 		l.Version = (ident.Epoch(l.Version>>16) + raised).Sequence(0)
-		if !e.Planned {
+		if e.Planned {
+			l.Life.InterruptReports(o)
+		} else {
 			s.doubt(l)
 		}
 	}
-	if e.Planned && !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > longOutage {
+	if e.Planned && !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > liveness.LongOutage {
 		s.resumed(Resumed{Since: e.LastAlive})
 	}
 	for _, l := range s.Legs {
@@ -98,16 +99,20 @@ func (s *step) doubt(l *leg) {
 // repair is the one path of takeover, handover and a moved address: it leaves the addresses that are gone,
 // repeats what may have been lost, and has the end sent a re-INVITE if it must be told or asked.
 func (s *step) repair(l *leg, reinvite bool) {
-	s.presume(l)
 	if !s.View.Reachable(l.Onward.Addr()) {
 		l.Onward = netip.AddrPort{}
 	}
 	if l.Anchor.IsValid() && !s.View.Reachable(l.Anchor.Addr()) {
+		l.Life.InterruptReports(s.outage(time.Time{}, s.Now))
 		s.hurryOnward(l)
 		reinvite = true
 	}
 	var wait time.Duration
 	if from := l.Flow.Local.Addr(); !s.View.Reachable(from) {
+		if l.Life.Touch == liveness.InTouch { // No Moved dates the loss of a server that dies as it drains.
+			s.interrupt(l, s.outage(time.Time{}, s.Now))
+		}
+		l.Life.Reroute()
 		s.leaveAddress(l)
 		if l.Trunk != "" && l.Anchor.IsValid() {
 			wait = yieldTime
@@ -115,7 +120,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		if l.State == ringing && !l.Ours && !s.View.Addresses[from].Planned {
 			s.end(serverLost, s.Now) // Its CANCEL could no longer reach us.
 		}
-		l.Rehomed, l.Astray, reinvite = true, l.State == up, true
+		l.Astray, reinvite = l.State == up, true
 		// The responses to an INVITE of ours would go to the address that is gone.
 		switch out := l.Out; {
 		case out == nil || out.Unsent:
@@ -141,7 +146,7 @@ func (s *step) repair(l *leg, reinvite bool) {
 		l.Owed = true // It may have answered already.
 	}
 	if reinvite && l.State == up {
-		l.Ack.Repeat, l.Tries, l.Unreached = true, 0, true
+		l.Ack.Repeat, l.Tries = true, 0
 		l.repaired = [2]addressEpoch{s.heldAt(l.Flow.Local.Addr()), s.heldAt(l.Anchor.Addr())}
 		if !l.Owed || l.Out == nil && (l.OfferAt.IsZero() || !l.Anchor.IsValid() && (l.Unpaced || l.Trunk == "")) {
 			s.owe(l, wait)
@@ -174,21 +179,16 @@ func (s *step) moved(e Moved) {
 		if l.Flow.Local.Addr() != e.IP && l.Anchor.Addr() != e.IP {
 			continue
 		}
-		if !e.LastAlive.IsZero() {
-			s.lostHolder(l, e.IP, s.afterDeath(e.LastAlive, e.Back))
+		o := s.outage(e.LastAlive, e.Back)
+		if l.Flow.Local.Addr() == e.IP && !e.Planned {
+			s.interrupt(l, o)
 		}
-		if s.presume(l); l.Anchor.Addr() == e.IP {
-			l.changeHolder(s.Now)
+		if l.Anchor.Addr() == e.IP {
+			l.Life.InterruptReports(o)
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))
 	}
-}
-
-// afterDeath returns the outage that a server's death caused.
-func (s *step) afterDeath(lastAlive, back time.Time) outage {
-	back = cmp.Or(back, s.Now)
-	return outage{txn.Earliest(lastAlive, back), back}
 }
 
 func (s *step) anchorLost(anchor netip.AddrPort) {

@@ -55,6 +55,8 @@ type world struct {
 	delayed func(data []byte) bool
 	// garble changes or, by returning nothing, loses the ends' messages.
 	garble func(data []byte) []byte
+	// unreported loses the anchors' reports.
+	unreported bool
 	// local are the addresses of the heir.
 	local []netip.Addr
 	// downTrunks leave their probes unanswered.
@@ -487,7 +489,7 @@ func (w *world) report(h *hosted, spec media.Spec) {
 		r.Packets, r.Lost, r.Jitter = 248, 2, 3*time.Millisecond
 	}
 	a.reportAt, a.flowing, a.greeted = w.now.Add(media.ReportEvery), r.Flowing(), r.Heard
-	if steps := w.steps; !w.down {
+	if steps := w.steps; !w.down && !w.unreported {
 		w.steps = math.MinInt
 		w.feed(h, call.Reported{Report: r})
 		w.steps = steps

@@ -63,7 +63,7 @@ func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }
 func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id, HangUp: true}) }
 
 // Drain marks the server as draining. It reports whether the server has nothing left, or nobody to give it to.
-func (s *Server) Drain() bool { return s.drain.Begin() }
+func (s *Server) Drain() bool { return s.drain.Begin() && s.router.Settled() }
 
 // Suspected says that a majority of grantors have not heard the incarnation for half its lease.
 func (s *Server) Suspected(inc ident.Incarnation) { s.takeover.Suspected(inc) }

@@ -121,9 +121,6 @@ func (j *judge) answering(e *end) span {
 	if !e.Caller {
 		start.to = cmp.Or(e.confirmedAt, e.left())
 	}
-	if e.Caller && j.lostCopy("ACK", e) {
-		start.to = at + 3*txn.T1
-	}
 	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found {
 		start.to = trouble.to
 	}
@@ -147,13 +144,6 @@ func (j *judge) leftBy(e *end) time.Duration {
 	by := e.left()
 	if j.lostCopy("BYE", e) {
 		by += txn.T1
-	}
-	if _, found := j.troubleAt(e, by); found && e.Cause != trace.RemoteBye {
-		for _, at := range j.world.faults.times {
-			if at > by && at < e.left()+recoveryTime && at > j.world.faults.times[0] {
-				by = at
-			}
-		}
 	}
 	return by
 }
@@ -199,6 +189,9 @@ func (j *judge) troubleAt(e *end, at time.Duration) (trouble span, found bool) {
 	spans := slices.Clone(j.world.faults.spans)
 	for _, outage := range j.outages { // For so long after one, a BYE may still be a late copy.
 		spans = append(spans, span{outage.from, outage.to - recoveryTime + txn.T2 + txn.T1})
+	}
+	for _, moved := range j.world.moves[e.Server().Addr()] { // So it may at an address's new holder.
+		spans = append(spans, span{moved, moved + txn.T2 + txn.T1})
 	}
 	if s := e.party.stream; s != nil {
 		spans = append(spans, s.gaps...)

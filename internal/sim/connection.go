@@ -30,11 +30,13 @@ type stream struct {
 	waiting      [][]byte
 }
 
-// connection is between a phone and one incarnation, and dies with it.
+// connection is between a phone and one incarnation, and dies with it unless it has moved.
 type connection struct {
 	*stream
 	holder *incarnation
-	flow   sip.Flow
+	// packedBy has sent it ahead of its address, and ignores its segments.
+	packedBy *incarnation
+	flow     sip.Flow
 	// unacknowledged are the phone's messages, of which the holder has read the first few.
 	unacknowledged [][]byte
 	read           int
@@ -108,7 +110,7 @@ func (c *connection) transmit(wait time.Duration) {
 func (c *connection) flush() {
 	in, answering, arriving := c.holder, c.answering(), 0
 	switch known := in.connections[c.flow] == c; {
-	case c.current != c || len(c.unacknowledged) == 0:
+	case c.current != c || len(c.unacknowledged) == 0 || answering != nil && answering == c.packedBy:
 	case known && answering == in:
 		arriving = len(c.unacknowledged)
 	case answering != nil:
@@ -119,7 +121,7 @@ func (c *connection) flush() {
 	for ; c.read < arriving; c.read++ {
 		in.receive(c.unacknowledged[c.read], c.flow)
 	}
-	if answering == in {
+	if answering == in && in != c.packedBy {
 		c.unacknowledged, c.read = nil, 0
 	}
 }

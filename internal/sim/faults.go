@@ -15,7 +15,7 @@ import (
 // FaultKind is what goes wrong.
 type FaultKind string
 
-// The kinds of fault. The first nine strike one node.
+// The kinds of fault. The first ten strike one node.
 const (
 	Crash        FaultKind = "crash"      // It restarts after For, or never if that is zero.
 	LateWords    FaultKind = "late words" // It crashes and restarts, and what it last sent to other servers arrives after For.
@@ -25,7 +25,8 @@ const (
 	Partition    FaultKind = "partition"
 	Deafness     FaultKind = "deafness"
 	Muteness     FaultKind = "muteness"
-	Drain        FaultKind = "drain" // It stops once drained, and restarts after For.
+	Drain        FaultKind = "drain"        // It stops once drained, and restarts after For.
+	BlockedLink  FaultKind = "blocked link" // It and another server exchange no calls' messages, and keep their leases.
 	Election     FaultKind = "election"
 	MemberChange FaultKind = "member change" // Two in a row, as quickly as they are allowed.
 	NoMajority   FaultKind = "no majority"
@@ -94,6 +95,30 @@ func DrawHarsh(seed uint64) Plan {
 	}
 	if r.IntN(5) > 0 {
 		plan.Faults = append(plan.Faults, outage)
+	}
+	return plan
+}
+
+// DrawDrains returns a seed's third plan: a rolling restart under long calls that hold and transfer, in which one
+// machine is lost in the middle of a drain.
+func DrawDrains(seed uint64) Plan {
+	plan, r := Draw(seed), rand.New(rand.NewPCG(seed, 4))
+	plan.Servers, plan.Fixed, plan.Calls, plan.Faults = 3+r.IntN(2), false, nil, nil
+	plan.Hasty, plan.Connected, plan.Moving, plan.Reticent = true, true, true, true
+	for range tenants {
+		plan.Calls = append(plan.Calls, pick(r, "hold", "hold", "blind-transfer", "failed-transfer", "attended-transfer", "attended-transfer", "outbound"))
+	}
+	var at time.Duration
+	for range 2 + r.IntN(3) {
+		at += time.Duration(r.Int64N(int64(6 * time.Second)))
+		plan.Faults = append(plan.Faults, Fault{Kind: Drain, At: at, For: pick(r, 100*time.Millisecond, time.Second)})
+	}
+	during := func() time.Duration {
+		return pick(r, plan.Faults...).At + time.Duration(r.Int64N(int64(pick(r, 200*time.Millisecond, time.Second))))
+	}
+	plan.Faults = append(plan.Faults, Fault{Kind: Crash, At: during(), For: pick[time.Duration](r, 2, 20) * time.Second})
+	if r.IntN(3) == 0 {
+		plan.Faults = append(plan.Faults, Fault{Kind: BlockedLink, At: during(), For: pick[time.Duration](r, 1, 2, 4) * time.Second})
 	}
 	return plan
 }
@@ -176,6 +201,9 @@ func (f *faults) strike(fault Fault, n *node) {
 	case Drain:
 		f.drained = true
 		f.drain(n, n.current, fault.For)
+	case BlockedLink:
+		other := pick(w.rand, w.nodes[:w.plan.Servers]...)
+		f.block(n, other, fault.For)
 	case Election:
 		w.store.elect()
 	case MemberChange:
@@ -196,6 +224,13 @@ func (f *faults) strike(fault Fault, n *node) {
 		for _, other := range w.nodes {
 			f.freeze(fault.For, other.threads()...)
 		}
+	}
+}
+
+func (f *faults) block(a, b *node, d time.Duration) {
+	if a != b {
+		a.noSignallingTo, b.noSignallingTo = map[*node]time.Duration{b: f.world.now}, map[*node]time.Duration{a: f.world.now}
+		f.repair(d, func() { a.noSignallingTo, b.noSignallingTo = nil, nil })
 	}
 }
 

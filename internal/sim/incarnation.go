@@ -89,7 +89,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Directory: provisioned,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
-		Vitals: in.vitals, Raise: n.raise,
+		Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
@@ -162,7 +162,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		}
 		in.loop.Post(in.server.Granted)
 	case lease.Suspended:
-		at := in.loop.Now().Add(verdict.At.Sub(in.node.boot()))
+		at := in.loop.Now().Add(time.Duration(float64(verdict.At.Sub(in.node.boot())) / in.node.rate))
 		in.loop.Post(func() { in.server.Suspended(at) })
 	case lease.Suspected:
 		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
@@ -219,6 +219,7 @@ func (r *relay) Bridging() bool {
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
+	in.world.moves[ip] = append(in.world.moves[ip], in.world.now)
 	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
 	in.relay.Release(ip, heir)
 	in.loop.Post(func() { in.registrar.Release(ip) })

@@ -106,15 +106,19 @@ func TestHoldWaitsForADeadHolderOnlyUntilItIsReplaced(t *testing.T) {
 	})
 }
 
-func TestHolderThatCannotBeReachedDoesNotCostTheCall(t *testing.T) {
+func TestHoldWaitsForAHolderThatCannotBeReachedAndDoesNotCostTheCall(t *testing.T) {
 	tell(t, func(s *stage) {
 		carrier, phone := s.scattered()
 		s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], 10*time.Second, false)
 		status := 0
 		carrier.Hold(true, func(final int) { status = final })
-		if !s.await(5*time.Second, func() bool { return status == 200 }) {
+		if s.pause(9 * time.Second); status != 0 {
+			s.broken("the hold got %d while the audio still passed", status)
+		}
+		if !s.await(2*time.Second, func() bool { return status == 200 }) {
 			s.broken("the hold got %d", status)
 		}
+		carrier.holding = true
 		s.pause(6 * time.Second)
 		s.hangUp(carrier, phone)
 	})

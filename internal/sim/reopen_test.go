@@ -114,7 +114,7 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 			s.broken("the offer was not taken")
 		}
 		taker.server.HangUp(s.owned().ID)
-		s.record()
+		s.pause(50 * time.Millisecond) // Its end is saved.
 		lost.leave()
 		s.throughout("no anchor is reopened", func() bool {
 			for _, in := range w.incarnations {

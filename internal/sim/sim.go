@@ -32,6 +32,10 @@ type Plan struct {
 	Connected bool
 	// Hasty parties talk for longer, and go on with their stories though an outage has silenced them.
 	Hasty bool
+	// Moving has connections move with their address in a drain, as TLS does between real servers.
+	Moving bool
+	// Reticent parties often mute for a while, and some of them ignore OPTIONS.
+	Reticent bool
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault
@@ -65,6 +69,7 @@ type world struct {
 	store        replicas
 	// routes gives the incarnation to which the network delivers each service address.
 	routes map[netip.Addr]*incarnation
+	moves  map[netip.Addr][]time.Duration // When each was handed to another.
 	street street
 	judge  judge
 	faults faults
@@ -79,6 +84,7 @@ func Run(plan Plan, trace io.Writer) (outcome Outcome) {
 	w := &world{
 		plan: plan, rand: rand.New(rand.NewPCG(plan.Seed, 1)), trace: trace, digest: fnv.New64a(),
 		incarnations: map[ident.Incarnation]*incarnation{}, routes: map[netip.Addr]*incarnation{},
+		moves: map[netip.Addr][]time.Duration{},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {

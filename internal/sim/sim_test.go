@@ -39,6 +39,9 @@ func TestSeeds(t *testing.T) { playSeeds(t, Draw, *seedCount) }
 // A harsh seed takes about five times as long as another.
 func TestHarshSeeds(t *testing.T) { playSeeds(t, DrawHarsh, (*seedCount+4)/5) }
 
+// So does a seed of drains.
+func TestDrainSeeds(t *testing.T) { playSeeds(t, DrawDrains, (*seedCount+9)/10) }
+
 func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	t.Helper()
 	var next, stories, told, takeovers atomic.Uint64

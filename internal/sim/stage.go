@@ -211,6 +211,13 @@ func (s *stage) talk(a, b *end) {
 	if w.plan.Hasty {
 		length, borne = w.between(talkTime, longestTalk), w.between(0, longestSilence)
 	}
+	if w.plan.Reticent && w.rand.IntN(2) == 0 {
+		e := pick(w.rand, a, b)
+		w.after(w.between(0, length), func() {
+			e.muted = !e.muted
+			w.note("%v: muted=%v", e, e.muted)
+		})
+	}
 	s.keep(a, b, func() bool {
 		silent := !s.hears(a, b) || !s.hears(b, a)
 		if silent {

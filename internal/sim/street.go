@@ -55,6 +55,7 @@ type end struct {
 	confirmedAt time.Duration
 	severed     bool
 	holding     bool // Its hold was accepted, and it has not asked to resume.
+	muted       bool // It sends no audio, though its description says that it does.
 }
 
 func (*end) Ended()         {}
@@ -116,6 +117,7 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 			leg.Accept(ua.Use{User: e}, index == 0) // A carrier sends early media.
 		},
 	}
+	p.Quirks.IgnoresOptions = w.plan.Reticent && w.rand.IntN(3) == 0
 	if index == 0 {
 		p.Party.Trunk = st.tenant
 	} else {
@@ -216,7 +218,7 @@ func (s *street) over(callID string) bool {
 // senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.
 func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 	for _, e := range s.ends {
-		if e.anchor == anchor && e.TwoWay() {
+		if e.anchor == anchor && e.TwoWay() && !e.muted {
 			return e.Stream.Local(), true
 		}
 	}

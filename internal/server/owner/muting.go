@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,13 +11,12 @@ import (
 	"stayline/internal/media"
 )
 
-// longestMuting is how long messages wait for a holder that has its lease and does not answer. Past it the end is
-// told all the same, since it would otherwise give the call up.
-const longestMuting = 4 * time.Second
+// slowMuting is how long a holder may leave an order to mute unanswered before that is logged.
+const slowMuting = 4 * time.Second
 
 // muting keeps an end from being told that it is on hold, transferred or cleared while its anchor may still pass
 // audio. The order and the message can take different ways, and the order can be lost. Only that end's messages
-// wait; the call goes on.
+// wait; the call goes on. They wait for as long as it takes: a holder that answers nobody is replaced.
 type muting struct {
 	unconfirmed bool
 	source      netip.AddrPort // The anchor whose audio it passed, if that is known.
@@ -71,7 +71,8 @@ func (c *hosted) withholds() bool {
 
 func (o *Owner) sendToEnd(c *hosted, message call.Message) {
 	if a := c.anchorAt(message.Anchor); a != nil && a.unconfirmed {
-		if len(a.withheld) < maxQueued { // The rest are lost, as on any network.
+		copied := slices.ContainsFunc(a.withheld, func(m call.Message) bool { return m.Flow == message.Flow && bytes.Equal(m.Data, message.Data) })
+		if !copied && len(a.withheld) < maxQueued { // The rest are lost, as on any network.
 			a.withheld = append(a.withheld, message)
 		}
 		return
@@ -95,15 +96,14 @@ func (o *Owner) stopWithholding(c *hosted, a *anchor) {
 	}
 }
 
-// limitWithholding is called each answerTime while an order has no answer.
-func (o *Owner) limitWithholding(c *hosted) {
+// logSlowMuting is called each answerTime while an order has no answer.
+func (o *Owner) logSlowMuting(c *hosted) {
 	for _, a := range c.anchors {
 		if !a.unconfirmed || o.Outages.Suspended() {
 			continue
 		}
-		if a.waited += answerTime; a.waited > longestMuting {
+		if a.waited += answerTime; a.waited > slowMuting && a.waited <= slowMuting+answerTime {
 			o.Log.Warn("a holder has not confirmed that an end is muted", "call", c.id, "epoch", c.epoch, "anchor", a.spec.Anchor)
-			o.stopWithholding(c, a)
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// ReplayTime outlasts the longest that an owner can be useless before it is fenced.
 	ReplayTime = 5 * time.Second
 	maxReplays = 1 << 15
+	// fenceTime is how long past its lease a lost server may take to be fenced.
+	fenceTime = 500 * time.Millisecond
 )
 
 // replaying keeps the ends' messages, each with its first arrival, for as long as they may not have reached an
@@ -26,6 +28,8 @@ type replaying struct {
 	kept []kept // Oldest first. When it is full, the oldest go.
 	// copies has the digests of what came in the present suspension.
 	copies map[[sha256.Size]byte]bool
+	// soleAt is when the server last passed on a message of which no other server has a copy.
+	soleAt time.Time
 }
 
 type kept struct {
@@ -45,8 +49,23 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 		}
 		r.copies[digest], to = true, 0
 	}
+	if message.Hops == 0 {
+		r.soleAt = r.Now()
+	}
+	message.Hops = 0
 	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime)})
 	r.forgetKept()
+}
+
+// Settled reports whether the server could stop without losing an end's message: each has found its owner, and that
+// would have been fenced by now if it had been dead.
+func (r *Router) Settled() bool {
+	for _, l := range r.lookups {
+		if slices.ContainsFunc(l.waiting, func(m peer.ToOwner) bool { return m.SIP != nil && m.Hops == 0 }) {
+			return false
+		}
+	}
+	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime
 }
 
 // forgetKept lets nothing age in a suspension.

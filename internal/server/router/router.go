@@ -139,7 +139,7 @@ func (r *Router) Tell(owner ident.Incarnation, message peer.ToOwner) {
 		aged := *message.SIP
 		aged.Age, message.SIP = r.Now().Sub(aged.At), &aged
 	}
-	if message.SIP != nil && message.Hops == 0 {
+	if message.SIP != nil { // At every hop, since the one before cannot know where the message went from here.
 		r.keepForReplay(message, owner)
 	}
 	message.Hops++

@@ -1,0 +1,180 @@
+package liveness
+
+import (
+	"cmp"
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// billPatience is the longest that a bill stays open, not counting outages.
+	billPatience = txn.Timeout
+	// endPatience allows for two lost copies of a probe, or of the end's BYE. Our own BYE may be waiting.
+	endPatience = 4 * txn.T1
+	// byePatience outlasts a stalled holder or a broken link between servers, after which the end's own BYE may yet come.
+	byePatience = 2 * txn.T2
+	// askAgain is when a question to an anchor is taken for lost.
+	askAgain = time.Second
+)
+
+// Stage says what an open bill still hopes to hear from the end itself.
+type Stage uint8
+
+// The stages follow one another in this order, and any may be left out.
+const (
+	// Asking is for an end that is out of touch. It is probed before our BYE, after which it could show nothing.
+	Asking Stage = iota
+	// Clearing waits for the answer to our BYE. That comes the same way as the end's own BYE would, so it shows that
+	// none is still on its way. It is the weakest proof, since an end may accept a BYE for a dialog that it is ending
+	// itself, and so stands in for a probe only if that goes unanswered.
+	Clearing
+	// Denied waits for a copy of the end's BYE, since it was in touch and yet knows no dialog.
+	Denied
+	// Gone hopes for nothing more.
+	Gone
+)
+
+// Bill is the search for the time at which an end left. That lies between End.Known and Until.
+type Bill struct {
+	// Until is the time of its BYE or ours.
+	Until time.Time `cbor:"1,keyasint"`
+	Stage Stage     `cbor:"2,keyasint,omitempty"`
+	Due   time.Time `cbor:"3,keyasint"` // When all waiting stops.
+
+	endDue time.Time // When the stage ends.
+	askAt  time.Time // When to ask the anchor again.
+}
+
+func (b *Bill) gone() bool { return b != nil && b.Stage >= Denied }
+
+func (b *Bill) advance(to Stage) {
+	if to > b.Stage {
+		b.Stage, b.endDue = to, time.Time{}
+	}
+}
+
+// Leave opens the bill of an answered end that is being taken out of its call.
+func (e *End) Leave(now time.Time) {
+	e.Bill, e.probes.overdueAt = &Bill{Until: now, Due: now.Add(billPatience)}, time.Time{}
+	if !e.Confirmed() {
+		e.Bill.Stage = Gone // It would answer a probe in an early dialog too.
+	}
+}
+
+// HoldsBye reports whether our BYE must wait, because the end may still be asked whether it is there.
+func (e *End) HoldsBye() bool { return e.Bill != nil && e.Bill.Stage == Asking }
+
+// HungUp takes the end's BYE, after Leave.
+func (e *End) HungUp(a Arrival) {
+	b := e.Bill
+	if b == nil {
+		return
+	}
+	if b.Until = txn.Earliest(b.Until, a.At); e.dates(a) && b.Stage != Denied {
+		e.prove(a.At)
+	} else {
+		e.loseTouch(Interrupted, b.Until, !e.Rerouted && !e.talking()) // Its audio tells more than a BYE that may be late.
+	}
+	b.advance(Gone)
+}
+
+// Cleared takes the answer to our BYE, unless that says that there is no such dialog.
+func (e *End) Cleared() {
+	if b := e.Bill; b != nil && b.Stage == Clearing {
+		e.prove(b.Until)
+		b.advance(Gone)
+	}
+}
+
+// Disowned notes, after Leave, that the end knows no such dialog.
+func (e *End) Disowned() {
+	if b := e.Bill; b != nil && e.Touch == InTouch && !e.Rerouted {
+		b.advance(Denied)
+	} else {
+		e.Vanished()
+	}
+}
+
+// Vanished notes, after Leave, that the end has stopped answering.
+func (e *End) Vanished() {
+	if e.Bill != nil {
+		e.Bill.advance(Gone)
+	}
+}
+
+// Ways says who can be asked about an end.
+type Ways struct {
+	Anchor bool // Its anchor's address is in service.
+	End    bool // The end has a connection, or needs none.
+}
+
+// Inquiry says what an open bill needs now.
+type Inquiry struct {
+	AskAnchor bool
+	// AskEnd says that some request should be in flight to the end.
+	AskEnd bool
+	// Settled says that nothing more can be learnt, and that Close should follow.
+	Settled bool
+}
+
+// Inquire moves an open bill on.
+func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
+	b := e.Bill
+	proved := b.Until.Sub(e.Seen) < closeEnough
+	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
+	e.review(now, ways)
+	// An end in touch mostly proves its whole length by its answer to our BYE, so its anchor is not troubled.
+	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved && (b.Stage != Clearing || e.Touch != InTouch))
+	if txn.Due(b.Due, now) || !wantsAnchor && b.Stage == Gone {
+		return Inquiry{Settled: true}
+	}
+	anchorLate := txn.Due(b.askAt, now)
+	if !wantsAnchor {
+		b.askAt = time.Time{}
+	} else if anchorLate || b.askAt.IsZero() {
+		b.askAt, next.AskAnchor = now.Add(askAgain), true
+	}
+	switch b.Stage {
+	case Asking:
+		if next.AskEnd = !wantsAnchor || anchorLate || !b.endDue.IsZero(); next.AskEnd {
+			b.endDue = cmp.Or(b.endDue, now.Add(endPatience))
+		}
+	case Clearing:
+		b.endDue = cmp.Or(b.endDue, now.Add(byePatience))
+	case Denied:
+		b.endDue = cmp.Or(b.endDue, now.Add(endPatience))
+	}
+	return next
+}
+
+// review ends the stages that have nothing more to give.
+func (e *End) review(now time.Time, ways Ways) {
+	b := e.Bill
+	if b.Stage == Asking && e.Touch == InTouch && !e.Rerouted {
+		b.advance(Clearing)
+	}
+	switch overdue := txn.Due(b.endDue, now); {
+	case b.Until.Sub(e.Seen) < closeEnough, b.Stage == Denied && e.Touch != InTouch:
+		b.advance(Gone)
+	case overdue && b.Stage < Denied && !ways.End: // A phone may be slow to reconnect.
+		b.endDue = time.Time{}
+	case overdue && b.Stage == Asking:
+		b.Stage, b.endDue = Clearing, now.Add(endPatience)
+	case overdue:
+		b.advance(Gone)
+	}
+}
+
+// Close ends the bill, and returns the time until which the end is billed. One that never showed that it had the
+// answer is billed nothing.
+func (e *End) Close() time.Time {
+	until, known := e.Bill.Until, e.Known()
+	switch e.Bill = nil; {
+	case !e.Confirmed():
+		return e.Start()
+	case until.Sub(known) < closeEnough:
+		return until
+	}
+	return known
+}

@@ -1,0 +1,245 @@
+// Package liveness keeps what is known of one end of a call, and gives the bill that follows from it.
+//
+// There is one rule: an end is billed from the first sign that it had the answer until the last moment at which it is
+// known to have been in the call. Three things show that an end was there at a given time:
+//
+//   - its anchor had a packet from it;
+//   - it sent a request, or answered one that was made at that time;
+//   - nothing said that it had gone, while something would have. That is its BYE while it is in touch, and its anchor's
+//     report of a stop while its audio flows.
+//
+// The first two are proof. The third is a presumption, which a fault ends as of the moment at which the fault began.
+// The package has no clock and sends nothing: its user reports what happened, and asks what to do.
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// LongOutage is the shortest outage after which an end is missing.
+	LongOutage = 1500 * time.Millisecond
+	// closeEnough is the distance within which two times count as the same.
+	closeEnough = 100 * time.Millisecond
+	// stopChecked is how long an owner may take to hear that an end's audio has stopped, probe it, and save that it
+	// got no answer.
+	stopChecked = 4 * time.Second
+)
+
+// Touch says whether a BYE from the end would reach the call's owner at once.
+type Touch uint8
+
+// An end that is out of touch is back in touch when it sends a request, or answers one made since the last outage.
+const (
+	InTouch      Touch = iota
+	Interrupted        // A fault has come between the end and the owner.
+	Unresponsive       // It has left a probe unanswered, or has no connection.
+)
+
+// Outage is a time in which a fault kept an end from the call's owner.
+type Outage struct{ From, To time.Time }
+
+// End is what is known of one end. Its exported fields are stored with the call; a new owner can do without the rest.
+type End struct {
+	// Seen is the time of the last proof that the end was in the call. It never goes back.
+	Seen  time.Time `cbor:"1,keyasint,omitzero"`
+	Touch Touch     `cbor:"2,keyasint,omitempty"`
+	// LostAt is when it first fell out of touch. If a fault did that, the end is Presumed to have been there until then.
+	LostAt   time.Time `cbor:"3,keyasint,omitzero"`
+	Presumed bool      `cbor:"4,keyasint,omitempty"`
+	// Back is the end of its last outage. After a long one it is Missing until there is proof from after Back.
+	Back    time.Time `cbor:"5,keyasint,omitzero"`
+	Missing bool      `cbor:"6,keyasint,omitempty"`
+	// Flowing says that its anchor has reported audio, and would report a stop. FlowedUntil is the time up to which that
+	// held, once a fault has ended it.
+	Flowing     bool      `cbor:"7,keyasint,omitempty"`
+	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
+	// Rerouted says that its service address went away. An end that sends everything to its outbound proxy, whatever
+	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
+	Rerouted bool   `cbor:"9,keyasint,omitempty"`
+	Answer   Answer `cbor:"10,keyasint,omitzero"`
+	// Bill is set from when an answered end leaves the call until its length is final.
+	Bill *Bill `cbor:"11,keyasint,omitempty"`
+
+	lostHere bool // This owner set LostAt.
+	audio    audio
+	probes   probes
+	news     News
+}
+
+// audio is what this owner has had from the end's anchor.
+type audio struct {
+	expected bool      // The end's description says that it sends.
+	lastAt   time.Time // Of its last packet.
+	reportAt time.Time // The date of the last report.
+	quiet    bool      // It has sent audio, and none comes now.
+	stopped  bool      // The anchor that says so is the one that had its last packet.
+	pauses   bool      // It has stayed in the call through a stop.
+}
+
+// News is what has changed that calls for action.
+type News struct {
+	// Save says that a new owner would give a different bill without the change.
+	Save bool
+	// Returned says that the end is no longer Missing.
+	Returned bool
+}
+
+// TakeNews returns what has changed since it was last called.
+func (e *End) TakeNews() News {
+	news := e.news
+	e.news = News{}
+	return news
+}
+
+// Known returns the last time at which the end is known to have been in the call, leaving out the presumption that
+// still holds while it is in touch.
+func (e *End) Known() time.Time {
+	known := latest(e.Seen, e.FlowedUntil)
+	if e.Presumed && !e.stoppedBefore(e.LostAt) {
+		known = latest(known, e.LostAt)
+	}
+	return known
+}
+
+// stoppedBefore reports whether the end's audio stopped, for no reason that we know, so shortly before the given time
+// that nobody may have found out why. Something then did say that it had gone.
+func (e *End) stoppedBefore(at time.Time) bool {
+	a := &e.audio
+	return a.stopped && a.expected && !a.pauses && !e.Seen.After(a.lastAt) && at.Sub(a.lastAt) < stopChecked
+}
+
+// talking reports whether the end has sent audio without a pause for as long as its anchor could tell.
+func (e *End) talking() bool {
+	return e.audio.expected && !e.audio.pauses && (e.Flowing || !e.FlowedUntil.IsZero())
+}
+
+// prove is the one way in which Seen rises.
+func (e *End) prove(at time.Time) {
+	if e.Seen = latest(e.Seen, at); e.Missing && at.After(e.Back) {
+		e.Missing, e.news = false, News{Save: true, Returned: true}
+	}
+}
+
+// loseTouch keeps the first loss, since a call may hear of its faults in any order. An earlier owner dated its own
+// faults better than its heir can.
+func (e *End) loseTouch(touch Touch, at time.Time, presumed bool) {
+	if e.Touch == InTouch || !at.After(e.LostAt) && (e.lostHere || !e.Presumed) {
+		e.Touch, e.LostAt, e.Presumed, e.lostHere, e.news.Save = touch, at, presumed, true, true
+	}
+	if touch > e.Touch {
+		e.Touch, e.news.Save = touch, true
+	}
+}
+
+// regainTouch takes a sign, from the given time, that the way from the end to the owner works.
+func (e *End) regainTouch(at time.Time) {
+	e.prove(at)
+	if at.Before(e.Back) {
+		return
+	}
+	e.news.Save = e.news.Save || e.Touch != InTouch
+	e.news.Returned = e.news.Returned || e.Missing
+	e.Touch, e.LostAt, e.Presumed, e.Missing = InTouch, time.Time{}, false, false
+	if at.After(e.FlowedUntil) {
+		e.FlowedUntil = time.Time{}
+	}
+	e.audio.pauses = e.audio.pauses || e.audio.quiet && e.audio.expected
+	e.probes.insisting, e.probes.overdueAt = false, time.Time{}
+}
+
+// Interrupt notes an outage of the end's signalling, of which the call hears at the given time.
+func (e *End) Interrupt(o Outage, now time.Time) {
+	e.loseTouch(Interrupted, o.From, true)
+	e.Back = latest(e.Back, o.To)
+	// No wait for a call's turn is long, so a long one was another outage.
+	if long := max(o.To.Sub(o.From), now.Sub(o.To)) > LongOutage; long && e.Answered() && !e.Seen.After(e.Back) {
+		e.Missing, e.news.Save = true, true
+	}
+}
+
+// InterruptReports notes an outage in which a report of the end's anchor may have been lost, or after which the anchor
+// knows nothing of earlier packets.
+func (e *End) InterruptReports(o Outage) {
+	until := o.From.Add(-media.StopNoticed / 2) // The middle halves the error.
+	if last := e.audio.lastAt; !last.IsZero() {
+		until = txn.Earliest(until, last.Add(media.ReportEvery))
+	}
+	switch {
+	case o.To.Sub(e.audio.lastAt) < closeEnough: // The reopened anchor has reported already.
+	case e.Flowing || until.Before(e.FlowedUntil) && !e.audio.lastAt.IsZero():
+		e.Flowing, e.FlowedUntil = false, until
+	}
+}
+
+// Disconnect notes that a message found no connection to the end. Nothing says when that was lost.
+func (e *End) Disconnect(now time.Time) { e.loseTouch(Unresponsive, now, false) }
+
+// Reroute notes that the end's service address is gone, or is about to go.
+func (e *End) Reroute() { e.Rerouted = true }
+
+// ExpectAudio says whether the end's description has it send audio. Otherwise its silence means nothing.
+func (e *End) ExpectAudio(expected bool) {
+	if e.audio.expected = expected; !expected {
+		e.audio.quiet = false // Its audio may be back after a hold, long before the next report.
+	}
+}
+
+// Report takes a report of the end's anchor.
+func (e *End) Report(r media.Report) {
+	a, last := &e.audio, r.At.Add(-r.Quiet)
+	if r.At.Before(a.reportAt) {
+		return // A later report has overtaken it.
+	}
+	if a.reportAt = r.At; r.Packets > 0 {
+		e.probes.waited = 0
+	}
+	if !r.Heard { // Its address has a new holder, which may never hear it.
+		e.InterruptReports(Outage{r.At, r.At})
+		a.quiet = !a.lastAt.IsZero() || !e.FlowedUntil.IsZero()
+		return
+	}
+	e.prove(last)
+	e.heard(r.At.Add(-max(r.Quiet, r.Began)), last)
+	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
+	e.news.Save = e.news.Save || e.Touch != InTouch && flowing != e.Flowing
+	e.Flowing, e.FlowedUntil = flowing, time.Time{}
+	a.lastAt, a.quiet, a.stopped = latest(a.lastAt, last), !r.Flowing(), !r.Flowing()
+}
+
+// Audible reports whether the end's audio has come within AudibleFor.
+func (e *End) Audible(now time.Time) bool { return now.Sub(e.audio.lastAt) < AudibleFor }
+
+// Arrival is when and how a request of the end's first reached the cluster.
+type Arrival struct {
+	At time.Time
+	// Late says that the server which took it may have missed earlier copies, or have left it unread.
+	Late bool
+	// Stream says that it came over a connection, which may have been backing off for any length of time.
+	Stream bool
+}
+
+// dates reports whether a request was sent when it arrived.
+func (e *End) dates(a Arrival) bool {
+	afterOutage := e.Missing && e.Back.Sub(a.At) < LongOutage
+	return !a.Late && (e.Touch == InTouch || e.Touch == Interrupted && !a.Stream && !afterOutage)
+}
+
+// Requested takes a new request of the end's, other than ACK and BYE. An end sends an ACK, or the copy of a request,
+// even after it has hung up.
+func (e *End) Requested(a Arrival) {
+	e.Rerouted = e.Rerouted && a.Late
+	if e.dates(a) && !e.Bill.gone() {
+		e.regainTouch(a.At)
+	}
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,133 @@
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// ProbeAfter is how long an end may give no sign before it is asked. Silence alone never ends a call, since many
+	// phones send nothing while they hold or are muted.
+	ProbeAfter = 30 * time.Second
+	// AudibleFor covers the time between reports and a pause in speech.
+	AudibleFor = 3 * media.ReportEvery
+	// An end whose audio stops for the first time is asked at once, and one that is known to pause after probePaused.
+	probePaused = 10 * time.Second
+	// probeRerouted keeps the bill of a silent end right, although its BYE may go to an address that is gone.
+	probeRerouted = 700 * time.Millisecond
+	// reportGrace is how long after a short outage the anchor has to report audio, which makes a probe needless.
+	reportGrace = 300 * time.Millisecond
+	// probePatience allows for one lost copy of a probe or of its answer.
+	probePatience = 3 * txn.T1
+	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
+	probesPerReinvite = 10
+)
+
+// probes are this owner's requests to the end. Each is a probe, whatever it is for.
+type probes struct {
+	// The answer to one may come after the next has been made.
+	last, previous question
+	insisting      bool // The next request is a probe that the end must answer.
+	overdueAt      time.Time
+	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
+}
+
+type question struct {
+	seq      uint32
+	at       time.Time
+	answered bool
+}
+
+// Asked notes that a request with a new CSeq is being sent to the end.
+func (e *End) Asked(seq uint32, now time.Time) {
+	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
+	if e.probes.insisting && e.Bill == nil {
+		e.probes.insisting, e.probes.overdueAt = false, now.Add(probePatience)
+	}
+}
+
+// Responded takes a response that comes from within the dialog. The end repeats it for each copy of our request, even
+// after it has hung up, so it shows only that the end was there when the request was made.
+func (e *End) Responded(seq uint32) {
+	for _, q := range []*question{&e.probes.last, &e.probes.previous} {
+		if q.seq == seq && !q.answered && !q.at.IsZero() && !e.Bill.gone() {
+			q.answered = true
+			e.regainTouch(q.at)
+		}
+	}
+}
+
+// NextProbe returns when the end is to be asked whether it is there. A sparing caller is short of CSeqs.
+func (e *End) NextProbe(sparing bool) time.Time {
+	asked := e.probes.last.at
+	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back)); {
+	case e.Missing || untried && !e.Flowing && (e.audio.quiet || !e.audio.expected):
+		return latest(e.Back, e.Seen)
+	case untried && !e.Flowing:
+		return latest(e.Back, e.Seen).Add(reportGrace)
+	case !e.FlowedUntil.IsZero() && e.audio.expected && asked.Before(e.FlowedUntil): // No report says that its audio goes on.
+		return e.FlowedUntil.Add(2 * media.StopNoticed)
+	}
+	return latest(e.Seen, asked).Add(e.probeWait(sparing))
+}
+
+func (e *End) probeWait(sparing bool) time.Duration {
+	switch {
+	case e.Flowing: // Its reports should come long before that.
+		return ProbeAfter
+	case e.Rerouted && !sparing:
+		return probeRerouted
+	case e.Rerouted:
+		return probePaused
+	case e.probes.waited > 0 || !e.audio.quiet:
+		return ProbeAfter
+	case e.audio.pauses:
+		return probePaused
+	}
+	return media.StoppedAfter
+}
+
+// Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
+func (e *End) Probe(sparing bool) (reinvite bool) {
+	p, wait := &e.probes, e.probeWait(sparing)
+	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) {
+		return false
+	}
+	p.waited, p.insisting = 0, true
+	return true
+}
+
+// Insist notes that OPTIONS has gone unanswered, and that a re-INVITE follows. Only if that too goes unanswered is the
+// end Unresponsive, since some ignore OPTIONS.
+func (e *End) Insist() { e.probes.insisting = true }
+
+// Trying takes a 100 Trying. It may be a proxy's and so proves nothing, but the way to the end is open.
+func (e *End) Trying() { e.probes.overdueAt = time.Time{} }
+
+// Tick notes that a probe has gone unanswered, if it has.
+func (e *End) Tick(now time.Time) {
+	if txn.Due(e.probes.overdueAt, now) {
+		e.probes.overdueAt = time.Time{}
+		e.loseTouch(Unresponsive, now, false)
+	}
+}
+
+// Postpone gives every answer its full time again, since the wait so far was no fault of the end's or its anchor's.
+func (e *End) Postpone(now time.Time) {
+	if !e.probes.overdueAt.IsZero() {
+		e.probes.overdueAt = now.Add(probePatience)
+	}
+	if b := e.Bill; b != nil {
+		b.Due, b.endDue, b.askAt = now.Add(billPatience), time.Time{}, time.Time{}
+	}
+}
+
+// Deadline is when Tick or Inquire should next be called; zero for never.
+func (e *End) Deadline() time.Time {
+	if b := e.Bill; b != nil {
+		return txn.Earliest(b.Due, b.endDue, b.askAt)
+	}
+	return e.probes.overdueAt
+}

@@ -1024,6 +1024,13 @@ components:
           format: int64
           minimum: 0
           type: integer
+        secrets:
+          description: The fingerprint of the cluster secret that it uses and, during a change, of the other that it accepts.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         serving:
           description: It holds a lease and serves its addresses.
           type: boolean
@@ -1047,6 +1054,7 @@ components:
         - lease_ms
         - open_files_limit
         - provisioning
+        - secrets
       type: object
     Status:
       additionalProperties: false

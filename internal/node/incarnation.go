@@ -172,7 +172,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	}
 	in.server = server.New(server.Config{
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
-		CallKey: in.node.secret.Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
+		CallKey: in.node.secret.Founding().Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
 		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement, Raise: trouble.Node.Raise,
 		Vitals: func() health.Vitals {

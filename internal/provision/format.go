@@ -62,7 +62,7 @@ type sealer struct{ aead cipher.AEAD }
 
 func newSealer(secret keys.Secret) sealer {
 	// These fail only for a key of the wrong length, and for a cipher other than AES.
-	block, _ := aes.NewCipher(secret.Derive("provisioning"))
+	block, _ := aes.NewCipher(secret.Founding().Derive("provisioning"))
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return sealer{aead}
 }

@@ -21,7 +21,15 @@ import (
 )
 
 // Secret is shared by all nodes of one cluster. It prints as a placeholder.
-type Secret struct{ key [32]byte }
+type Secret struct {
+	key key // In use.
+	// other is accepted too, during a change. It is the old one once switched is set, and the new one before.
+	other    key
+	switched bool
+	founding key // Zero until the first change.
+}
+
+type key [32]byte
 
 // NewSecret makes the secret of a new cluster.
 func NewSecret() Secret {
@@ -33,11 +41,18 @@ func NewSecret() Secret {
 // Parse reads what Reveal returned.
 func Parse(text string) (Secret, error) {
 	var s Secret
-	raw, err := hex.DecodeString(strings.TrimSpace(text))
-	if err != nil || len(raw) != len(s.key) {
-		return s, fmt.Errorf("a cluster secret is %d hexadecimal digits", 2*len(s.key))
+	for i, line := range strings.Split(strings.TrimSpace(text), "\n") {
+		label, digits, labelled := strings.Cut(strings.TrimSpace(line), " ")
+		if !labelled {
+			label, digits = "", label
+		}
+		into := map[string]*key{"": &s.key, "next": &s.other, "previous": &s.other, "founding": &s.founding}[label]
+		raw, err := hex.DecodeString(digits)
+		if err != nil || len(raw) != len(s.key) || into == nil || labelled == (i == 0) {
+			return s, fmt.Errorf("a cluster secret is %d hexadecimal digits", 2*len(s.key))
+		}
+		*into, s.switched = key(raw), s.switched || label == "previous"
 	}
-	copy(s.key[:], raw)
 	return s, nil
 }
 
@@ -57,8 +72,17 @@ func Load(path string) (Secret, error) {
 // Save writes the secret to a file that only its owner can read.
 func (s Secret) Save(path string) error { return os.WriteFile(path, []byte(s.Reveal()+"\n"), 0o600) }
 
-// Reveal returns the secret as text.
-func (s Secret) Reveal() string { return hex.EncodeToString(s.key[:]) }
+// Reveal returns the secret as text: the one in use, and then a labelled line for each other.
+func (s Secret) Reveal() string {
+	text := hex.EncodeToString(s.key[:])
+	if s.other != (key{}) {
+		text += fmt.Sprintf("\n%s %x", map[bool]string{false: "next", true: "previous"}[s.switched], s.other)
+	}
+	if s.founding != (key{}) {
+		text += fmt.Sprintf("\nfounding %x", s.founding)
+	}
+	return text
+}
 
 func (Secret) String() string { return "(cluster secret)" }
 
@@ -83,8 +107,19 @@ func (s Secret) authorityKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(s.Derive("authority"))
 }
 
-// Authority returns the cluster's root certificate, the same on every node.
-func (s Secret) Authority() (*x509.Certificate, error) {
+// Authorities returns the root certificate of each accepted secret, the same on every node.
+func (s Secret) Authorities() (roots []*x509.Certificate, err error) {
+	for _, secret := range s.Accepted() {
+		root, err := secret.authority()
+		if err != nil {
+			return nil, err
+		}
+		roots = append(roots, root)
+	}
+	return roots, nil
+}
+
+func (s Secret) authority() (*x509.Certificate, error) {
 	root := template("Stayline cluster")
 	root.IsCA, root.BasicConstraintsValid, root.KeyUsage = true, true, x509.KeyUsageCertSign
 	key := s.authorityKey()
@@ -97,7 +132,7 @@ func (s Secret) Authority() (*x509.Certificate, error) {
 
 // TLS returns a configuration for both sides of mutual TLS, with a fresh certificate for the node at ip.
 func (s Secret) TLS(name string, ip netip.Addr) (*tls.Config, error) {
-	root, err := s.Authority()
+	roots, err := s.Authorities()
 	if err != nil {
 		return nil, err
 	}
@@ -108,12 +143,14 @@ func (s Secret) TLS(name string, ip netip.Addr) (*tls.Config, error) {
 	leaf := template(name)
 	leaf.IPAddresses, leaf.KeyUsage = []net.IP{ip.AsSlice()}, x509.KeyUsageDigitalSignature
 	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	der, err := x509.CreateCertificate(rand.Reader, leaf, root, public, s.authorityKey())
+	der, err := x509.CreateCertificate(rand.Reader, leaf, roots[0], public, s.authorityKey())
 	if err != nil {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	pool.AddCert(root)
+	for _, root := range roots {
+		pool.AddCert(root)
+	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
 		RootCAs:      pool,

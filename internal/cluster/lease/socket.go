@@ -7,6 +7,7 @@ import (
 	"hash"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,8 @@ type Dropped struct{ Forged, Malformed, Unsent int }
 type socket[In, Out Renewal | Status] struct {
 	fd      int
 	dropped *Dropped
-	in, out hash.Hash
+	in      []hash.Hash // One for each accepted secret.
+	out     hash.Hash
 	buffer  []byte
 }
 
@@ -50,9 +52,11 @@ func listen[In, Out Renewal | Status](local netip.AddrPort, secret keys.Secret, 
 		_ = unix.Close(fd)
 		return nil, fmt.Errorf("lease socket on %s: %w", local, err)
 	}
-	return &socket[In, Out]{
-		fd: fd, dropped: dropped, in: macFor[In](secret), out: macFor[Out](secret), buffer: make([]byte, 1<<16),
-	}, nil
+	s := &socket[In, Out]{fd: fd, dropped: dropped, out: macFor[Out](secret), buffer: make([]byte, 1<<16)}
+	for _, accepted := range secret.Accepted() {
+		s.in = append(s.in, macFor[In](accepted))
+	}
+	return s, nil
 }
 
 func macFor[M Renewal | Status](secret keys.Secret) hash.Hash {
@@ -97,7 +101,7 @@ func (s *socket[In, Out]) receive(handle func(from netip.AddrPort, message In)) 
 		if err != nil || !ok {
 			return
 		}
-		if n < macSize || !hmac.Equal(s.buffer[n-macSize:n], sum(s.in, s.buffer[:n-macSize])) {
+		if n < macSize || !slices.ContainsFunc(s.in, func(mac hash.Hash) bool { return hmac.Equal(s.buffer[n-macSize:n], sum(mac, s.buffer[:n-macSize])) }) {
 			s.dropped.Forged++
 			continue
 		}

@@ -12,7 +12,6 @@
 package link
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
@@ -115,10 +114,6 @@ func readAddrPort(b []byte) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(b)), binary.BigEndian.Uint16(b[4:]))
 }
 
-func cipherOf(secret keys.Secret, sender ident.Incarnation) (cipher.AEAD, error) {
-	block, err := aes.NewCipher(secret.Derive(fmt.Sprintf("media link from %d", sender)))
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCM(block)
+func cipherOf(secret keys.Secret, sender ident.Incarnation) cipher.AEAD {
+	return secret.Cipher(fmt.Sprintf("media link from %d", sender))
 }

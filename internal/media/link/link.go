@@ -42,11 +42,7 @@ func Open(self Peer, lanes int, secret keys.Secret, mark func(fd uintptr) error)
 	if !self.Port.Addr().Is4() {
 		return nil, fmt.Errorf("audio link on %s: the endpoint must be an IPv4 address", self.Port)
 	}
-	aead, err := cipherOf(secret, self.Incarnation)
-	if err != nil {
-		return nil, err
-	}
-	l := &Link{self: self.Incarnation, secret: secret, cipher: aead, origins: map[ident.Incarnation]*origin{}}
+	l := &Link{self: self.Incarnation, secret: secret, cipher: cipherOf(secret, self.Incarnation), origins: map[ident.Incarnation]*origin{}}
 	open := func(sockets *[]int, at netip.AddrPort, options ...engine.Option) error {
 		fd, err := engine.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0, mark, options...)
 		if err != nil {

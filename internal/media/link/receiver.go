@@ -77,11 +77,8 @@ func (r *Receiver) unseal(b []byte) []byte {
 		return nil
 	}
 	sender := ident.Incarnation(binary.BigEndian.Uint64(b[1:]))
-	aead, err := r.link.cipherFrom(sender)
-	var entries []byte
-	if err == nil {
-		entries, err = aead.Open(b[headerSize:headerSize], b[nonceAt:headerSize], b[headerSize:], b[:nonceAt])
-	}
+	aead := r.link.cipherFrom(sender)
+	entries, err := aead.Open(b[headerSize:headerSize], b[nonceAt:headerSize], b[headerSize:], b[:nonceAt])
 	switch {
 	case err != nil:
 		unauthentic.Inc()
@@ -97,12 +94,12 @@ func (r *Receiver) unseal(b []byte) []byte {
 	return nil
 }
 
-func (l *Link) cipherFrom(sender ident.Incarnation) (cipher.AEAD, error) {
+func (l *Link) cipherFrom(sender ident.Incarnation) cipher.AEAD {
 	l.mu.Lock()
 	from := l.origins[sender]
 	l.mu.Unlock()
 	if from != nil {
-		return from.cipher, nil
+		return from.cipher
 	}
 	return cipherOf(l.secret, sender)
 }

@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/keys"
+	"stayline/internal/operation/admin/api"
 )
 
 // Authority returns the root of the admin ports' certificates, which is the same wherever it is derived.
@@ -49,6 +50,18 @@ func lasting(name string) *x509.Certificate {
 }
 
 func serverTLS(secret keys.Secret, node config.Node) (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS13}
+	for _, accepted := range secret.Accepted() {
+		certificate, err := serverCertificate(accepted, node)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = append(config.Certificates, *certificate) // The first that has the name asked for is used, or else the first.
+	}
+	return config, nil
+}
+
+func serverCertificate(secret keys.Secret, node config.Node) (*tls.Certificate, error) {
 	root, rootKey, err := authority(secret)
 	if err != nil {
 		return nil, err
@@ -58,14 +71,11 @@ func serverTLS(secret keys.Secret, node config.Node) (*tls.Config, error) {
 		return nil, err
 	}
 	leaf := lasting(string(node.Name))
-	leaf.IPAddresses, leaf.DNSNames = []net.IP{node.Endpoint.Addr().AsSlice()}, []string{string(node.Name)}
+	leaf.IPAddresses, leaf.DNSNames = []net.IP{node.Endpoint.Addr().AsSlice()}, []string{string(node.Name), api.ServerName(root)}
 	leaf.KeyUsage, leaf.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	der, err := x509.CreateCertificate(rand.Reader, leaf, root, key.Public(), rootKey)
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{der, root.Raw}, PrivateKey: key}},
-		MinVersion:   tls.VersionTLS13,
-	}, nil
+	return &tls.Certificate{Certificate: [][]byte{der, root.Raw}, PrivateKey: key}, nil
 }

@@ -65,8 +65,12 @@ func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.
+	var secrets []string
+	for _, secret := range s.Secret.Accepted() {
+		secrets = append(secrets, secret.Fingerprint())
+	}
 	return api.Self{
-		Build: version.String(), OpenFiles: files.Cur,
+		Build: version.String(), OpenFiles: files.Cur, Secrets: secrets,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
 		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(), Troubles: s.troubles(),
 	}, err

@@ -13,7 +13,7 @@ import (
 const maxRestoreBytes = 64 << 20
 
 func (s *service) identity(context.Context, *none) (api.Identity, error) {
-	return api.Identity{ID: hex.EncodeToString(s.Secret.Derive("cluster id")[:8])}, nil
+	return api.Identity{ID: hex.EncodeToString(s.Secret.Founding().Derive("cluster id")[:8])}, nil
 }
 
 func (s *service) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {

@@ -72,8 +72,15 @@ func newTokens(secret keys.Secret) (*tokens, error) {
 	if err != nil {
 		return nil, err
 	}
+	grants := map[string]bearer{}
+	for _, accepted := range secret.Accepted() {
+		root, err := RootToken(accepted)
+		if err != nil {
+			return nil, err
+		}
+		grants[string(hashToken(root))] = bearer{Grant: api.Grant{Name: rootName}}
+	}
 	root, err := RootToken(secret)
-	grants := map[string]bearer{string(hashToken(root)): {Grant: api.Grant{Name: rootName}}}
 	return &tokens{authority: authority, root: root, hashes: map[string]string{}, grants: grants}, err
 }
 

@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,7 +13,6 @@ import (
 	"strconv"
 
 	"stayline/internal/base/config"
-	"stayline/internal/operation/admin"
 )
 
 // Where the Debian package's service looks, and who it runs as.
@@ -82,18 +80,13 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 	if err := requireUnused(data); err != nil {
 		return node, err
 	}
-	root, err := admin.Authority(i.Secret)
-	if err != nil {
-		return node, err
-	}
 	if err := os.MkdirAll(folder, 0o755); err != nil {
 		return node, err
 	}
 	if err := node.Save(path); err != nil {
 		return node, err
 	}
-	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})
-	if err := errors.Join(i.Secret.Save(secret), os.WriteFile(filepath.Join(folder, authorityFile), certificate, 0o644)); err != nil || path != InstalledConfig {
+	if err := errors.Join(i.Secret.Save(secret), writeAuthorities(secret, i.Secret)); err != nil || path != InstalledConfig {
 		return node, err
 	}
 	return node, shareWithService(path, secret)

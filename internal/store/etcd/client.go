@@ -96,8 +96,8 @@ func (c *Client) Self() cluster.Member {
 // TLS returns the node's side of mutual TLS.
 func (c *Client) TLS() *tls.Config { return c.tls.Clone() }
 
-// Authority returns the cluster's root certificate.
-func (c *Client) Authority() (*x509.Certificate, error) { return c.config.Secret.Authority() }
+// Authorities returns the roots of the nodes' certificates.
+func (c *Client) Authorities() ([]*x509.Certificate, error) { return c.config.Secret.Authorities() }
 
 // Probe returns the client for members' probe ports.
 func (c *Client) Probe() *probe.Client { return c.probe }

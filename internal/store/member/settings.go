@@ -99,7 +99,7 @@ func (m *rootLog) settings(plan plan, log *zap.Logger) config.ServerConfig {
 
 // peerTLS gives etcd the node's keys, which it takes only as files, in files that exist only in memory.
 func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
-	authority, err := node.Authority()
+	authorities, err := node.Authorities()
 	if err != nil {
 		return transport.TLSInfo{}, err
 	}
@@ -110,10 +110,14 @@ func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
 		return transport.TLSInfo{}, err
 	}
 	info := transport.TLSInfo{MinVersion: config.MinVersion, LocalAddr: node.Self().Endpoint.Addr().String()}
-	for path, block := range map[*string]*pem.Block{
-		&info.CertFile:      {Type: "CERTIFICATE", Bytes: certificate.Certificate[0]},
-		&info.TrustedCAFile: {Type: "CERTIFICATE", Bytes: authority.Raw},
-		&info.KeyFile:       {Type: "PRIVATE KEY", Bytes: key},
+	var roots []byte
+	for _, authority := range authorities {
+		roots = append(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})...)
+	}
+	for path, text := range map[*string][]byte{
+		&info.CertFile:      pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}),
+		&info.TrustedCAFile: roots,
+		&info.KeyFile:       pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
 	} {
 		fd, err := unix.MemfdCreate("store-tls", unix.MFD_CLOEXEC)
 		if err != nil {
@@ -122,7 +126,7 @@ func (r *raftServer) peerTLS(node *etcd.Client) (transport.TLSInfo, error) {
 		*path = fmt.Sprintf("/proc/self/fd/%d", fd)
 		file := os.NewFile(uintptr(fd), *path)
 		r.files = append(r.files, file)
-		if err := pem.Encode(file, block); err != nil {
+		if _, err := file.Write(text); err != nil {
 			return info, err
 		}
 	}

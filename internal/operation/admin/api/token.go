@@ -34,6 +34,11 @@ func pin(authority *x509.Certificate) []byte {
 	return sum[:pinSize]
 }
 
+// ServerName is what a client asks for in TLS to get a certificate of this authority. While the secret changes, a node has two.
+func ServerName(authority *x509.Certificate) string { return serverName(pin(authority)) }
+
+func serverName(pin []byte) string { return hex.EncodeToString(pin) + ".stayline.invalid" }
+
 // LogValue keeps the token out of logs.
 func (Token) LogValue() slog.Value { return slog.StringValue("(token)") }
 
@@ -48,6 +53,7 @@ func (t Token) tls() (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		ServerName: serverName(raw[:pinSize]),
 		// Any node of the cluster will do, under any name: VerifyConnection checks the chain against the pin.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

@@ -57,6 +57,7 @@ type Self struct {
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
 	Troubles     []Trouble      `json:"troubles,omitempty"`
+	Secrets      []string       `json:"secrets" doc:"The fingerprint of the cluster secret that it uses and, during a change, of the other that it accepts."`
 }
 
 // Page is part of a list.

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"stayline/internal/base/nettest"
+)
+
+func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
+	o := newOperator(t)
+	stop := o.up("--lease 1s --net " + nettest.Loopback16(t).String())
+	o.write("phones.csv", "tenant,domain,extension,password\nacme,acme.example,100,hush\n")
+	o.run("import phones phones.csv --dir c", 0, "2 added")
+	o.write("old.token", o.run("token create old --dir c", 0, "stayline_"))
+	restartAll := func() {
+		for _, node := range o.state().Nodes {
+			_ = syscall.Kill(node.PID, syscall.SIGINT)
+			o.await("the node restarts", func() bool { return o.command("cluster restart --dir c "+string(node.Name)).Run() == nil })
+		}
+		o.await("every node answers", func() bool { return !strings.Contains(o.run("status --json --dir c", 0, ""), `"alive":false`) })
+	}
+	const config = " --config c/s1/node.yaml" // The nodes of a local cluster share one file for the secret.
+	o.run("secret use"+config, 2, "no new secret")
+	accept := o.command("secret accept" + config)
+	accept.Stdin = strings.NewReader(o.run("secret new", 0, ""))
+	nettest.Must(t, accept.Run())
+	o.run("secret use"+config, 1, "has not been restarted")
+	restartAll()
+	o.run("secret use"+config, 0, "wrote")
+	o.run("secret retire"+config, 1, "has not been restarted")
+	restartAll()
+	o.run("list phones --dir c --token-file old.token", 0, "acme")
+	o.write("new.token", o.run("token create new --dir c", 0, "stayline_"))
+	o.run("secret retire"+config, 0, "wrote")
+	restartAll()
+	o.run("list phones --dir c --token-file new.token", 0, "acme")
+	o.run("list phones --dir c --token-file old.token", 1, "another cluster")
+	stop()
+}

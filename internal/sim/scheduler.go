@@ -69,6 +69,15 @@ func (t *thread) After(d time.Duration, f func()) func() {
 	return func() { f = nil }
 }
 
+// Behind is true for every other millisecond, so that each story meets both ways of stepping its calls.
+func (t *thread) Behind() bool { return t.scheduler.now/time.Millisecond%2 == 1 }
+
+func (t *thread) Each(n int, f func(i int)) {
+	for i := range n {
+		f(i)
+	}
+}
+
 func (t *thread) later(d time.Duration, f func()) { t.scheduler.after(d, func() { t.do(f) }) }
 
 // do runs f now, when the thread thaws, or never.

@@ -4,6 +4,7 @@ package loop
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,10 @@ type Loop interface {
 	Post(f func())
 	// After runs f on the loop. Both After and cancel are called on the loop; f never runs after cancel.
 	After(d time.Duration, f func()) (cancel func())
+	// Behind reports whether so much waits that work is worth gathering for Each. It is called on the loop.
+	Behind() bool
+	// Each calls f for 0 to n-1, perhaps on several cores at once, and returns when all have. It is called on the loop.
+	Each(n int, f func(i int))
 }
 
 // Real is a Loop on the machine's clock.
@@ -38,11 +43,14 @@ type Real struct {
 	running atomic.Uint64
 	seen    uint64
 	looks   int
+
+	crew      crew
+	batchSize int
 }
 
 // New returns a loop that runs nothing until Run is called.
 func New() *Real {
-	return &Real{waiting: queue.New[func()](), timers: map[*time.Timer]struct{}{}}
+	return &Real{waiting: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
 }
 
 // Now implements Loop.
@@ -86,12 +94,18 @@ func (l *Real) Run(ctx context.Context) {
 	var batch []func()
 	var escort priority.Escort
 	var count uint64
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for range l.crew.size {
+		helpers.Go(func() { l.crew.help(ctx) })
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-l.waiting.Ready():
 		}
 		batch = l.waiting.Take(batch)
+		l.batchSize = len(batch)
 		behind := len(batch) >= backlog
 		for i, f := range batch {
 			if behind && i%followEvery == 0 {

@@ -39,7 +39,7 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 // the heir claims the call, and whoever claims first wins.
 func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
-	o.commit([]step{{c, call.Effects{Save: true}}}, func(_ step, owned cluster.Owned) {
+	o.commit([]step{c.outcome(call.Effects{Save: true})}, func(_ step, owned cluster.Owned) {
 		o.drop(c)
 		o.offers++
 		owned.LastAlive = began

@@ -54,7 +54,8 @@ func (o *Owner) tryJoin(idle *hosted) {
 	o.stopJoining(c)
 	own, others := c.machine.Join(o.env(c), other.machine)
 	// The other call goes first: it must let go of the leg's anchor before this one can install it.
-	o.save(step{other, others}, step{c, own})
+	own.Save, others.Save = true, true
+	o.save(other.outcome(others), c.outcome(own))
 }
 
 func (c *hosted) joinable() bool { return !c.busy && len(c.queue) == 0 && c.admitted() }

@@ -57,6 +57,7 @@ type Owner struct {
 	Config
 
 	calls    map[ident.CallID]*hosted
+	ready    []*hosted // The calls whose next step waits for stepTogether.
 	claiming map[ident.CallID]bool
 	// joins lists, for a call that an attended transfer needs, the call that waits for it.
 	joins   map[ident.CallID]*hosted
@@ -85,6 +86,7 @@ type hosted struct {
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
 	busy    bool
 	sentAt  time.Time // When they last were.
+	listed  bool      // It is in Owner.ready.
 	saveDue bool
 	heir    ident.Incarnation // The server to which the call is handed once it is idle.
 	joining ident.CallID

@@ -32,7 +32,7 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c := st.call
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
-		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c), Machine: c.machine, Record: st.effects.Record, Done: st.effects.Done}
+		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done}
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
 		if steps[0].call.overdue {
@@ -53,6 +53,14 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		}
 	})
 }
+
+// encoded is a call whose step has encoded it already.
+type encoded struct {
+	call.Machine
+	value []byte
+}
+
+func (e encoded) Encode() []byte { return e.value }
 
 // owned returns the ownership record that the call's next save writes.
 func (o *Owner) owned(c *hosted) cluster.Owned {

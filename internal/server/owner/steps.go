@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
 	"stayline/internal/sip/registrar"
 )
 
@@ -16,22 +17,48 @@ const locatedLife = 100 * time.Millisecond
 // run steps the call until it has nothing to do or waits for the store.
 func (o *Owner) run(c *hosted) {
 	o.Outages.NoticeStall()
-	for o.runs(c) && !c.busy && !o.Outages.Suspended() {
+	for o.idle(c) {
 		switch {
+		case len(c.queue) > 0 && o.Loop.Behind():
+			o.stepLater(c)
+			return
 		case len(c.queue) > 0:
-			event := c.queue[0]
-			c.queue = slices.Delete(c.queue, 0, 1)
-			c.busy = true
-			o.apply(step{c, c.machine.Step(o.env(c), event)})
+			o.apply(c.step(o.env(c), c.begin()))
 		case c.heir != 0 && c.admitted() && !c.withholds():
 			o.handOver(c)
 		case c.saveDue && c.admitted():
-			o.save(step{c, call.Effects{Save: true}})
+			o.save(c.outcome(call.Effects{Save: true}))
 		default:
 			o.tryJoin(c)
 			return
 		}
 	}
+}
+
+func (o *Owner) idle(c *hosted) bool { return o.runs(c) && !c.busy && !o.Outages.Suspended() }
+
+// begin takes the call's next event.
+func (c *hosted) begin() call.Event {
+	event := c.queue[0]
+	c.queue, c.busy = slices.Delete(c.queue, 0, 1), true
+	return event
+}
+
+// step touches nothing but the call's value.
+func (c *hosted) step(env *call.Env, event call.Event) step {
+	return c.outcome(c.machine.Step(env, event))
+}
+
+// outcome works out all that carrying out the effects needs from the call's value.
+func (c *hosted) outcome(effects call.Effects) step {
+	st := step{call: c, effects: effects, saves: effects.Save || effects.Record != nil || effects.Done && c.admitted()}
+	if !effects.Done && (st.saves || c.admitted()) {
+		st.anchors = c.machine.Anchors()
+	}
+	if !effects.Done && st.saves {
+		st.value = c.machine.Encode()
+	}
+	return st
 }
 
 func (o *Owner) env(c *hosted) *call.Env {
@@ -45,11 +72,14 @@ func (o *Owner) env(c *hosted) *call.Env {
 type step struct {
 	call    *hosted
 	effects call.Effects
+	saves   bool
+	anchors []media.Spec
+	value   []byte // The encoded call, if it is to be saved.
 }
 
 // apply is the one place that holds to "store first, then send".
 func (o *Owner) apply(st step) {
-	if st.effects.Save || st.effects.Record != nil || st.effects.Done && st.call.admitted() {
+	if st.saves {
 		o.save(st)
 		return
 	}
@@ -58,10 +88,8 @@ func (o *Owner) apply(st step) {
 
 func (o *Owner) carryOut(st step) {
 	c, effects := st.call, st.effects
-	if effects.Done {
-		o.syncAnchors(c, nil)
-	} else if c.admitted() {
-		o.syncAnchors(c, c.machine.Anchors())
+	if effects.Done || c.admitted() {
+		o.syncAnchors(c, st.anchors)
 	}
 	c.sentAt = o.Now()
 	for _, message := range effects.Send {

@@ -44,3 +44,13 @@ func (l *Loop) Advance(d time.Duration) {
 	}
 	l.now = end
 }
+
+// Behind implements loop.Loop.
+func (*Loop) Behind() bool { return false }
+
+// Each implements loop.Loop.
+func (*Loop) Each(n int, f func(i int)) {
+	for i := range n {
+		f(i)
+	}
+}

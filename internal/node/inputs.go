@@ -61,7 +61,7 @@ func (in *incarnation) setView(view *cluster.View) {
 	in.link.SetView(view)
 	// A loop that is behind goes straight to the newest view, which may give it an address that is silent until then.
 	if in.unseen.Swap(view) == nil {
-		in.loop.Post(func() {
+		in.loop.Hurry(func() {
 			in.view = in.unseen.Swap(nil)
 			in.server.SetView(in.view)
 			in.updateTrunks()
@@ -98,12 +98,12 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		})
 	case lease.Suspected:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
-		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
+		in.loop.Hurry(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
-		in.loop.Post(func() { in.server.Reported(verdict) })
+		in.loop.Hurry(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
-		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
+		in.loop.Hurry(func() { in.server.Quiet(verdict.Incarnation) })
 	}
 }
 

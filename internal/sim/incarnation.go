@@ -109,7 +109,7 @@ func (in *incarnation) setView(view *cluster.View) {
 		return
 	}
 	in.relay.SetView(view)
-	in.loop.Post(func() {
+	in.loop.Hurry(func() {
 		in.view = view
 		in.server.SetView(view)
 		in.trunks.Update(view, provisioned())
@@ -165,12 +165,12 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		at := in.loop.Now().Add(time.Duration(float64(verdict.At.Sub(in.node.boot())) / in.node.rate))
 		in.loop.Post(func() { in.server.Suspended(at) })
 	case lease.Suspected:
-		in.loop.Post(func() { in.server.Suspected(verdict.Incarnation) })
+		in.loop.Hurry(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
-		in.loop.Post(func() { in.server.Reported(verdict) })
+		in.loop.Hurry(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
-		in.loop.Post(func() { in.server.Quiet(verdict.Incarnation) })
+		in.loop.Hurry(func() { in.server.Quiet(verdict.Incarnation) })
 	}
 }
 

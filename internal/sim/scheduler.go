@@ -50,15 +50,26 @@ func (s *scheduler) step() {
 
 // thread is a loop.Loop that can be frozen or ended.
 type thread struct {
-	scheduler *scheduler
-	frozen    int // The number of freezes in force.
-	ended     bool
-	backlog   []func()
+	scheduler       *scheduler
+	frozen          int // The number of freezes in force.
+	ended           bool
+	urgent, backlog []func()
 }
 
 func (t *thread) Now() time.Time { return epoch.Add(t.scheduler.now) }
 
 func (t *thread) Post(f func()) { t.later(0, f) }
+
+// Hurry overtakes what has waited for a frozen thread.
+func (t *thread) Hurry(f func()) {
+	t.scheduler.after(0, func() {
+		if t.ended || t.frozen == 0 {
+			t.do(f)
+		} else {
+			t.urgent = append(t.urgent, f)
+		}
+	})
+}
 
 func (t *thread) After(d time.Duration, f func()) func() {
 	t.later(d, func() {
@@ -97,6 +108,7 @@ func (t *thread) freeze(d time.Duration) {
 	t.frozen++
 	t.scheduler.after(d, func() {
 		t.frozen--
+		t.urgent, t.backlog = nil, append(t.urgent, t.backlog...)
 		for t.running() && len(t.backlog) > 0 {
 			next := t.backlog[0]
 			t.backlog = t.backlog[1:]

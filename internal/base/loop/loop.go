@@ -19,12 +19,14 @@ const (
 	followEvery = 16
 )
 
-// Loop runs functions one at a time, in the order posted.
+// Loop runs functions one at a time, in the order posted but for Hurry.
 type Loop interface {
 	Now() time.Time
 	// Post may be called from any goroutine, and never blocks or refuses. It is for completions,
 	// whose number is bounded by the work in flight.
 	Post(f func())
+	// Hurry is Post for leases and takeovers. f goes ahead of all that was merely posted.
+	Hurry(f func())
 	// After runs f on the loop. Both After and cancel are called on the loop; f never runs after cancel.
 	After(d time.Duration, f func()) (cancel func())
 	// Behind reports whether so much waits that work is worth gathering for Each. It is called on the loop.
@@ -35,7 +37,7 @@ type Loop interface {
 
 // Real is a Loop on the machine's clock.
 type Real struct {
-	waiting *queue.Queue[func()]
+	waiting, urgent *queue.Queue[func()]
 	// timers are those that have not run. Each keeps all that its function reaches in memory, for hours if it
 	// bounds a call, so the loop gets rid of them as it ends. Only the loop's goroutine uses the map.
 	timers map[*time.Timer]struct{}
@@ -50,7 +52,7 @@ type Real struct {
 
 // New returns a loop that runs nothing until Run is called.
 func New() *Real {
-	return &Real{waiting: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
+	return &Real{waiting: queue.New[func()](), urgent: queue.New[func()](), timers: map[*time.Timer]struct{}{}, crew: newCrew()}
 }
 
 // Now implements Loop.
@@ -58,6 +60,9 @@ func (*Real) Now() time.Time { return clock.Now() }
 
 // Post implements Loop.
 func (l *Real) Post(f func()) { l.Offer(f, queue.NoLimit) }
+
+// Hurry implements Loop.
+func (l *Real) Hurry(f func()) { l.urgent.Add(f, queue.NoLimit) }
 
 // Offer is Post for input from the network: it drops f and returns false when limit functions already wait.
 func (l *Real) Offer(f func(), limit int) bool { return l.waiting.Add(f, limit) }
@@ -94,6 +99,18 @@ func (l *Real) Run(ctx context.Context) {
 	var batch []func()
 	var escort priority.Escort
 	var count uint64
+	run := func(f func()) {
+		if ctx.Err() == nil {
+			count++
+			l.running.Store(count)
+			f()
+		}
+	}
+	runUrgent := func() {
+		for _, f := range l.urgent.Take(nil) {
+			run(f)
+		}
+	}
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	for range l.crew.size {
@@ -103,6 +120,8 @@ func (l *Real) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-l.waiting.Ready():
+		case <-l.urgent.Ready():
+			runUrgent()
 		}
 		batch = l.waiting.Take(batch)
 		l.batchSize = len(batch)
@@ -111,11 +130,12 @@ func (l *Real) Run(ctx context.Context) {
 			if behind && i%followEvery == 0 {
 				escort.Follow()
 			}
-			if ctx.Err() == nil {
-				count++
-				l.running.Store(count)
-				f()
+			select {
+			case <-l.urgent.Ready():
+				runUrgent()
+			default:
 			}
+			run(f)
 		}
 		l.running.Store(0)
 		if behind {
@@ -129,4 +149,5 @@ func (l *Real) Run(ctx context.Context) {
 	}
 	clear(l.timers)
 	l.waiting.Close()
+	l.urgent.Close()
 }

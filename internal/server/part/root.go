@@ -28,7 +28,11 @@ func NewRoot(env *Env, session store.Session) *Root {
 // Submit runs done on the loop. It does not once the session has ended, since the incarnation ends with it.
 func (r *Root) Submit(txn store.Txn, done func(store.Result)) {
 	r.session.Submit(txn, func(result store.Result) {
-		if !sessionEnded(result.Err) {
+		switch {
+		case sessionEnded(result.Err):
+		case txn.Urgent:
+			r.env.Loop.Hurry(func() { done(result) })
+		default:
 			r.env.Loop.Post(func() { done(result) })
 		}
 	})

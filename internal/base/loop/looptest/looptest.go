@@ -26,6 +26,9 @@ func (l *Loop) Now() time.Time { return l.now }
 // Post implements loop.Loop.
 func (l *Loop) Post(f func()) { l.After(0, f) }
 
+// Hurry implements loop.Loop.
+func (l *Loop) Hurry(f func()) { l.Post(f) }
+
 // After implements loop.Loop.
 func (l *Loop) After(d time.Duration, f func()) func() {
 	t := &timer{at: l.now.Add(max(d, 0)), f: f}

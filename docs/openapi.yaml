@@ -85,6 +85,12 @@ components:
           format: int64
           minimum: 0
           type: integer
+        warnings:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
       required:
         - version
         - added
@@ -270,6 +276,8 @@ components:
       properties:
         extension:
           type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
         in_order:
           type: boolean
         members:
@@ -286,6 +294,33 @@ components:
       required:
         - extension
         - members
+      type: object
+    Hours:
+      additionalProperties: false
+      properties:
+        closed:
+          type: string
+        holidays:
+          description: Such as 2027-04-02, 12-25 or 12-24..01-02.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        open:
+          description: Such as mon-fri 09:00-17:30.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        time_zone:
+          description: Such as America/Chicago.
+          type: string
+      required:
+        - time_zone
+        - open
+        - closed
       type: object
     Identity:
       additionalProperties: false
@@ -322,6 +357,8 @@ components:
         billable_ms:
           format: int64
           type: integer
+        codec:
+          type: string
         jitter_ms:
           format: double
           type: number
@@ -337,6 +374,9 @@ components:
           type: string
         sip_call_id:
           type: string
+        status:
+          format: int64
+          type: integer
         tenant:
           type: string
         trunk:
@@ -485,6 +525,10 @@ components:
       properties:
         destination:
           type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
+        name:
+          type: string
         number:
           type: string
       required:
@@ -495,6 +539,10 @@ components:
       additionalProperties: false
       properties:
         destination:
+          type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
+        name:
           type: string
         number:
           type: string
@@ -673,6 +721,21 @@ components:
       required:
         - items
       type: object
+    PageString:
+      additionalProperties: false
+      properties:
+        items:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        next:
+          description: The cursor of the next page; missing on the last. A page may be short, or empty, before the last.
+          type: string
+      required:
+        - items
+      type: object
     PageTakeover:
       additionalProperties: false
       properties:
@@ -767,12 +830,16 @@ components:
           type: string
         ha1_sha256:
           type: string
+        location:
+          type: string
         name:
           type: string
         password:
           type: string
         realm:
           type: string
+        require_encryption:
+          type: boolean
         ring_s:
           format: int64
           type: integer
@@ -845,6 +912,8 @@ components:
           type: integer
         cause:
           type: string
+        codec:
+          type: string
         direction:
           type: string
         ended_at:
@@ -853,6 +922,8 @@ components:
         from:
           type: string
         from_name:
+          type: string
+        hung_up_by:
           type: string
         id:
           type: string
@@ -874,11 +945,17 @@ components:
           type:
             - array
             - "null"
+        silent_ms:
+          format: int64
+          type: integer
         sip_call_id:
           type: string
         started_at:
           format: date-time
           type: string
+        status:
+          format: int64
+          type: integer
         takeovers:
           format: int64
           type: integer
@@ -908,6 +985,7 @@ components:
         - takeovers
         - legs
         - owners
+        - silent_ms
       type: object
     Ref:
       additionalProperties: false
@@ -1172,6 +1250,14 @@ components:
           type: string
         domain:
           type: string
+        emergency_notify:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        emergency_webhook:
+          type: string
         groups:
           items:
             $ref: "#/components/schemas/Group"
@@ -1179,6 +1265,8 @@ components:
             - array
             - "null"
         international_prefix:
+          type: string
+        location:
           type: string
         max_call_s:
           format: int64
@@ -1204,6 +1292,8 @@ components:
           type:
             - array
             - "null"
+        require_encryption:
+          type: boolean
       required:
         - name
       type: object
@@ -1212,6 +1302,8 @@ components:
       properties:
         extension:
           type: string
+        hours:
+          $ref: "#/components/schemas/Hours"
         in_order:
           type: boolean
         members:
@@ -1251,12 +1343,16 @@ components:
           type: string
         ha1_sha256:
           type: string
+        location:
+          type: string
         name:
           type: string
         password:
           type: string
         realm:
           type: string
+        require_encryption:
+          type: boolean
         ring_s:
           format: int64
           type: integer
@@ -1364,6 +1460,14 @@ components:
         reinvites_per_s:
           format: int64
           type: integer
+        require_encryption:
+          type: boolean
+        serves:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         sources:
           items:
             type: string
@@ -3761,3 +3865,23 @@ paths:
       security:
         - token: []
       summary: Add or replace one trunk
+  /v1/warnings:
+    get:
+      description: Not for a tenant's token.
+      operationId: get-v1-warnings
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PageString"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: List what is provisioned in a way that is unlikely to be meant

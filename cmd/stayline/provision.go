@@ -64,6 +64,9 @@ func changeCommand(parent *cobra.Command, use, short string, read func(path stri
 		if err != nil {
 			return file.Explain(err)
 		}
+		for _, warning := range changed.Warnings {
+			cmd.PrintErrln("warning:", warning)
+		}
 		if *asJSON {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(changed)
 		}

@@ -50,6 +50,18 @@ func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (rou
 		return party, routing.Dial(dir, caller.Tenant, dialled)
 	}
 	trunk, _ := dir.Trunk(caller.Trunk)
+	if trunk.IsFeatureServer() {
+		tenant, allowed := auth.Served(dir, trunk, req)
+		if !allowed {
+			return party, routing.Refuse(routing.Barred)
+		}
+		party.Tenant, party.Feature, party.Name = tenant, true, plainText(req.From().DisplayName)
+		if _, isPhone := dir.Phone(tenant, from); !isPhone {
+			from = routing.FromTrunk(trunk, from)
+		}
+		party.Number = plainText(from)
+		return party, routing.Dial(dir, tenant, dialled)
+	}
 	// A carrier with which we register may address our Contact, and give the number only in To.
 	tenant, target := routing.Inbound(dir, trunk, dialled, sip.User(req.To().Address))
 	party.Tenant, party.Number, party.Name = tenant, plainText(routing.FromTrunk(trunk, from)), plainText(req.From().DisplayName)
@@ -76,6 +88,7 @@ func (s *step) invited(e Invited) {
 		hops = int(min(header.Val(), 70))
 	}
 	offer, refusal := readOffer(req)
+	plain, pickup := s.encryptionOf(l).refusal(e.Flow.Transport, offer), pickupIn(req, party, target, s.Now)
 	switch {
 	case refusal.Status == sipgo.StatusNotAcceptableHere:
 		s.end(routing.Incompatible, s.Now)
@@ -84,13 +97,20 @@ func (s *step) invited(e Invited) {
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
-	case header(req, "Replaces") != "":
-		s.end(routing.Barred, s.Now) // Calls are joined by REFER; nobody may take one over by INVITE.
+	case plain.Status != 0 && !target.Emergency:
+		s.end(plain, s.Now)
+	case header(req, "Replaces") != "" && pickup == nil:
+		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.
 	default:
 		l.Heard, l.In.Late = offer, !offer.Known()
 		l.Session = requestedSession(req)
 		s.findDevice(l)
+		if s.Pickup = pickup; pickup != nil {
+			s.Emergency = false
+			return
+		}
 		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))
+		s.Hunt.Signed, s.Hunt.Location = signatureIn(req, s.trunkOf(l)), locationIn(req)
 	}
 }
 
@@ -102,9 +122,9 @@ func (s *step) openRecord(caller *leg, target routing.Target, dialled string) {
 	r.Owners = []records.Owner{{Node: s.Node, Epoch: s.Epoch, Since: r.StartedAt}}
 	owner, _, _ := s.Directory.Number(target.Number)
 	switch {
-	case caller.Trunk != "":
+	case caller.Trunk != "" && !caller.Party.Feature:
 		r.Direction = "inbound"
-	case owner != r.Tenant && (target.Emergency || strings.HasPrefix(r.To, "+")):
+	case owner != r.Tenant && !target.Feature && (target.Emergency || strings.HasPrefix(r.To, "+")):
 		r.Direction = "outbound"
 	default:
 		r.Direction = "internal"

@@ -31,6 +31,9 @@ func (s *step) openBill(l *leg) {
 		l.Entry = entry{Line: len(s.Record.Legs), EndsCall: s.Ended && l.State == up && slices.Contains(s.Pair[:], l.ID)}
 		l.Life.Leave(s.Now)
 	}
+	if l.ID == callerLeg {
+		s.Record.Codec = l.codec()
+	}
 	s.Record.Legs = append(s.Record.Legs, l.line(l.Life.Known()))
 }
 
@@ -80,7 +83,8 @@ func (l *leg) line(endedAt time.Time) records.Leg {
 		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
 		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
 	}
-	if l.Life.Answered() {
+	if r.Status = l.refusal; l.Life.Answered() {
+		r.Status, r.Codec = sipgo.StatusOK, l.codec()
 		r.BillableMS = max(endedAt.Sub(l.Life.Start()).Milliseconds(), 0)
 	}
 	return r
@@ -92,6 +96,7 @@ func (s *step) giveRecord() {
 	if r.AnsweredAt != nil {
 		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
+		r.Status, r.SilentMS = sipgo.StatusOK, min(s.Silence.within(r.EndedAt).Milliseconds(), r.BillableMS)
 	}
 	s.Recorded = true
 	s.Record.Legs, s.Record.Owners, s.Record.Transfers = nil, nil, nil

@@ -38,7 +38,10 @@ type call struct {
 	Emergency bool   `cbor:"11,keyasint,omitempty"`
 	Music     string `cbor:"12,keyasint,omitempty"`
 	// GaveAway says that legs with this call's id in their tags live on in another call.
-	GaveAway bool `cbor:"13,keyasint,omitempty"`
+	GaveAway bool    `cbor:"13,keyasint,omitempty"`
+	Pickup   *pickup `cbor:"30,keyasint,omitempty"`
+	Alarm    *alarm  `cbor:"31,keyasint,omitempty"`
+	Silence  silence `cbor:"32,keyasint,omitzero"`
 
 	saved    []Scope // The Uses of the last save that anything waited for.
 	counting bool    // A Counted is on its way, and first INVITEs wait for it.
@@ -82,6 +85,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.received(e)
 	case Located:
 		s.located(e)
+		s.Alarm.located(&s, e)
 	case Resolved:
 		s.resolved(e)
 	case Anchored:
@@ -104,6 +108,10 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.end(byOperator, s.Now)
 	case JoinFailed:
 		s.joinFailed()
+	case FoundRinging:
+		s.Pickup.found(&s, e.Call)
+	case Alerted:
+		s.Alarm.alerted()
 	}
 	return s.settle()
 }
@@ -117,6 +125,7 @@ func (s *step) settle() Effects {
 		s.runTimers(l)
 	}
 	s.settleTransfer()
+	s.Pickup.settle(s)
 	s.settleHunt()
 	s.settleAnchors()
 	s.prepareInvites()
@@ -130,6 +139,9 @@ func (s *step) settle() Effects {
 		s.settleProbe(l)
 	}
 	s.releaseInvites()
+	if s.Alarm.settle(s) {
+		s.Alarm = nil
+	}
 	s.settleBills()
 	for _, l := range s.Legs {
 		s.settleNews(l)
@@ -137,7 +149,7 @@ func (s *step) settle() Effects {
 		s.settleQueue(l)
 	}
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg).cleared)
-	s.out.Done = s.Ended && len(s.Legs) == 0
+	s.out.Done = s.Ended && len(s.Legs) == 0 && s.Alarm == nil
 	if s.out.Save {
 		s.Admitted, s.saved, s.out.SaveSoon = true, s.Uses(), false
 		for _, l := range s.Legs {
@@ -157,7 +169,7 @@ func (s *step) expired(deadline *time.Time) bool {
 }
 
 func (c *call) Deadline() time.Time {
-	next := c.Until
+	next := txn.Earliest(c.Until, c.Pickup.deadline(), c.Alarm.deadline())
 	for _, l := range c.Legs {
 		next = txn.Earliest(next, l.deadline())
 	}

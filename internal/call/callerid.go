@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,68 +19,166 @@ import (
 
 const (
 	maxDiversions = 8
+	maxSignatures = 4 << 10 // Bytes of headers.
 	anonymousURI  = "sip:anonymous@anonymous.invalid"
 )
 
-// present sets the From of a leg that we call, and returns the headers that say more about the caller.
-func (s *step) present(l *leg, caller routing.Party) (fields txn.Fields) {
-	path := s.Hunt.path(l.Branch)
-	target := path[0].Target
-	for _, b := range path {
-		target.Number = cmp.Or(target.Number, b.Target.Number)
+// signed is a carrier's signature (RFC 8224) with the numbers that it covers. A forward must keep those as they were.
+type signed struct {
+	Fields txn.Fields `cbor:"1,keyasint"`
+	From   string     `cbor:"2,keyasint"`
+	To     string     `cbor:"3,keyasint"`
+}
+
+// signatureIn returns nil unless the INVITE has one.
+func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
+	identities := append(sip.Values(req, "Identity"), sip.Values(req, "y")...)
+	if trunk.Name == "" || len(identities) == 0 {
+		return nil
 	}
-	tenant, _ := s.Directory.Tenant(target.Tenant)
-	trunk, isTrunk := s.Directory.Trunk(l.Trunk)
-	uri := func(number string) string {
-		return sipURI(routing.ForTrunk(trunk, number), cmp.Or(trunk.Domain, withoutPort(trunk.Host), tenant.Domain))
+	from, asserted := sip.Address(req, "P-Asserted-Identity")
+	if !asserted {
+		from = req.From().Address
 	}
-	id := routing.Present(s.Directory, caller, target)
-	l.Local = nameAddress(id.Name, uri(id.Number))
-	if id.Withheld { // RFC 3323 §4.1.1.3.
-		l.Local, fields = nameAddress(cmp.Or(id.Name, "Anonymous"), anonymousURI), fields.With("Privacy", "id")
+	number := func(uri sipgo.Uri) string { return plainText(routing.FromTrunk(trunk, sip.User(uri))) }
+	s := &signed{From: number(from), To: number(req.To().Address)}
+	for _, name := range []string{"Date", "Attestation-Info", "Origination-Id"} {
+		s.Fields = s.Fields.With(name, header(req, name))
 	}
-	if isTrunk && id.Asserted != "" {
-		fields = fields.With("P-Asserted-Identity", "<"+uri(id.Asserted)+">")
+	for _, identity := range identities {
+		s.Fields = s.Fields.With("Identity", identity)
 	}
-	if target.Emergency {
-		fields = fields.With("Priority", "emergency")
+	if len(s.Fields) > maxSignatures {
+		return nil
 	}
-	// A carrier is trusted with a number that is marked private, and nobody else is (RFC 5806 §4).
-	diverted := func(by, reason string, private bool) {
-		switch rest := ";reason=" + reason + ";counter=1"; {
-		case !private:
-			fields = fields.With("Diversion", "<"+uri(by)+">"+rest)
-		case isTrunk:
-			fields = fields.With("Diversion", "<"+uri(by)+">"+rest+";privacy=full")
-		default:
-			fields = fields.With("Diversion", "<"+anonymousURI+">"+rest+";privacy=full")
+	return s
+}
+
+// presentation says what one callee is told of a call.
+type presentation struct {
+	dir  directory.Directory
+	hunt *hunt
+	// path leads from the callee's branch back to what was dialled. target is the first of it, with the nearest public number.
+	path   []*branch
+	target routing.Target
+	caller routing.Party
+	trunk  directory.Trunk
+	domain string
+	// carrier says that the callee is trusted with numbers that are marked private.
+	carrier bool
+}
+
+// present sets the From and To of a leg that we call, and returns the headers that say more about the call.
+func (s *step) present(l *leg, caller routing.Party) txn.Fields {
+	p := presentation{dir: s.Directory, hunt: s.Hunt, path: s.Hunt.path(l.Branch), caller: caller, trunk: s.trunkOf(l)}
+	p.target, p.carrier = p.path[0].Target, l.Trunk != "" && !p.trunk.IsFeatureServer()
+	for _, b := range p.path {
+		if p.target.Number == "" {
+			p.target.Number, p.target.Label = b.Target.Number, b.Target.Label
 		}
 	}
-	for i, b := range path {
+	tenant, _ := s.Directory.Tenant(p.target.Tenant)
+	if p.domain = cmp.Or(p.trunk.Domain, withoutPort(p.trunk.Host), tenant.Domain); p.target.Feature {
+		p.domain = tenant.Domain
+	}
+	return p.identity(l) + p.purpose(l) + p.diversions()
+}
+
+func (p *presentation) uri(number string) string {
+	return sipURI(routing.ForTrunk(p.trunk, number), p.domain)
+}
+
+// identity says who calls.
+func (p *presentation) identity(l *leg) (fields txn.Fields) {
+	id := routing.Present(p.dir, p.caller, p.target)
+	uri := p.uri(id.Number)
+	if id.Withheld { // RFC 3323 §4.1.1.3.
+		uri, id.Name, fields = anonymousURI, cmp.Or(id.Name, "Anonymous"), fields.With("Privacy", "id")
+	}
+	if p.target.Label != "" && l.isPhone() { // Every phone shows this name, and few show anything else.
+		id.Name = p.target.Label + ": " + cmp.Or(id.Name, id.Number)
+	}
+	l.Local = nameAddress(id.Name, uri)
+	if signature := p.hunt.Signed; signature != nil && p.carrier && !p.target.Emergency {
+		id.Asserted, l.Remote, fields = signature.From, "<"+p.uri(signature.To)+">", fields+signature.Fields
+	}
+	if p.carrier && id.Asserted != "" {
+		fields = fields.With("P-Asserted-Identity", "<"+p.uri(id.Asserted)+">")
+	}
+	return fields
+}
+
+// purpose says what was dialled, and for whom.
+func (p *presentation) purpose(l *leg) (fields txn.Fields) {
+	if p.target.Emergency {
+		return fields.With("Priority", "emergency") + p.hunt.Location.fields(provisionedLocation(p.dir, p.caller))
+	}
+	if p.target.Number != "" && !p.carrier {
+		fields = fields.With("P-Called-Party-ID", nameAddress(p.target.Label, p.uri(p.target.Number))) // RFC 7315 §4.2.
+		if l.isPhone() {
+			l.Remote = `"` + p.target.Number + `" ` + l.Remote
+		}
+	}
+	if p.target.Feature {
+		fields = fields.With(auth.TenantHeader, p.target.Tenant).With(auth.MailboxHeader, p.mailbox())
+	}
+	return fields
+}
+
+// mailbox is the first phone or group of the tenant that the call tried, else the caller's own. An extension
+// that only forwards has none.
+func (p *presentation) mailbox() string {
+	for _, b := range slices.Backward(p.path[1:]) {
+		phone, _ := p.dir.Phone(b.Target.Tenant, b.Target.Name)
+		_, isGroup := p.dir.Group(b.Target.Tenant, b.Target.Name)
+		if b.Target.Tenant == p.target.Tenant && (isGroup || phone.HA1 != "" || phone.HA1SHA256 != "") {
+			return b.Target.Name
+		}
+	}
+	if p.caller.Tenant == p.target.Tenant {
+		return p.caller.Extension
+	}
+	return ""
+}
+
+// diversions lists the forwards, the latest first (RFC 5806).
+func (p *presentation) diversions() (fields txn.Fields) {
+	for i, b := range p.path {
 		if b.Target.Number != "" && (b.Target.Kind == routing.Trunks || b.Target.Kind == routing.URI) {
-			diverted(b.Target.Number, "unconditional", false)
+			fields += p.diversion(b.Target.Number, "unconditional", false)
 		}
 		if b.Parent == root {
 			break
 		}
 		// A group that rings a number outside its tenant diverts the call too.
-		switch by := path[i+1].Target; {
-		case by.Tenant == target.Tenant && !isTrunk:
+		switch by := p.path[i+1].Target; {
+		case by.Tenant == p.target.Tenant && !p.carrier:
 			if b.Reason != "" {
-				diverted(by.Name, b.Reason, false)
+				fields += p.diversion(by.Name, b.Reason, false)
 			}
 		case b.Reason != "" || b.Target.Kind == routing.Trunks || b.Target.Tenant != by.Tenant:
-			phone, _ := s.Directory.Phone(by.Tenant, by.Name)
-			diverted(cmp.Or(by.Number, routing.PublicNumber(s.Directory, by.Tenant, by.Name)), cmp.Or(b.Reason, "unconditional"), phone.Withhold)
+			phone, _ := p.dir.Phone(by.Tenant, by.Name)
+			fields += p.diversion(cmp.Or(by.Number, routing.PublicNumber(p.dir, by.Tenant, by.Name)), cmp.Or(b.Reason, "unconditional"), phone.Withhold)
 		}
 	}
-	for _, earlier := range s.Hunt.Diversions {
-		if !isTrunk && privacy.Hidden(earlier) {
+	for _, earlier := range p.hunt.Diversions {
+		if !p.carrier && privacy.Hidden(earlier) {
 			earlier = "<" + anonymousURI + ">;privacy=full"
 		}
 		fields = fields.With("Diversion", earlier)
 	}
 	return fields
+}
+
+func (p *presentation) diversion(by, reason string, private bool) txn.Fields {
+	uri, rest := p.uri(by), ";reason="+reason+";counter=1"
+	if private {
+		rest += ";privacy=full"
+	}
+	if private && !p.carrier {
+		uri = anonymousURI
+	}
+	return txn.Fields("").With("Diversion", "<"+uri+">"+rest)
 }
 
 // reached returns how a call looks to another tenant whose number it rings.

@@ -16,6 +16,7 @@ import (
 	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 )
 
@@ -119,6 +120,10 @@ type (
 	Resumed struct{ Since, Until time.Time }
 	// HangUp is an operator's order.
 	HangUp struct{}
+	// FoundRinging answers Effects.FindRinging. Call is empty if none rings.
+	FoundRinging struct{ Call ident.CallID }
+	// Alerted says that the webhook has taken Effects.Alert.
+	Alerted struct{}
 	// JoinFailed answers an Effects.Join whose other call could not be had.
 	JoinFailed struct{}
 )
@@ -138,6 +143,9 @@ func (AnchorLost) isEvent() {}
 func (Resumed) isEvent()    {}
 func (HangUp) isEvent()     {}
 func (JoinFailed) isEvent() {}
+func (Alerted) isEvent()    {}
+
+func (FoundRinging) isEvent() {}
 
 // Phone names an extension.
 type Phone struct{ Tenant, Extension string }
@@ -179,12 +187,19 @@ type Effects struct {
 	Ask      []netip.AddrPort // Anchors that are to report at once.
 	// Join asks that another call be brought to this server and passed to Machine.Join.
 	Join ident.CallID
+	// Yields says that in this Join the call that asked gave its leg to the other.
+	Yields bool
+	// FindRinging asks for the call that has rung longest at a phone or group, or in the tenant if there is no extension.
+	FindRinging *Phone
+	// Alert is for the tenant's emergency webhook.
+	Alert *Alert
 }
 
 // Machine is a call as its owner drives it. New makes one and Decode restores one.
 type Machine interface {
 	Step(env *Env, event Event) Effects
-	// Join moves the far leg of other into this call, for an attended transfer. Both calls are saved in one
+	// Join moves the far leg of other into this call, for an attended transfer; for a pickup, this call's
+	// leg moves into other. Both calls are saved in one
 	// transaction, and from then on messages for other's id go to whichever of the two Claims them.
 	Join(env *Env, other Machine) (own, others Effects)
 	// Absorbed lists the calls from which Join took a leg.
@@ -198,6 +213,8 @@ type Machine interface {
 	// Uses lists the limited scopes that the call counts against, once for each use.
 	Uses() []Scope
 	Summary() cluster.CallSummary
+	// Dialogs are what busy lamps show of the call.
+	Dialogs() []lamps.Dialog
 	// Encode returns what a stranger needs in order to go on with the call.
 	Encode() []byte
 }

@@ -131,7 +131,7 @@ func (s *step) dialOutside(i int, flow sip.Flow) {
 	if s.LastLeg >= maxLegs {
 		return
 	}
-	l := s.dial(i, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name}, flow)
+	l := s.dial(i, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, flow)
 	if b.Target.Kind == routing.URI {
 		host, _ := hostOf(b.Target.Name)
 		l.Target, l.Dial = b.Target.Name, withoutPort(host)
@@ -177,6 +177,9 @@ func (s *step) prepareInvite(l, waiting *leg) {
 	l.State, s.out.Save = ringing, true
 	l.Out = &outgoing{URI: l.Target, Fields: s.present(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true, SentBy: s.advertised(l.Flow.Local)}
 	l.Out.Method, l.Out.Seq = sipgo.INVITE, l.Next()
+	if s.Hunt.Branches[l.Branch].Target.Emergency {
+		l.Out.Location = s.Hunt.Location.Document
+	}
 	codecs := waiting.Heard.Codecs
 	if waiting.State == up {
 		// The waiting end can be offered another codec, if the new one has none of those in use.

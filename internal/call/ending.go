@@ -1,6 +1,7 @@
 package call
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,13 +31,22 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		s.notify(sipgo.StatusRequestTerminated)
 	}
 	s.Ended, s.Record.Cause, s.Record.EndedAt, s.out.Save = true, why.Cause, at, true
+	switch {
+	case s.Record.AnsweredAt == nil && why != pickedUp:
+		if s.Record.Status = why.Status; why == byCaller {
+			s.Record.HungUpBy = hungUpByCaller
+		}
+	case why != pickedUp:
+		s.Record.HungUpBy = cmp.Or(s.Record.HungUpBy, hungUpByServer)
+	}
 	for _, l := range s.Legs {
 		if l.In != nil && l.In.First && !l.In.Final() {
+			l.refusal = why.Status
 			s.finish(l, why.Status)
 		}
 		s.leave(l)
 	}
-	s.Hunt, s.Transfer, s.Until = nil, nil, time.Time{}
+	s.Hunt, s.Transfer, s.Pickup, s.Until = nil, nil, nil, time.Time{}
 }
 
 func latest(a, b time.Time) time.Time {
@@ -93,6 +103,9 @@ func (s *step) hungUp(l *leg, e Received) {
 // departed handles the loss of an end that was talking. Only a transferor may go without ending the call.
 func (s *step) departed(l *leg, why routing.Failure, at time.Time) {
 	if s.Transfer == nil || s.Transfer.By != l.ID {
+		if why == completed && !s.Ended {
+			s.Record.HungUpBy = l.side()
+		}
 		s.end(why, at)
 		return
 	}

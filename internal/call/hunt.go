@@ -36,6 +36,9 @@ type hunt struct {
 	Progress int `cbor:"4,keyasint,omitempty"`
 	// Diversions are those that the caller's INVITE brought.
 	Diversions []string `cbor:"5,keyasint,omitempty"`
+	// So are Signed and Location.
+	Signed   *signed  `cbor:"6,keyasint,omitempty"`
+	Location location `cbor:"7,keyasint,omitzero"`
 
 	gather time.Time
 }
@@ -87,7 +90,7 @@ func (s *step) startHunt(waiting *leg, target routing.Target, hops int, diversio
 }
 
 func (s *step) openBranch(parent int, target routing.Target, reason string) {
-	h := s.Hunt
+	h, target := s.Hunt, target.At(s.Now)
 	path := h.path(parent)
 	if len(path) >= maxDepth || len(h.Branches) >= maxBranches || slices.ContainsFunc(path, func(b *branch) bool { return b.Target.Same(target) }) {
 		h.Branches[parent].fail(routing.Loop)
@@ -117,7 +120,9 @@ func (s *step) openBranch(parent int, target routing.Target, reason string) {
 	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
 		s.Record.Reach(reached(s.Directory, s.leg(h.For).Party, target, s.Now))
 	}
-	if target.Emergency { // Those that seem to be down come last.
+	if target.Emergency {
+		s.Alarm = cmp.Or(s.Alarm, newAlarm(s.Directory, s.Record.ID, s.leg(h.For).Party, target, s.Now))
+		// Those that seem to be down come last.
 		b.Target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int {
 			return cmp.Compare(min(len(s.Trunks.Flows(y)), 1), min(len(s.Trunks.Flows(x)), 1))
 		})
@@ -229,7 +234,9 @@ func (s *step) tryNext(i int) bool {
 		if target.InOrder {
 			members = members[:1]
 		}
-		if target.Kind == routing.Forward {
+		if target.Closed {
+			reason = "time-of-day"
+		} else if target.Kind == routing.Forward {
 			reason = "unconditional"
 		}
 		b.Next += len(members)
@@ -275,6 +282,13 @@ func (s *step) huntFailed(failure routing.Failure) {
 
 // won connects the waiting leg to the first that answered.
 func (s *step) won(winner *leg) {
+	if s.Hunt.Branches[winner.Branch].Target.Emergency {
+		s.Emergency, s.Until = true, time.Time{}
+	}
+	s.closeHunt(winner)
+}
+
+func (s *step) closeHunt(winner *leg) {
 	h := s.Hunt
 	for _, l := range s.Legs {
 		if l.calling() {
@@ -285,9 +299,6 @@ func (s *step) won(winner *leg) {
 		}
 	}
 	s.Hunt, s.out.Save = nil, true
-	if h.Branches[winner.Branch].Target.Emergency {
-		s.Emergency, s.Until = true, time.Time{}
-	}
 	winner.Branch = 0
 	if s.Transfer != nil {
 		s.transferred()

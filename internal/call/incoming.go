@@ -172,12 +172,17 @@ func (s *step) describeToCaller(l, peer *leg) (sdp.Description, bool) {
 // answerCall passes the 200 OK on, after the save that makes the call one that survives.
 func (s *step) answerCall(l *leg, earlyMedia bool) {
 	at := s.Now.UTC()
-	l.State, l.OwesBye, l.Checked = up, true, true
-	l.Life.CallerAnswered(at, earlyMedia)
 	s.Record.AnsweredAt, s.out.Save = &at, true
 	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
 		s.Until = s.Now.Add(routing.MaxCall(tenant))
 	}
+	s.answerLeg(l, earlyMedia)
+}
+
+// answerLeg accepts an end's first INVITE.
+func (s *step) answerLeg(l *leg, earlyMedia bool) {
+	l.State, l.OwesBye, l.Checked = up, true, true
+	l.Life.CallerAnswered(s.Now.UTC(), earlyMedia)
 	if l.isPhone() && l.Device == "" {
 		s.locate(l.phone()) // It could not be recognised once a NAT has changed its flow and its Contact.
 	}

@@ -98,6 +98,7 @@ type leg struct {
 	Life  liveness.End `cbor:"64,keyasint"`
 	Entry entry        `cbor:"65,keyasint,omitzero"`
 
+	refusal  int       // The status of its first INVITE, for its line in the record.
 	savedSeq uint32    // Seq, as of the last save that anything waited for.
 	probeAt  time.Time // When the end is next asked whether it is there.
 	// replied is our last answer to a request over a connection, which the end will not repeat.

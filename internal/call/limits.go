@@ -23,7 +23,10 @@ func (c *call) Uses() []Scope {
 		if !l.limited() {
 			continue
 		}
-		if uses = append(uses, l.tenantScope()); l.Trunk != "" {
+		if !l.Party.Feature { // A feature server is the tenant's inside.
+			uses = append(uses, l.tenantScope())
+		}
+		if l.Trunk != "" {
 			uses = append(uses, l.trunkScope())
 		}
 	}
@@ -57,7 +60,7 @@ func (s *step) counted(e Counted) {
 		l.Checked = true
 		tenant, _ := s.Directory.Tenant(l.Party.Tenant)
 		trunk, _ := s.Directory.Trunk(l.Trunk)
-		tenantFull := e.Uses[l.tenantScope()] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
+		tenantFull := !l.Party.Feature && e.Uses[l.tenantScope()] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
 		trunkFull := e.Uses[l.trunkScope()] > cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
 		switch {
 		case !tenantFull && !trunkFull:

@@ -138,8 +138,7 @@ func (l *leg) body(fields txn.Fields, d *sdp.Description, version uint32) txn.Co
 
 // firstOffer returns the frame of our first offer to an end.
 func (s *step) firstOffer(l *leg) sdp.Description {
-	phone, _ := s.Directory.Phone(l.Party.Tenant, l.Party.Extension)
-	if trunk, _ := s.Directory.Trunk(l.Trunk); phone.SRTP || trunk.SRTP {
+	if s.encryptionOf(l).offered {
 		return sdp.Description{Profile: sdp.Secure, Crypto: sdp.Crypto{Tag: 1, Suite: sdp.DefaultSuite}}
 	}
 	return sdp.Description{}

@@ -16,6 +16,7 @@ func (s *step) outage(lastAlive, back time.Time) liveness.Outage {
 
 // interruptAll notes an outage of the whole call that is over.
 func (s *step) interruptAll(o liveness.Outage) {
+	s.Silence.add(o, s.Record.AnsweredAt)
 	for _, l := range s.Legs {
 		s.interrupt(l, o)
 		l.Life.InterruptReports(o)

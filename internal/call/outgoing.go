@@ -44,6 +44,8 @@ type outgoing struct {
 	Deaf bool `cbor:"14,keyasint,omitempty"`
 	// Missed says that the CANCEL found no INVITE, which may yet arrive.
 	Missed bool `cbor:"15,keyasint,omitempty"`
+	// Location goes beside the offer, in an emergency call.
+	Location *locationDocument `cbor:"31,keyasint,omitempty"`
 	// Forks are its early dialogs other than the leg's own.
 	Forks []fork `cbor:"30,keyasint,omitempty"`
 }
@@ -89,7 +91,11 @@ func (s *step) sendInvite(l *leg) {
 		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
 		fields = fields.With("Require", "x-cancelled")
 	}
-	s.sendCopy(l, l.inviteDialog(), dialog.Request{Method: sipgo.INVITE, Seq: out.Seq, MaxForwards: out.Hops, Content: l.body(fields, &out.Offer, out.Version)})
+	s.sendCopy(l, l.inviteDialog(), dialog.Request{Method: sipgo.INVITE, Seq: out.Seq, MaxForwards: out.Hops, Content: l.inviteContent(fields)})
+}
+
+func (l *leg) inviteContent(fields txn.Fields) txn.Content {
+	return l.Out.Location.attach(l.body(fields, &l.Out.Offer, l.Out.Version))
 }
 
 // forgetReinvite gives up a re-INVITE whose response cannot come. The end may have accepted it, so one that
@@ -130,7 +136,7 @@ func (s *step) inviteResponse(l *leg, res *sipgo.Response, flow sip.Flow) {
 	case res.IsProvisional():
 		s.proceeding(l, res)
 	case l.State != clearing && !res.IsSuccess() &&
-		(out.Credentials.answer(res, s.trunkOf(l), l.inviteDialog().URI(), l.body("", &out.Offer, out.Version).Body) || out.first() && l.Session.raise(res)):
+		(out.Credentials.answer(res, s.trunkOf(l), l.inviteDialog().URI(), l.inviteContent("").Body) || out.first() && l.Session.raise(res)):
 		out.Seq, out.RSeq, out.Forks, s.out.Save = l.nextInvite(), 0, nil, s.out.Save || out.first() || out.replacing()
 		s.startInvite(l)
 	case out.replacing():
@@ -229,10 +235,14 @@ func (s *step) calleeRefused(l *leg, res *sipgo.Response) {
 
 func (s *step) refusedBy(l *leg, res *sipgo.Response) {
 	b := s.Hunt.Branches[l.Branch]
-	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && l.isPhone() && !b.Grouped && len(contacts) > 0 {
+	l.refusal = res.StatusCode
+	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && (l.isPhone() || l.Party.Feature) && !b.Grouped && len(contacts) > 0 {
 		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
 		s.divert(l.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
 		return
+	}
+	if l.Out.Location != nil && s.Hunt.Location.shed(res.StatusCode) {
+		b.Flows = slices.Insert(b.Flows, 0, l.Flow)
 	}
 	failure := routing.FromStatus(res.StatusCode)
 	pinned := func(f sip.Flow) bool { return f.Local == l.Flow.Local }

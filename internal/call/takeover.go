@@ -184,7 +184,9 @@ func (s *step) moved(e Moved) {
 			s.interrupt(l, o)
 		}
 		if l.Anchor.Addr() == e.IP {
-			l.Life.InterruptReports(o)
+			if l.Life.InterruptReports(o); !e.Planned && l.State == up {
+				s.Silence.add(o, s.Record.AnsweredAt)
+			}
 		}
 		// One fault can bring an Adopted and a Moved for each of the end's two addresses, but one re-INVITE.
 		s.repair(l, !e.Planned && !slices.Contains(l.repaired[:], s.heldAt(e.IP)))

@@ -54,6 +54,10 @@ func readReplaces(uri sipgo.Uri) (r replaces, found bool) {
 		return r, false
 	}
 	value, _ := url.PathUnescape(uri.Headers[i].V) // One that cannot be read names no call.
+	return parseReplaces(value), true
+}
+
+func parseReplaces(value string) (r replaces) {
 	parts := strings.Split(value, ";")
 	r.CallID = strings.TrimSpace(parts[0])
 	for _, part := range parts[1:] {
@@ -67,7 +71,7 @@ func readReplaces(uri sipgo.Uri) (r replaces, found bool) {
 	if _, ours := callOfTag(r.Ours); !ours {
 		r.Ours, r.Theirs = r.Theirs, r.Ours // Some phones write the tags as the dialog's first INVITE had them.
 	}
-	return r, true
+	return r
 }
 
 func (s *step) referred(l *leg, req *sipgo.Request) reply {
@@ -77,7 +81,7 @@ func (s *step) referred(l *leg, req *sipgo.Request) reply {
 		return reply{Status: sipgo.StatusBadRequest}
 	case !asksForCall(referTo.Address):
 		return reply{Status: sipgo.StatusForbidden}
-	case !l.isPhone() || s.Emergency || s.LastLeg >= maxLegs || len(l.Queue) >= maxQueued:
+	case !l.isPhone() && !l.Party.Feature || s.Emergency || s.LastLeg >= maxLegs || len(l.Queue) >= maxQueued:
 		return reply{Status: sipgo.StatusForbidden} // A carrier's REFER would place calls at the tenant's cost.
 	case s.Transfer != nil || l.State != up || peer == nil || peer.State != up || peer.Ack.Waiting || !peer.Heard.Known() && !peer.presumed():
 		return reply{Status: sipgo.StatusRequestPending}
@@ -148,7 +152,9 @@ func (s *step) settleTransfer() {
 }
 
 func (s *step) joinFailed() {
-	if s.Transfer != nil && s.Transfer.Other != "" {
+	if s.Pickup != nil {
+		s.end(s.Pickup.failure(), s.Now)
+	} else if s.Transfer != nil && s.Transfer.Other != "" {
 		s.transferFailed(routing.Unavailable)
 	}
 }
@@ -161,7 +167,7 @@ func (s *step) transferFailed(failure routing.Failure) {
 	case s.transferor() != nil:
 		s.notify(failure.Status)
 		s.Transfer = nil
-	case t.Recall:
+	case t.Recall || t.Party.Feature:
 		s.end(completed, s.Now)
 	default:
 		t.Recall = true
@@ -173,7 +179,7 @@ func (s *step) transferFailed(failure routing.Failure) {
 func (s *step) transferred() {
 	t := s.Transfer
 	if !t.Recall {
-		s.Record.Transfers = append(s.Record.Transfers, records.Transfer{At: s.Now.UTC(), By: t.Party.Extension, To: t.To, Consultation: t.Consultation, Tenant: t.Party.Tenant})
+		s.Record.Transfers = append(s.Record.Transfers, records.Transfer{At: s.Now.UTC(), By: t.Party.String(), To: t.To, Consultation: t.Consultation, Tenant: t.Party.Tenant})
 	}
 	s.notify(sipgo.StatusOK)
 	if l := s.transferor(); l != nil {
@@ -187,6 +193,9 @@ func (s *step) transferred() {
 func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 	s, o := step{call: c, Env: env}, step{call: machine.(*call), Env: env}
 	t := s.Transfer
+	if s.Pickup != nil {
+		s.Pickup.join(&s, &o)
+	}
 	if t == nil || t.Other == "" {
 		return s.settle(), o.settle()
 	}
@@ -211,7 +220,7 @@ func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 	})
 	if o.Hunt != nil {
 		s.Hunt, t.To = o.Hunt, o.Record.To
-		s.Hunt.For = t.For
+		s.Hunt.For, s.Hunt.Signed, s.Hunt.Location = t.For, nil, location{}
 		for _, b := range s.Hunt.Branches {
 			b.askAt = time.Time{}
 		}
@@ -227,7 +236,8 @@ func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
 
 // mayGiveAway reports whether the leg is the transferor's, in a call that can be handed to the transferee.
 func (s *step) mayGiveAway(replaced *leg, transferor routing.Party) bool {
-	if replaced == nil || replaced.phone() != (Phone{transferor.Tenant, transferor.Extension}) || s.Transfer != nil || s.Emergency {
+	if replaced == nil || replaced.phone() != (Phone{transferor.Tenant, transferor.Extension}) || replaced.Party.Feature != transferor.Feature ||
+		s.Pickup != nil || s.Transfer != nil || s.Emergency {
 		return false
 	}
 	if s.Hunt != nil {

@@ -46,6 +46,7 @@ type world struct {
 	stored  map[ident.CallID]stored
 	gone    map[ident.CallID]bool
 	records []*records.Record
+	alerts  []call.Alert
 	saves   int
 	port    uint16
 	// down is set between a crash and the adoption. What is sent to the cluster is then lost.
@@ -390,6 +391,7 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 	for _, phone := range effects.Locate {
 		later(call.Located{Phone: phone, Contacts: w.contacts(phone)})
 	}
+	w.serveOffice(effects, later)
 	for _, host := range effects.Resolve {
 		resolved := call.Resolved{Host: host}
 		for _, flow := range w.Flows(strings.TrimSuffix(host, ".test")) {

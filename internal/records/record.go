@@ -32,6 +32,14 @@ type Record struct {
 	Legs       []Leg        `json:"legs" cbor:"14,keyasint"`
 	Owners     []Owner      `json:"owners" cbor:"15,keyasint"`
 	Transfers  []Transfer   `json:"transfers,omitempty" cbor:"16,keyasint,omitempty"`
+	// Status is the final response to the caller's INVITE, and Codec what the caller last sent. Like the two fields
+	// after them, they are missing from the records of the first release.
+	Status int    `json:"status,omitempty" cbor:"25,keyasint,omitempty"`
+	Codec  string `json:"codec,omitempty" cbor:"26,keyasint,omitempty"`
+	// HungUpBy is caller, callee or server. It is empty for a call that was refused.
+	HungUpBy string `json:"hung_up_by,omitempty" cbor:"27,keyasint,omitempty"`
+	// SilentMS is the part of BillableMS in which a fault of ours stopped the audio.
+	SilentMS int64 `json:"silent_ms" cbor:"28,keyasint,omitempty"`
 	// Reached lists the other tenants whose numbers it rang.
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 }
@@ -45,6 +53,8 @@ type Leg struct {
 	Packets     uint64  `json:"packets" cbor:"5,keyasint,omitempty"`
 	LostPackets uint64  `json:"lost_packets" cbor:"6,keyasint,omitempty"`
 	JitterMS    float64 `json:"jitter_ms" cbor:"7,keyasint,omitempty"`
+	Status      int     `json:"status,omitempty" cbor:"17,keyasint,omitempty"` // Missing if we gave it up first.
+	Codec       string  `json:"codec,omitempty" cbor:"18,keyasint,omitempty"`
 	// Tenant has the phone, or pays for the trunk. If empty, it is the record's.
 	Tenant string `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
 }

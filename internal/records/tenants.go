@@ -40,10 +40,10 @@ func (r Record) For(tenant string) Record {
 	for _, l := range slices.Backward(view.Legs) {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)
 	}
-	switch {
+	switch view.SilentMS = min(r.SilentMS, view.BillableMS); {
 	case r.AnsweredAt == nil:
 	case view.BillableMS == 0:
-		view.Cause = "no_answer" // Somebody else took it.
+		view.Cause, view.Status, view.Codec, view.HungUpBy = "no_answer", 0, "", "" // Somebody else took it.
 	case r.AnsweredAt.After(at.At):
 		view.AnsweredAt = r.AnsweredAt
 	default: // It was transferred here.

@@ -61,6 +61,8 @@ type setup struct {
 	Outbound  bool   // baresip uses RFC 5626.
 	Direct    bool   // baresip has no outbound proxy, so the domain must be its server's address.
 	Interval  int    // Seconds between registrations: 600.
+	// Provisioned is its password, if its extension exists already. baresip then subscribes to its mailbox.
+	Provisioned string
 }
 
 type phone struct {
@@ -78,7 +80,7 @@ type phone struct {
 func (s *site) newPhone(m *model, how setup) *phone {
 	index := int(s.nextHost - servers)
 	p := &phone{
-		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: s.domain, Password: password,
+		model: m, setup: how, tone: tone(tones[index]), Extension: strconv.Itoa(100 + index), Domain: s.domain, Password: cmp.Or(how.Provisioned, password),
 		Certificate: s.certificate(), Server: netip.AddrPortFrom(how.server.ServiceAddress(0), 5060),
 	}
 	p.Interval = cmp.Or(how.Interval, 600)
@@ -91,7 +93,9 @@ func (s *site) newPhone(m *model, how setup) *phone {
 	if p.client = s.newClient(p.Extension); how.nat {
 		p.hide()
 	}
-	s.addPhone(directory.Phone{Extension: p.Extension, SRTP: how.Transport == "tls"})
+	if how.Provisioned == "" {
+		s.addPhone(directory.Phone{Extension: p.Extension, SRTP: how.Transport == "tls"})
+	}
 	nettest.Must(s.t, os.WriteFile(p.path("tone.wav"), toneFile(tones[index]), 0o600))
 	m.start(p)
 	eventually(s.t, p.Extension+" is registered", func() bool { return p.source() != "" })

@@ -45,7 +45,7 @@ func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (direct
 func emergencyIdentity(dir directory.Directory, party Party, phone directory.Phone, payer string) Identity {
 	number := party.Number
 	if !strings.HasPrefix(number, "+") {
-		number = cmp.Or(dir.Callback(party.Tenant, party.Extension), dir.Callback(payer, ""), party.Extension, number)
+		number = cmp.Or(dir.Callback(party.Tenant, cmp.Or(party.Extension, number)), dir.Callback(payer, ""), party.Extension, number)
 	}
 	return Identity{Number: number, Name: cmp.Or(phone.Name, party.Name), Asserted: number}
 }

@@ -17,6 +17,8 @@ type Party struct {
 	Withheld  bool `cbor:"5,keyasint,omitempty"`
 	KeepsName bool `cbor:"6,keyasint,omitempty"`
 	Nameless  bool `cbor:"7,keyasint,omitempty"`
+	// Feature says that it is a feature server, which acts for Tenant. Number is then whom it says it calls for.
+	Feature bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Anonymous stands in a record for a number that its tenant must not learn.
@@ -52,12 +54,16 @@ type Identity struct {
 func Present(dir directory.Directory, party Party, target Target) Identity {
 	payer, _ := dir.Tenant(target.Tenant)
 	phone, _ := dir.Phone(party.Tenant, party.Extension)
+	inside := target.Tenant == party.Tenant && (target.Kind != Trunks || target.Feature)
 	switch {
 	case target.Emergency:
 		return emergencyIdentity(dir, party, phone, target.Tenant)
+	case party.Feature && !inside && !strings.HasPrefix(party.Number, "+"): // It calls for an extension, or for nobody.
+		public := PublicNumber(dir, party.Tenant, party.Number)
+		return Identity{public, party.ShownName(), party.Withheld, cmp.Or(target.Number, public)}
 	case party.Extension == "":
 		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
-	case target.Tenant == party.Tenant && target.Kind != Trunks:
+	case inside:
 		return Identity{Number: party.Extension, Name: phone.Name}
 	}
 	if party.Name = phone.Name; phone.Withhold {

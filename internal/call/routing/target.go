@@ -51,6 +51,28 @@ type Target struct {
 	// Number is the cluster's own public number that led here, if one did.
 	Number  string  `cbor:"9,keyasint,omitempty"`
 	Failure Failure `cbor:"10,keyasint,omitzero"`
+	// Label is the Name of Number.
+	Label string `cbor:"11,keyasint,omitempty"`
+	// Closed says that a Forward is that of a number or group outside its hours.
+	Closed bool `cbor:"12,keyasint,omitempty"`
+	// Feature says that Trunks is a feature server.
+	Feature bool `cbor:"13,keyasint,omitempty"`
+
+	numberHours, groupHours *directory.Hours // Until At has looked at them.
+}
+
+// At returns the target as its opening hours leave it.
+func (t Target) At(now time.Time) Target {
+	closed := Target{Kind: Forward, Tenant: t.Tenant, Number: t.Number, Label: t.Label, Closed: true}
+	switch {
+	case t.numberHours.IsClosed(now):
+		closed.Name, closed.Members = t.Number, []directory.Destination{t.numberHours.Closed}
+	case t.groupHours.IsClosed(now):
+		closed.Name, closed.Members = t.Name, []directory.Destination{t.groupHours.Closed}
+	default:
+		return t
+	}
+	return closed
 }
 
 // Refuse returns a target that fails at once.
@@ -93,24 +115,28 @@ type router struct {
 }
 
 func (r router) number(number string) (tenant string, target Target, ours bool) {
-	tenant, to, ours := r.dir.Number(number)
+	row, ours := r.dir.NumberRow(number)
+	tenant, to := row.Tenant, row.Destination
 	switch {
 	case !ours:
 	case r.redirects == 0:
 		target = Refuse(Loop)
 	default:
 		target = router{r.dir, r.redirects - 1}.follow(tenant, to)
-		if target.Number != "" && target.Kind != Refusal { // It leads to another of our numbers, which may be another tenant's.
+		if target.Number != "" && target.Failure != Loop { // It leads to another of our numbers, which may be another tenant's.
 			target = Target{Kind: Forward, Tenant: tenant, Name: number, Members: []directory.Destination{to}}
 		}
 	}
-	target.Number = number
+	target.Tenant, target.Number, target.Label, target.numberHours = tenant, number, row.Name, row.Hours
 	return tenant, target, ours
 }
 
 func (r router) follow(tenant string, to directory.Destination) Target {
 	if named, ok := strings.CutPrefix(string(to), "trunk:"); ok {
 		trunk, number, _ := strings.Cut(named, "/")
+		if server, _ := r.dir.Trunk(trunk); server.IsFeatureServer() && server.Admits(tenant) {
+			return Target{Kind: Trunks, Tenant: tenant, Name: number, Trunks: []string{trunk}, Ring: outsideRing, Feature: true}
+		}
 		return r.outside(tenant, number, []string{trunk})
 	}
 	if strings.HasPrefix(string(to), "sip:") || strings.HasPrefix(string(to), "sips:") {
@@ -131,7 +157,7 @@ func (r router) dial(tenant, dialled string) Target {
 		if group.InOrder || group.NoAnswer != "" {
 			ring = forwardRing
 		}
-		return Target{Kind: Group, Tenant: tenant, Name: dialled, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring)}
+		return Target{Kind: Group, Tenant: tenant, Name: dialled, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring), groupHours: group.Hours}
 	}
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)

@@ -50,6 +50,7 @@ func (s *service) routes() (http.Handler, *huma.OpenAPI) {
 	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.change)
 	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.export(false))
 	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.export(true))
+	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioningWarnings)
 	provisioningRoutes(r)
 
 	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {

@@ -43,7 +43,7 @@ func provisioningRoutes(r router) {
 	addCollection[TopLevel, putTopLevel[directory.NumberRow], putTopLevel[mergePatch]](r, collection[directory.NumberRow]{s, directory.KindNumber, "numbers", tenants, tenants,
 		func(ref directory.Ref, n directory.NumberRow) (directory.File, error) {
 			err := agree(&n.Number, ref.Name)
-			numbers := []directory.Number{{Number: n.Number, Destination: n.Destination}}
+			numbers := []directory.Number{n.Bare()}
 			return directory.File{Tenants: []directory.Tenant{{Name: n.Tenant, Numbers: numbers}}}, err
 		}})
 	addCollection[TopLevel, putTopLevel[directory.Trunk], putTopLevel[mergePatch]](r, collection[directory.Trunk]{s, directory.KindTrunk, "trunks", operators, operators,

@@ -63,6 +63,7 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	}
 	e.cluster()
 	e.troubles()
+	e.provisioning(ctx, own)
 	return e.findings
 }
 

@@ -64,8 +64,8 @@ func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warning
 	return warnings
 }
 
-// Warnings returns the EmergencyWarnings that concern a change which led to this snapshot.
-func (s *Snapshot) Warnings(change Change) []string {
+// warnings returns the EmergencyWarnings that concern a change which led to this snapshot.
+func (s *Snapshot) warnings(change Change) []string {
 	named := map[string]bool{}
 	for _, tenant := range change.File.Tenants {
 		named[tenant.Name] = true

@@ -43,6 +43,8 @@ type NumberRow struct {
 	Tenant      string      `json:"tenant" cbor:"1,keyasint"`
 	Number      string      `json:"number" cbor:"2,keyasint"`
 	Destination Destination `json:"destination" cbor:"3,keyasint"`
+	Name        string      `json:"name,omitempty" cbor:"4,keyasint,omitempty"`
+	Hours       *Hours      `json:"hours,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
 // Problem is one reason for refusing a Change.
@@ -72,6 +74,8 @@ type Diff struct {
 	Deleted int `json:"deleted"`
 	// Items are the first maxDiffItems differences, in order of kind and name.
 	Items []Difference `json:"items"`
+	// Warnings are about what is allowed, but unlikely to be meant.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 const maxDiffItems = 1000
@@ -116,7 +120,9 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	if len(e.problems) > 0 {
 		return nil, Diff{}, e.problems
 	}
-	return next, e.diff(next), nil
+	diff := e.diff(next)
+	diff.Warnings = next.warnings(change)
+	return next, diff, nil
 }
 
 // place is an item of a list in a Change.

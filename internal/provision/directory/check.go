@@ -101,6 +101,7 @@ func (e *edit) checkTenant(at place, t Tenant) {
 	}
 	e.within(at, "max_calls", t.MaxCalls, maxCount)
 	e.within(at, "max_call_s", t.MaxCallSeconds, maxCallSeconds)
+	e.checkEmergencySettings(at, t)
 	e.listed(at, "allow", len(t.Allow), 0, maxListLength)
 	for i, allowed := range t.Allow {
 		e.match(at, fmt.Sprint("allow.", i), allowed, numberPrefix)
@@ -123,6 +124,7 @@ func (e *edit) checkPhone(at place, tenant Tenant, p Phone) {
 	e.optional(at, "ha1_sha256", p.HA1SHA256, sha256Hash)
 	e.optional(at, "caller_id", p.CallerID, e164)
 	e.optional(at, "emergency_caller_id", p.EmergencyCallerID, e164)
+	e.optional(at, "location", p.Location, locationURI)
 	e.within(at, "ring_s", p.RingSeconds, maxRingSeconds)
 	for field, to := range p.destinations() {
 		e.needsDestination(at, field, tenant.Name, to)
@@ -134,6 +136,7 @@ func (e *edit) checkGroup(at place, tenant string, g Group) {
 	e.match(at, "extension", g.Extension, extension)
 	e.within(at, "ring_s", g.RingSeconds, maxRingSeconds)
 	e.listed(at, "members", len(g.Members), 1, maxGroupMembers)
+	e.checkHours(at, g.Hours)
 	for field, to := range g.destinations() {
 		e.needsDestination(at, field, tenant, to)
 	}
@@ -153,6 +156,7 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	e.within(at, "max_calls", t.MaxCalls, maxCount)
 	e.within(at, "reinvites_per_s", t.ReinvitesPerSecond, maxCount)
 	e.listed(at, "sources", len(t.Sources), 0, maxListLength)
+	e.checkTrunkRole(at, t)
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")
 	}

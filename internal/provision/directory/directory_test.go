@@ -21,7 +21,7 @@ func sample() File {
 					{Extension: "0101", AuthUser: "Mufasa", Realm: "http-auth@example.org", Password: "Circle of Life", Forward: &Forward{Busy: "100"}},
 				},
 				Groups:  []Group{{Extension: "200", Members: []Destination{"100", "trunk:main/5550100"}}},
-				Numbers: []Number{{"+12025550100", "200"}},
+				Numbers: []Number{{Number: "+12025550100", Destination: "200"}},
 			},
 			{Name: "beta", Domain: "beta.example", Phones: []Phone{{Extension: "100", Password: "two"}}},
 		},
@@ -150,7 +150,7 @@ func TestAForwardOfAnyLengthProtectsItsTarget(t *testing.T) {
 }
 
 func TestANumberMovesBetweenTenants(t *testing.T) {
-	next, _ := with(t, built(t), Change{MoveNumbers: true, Numbers: []NumberRow{{"beta", "12025550100", "100"}}})
+	next, _ := with(t, built(t), Change{MoveNumbers: true, Numbers: []NumberRow{{Tenant: "beta", Number: "12025550100", Destination: "100"}}})
 	for tenant, want := range map[string]int{"acme": 0, "beta": 1, "": 1} {
 		if refs := slices.Collect(next.Refs(KindNumber, tenant, "")); len(refs) != want {
 			t.Errorf("%q lists %v", tenant, refs)
@@ -175,8 +175,8 @@ func TestRefusals(t *testing.T) {
 		"phones.0.domain: tenant acme has the domain":            rows(PhoneRow{Tenant: "acme", Domain: "x.example", Extension: "1", Password: "x"}),
 		"phones.0.extension: extension 101 looks like":           rows(PhoneRow{Tenant: "acme", Extension: "101", Password: "x"}),
 		"phones.1: phone 1 of acme was given earlier":            rows(PhoneRow{Tenant: "acme", Extension: "1", Password: "x"}, PhoneRow{Tenant: "acme", Extension: "1", Password: "y"}),
-		`numbers.0.tenant: there is no tenant "nobody"`:          {Numbers: []NumberRow{{"nobody", "+12025550111", "+12025550112"}}},
-		"numbers.0.number: number 2025550111 has no plus":        {Numbers: []NumberRow{{"acme", "2025550111", "100"}}},
+		`numbers.0.tenant: there is no tenant "nobody"`:          {Numbers: []NumberRow{{Tenant: "nobody", Number: "+12025550111", Destination: "+12025550112"}}},
+		"numbers.0.number: number 2025550111 has no plus":        {Numbers: []NumberRow{{Tenant: "acme", Number: "2025550111", Destination: "100"}}},
 		"sources.0: source 0.0.0.0/0":                            {File: File{Trunks: []Trunk{{Name: "t", Host: "h", Sources: []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}}}}},
 		"group 200 of acme still needs trunk main":               {Delete: []Ref{{Kind: KindTrunk, Name: "main"}}},
 		"number +12025550100 still needs":                        {Delete: []Ref{{KindGroup, "acme", "200"}}},

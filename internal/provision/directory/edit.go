@@ -46,13 +46,13 @@ func (e *edit) file(file File, prune bool) {
 		if route.Tenant != "" {
 			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
 		}
-		e.needsTrunks(at, route.Trunks)
+		e.needsTrunks(at, KindRoute, route.Trunks)
 		e.put(at, Ref{KindRoute, route.Tenant, route.Prefix}, codec.Encode(route))
 	}
 	for i, emergency := range file.Emergency {
 		at := place{"file.emergency", i}
 		e.match(at, "number", emergency.Number, dialled)
-		e.needsTrunks(at, emergency.Trunks)
+		e.needsTrunks(at, KindEmergency, emergency.Trunks)
 		e.put(at, Ref{Kind: KindEmergency, Name: emergency.Number}, codec.Encode(emergency))
 	}
 }
@@ -80,7 +80,7 @@ func (e *edit) tenantParts(at place, tenant Tenant) {
 		e.put(at, Ref{KindGroup, tenant.Name, group.Extension}, codec.Encode(group))
 	}
 	for i, number := range tenant.Numbers {
-		e.number(place{numbers, i}, NumberRow{tenant.Name, number.Number, number.Destination})
+		e.number(place{numbers, i}, number.In(tenant.Name))
 	}
 }
 
@@ -136,7 +136,11 @@ func (e *edit) keepRealms(old Tenant) {
 
 func (e *edit) number(at place, number NumberRow) {
 	e.match(at, "number", number.Number, e164)
-	e.needsDestination(at, "destination", number.Tenant, number.Destination)
+	e.optional(at, "name", number.Name, text)
+	e.checkHours(at, number.Hours)
+	for field, to := range number.destinations() {
+		e.needsDestination(at, field, number.Tenant, to)
+	}
 	if owner, _, exists := e.base.Number(number.Number); exists {
 		if owner != number.Tenant && !e.moveNumbers {
 			e.fail(at, "number", "number %s belongs to tenant %s; to give it to %s, use --move-numbers", number.Number, owner, number.Tenant)

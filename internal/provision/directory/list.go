@@ -122,7 +122,7 @@ func (s *Snapshot) Export(complete bool) File {
 		tenant := &file.Tenants[i]
 		tenant.Phones, tenant.Groups = collect[Phone](s, KindPhone, tenant.Name), collect[Group](s, KindGroup, tenant.Name)
 		for _, number := range collect[NumberRow](s, KindNumber, tenant.Name) {
-			tenant.Numbers = append(tenant.Numbers, Number{number.Number, number.Destination})
+			tenant.Numbers = append(tenant.Numbers, number.Bare())
 		}
 		if !complete {
 			for j, phone := range tenant.Phones {

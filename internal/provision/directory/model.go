@@ -34,12 +34,20 @@ type Tenant struct {
 	// Allow lifts the bar on international and premium numbers for these E.164 prefixes; "+" allows all.
 	Allow []string `yaml:"allow,omitempty" json:"allow,omitempty"`
 	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 takes the default.
-	MaxCalls       int      `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
-	MaxCallSeconds int      `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty"`
-	Music          string   `yaml:"music,omitempty" json:"music,omitempty"` // A WAV file; once stored, the name of its audio.
-	Phones         []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
-	Groups         []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
-	Numbers        []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
+	MaxCalls       int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
+	MaxCallSeconds int    `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty"`
+	Music          string `yaml:"music,omitempty" json:"music,omitempty"` // A WAV file; once stored, the name of its audio.
+	// RequireEncryption lets all its phones use only TLS and SRTP.
+	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
+	// Location is a reference that goes with an emergency call whose phone gives none (RFC 6442).
+	Location string `yaml:"location,omitempty" json:"location,omitempty"`
+	// EmergencyNotify lists the extensions that get a message about each emergency call, and EmergencyWebhook is a URL that does.
+	EmergencyNotify  []string `yaml:"emergency_notify,omitempty" json:"emergency_notify,omitempty"`
+	EmergencyWebhook string   `yaml:"emergency_webhook,omitempty" json:"emergency_webhook,omitempty"`
+
+	Phones  []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
+	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`
+	Numbers []Number `yaml:"numbers,omitempty" json:"numbers,omitempty"`
 }
 
 // Phone is an extension, on which several devices may register.
@@ -60,6 +68,9 @@ type Phone struct {
 	SRTP        bool     `yaml:"srtp,omitempty" json:"srtp,omitempty"`
 	RingSeconds int      `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
 	Forward     *Forward `yaml:"forward,omitempty" json:"forward,omitempty"`
+	// RequireEncryption and Location are as in Tenant.
+	RequireEncryption bool   `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
+	Location          string `yaml:"location,omitempty" json:"location,omitempty"`
 }
 
 // Forward says where an extension's calls go in each case.
@@ -77,15 +88,19 @@ type Group struct {
 	InOrder     bool          `yaml:"in_order,omitempty" json:"in_order,omitempty"`
 	RingSeconds int           `yaml:"ring_s,omitempty" json:"ring_s,omitempty"`
 	NoAnswer    Destination   `yaml:"no_answer,omitempty" json:"no_answer,omitempty"`
+	Hours       *Hours        `yaml:"hours,omitempty" json:"hours,omitempty"`
 }
 
 // Number is a public number, in E.164 with its plus.
 type Number struct {
 	Number      string      `yaml:"number" json:"number"`
 	Destination Destination `yaml:"destination" json:"destination"`
+	// Name is shown before the caller on the phone that rings.
+	Name  string `yaml:"name,omitempty" json:"name,omitempty"`
+	Hours *Hours `yaml:"hours,omitempty" json:"hours,omitempty"`
 }
 
-// Trunk is a carrier.
+// Trunk is a carrier or a feature server.
 type Trunk struct {
 	Name string `yaml:"name" json:"name"`
 	// Host is an IP address or a DNS name, with a port unless SRV records or the default apply.
@@ -106,6 +121,10 @@ type Trunk struct {
 	SRTP               bool   `yaml:"srtp,omitempty" json:"srtp,omitempty"`
 	MaxCalls           int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"` // 0 takes the default.
 	ReinvitesPerSecond int    `yaml:"reinvites_per_s,omitempty" json:"reinvites_per_s,omitempty"`
+	// RequireEncryption refuses calls without SRTP. The transport must be TLS.
+	RequireEncryption bool `yaml:"require_encryption,omitempty" json:"require_encryption,omitempty"`
+	// Serves makes it a feature server, which may call as any of these tenants.
+	Serves []string `yaml:"serves,omitempty" json:"serves,omitempty"`
 }
 
 // Route sends the E.164 numbers that start with Prefix to the first of Trunks that takes the call.
@@ -131,6 +150,7 @@ type Directory interface {
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
 	Number(e164 string) (tenant string, to Destination, ok bool)
+	NumberRow(e164 string) (NumberRow, bool)
 	// Callback returns the number on which an emergency service can best call an extension back, or "".
 	Callback(tenant, extension string) string
 	Trunk(name string) (Trunk, bool)

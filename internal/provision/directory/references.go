@@ -3,6 +3,7 @@ package directory
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 )
 
@@ -12,6 +13,9 @@ type reference struct {
 	field   string
 	target  Ref
 	mustNot bool
+	// user and tenant say what names a trunk.
+	user   Kind
+	tenant string
 }
 
 func (e *edit) needs(at place, field string, target Ref) {
@@ -21,14 +25,14 @@ func (e *edit) needs(at place, field string, target Ref) {
 // unshared keeps a phone and a ring group from having one extension.
 func (e *edit) unshared(at place, other Ref) {
 	if key := other.key(); e.writes[key] != nil || e.base.table.Get(key) != nil {
-		e.later = append(e.later, reference{at, "extension", other, true})
+		e.later = append(e.later, reference{at: at, field: "extension", target: other, mustNot: true})
 	}
 }
 
-func (e *edit) needsTrunks(at place, trunks []string) {
+func (e *edit) needsTrunks(at place, user Kind, trunks []string) {
 	e.listed(at, "trunks", len(trunks), 1, maxGroupMembers)
 	for i, trunk := range trunks {
-		e.needs(at, fmt.Sprint("trunks.", i), Ref{Kind: KindTrunk, Name: trunk})
+		e.later = append(e.later, reference{at: at, field: fmt.Sprint("trunks.", i), target: Ref{Kind: KindTrunk, Name: trunk}, user: user})
 	}
 }
 
@@ -42,7 +46,7 @@ func (e *edit) needsDestination(at place, field, tenant string, to Destination) 
 		e.match(at, field, string(to), extension)
 	}
 	if target, provisioned := to.target(tenant); provisioned {
-		e.needs(at, field, target)
+		e.later = append(e.later, reference{at: at, field: field, target: target, tenant: tenant})
 	}
 }
 
@@ -73,13 +77,28 @@ func (e *edit) checkReferences(next *Snapshot) {
 			e.fail(r.at, r.field, "extension %s is taken by %s", r.target.Name, r.target)
 		case !r.mustNot && !next.leads(r.target):
 			e.fail(r.at, r.field, "there is no %s; provision it first, or correct the name", r.target)
+		case next.misuse(r.user, r.tenant, r.target) != "":
+			e.fail(r.at, r.field, "%s", next.misuse(r.user, r.tenant, r.target))
 		}
 	}
-	// Only deletions can break what the change does not name. "" stands for all tenants.
+	if len(e.problems) > 0 {
+		return
+	}
+	// Only deletions, and a change in whom a trunk serves, can break what the change does not name. "" stands for all tenants.
 	affected := map[string]bool{}
 	for key, value := range e.writes {
 		if kind := Kind(key[0]); value == nil && (kind == KindPhone || kind == KindGroup || kind == KindTrunk || kind == KindEmergency) {
 			affected[refOf(key).Tenant] = true
+		}
+	}
+	for _, trunk := range next.trunks {
+		if old, exists := e.base.Trunk(trunk.Name); exists && !slices.Equal(old.Serves, trunk.Serves) {
+			affected[""] = true
+		}
+		for _, tenant := range trunk.Serves {
+			if served := (Ref{Kind: KindTenant, Name: tenant}); !next.leads(served) {
+				e.problems = append(e.problems, Problem{"delete", fmt.Sprintf("trunk %s still serves %s; change it first", trunk.Name, served)})
+			}
 		}
 	}
 	if affected[""] {
@@ -89,6 +108,8 @@ func (e *edit) checkReferences(next *Snapshot) {
 		for user, target := range next.references(tenant) {
 			if !next.leads(target) && len(e.problems) < maxProblems {
 				e.problems = append(e.problems, Problem{"delete", fmt.Sprintf("%s still needs %s; change it first", user, target)})
+			} else if misuse := next.misuse(user.Kind, next.Owner(user), target); misuse != "" && len(e.problems) < maxProblems {
+				e.problems = append(e.problems, Problem{"file.trunks", fmt.Sprintf("%s: %s", user, misuse)})
 			}
 		}
 	}
@@ -98,7 +119,8 @@ func (e *edit) checkReferences(next *Snapshot) {
 func (s *Snapshot) references(tenant string) iter.Seq2[Ref, Ref] {
 	return func(yield func(Ref, Ref) bool) {
 		for _, things := range []iter.Seq2[Ref, any]{
-			s.phonesWithSettings(tenant), s.things(KindGroup, tenant), s.things(KindNumber, tenant), s.things(KindRoute, tenant), s.things(KindEmergency, tenant),
+			s.things(KindTenant, tenant), s.phonesWithSettings(tenant),
+			s.things(KindGroup, tenant), s.things(KindNumber, tenant), s.things(KindRoute, tenant), s.things(KindEmergency, tenant),
 		} {
 			for ref, thing := range things {
 				for _, target := range needsOf(ref.Tenant, thing) {
@@ -129,12 +151,16 @@ func needsOf(tenant string, thing any) (targets []Ref) {
 	var destinations map[string]Destination
 	var trunks []string
 	switch thing := thing.(type) {
+	case Tenant:
+		for _, desk := range thing.EmergencyNotify {
+			targets = append(targets, Ref{KindPhone, thing.Name, desk})
+		}
 	case Phone:
 		destinations = thing.destinations()
 	case Group:
 		destinations = thing.destinations()
 	case NumberRow:
-		tenant, destinations = thing.Tenant, map[string]Destination{"destination": thing.Destination}
+		tenant, destinations = thing.Tenant, thing.destinations()
 	case Route:
 		trunks = thing.Trunks
 	case Emergency:
@@ -175,5 +201,5 @@ func (g Group) destinations() map[string]Destination {
 	if g.NoAnswer != "" {
 		all["no_answer"] = g.NoAnswer
 	}
-	return all
+	return g.Hours.with(all)
 }

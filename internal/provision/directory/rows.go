@@ -66,6 +66,9 @@ func (e *edit) numberRow(at place, row NumberRow) {
 	}
 	problems := len(e.problems)
 	if row.Number = e.withPlus(at, "number", tenant, row.Number); len(e.problems) == problems {
+		if old, _ := e.base.NumberRow(row.Number); old.Tenant == row.Tenant {
+			row.Name, row.Hours = cmp.Or(row.Name, old.Name), cmp.Or(row.Hours, old.Hours)
+		}
 		e.number(at, row)
 	}
 }

@@ -38,11 +38,11 @@ func (s *Snapshot) SelfService(t Tenant) error {
 		}
 	}
 	for _, number := range t.Numbers {
-		owner, old, _ := s.Number(number.Number)
-		if owner != t.Name {
+		old, _ := s.NumberRow(number.Number)
+		if old.Tenant != t.Name {
 			return fmt.Errorf("%s is not one of the tenant's numbers", number.Number)
 		}
-		if err := onlyDialled(map[string]Destination{"": number.Destination}, map[string]Destination{"": old}); err != nil {
+		if err := onlyDialled(number.In(t.Name).destinations(), old.destinations()); err != nil {
 			return err
 		}
 	}

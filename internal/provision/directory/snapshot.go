@@ -2,6 +2,7 @@ package directory
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -80,12 +81,23 @@ func (s *Snapshot) Group(tenant, extension string) (Group, bool) {
 
 // Number implements Directory.
 func (s *Snapshot) Number(e164 string) (string, Destination, bool) {
-	number, ok := decode[NumberRow](s.get(KindNumber, "", e164))
+	number, ok := s.NumberRow(e164)
 	return number.Tenant, number.Destination, ok
 }
 
+// NumberRow implements Directory.
+func (s *Snapshot) NumberRow(e164 string) (NumberRow, bool) {
+	return decode[NumberRow](s.get(KindNumber, "", e164))
+}
+
 // Trunk implements Directory.
-func (s *Snapshot) Trunk(name string) (Trunk, bool) { return decode[Trunk](s.get(KindTrunk, "", name)) }
+func (s *Snapshot) Trunk(name string) (Trunk, bool) {
+	i, found := slices.BinarySearchFunc(s.trunks, name, func(t Trunk, name string) int { return strings.Compare(t.Name, name) })
+	if !found {
+		return Trunk{}, false
+	}
+	return s.trunks[i], true
+}
 
 // Trunks implements Directory.
 func (s *Snapshot) Trunks() []Trunk { return s.trunks }

@@ -42,7 +42,7 @@ func TestACallersTextStaysTextInCSV(t *testing.T) {
 		var out strings.Builder
 		err := WriteCSV(&out, func(yield func(records.Record, error) bool) { yield(records.Record{From: name, FromName: name}, nil) }, false)
 		rows, _ := csv.NewReader(strings.NewReader(out.String())).ReadAll()
-		if err != nil || len(rows) != 2 || rows[1][3] != want || rows[1][len(heading)-1] != want {
+		if err != nil || len(rows) != 2 || rows[1][3] != want || rows[1][13] != want {
 			t.Errorf("%q became %q, %v", name, rows, err)
 		}
 	}

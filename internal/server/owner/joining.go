@@ -53,9 +53,13 @@ func (o *Owner) tryJoin(idle *hosted) {
 	}
 	o.stopJoining(c)
 	own, others := c.machine.Join(o.env(c), other.machine)
-	// The other call goes first: it must let go of the leg's anchor before this one can install it.
 	own.Save, others.Save = true, true
-	o.save(other.outcome(others), c.outcome(own))
+	// The call that gives a leg goes first: it must let go of the leg's anchor before the other can install it.
+	giver, taker := other.outcome(others), c.outcome(own)
+	if own.Yields {
+		giver, taker = taker, giver
+	}
+	o.save(giver, taker)
 }
 
 func (c *hosted) joinable() bool { return !c.busy && len(c.queue) == 0 && c.admitted() }

@@ -56,8 +56,9 @@ func NewGuard(secret keys.Secret, self ident.Incarnation) *Guard {
 // account is whom a request claims to come from. Its phone is empty if there is no such extension.
 type account struct {
 	Caller
-	domain string
-	phone  directory.Phone
+	domain   string
+	phone    directory.Phone
+	needsTLS bool
 }
 
 func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
@@ -69,6 +70,7 @@ func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
 	if tenant, found := dir.TenantByDomain(claimed.domain); found {
 		claimed.Tenant, claimed.domain = tenant.Name, tenant.Domain
 		claimed.phone, _ = dir.Phone(tenant.Name, claimed.Extension)
+		claimed.needsTLS = directory.RequiresEncryption(tenant, claimed.phone)
 	}
 	return claimed
 }
@@ -127,6 +129,10 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 		return challenge(true)
 	}
 	g.throttle.trust(attempt)
+	// A call is judged once its number is known, since an emergency call must go through.
+	if claimed.needsTLS && flow.Transport != sip.TLS && !request.IsInvite() {
+		return refuse(sipgo.StatusForbidden, "TLS Required")
+	}
 	claimed.Credential = CredentialOf(claimed.phone)
 	return claimed.Caller, nil
 }

@@ -31,7 +31,12 @@ func (p *Phone) Register(lines ...string) []byte {
 
 // Invite returns the next INVITE to a number.
 func (p *Phone) Invite(number string, lines ...string) []byte {
-	return p.request("INVITE", "sip:"+number+"@"+p.Domain, number, "Proxy-Authorization", lines)
+	return p.Request("INVITE", number, lines...)
+}
+
+// Request returns the next request of another method to a user of the phone's domain.
+func (p *Phone) Request(method, user string, lines ...string) []byte {
+	return p.request(method, "sip:"+user+"@"+p.Domain, user, "Proxy-Authorization", lines)
 }
 
 func (p *Phone) request(method, target, to, authorization string, lines []string) []byte {

@@ -1,0 +1,115 @@
+package call
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip/txn"
+)
+
+// alarmTime is how long a call stays in the store for the sake of its alarm.
+const alarmTime = txn.Timeout
+
+// Alert tells a tenant that one of its phones has called an emergency number.
+type Alert struct {
+	Call      ident.CallID `json:"call" cbor:"1,keyasint"`
+	Tenant    string       `json:"tenant" cbor:"2,keyasint"`
+	Extension string       `json:"extension" cbor:"3,keyasint"`
+	Name      string       `json:"name" cbor:"4,keyasint,omitempty"`
+	Number    string       `json:"number" cbor:"5,keyasint"`
+	Callback  string       `json:"callback" cbor:"6,keyasint"`
+	Location  string       `json:"location" cbor:"7,keyasint,omitempty"`
+	At        time.Time    `json:"at" cbor:"8,keyasint"`
+}
+
+// alarm is an Alert, and who has still to get it. It is saved with the emergency call's INVITE, which never waits
+// for it. After a takeover somebody may get it twice.
+type alarm struct {
+	Alert   Alert     `cbor:"1,keyasint"`
+	Desks   []string  `cbor:"2,keyasint,omitempty"`
+	Webhook bool      `cbor:"3,keyasint,omitempty"`
+	Until   time.Time `cbor:"4,keyasint"`
+
+	posted bool
+	askAt  time.Time
+}
+
+// newAlarm returns nil if the tenant has asked for none.
+func newAlarm(dir directory.Directory, id ident.CallID, caller routing.Party, target routing.Target, now time.Time) *alarm {
+	tenant, _ := dir.Tenant(target.Tenant)
+	desks := slices.DeleteFunc(slices.Clone(tenant.EmergencyNotify), func(desk string) bool {
+		return caller.Tenant == tenant.Name && desk == caller.Extension
+	})
+	if len(desks) == 0 && tenant.EmergencyWebhook == "" {
+		return nil
+	}
+	shown := routing.Present(dir, caller, target)
+	alert := Alert{Call: id, Tenant: tenant.Name, Number: target.Name, At: now.UTC(), Extension: routing.Anonymous}
+	switch {
+	case caller.Tenant == tenant.Name && caller.Extension != "":
+		alert.Extension, alert.Name, alert.Callback, alert.Location = caller.Extension, shown.Name, shown.Number, provisionedLocation(dir, caller)
+	case !caller.Withheld: // The tenant has put somebody else through.
+		alert.Extension, alert.Callback = shown.Number, shown.Number
+	}
+	return &alarm{Alert: alert, Desks: desks, Webhook: tenant.EmergencyWebhook != "", Until: now.Add(alarmTime)}
+}
+
+// The methods below do nothing for a call without an alarm.
+
+func (a *alarm) deadline() time.Time {
+	if a == nil {
+		return time.Time{}
+	}
+	return txn.Earliest(a.Until, a.askAt)
+}
+
+func (a *alarm) alerted() {
+	if a != nil {
+		a.Webhook = false
+	}
+}
+
+// settle reports whether the alarm is over.
+func (a *alarm) settle(s *step) (over bool) {
+	if a == nil {
+		return true
+	}
+	s.expired(&a.askAt)
+	if s.Admitted || s.out.Save {
+		if a.Webhook && !a.posted {
+			a.posted, s.out.Alert = true, &a.Alert
+		}
+		if a.askAt.IsZero() && len(a.Desks) > 0 {
+			a.askAt = s.Now.Add(askAgain)
+			for _, desk := range a.Desks {
+				s.locate(Phone{a.Alert.Tenant, desk})
+			}
+		}
+	}
+	return len(a.Desks) == 0 && !a.Webhook || !s.Now.Before(a.Until)
+}
+
+// located sends each of a desk's devices a MESSAGE (RFC 3428), on a leg that has nothing else to do.
+func (a *alarm) located(s *step, e Located) {
+	if a == nil || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
+		return
+	}
+	a.Desks, s.out.SaveSoon = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension }), true
+	tenant, _ := s.Directory.Tenant(a.Alert.Tenant)
+	text := fmt.Sprintf("EMERGENCY: %s has called %s. Call back on %s.", cmp.Or(a.Alert.Name, "The phone")+" at "+a.Alert.Extension, a.Alert.Number, cmp.Or(a.Alert.Callback, "no number"))
+	for _, contact := range e.Contacts {
+		if flows := s.ways(contact.Flows); len(flows) > 0 && s.LastLeg < maxLegs/2 {
+			l := s.addLeg(clearing, routing.Party{Tenant: e.Phone.Tenant, Extension: e.Phone.Extension}, flows[0])
+			l.CallID, l.Ours, l.Target, l.Spare, l.Device = s.newCallID(), true, contact.URI, flows[1:], contact.Device
+			l.Local, l.Remote = nameAddress("Emergency call", sipURI(a.Alert.Extension, tenant.Domain)), "<"+sipURI(e.Phone.Extension, tenant.Domain)+">"
+			l.enqueue(sipgo.MESSAGE, txn.Content{Fields: txn.Fields("").With("Priority", "emergency"), Type: "text/plain;charset=UTF-8", Body: []byte(text)})
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package call
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+	"stayline/internal/sip/lamps"
+	"stayline/internal/sip/txn"
+)
+
+// A phone picks up a colleague's ringing call by a code, or by an INVITE with Replaces (RFC 3891). That INVITE is a
+// call of its own until the two are on one server. Its leg then moves into the ringing call as the one that
+// answered, so the caller keeps one record.
+
+var (
+	pickedUp    = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "picked_up"}
+	noSuchCall  = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
+	pickupCodes = []string{lamps.PickupCode, "*8"}
+)
+
+// pickup is the search for the call that a phone wants.
+type pickup struct {
+	// Wanted has no extension if any of the tenant's will do. Replaces names one dialog instead.
+	Wanted   Phone    `cbor:"1,keyasint"`
+	Replaces replaces `cbor:"2,keyasint,omitzero"`
+	// Other is the ringing call, once it is known.
+	Other ident.CallID `cbor:"3,keyasint,omitempty"`
+	Until time.Time    `cbor:"4,keyasint"`
+
+	askAt time.Time
+}
+
+// pickupIn returns what a phone's INVITE would pick up, or nil for an ordinary call. An extension wins over a code.
+func pickupIn(req *sipgo.Request, caller routing.Party, target routing.Target, now time.Time) *pickup {
+	p := &pickup{Wanted: Phone{Tenant: caller.Tenant}, Until: now.Add(JoinTime)}
+	if caller.Extension == "" {
+		return nil
+	}
+	if value := header(req, "Replaces"); value != "" {
+		p.Replaces = parseReplaces(value)
+		if p.Other, _ = callOfTag(p.Replaces.Ours); p.Other == "" {
+			return nil
+		}
+		return p
+	}
+	for _, code := range pickupCodes {
+		if extension, found := strings.CutPrefix(sip.User(req.Recipient), code); found && target.Failure == routing.NotFound {
+			p.Wanted.Extension = extension
+			return p
+		}
+	}
+	return nil
+}
+
+func (p *pickup) failure() routing.Failure {
+	if p.Replaces.Ours != "" {
+		return noSuchCall
+	}
+	return routing.NotFound
+}
+
+// The methods that every step calls do nothing for a call without a pickup.
+
+func (p *pickup) deadline() time.Time {
+	if p == nil {
+		return time.Time{}
+	}
+	return txn.Earliest(p.Until, p.askAt)
+}
+
+// settle asks for the ringing call, and again if no answer comes.
+func (p *pickup) settle(s *step) {
+	if p == nil {
+		return
+	}
+	switch s.expired(&p.askAt); {
+	case !s.Now.Before(p.Until):
+		s.end(routing.Unavailable, s.Now)
+	case !p.askAt.IsZero():
+	case p.Other == "":
+		s.out.FindRinging, p.askAt = &p.Wanted, s.Now.Add(askAgain)
+	case s.leg(callerLeg).Anchor.IsValid():
+		s.out.Join, s.out.Save, p.askAt = p.Other, s.out.Save || !s.Admitted, s.Now.Add(askAgain)
+	}
+}
+
+func (p *pickup) found(s *step, other ident.CallID) {
+	switch {
+	case p == nil || p.Other != "":
+	case other == "":
+		s.end(p.failure(), s.Now)
+	default:
+		p.Other, p.askAt = other, time.Time{}
+	}
+}
+
+// mayTake reports whether a call still rings where the picker wants, for somebody else.
+func (p *pickup) mayTake(ringing *call, picker *leg) bool {
+	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).phone() == picker.phone() || ringing.LastLeg >= maxLegs {
+		return false
+	}
+	return slices.ContainsFunc(ringing.Legs, func(l *leg) bool {
+		if !l.calling() || !l.isPhone() || l.Party.Tenant != p.Wanted.Tenant {
+			return false
+		}
+		if p.Replaces.Ours != "" {
+			return p.Replaces.matches(l)
+		}
+		return slices.Contains([]string{"", l.Party.Extension, ringing.Hunt.groupOf(l)}, p.Wanted.Extension)
+	})
+}
+
+// join moves the picker's leg out of its own call, and has it answer the ringing one.
+func (p *pickup) join(own, ringing *step) {
+	picker := own.leg(callerLeg)
+	if !picker.Anchor.IsValid() {
+		return
+	}
+	if !p.mayTake(ringing.call, picker) {
+		own.end(p.failure(), own.Now)
+		return
+	}
+	waiting := ringing.leg(ringing.Hunt.For)
+	if !mayShareCodec(waiting, picker) {
+		own.end(routing.Incompatible, own.Now)
+		return
+	}
+	own.Legs, own.GaveAway, own.out.Yields = nil, true, true
+	own.end(pickedUp, own.Now)
+
+	ringing.LastLeg++
+	picker.ID, ringing.Legs = ringing.LastLeg, append(ringing.Legs, picker)
+	if ringing.Transfer != nil {
+		ringing.Transfer.To = picker.Party.Extension
+	}
+	ringing.closeHunt(picker)
+	description, _ := ringing.describeToCaller(picker, waiting) // They share a codec.
+	ringing.tell(picker, description)
+	picker.In.Described = true
+	ringing.answerLeg(picker, false)
+}
+
+func mayShareCodec(a, b *leg) bool {
+	if a.Heard.Known() && b.Heard.Known() {
+		return a.accepts().Shared(b.Heard.Codecs) != nil
+	}
+	return a.Heard.Known() || b.Heard.Known()
+}
+
+// groupOf returns the ring group of its own tenant through which a leg is being called, or "".
+func (h *hunt) groupOf(l *leg) string {
+	for _, b := range h.path(l.Branch) {
+		if b.Target.Kind == routing.Group && b.Target.Tenant == l.Party.Tenant {
+			return b.Target.Name
+		}
+	}
+	return ""
+}
+
+// Dialogs leaves out a phone that we call until it says that it rings.
+func (c *call) Dialogs() (dialogs []lamps.Dialog) {
+	for _, l := range c.Legs {
+		if !l.isPhone() || l.State != up && (l.State != ringing || l.RemoteTag == "") {
+			continue
+		}
+		d := lamps.Dialog{Phone: lamps.Phone(l.phone()), Tag: l.LocalTag, Early: l.State != up, Incoming: l.Ours}
+		if l.calling() {
+			start := strings.LastIndexByte(l.Local, '<')
+			d.CallID, d.PhoneTag, d.Group = l.CallID, l.RemoteTag, c.Hunt.groupOf(l)
+			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)
+		}
+		dialogs = append(dialogs, d)
+	}
+	return dialogs
+}

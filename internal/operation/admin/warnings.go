@@ -1,0 +1,11 @@
+package admin
+
+import (
+	"context"
+
+	"stayline/internal/operation/admin/api"
+)
+
+func (s *service) provisioningWarnings(context.Context, *none) (api.Page[string], error) {
+	return api.Page[string]{Items: append([]string{}, s.Provisioning.Current().EmergencyWarnings()...)}, nil
+}

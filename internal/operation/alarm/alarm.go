@@ -1,0 +1,67 @@
+// Package alarm tells a tenant's webhook of an emergency call.
+package alarm
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"time"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/call"
+)
+
+const (
+	patience  = 5 * time.Second
+	firstWait = 250 * time.Millisecond
+	lastWait  = 15 * time.Second
+	giveUp    = 10 * time.Minute
+)
+
+var client = http.Client{
+	Timeout: patience,
+	// Following one would turn the POST into a GET, whose success would pass for a delivery.
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// Post sends an alert as JSON until the receiver takes it, and reports whether it did.
+func Post(ctx context.Context, log *slog.Logger, webhook string, alert call.Alert) bool {
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	body, _ := json.Marshal(alert) // It has only strings and a time.
+	for wait := firstWait; ; wait = min(2*wait, lastWait) {
+		err := post(ctx, webhook, string(alert.Call), body)
+		if err == nil {
+			return true
+		}
+		if withURL, ok := errors.AsType[*url.Error](err); ok {
+			err = withURL.Err // The URL may hold a token.
+		}
+		log.Error("a tenant's emergency webhook failed", "tenant", alert.Tenant, "call", alert.Call, "error", err)
+		if !clock.Pause(ctx, wait) {
+			return false
+		}
+	}
+}
+
+func post(ctx context.Context, webhook, id string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhook, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {id}}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered %s", response.Status)
+	}
+	return nil
+}

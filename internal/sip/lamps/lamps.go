@@ -1,0 +1,160 @@
+// Package lamps lights the phones' busy lamps (RFC 4235) and message lamps (RFC 3842), and finds ringing calls for
+// a pickup. It runs on a loop of its own, and no call waits for it.
+//
+// A subscription belongs to the service address that it arrived on, and is stored so that it moves with that
+// address. What a busy lamp shows is never stored: each call's owner publishes it to the servers that watch the
+// call's tenant, and after any loss they ask again.
+//
+//	call's owner ─► publisher ══► board ─► notifier ─► phone
+//	feature server ─► mailboxes ─► store ─► notifier ─► phone
+package lamps
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
+)
+
+// Store keeps subscriptions and mailboxes. It applies one server's writes in order, and calls done from any goroutine.
+type Store interface {
+	// PutSubscription deletes for a nil value. It fails once the address has a later epoch.
+	PutSubscription(address cluster.Address, id string, value []byte, done func(error))
+	// Subscriptions returns a page of an address's, with the cursor of the next page or "". It reflects every write
+	// of earlier epochs that can ever succeed.
+	Subscriptions(address cluster.Address, cursor string, done func(values [][]byte, next string, err error))
+	// PutMailbox deletes for an empty summary.
+	PutMailbox(mailbox Phone, summary string, done func(error))
+	Mailbox(mailbox Phone, done func(summary string, err error))
+}
+
+// Guard authenticates a request, or returns its challenge or refusal.
+type Guard interface {
+	Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (auth.Caller, *sip.Packet)
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Self      ident.Incarnation
+	Loop      loop.Loop
+	Store     Store
+	Directory func() directory.Directory
+	Guard     Guard
+	Send      func(sip.Packet)
+	SendPeer  func(to ident.Incarnation, message Message)
+	// Locate calls done from any goroutine.
+	Locate func(phone Phone, done func([]registrar.Contact, error))
+	Rand   *rand.Rand
+	Log    *slog.Logger
+}
+
+// Service is one incarnation's part. Its methods are called on its loop.
+type Service struct {
+	env       *env
+	publisher *publisher
+	board     *board
+	notifier  *notifier
+	dialogs   *subscriptions
+	mailboxes *mailboxes
+	searches  *searches
+}
+
+// env is what the parts share.
+type env struct {
+	Config
+	view *cluster.View
+}
+
+// New returns a service that holds no address yet.
+func New(cfg Config, view *cluster.View) *Service {
+	e := &env{Config: cfg}
+	s := &Service{env: e}
+	s.publisher = newPublisher(cfg.Loop, s.send)
+	s.board = newBoard(cfg.Loop, s.send, func(phone Phone) { s.notifier.changed(topic{dialogEvent, phone}) }, func() { s.notifier.rereadMailboxes() })
+	s.notifier = newNotifier(e, s.board, func(sub *subscription) { s.dialogs.end(sub) }, func(sub *subscription) { s.dialogs.follow(sub) })
+	s.dialogs = newSubscriptions(e, s.notifier)
+	s.mailboxes = newMailboxes(e, s.publisher.mailboxChanged, s.send)
+	s.searches = &searches{env: e, send: s.send, open: map[uint64]*search{}}
+	s.SetView(view)
+	return s
+}
+
+func (s *Service) send(to ident.Incarnation, message Message) {
+	if to == s.env.Self {
+		s.env.Loop.Post(func() { s.FromPeer(to, message) })
+	} else {
+		s.env.SendPeer(to, message)
+	}
+}
+
+// SetView gives the service a newer view.
+func (s *Service) SetView(view *cluster.View) {
+	s.env.view = view
+	s.publisher.setView(view)
+	s.board.setView(view)
+}
+
+// Hold starts to serve an address's subscriptions.
+func (s *Service) Hold(address cluster.Address) { s.dialogs.hold(address) }
+
+// Release forgets them. They stay in the store for the next holder.
+func (s *Service) Release(ip netip.Addr) { s.dialogs.release(ip) }
+
+// Show publishes a change in a call that this server owns, or has just given up.
+func (s *Service) Show(call Call) { s.publisher.show(call) }
+
+// FindRinging calls done with the call that has rung longest at a phone, or at any phone of the tenant if the
+// extension is empty. It gives "" if there is none.
+func (s *Service) FindRinging(phone Phone, done func(ident.CallID)) { s.searches.start(phone, done) }
+
+// Takes reports whether a message is for Receive.
+func Takes(message sipgo.Message) bool {
+	if request, ok := message.(*sipgo.Request); ok {
+		return request.Method == sipgo.SUBSCRIBE || request.Method == sipgo.NOTIFY && !request.To().Params.Has("tag") && sip.Event(request) == summaryEvent
+	}
+	return message.CSeq().MethodName == sipgo.NOTIFY && strings.HasPrefix(message.From().Params.GetOr("tag", ""), tagPrefix)
+}
+
+// Receive handles a message that Takes.
+func (s *Service) Receive(message sipgo.Message, flow sip.Flow) {
+	switch m := message.(type) {
+	case *sipgo.Response:
+		s.notifier.answered(m)
+	case *sipgo.Request:
+		if m.Method == sipgo.SUBSCRIBE {
+			s.dialogs.subscribe(m, flow)
+		} else {
+			s.mailboxes.notified(m, flow)
+		}
+	}
+}
+
+// FromPeer handles another server's message.
+func (s *Service) FromPeer(from ident.Incarnation, m Message) {
+	switch {
+	case s.env.view.Fenced(from):
+	case m.Watch != nil:
+		s.publisher.watch(from, *m.Watch)
+	case m.News != nil && s.board.take(from, m.News):
+		for _, mailbox := range m.News.Mailboxes {
+			s.notifier.changed(topic{summaryEvent, mailbox})
+		}
+	case m.Question != nil:
+		s.send(from, Message{Answer: new(s.publisher.answer(*m.Question))})
+	case m.Answer != nil:
+		s.searches.answered(*m.Answer)
+	case m.Flash != nil:
+		s.dialogs.flash(*m.Flash)
+	}
+}

@@ -1,0 +1,246 @@
+package lamps
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+)
+
+const (
+	soon    = 30 * time.Millisecond
+	idle    = "terminated"
+	waiting = "Messages-Waiting: yes\r\nVoice-Message: 2/8 (0/2)\r\n"
+)
+
+func talking(id ident.CallID, epoch ident.Epoch, extensions ...string) Call {
+	call := Call{ID: id, Epoch: epoch}
+	for i, extension := range extensions {
+		call.Dialogs = append(call.Dialogs, Dialog{Phone: Phone{"acme", extension}, Tag: fmt.Sprint(id, "-", i)})
+	}
+	return call
+}
+
+func ringing(id ident.CallID, extension string, since int64) Call {
+	call := talking(id, 1, extension)
+	d := &call.Dialogs[0]
+	call.Since, d.Early, d.Incoming, d.CallID, d.PhoneTag, d.Caller, d.CallerName = since, true, true, "c", `"<t>`, "sip:+1@a", "A & B\x00\xff"
+	return call
+}
+
+func TestBusyLampFollowsACallOnAnotherServer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.services[2].Show(talking("old", 1, "102"))
+	desk := w.device("100", 1)
+	first, second := desk.subscribe("dialog", "101"), desk.subscribe("dialog", "102")
+	w.Advance(soon)
+	w.want("the lamps at first", fmt.Sprintln(first.shown, second.shown, desk.notifies), "terminated confirmed 2\n")
+	for _, step := range []struct {
+		call Call
+		want string
+	}{{ringing("a", "101", 0), "early"}, {talking("a", 1, "101"), "confirmed"}, {ringing("b", "101", 0), "early confirmed"}, {talking("b", 1), "confirmed"}, {talking("a", 1), idle}} {
+		w.services[3].Show(step.call)
+		w.Advance(soon)
+		w.want("the lamp", first.shown, step.want)
+		w.want("a way to pick up", strings.Contains(first.text, `call-id="c" local-tag="&#34;&lt;t&gt;"`), strings.Contains(step.want, "early"))
+	}
+	w.want("the NOTIFYs", desk.notifies, 7)
+}
+
+func TestSubscriptionIsRefreshedEndedAndExpired(t *testing.T) {
+	w := newWorld(t, 1)
+	desk := w.device("100", 1)
+	kept, lapsing, fetch := desk.subscribe("dialog", "101", "Expires: 20"), desk.subscribe("dialog", "102", "Expires: 20"), desk.subscribe("dialog", "103", "Expires: 0")
+	w.Advance(15 * time.Second)
+	writes := w.writes
+	desk.ask(kept)
+	w.Advance(soon)
+	w.want("writes for a refresh", w.writes, writes)
+	w.Advance(15 * time.Second)
+	w.want("the states", fmt.Sprintln(kept.state[:6], lapsing.state, fetch.state, fetch.shown), "active terminated;reason=timeout terminated;reason=timeout terminated\n")
+	desk.ask(lapsing)
+	kept.lines[0] = "Expires: 0"
+	desk.ask(kept)
+	w.Advance(soon)
+	w.want("the end", fmt.Sprintln(lapsing.status, kept.status, kept.state, len(w.stored[addressOf(1)]), len(w.services[1].notifier.lamps)), "481 200 terminated;reason=timeout 0 0\n")
+}
+
+func TestWhatASubscriberMayNotHave(t *testing.T) {
+	w := newWorld(t, 1)
+	desk, stranger, guesser := w.device("100", 1), w.device("700", 1), w.device("101", 1)
+	carrier := w.deviceAt("carrier", 1, netip.MustParseAddrPort("203.0.113.2:5060"))
+	stranger.Domain, guesser.Password = "beta.test", "wrong"
+	asked := map[*watching]int{
+		desk.subscribe("presence", "101"): 489, desk.subscribe("dialog", "700"): 404, stranger.subscribe("dialog", "101"): 404,
+		stranger.subscribe("message-summary", "101"): 404, guesser.subscribe("dialog", "100"): 403, carrier.subscribe("dialog", "100"): 403,
+		desk.subscribe("dialog", "101", "Accept: application/pidf+xml"): 406, desk.subscribe("dialog;id="+strings.Repeat("x", 3000), "101"): 513,
+	}
+	w.Advance(time.Second)
+	for s, status := range asked {
+		w.want(fmt.Sprint("the answer for ", s.target), fmt.Sprint(s.status, s.shown), fmt.Sprint(status))
+	}
+	lamp := desk.subscribe("dialog", "101")
+	w.Advance(soon)
+	file := provisioning()
+	file.Tenants[0].Phones[0].Password = "changed"
+	w.provision(file)
+	w.services[1].Show(talking("a", 1, "101"))
+	w.Advance(soon)
+	w.want("a lamp after a new password", lamp.state+lamp.shown, "terminated;reason=rejected")
+}
+
+func (w *world) tell(server, mailbox, body string, lines ...string) *watching {
+	pbx := w.deviceAt("pbx", 3, netip.MustParseAddrPort(server+":5060"))
+	pbx.Domain, pbx.CSeq = "pbx.test", uint32(w.writes+len(body)+len(lines))
+	s := pbx.start(&watching{method: "NOTIFY", target: mailbox, body: body, lines: append(lines, "Event: message-summary")})
+	w.Advance(soon)
+	return s
+}
+
+func TestMessageLamp(t *testing.T) {
+	w := newWorld(t, 1)
+	subscribed, passive := w.device("100", 1), w.device("100", 2)
+	lamp := subscribed.subscribe("message-summary", "*97")
+	w.Advance(soon)
+	w.want("the lamp at first", lamp.shown, emptySummary)
+	w.want("a carrier's word", w.tell("203.0.113.2", "100", waiting).status, 403)
+	w.want("a word for another tenant", w.tell("203.0.113.1", "700", waiting, "X-Stayline-Tenant: beta").status, 403)
+	w.want("a word for nobody", w.tell("203.0.113.1", "700", waiting).status, 404)
+	w.want("a word without a summary", w.tell("203.0.113.1", "100", "hello").status, 400)
+	w.want("the answer", w.tell("203.0.113.1", "100", waiting+"Message-Account: sip:vm@10.0.0.1\r\n").status, 200)
+	w.want("the lamps", lamp.shown+passive.unasked+subscribed.unasked, waiting+waiting)
+
+	w.mailboxes[Phone{"acme", "100"}] = "" // A server stores a change, and dies before it can tell anyone.
+	w.move(3, 2, true)
+	w.Advance(time.Second)
+	w.want("the lamp after the loss", lamp.shown, emptySummary)
+}
+
+func TestHeirTellsLikelyChangesFirstAndTheRestSlowly(t *testing.T) {
+	w := newWorld(t, 1)
+	var desks []*device
+	lamps := map[string][]*watching{}
+	for i := range 60 {
+		desks = append(desks, w.device(fmt.Sprint(100+i), 1))
+		for j := range 50 {
+			target := fmt.Sprint(100 + j)
+			lamps[target] = append(lamps[target], desks[i].subscribe("dialog", target))
+		}
+	}
+	w.services[1].Show(talking("kept", 1, "101"))
+	w.services[1].Show(ringing("dropped", "102", 0))
+	w.services[3].Show(talking("ended", 1, "103"))
+	w.Advance(time.Minute)
+	sent := func() (n int) {
+		for _, d := range desks {
+			n += d.notifies
+		}
+		return n
+	}
+	before, writes := sent(), w.writes
+	w.move(1, 2, true)
+	w.services[3].Show(talking("ended", 1))
+	w.services[3].Show(talking("kept", 2, "101"))
+	w.services[3].Show(talking("dropped", 2, "102"))
+	w.services[3].Show(talking("dropped", 2))
+	w.Advance(inheritDelay + 100*time.Millisecond)
+	for target, want := range map[string]string{"101": "confirmed", "102": idle, "103": idle} {
+		for _, lamp := range lamps[target] {
+			w.want("the lamp for "+target, lamp.shown, want)
+		}
+	}
+	if n := sent() - before; n > 3*60+100 {
+		t.Errorf("%d NOTIFYs in 100 ms", n)
+	}
+	w.Advance(5 * time.Second)
+	w.want("NOTIFYs and writes for the takeover", fmt.Sprint(sent()-before, w.writes-writes), "3000 0")
+}
+
+func TestLampFollowsAPhoneToItsNewFlowAndForgetsOneThatRestarted(t *testing.T) {
+	w := newWorld(t, 1)
+	desk := w.device("100", 1)
+	lamp := desk.subscribe("dialog", "101")
+	w.Advance(soon)
+	delete(w.devices, desk.Flow.Remote)
+	desk.Flow.Remote = netip.MustParseAddrPort("198.51.100.1:6000")
+	w.devices[desk.Flow.Remote] = desk
+	w.services[2].Show(talking("a", 1, "101"))
+	w.Advance(time.Second)
+	w.want("the lamp", lamp.shown, "confirmed")
+	clear(desk.watches)
+	w.services[2].Show(talking("a", 1))
+	w.Advance(soon)
+	w.want("the stored subscriptions", len(w.stored[addressOf(1)]), 0)
+}
+
+func TestSearchFindsTheCallThatHasRungLongest(t *testing.T) {
+	w := newWorld(t, 1)
+	w.services[1].Show(ringing("late", "101", 2))
+	w.services[2].Show(ringing("early", "102", 1))
+	w.services[3].Show(talking("answered", 1, "103"))
+	for wanted, want := range map[Phone]ident.CallID{{"acme", ""}: "early", {"acme", "101"}: "late", {"acme", "103"}: "", {"beta", ""}: ""} {
+		got := ident.CallID("no answer")
+		w.services[3].FindRinging(wanted, func(id ident.CallID) { got = id })
+		w.Advance(soon)
+		w.want(fmt.Sprint("the call for ", wanted), got, want)
+	}
+}
+
+// Calls come, go and change owners while a fifth of all messages are lost, an address moves and a server dies.
+func TestNoLampStaysWrong(t *testing.T) {
+	const phones = 6
+	for seed := range uint64(150) {
+		w := newWorld(t, seed)
+		w.loss = 0.2
+		type owned struct {
+			Call
+			owner ident.Incarnation
+		}
+		calls, lamps := make([]owned, phones), map[*watching]int{}
+		live := []ident.Incarnation{1, 2, 3}
+		anyLive := func() ident.Incarnation { return live[w.rand.IntN(len(live))] }
+		pass := func(c *owned) {
+			c.Epoch, c.owner = c.Epoch+1, anyLive()
+			w.services[c.owner].Show(c.Call)
+		}
+		for step := range 60 {
+			i := w.rand.IntN(phones)
+			switch c := &calls[i]; {
+			case step == 20:
+				w.move(2, 3, false)
+			case step == 40:
+				w.move(3, 1, true)
+				live = live[:2]
+				for j := range calls {
+					if calls[j].owner == 3 && calls[j].Dialogs != nil {
+						pass(&calls[j])
+					}
+				}
+			case step%3 == 0:
+				lamps[w.device("150", ident.Incarnation(1+w.rand.IntN(servers))).subscribe("dialog", fmt.Sprint(100+i))] = i
+			case c.Dialogs == nil:
+				*c = owned{Call: talking(ident.CallID(fmt.Sprint(step)), 0, fmt.Sprint(100+i))}
+				pass(c)
+			case w.rand.IntN(2) == 0:
+				w.services[c.owner].Show(Call{ID: c.ID, Epoch: c.Epoch, Left: true})
+				pass(c)
+			default:
+				c.Dialogs = nil
+				w.services[c.owner].Show(c.Call)
+			}
+			w.Advance(time.Duration(w.rand.IntN(200)) * time.Millisecond)
+		}
+		w.loss = 0
+		w.Advance(10 * time.Second)
+		for lamp, i := range lamps {
+			want := idle
+			if calls[i].Dialogs != nil {
+				want = "confirmed"
+			}
+			w.want(fmt.Sprint("with seed ", seed, ", a lamp for ", lamp.target), lamp.shown, want)
+		}
+	}
+}

@@ -1,0 +1,179 @@
+package lamps
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/cluster"
+)
+
+const (
+	// gatherTime lets one message carry the news of many calls.
+	gatherTime   = 2 * time.Millisecond
+	callsPerNews = 200
+	// recentFor outlasts a takeover, and the repeats of a NOTIFY that the lost server had under way.
+	recentFor = 15 * time.Second
+)
+
+// publisher shows the calls that this server owns to the servers that watch their tenants.
+type publisher struct {
+	loop loop.Loop
+	send func(to ident.Incarnation, message Message)
+
+	calls    map[ident.CallID]Call
+	byTenant map[string]map[ident.CallID]struct{}
+	feeds    []*feed
+	flushing loop.Timer
+	// recent has the extensions, by tenant, whose calls changed in this period of recentFor and in the last.
+	recent [2]map[string]map[string]struct{}
+}
+
+// feed is one watcher's session.
+type feed struct {
+	to      ident.Incarnation
+	tenants map[string]struct{}
+	next    news
+	due     bool
+}
+
+func newPublisher(l loop.Loop, send func(ident.Incarnation, Message)) *publisher {
+	p := &publisher{loop: l, send: send, calls: map[ident.CallID]Call{}, byTenant: map[string]map[ident.CallID]struct{}{}}
+	p.forget()
+	p.forget()
+	loop.Every(l, recentFor, p.forget)
+	loop.Every(l, heartbeatEvery, func() {
+		for _, f := range p.feeds {
+			p.flush(f)
+		}
+	})
+	return p
+}
+
+func (p *publisher) forget() {
+	p.recent[0], p.recent[1] = map[string]map[string]struct{}{}, p.recent[0]
+}
+
+func insert[K, V comparable](sets map[K]map[V]struct{}, key K, value V) {
+	if sets[key] == nil {
+		sets[key] = map[V]struct{}{}
+	}
+	sets[key][value] = struct{}{}
+}
+
+func (p *publisher) show(call Call) {
+	old := p.calls[call.ID]
+	delete(p.calls, call.ID)
+	for _, d := range old.Dialogs {
+		insert(p.recent[0], d.Phone.Tenant, d.Phone.Extension)
+		if delete(p.byTenant[d.Phone.Tenant], call.ID); len(p.byTenant[d.Phone.Tenant]) == 0 {
+			delete(p.byTenant, d.Phone.Tenant)
+		}
+	}
+	for _, d := range call.Dialogs {
+		p.calls[call.ID] = call
+		insert(p.byTenant, d.Phone.Tenant, call.ID)
+	}
+	for _, f := range p.feeds {
+		if slices.ContainsFunc(old.Dialogs, f.wants) || slices.ContainsFunc(call.Dialogs, f.wants) {
+			p.add(f, call)
+		}
+	}
+}
+
+func (f *feed) wants(d Dialog) bool {
+	_, wanted := f.tenants[d.Phone.Tenant]
+	return wanted
+}
+
+func (p *publisher) add(f *feed, call Call) {
+	if f.next.Calls = append(f.next.Calls, call); len(f.next.Calls) >= callsPerNews {
+		p.flush(f)
+	} else {
+		p.flushSoon(f)
+	}
+}
+
+func (p *publisher) mailboxChanged(mailbox Phone) {
+	for _, f := range p.feeds {
+		if f.wants(Dialog{Phone: mailbox}) {
+			f.next.Mailboxes = append(f.next.Mailboxes, mailbox)
+			p.flushSoon(f)
+		}
+	}
+}
+
+func (p *publisher) flushSoon(f *feed) {
+	if f.due = true; !p.flushing.Running() {
+		p.flushing.Start(p.loop, gatherTime, func() {
+			for _, f := range p.feeds {
+				if f.due {
+					p.flush(f)
+				}
+			}
+		})
+	}
+}
+
+func (p *publisher) flush(f *feed) {
+	sent := f.next
+	sent.Seq++
+	f.next, f.due = news{Session: sent.Session, Seq: sent.Seq, Tenants: sent.Tenants}, false
+	p.send(f.to, Message{News: &sent})
+}
+
+// watch ignores a request that follows a lost one. The watcher sees that from the count of tenants, and begins anew.
+func (p *publisher) watch(from ident.Incarnation, w watch) {
+	i := slices.IndexFunc(p.feeds, func(f *feed) bool { return f.to == from })
+	if i < 0 {
+		i, p.feeds = len(p.feeds), append(p.feeds, &feed{to: from})
+	}
+	f := p.feeds[i]
+	if w.Before == 0 && w.Session > f.next.Session {
+		f.tenants, f.next = map[string]struct{}{}, news{Session: w.Session}
+	}
+	if w.Session != f.next.Session || w.Before != f.next.Tenants {
+		return
+	}
+	for _, tenant := range w.Tenants {
+		f.tenants[tenant] = struct{}{}
+		for _, id := range slices.Sorted(maps.Keys(p.byTenant[tenant])) {
+			p.add(f, p.calls[id])
+		}
+		for _, period := range p.recent {
+			for _, extension := range slices.Sorted(maps.Keys(period[tenant])) {
+				f.next.Recent = append(f.next.Recent, Phone{tenant, extension})
+			}
+		}
+	}
+	f.next.Tenants += len(w.Tenants)
+	p.flush(f)
+}
+
+func (p *publisher) setView(view *cluster.View) {
+	p.feeds = slices.DeleteFunc(p.feeds, func(f *feed) bool { return view.Fenced(f.to) })
+}
+
+func (p *publisher) answer(q question) answer {
+	best := answer{Ticket: q.Ticket}
+	for id := range p.byTenant[q.Phone.Tenant] {
+		if call := p.calls[id]; slices.ContainsFunc(call.Dialogs, q.matches) {
+			best = best.or(answer{q.Ticket, id, call.Since})
+		}
+	}
+	return best
+}
+
+func (q question) matches(d Dialog) bool {
+	return d.rings() && d.Phone.Tenant == q.Phone.Tenant && (q.Phone.Extension == "" || d.Phone == q.Phone || d.Group == q.Phone.Extension)
+}
+
+// or returns the answer whose call has rung longer.
+func (a answer) or(b answer) answer {
+	if a.Call == "" || b.Call != "" && (b.Since < a.Since || b.Since == a.Since && b.Call < a.Call) {
+		return b
+	}
+	return a
+}

@@ -21,12 +21,13 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
+	"stayline/internal/store/replica/voter"
 )
 
 const (
-	// Raft's own timeouts are a calm last resort. Elections are started by replaceLeader.
-	heartbeat     = 50 * time.Millisecond
-	electionTicks = 20
+	// Raft's own timeouts are a calm last resort, and the same in both logs. Elections are started by replaceLeader.
+	heartbeat     = voter.Heartbeat
+	electionTicks = voter.ElectionTicks
 
 	// etcd compacts its log to this far behind what it has applied, or to index 1, and only then tells Raft what
 	// that is. A campaign in between looks for the compacted entries, and Raft gives up. So a restart must replay

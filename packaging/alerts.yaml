@@ -6,6 +6,11 @@ groups:
         expr: max(stayline_store_reachable) == 0
         labels: {severity: page}
         annotations: {summary: "No node reaches a majority of the store, so no call flows"}
+      - alert: StaylineLedgerLeaderless
+        expr: max(stayline_ledger_leading) == 0 and on () max(stayline_member_disk_free_bytes) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No member leads the ledger, so no call can be set up; `stayline status` says why"}
       - alert: StaylineNodeDown
         expr: up{job="stayline"} == 0
         for: 1m
@@ -57,6 +62,15 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Store writes take over 50 ms, which delays calls and takeovers"}
+      - alert: StaylineLedgerSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(stayline_ledger_commit_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Writes to the ledger take over 50 ms, which delays calls and takeovers"}
+      - alert: StaylineLedgerSnapshotFailing
+        expr: increase(stayline_ledger_snapshot_failures_total[15m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot save a snapshot of the ledger, so its log grows; free some of its disk"}
       - alert: StaylineDiskFilling
         expr: stayline_member_disk_free_bytes > 0 and predict_linear(stayline_member_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h

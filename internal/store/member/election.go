@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
@@ -24,7 +25,7 @@ const (
 
 // watchLeader calls an election when the leader is reported lost, is silent, has stepped down or is missing.
 func (m *supervisor) watchLeader(ctx context.Context, r server) {
-	ticker := time.NewTicker(greetLeaderEvery / 2)
+	ticker := time.NewTicker(greetLeaderEvery)
 	defer ticker.Stop()
 	var (
 		current        raftID
@@ -32,6 +33,9 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		patience       = leaderSilence
 	)
 	for {
+		for leads(r) && clock.Pause(ctx, reconcileEvery) {
+			m.forgetLost()
+		}
 		var reported ident.NodeName
 		select {
 		case <-ctx.Done():
@@ -69,6 +73,13 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 			patience = min(2*patience, electionTicks*heartbeat)
 		}
 		since, checked = time.Now(), time.Now()
+	}
+}
+
+// forgetLost drops the reports that would be stale by the time that they were read.
+func (m *supervisor) forgetLost() {
+	for len(m.lost) > 0 {
+		<-m.lost
 	}
 }
 

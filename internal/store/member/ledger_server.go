@@ -36,7 +36,6 @@ func (r *ledgerServer) id() raftID                   { return r.ID() }
 func (r *ledgerServer) leaderID() raftID             { return r.Status().Leader }
 func (r *ledgerServer) position() position           { return position{r.Status().Term, r.Applied()} }
 func (r *ledgerServer) seats() []seat                { return r.Status().Seats }
-func (r *ledgerServer) removed(id raftID) bool       { return r.Removed(id) }
 func (r *ledgerServer) elected() <-chan struct{}     { return r.Status().Elected }
 func (r *ledgerServer) followed() bool               { return !r.plan.fresh || r.Status().Term > foundingTerm }
 func (r *ledgerServer) describe(*report)             {}

@@ -35,7 +35,6 @@ type server interface {
 	leaderID() raftID // 0 if it knows of none.
 	position() position
 	seats() []seat // In order of ID.
-	removed(id raftID) bool
 	// elected is closed when a leader is next known, where there was none or another.
 	elected() <-chan struct{}
 	// followed reports whether the member has ever had a leader.

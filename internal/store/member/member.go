@@ -58,6 +58,7 @@ type Member struct {
 	site         *site
 	root, ledger *supervisor
 	logs         []*supervisor
+	greeter      *greeter
 	cancel       context.CancelFunc
 	gauge        sync.Mutex
 }
@@ -74,7 +75,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	m, mux := &Member{site: s, cancel: cancel}, http.NewServeMux()
+	m, mux := &Member{site: s, greeter: newGreeter(s), cancel: cancel}, http.NewServeMux()
 	m.root = m.supervisor(mux, "/member/exchange", rootOrder(s.dir), config.Log)
 	root := &rootLog{supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
 	m.root.raftLog = root
@@ -88,7 +89,9 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 			m.ledger.supervise(ctx)
 		})
 	}
-	root.logs = m.logs
+	root.logs, m.greeter.logs = m.logs, m.logs
+	greeting.Serve(mux, m.greeter.answer)
+	s.tasks.Go(func() { m.greeter.run(ctx) })
 	describe.Serve(mux, m.describe)
 	if config.Archive != nil {
 		config.Archive.Serve(mux)
@@ -109,7 +112,8 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 
 func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force forceOrder, log *slog.Logger) *supervisor {
 	s := &supervisor{
-		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
+		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, onStart: m.greeter.wake,
+		peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
 	}
 	exchange.Serve(mux, s.answer)
 	m.logs = append(m.logs, s)

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
@@ -138,40 +137,6 @@ func (m *supervisor) greet(ctx context.Context, each func(report), members ...cl
 	for _, answer := range m.exchange.Each(ctx, m.client.Probe(), members, greetPatience, own) {
 		m.peers.note(answer, own)
 		each(answer)
-	}
-}
-
-// greetPeers keeps one exchange going with each other member, so that a dead one delays no other.
-func (m *supervisor) greetPeers(ctx context.Context, r server) {
-	var greeters sync.WaitGroup
-	defer greeters.Wait()
-	greeted := map[raftID]bool{r.id(): true}
-	for {
-		for _, s := range r.seats() {
-			if !greeted[s.ID] {
-				greeted[s.ID] = true
-				greeters.Go(func() { m.greetSeat(ctx, r, s) })
-			}
-		}
-		if !clock.Pause(ctx, reconcileEvery) {
-			return
-		}
-	}
-}
-
-func (m *supervisor) greetSeat(ctx context.Context, r server, s seat) {
-	for !r.removed(s.ID) && ctx.Err() == nil {
-		elected := r.elected()
-		m.greet(ctx, func(report) { r.answered(s.Member) }, s.Member)
-		pause := greetEvery
-		if r.leaderID() == s.ID {
-			pause = greetLeaderEvery
-		}
-		select {
-		case <-ctx.Done():
-		case <-elected:
-		case <-time.After(pause):
-		}
 	}
 }
 

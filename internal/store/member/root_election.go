@@ -35,9 +35,9 @@ func (r *raftServer) campaign(ctx context.Context) {
 	}
 }
 
-// followStrides looks often enough to see where each handout ends.
+// followStrides looks where handouts end. One that it misses only makes the next seem longer.
 func (r *raftServer) followStrides(ctx context.Context) {
-	for clock.Pause(ctx, greetLeaderEvery/2) {
+	for clock.Pause(ctx, heartbeat) {
 		r.strides.note(r.CommittedIndex())
 	}
 }

@@ -188,7 +188,6 @@ func (r *raftServer) seats() []seat {
 
 func (r *raftServer) leaderID() raftID               { return raftID(r.Lead()) }
 func (r *raftServer) position() position             { return position{r.Term(), r.AppliedIndex()} }
-func (r *raftServer) removed(id raftID) bool         { return r.IsIDRemoved(uint64(id)) }
 func (r *raftServer) elected() <-chan struct{}       { return r.LeaderChangedNotify() }
 func (r *raftServer) describe(own *report)           { own.Founding = r.founding }
 func (r *raftServer) answered(member cluster.Member) { r.listener.resetStuck(member.Endpoint.Addr()) }

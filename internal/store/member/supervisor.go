@@ -36,11 +36,11 @@ type site struct {
 // supervisor keeps a member fit to vote in one log.
 type supervisor struct {
 	*site
-	raftLog  raftLog
-	exchange probe.Method[report, report]
-	force    forceOrder
-	log      *slog.Logger
-	onWait   func()
+	raftLog         raftLog
+	exchange        probe.Method[report, report]
+	force           forceOrder
+	log             *slog.Logger
+	onWait, onStart func()
 
 	peers *peers
 	lost  chan ident.NodeName // Nodes reported dead.
@@ -111,12 +111,11 @@ func (m *supervisor) run(ctx context.Context, plan plan) error {
 	if err != nil {
 		return err
 	}
-	for len(m.lost) > 0 {
-		<-m.lost // These are from before the server ran.
-	}
+	m.forgetLost()
 	m.server.Store(&r)
+	m.onStart()
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context, server){m.greetPeers, m.watchLeader, m.resignIfSlow} {
+	for _, duty := range []func(context.Context, server){m.watchLeader, m.resignIfSlow} {
 		duties.Go(func() { duty(ctx, r) })
 	}
 	for _, duty := range r.duties() {
@@ -130,7 +129,8 @@ func (m *supervisor) run(ctx context.Context, plan plan) error {
 
 // watchFitness returns when the server must stop.
 func (m *supervisor) watchFitness(ctx context.Context, r server) error {
-	for led := time.Now(); clock.Pause(ctx, retryEvery); {
+	for led, pause := time.Now(), retryEvery; clock.Pause(ctx, pause); {
+		pause = retryEvery
 		if err := r.stopped(); err != nil {
 			return err
 		}
@@ -154,6 +154,7 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			m.wait("catching up as a learner")
 		default:
 			m.wait("")
+			pause = healthEvery
 			if m.force.given() && r.settled(ctx) {
 				m.force.clear() // It must not apply to some later start.
 			}

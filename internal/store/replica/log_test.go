@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
 	"stayline/internal/store/member"
 	"stayline/internal/store/replica"
 	"stayline/internal/store/storetest"
@@ -241,6 +242,10 @@ func TestAForcedMemberKeepsItsLogAndForks(t *testing.T) {
 	expect(t, log, length, 2)
 	length = fill(t, log, 2)
 	c.Up(2, 3)
+	storetest.Eventually(t, "all three are listed again", func() bool {
+		listed, err := codec.Decode[cluster.Members](storetest.Get(t, c.Nodes[1].Client, cluster.MembersKey).Value)
+		return err == nil && len(listed.List) == 3
+	})
 	c.Stop(1)
-	expect(t, log, length, 2)
+	expect(t, c.LedgerClient(t), length, 2)
 }

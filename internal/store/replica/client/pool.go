@@ -29,7 +29,7 @@ type conn struct {
 	outbox    wire.Outbox
 	ctx       context.Context // Ends with it.
 	end       context.CancelFunc
-	handshake time.Duration
+	handshake time.Duration // The quickest of any to this member, which no lost packet has delayed.
 	taken     chan struct{}
 	lane      atomic.Pointer[lane]
 	news      wire.Leadership // The pool's lock guards it.
@@ -85,7 +85,14 @@ func (p *pool) keepSpare(ctx context.Context, member cluster.Member) {
 		}
 		c := &conn{Conn: socket, member: member, outbox: wire.NewOutbox(), handshake: time.Since(began), taken: make(chan struct{})}
 		c.ctx, c.end = context.WithCancel(ctx)
-		p.update(func() { p.conns = append(p.conns, c) })
+		p.update(func() {
+			for _, other := range p.conns {
+				if other.member == member {
+					c.handshake = min(c.handshake, other.handshake)
+				}
+			}
+			p.conns = append(p.conns, c)
+		})
 		p.tasks.Go(func() { c.outbox.Drain(c.ctx, socket) })
 		p.tasks.Go(func() { p.read(c) })
 		select {

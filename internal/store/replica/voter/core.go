@@ -49,6 +49,7 @@ type core struct {
 	node             *raft.RawNode // nil once Raft has failed.
 	roll             disk.Roll     // As of handed.
 	handed           uint64        // The last entry that was given to the applier.
+	groups           *groups
 	proposals        proposals
 	reads            reads
 	readRounds       uint64
@@ -71,6 +72,7 @@ func (c *core) begin(log *slog.Logger) (err error) {
 	}
 	c.changed, c.elected = make(chan struct{}), make(chan struct{})
 	c.status.Store(&Status{Changed: c.changed, Elected: c.elected})
+	c.groups = newGroups(func() { c.drive(func(*raft.RawNode) {}) })
 	c.links.connect(c.roll.Seats)
 	c.settle()
 	return nil
@@ -115,13 +117,16 @@ func (c *core) settle() {
 		c.reads.confirm(c.node, &c.readRounds)
 		// Raft drops proposals while it hands leadership over.
 		if basic.LeadTransferee == raft.None {
-			c.proposals.admit(c.node, c.writer.idle(), int(c.applier.backlog.Load()))
+			c.proposals.admit(c.node, c.groupDue, int(c.applier.backlog.Load()))
 		}
 		if !c.node.HasReady() {
 			return
 		}
 	}
 }
+
+// groupDue waits for the disk too, as the batches would have to anyway.
+func (c *core) groupDue() bool { return c.writer.idle() && c.groups.start() }
 
 func (c *core) handle(ready raft.Ready) {
 	c.publish(c.node.BasicStatus()) // First, so that no request of a term that is over is matched with an entry.
@@ -132,7 +137,10 @@ func (c *core) handle(ready raft.Ready) {
 		case raft.LocalApplyThread:
 			c.commit(m)
 		default:
-			c.links.send(m)
+			// While groups follow closely, each tells the followers of the last one's commit.
+			if m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 || !c.groups.busy() || c.links.probeDue(quorum.ID(m.GetTo())) {
+				c.links.send(m)
+			}
 		}
 	}
 	c.reads.note(ready.ReadStates)

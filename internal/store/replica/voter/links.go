@@ -34,11 +34,11 @@ type links struct {
 }
 
 type link struct {
-	member   cluster.Member
-	messages *queue.Queue[*raftpb.Message]
-	ctx      context.Context
-	cancel   context.CancelFunc
-	heard    time.Time
+	member        cluster.Member
+	messages      *queue.Queue[*raftpb.Message]
+	ctx           context.Context
+	cancel        context.CancelFunc
+	heard, probed time.Time
 }
 
 func newLinks(c *core, config Config, spawn func(func(context.Context)) bool) *links {
@@ -81,6 +81,16 @@ func (ls *links) drop(removed []quorum.ID) {
 func (ls *links) heardWithin(id quorum.ID, age time.Duration) bool {
 	l := ls.to[id]
 	return l != nil && time.Since(l.heard) < age
+}
+
+// probeDue lets an append without entries through now and then. Raft finds out by these that others were lost.
+func (ls *links) probeDue(id quorum.ID) bool {
+	l := ls.to[id]
+	if l == nil || time.Since(l.probed) < Heartbeat {
+		return false
+	}
+	l.probed = time.Now()
+	return true
 }
 
 func (ls *links) send(m *raftpb.Message) {

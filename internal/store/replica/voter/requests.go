@@ -41,11 +41,14 @@ func (p *proposals) add(r request, urgent bool) {
 	}
 }
 
-// admit gives Raft what may go now. Ordinary batches gather while the disk is busy, as they would have to
-// anyway, and then share one message to each follower.
-func (p *proposals) admit(node *raft.RawNode, diskIdle bool, applying int) {
+// admit gives Raft what may go now. Ordinary batches gather until a group is due or an urgent batch starts one, and
+// then share one sync and one message to each follower.
+func (p *proposals) admit(node *raft.RawNode, due func() bool, applying int) {
 	p.urgent = p.take(p.urgent, func() bool { return true })
-	p.ordinary = p.take(p.ordinary, func() bool { return diskIdle && p.backlog+applying < maxBacklog })
+	room := func() bool { return p.backlog+applying < maxBacklog }
+	if len(p.ordinary) > 0 && room() && (len(p.admitted) > 0 || due()) {
+		p.ordinary = p.take(p.ordinary, room)
+	}
 	if len(p.admitted) == 0 {
 		return
 	}

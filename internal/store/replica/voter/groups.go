@@ -1,0 +1,46 @@
+package voter
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A group of batches costs every member a sync and a round of messages, however little it holds. So a leader starts
+// at most this many a second, beyond a burst: a quiet cluster waits for nothing, and a busy one 2 ms on average.
+// journal/ledger-log.md has the gain.
+const (
+	groupsPerSecond = 250
+	groupBurst      = 50
+)
+
+// groups paces a leader's groups of ordinary batches. The core's lock guards it.
+type groups struct {
+	limiter *rate.Limiter
+	timer   *time.Timer
+	due     time.Time // When the timer fires, or last did.
+}
+
+func newGroups(wake func()) *groups {
+	g := &groups{limiter: rate.NewLimiter(groupsPerSecond, groupBurst), timer: time.AfterFunc(time.Hour, wake)}
+	g.timer.Stop()
+	return g
+}
+
+// start reports whether a group may start now. If not, wake is called when one may.
+func (g *groups) start() bool {
+	now := time.Now()
+	if now.Before(g.due) {
+		return false
+	}
+	if g.limiter.AllowN(now, 1) {
+		return true
+	}
+	wait := time.Duration((1-g.limiter.TokensAt(now))/groupsPerSecond*float64(time.Second)) + time.Microsecond
+	g.due = now.Add(wait)
+	g.timer.Reset(wait)
+	return false
+}
+
+// busy reports whether batches have had to wait of late.
+func (g *groups) busy() bool { return time.Since(g.due) < 2*time.Second/groupsPerSecond }

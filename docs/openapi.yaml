@@ -1148,6 +1148,10 @@ components:
         revision:
           format: int64
           type: integer
+        sequence:
+          format: int64
+          minimum: 0
+          type: integer
         troubles:
           items:
             $ref: "#/components/schemas/Trouble"
@@ -1171,6 +1175,7 @@ components:
         - trunks
         - majority
         - revision
+        - sequence
       type: object
     Takeover:
       additionalProperties: false
@@ -2028,6 +2033,15 @@ paths:
           name: from
           schema:
             description: The first revision wanted; 0 starts with the present state.
+            format: int64
+            minimum: 0
+            type: integer
+        - description: "The first change of a call that is wanted: the sequence of the status or of the last event. Without it, calls start at about the time of the revision."
+          explode: false
+          in: query
+          name: sequence
+          schema:
+            description: "The first change of a call that is wanted: the sequence of the status or of the last event. Without it, calls start at about the time of the revision."
             format: int64
             minimum: 0
             type: integer

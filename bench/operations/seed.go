@@ -7,20 +7,21 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
-	"stayline/internal/base/codec"
+	"golang.org/x/sync/errgroup"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/localcluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
+	replicaclient "stayline/internal/store/replica/client"
 )
 
 // The size of Harborline, which -scale multiplies.
@@ -76,7 +77,7 @@ func callID(i int) ident.CallID {
 }
 
 // seed writes what listings read: registrations and calls' ownership records. No phone is behind them,
-// so the last server, which is to be drained, gets none of these calls.
+// and no server owns these calls.
 func seed(ctx context.Context, c *localcluster.Cluster, servers []api.Node) error {
 	secret, err := keys.Load(c.Nodes[0].SecretFile)
 	if err != nil {
@@ -91,32 +92,37 @@ func seed(ctx context.Context, c *localcluster.Cluster, servers []api.Node) erro
 		return err
 	}
 	defer client.Close()
-	for batch := range slices.Chunk(liveState(servers), 2000) {
-		if _, err := client.Do(ctx, store.Txn{Then: batch}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func liveState(servers []api.Node) (ops []store.Op) {
+	log := replicaclient.Dial(ctx, client)
+	defer log.Close()
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(256)
 	for i := range phones * *scale {
-		tenant, extension := phone(i)
-		flow := sip.Flow{Local: netip.AddrPortFrom(servers[i%len(servers)].Addresses[0], 5060), Remote: netip.MustParseAddrPort("127.9.9.9:5060")}
-		uri := "sip:" + extension + "@127.9.9.9:5060"
-		binding := registrar.Binding{Tenant: tenant, Extension: extension, ID: "1", URI: uri, Device: uri, Flow: flow, Interval: time.Hour, CallID: string(callID(i)), UserAgent: "bench"}
-		ops = append(ops,
-			store.Op{Key: registrar.Prefix + tenant + "/" + extension, Value: codec.Encode([]registrar.Binding{binding})},
-			store.Op{Key: fmt.Sprintf("bound/%s/%s/%s/1", flow.Local.Addr(), tenant, extension), Value: codec.Encode(binding)})
+		writers.Go(func() error {
+			_, err := ledger.Do(ctx, log, bind(i, servers))
+			return err
+		})
 	}
 	for i := range calls * *scale {
-		tenant, extension := phone(i)
-		owned := cluster.Owned{ID: callID(i), Owner: servers[i%(len(servers)-1)].Incarnation, Epoch: 1, Summary: cluster.CallSummary{
-			Tenant: tenant, From: extension, To: "+12025550100", SIPCallID: fmt.Sprint(callID(i), "@phone.example"), StartedAt: time.Now(), Answered: true, Ends: make([]cluster.End, 2),
-		}}
-		ops = append(ops,
-			store.Op{Key: owned.Key(), Value: codec.Encode(owned)},
-			store.Op{Key: cluster.HeadKey(owned.ID), Value: codec.Encode(cluster.Head{Owner: owned.Owner, Epoch: 1})})
+		writers.Go(func() error {
+			_, err := ledger.Do(ctx, log, admit(i))
+			return err
+		})
 	}
-	return ops
+	return writers.Wait()
+}
+
+func bind(i int, servers []api.Node) *ledger.Bind {
+	tenant, extension := phone(i)
+	flow := sip.Flow{Local: netip.AddrPortFrom(servers[i%len(servers)].Addresses[0], 5060), Remote: netip.MustParseAddrPort("127.9.9.9:5060")}
+	uri := "sip:" + extension + "@127.9.9.9:5060"
+	return &ledger.Bind{Phone: registrar.Stored(registrar.Binding{
+		Tenant: tenant, Extension: extension, ID: "1", URI: uri, Device: uri, Flow: flow, Interval: time.Hour, CallID: string(callID(i)), UserAgent: "bench",
+	})}
+}
+
+func admit(i int) *ledger.Save {
+	tenant, extension := phone(i)
+	return &ledger.Save{Writes: []ledger.Write{{Call: ledger.CallOf(cluster.Owned{ID: callID(i), Summary: cluster.CallSummary{
+		Tenant: tenant, From: extension, To: "+12025550100", SIPCallID: fmt.Sprint(callID(i), "@phone.example"), StartedAt: time.Now(), Answered: true, Ends: make([]cluster.End, 2),
+	}})}}}
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -10,33 +9,20 @@ import (
 	"stayline/internal/store"
 )
 
-// The keys of live calls. They are read when needed, never mirrored.
-const (
-	HeadPrefix  = "head/"
-	OwnedPrefix = "owned/"
-)
-
-// Head says who owns a call. It changes only with the owner, and stays for 64 s after the call is gone,
-// against a repeated INVITE.
+// Head says who owns a call, or last did.
 type Head struct {
 	Owner ident.Incarnation `cbor:"1,keyasint"`
 	Epoch ident.Epoch       `cbor:"2,keyasint"`
 	Gone  bool              `cbor:"3,keyasint,omitempty"`
 }
 
-// HeadKey returns the key of a call's Head.
-func HeadKey(id ident.CallID) string { return HeadPrefix + string(id) }
-
-// StateKey returns the key of a call's stored value.
-func StateKey(id ident.CallID) string { return "call/" + string(id) }
-
-// Owned is a call's ownership record: small, so that it is quick to list. Every write of the call rewrites it and is conditional on its revision.
+// Owned is a call's ownership record: small, so that it is quick to list. Every write of the call rewrites it and is conditional on its serial.
 type Owned struct {
 	ID      ident.CallID      `cbor:"1,keyasint"`
 	Owner   ident.Incarnation `cbor:"2,keyasint"`
 	Epoch   ident.Epoch       `cbor:"3,keyasint"`
 	Summary CallSummary       `cbor:"4,keyasint"`
-	// Via is the service address whose holder takes the call if its owner is lost. It is part of the key,
+	// Via is the service address whose holder takes the call if its owner is lost. Calls are indexed by it,
 	// so that each survivor lists only its own share.
 	Via netip.Addr `cbor:"5,keyasint"`
 	// Audio is an answered call's encoded list of media.Spec, so that its audio need not wait for the claim.
@@ -44,21 +30,10 @@ type Owned struct {
 	// LastAlive is set from a claim until the next save: when the last owner that ran the call was known to work.
 	LastAlive time.Time `cbor:"7,keyasint"`
 	// Offered says that the call is being handed over, so another server may claim it while its owner lives.
-	Offered bool           `cbor:"8,keyasint,omitempty"`
-	Rev     store.Revision `cbor:"-"`
-}
-
-// Key returns the record's key.
-func (o Owned) Key() string { return OwnedVia(o.Owner, o.Via) + string(o.ID) }
-
-// OwnedVia returns the prefix of an incarnation's calls that go to the holder of an address.
-func OwnedVia(owner ident.Incarnation, via netip.Addr) string {
-	return fmt.Sprintf("%s%x/", OwnedBy(owner), via.AsSlice())
-}
-
-// OwnedBy returns the prefix of one incarnation's calls.
-func OwnedBy(owner ident.Incarnation) string {
-	return fmt.Sprintf("%s%016x/", OwnedPrefix, uint64(owner))
+	Offered bool `cbor:"8,keyasint,omitempty"`
+	// Serial is that of its last save or claim, and Seen the revision of the view that its owner had then.
+	Serial ident.Serial   `cbor:"9,keyasint,omitempty"`
+	Seen   store.Revision `cbor:"10,keyasint,omitempty"`
 }
 
 // CallSummary is what planning a takeover and listing calls need.

@@ -40,8 +40,8 @@ type Server struct {
 	CutOff bool `cbor:"8,keyasint,omitempty"`
 	// Lease is the configured one. It bounds what grantors give, and so what a restarted one must assume.
 	Lease time.Duration `cbor:"9,keyasint,omitempty"`
-	// LastWrite, if the fence gives it, is the revision of the incarnation's last write.
-	LastWrite store.Revision `cbor:"10,keyasint,omitempty"`
+	// Number 10 is in values of format 1, and must not be used again.
+
 	// Untested, with CutOff, says that the server has never had an answer, so its ends may just ignore probes.
 	Untested bool `cbor:"11,keyasint,omitempty"`
 	// Limping marks a server that is replaced for a bad link or starvation, and its next incarnation until that is

@@ -27,6 +27,17 @@ func (v *View) Join(server Server) (Server, store.Txn) {
 	return server, txn
 }
 
+// FenceAll returns the write that fences every server. It also stores the last incarnation's number anew, in this build's
+// format, so that no older build can read the view.
+func (v *View) FenceAll() store.Txn {
+	txn := store.Txn{If: []store.Cond{{Key: lastKey, Rev: v.lastRev}}, Then: []store.Op{{Key: lastKey, Value: codec.Encode(v.Last)}}}
+	for _, server := range v.SortedServers() {
+		fence := Fence(server)
+		txn.If, txn.Then = append(txn.If, fence.If...), append(txn.Then, fence.Then...)
+	}
+	return txn
+}
+
 // Fence returns the write after which the store refuses the incarnation's writes and grantors its renewals.
 func Fence(server Server) store.Txn {
 	server.Fenced = true

@@ -99,6 +99,24 @@ func (s *State) Apply(_ replica.Index, batch []byte) []byte {
 	return result
 }
 
+// Commands returns pointers to the commands of a batch.
+func Commands(batch []byte) []any {
+	c := reader(batch)
+	new(header).code(c)
+	return valuesOf(c, commands)
+}
+
+// Queries returns pointers to the queries of a batch.
+func Queries(batch []byte) []any { return valuesOf(reader(batch), queries) }
+
+func valuesOf(c *coder, kinds []kind) (all []any) {
+	requests, _ := readRequests(c, kinds) // A batch that is unreadable has no effect.
+	for _, r := range requests {
+		all = append(all, r.value)
+	}
+	return all
+}
+
 // Read implements replica.Machine.
 func (s *State) Read(batch []byte) []byte { return s.serve(reader(batch), queries, 0) }
 

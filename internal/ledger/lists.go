@@ -101,9 +101,11 @@ func (q *ListShare) answer(s *State) Share {
 type CallPage struct {
 	Calls []Call
 	More  bool
+	Next  uint64 // The sequence number of the next Change.
 }
 
 func (p *CallPage) code(c *coder) {
+	number(c, &p.Next)
 	structs(c, &p.Calls)
 	c.flag(&p.More)
 }
@@ -137,6 +139,7 @@ func (q *ListCalls) code(c *coder) {
 }
 
 func (q *ListCalls) answer(s *State) (page CallPage) {
+	page.Next = s.history.last() + 1
 	slot, after := 0, q.After
 	if after != "" {
 		slot = slotOf(after)
@@ -185,14 +188,13 @@ func (*Count) code(*coder) {}
 type Census struct {
 	Calls    map[ident.Incarnation]int
 	Bindings map[netip.Addr]int
-	// Sequence is that of the last Change.
-	Sequence uint64
+	Next     uint64 // The sequence number of the next Change.
 }
 
 func (census *Census) code(c *coder) {
 	counts(c, &census.Calls, number)
 	counts(c, &census.Bindings, addr)
-	number(c, &census.Sequence)
+	number(c, &census.Next)
 }
 
 func counts[K comparable](c *coder, all *map[K]int, codeKey func(*coder, *K)) {
@@ -209,7 +211,7 @@ func counts[K comparable](c *coder, all *map[K]int, codeKey func(*coder, *K)) {
 }
 
 func (*Count) answer(s *State) Census {
-	census := Census{Calls: map[ident.Incarnation]int{}, Bindings: map[netip.Addr]int{}, Sequence: s.history.last()}
+	census := Census{Calls: map[ident.Incarnation]int{}, Bindings: map[netip.Addr]int{}, Next: s.history.last() + 1}
 	for owner, owned := range s.owned {
 		for _, filed := range owned {
 			census.Calls[owner] += len(filed)

@@ -3,9 +3,13 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
+	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
+	"stayline/internal/store/replica"
 )
 
 // Import fills a ledger that is not open yet with what the root store held in format 1. It may be repeated, by any
@@ -63,6 +67,16 @@ func (im *Import) apply(s *State, _ ident.Incarnation) Done {
 		beat.apply(s, beat.Server)
 	}
 	return Done{}
+}
+
+// AwaitOpen returns the ledger's status once it is open.
+func AwaitOpen(ctx context.Context, log replica.Log) (Status, error) {
+	for {
+		if status, err := Get(ctx, log, &GetStatus{}); status.Open || err != nil {
+			return status, err
+		}
+		clock.Pause(ctx, 20*time.Millisecond)
+	}
 }
 
 // Open ends the importing. Only the first has any effect.

@@ -189,8 +189,11 @@ func answersOf(result []byte, err error) (*coder, error) {
 
 // Do sends a command outside any session, and waits for its answer. The command may be applied again at any later time.
 func Do[A any](ctx context.Context, log replica.Log, command Command[A]) (A, error) {
-	return await[A](ctx, log.Propose, withHeader(header{}, appendRequest(nil, command)))
+	return await[A](ctx, log.Propose, Lone(command))
 }
+
+// Lone returns the batch of a command outside any session.
+func Lone[A any](command Command[A]) []byte { return withHeader(header{}, appendRequest(nil, command)) }
 
 // Get asks a query outside any session, and waits for its answer.
 func Get[A any](ctx context.Context, log replica.Log, query Query[A]) (A, error) {

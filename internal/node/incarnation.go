@@ -21,6 +21,7 @@ import (
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer/link"
 	"stayline/internal/cluster/warden"
+	"stayline/internal/ledger"
 	"stayline/internal/media/relay"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision/directory"
@@ -154,16 +155,19 @@ func (in *incarnation) open(closers *[]func()) error {
 // wire makes the parts that run on the loops.
 func (in *incarnation) wire(steadyAfter time.Duration) {
 	cfg := in.node.cfg
-	session := in.node.store.Session(in.ctx, in.self.Incarnation)
+	root, began := in.node.store.Session(in.ctx, in.self.Incarnation), time.Now()
+	session := ledger.NewSession(in.ctx, ledger.SessionConfig{
+		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
+	})
 	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
 	dns := trunk.NewDNS(in.ctx, net.DefaultResolver)
 
 	in.registrar = registrar.New(registrar.Config{
-		Loop: in.registrarLoop, Store: session, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
+		Loop: in.registrarLoop, Ledger: session, Store: root, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
 		Rand: newRand(), Log: in.log,
 	})
 	in.trunks = trunk.New(trunk.Config{
-		Loop: in.loop, Store: session, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
+		Loop: in.loop, Store: root, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
 		Rand: newRand(), Log: in.log,
 	})
 	own := make([]cluster.Address, len(cfg.Addresses.Own))
@@ -172,7 +176,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 	}
 	in.server = server.New(server.Config{
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
-		CallKey: in.node.secret.Founding().Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: session,
+		CallKey: in.node.secret.Founding().Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: root, Ledger: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
 		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement, Raise: trouble.Node.Raise,
 		Vitals: func() health.Vitals {

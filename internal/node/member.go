@@ -2,34 +2,51 @@ package node
 
 import (
 	"context"
+	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/warden"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/opening"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store/member"
+	"stayline/internal/store/replica/voter"
 )
 
-// startMember starts the three things that a member is: a voter, a keeper of records and a grantor.
+// startMember starts the three things that a member is: a voter in both logs, a keeper of records and a grantor.
 func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop func(), err error) {
 	sinks, err := sink.Open(ctx, n.cfg.Records, n.store)
 	if err != nil {
 		return nil, err
 	}
+	state := ledger.New()
+	local := voter.NewState(state)
 	records, err := archive.Start(ctx, archive.Config{
-		Store: n.store, DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
+		Store: n.store, Ledger: n.ledger, State: state, Local: local,
+		DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	voter, err := member.Start(ctx, member.Config{Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Serve: n.time.Serve, Log: n.log})
+	voter, err := member.Start(ctx, member.Config{
+		Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Ledger: local, Log: n.log,
+		Serve: func(mux *http.ServeMux) {
+			n.time.Serve(mux)
+			serveFormat(mux)
+		},
+	})
 	if err != nil {
 		records.Close()
 		return nil, err
 	}
 	n.member.Store(voter)
+	group.Go(func() error {
+		opening.Run(ctx, n.store, n.ledger, n.log)
+		return nil
+	})
 	group.Go(func() error {
 		return warden.RunGrantor(ctx, warden.GrantorConfig{
 			Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Store: n.store, Log: n.log,

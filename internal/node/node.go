@@ -22,6 +22,7 @@ import (
 	"stayline/internal/cluster/address"
 	"stayline/internal/cluster/agree"
 	"stayline/internal/cluster/warden"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision"
@@ -29,6 +30,7 @@ import (
 	"stayline/internal/records/archive"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
+	replicaclient "stayline/internal/store/replica/client"
 )
 
 // errLeft ends a node that has drained on request.
@@ -39,6 +41,7 @@ type node struct {
 	secret       keys.Secret
 	log          *slog.Logger
 	store        *etcd.Client
+	ledger       *replicaclient.Client
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
@@ -100,7 +103,11 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		return err
 	}
 	defer client.Close()
-	n.store = client
+	n.store, n.ledger = client, replicaclient.Dial(ctx, client)
+	defer n.ledger.Close()
+	if err := n.refuseOldMembers(ctx); err != nil {
+		return err
+	}
 	n.time = &agree.Keeper{
 		Calendar: clock.Node, Wall: time.Now, Probe: client.Probe(), Log: n.log,
 		Members: func() []cluster.Member { return n.view.Load().Members.List },
@@ -120,8 +127,8 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		}
 	}})
 	api := admin.Config{
-		Node: n.cfg, Secret: n.secret, Store: n.store, View: n.view.Load, Provisioning: n.provisioning,
-		Records: archive.NewReader(n.store), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
+		Node: n.cfg, Secret: n.secret, Store: n.store, Ledger: n.ledger, View: n.view.Load, Provisioning: n.provisioning,
+		Records: archive.NewReader(n.store, n.ledger), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
 	}
 	if voter := n.member.Load(); voter != nil {
 		api.Waiting = voter.Waiting
@@ -137,6 +144,9 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		return err
 	}
 	if err := n.keepTime(ctx, group); err != nil {
+		return err
+	}
+	if _, err := ledger.AwaitOpen(ctx, n.ledger); err != nil {
 		return err
 	}
 	if n.cfg.Server {

@@ -1,4 +1,4 @@
-// Package records keeps one record for each call: first in the store, then on the members' disks.
+// Package records keeps one record for each call: first in the ledger, then on the members' disks.
 package records
 
 import (
@@ -8,11 +8,10 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
-	"stayline/internal/store"
 )
 
-// PendingPrefix holds the records that are not yet durable on a majority of members' disks.
-const PendingPrefix = "record/"
+// maxRecordBytes bounds a record from outside.
+const maxRecordBytes = 4 << 20
 
 // Record is one call, answered or not.
 type Record struct {
@@ -77,11 +76,6 @@ type Transfer struct {
 	Tenant string `json:"tenant,omitempty" cbor:"5,keyasint,omitempty"`
 }
 
-// Put returns the write that goes into the transaction which ends the call.
-func (r *Record) Put() store.Op {
-	return store.Op{Key: PendingPrefix + string(r.ID), Value: codec.Encode(r)}
-}
-
 // Check refuses a record from outside that could not be stored or found again.
 func (r *Record) Check() error {
 	switch {
@@ -89,6 +83,8 @@ func (r *Record) Check() error {
 		return errors.New("its id is not 24 hexadecimal digits")
 	case r.StartedAt.IsZero() || r.EndedAt.IsZero():
 		return errors.New("it lacks started_at or ended_at")
+	case len(codec.Encode(r)) > maxRecordBytes:
+		return errors.New("it is larger than 4 MiB")
 	}
-	return store.Txn{Then: []store.Op{r.Put()}}.Check()
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/edge"
@@ -40,6 +41,7 @@ type Config struct {
 	Rand        *rand.Rand
 	Log         *slog.Logger
 	Store       store.Session
+	Ledger      *ledger.Session
 	Directory   func() directory.Directory
 	Guard       edge.Guard
 	Relay       media.Relay

@@ -89,11 +89,11 @@ func New(cfg Config, view *cluster.View) *Server {
 // wire makes the parts, the lower ones first. A closure is a call upwards, to a part that is made later.
 func (s *Server) wire(cfg Config) {
 	env := s.env
-	calls, pacer, accounts := callstore.New(env), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
+	calls, pacer, accounts := callstore.New(env, cfg.Ledger), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
 	s.takeover = takeover.New(env, pacer, takeover.Effects{
-		List: calls.List, Fence: calls.Fence, FenceUnchanged: calls.FenceUnchanged, Record: accounts.Record, Remove: accounts.Remove,
+		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve,
 		Fenced:  func(inc ident.Incarnation) { s.router.Gap(inc) },
 		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
@@ -103,7 +103,7 @@ func (s *Server) wire(cfg Config) {
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
-		SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.Fence,
+		SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },

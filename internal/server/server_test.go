@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/media"
 	"stayline/internal/server/holder"
 	"stayline/internal/server/part/parttest"
@@ -49,7 +50,8 @@ func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
 			view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{1: {Incarnation: 1}, owner: {Incarnation: owner}}}
 			s := New(Config{
 				Self: view.Servers[1], Lease: 160 * time.Millisecond, Loop: loop, Log: slog.New(slog.DiscardHandler), Store: parttest.Dead,
-				Relay: unused{}, Trunks: unused{}, Addresses: noAddresses{},
+				Ledger: ledgertest.New().Session(t.Context(), 1),
+				Relay:  unused{}, Trunks: unused{}, Addresses: noAddresses{},
 				SendPeer: func(ident.Incarnation, peer.Message) { sent++ },
 			}, view)
 			s.routes.Learn("call", owner, 1)

@@ -77,9 +77,9 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	w.incarnations[self.Incarnation] = in
 	in.relay = newRelay(in)
 	log := slog.New(logHandler{w, in.String()})
-	store, guard := &session{incarnation: in}, auth.NewGuard(secret, self.Incarnation)
+	store, book, guard := &session{incarnation: in}, in.ledgerSession(), auth.NewGuard(secret, self.Incarnation)
 	in.registrar = registrar.New(registrar.Config{
-		Loop: in.loop, Store: store, Directory: provisioned, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
+		Loop: in.loop, Store: store, Ledger: book, Directory: provisioned, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
 	})
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,
@@ -87,14 +87,14 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	})
 	in.server = server.New(server.Config{
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
-		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Directory: provisioned,
+		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: provisioned,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			in.lookups++
-			registrar.Lookup(store, provisioned(), phone.Tenant, phone.Extension, done)
+			registrar.Lookup(book, provisioned(), phone.Tenant, phone.Extension, done)
 		},
 	}, view)
 	in.setView(view)

@@ -3,15 +3,13 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
-	"stayline/internal/cluster"
 	"stayline/internal/lab/trace"
+	"stayline/internal/ledger"
 	"stayline/internal/records"
-	"stayline/internal/store"
 )
 
 const (
@@ -24,7 +22,7 @@ const (
 type judge struct {
 	world *world
 	quiet map[ident.Incarnation]bool
-	heads map[ident.CallID]cluster.Head
+	ownership
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
 	dialogs map[string]*dialog
 	byes    map[string]bye  // By Call-ID, the last copy to reach a server.
@@ -49,8 +47,9 @@ func (j *judge) hasBye(e *end) bool {
 
 func (j *judge) open(w *world) {
 	*j = judge{
-		world: w, quiet: map[ident.Incarnation]bool{}, heads: map[ident.CallID]cluster.Head{},
-		dialogs: map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
+		world: w, quiet: map[ident.Incarnation]bool{},
+		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}},
+		dialogs:   map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }
@@ -100,42 +99,6 @@ func (j *judge) obeyed(in *incarnation) {
 	}
 }
 
-func (j *judge) written(by *incarnation, ops []store.Op) {
-	w := j.world
-	if !w.store.advance(w.store.view).Live(by.self.Incarnation) {
-		w.fail("the store took a write from %v, which is fenced", by)
-	}
-	for _, op := range ops {
-		if id, is := strings.CutPrefix(op.Key, cluster.HeadPrefix); is && !op.Delete {
-			j.owned(by, ident.CallID(id), decode[cluster.Head](op.Value))
-		}
-		if id, is := strings.CutPrefix(op.Key, cluster.StateKey("")); is && j.heads[ident.CallID(id)].Owner != by.self.Incarnation {
-			w.fail("%v saves call %s, which is not its own", by, id)
-		}
-		if strings.HasPrefix(op.Key, records.PendingPrefix) {
-			record := decode[records.Record](op.Value)
-			if slices.ContainsFunc(j.records, func(r records.Record) bool { return r.ID == record.ID }) {
-				w.fail("call %s has two records", record.ID)
-			}
-			j.records = append(j.records, record)
-		}
-	}
-}
-
-func (j *judge) owned(by *incarnation, id ident.CallID, head cluster.Head) {
-	w, before := j.world, j.heads[id]
-	j.heads[id] = head
-	switch {
-	case before.Gone:
-		w.fail("%v revives call %s", by, id)
-	case head.Gone && (before.Epoch == 0 || before.Owner == head.Owner && before.Epoch == head.Epoch):
-	case head.Epoch != before.Epoch+1:
-		w.fail("%v takes call %s from epoch %d to %d", by, id, before.Epoch, head.Epoch)
-	case before.Epoch > 0 && j.quiet[before.Owner]:
-		w.outcome.Takeovers++
-	}
-}
-
 func decode[T any](data []byte) T {
 	value, err := codec.Decode[T](data)
 	if err != nil {
@@ -180,10 +143,8 @@ func (j *judge) leftover() string {
 	if slices.ContainsFunc(w.street.stages, func(s *stage) bool { return !s.over }) || w.faults.pending > 0 {
 		return "a story or a fault"
 	}
-	for _, prefix := range []string{cluster.OwnedPrefix, cluster.StateKey(""), "use/"} {
-		if entries := w.store.core.List(prefix); len(entries) > 0 {
-			return entries[0].Key
-		}
+	if calls := w.store.liveCalls(); len(calls) > 0 {
+		return fmt.Sprintf("call %s of incarnation %d", calls[0].ID, calls[0].Owner)
 	}
 	for _, server := range w.store.view.SortedServers() {
 		if in := w.incarnations[server.Incarnation]; server.Fenced || in == nil || in.loop.ended {

@@ -66,6 +66,7 @@ func (w *world) found() {
 		w.nodes = append(w.nodes, n)
 	}
 	w.store = replicas{world: w, view: &cluster.View{}}
+	w.store.openLedger()
 	w.store.apply(store.Txn{Then: []store.Op{{Key: cluster.MembersKey, Value: codec.Encode(members)}}})
 	w.store.leader = w.nodes[first+w.rand.IntN(founders)]
 	for _, n := range w.nodes {

@@ -51,7 +51,11 @@ func (s *stage) billed(e *end) time.Duration {
 }
 
 func (s *stage) owned() cluster.Owned {
-	return decode[cluster.Owned](s.world.store.core.List(cluster.OwnedPrefix)[0].Value)
+	owned, err := s.world.store.liveCalls()[0].Owned()
+	if err != nil {
+		s.broken("%v", err)
+	}
+	return owned
 }
 
 // The carrier's BYE reaches a holder that is not the call's owner.

@@ -78,6 +78,7 @@ func (r *relay) Allocate(ip netip.Addr) (netip.AddrPort, error) {
 
 func (r *relay) Install(spec media.Spec) error {
 	r.in.world.judge.obeyed(r.in)
+	r.in.world.judge.installs(r.in, spec)
 	r.in.act(true, func() {})
 	a := r.anchors[spec.Anchor]
 	switch {

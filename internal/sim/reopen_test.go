@@ -106,10 +106,9 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 		lost.loop.freeze(time.Minute)
 		s.suspect(lost, w.nodes[:4]...)
 		// As in a transfer, it goes to another server than its heir, which so hears nothing of it.
-		entry := w.store.core.List(cluster.OwnedPrefix)[0]
 		heir := plan.New(w.store.view).Adopter(s.owned())
 		taker := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.current != lost && n.current.self.Incarnation != heir })].current
-		taker.server.FromPeer(lost.self.Incarnation, peer.Message{Offer: &peer.Offer{Call: s.owned(), Rev: entry.Rev}})
+		taker.server.FromPeer(lost.self.Incarnation, peer.Message{Offer: &peer.Offer{Call: s.owned()}})
 		if !s.await(time.Second, func() bool { return s.owner() == taker }) {
 			s.broken("the offer was not taken")
 		}

@@ -3,10 +3,10 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/store"
 	"stayline/internal/store/memory"
 )
@@ -17,7 +17,7 @@ const (
 	lateCommit = 600 * time.Millisecond
 )
 
-// replicas is the store as its clients see it: one state, which serves while a majority of members can talk
+// replicas is the two logs as their clients see them: one state each, which serves while a majority of members can talk
 // and no election is under way.
 type replicas struct {
 	world   *world
@@ -26,6 +26,9 @@ type replicas struct {
 	leader  *node
 	stalled time.Duration // Until when an election lasts.
 	mirrors []*mirror
+
+	ledger        *ledger.State
+	ledgerStalled time.Duration // Until when it waits, besides.
 }
 
 func (r *replicas) hasMajority() bool {
@@ -52,6 +55,9 @@ func (r *replicas) serves(client *node) bool {
 
 func (r *replicas) elect() {
 	r.stalled = r.world.now + r.world.between(20*time.Millisecond, 300*time.Millisecond)
+	if r.world.mishap(0.5) {
+		r.ledgerStalled = r.stalled + r.world.between(0, 300*time.Millisecond)
+	}
 }
 
 // when calls f once the store serves the client. A client that has died meanwhile has stopped retrying.
@@ -126,15 +132,15 @@ type session struct {
 	lanes [3]lane
 }
 
+// lane keeps requests in order.
 type lane struct {
 	waiting []request
 	busy    bool
+	stalled *time.Duration // If set, until when it waits even while the root store serves.
 }
 
-type request struct {
-	txn  store.Txn
-	done func(store.Result)
-}
+// request is run at the members, and returns what hands its answer to the sender.
+type request func() (answer func())
 
 func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	l := &s.lanes[0]
@@ -143,36 +149,46 @@ func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 	} else if txn.Urgent {
 		l = &s.lanes[2]
 	}
-	forCall := slices.ContainsFunc(txn.Then, func(op store.Op) bool { return strings.HasPrefix(op.Key, cluster.OwnedPrefix) })
-	s.act(forCall, func() {
-		l.waiting = append(l.waiting, request{txn, done})
-		s.flush(l)
+	s.act(false, func() {
+		s.enqueue(l, func() func() {
+			result := s.commit(txn)
+			return func() { done(result) }
+		})
 	})
 }
 
+func (in *incarnation) enqueue(l *lane, r request) {
+	l.waiting = append(l.waiting, r)
+	in.flush(l)
+}
+
 // flush sends a batch, which commits even if its sender has died or frozen since.
-func (s *session) flush(l *lane) {
+func (in *incarnation) flush(l *lane) {
 	if l.busy || len(l.waiting) == 0 {
 		return
 	}
-	w, batch := s.world, l.waiting
+	w, batch := in.world, l.waiting
 	l.waiting, l.busy = nil, true
-	w.after(w.delay(lateCommit), func() {
-		w.store.when(s.node, s.loop, func() {
-			results := make([]store.Result, len(batch))
-			for i, r := range batch {
-				results[i] = s.commit(r.txn)
+	var serve func()
+	serve = func() {
+		if l.stalled != nil && w.now < *l.stalled {
+			in.loop.later(storeRetry, func() { w.store.when(in.node, in.loop, serve) })
+			return
+		}
+		answers := make([]func(), len(batch))
+		for i, r := range batch {
+			answers[i] = r()
+		}
+		w.store.spread()
+		in.loop.later(w.delay(lateCommit), func() {
+			for _, answer := range answers {
+				answer()
 			}
-			w.store.spread()
-			s.loop.later(w.delay(lateCommit), func() {
-				for i, r := range batch {
-					r.done(results[i])
-				}
-				l.busy = false
-				s.flush(l)
-			})
+			l.busy = false
+			in.flush(l)
 		})
-	})
+	}
+	w.after(w.delay(lateCommit), func() { w.store.when(in.node, in.loop, serve) })
 }
 
 func (s *session) commit(txn store.Txn) store.Result {
@@ -180,11 +196,9 @@ func (s *session) commit(txn store.Txn) store.Result {
 	result := w.store.core.ApplyAs(s.self.Incarnation, txn)
 	if len(txn.Then) > 0 {
 		fmt.Fprint(w.digest, w.now, txn.Then[0].Key)
-		if !strings.HasPrefix(txn.Then[0].Key, "alive/") {
-			w.note("%s writes %s and %d more: ok=%v %v", s.incarnation, txn.Then[0].Key, len(txn.Then)-1, result.OK, result.Err)
-		}
-		if result.OK {
-			w.judge.written(s.incarnation, txn.Then)
+		w.note("%s writes %s and %d more: ok=%v %v", s.incarnation, txn.Then[0].Key, len(txn.Then)-1, result.OK, result.Err)
+		if result.OK && !w.store.advance(w.store.view).Live(s.self.Incarnation) {
+			w.fail("the store took a write from %v, which is fenced", s.incarnation)
 		}
 	}
 	return result

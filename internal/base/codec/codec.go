@@ -12,8 +12,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Version is the format that this build writes and reads.
-const Version = 1
+// Version is the format that this build writes. It reads format 1 too, whose values are the same. A build of format 1
+// keeps calls in another place, and the number is what makes it refuse this one's cluster.
+const Version = 2
 
 var (
 	encoder = must(cbor.EncOptions{Time: cbor.TimeUnixMicro, Sort: cbor.SortBytewiseLexical}.UserBufferEncMode())
@@ -38,8 +39,8 @@ func Decode[T any](data []byte) (T, error) {
 	if len(data) == 0 {
 		return value, errors.New("empty value")
 	}
-	if data[0] != Version {
-		return value, fmt.Errorf("format version %d, but this build reads %d", data[0], Version)
+	if data[0] == 0 || data[0] > Version {
+		return value, fmt.Errorf("format version %d, but this build reads up to %d", data[0], Version)
 	}
 	err := decoder.Unmarshal(data[1:], &value)
 	return value, err

@@ -15,7 +15,6 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
-	"stayline/internal/store"
 )
 
 // Message has exactly one of its parts.
@@ -115,8 +114,7 @@ type Answer struct {
 
 // Offer says that its sender has saved a call and stopped running it, and that the receiver may claim it.
 type Offer struct {
-	Call cluster.Owned  `cbor:"1,keyasint"`
-	Rev  store.Revision `cbor:"2,keyasint"`
+	Call cluster.Owned `cbor:"1,keyasint"`
 }
 
 // Shipment carries connections to the server that is about to be given their address. It is never repeated.

@@ -15,7 +15,6 @@ import (
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/trace"
 	"stayline/internal/operation/admin/api"
-	"stayline/internal/store"
 )
 
 // Observer is safe for concurrent use.
@@ -24,8 +23,8 @@ type Observer struct {
 	stop      func() // Ends the stream, and waits for it.
 
 	mu       sync.Mutex
-	revision store.Revision
-	seen     map[string]bool // The keys of that revision which are in history.
+	position api.Position
+	seen     map[string]bool // The root store's keys of that revision which are in history.
 	history  []judge.Change
 	failure  error
 	names    map[ident.Incarnation]ident.NodeName
@@ -48,7 +47,7 @@ func Start(ctx context.Context, client *api.Client) (*Observer, error) {
 		return nil, fmt.Errorf("read the cluster's status: %w", err)
 	}
 	o := &Observer{
-		stop: func() {}, revision: status.Revision, seen: map[string]bool{}, moved: make(chan struct{}),
+		stop: func() {}, position: status.Position, seen: map[string]bool{}, moved: make(chan struct{}),
 		names: map[ident.Incarnation]ident.NodeName{}, owners: map[ident.CallID]ident.NodeName{}, holders: map[netip.Addr]ident.NodeName{},
 	}
 	for _, node := range status.Nodes {
@@ -71,14 +70,14 @@ func (o *Observer) Follow(ctx context.Context, client *api.Client) {
 	ctx, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	o.stop = func() { cancel(); <-done }
-	go func(from store.Revision) {
+	go func(from api.Position) {
 		defer close(done)
 		if err := client.History(ctx, from, o.receive); ctx.Err() == nil {
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			o.failure = err
 		}
-	}(o.revision)
+	}(o.position)
 }
 
 // Stop returns the history, and an error if it has a hole.
@@ -92,14 +91,16 @@ func (o *Observer) Stop() ([]judge.Change, error) {
 func (o *Observer) receive(event api.Event) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if event.Revision > o.revision {
-		o.revision = event.Revision
+	if event.Revision > o.position.Revision {
+		o.position.Revision = event.Revision
 		clear(o.seen)
 	}
-	if o.seen[event.Key] {
-		return nil
+	if o.position.Sequence = event.Sequence; event.Call == "" {
+		if o.seen[event.Key] {
+			return nil
+		}
+		o.seen[event.Key] = true
 	}
-	o.seen[event.Key] = true
 	switch head, server, address := event.Head, event.Server, event.Address; {
 	case head != nil:
 		o.add(judge.Change{Call: &judge.Ownership{ID: event.Call, Owner: head.Owner, Epoch: head.Epoch, Gone: head.Gone}})

@@ -37,7 +37,12 @@ func New() *Log {
 
 // Session returns an incarnation's session, whose clock stands still.
 func (l *Log) Session(ctx context.Context, self ident.Incarnation) *ledger.Session {
-	return ledger.NewSession(ctx, ledger.SessionConfig{Log: l, Self: self, Run: 1, Uptime: func() time.Duration { return 0 }, OnFenced: func() {}})
+	return SessionOn(ctx, l, self)
+}
+
+// SessionOn is Session for any log.
+func SessionOn(ctx context.Context, log replica.Log, self ident.Incarnation) *ledger.Session {
+	return ledger.NewSession(ctx, ledger.SessionConfig{Log: log, Self: self, Run: 1, Uptime: func() time.Duration { return 0 }, OnFenced: func() {}})
 }
 
 // Propose implements replica.Log.

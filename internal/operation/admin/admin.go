@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -24,6 +23,7 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/records"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 // The API's limits.
@@ -41,6 +41,7 @@ type Config struct {
 	Node         config.Node
 	Secret       keys.Secret
 	Store        store.Client
+	Ledger       replica.Log
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
@@ -69,7 +70,6 @@ type service struct {
 	Config
 	startedAt time.Time
 	tokens    *tokens
-	census    atomic.Pointer[census]
 	nodes     *api.Client // Reaches the other nodes, through At.
 }
 

@@ -18,16 +18,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
-	"stayline/internal/store"
 )
 
 func (h *harness) text(client *api.Client, method, target, body string) (string, error) {
@@ -127,8 +127,7 @@ func TestPagesCoverAListOnce(t *testing.T) {
 		change.Numbers = append(change.Numbers, directory.NumberRow{Tenant: "acme", Number: fmt.Sprint("+1202555", 1000+i), Destination: "100"})
 		h.addCall(ident.CallID(fmt.Sprint("c", i)), []string{"acme", "beta"}[i%2], h.nodes[i%3])
 		binding := registrar.Binding{Tenant: "acme", Extension: fmt.Sprint(200 + i), Flow: sip.Flow{Local: netip.AddrPortFrom(h.nodes[2*(i%2)].address, 5060)}}
-		h.write(store.Op{Key: registrar.Prefix + "acme/" + binding.Extension, Value: codec.Encode([]registrar.Binding{binding})},
-			store.Op{Key: fmt.Sprintf("bound/%s/acme/%s/1", binding.Flow.Local.Addr(), binding.Extension), Value: codec.Encode(binding)})
+		must(ledger.Do(t.Context(), h.ledger, &ledger.Bind{Phone: registrar.Stored(binding)}))
 	}
 	must(h.client.Change(t.Context(), change))
 	for target, want := range map[string]int{
@@ -220,7 +219,7 @@ func TestABusyTokenIsRefusedAndOthersAreNot(t *testing.T) {
 	defer endStreams()
 	for range requestsAtOnce {
 		go func() {
-			_ = busy.History(streams, must(h.client.Status(t.Context())).Revision, func(api.Event) error { return nil })
+			_ = busy.History(streams, must(h.client.Status(t.Context())).Position, func(api.Event) error { return nil })
 		}()
 	}
 	h.eventually("the busy token is refused", func() bool { time.Sleep(time.Second / 20); return status(busy) == http.StatusTooManyRequests })
@@ -280,7 +279,7 @@ func TestDrainWaitsUntilNothingIsHeld(t *testing.T) {
 		if seen = append(seen, left); left.Addresses > 0 {
 			h.write(holding(first.address, first, h.nodes[1]))
 		} else {
-			h.write(store.Op{Key: owned.Key(), Delete: true})
+			must(ledgertest.Submit(h.sessions[owned.Owner], &ledger.Save{Writes: []ledger.Write{{Call: ledger.CallOf(owned), End: true}}}))
 		}
 	})
 	if err != nil || !slices.Equal(seen, []api.Draining{{Addresses: 1, Calls: 1}, {Calls: 1}}) {
@@ -313,7 +312,7 @@ func TestHistoryGoesOnWhenItsNodeDies(t *testing.T) {
 	defer cancel()
 	var calls []ident.CallID
 	enough := errors.New("enough")
-	err := h.client.History(ctx, 0, func(event api.Event) error {
+	err := h.client.History(ctx, api.Position{}, func(event api.Event) error {
 		if event.Head == nil {
 			return nil
 		}

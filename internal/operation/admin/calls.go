@@ -3,15 +3,13 @@ package admin
 import (
 	"context"
 	"net/http"
-	"slices"
-	"strings"
+	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
-	"stayline/internal/store"
 )
 
 type callsInput struct {
@@ -48,16 +46,45 @@ func (s *service) listCalls(ctx context.Context, in *callsInput) (api.Page[api.C
 		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
 			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
 	}
-	if in.All {
-		return readAll(ctx, s, cluster.OwnedPrefix, pick)
+	return s.scanCalls(ctx, in, pick)
+}
+
+// scanCalls returns a page of the calls that pick accepts.
+func (s *service) scanCalls(ctx context.Context, in *callsInput, pick func(cluster.Owned) (api.Call, bool)) (api.Page[api.Call], error) {
+	page := api.Page[api.Call]{Items: []api.Call{}}
+	after, err := in.after()
+	if err != nil {
+		return page, err
 	}
-	var owners []string
-	for _, server := range view.SortedServers() {
-		if in.Node == "" || string(server.Name) == in.Node {
-			owners = append(owners, cluster.OwnedBy(server.Incarnation))
+	query := ledger.ListCalls{After: ident.CallID(after)}
+	for scanned, began := 0, time.Now(); scanned < maxScanned && time.Since(began) < pageTime; {
+		if query.Limit = min(in.Limit+4*scanned, api.MaxPage); in.All {
+			query = ledger.ListCalls{}
+		}
+		found, err := ledger.Get(ctx, s.Ledger, &query)
+		if err != nil {
+			return page, err
+		}
+		for i := range found.Calls {
+			owned, err := found.Calls[i].Owned()
+			if err != nil {
+				return page, err
+			}
+			if call, wanted := pick(owned); wanted {
+				page.Items = append(page.Items, call)
+			}
+			query.After, scanned = owned.ID, scanned+1
+			if !in.All && len(page.Items) == in.Limit && (found.More || i+1 < len(found.Calls)) {
+				page.Next = cursorAfter(string(query.After))
+				return page, nil
+			}
+		}
+		if !found.More {
+			return page, nil
 		}
 	}
-	return scanStore(ctx, s, owners, in.Paging, pick)
+	page.Next = cursorAfter(string(query.After))
+	return page, nil
 }
 
 func noSuchCall(id ident.CallID) error {
@@ -66,36 +93,18 @@ func noSuchCall(id ident.CallID) error {
 
 // owned finds a live call that the caller's token may see.
 func (s *service) owned(ctx context.Context, id ident.CallID) (cluster.Owned, error) {
-	var owner ident.Incarnation
-	for {
-		pages, err := s.read(ctx, store.Query{Key: cluster.HeadKey(id)}, store.Query{Key: cluster.OwnedBy(owner), Prefix: true})
-		if err != nil {
-			return cluster.Owned{}, err
-		}
-		if len(pages[0].Entries) == 0 {
-			return cluster.Owned{}, noSuchCall(id)
-		}
-		head, err := codec.Decode[cluster.Head](pages[0].Entries[0].Value)
-		if err != nil {
-			return cluster.Owned{}, err
-		}
-		if head.Owner != owner {
-			owner = head.Owner
-			continue
-		}
-		i := slices.IndexFunc(pages[1].Entries, func(entry store.Entry) bool { return strings.HasSuffix(entry.Key, "/"+string(id)) })
-		if i < 0 {
-			return cluster.Owned{}, noSuchCall(id)
-		}
-		owned, err := codec.Decode[cluster.Owned](pages[1].Entries[i].Value)
-		if err != nil {
-			return owned, err
-		}
-		if bound := grantOf(ctx).Tenant; owned.Summary.Ended || bound != "" && bound != owned.Summary.Tenant {
-			return owned, noSuchCall(id)
-		}
-		return owned, nil
+	found, err := ledger.Get(ctx, s.Ledger, &ledger.GetCall{ID: id})
+	if err != nil {
+		return cluster.Owned{}, err
 	}
+	if len(found.Calls) == 0 {
+		return cluster.Owned{}, noSuchCall(id)
+	}
+	owned, err := found.Calls[0].Owned()
+	if bound := grantOf(ctx).Tenant; err == nil && (owned.Summary.Ended || bound != "" && bound != owned.Summary.Tenant) {
+		return owned, noSuchCall(id)
+	}
+	return owned, err
 }
 
 func (s *service) getCall(ctx context.Context, in *callInput) (api.Call, error) {

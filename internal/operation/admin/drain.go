@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
 )
@@ -32,16 +33,13 @@ func (s *service) drain(ctx context.Context, in *named) (left api.Draining, err 
 		return left, refuse(http.StatusNotFound, "no node is called %q; `stayline status` lists them", name)
 	}
 	left.Addresses = len(nodes[index].Addresses)
+	census, err := ledger.Get(ctx, s.Ledger, &ledger.Count{})
 	for _, server := range view.Servers {
 		if server.Name == name {
-			pages, err := s.read(ctx, countCalls(server))
-			if err != nil {
-				return left, err
-			}
-			left.Calls += pages[0].Count
+			left.Calls += census.Calls[server.Incarnation]
 		}
 	}
-	return left, nil
+	return left, err
 }
 
 // markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.

@@ -19,6 +19,8 @@ import (
 	"stayline/internal/base/nettest"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/capture"
 	"stayline/internal/provision"
@@ -31,12 +33,14 @@ import (
 // harness is three nodes' admin services over one in-memory store.
 type harness struct {
 	*testing.T
-	store   store.Client
-	view    atomic.Pointer[cluster.View]
-	nodes   []*testNode
-	token   api.Token
-	client  *api.Client
-	records []records.Record
+	store    store.Client
+	ledger   *ledgertest.Log
+	sessions map[ident.Incarnation]*ledger.Session
+	view     atomic.Pointer[cluster.View]
+	nodes    []*testNode
+	token    api.Token
+	client   *api.Client
+	records  []records.Record
 }
 
 type testNode struct {
@@ -82,7 +86,7 @@ func must[T any](value T, err error) T {
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{T: t, store: memory.New()}
+	h := &harness{T: t, store: memory.New(), ledger: ledgertest.New(), sessions: map[ident.Incarnation]*ledger.Session{}}
 	secret, log := keys.NewSecret(), slog.New(slog.DiscardHandler)
 	h.token = must(RootToken(secret))
 	h.view.Store(new(cluster.View))
@@ -108,7 +112,7 @@ func newHarness(t *testing.T) *harness {
 		var serving sync.WaitGroup
 		serving.Go(func() {
 			if err := Serve(ctx, Config{
-				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, View: h.view.Load, Records: h,
+				Node: config.Node{Name: node.Name, Endpoint: endpoint}.WithDefaults(), Secret: secret, Store: h.store, Ledger: h.ledger, View: h.view.Load, Records: h,
 				Provisioning: node.provisioning, Leader: func(context.Context) ident.NodeName { return "s2" }, Local: node, Capture: &node.capture, Waiting: node.waiting, Troubles: &node.troubles, Log: log,
 			}); err != nil {
 				t.Error(err)
@@ -116,6 +120,7 @@ func newHarness(t *testing.T) *harness {
 		})
 		node.stop = func() { cancel(); serving.Wait() }
 		t.Cleanup(node.stop)
+		h.sessions[node.Incarnation] = h.ledger.Session(t.Context(), node.Incarnation)
 		h.nodes, addresses = append(h.nodes, node), append(addresses, node.admin())
 	}
 	h.client = must(api.NewClient(addresses, h.token))
@@ -142,7 +147,7 @@ func (h *harness) write(ops ...store.Op) { must(h.store.Do(h.Context(), store.Tx
 
 func (h *harness) addCall(id ident.CallID, tenant string, owner *testNode) cluster.Owned {
 	owned := cluster.Owned{ID: id, Owner: owner.Incarnation, Epoch: 1, Summary: cluster.CallSummary{Tenant: tenant, From: "100", To: "101", StartedAt: time.Now()}}
-	h.write(store.Op{Key: owned.Key(), Value: codec.Encode(owned)}, store.Op{Key: cluster.HeadKey(id), Value: codec.Encode(cluster.Head{Owner: owned.Owner, Epoch: 1})})
+	owned.Serial = must(ledgertest.Submit(h.sessions[owned.Owner], &ledger.Save{Writes: []ledger.Write{{Call: ledger.CallOf(owned)}}})).Serial
 	return owned
 }
 

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/version"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/store"
@@ -24,6 +25,9 @@ func (s *service) health(ctx context.Context, in *healthInput) (none, error) {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	_, err := s.read(ctx, store.Query{Key: cluster.MembersKey, CountOnly: true})
+	if err == nil {
+		_, err = ledger.Get(ctx, s.Ledger, &ledger.GetStatus{})
+	}
 	return none{}, err
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"stayline/internal/base/version"
-	"stayline/internal/sip/registrar"
+	"stayline/internal/ledger"
 )
 
 // These are read from the cluster's state at each scrape.
@@ -71,10 +71,10 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	gauge(addresses, len(held))
-	if counts, err := registrar.Count(ctx, s.Store, held); err == nil {
+	if census, err := ledger.Get(ctx, s.Ledger, &ledger.Count{}); err == nil {
 		total := 0
-		for _, count := range counts {
-			total += count
+		for _, ip := range held {
+			total += census.Bindings[ip]
 		}
 		gauge(registrations, total)
 	}

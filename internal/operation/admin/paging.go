@@ -60,55 +60,23 @@ const (
 	pageTime = 2 * time.Second
 )
 
-// scanStore returns a page of the values that pick accepts, under some prefixes in order. A read costs the store
-// time for every key up to the end of its prefix, whatever its limit, so several small prefixes beat one large one.
-func scanStore[Stored, Item any](ctx context.Context, s *service, prefixes []string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+// scanStore returns a page of the values under a prefix of the root store that pick accepts.
+func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
 	page := api.Page[Item]{Items: []Item{}}
 	after, err := p.after()
 	if err != nil {
 		return page, err
 	}
-	for scanned, began := 0, time.Now(); len(prefixes) > 0; {
-		prefix := prefixes[0]
-		if after > prefix && !strings.HasPrefix(after, prefix) {
-			prefixes = prefixes[1:]
-			continue
-		}
-		if after = max(after, prefix); time.Since(began) > pageTime {
-			page.Next = cursorAfter(after)
-			return page, nil
-		}
-		pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: after, Limit: min(p.Limit+4*scanned, api.MaxPage)})
-		if err != nil {
-			return page, err
-		}
-		if !pages[0].More {
-			prefixes = prefixes[1:]
-		}
-		for i, entry := range pages[0].Entries {
-			if err := addPicked(&page, entry, pick); err != nil {
-				return page, err
-			}
-			after, scanned = entry.Key, scanned+1
-			if more := len(prefixes) > 0 || i+1 < len(pages[0].Entries); more && (len(page.Items) == p.Limit || scanned == maxScanned) {
-				page.Next = cursorAfter(after)
-				return page, nil
-			}
-		}
-	}
-	return page, nil
-}
-
-// readAll is scanStore in one read, and so at one revision.
-func readAll[Stored, Item any](ctx context.Context, s *service, prefix string, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
-	page := api.Page[Item]{Items: []Item{}}
-	pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true})
+	pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: after, Limit: p.Limit})
 	if err != nil {
 		return page, err
 	}
 	for _, entry := range pages[0].Entries {
 		if err := addPicked(&page, entry, pick); err != nil {
 			return page, err
+		}
+		if pages[0].More {
+			page.Next = cursorAfter(entry.Key)
 		}
 	}
 	return page, nil

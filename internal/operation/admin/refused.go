@@ -10,7 +10,7 @@ import (
 )
 
 func (s *service) listRefused(ctx context.Context, in *Paging) (api.Page[records.Refused], error) {
-	return scanStore(ctx, s, []string{records.RefusedPrefix}, *in, func(refused records.Refused) (records.Refused, bool) { return refused, true })
+	return scanStore(ctx, s, records.RefusedPrefix, *in, func(refused records.Refused) (records.Refused, bool) { return refused, true })
 }
 
 func (s *service) resendRefused(ctx context.Context, in *callInput) (none, error) {

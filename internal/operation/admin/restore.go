@@ -22,5 +22,5 @@ func (s *service) restoreRecords(ctx context.Context, in *body[[]records.Record]
 			return nil, refuse(http.StatusUnprocessableEntity, "nothing was added: record %d: %v", i+1, err)
 		}
 	}
-	return nil, archive.Restore(ctx, s.Store, in.Body)
+	return nil, archive.Restore(ctx, s.Ledger, in.Body)
 }

@@ -15,6 +15,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
 )
@@ -82,7 +83,7 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 	asking.Go(func() {
 		var err error
 		held, err = s.count(ctx, view)
-		status.Majority, status.Revision = err == nil, held.rev
+		status.Majority, status.Position = err == nil, held.at
 	})
 	asking.Go(func() { leader = s.Leader(ctx) })
 	refused := make([]bool, len(status.Nodes))
@@ -180,30 +181,21 @@ func (s *service) ask(ctx context.Context, node *api.Node) error {
 }
 
 type holdings struct {
-	rev           store.Revision
+	at            api.Position
 	calls         map[ident.NodeName]int
 	registrations map[netip.Addr]int
 }
 
 func (s *service) count(ctx context.Context, view *cluster.View) (holdings, error) {
 	held := holdings{calls: map[ident.NodeName]int{}}
-	servers := view.SortedServers()
-	queries := []store.Query{{Key: cluster.MembersKey, CountOnly: true}}
-	for _, server := range servers {
-		queries = append(queries, countCalls(server))
-	}
-	result, err := s.Store.Do(ctx, store.Txn{Reads: queries})
+	result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.MembersKey, CountOnly: true}}})
 	if err != nil {
 		return held, err
 	}
-	held.rev = result.Rev
-	for i, server := range servers {
-		held.calls[server.Name] += result.Pages[1+i].Count
+	census, err := ledger.Get(ctx, s.Ledger, &ledger.Count{})
+	held.at, held.registrations = api.Position{Revision: result.Rev, Sequence: census.Next}, census.Bindings
+	for _, server := range view.Servers {
+		held.calls[server.Name] += census.Calls[server.Incarnation]
 	}
-	held.registrations, err = s.countRegistrations(ctx, view)
 	return held, err
-}
-
-func countCalls(server cluster.Server) store.Query {
-	return store.Query{Key: cluster.OwnedBy(server.Incarnation), Prefix: true, CountOnly: true}
 }

@@ -151,7 +151,7 @@ func (s *service) issueToken(ctx context.Context, in *body[api.Grant]) (issued a
 }
 
 func (s *service) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
-	return scanStore(ctx, s, []string{tokenPrefix}, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
+	return scanStore(ctx, s, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
 }
 
 func (s *service) revokeToken(ctx context.Context, in *named) (none, error) {

@@ -1,7 +1,7 @@
 // Package archive keeps the call records on every member's disk, and reads them from any node.
 //
-// Records are ordered by the store revision that wrote them. An archive is described by one number, stored with
-// its rows: it holds every record up to that revision. A record leaves the store once a majority say so, and an
+// Records are ordered by their serials in the ledger. An archive is described by one number, stored with
+// its rows: it holds every record up to that serial. A record leaves the ledger once a majority say so, and an
 // archive that finds itself behind what has left copies the difference from another.
 package archive
 
@@ -18,16 +18,17 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/records"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/probe"
+	"stayline/internal/store/replica"
 )
 
 const (
-	// collectEvery is long because listing the pending records walks past every one that has left the store
-	// since its last compaction, and no write applies meanwhile. A query collects for itself.
+	// collectEvery lets many records share each write to disk. A query collects for itself.
 	collectEvery = 500 * time.Millisecond
 	briefPause   = 100 * time.Millisecond
 	peerPatience = time.Second
@@ -35,7 +36,11 @@ const (
 
 // Config describes one member's archive.
 type Config struct {
-	Store   *etcd.Client
+	Store  *etcd.Client
+	Ledger replica.Log
+	// State is the member's own copy of the ledger, which is read only through Local.
+	State   *ledger.State
+	Local   replica.Local
 	DataDir string
 	// Retention, if set, deletes the records that ended longer ago and that every sink has taken.
 	Retention time.Duration
@@ -55,14 +60,14 @@ type Archive struct {
 
 	// turn is held by the one goroutine that adds rows.
 	turn chan struct{}
-	// held is nil until the database has been read. It may be ahead of the stored one by revisions that wrote no record.
+	// held is nil until the database has been read. It may be ahead of the stored one by serials that wrote no record.
 	held atomic.Pointer[holding]
 }
 
-// holding says that an archive has, on disk, every record up to a revision of one of the store's histories.
+// holding says that an archive has, on disk, every record up to a serial of one of the ledger's histories.
 type holding struct {
-	Fork string         `cbor:"1,keyasint"`
-	Rev  store.Revision `cbor:"2,keyasint"`
+	Fork   string       `cbor:"1,keyasint"`
+	Serial ident.Serial `cbor:"2,keyasint"`
 }
 
 const (
@@ -148,12 +153,17 @@ func (a *Archive) holding() (holding, error) {
 
 // HeldBy implements member.Archive.
 func (a *Archive) HeldBy(ctx context.Context, members []cluster.Member) error {
-	now, err := readLedger(ctx, a.client, nil)
+	status, err := ledger.Get(ctx, a.config.Ledger, &ledger.GetStatus{})
 	if err != nil {
 		return err
 	}
-	if held := a.heldByMajority(ctx, now, members, members); held < now.trimmed {
-		return fmt.Errorf("a majority of the remaining members hold call records up to revision %d of %d", held, now.trimmed)
+	root, err := readOverview(ctx, a.client)
+	if err != nil {
+		return err
+	}
+	needed := max(status.Trimmed, root.releasedIn(status.Fork()))
+	if held := a.heldByMajority(ctx, status.Fork(), members, members); held < needed {
+		return fmt.Errorf("a majority of the remaining members hold call records up to serial %d of %d", held, needed)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,11 +17,14 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/opening"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
+	"stayline/internal/store/replica/client"
+	"stayline/internal/store/replica/voter"
 	"stayline/internal/store/storetest"
 )
 
@@ -38,6 +42,7 @@ type site struct {
 	*storetest.Cluster
 	t       *testing.T
 	client  *etcd.Client
+	ledger  *client.Client
 	written int
 }
 
@@ -45,8 +50,16 @@ type site struct {
 func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 	t.Parallel()
 	s := &site{Cluster: storetest.New(t, 3), t: t}
-	s.Archive = func(i int, client *etcd.Client, log *slog.Logger) (member.Archive, func()) {
-		config := archive.Config{Store: client, DataDir: s.DataDir(i), Log: log}
+	var config archive.Config
+	s.Ledger = func(int) *voter.State {
+		config.State = ledger.New()
+		local := voter.NewState(config.State)
+		config.Local = local
+		return local
+	}
+	s.Archive = func(i int, root *etcd.Client, log *slog.Logger) (member.Archive, func()) {
+		config, own := config, client.Dial(context.Background(), root)
+		config.Store, config.Ledger, config.DataDir, config.Log = root, own, s.DataDir(i), log
 		if adjust != nil {
 			adjust(&config)
 		}
@@ -54,11 +67,41 @@ func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return a, a.Close
+		return a, func() { a.Close(); own.Close() }
 	}
 	s.Up(1, 2, 3)
-	s.client = s.Client(t)
+	s.connect()
 	return s
+}
+
+// connect makes new clients, and opens the ledger if it is new.
+func (s *site) connect() {
+	s.client, s.ledger = s.Client(s.t), s.LedgerClient(s.t)
+	opening.Run(s.t.Context(), s.client, s.ledger, storetest.Log(s.t))
+}
+
+func (s *site) reader() archive.Reader { return archive.NewReader(s.client, s.ledger) }
+
+// save stores calls. Each has an id of its own, which its record need not share.
+func (s *site) save(writes ...ledger.Write) {
+	s.t.Helper()
+	for i := range writes {
+		writes[i].ID = ident.CallID(rand.Text())
+	}
+	saved, err := ledger.Do(s.t.Context(), s.ledger, &ledger.Save{Writes: writes})
+	if err != nil || saved.Refusal == ledger.Full { // It is Taken if a copy applied first.
+		s.t.Fatal(saved.Refusal, err)
+	}
+}
+
+// end stores records as calls do.
+func (s *site) end(all ...records.Record) {
+	s.t.Helper()
+	var writes []ledger.Write
+	for _, r := range all {
+		writes = append(writes, ledger.Write{Record: codec.Encode(r), End: true})
+	}
+	s.save(writes...)
 }
 
 func (s *site) operator() member.Operator { return member.Operator{Client: s.client} }
@@ -72,37 +115,28 @@ func (s *site) write(count int) {
 		s.written++
 	}
 	for part := range slices.Chunk(batch[:(count+1)/2], 500) {
-		var txn store.Txn
-		for _, r := range part {
-			txn.Then = append(txn.Then, r.Put())
-		}
-		storetest.Do(s.t, s.client, txn)
+		s.end(part...)
 	}
-	if err := archive.Restore(s.t.Context(), s.client, batch[(count+1)/2:]); err != nil {
+	if err := archive.Restore(s.t.Context(), s.ledger, batch[(count+1)/2:]); err != nil {
 		s.t.Fatal(err)
 	}
 }
 
-func (s *site) pending() (count int) {
-	for _, entry := range storetest.Do(s.t, s.client, store.Txn{Reads: []store.Query{{Key: records.PendingPrefix, Prefix: true}}}).Pages[0].Entries {
-		bodies, err := archive.Unpack(entry)
-		if err != nil {
-			s.t.Fatal(err)
-		}
-		count += len(bodies)
-	}
-	return count
+func (s *site) pending() int {
+	status, err := ledger.Get(s.t.Context(), s.ledger, &ledger.GetStatus{})
+	nettest.Must(s.t, err)
+	return status.Pending
 }
 
 func (s *site) awaitTrim() {
 	s.t.Helper()
-	storetest.Eventually(s.t, "the store holds no record", func() bool { return s.pending() == 0 })
+	storetest.Eventually(s.t, "the ledger holds no record", func() bool { return s.pending() == 0 })
 }
 
 func (s *site) list(query records.Query) (ids []ident.CallID) {
 	s.t.Helper()
 	for {
-		page, err := archive.NewReader(s.client).List(s.t.Context(), query)
+		page, err := s.reader().List(s.t.Context(), query)
 		if err != nil {
 			s.t.Fatal(err)
 		}
@@ -164,8 +198,38 @@ func TestQueries(t *testing.T) {
 			t.Errorf("%+v gave %v", query, got)
 		}
 	}
-	if _, err := archive.NewReader(s.client).List(t.Context(), records.Query{Cursor: "x"}); !errors.Is(err, records.ErrBadCursor) {
+	if _, err := s.reader().List(t.Context(), records.Query{Cursor: "x"}); !errors.Is(err, records.ErrBadCursor) {
 		t.Errorf("a bad cursor gave %v", err)
+	}
+}
+
+func TestCallThatReachedAnotherTenantIsListedOnceAndForBoth(t *testing.T) {
+	s := newSite(t, nil)
+	s.write(6)
+	shared := record(6)
+	shared.EndedAt, shared.From, shared.Legs = epoch, "100", []records.Leg{{Party: "100"}, {Party: "700", Tenant: "tenant1"}}
+	shared.Reach(records.Reached{Tenant: "tenant1", From: "+12025550100", At: epoch})
+	if err := archive.Restore(t.Context(), s.ledger, []records.Record{shared}); err != nil {
+		t.Fatal(err)
+	}
+	for query, want := range map[records.Query][]ident.CallID{
+		{Limit: 2}:                                       ids(0, 1, 2, 6, 3, 4, 5),
+		{Tenant: "tenant0", Limit: 1}:                    ids(0, 2, 6, 4),
+		{Tenant: "tenant1", Limit: 1}:                    ids(1, 6, 3, 5),
+		{Tenant: "tenant1", Limit: 2, NewestFirst: true}: ids(5, 3, 6, 1),
+	} {
+		if got := s.list(query); !slices.Equal(got, want) {
+			t.Errorf("%+v gave %v", query, got)
+		}
+	}
+	for tenant, want := range map[string]string{"tenant0": "100 100 1", "tenant1": "+12025550100 700 1"} {
+		page, err := s.reader().List(t.Context(), records.Query{ID: shared.ID, Tenant: tenant})
+		if err != nil || len(page.Records) != 1 {
+			t.Fatal(page, err)
+		}
+		if r := page.Records[0]; fmt.Sprint(r.From, " ", r.Legs[0].Party, " ", len(r.Legs)) != want || r.Tenant != tenant {
+			t.Errorf("%s sees %+v", tenant, r)
+		}
 	}
 }
 
@@ -174,7 +238,7 @@ func TestRepeatedIDIsKeptOnlyForAnotherCall(t *testing.T) {
 	later := record(0)
 	later.StartedAt = epoch.Add(time.Hour)
 	for _, r := range []records.Record{record(0), record(0), later, later} {
-		storetest.Do(t, s.client, store.Txn{Then: []store.Op{r.Put()}})
+		s.end(r)
 		s.awaitTrim()
 	}
 	if got := s.list(records.Query{}); len(got) != 2 || got[0] == got[1] {
@@ -184,11 +248,10 @@ func TestRepeatedIDIsKeptOnlyForAnotherCall(t *testing.T) {
 
 func TestCompleteUntilTheOldestLiveCall(t *testing.T) {
 	s := newSite(t, nil)
-	for n, summary := range []cluster.CallSummary{{StartedAt: epoch, Ended: true}, {StartedAt: epoch.Add(time.Hour)}, {StartedAt: epoch.Add(2 * time.Hour)}} {
-		call := cluster.Owned{ID: record(n).ID, Owner: 1, Summary: summary}
-		storetest.Do(t, s.client, store.Txn{Then: []store.Op{{Key: call.Key(), Value: codec.Encode(call)}}})
+	for _, summary := range []cluster.CallSummary{{StartedAt: epoch, Ended: true}, {StartedAt: epoch.Add(time.Hour)}, {StartedAt: epoch.Add(2 * time.Hour)}} {
+		s.save(ledger.Write{Call: ledger.CallOf(cluster.Owned{Summary: summary})})
 	}
-	if until, err := archive.NewReader(s.client).CompleteUntil(t.Context()); err != nil || !until.Equal(epoch.Add(time.Hour)) {
+	if until, err := s.reader().CompleteUntil(t.Context()); err != nil || !until.Equal(epoch.Add(time.Hour)) {
 		t.Fatal(until, err)
 	}
 }
@@ -265,7 +328,7 @@ func (s *site) forceAndExpectAll() {
 	}
 	s.Up(1)
 	s.client.Close()
-	s.client = s.Client(s.t)
+	s.connect()
 	s.write(10)
 	s.awaitTrim()
 	s.Up(2)
@@ -300,7 +363,7 @@ func TestRecordsOutliveACrashOfTheForcedMember(t *testing.T) {
 	s.Launch(1)
 	s.Nodes[1].Client.Close() // Whatever the node writes as a client comes too late.
 	for range 20 {
-		s.write(1) // These take the revisions of the records that it lacks.
+		s.write(1) // These follow the serials before the records that it lacks.
 	}
 	s.Stop(1)
 	s.forceAndExpectAll()
@@ -334,7 +397,7 @@ func TestArchivesOutliveTheLossOfTheWholeStore(t *testing.T) {
 		}
 	}
 	s.Up(1, 2, 3)
-	s.client = s.Client(t)
+	s.connect()
 	s.write(10)
 	s.awaitAllAt(3)
 	s.expectAll()

@@ -12,7 +12,6 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
-	"stayline/internal/store"
 )
 
 var benchRows = flag.Int("rows", 1_000_000, "how many records BenchmarkArchive starts with")
@@ -49,7 +48,7 @@ func BenchmarkArchive(b *testing.B) {
 		PRAGMA journal_mode = WAL; PRAGMA cache_size = -32768`,
 		*benchRows, start.UnixMicro(), month.Microseconds()/int64(*benchRows), codec.Encode(typical(start)))
 	must(err)
-	middle, err := db.after(b.Context(), endOf(store.Revision(*benchRows/2)), store.Revision(*benchRows), 1)
+	middle, err := db.after(b.Context(), endOf(ident.Serial(*benchRows/2)), ident.Serial(*benchRows), 1)
 	must(err)
 	deep := fmt.Sprintf("%d_", start.Add(month*9/10).UnixMicro())
 	for name, query := range map[string]records.Query{
@@ -69,13 +68,13 @@ func BenchmarkArchive(b *testing.B) {
 	}
 	b.Run("add", func(b *testing.B) {
 		const batch = 200
-		for rev := store.Revision(*benchRows + 1); b.Loop(); rev++ {
+		for rev := ident.Serial(*benchRows + 1); b.Loop(); rev++ {
 			rows := make([]row, batch)
 			for i := range rows {
 				record := typical(start.Add(month))
 				rows[i] = row{place{rev, record.ID}, codec.Encode(record)}
 			}
-			must(db.add(b.Context(), rows, holding{Rev: rev}))
+			must(db.add(b.Context(), rows, holding{Serial: rev}))
 		}
 		info, err := os.Stat(db.path)
 		must(err)

@@ -17,7 +17,6 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
-	"stayline/internal/store"
 )
 
 const schemaVersion = 1
@@ -25,7 +24,7 @@ const schemaVersion = 1
 const schema = `
 CREATE TABLE IF NOT EXISTS records (
 	id     TEXT NOT NULL UNIQUE,
-	rev    INTEGER NOT NULL,
+	rev    INTEGER NOT NULL, -- The serial.
 	tenant TEXT NOT NULL,
 	ended  INTEGER NOT NULL, -- Microseconds since 1970.
 	body   BLOB NOT NULL
@@ -33,20 +32,24 @@ CREATE TABLE IF NOT EXISTS records (
 CREATE INDEX IF NOT EXISTS by_rev ON records (rev, id);
 CREATE INDEX IF NOT EXISTS by_end ON records (ended, id);
 CREATE INDEX IF NOT EXISTS by_tenant ON records (tenant, ended, id);
+-- The tenants other than its own that a call reached.
+CREATE TABLE IF NOT EXISTS reached (ended INTEGER, id TEXT, tenant TEXT, PRIMARY KEY (ended, id, tenant)) STRICT, WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS reached_by_tenant ON reached (tenant, ended, id);
+CREATE TRIGGER IF NOT EXISTS unreach AFTER DELETE ON records BEGIN DELETE FROM reached WHERE ended = old.ended AND id = old.id; END;
 CREATE TABLE IF NOT EXISTS holding (only INTEGER PRIMARY KEY, fork TEXT NOT NULL, rev INTEGER NOT NULL) STRICT;
 INSERT OR IGNORE INTO holding VALUES (1, '', 0);
 PRAGMA user_version = 1`
 
-// place is a position in the order in which the store took records.
+// place is a position in the order in which the ledger took records.
 type place struct {
-	Rev store.Revision `cbor:"1,keyasint"`
-	ID  ident.CallID   `cbor:"2,keyasint"`
+	Serial ident.Serial `cbor:"1,keyasint"`
+	ID     ident.CallID `cbor:"2,keyasint"`
 }
 
-// endOf returns the place after every record of a revision.
-func endOf(rev store.Revision) place { return place{Rev: rev + 1} }
+// endOf returns the place after every record of a serial.
+func endOf(serial ident.Serial) place { return place{Serial: serial + 1} }
 
-// row is one record, as the store held it. One that is being added takes its id from the body.
+// row is one record, as the ledger held it. One that is being added takes its id from the body.
 type row struct {
 	Place place  `cbor:"1,keyasint"`
 	Body  []byte `cbor:"2,keyasint"`
@@ -100,7 +103,7 @@ func (d *database) prepare(ctx context.Context) (held holding, err error) {
 	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
 		return held, err
 	}
-	return held, d.writer.QueryRowContext(ctx, `SELECT fork, rev FROM holding`).Scan(&held.Fork, &held.Rev)
+	return held, d.writer.QueryRowContext(ctx, `SELECT fork, rev FROM holding`).Scan(&held.Fork, &held.Serial)
 }
 
 // add stores rows and the new holding together. A record that is there already is skipped.
@@ -117,10 +120,10 @@ func (d *database) add(ctx context.Context, rows []row, held holding) error {
 	defer func() { _ = insert.Close() }()
 	for _, r := range rows {
 		if err := addRow(tx, insert, r); err != nil {
-			return fmt.Errorf("a record of revision %d: %w", r.Place.Rev, err)
+			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
 		}
 	}
-	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Rev); err != nil {
+	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Serial); err != nil {
 		return err
 	}
 	return tx.Commit()
@@ -134,12 +137,12 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
 	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
 	ctx := context.Background()
 	for {
-		result, err := insert.ExecContext(ctx, record.ID, r.Place.Rev, record.Tenant, record.EndedAt.UnixMicro(), r.Body)
+		result, err := insert.ExecContext(ctx, record.ID, r.Place.Serial, record.Tenant, record.EndedAt.UnixMicro(), r.Body)
 		if err != nil {
 			return err
 		}
 		if added, err := result.RowsAffected(); added == 1 || err != nil {
-			return err
+			return errors.Join(err, addReached(ctx, tx, &record))
 		}
 		var body []byte
 		if err := tx.QueryRowContext(ctx, `SELECT body FROM records WHERE id = ?`, record.ID).Scan(&body); err != nil {
@@ -150,7 +153,7 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
 			return err
 		}
 		if earlier.StartedAt.Equal(record.StartedAt) {
-			_, err := tx.ExecContext(ctx, `UPDATE records SET rev = ? WHERE id = ? AND rev = ?`, r.Place.Rev, record.ID, orphanRev)
+			_, err := tx.ExecContext(ctx, `UPDATE records SET rev = ? WHERE id = ? AND rev = ?`, r.Place.Serial, record.ID, orphanSerial)
 			return err
 		}
 		// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
@@ -161,9 +164,9 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
 	}
 }
 
-// after returns rows in the store's order, up to the end of a revision.
-func (d *database) after(ctx context.Context, from place, upTo store.Revision, limit int) ([]row, error) {
-	return d.query(ctx, `WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Rev, from.ID, upTo, limit)
+// after returns rows in the ledger's order, up to the end of a serial.
+func (d *database) after(ctx context.Context, from place, upTo ident.Serial, limit int) ([]row, error) {
+	return d.query(ctx, `WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Serial, from.ID, upTo, limit)
 }
 
 func (d *database) query(ctx context.Context, clauses string, args ...any) ([]row, error) {
@@ -175,7 +178,7 @@ func (d *database) query(ctx context.Context, clauses string, args ...any) ([]ro
 	var rows []row
 	for found.Next() {
 		var r row
-		if err := found.Scan(&r.Place.Rev, &r.Place.ID, &r.Body); err != nil {
+		if err := found.Scan(&r.Place.Serial, &r.Place.ID, &r.Body); err != nil {
 			return nil, err
 		}
 		rows = append(rows, r)
@@ -191,15 +194,15 @@ func bodies(rows []row) [][]byte {
 	return all
 }
 
-// expire deletes some of the records that ended before a time and came before a revision, and says how many.
-func (d *database) expire(ctx context.Context, before time.Time, below store.Revision, limit int) (int64, error) {
+// expire deletes some of the records that ended before a time and came before a serial, and says how many.
+func (d *database) expire(ctx context.Context, before time.Time, below ident.Serial, limit int) (int64, error) {
 	return d.change(ctx, `DELETE FROM records WHERE rowid IN
-		(SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev > ? AND rev < ? LIMIT ?)`, before.UnixMicro(), orphanRev, below, limit)
+		(SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev > ? AND rev < ? LIMIT ?)`, before.UnixMicro(), orphanSerial, below, limit)
 }
 
-// orphan makes orphans of some of the records after a revision, and says how many.
-func (d *database) orphan(ctx context.Context, after store.Revision, limit int) (int64, error) {
-	return d.change(ctx, `UPDATE records SET rev = ? WHERE rowid IN (SELECT rowid FROM records WHERE rev > ? LIMIT ?)`, orphanRev, after, limit)
+// orphan makes orphans of some of the records after a serial, and says how many.
+func (d *database) orphan(ctx context.Context, after ident.Serial, limit int) (int64, error) {
+	return d.change(ctx, `UPDATE records SET rev = ? WHERE rowid IN (SELECT rowid FROM records WHERE rev > ? LIMIT ?)`, orphanSerial, after, limit)
 }
 
 func (d *database) change(ctx context.Context, statement string, args ...any) (int64, error) {

@@ -32,7 +32,7 @@ type Sink interface {
 	Close()
 }
 
-// progress is a sink's entry in the store.
+// progress is a sink's entry in the root store.
 type progress struct {
 	Delivered place          `cbor:"1,keyasint"`
 	By        ident.NodeName `cbor:"2,keyasint"`
@@ -71,7 +71,7 @@ func (e *exporter) export(ctx context.Context) error {
 		if mine {
 			limit = exportBatch
 		}
-		rows, err := e.db.after(ctx, current.Delivered, held.Rev, limit)
+		rows, err := e.db.after(ctx, current.Delivered, held.Serial, limit)
 		if rev != e.rev || len(rows) == 0 {
 			e.rev, e.tended = rev, time.Now()
 		}
@@ -124,13 +124,13 @@ func (a *Archive) expire(ctx context.Context) error {
 	if a.held.Load() == nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
 		return nil
 	}
-	below := store.Revision(math.MaxInt64)
+	below := ident.Serial(math.MaxInt64)
 	for _, sink := range a.config.Sinks {
 		current, _, err := a.readProgress(ctx, sink)
 		if err != nil {
 			return err
 		}
-		below = min(below, current.Delivered.Rev)
+		below = min(below, current.Delivered.Serial)
 	}
 	for {
 		deleted, err := a.db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)

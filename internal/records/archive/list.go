@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -27,8 +28,9 @@ func parseCursor(cursor string) (bound, error) {
 	return bound{micros, ident.CallID(id)}, nil
 }
 
-// selection turns a query into one range of one index, whatever its filters and however deep its page.
-func selection(query records.Query) (clauses string, args []any, err error) {
+// selection turns a query into one range of one index, whatever its filters and however deep its page. With reached,
+// it selects the calls of other tenants that came to the query's.
+func selection(query records.Query, reached bool) (clauses string, args []any, err error) {
 	low, high, order := bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}, "ended, id"
 	if !query.Since.IsZero() {
 		low.ended = query.Since.UnixMicro()
@@ -58,19 +60,31 @@ func selection(query records.Query) (clauses string, args []any, err error) {
 	if query.ID != "" {
 		index, filters, args = "", filters+" AND id = ?", append(args, query.ID)
 	}
-	return index + " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)" + filters + " ORDER BY " + order, args, nil
+	clauses, args = " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)"+filters+" ORDER BY "+order+" LIMIT ?", append(args, pageSize(query)+1)
+	if reached {
+		return "WHERE id IN (SELECT id FROM reached" + clauses + ")", args, nil
+	}
+	return index + clauses, args, nil
+}
+
+func pageSize(query records.Query) int {
+	return min(cmp.Or(max(query.Limit, 0), records.DefaultLimit), records.MaxLimit)
+}
+
+func (d *database) selected(ctx context.Context, query records.Query, reached bool) ([]row, error) {
+	clauses, args, err := selection(query, reached)
+	if err != nil {
+		return nil, err
+	}
+	return d.query(ctx, clauses, args...)
 }
 
 func (d *database) list(ctx context.Context, query records.Query) (page records.Packed, err error) {
-	limit := records.DefaultLimit
-	if query.Limit > 0 {
-		limit = min(query.Limit, records.MaxLimit)
+	limit := pageSize(query)
+	rows, err := d.selected(ctx, query, false)
+	if err == nil && query.Tenant != "" {
+		rows, err = d.tenantsView(ctx, query, rows)
 	}
-	clauses, args, err := selection(query)
-	if err != nil {
-		return page, err
-	}
-	rows, err := d.query(ctx, clauses+" LIMIT ?", append(args, limit+1)...)
 	if err != nil {
 		return page, err
 	}

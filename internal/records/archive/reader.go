@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/codec"
-	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/records"
-	"stayline/internal/store"
 	"stayline/internal/store/etcd"
+	"stayline/internal/store/replica"
 )
 
 const (
@@ -24,10 +23,13 @@ const (
 
 // Reader implements records.Reader. A member answers only after it has collected everything up to the moment
 // of the query, so any one member's answer is complete.
-type Reader struct{ client *etcd.Client }
+type Reader struct {
+	client *etcd.Client
+	ledger replica.Log
+}
 
 // NewReader returns a reader for any node.
-func NewReader(client *etcd.Client) Reader { return Reader{client} }
+func NewReader(client *etcd.Client, log replica.Log) Reader { return Reader{client, log} }
 
 // List implements records.Reader.
 func (r Reader) List(ctx context.Context, query records.Query) (records.Page, error) {
@@ -41,7 +43,7 @@ func (r Reader) List(ctx context.Context, query records.Query) (records.Page, er
 
 // ListPacked implements records.Reader.
 func (r Reader) ListPacked(ctx context.Context, query records.Query) (records.Packed, error) {
-	if _, _, err := selection(query); err != nil {
+	if _, _, err := selection(query, false); err != nil {
 		return records.Packed{}, err
 	}
 	type answer struct {
@@ -79,19 +81,12 @@ func (r Reader) ListPacked(ctx context.Context, query records.Query) (records.Pa
 // can be any time after its start. So the oldest call without a record sets the bound.
 func (r Reader) CompleteUntil(ctx context.Context) (time.Time, error) {
 	until := clock.Now().Add(-admissionSlack)
-	// One read, because a call that changes owner changes key, and could slip between two pages.
-	result, err := r.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.OwnedPrefix, Prefix: true}}})
+	oldest, err := ledger.Get(ctx, r.ledger, &ledger.FindOldest{})
 	if err != nil {
 		return time.Time{}, err
 	}
-	for _, entry := range result.Pages[0].Entries {
-		call, err := codec.Decode[cluster.Owned](entry.Value)
-		if err != nil {
-			return time.Time{}, fmt.Errorf("%s: %w", entry.Key, err)
-		}
-		if !call.Summary.Ended && call.Summary.StartedAt.Before(until) {
-			until = call.Summary.StartedAt
-		}
+	if !oldest.Since.IsZero() && oldest.Since.Before(until) {
+		until = oldest.Since
 	}
 	return until, nil
 }

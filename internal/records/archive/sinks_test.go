@@ -20,7 +20,6 @@ import (
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
-	"stayline/internal/store"
 	"stayline/internal/store/memory"
 	"stayline/internal/store/storetest"
 )
@@ -123,7 +122,7 @@ func TestRetentionWaitsForEverySink(t *testing.T) {
 	s.awaitTrim()
 	recent := record(1000)
 	recent.EndedAt = epoch.Add(2 * time.Hour)
-	storetest.Do(t, s.client, store.Txn{Then: []store.Op{recent.Put()}})
+	s.end(recent)
 	time.Sleep(3 * time.Second) // Retention has run.
 	if got := s.list(records.Query{}); len(got) != 11 {
 		t.Fatalf("%d of 11 undelivered records are left", len(got))
@@ -174,7 +173,7 @@ func TestPostgresThroughOutagesAndCrashes(t *testing.T) {
 	awkward := record(1 << 20)
 	awkward.From, awkward.FromName = `'); DROP TABLE stayline_records; -- \u0000`, "nul\x00 and not UTF-8 \xff"
 	awkward.AnsweredAt, awkward.BillableMS = &epoch, 1234
-	storetest.Do(t, s.client, store.Txn{Then: []store.Op{awkward.Put()}})
+	s.end(awkward)
 	s.write(3000)
 	awaitRows(3001)
 

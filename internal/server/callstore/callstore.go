@@ -1,16 +1,17 @@
-// Package callstore is a server's one door to what is stored for each call: it admits, saves and ends calls, claims
-// them, finds their owners and lists a lost server's. No other part knows how any of that is stored.
+// Package callstore is a server's one door to the ledger's calls: it admits, saves and ends calls, claims them, finds
+// their owners and lists a lost server's. No other part knows how any of that is stored.
 //
 // Every method is called on the loop and runs its callback there, later. None runs once the incarnation is fenced.
 package callstore
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/server/part"
 	"stayline/internal/store"
 )
@@ -20,49 +21,49 @@ const HeartbeatEvery = time.Second
 
 // Store is one incarnation's door.
 type Store struct {
-	env        *part.Env
-	congestion congestion
+	env    *part.Env
+	ledger *ledger.Session
 }
 
 // New returns the door of an incarnation.
-func New(env *part.Env) *Store { return &Store{env: env} }
+func New(env *part.Env, session *ledger.Session) *Store { return &Store{env: env, ledger: session} }
 
-// Version is what a call's last save or claim left in the store. The next save succeeds only if that is still there.
+// Version is what a call's last save or claim left in the ledger. The next save succeeds only if that is still there.
 // It is zero until the call is admitted.
 type Version struct {
-	rev  store.Revision
-	key  string   // Of the ownership record.
-	uses []string // The keys of its uses.
+	serial ident.Serial
+	uses   []call.Scope
 }
 
 // Admitted reports whether the call has been stored.
-func (v Version) Admitted() bool { return v.rev != 0 }
+func (v Version) Admitted() bool { return v.serial != 0 }
 
-// Congested reports whether the store has more work than it can do.
-func (s *Store) Congested() bool { return s.congestion.congested(s.env.Now()) }
-
-// Heartbeat stores when this server was last known to work. That bounds the end of calls that nobody saw end.
-func (s *Store) Heartbeat(alive time.Time, done func()) {
-	txn := store.Txn{Then: []store.Op{{Key: heartbeatKey(s.env.Self), Value: codec.Encode(alive)}}, Urgent: true}
-	s.env.Root.Submit(txn, func(store.Result) { done() })
+// onLoop passes an answer to the loop, unless the session has ended: the incarnation ends with it.
+func onLoop[A any](s *Store, done func(A, error)) func(A, error) {
+	return func(answer A, err error) {
+		if !errors.Is(err, store.ErrFenced) && !errors.Is(err, store.ErrClosed) {
+			s.env.Loop.Post(func() { done(answer, err) })
+		}
+	}
 }
 
-// Forget returns the write that deletes what is left of a lost server once it has no calls.
-func Forget(inc ident.Incarnation) store.Op { return store.Op{Key: heartbeatKey(inc), Delete: true} }
-
-func heartbeatKey(inc ident.Incarnation) string { return fmt.Sprintf("alive/%016x", uint64(inc)) }
-
-// Fence makes the store refuse the server's writes.
-func (s *Store) Fence(server cluster.Server) { s.env.Root.Write(cluster.Fence(server)) }
-
-// FenceUnchanged is Fence if server.LastWrite is still the server's last write, so that a list from before the fence
-// holds after it. If the server has written since, and nobody has fenced it, it calls changed.
-func (s *Store) FenceUnchanged(server cluster.Server, changed func()) {
-	txn, writer := cluster.Fence(server), store.WriterKey(server.Incarnation)
-	txn.If, txn.Reads = append(txn.If, store.Cond{Key: writer, Rev: server.LastWrite}), []store.Query{{Key: writer}}
-	s.env.Root.WriteThen(txn, func(result store.Result) {
-		if result.Err == nil && len(result.Pages[0].Entries) > 0 {
-			changed()
+// Heartbeat stores when this server was last known to work. That bounds the end of calls that nobody saw end.
+// It is done once the root store has answered too, since a server that cannot reach it can inherit no address.
+func (s *Store) Heartbeat(alive time.Time, done func()) {
+	waiting := 2
+	answered := func() {
+		if waiting--; waiting == 0 {
+			done()
 		}
-	})
+	}
+	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Alive{At: alive, Seen: s.env.View.Rev}, onLoop(s, func(ledger.Done, error) { answered() }))
+	s.env.Root.Submit(store.Txn{Reads: []store.Query{{Key: store.WriterKey(s.env.Self)}}, Urgent: true}, func(store.Result) { answered() })
+}
+
+// FenceRoot makes the root store refuse the server's writes, and the grantors its renewals.
+func (s *Store) FenceRoot(server cluster.Server) { s.env.Root.Write(cluster.Fence(server)) }
+
+// FenceLedger makes the ledger refuse the server's commands.
+func (s *Store) FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error)) {
+	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Fence{Server: inc}, onLoop(s, done))
 }

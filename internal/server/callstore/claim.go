@@ -1,64 +1,41 @@
 package callstore
 
 import (
-	"stayline/internal/base/codec"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
-	"stayline/internal/store"
+	"stayline/internal/ledger"
 )
 
-// MaxClaims keeps a transaction of claims well within the store's limits.
-const MaxClaims = 256
+// MaxClaims is more than a share usually has. It bounds the answer, which holds each call's value.
+const MaxClaims = 4096
 
-// Claim replaces a call's ownership record, if that is still at the revision of Was.
+// Claim replaces a call's ownership record, if that is still at the serial of Was.
 type Claim struct{ Was, Owned cluster.Owned }
 
-// Claimed is a call that has been won.
+// Claimed is the outcome of a Claim.
 type Claimed struct {
+	Won     bool
 	Version Version
 	Machine call.Machine
-	Err     error // Its stored value is unreadable.
+	Err     error // It was won, but its stored value is unreadable.
 }
 
-// Claim takes and reads the calls in one step. If any of them has changed it takes none, and gives done nil.
+// Claim takes and reads the calls in one step. Each is won or lost by itself.
 func (s *Store) Claim(claims []Claim, done func([]Claimed)) {
-	txn := store.Txn{Urgent: true}
-	for _, claim := range claims {
-		was, owned := claim.Was, claim.Owned
-		txn.If = append(txn.If, store.Cond{Key: was.Key(), Rev: was.Rev})
-		txn.Then = append(txn.Then,
-			store.Op{Key: owned.Key(), Value: codec.Encode(owned)},
-			store.Op{Key: cluster.HeadKey(owned.ID), Value: codec.Encode(cluster.Head{Owner: owned.Owner, Epoch: owned.Epoch})})
-		if was.Key() != owned.Key() {
-			txn.Then = append(txn.Then, store.Op{Key: was.Key(), Delete: true})
+	command := ledger.Claim{Seen: s.env.View.Rev, Bids: make([]ledger.Bid, len(claims))}
+	for i, claim := range claims {
+		command.Bids[i] = ledger.Bid{ID: claim.Was.ID, Serial: claim.Was.Serial, Via: claim.Owned.Via, LastAlive: claim.Owned.LastAlive}
+	}
+	ledger.Submit(s.ledger, ledger.Urgent, &command, onLoop(s, func(answer ledger.Claimed, _ error) { // After an error none is won.
+		outcomes := make([]Claimed, len(claims))
+		for i, value := range answer.Values {
+			if outcome := &outcomes[i]; value != nil {
+				outcome.Won = true
+				if outcome.Machine, outcome.Err = call.Decode(value); outcome.Err == nil {
+					outcome.Version = Version{answer.Serial, outcome.Machine.Uses()}
+				}
+			}
 		}
-		txn.Reads = append(txn.Reads, store.Query{Key: cluster.StateKey(owned.ID)})
-	}
-	s.env.Root.Submit(txn, func(result store.Result) {
-		if result.Err != nil || !result.OK {
-			done(nil)
-			return
-		}
-		won := make([]Claimed, len(claims))
-		for i, claim := range claims {
-			won[i] = claimed(claim.Owned, result.Rev, result.Pages[i])
-		}
-		done(won)
-	})
-}
-
-func claimed(owned cluster.Owned, rev store.Revision, state store.Page) Claimed {
-	var stored []byte
-	for _, entry := range state.Entries {
-		stored = entry.Value
-	}
-	machine, err := call.Decode(stored)
-	if err != nil {
-		return Claimed{Err: err}
-	}
-	version := Version{rev: rev, key: owned.Key()}
-	for _, u := range usesOf(owned.ID, machine) {
-		version.uses = append(version.uses, u.key)
-	}
-	return Claimed{Version: version, Machine: machine}
+		done(outcomes)
+	}))
 }

@@ -1,14 +1,14 @@
 package callstore
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )
@@ -30,94 +30,80 @@ type Write struct {
 // Saved is the outcome of one Write.
 type Saved struct {
 	Version Version
-	Owned   cluster.Owned // As stored, with its revision.
+	Owned   cluster.Owned // As stored, with its serial.
 	// Counts has the calls in the whole cluster, this one included, of each limited scope that it has begun to use.
 	Counts map[call.Scope]int
 }
 
-// Save applies all the writes or none. A store that is too busy refuses an admission, but never a call that it has.
+// Save applies all the writes or none. A ledger that is too busy refuses an admission, but never a call that it has.
 func (s *Store) Save(writes []Write, done func([]Saved, error)) {
-	var txn store.Txn
-	saves, admitted := make([]Saved, len(writes)), writes[0].Was.Admitted()
-	for i, write := range writes {
-		saves[i] = prepare(&txn, write)
+	command, saves := &ledger.Save{Writes: make([]ledger.Write, len(writes))}, make([]Saved, len(writes))
+	for i, w := range writes {
+		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
+		command.Writes[i], saves[i] = prepare(w)
 	}
-	var attempt func()
-	attempt = func() {
-		sent := s.env.Now()
-		s.env.Root.Submit(txn, func(result store.Result) {
-			switch {
-			case errors.Is(result.Err, store.ErrBusy) && admitted:
-				s.env.Loop.After(busyRetry, attempt)
-			case result.Err != nil || !result.OK:
-				done(nil, cmp.Or(result.Err, ErrTaken))
-			default:
-				s.congestion.noteSave(sent, s.env.Now())
-				for i := range saves {
-					saves[i].complete(result)
-				}
-				done(saves, nil)
-			}
-		})
-	}
-	attempt()
+	s.send(command, func(answer ledger.Saved, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		for i := range saves {
+			saves[i].complete(writes[i].Was, answer.Serial, answer.Counts[i])
+		}
+		done(saves, nil)
+	})
 }
 
-// prepare adds a write to the transaction. Until complete, Counts has each scope's place among the reads.
-func prepare(txn *store.Txn, w Write) Saved {
-	id, was := w.Owned.ID, w.Was
-	saved := Saved{Owned: w.Owned, Version: Version{key: w.Owned.Key()}}
-	if !was.Admitted() {
-		txn.If = append(txn.If, store.Cond{Key: cluster.HeadKey(id)})
-	} else {
-		txn.If = append(txn.If, store.Cond{Key: was.key, Rev: was.rev})
-		if w.Done || was.key != saved.Version.key {
-			txn.Then = append(txn.Then, store.Op{Key: was.key, Delete: true})
+func (s *Store) send(command *ledger.Save, done func(ledger.Saved, error)) {
+	ledger.Submit(s.ledger, ledger.Usual, command, onLoop(s, func(answer ledger.Saved, err error) {
+		switch {
+		case errors.Is(err, store.ErrBusy) && command.Writes[0].Serial != 0:
+			s.env.Loop.After(busyRetry, func() { s.send(command, done) })
+			return
+		case err != nil:
+		case answer.Refusal == ledger.Taken:
+			err = ErrTaken
+		case answer.Refusal == ledger.Full:
+			err = store.ErrBusy
 		}
+		done(answer, err)
+	}))
+}
+
+func prepare(w Write) (write ledger.Write, saved Saved) {
+	saved.Owned = w.Owned
+	if write.End = w.Done; w.Done {
+		write.ID, write.Serial, write.Seen = w.Owned.ID, w.Owned.Serial, w.Owned.Seen
+	} else {
+		write.Call, saved.Version.uses = ledger.CallOf(w.Owned), w.Machine.Uses()
+		write.Value, write.Absorbed = w.Machine.Encode(), w.Machine.Absorbed()
 	}
-	if !was.Admitted() || w.Done {
-		head := cluster.Head{Owner: w.Owned.Owner, Epoch: w.Owned.Epoch, Gone: w.Done}
-		txn.Then = append(txn.Then, store.Op{Key: cluster.HeadKey(id), Value: codec.Encode(head), Fleeting: w.Done})
+	for _, scope := range saved.Version.uses {
+		write.Uses = append(write.Uses, string(scope))
 	}
 	if w.Record != nil {
-		txn.Then = append(txn.Then, w.Record.Put())
+		write.Record = codec.Encode(w.Record)
 	}
-	if w.Done {
-		txn.Then = append(txn.Then, store.Op{Key: cluster.StateKey(id), Delete: true})
-	} else {
-		txn.Then = append(txn.Then,
-			store.Op{Key: saved.Version.key, Value: codec.Encode(w.Owned)},
-			store.Op{Key: cluster.StateKey(id), Value: w.Machine.Encode()})
-		saved.addUses(txn, w)
-	}
-	for _, key := range was.uses {
-		if !slices.Contains(saved.Version.uses, key) {
-			txn.Then = append(txn.Then, store.Op{Key: key, Delete: true})
-		}
-	}
-	return saved
+	return write, saved
 }
 
-func (saved *Saved) addUses(txn *store.Txn, w Write) {
-	for _, u := range usesOf(w.Owned.ID, w.Machine) {
-		saved.Version.uses = append(saved.Version.uses, u.key)
-		if slices.Contains(w.Was.uses, u.key) {
-			continue
-		}
-		txn.Then = append(txn.Then, store.Op{Key: u.key})
-		if _, counted := saved.Counts[u.scope]; u.scope != "" && !counted {
+func (saved *Saved) complete(was Version, serial ident.Serial, counts []int) {
+	saved.Version.serial, saved.Owned.Serial = serial, serial
+	for i, scope := range saved.Version.uses {
+		if times(saved.Version.uses, scope) > times(was.uses, scope) {
 			if saved.Counts == nil {
 				saved.Counts = map[call.Scope]int{}
 			}
-			saved.Counts[u.scope] = len(txn.Reads)
-			txn.Reads = append(txn.Reads, store.Query{Key: usePrefix(u.scope), Prefix: true, CountOnly: true})
+			saved.Counts[scope] = counts[i]
 		}
 	}
 }
 
-func (saved *Saved) complete(result store.Result) {
-	saved.Version.rev, saved.Owned.Rev = result.Rev, result.Rev
-	for scope, page := range saved.Counts {
-		saved.Counts[scope] = result.Pages[page].Count
+func times(uses []call.Scope, scope call.Scope) (n int) {
+	for _, use := range uses {
+		if use == scope {
+			n++
+		}
 	}
+	return n
 }

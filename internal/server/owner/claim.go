@@ -24,7 +24,7 @@ func (o *Owner) Claim(bids []takeover.Bid) {
 	}
 }
 
-// claim takes and reads the calls in one transaction. If any has changed, each is tried by itself.
+// claim takes and reads the calls in one command.
 func (o *Owner) claim(bids ...takeover.Bid) {
 	var (
 		placed []takeover.Bid
@@ -43,18 +43,13 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 	if len(placed) == 0 {
 		return
 	}
-	o.Store.Claim(claims, func(won []callstore.Claimed) {
+	o.Store.Claim(claims, func(outcomes []callstore.Claimed) {
 		for i, b := range placed {
 			delete(o.claiming, b.Was.ID)
-			switch {
-			case won != nil:
-				o.adopt(calls[i], won[i], b.Adopted)
-				b.Done(true)
-			case len(placed) > 1:
-				o.claim(b)
-			default:
-				b.Done(false)
+			if outcomes[i].Won {
+				o.adopt(calls[i], outcomes[i], b.Adopted)
 			}
+			b.Done(outcomes[i].Won)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,36 +12,43 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
-	"stayline/internal/store"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 )
 
-// contested is a store in which one ownership record has changed. It counts the claims in each transaction.
-type contested struct {
-	changed string
-	claims  []int
+// counting notes how many bids each claim has.
+type counting struct {
+	*ledgertest.Log
+	bids []int
 }
 
-func (c *contested) Submit(txn store.Txn, done func(store.Result)) {
-	c.claims = append(c.claims, len(txn.If))
-	lost := slices.ContainsFunc(txn.If, func(cond store.Cond) bool { return cond.Key == c.changed })
-	done(store.Result{OK: !lost, Pages: make([]store.Page, len(txn.Reads)), Err: txn.Check()})
+func (c *counting) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
+	for _, command := range ledger.Commands(batch) {
+		c.bids = append(c.bids, len(command.(*ledger.Claim).Bids))
+	}
+	c.Log.Propose(ctx, batch, urgent, done)
 }
 
 func TestSilentCallsAreClaimedTogetherAndAChangedOneCostsOnlyItself(t *testing.T) {
 	var bids []takeover.Bid
-	won := map[ident.CallID]bool{}
+	won, log := map[ident.CallID]bool{}, &counting{Log: ledgertest.New()}
+	other := log.Session(t.Context(), 2)
 	for i := range callstore.MaxClaims + 2 {
 		id := ident.CallID(fmt.Sprint(i))
-		bids = append(bids, takeover.Bid{Was: cluster.Owned{ID: id, Owner: 2, Epoch: 1}, Done: func(ok bool) { won[id] = ok }})
+		saved, err := ledgertest.Submit(other, &ledger.Save{Writes: []ledger.Write{{Call: ledger.Call{ID: id, Offered: true, Value: []byte{0}}}}})
+		nettest.Must(t, err)
+		bids = append(bids, takeover.Bid{Was: cluster.Owned{ID: id, Owner: 2, Epoch: 1, Serial: saved.Serial}, Done: func(ok bool) { won[id] = ok }})
 	}
-	last, loop := bids[len(bids)-1].Was, looptest.New()
-	session := &contested{changed: last.Key()}
-	env := parttest.Env(loop, parttest.View(1), 1, session)
-	New(Config{Env: env, Store: callstore.New(env), Takeover: takeover.New(env, nil, takeover.Effects{})}).Claim(bids)
+	last, loop := &bids[len(bids)-1].Was, looptest.New()
+	last.Serial--
+	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
+	calls := callstore.New(env, ledgertest.SessionOn(t.Context(), log, 1))
+	New(Config{Env: env, Store: calls, Takeover: takeover.New(env, nil, takeover.Effects{})}).Claim(bids)
 	loop.Advance(0)
-	if want := []int{callstore.MaxClaims, 2, 1, 1}; !slices.Equal(session.claims, want) {
-		t.Errorf("the transactions had %v claims, want %v", session.claims, want)
+	if want := []int{callstore.MaxClaims, 2}; !slices.Equal(log.bids, want) {
+		t.Errorf("the commands had %v bids, want %v", log.bids, want)
 	}
 	for _, b := range bids {
 		if ok, settled := won[b.Was.ID]; !settled || ok != (b.Was.ID != last.ID) {

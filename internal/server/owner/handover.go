@@ -43,7 +43,7 @@ func (o *Owner) handOver(c *hosted) {
 		o.drop(c)
 		o.offers++
 		owned.LastAlive = began
-		offer := peer.Offer{Call: owned, Rev: owned.Rev}
+		offer := peer.Offer{Call: owned}
 		o.SendPeer(c.heir, peer.Message{Offer: &offer})
 		o.Loop.After(offerTime, func() {
 			o.claim(takeover.Bid{Was: owned, Adopted: call.Adopted{Planned: true, LastAlive: began}, Done: func(bool) { o.offers-- }})
@@ -53,6 +53,5 @@ func (o *Owner) handOver(c *hosted) {
 
 // Offered claims a call that another server has stopped running.
 func (o *Owner) Offered(offer peer.Offer) {
-	offer.Call.Rev = offer.Rev
 	o.claim(takeover.Bid{Was: offer.Call, Adopted: call.Adopted{Planned: true, LastAlive: offer.Call.LastAlive}, Done: func(bool) {}})
 }

@@ -177,10 +177,10 @@ func (p *Plan) Local(call cluster.Owned, server ident.Incarnation) []netip.Addr 
 }
 
 // heldBefore compares revisions, not times. An owner saves a call after one of its addresses has moved,
-// so an address that changed hands since the last save was inherited in this fault or never repaired.
+// so an address that changed hands after the view of the last save was inherited in this fault or never repaired.
 func (p *Plan) heldBefore(call cluster.Owned, ip netip.Addr, server ident.Incarnation) bool {
 	address, known := p.view.Addresses[ip]
-	return known && address.Holder == server && address.Rev < call.Rev && p.view.Reachable(ip)
+	return known && address.Holder == server && address.Rev <= call.Seen && p.view.Reachable(ip)
 }
 
 // Any spreads calls evenly over the servers that may be given work. It returns 0 if none is live.

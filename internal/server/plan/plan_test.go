@@ -51,7 +51,7 @@ func inherit(view *cluster.View, at netip.Addr, heir ident.Incarnation) {
 
 // callOf returns a call of server 1.
 func callOf(ends ...cluster.End) cluster.Owned {
-	call := cluster.Owned{ID: "call", Owner: 1, Rev: savedAt, Summary: cluster.CallSummary{Ends: ends}}
+	call := cluster.Owned{ID: "call", Owner: 1, Seen: savedAt, Summary: cluster.CallSummary{Ends: ends}}
 	call.Via = plan.New(steadyCluster(5)).Via(call)
 	return call
 }

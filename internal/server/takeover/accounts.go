@@ -3,7 +3,6 @@ package takeover
 import (
 	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
-	"stayline/internal/server/callstore"
 	"stayline/internal/server/part"
 	"stayline/internal/store"
 )
@@ -23,7 +22,7 @@ func (a Accounts) Record(account cluster.Takeover) {
 func (a Accounts) Remove(server cluster.Server) {
 	a.Root.Submit(store.Txn{
 		If:    []store.Cond{{Key: server.Key(), Rev: server.Rev}},
-		Then:  []store.Op{{Key: server.Key(), Delete: true}, callstore.Forget(server.Incarnation)},
+		Then:  []store.Op{{Key: server.Key(), Delete: true}},
 		Reads: []store.Query{{Key: cluster.TakeoverPrefix, Prefix: true, CountOnly: true}},
 	}, func(result store.Result) {
 		if result.OK && result.Pages[0].Count > keptAccounts {

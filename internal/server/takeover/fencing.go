@@ -5,13 +5,14 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/ledger"
 )
 
 const (
 	// A report that has brought no fence in this time was of an earlier trouble, and does not date a takeover.
 	reportLifetime = 3 * time.Second
-	// About this many servers write a fence at its first report, and all at the next. Each write that loses
-	// passes through the store's log ahead of the claims.
+	// About this many servers write the root store's fence at its first report, and all at the next. Each write that loses
+	// passes through that log ahead of the addresses' moves.
 	firstFencers = 12
 )
 
@@ -39,33 +40,44 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 		t.Loop.After(t.Lease/4, func() { t.stepIn(inc) })
 	}
 	t.reported[inc] = r
-	// A fence without the list would spoil the others' lists too. They are about to come, since both need the same store.
-	if !first || !t.listingAhead(inc) {
-		t.fence(inc)
+	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
+		t.listAhead(inc)
 	}
+	t.fenceLedger(inc)
+	t.fenceRoot(inc)
 }
 
 func (t *Takeover) stepIn(inc ident.Incarnation) {
 	if r, reported := t.reported[inc]; reported {
 		r.standsBy = false
-		if t.reported[inc] = r; !t.listingAhead(inc) {
-			t.fence(inc)
-		}
+		t.reported[inc] = r
+		t.fenceRoot(inc)
 	}
 }
 
-// fence acts on a fresh report. If the incarnation has written nothing since its calls were listed, the fence says so.
-func (t *Takeover) fence(inc ident.Incarnation) {
-	if r := t.reported[inc]; !t.View.Live(inc) || r.standsBy || t.Now().Sub(r.last) > t.Lease {
+// fenceRoot acts on a fresh report.
+func (t *Takeover) fenceRoot(inc ident.Incarnation) {
+	if r := t.reported[inc]; t.View.Live(inc) && !r.standsBy && t.Now().Sub(r.last) <= t.Lease {
+		t.do.FenceRoot(t.View.Servers[inc])
+	}
+}
+
+// fenceLedger is done by every survivor, since each needs the answer. If only this fence is ever written, the server
+// finds its heartbeat refused and gives up its lease. If only the root's is, the survivors write this one when they see it.
+func (t *Takeover) fenceLedger(inc ident.Incarnation) {
+	if _, asked := t.final[inc]; asked {
 		return
 	}
-	server := t.View.Servers[inc]
-	if server.LastWrite = t.ahead[inc].lastWrite(); server.LastWrite == 0 {
-		t.do.Fence(server)
-		return
-	}
-	t.do.FenceUnchanged(server, func() {
-		delete(t.ahead, inc)
-		t.fence(inc)
+	t.final[inc] = nil
+	t.do.FenceLedger(inc, func(final ledger.Fenced, err error) {
+		if _, listed := t.View.Servers[inc]; err != nil || !listed {
+			delete(t.final, inc)
+			return
+		}
+		t.final[inc] = &final
+		if ahead := t.ahead[inc]; ahead != nil && ahead.found != nil && ahead.found.LastChange != final.LastChange {
+			t.listAhead(inc) // While the grantors are not yet quiet.
+		}
+		t.Reconcile()
 	})
 }

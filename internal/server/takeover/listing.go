@@ -9,7 +9,6 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/server/callstore"
-	"stayline/internal/store"
 )
 
 // AheadLifetime outlasts the wait from a suspicion to its fence.
@@ -24,17 +23,18 @@ type listAhead struct {
 
 // Suspected says that a majority of grantors have not heard the incarnation for half its lease.
 func (t *Takeover) Suspected(inc ident.Incarnation) {
-	if inc == t.Self || !t.View.Live(inc) || t.listingAhead(inc) {
-		return
+	if inc != t.Self && t.View.Live(inc) && !t.listingAhead(inc) {
+		t.listAhead(inc)
 	}
-	plan := t.Plan.Without(inc)
-	ahead := &listAhead{via: plan.Share(t.Self), askedAt: t.Now()}
+}
+
+func (t *Takeover) listAhead(inc ident.Incarnation) {
+	ahead := &listAhead{via: t.Plan.Without(inc).Share(t.Self), askedAt: t.Now()}
 	t.ahead[inc] = ahead
-	t.do.List(callstore.Share{Of: inc, Via: ahead.via, Count: plan.Coordinator(inc) == t.Self}, func(found *callstore.Listing) {
+	t.do.List(callstore.Share{Of: inc, Via: ahead.via}, func(found *callstore.Listing) {
 		if ahead.found = found; found == nil {
 			delete(t.ahead, inc)
 		}
-		t.fence(inc)
 		t.Reconcile()
 	})
 }
@@ -43,27 +43,18 @@ func (t *Takeover) listingAhead(inc ident.Incarnation) bool {
 	return t.ahead[inc] != nil && t.ahead[inc].found == nil
 }
 
-// lastWrite is 0 if there is no list.
-func (a *listAhead) lastWrite() store.Revision {
-	if a == nil || a.found == nil {
-		return 0
-	}
-	return a.found.LastWrite
-}
-
-// takeListAhead returns the list only if it is what a list after the fence would be. Before the fence a record changes
-// in two ways: its owner writes, which the fence rules out by naming the last write, or it was offered and is claimed.
+// takeListAhead returns the list only if it is what a list after the fence would be: the ledger says that none of the
+// server's calls has changed in between.
 func (t *Takeover) takeListAhead(inc ident.Incarnation) *callstore.Listing {
-	ahead := t.ahead[inc]
+	ahead, final := t.ahead[inc], t.final[inc]
 	delete(t.ahead, inc)
-	switch last := ahead.lastWrite(); {
-	case last == 0 || last != t.View.Servers[inc].LastWrite:
-		return nil
-	case slices.ContainsFunc(ahead.found.Calls, func(o callstore.Listed) bool { return o.Offered }):
+	switch {
+	case ahead == nil || ahead.found.LastChange != final.LastChange:
 		return nil
 	case slices.ContainsFunc(t.Plan.Share(t.Self), func(ip netip.Addr) bool { return !slices.Contains(ahead.via, ip) }):
 		return nil
 	}
+	ahead.found.LastAlive = final.LastAlive
 	return ahead.found
 }
 

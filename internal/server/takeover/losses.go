@@ -76,6 +76,7 @@ func (t *Takeover) NoteFences() {
 			for _, other := range t.lost {
 				other.replanned = true
 			}
+			t.fenceLedger(server.Incarnation)
 			t.do.Fenced(server.Incarnation)
 			t.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
 		}
@@ -86,6 +87,7 @@ func (t *Takeover) NoteFences() {
 			t.listed(t.lost[inc])
 			t.writeAccount(t.lost[inc])
 			delete(t.lost, inc)
+			delete(t.final, inc)
 		}
 	}
 }

@@ -21,11 +21,14 @@ const (
 	strayTime = 2 * time.Second
 )
 
-// Sweep takes what is due of each quiet server's calls.
+// Sweep takes what is due of the calls of each server that is quiet and fenced in both logs.
 func (t *Takeover) Sweep() {
 	for _, inc := range slices.Sorted(maps.Keys(t.lost)) {
 		l := t.lost[inc]
-		if t.IsQuiet(inc) && !l.listing && !t.listingAhead(inc) && (l.replanned || len(l.inheriting) == 0 && !l.resweep.Running()) {
+		if !t.IsQuiet(inc) {
+			continue
+		}
+		if t.fenceLedger(inc); t.final[inc] != nil && !l.listing && !t.listingAhead(inc) && (l.replanned || len(l.inheriting) == 0 && !l.resweep.Running()) {
 			t.sweep(inc, l)
 		}
 	}
@@ -48,7 +51,7 @@ func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
 	}
 	l.listing = true
 	coordinates := t.Plan.Coordinator(inc) == t.Self
-	share := callstore.Share{Of: inc, Via: t.Plan.Share(t.Self), Count: coordinates, All: coordinates && t.Now().Sub(l.account.QuietAt) > strayTime}
+	share := callstore.Share{Of: inc, Via: t.Plan.Share(t.Self), All: coordinates && t.Now().Sub(l.account.QuietAt) > strayTime}
 	t.do.List(share, func(found *callstore.Listing) {
 		l.listing = false
 		t.takeShare(l, found)
@@ -64,7 +67,7 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 		return
 	}
 	t.listed(l)
-	if found.NoneLeft {
+	if found.NoneLeft && t.Plan.Coordinator(l.account.Lost) == t.Self {
 		t.remove(l.account.Lost)
 	}
 	if !found.LastAlive.IsZero() {

@@ -3,9 +3,9 @@
 //
 //	event       what follows
 //	Suspected   list this survivor's share of the server's calls, ahead of need (listing.go)
-//	Reported    fence the server (fencing.go)
+//	Reported    fence the server in the root store and in the ledger, both at once (fencing.go)
 //	NoteFences  open an account of the loss (losses.go)
-//	Quiet       allow Sweep, and allow the holder to inherit addresses
+//	Quiet       allow the holder to inherit addresses and, once the ledger has the fence too, allow Sweep
 //	Sweep       reopen the audio of the share, then claim its calls; in the end, remove the server (sweep.go)
 //
 // Package plan says who gets what. Conditional writes settle any disagreement between survivors.
@@ -18,6 +18,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part"
 )
@@ -25,10 +26,10 @@ import (
 // Effects are all that a takeover does. Callbacks run later, on the loop.
 type Effects struct {
 	// List gives done nil if the store refuses.
-	List  func(share callstore.Share, done func(*callstore.Listing))
-	Fence func(server cluster.Server)
-	// FenceUnchanged fences the server if it has written nothing since server.LastWrite, and otherwise calls changed.
-	FenceUnchanged func(server cluster.Server, changed func())
+	List func(share callstore.Share, done func(*callstore.Listing))
+	// FenceRoot and FenceLedger fence a server in the two logs.
+	FenceRoot   func(server cluster.Server)
+	FenceLedger func(inc ident.Incarnation, done func(ledger.Fenced, error))
 	// Fenced says that recent messages to the server may not have arrived.
 	Fenced func(inc ident.Incarnation)
 	// Reserve keeps new calls off anchors that are about to be reopened.
@@ -42,7 +43,7 @@ type Effects struct {
 	Remove func(server cluster.Server)
 }
 
-// Bid asks for a call under the next epoch, if its ownership record is still at the revision given.
+// Bid asks for a call under the next epoch, if its ownership record is still at the serial given.
 // It serves takeovers and handovers alike.
 type Bid struct {
 	Was     cluster.Owned
@@ -59,6 +60,8 @@ type Takeover struct {
 	ahead    map[ident.Incarnation]*listAhead // The suspected.
 	reported map[ident.Incarnation]report     // The reported, until they are fenced.
 	lost     map[ident.Incarnation]*loss      // The fenced, until they are removed.
+	// final has the ledger's answer to the fence of each server in the view. That is nil while it is awaited.
+	final map[ident.Incarnation]*ledger.Fenced
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.
@@ -66,5 +69,6 @@ func New(env *part.Env, pacer *Pacer, effects Effects) *Takeover {
 	return &Takeover{
 		Env: env, do: effects, pacer: pacer,
 		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
+		final: map[ident.Incarnation]*ledger.Fenced{},
 	}
 }

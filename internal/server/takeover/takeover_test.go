@@ -3,55 +3,46 @@ package takeover
 import (
 	"maps"
 	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part/parttest"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
-	"stayline/internal/store"
+	"stayline/internal/ledger"
 )
 
-// tally is a store that holds one call, commits nothing, and notes which survivors ask it for what.
+// tally is a pair of logs that hold one call, commit nothing, and note which survivors ask them for what.
 type tally struct {
 	self  ident.Incarnation
 	stray cluster.Owned
 	asked map[string]map[ident.Incarnation]bool
 }
 
-func (t tally) Submit(txn store.Txn, done func(store.Result)) {
-	lost := t.stray.Owner
-	for _, op := range txn.Then {
-		if op.Key == store.WriterKey(lost) {
-			t.asked["fence"][t.self] = true
-		}
+func (t tally) list(share callstore.Share) *callstore.Listing {
+	if !share.All {
+		return &callstore.Listing{}
 	}
-	pages := make([]store.Page, len(txn.Reads))
-	for i, query := range txn.Reads {
-		if query.Key == cluster.OwnedBy(lost) {
-			t.asked["walk"][t.self] = true
-		}
-		if query.CountOnly {
-			pages[i].Count = 1
-		} else if strings.HasPrefix(t.stray.Key(), query.Key) {
-			pages[i].Entries = []store.Entry{{Key: t.stray.Key(), Value: codec.Encode(t.stray), Rev: 1}}
-		}
-	}
-	done(store.Result{Pages: pages})
+	t.asked["walk"][t.self] = true
+	return &callstore.Listing{Calls: []callstore.Listed{{Owned: t.stray}}}
 }
 
 // survivor wins no claim.
 func survivor(loop *looptest.Loop, view *cluster.View, session tally) *Takeover {
-	env := parttest.Env(loop, view, session.self, session)
-	calls := callstore.New(env)
+	env := parttest.Env(loop, view, session.self, parttest.Dead)
 	t := New(env, NewPacer(loop), Effects{
-		List: calls.List, Fence: calls.Fence, FenceUnchanged: calls.FenceUnchanged, Fenced: func(ident.Incarnation) {},
+		List: func(share callstore.Share, done func(*callstore.Listing)) {
+			loop.Post(func() { done(session.list(share)) })
+		},
+		FenceRoot: func(cluster.Server) { session.asked["fence"][session.self] = true },
+		FenceLedger: func(_ ident.Incarnation, done func(ledger.Fenced, error)) {
+			loop.Post(func() { done(ledger.Fenced{}, nil) })
+		},
+		Fenced: func(ident.Incarnation) {},
 		Claim: func(bids []Bid) {
 			for _, b := range bids {
 				session.asked["claim"][session.self] = true

@@ -9,20 +9,10 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
-	"stayline/internal/store"
-)
-
-// The registrar's keys. One transaction changes all that concern an extension.
-const (
-	// Prefix holds all bindings of each extension in one value, which decides what is registered.
-	Prefix = "reg/"
-	// boundPrefix holds a copy of each binding under its address, for an heir to list.
-	boundPrefix = "bound/"
-	// displacedPrefix tells an address's holder when another server took one of its bindings away.
-	displacedPrefix = "displaced/"
 )
 
 // Contact is one registered device, as a call needs it.
@@ -59,34 +49,38 @@ type Binding struct {
 	SentBy string `cbor:"16,keyasint,omitempty"`
 }
 
-// Decode reads a value under Prefix. The bindings come newest first.
-func Decode(value []byte) ([]Binding, error) { return codec.Decode[[]Binding](value) }
-
-// decodeRead returns what a read of one extension's key found.
-func decodeRead(result store.Result) ([]Binding, store.Revision, error) {
-	if result.Err != nil || len(result.Pages[0].Entries) == 0 {
-		return nil, 0, result.Err
+// Stored returns the bindings of one extension, newest first, as the ledger keeps them.
+func Stored(bindings ...Binding) (phone ledger.Phone) {
+	for i := range bindings {
+		b := &bindings[i]
+		phone.Path, phone.Bindings = b.path(), append(phone.Bindings, ledger.Binding{Address: b.address(), ID: b.ID, Value: codec.Encode(b)})
 	}
-	entry := result.Pages[0].Entries[0]
-	bindings, err := Decode(entry.Value)
-	return bindings, entry.Rev, err
+	return phone
 }
 
-// pathOf names an extension inside keys.
+// decode returns a phone's bindings at an address or, if that is not set, all of them.
+func decode(phone ledger.Phone, at netip.Addr) (bindings []Binding, _ error) {
+	for _, stored := range phone.Bindings {
+		if at.IsValid() && stored.Address != at {
+			continue
+		}
+		binding, err := codec.Decode[Binding](stored.Value)
+		if err != nil {
+			return nil, err
+		}
+		bindings = append(bindings, binding)
+	}
+	return bindings, nil
+}
+
+// pathOf names an extension in the ledger.
 func pathOf(tenant, extension string) string {
 	return url.PathEscape(tenant) + "/" + url.PathEscape(extension)
 }
 
-func addressPrefix(prefix string, ip netip.Addr) string { return prefix + ip.String() + "/" }
-
 func (b *Binding) address() netip.Addr { return b.Flow.Local.Addr() }
 
 func (b *Binding) path() string { return pathOf(b.Tenant, b.Extension) }
-
-// key returns the binding's key under boundPrefix or displacedPrefix.
-func (b *Binding) key(prefix string) string {
-	return addressPrefix(prefix, b.address()) + b.path() + "/" + b.ID
-}
 
 // samePlace reports whether both are one binding at one address.
 func (b *Binding) samePlace(other *Binding) bool {

@@ -2,10 +2,12 @@ package registrar
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
-	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/ledger"
 	"stayline/internal/sip"
 	"stayline/internal/store"
 )
@@ -65,95 +67,69 @@ func (r *Registrar) startJobs() {
 		r.running++
 		// A request guesses that the store is as last seen, which its write checks. Upkeep reads first, so that
 		// it decides after an outage and not in one.
-		if j := p.jobs[0]; j.request != nil && (p.rev != 0 || len(p.entries) == 0) {
+		if j := p.jobs[0]; j.request != nil && (p.serial != 0 || len(p.entries) == 0) {
 			if next := j.change(p.stored); !slices.Equal(next, p.stored) {
-				r.write(p, p.stored, p.rev, next)
+				r.write(p, p.serial, next)
 				continue
 			}
 		}
-		r.read(p, nil)
+		r.read(p)
 	}
 }
 
-// attempt is the pair of revisions on which a write was conditional.
-type attempt struct{ bindings, address store.Revision }
-
-// read goes on from the stored bindings. failed is the write that has just been refused, if any.
-func (r *Registrar) read(p *phone, failed *attempt) {
-	j := p.jobs[0]
-	r.step(p, store.Txn{Reads: []store.Query{{Key: Prefix + p.path}}}, func(result store.Result) {
-		stored, rev, err := decodeRead(result)
-		if err != nil {
-			r.cfg.Log.Error("cannot read bindings", "extension", p.path, "error", err)
-		}
-		// If the bindings did not cause the refusal, then the address has passed to another holder.
-		if err != nil || failed != nil && *failed == (attempt{rev, j.held.Rev}) {
-			r.finish(p)
-			return
-		}
-		if next := j.change(stored); slices.Equal(next, stored) {
-			r.succeed(p, stored, rev)
-		} else {
-			r.write(p, stored, rev, next)
-		}
-	})
+func (r *Registrar) read(p *phone) {
+	ledger.Ask(r.cfg.Ledger, ledger.Usual, &ledger.GetPhone{Path: p.path}, step(r, p, func() { r.read(p) }, func(found ledger.Phone) { r.change(p, found) }))
 }
 
-func (r *Registrar) write(p *phone, stored []Binding, rev store.Revision, next []Binding) {
-	held, key := p.jobs[0].held, Prefix+p.path
-	txn := store.Txn{
-		If:   []store.Cond{{Key: key, Rev: rev}, {Key: held.Key(), Rev: held.Rev}},
-		Then: []store.Op{{Key: key, Delete: true}},
+// change goes on from the stored bindings.
+func (r *Registrar) change(p *phone, found ledger.Phone) {
+	stored, err := decode(found, netip.Addr{})
+	if err != nil {
+		r.cfg.Log.Error("cannot read bindings", "extension", p.path, "error", err)
+		r.finish(p)
+		return
 	}
-	if len(next) > 0 {
-		txn.Then[0] = store.Op{Key: key, Value: codec.Encode(next)}
+	if next := p.jobs[0].change(stored); slices.Equal(next, stored) {
+		r.succeed(p, stored, found.Serial)
+	} else {
+		r.write(p, found.Serial, next)
 	}
-	for _, binding := range next {
-		if !slices.Contains(stored, binding) {
-			txn.Then = append(txn.Then, store.Op{Key: binding.key(boundPrefix), Value: codec.Encode(binding)})
-		}
-	}
-	for _, binding := range stored {
-		if slices.ContainsFunc(next, func(b Binding) bool { return b.samePlace(&binding) }) {
-			continue
-		}
-		txn.Then = append(txn.Then, store.Op{Key: binding.key(boundPrefix), Delete: true})
-		if binding.address() != held.IP {
-			txn.Then = append(txn.Then, store.Op{Key: binding.key(displacedPrefix), Value: codec.Encode(notice{binding, r.cfg.Loop.Now()})})
-		}
-	}
-	tried := attempt{rev, held.Rev}
-	r.step(p, txn, func(result store.Result) {
+}
+
+func (r *Registrar) write(p *phone, serial ident.Serial, next []Binding) {
+	bind := &ledger.Bind{Under: p.jobs[0].held.epoch(), Phone: Stored(next...), At: r.cfg.Loop.Now()}
+	bind.Phone.Path, bind.Phone.Serial = p.path, serial
+	ledger.Submit(r.cfg.Ledger, ledger.Usual, bind, step(r, p, func() { r.write(p, serial, next) }, func(bound ledger.Bound) {
 		switch {
-		case !result.OK:
-			r.read(p, &tried)
-		case len(next) == 0:
-			r.succeed(p, nil, 0)
+		case bound.OK:
+			r.succeed(p, next, bound.Phone.Serial)
+		case bound.Superseded:
+			r.finish(p)
 		default:
-			r.succeed(p, next, result.Rev)
+			r.change(p, bound.Phone)
 		}
-	})
+	}))
 }
 
-// step submits one transaction of a phone's first job. It gives the job up if the address or the store is lost.
-func (r *Registrar) step(p *phone, txn store.Txn, then func(store.Result)) {
-	r.submit(txn, func(result store.Result) {
+// step takes the answer to one request of a phone's first job. It gives the job up if the address or the ledger is lost.
+func step[A any](r *Registrar, p *phone, again func(), then func(A)) func(A, error) {
+	return onLoop(r, func(answer A, err error) {
 		switch {
 		case p.jobs[0].held.released:
 			// The write may have displaced a binding at another of our addresses; its notice says so.
 			r.finish(p)
-		case errors.Is(result.Err, store.ErrBusy):
-			r.cfg.Loop.After(busyRetry, func() { r.step(p, txn, then) })
-		case result.Err != nil:
+		case errors.Is(err, store.ErrBusy):
+			r.cfg.Loop.After(busyRetry, again)
+		case err != nil:
 			r.finish(p)
 		default:
-			then(result)
+			then(answer)
 		}
 	})
 }
 
-func (r *Registrar) succeed(p *phone, stored []Binding, rev store.Revision) {
-	p.stored, p.rev = stored, rev
+func (r *Registrar) succeed(p *phone, stored []Binding, serial ident.Serial) {
+	p.stored, p.serial = stored, serial
 	r.follow(p, stored)
 	if done := p.jobs[0].done; done != nil {
 		done(stored)

@@ -1,20 +1,21 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
 
-	"stayline/internal/base/codec"
+	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
-	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 // Lookup reads an extension's devices, newest first. It works on any server, and calls done from any goroutine.
 // It passes over those of an earlier password, which their holder may not have removed yet.
-func Lookup(session store.Session, dir directory.Directory, tenant, extension string, done func([]Contact, error)) {
-	session.Submit(store.Txn{Reads: []store.Query{{Key: Prefix + pathOf(tenant, extension)}}}, func(result store.Result) {
-		bindings, _, err := decodeRead(result)
+func Lookup(session *ledger.Session, dir directory.Directory, tenant, extension string, done func([]Contact, error)) {
+	ledger.Ask(session, ledger.Usual, &ledger.GetPhone{Path: pathOf(tenant, extension)}, func(phone ledger.Phone, refused error) {
+		bindings, err := decode(phone, netip.Addr{})
 		var contacts []Contact
 		for _, binding := range bindings {
 			if !binding.provisioned(dir) {
@@ -26,28 +27,8 @@ func Lookup(session store.Session, dir directory.Directory, tenant, extension st
 			}
 			contacts[i].Flows = append(contacts[i].Flows, binding.Flow)
 		}
-		done(contacts, err)
+		done(contacts, cmp.Or(refused, err))
 	})
-}
-
-// Count returns the number of bindings at each of the service addresses.
-func Count(ctx context.Context, client store.Client, ips []netip.Addr) (map[netip.Addr]int, error) {
-	counts := map[netip.Addr]int{}
-	if len(ips) == 0 {
-		return counts, nil
-	}
-	var txn store.Txn
-	for _, ip := range ips {
-		txn.Reads = append(txn.Reads, store.Query{Key: addressPrefix(boundPrefix, ip), Prefix: true, CountOnly: true})
-	}
-	result, err := client.Do(ctx, txn)
-	if err != nil {
-		return nil, err
-	}
-	for i, ip := range ips {
-		counts[ip] = result.Pages[i].Count
-	}
-	return counts, nil
 }
 
 // Filter selects bindings. Each field may be left out, but Extension counts only with Tenant.
@@ -55,50 +36,36 @@ type Filter struct {
 	Tenant, Extension string
 	Address           netip.Addr
 	After             string // What the last List returned as next.
-	// Limit bounds a page: in bindings with Address, and otherwise in extensions.
-	Limit int
+	Limit             int    // Of extensions.
 }
 
 // List returns one page of bindings, in order of tenant and extension. next is empty after the last page.
-func List(ctx context.Context, client store.Client, filter Filter) (bindings []Binding, next string, err error) {
-	query := filter.query()
-	result, err := client.Do(ctx, store.Txn{Reads: []store.Query{query}})
+func List(ctx context.Context, log replica.Log, filter Filter) (bindings []Binding, next string, err error) {
+	page, err := filter.read(ctx, log)
 	if err != nil {
 		return nil, "", err
 	}
-	page := result.Pages[0]
-	for _, entry := range page.Entries {
-		found := make([]Binding, 1)
-		if filter.Address.IsValid() {
-			found[0], err = codec.Decode[Binding](entry.Value)
-		} else {
-			found, err = Decode(entry.Value)
-		}
+	for _, phone := range page.Phones {
+		found, err := decode(phone, filter.Address)
 		if err != nil {
 			return nil, "", err
 		}
 		if bindings = append(bindings, found...); page.More {
-			next = entry.Key
+			next = phone.Path
 		}
 	}
 	return bindings, next, nil
 }
 
-func (f Filter) query() store.Query {
-	query := store.Query{Key: Prefix, Prefix: true, After: f.After, Limit: f.Limit}
-	if f.Address.IsValid() {
-		query.Key = addressPrefix(boundPrefix, f.Address)
-	}
-	if f.Tenant == "" {
-		return query
-	}
-	query.Key += pathOf(f.Tenant, f.Extension)
+func (f Filter) read(ctx context.Context, log replica.Log) (ledger.PhonePage, error) {
+	query := ledger.ListPhones{Address: f.Address, After: f.After, Limit: f.Limit}
 	switch {
+	case f.Tenant == "":
 	case f.Extension == "":
-	case f.Address.IsValid():
-		query.Key += "/"
+		query.Prefix = pathOf(f.Tenant, "")
 	default:
-		return store.Query{Key: query.Key}
+		phone, err := ledger.Get(ctx, log, &ledger.GetPhone{Path: pathOf(f.Tenant, f.Extension)})
+		return ledger.PhonePage{Phones: []ledger.Phone{phone}}, err
 	}
-	return query
+	return ledger.Get(ctx, log, &query)
 }

@@ -11,9 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/base/queue"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -44,7 +46,8 @@ type Flows interface {
 // Config is what a Registrar needs.
 type Config struct {
 	Loop      loop.Loop
-	Store     store.Session
+	Ledger    *ledger.Session
+	Store     store.Session // For the list of retired addresses.
 	Directory func() directory.Directory
 	Guard     *auth.Guard
 	Send      func(sip.Packet)
@@ -85,15 +88,17 @@ type holding struct {
 	released bool
 }
 
+func (h *holding) epoch() ledger.Hold { return ledger.Hold{Address: h.IP, Since: h.Rev} }
+
 // phone is one extension. Its jobs run one at a time, so that its entries follow the store in order.
 type phone struct {
 	path    string
 	entries []*entry
 	jobs    []*job
 	place   *list.Element // In Registrar.ready, or nil.
-	// stored and rev are what the last job found or left in the store.
+	// stored and serial are what the last job found or left in the ledger.
 	stored []Binding
-	rev    store.Revision
+	serial ident.Serial
 }
 
 // entry is what the holder knows of a binding beyond what is stored.
@@ -125,7 +130,7 @@ func New(cfg Config) *Registrar {
 }
 
 // Hold starts to serve an address at once, and reads its bindings in the background. For an address that is
-// held already it only notes the revision, on which every write is conditional.
+// held already it only notes the revision, under which every write is made.
 func (r *Registrar) Hold(address cluster.Address) {
 	if held := r.holding(address.IP); held != nil && held.Epoch == address.Epoch {
 		held.Address = address
@@ -134,7 +139,10 @@ func (r *Registrar) Hold(address cluster.Address) {
 	r.Release(address.IP)
 	held := &holding{Address: address}
 	r.addresses = append(r.addresses, held)
-	r.cfg.Loop.After(inheritDelay, func() { r.readBindings(held, "", r.adopt) })
+	// The list waits until the ledger refuses the last holder, so that it misses none of that one's bindings.
+	ledger.Submit(r.cfg.Ledger, ledger.Urgent, new(held.epoch()), onLoop(r, func(ledger.Done, error) {
+		r.cfg.Loop.After(inheritDelay, func() { r.readBindings(held, "", r.adopt) })
+	}))
 	if !r.ticking {
 		r.ticking = true
 		r.cfg.Loop.After(sweepTick, r.sweep)
@@ -254,12 +262,12 @@ func (r *Registrar) follow(p *phone, stored []Binding) {
 	}
 }
 
-// submit calls done on the loop.
-func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
-	r.cfg.Store.Submit(txn, func(result store.Result) {
-		r.answered.Add(func() { done(result) }, queue.NoLimit)
+// onLoop passes the ledger's answer to the loop.
+func onLoop[A any](r *Registrar, done func(A, error)) func(A, error) {
+	return func(answer A, err error) {
+		r.answered.Add(func() { done(answer, err) }, queue.NoLimit)
 		r.cfg.Loop.Post(r.collect)
-	})
+	}
 }
 
 // collect takes the store's answers. Handle calls it too: in a stampede the loop's queue is thousands of

@@ -9,21 +9,20 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/ledger"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/siptest"
-	"stayline/internal/store/memory"
 )
 
 func TestStoredOnceBeforeThe200(t *testing.T) {
 	w, p := newWorld(t), phoneAt(x, 4000)
-	w.busy = true
+	w.outageEnds = w.Now().Add(1500 * time.Millisecond)
 	data := w.ask(p, contact)
 	w.Advance(time.Second)
 	if w.deliver(p, data); len(w.sent) > 0 {
 		t.Fatalf("answered before the store had it:\n%s", w.sent[0].Data)
 	}
-	w.busy = false
 	w.Advance(time.Second)
 	if w.answer().StatusCode != sipgo.StatusOK || w.writes != 1 || w.reads != 0 {
 		t.Errorf("%d after %d writes and %d reads", w.answer().StatusCode, w.writes, w.reads)
@@ -116,11 +115,9 @@ func TestAPhoneWithACallIDForEachAddressEndsUpWhereItWasLast(t *testing.T) {
 		w.register(200, atX, contact)
 		w.Advance(3 * time.Second)
 		w.wantFlows(atX.Flow)
-		w.store.With(func(core *memory.Core) {
-			if left := core.List("displaced/"); len(left) > 0 {
-				t.Errorf("%s is left", left[0].Key)
-			}
-		})
+		if left := ledger.Inspect(w.State, &ledger.ListNotices{Addresses: []netip.Addr{x, y}, Limit: 1}).Notices; len(left) > 0 {
+			t.Errorf("%s is left", left[0].Key())
+		}
 	}
 }
 
@@ -206,7 +203,7 @@ func TestAStampedeIsStoredListedAndDispersed(t *testing.T) {
 		got := 0
 		for page, more := filter, true; more; more = page.After != "" {
 			page.Limit = 700
-			bindings, next, err := registrar.List(t.Context(), w.store, page)
+			bindings, next, err := registrar.List(t.Context(), w.Log, page)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/store"
 )
 
@@ -37,20 +38,39 @@ func (r *Registrar) checkRetired() {
 
 // clearRetired removes the address's bindings or, if it has none or has come back, its entry.
 func (r *Registrar) clearRetired(ip netip.Addr, entry store.Entry) {
-	// With no revision, each write is conditional on the address not having come back.
-	retired := &holding{Address: cluster.Address{IP: ip}}
-	reads := []store.Query{{Key: retired.Key()}, {Key: addressPrefix(boundPrefix, ip), Prefix: true, CountOnly: true}}
-	r.submit(store.Txn{Reads: reads}, func(result store.Result) {
+	// The ledger refuses these writes once a holder of an address that has come back has named its epoch.
+	retired := &holding{Address: cluster.Address{IP: ip, Rev: entry.Rev}}
+	r.submit(store.Txn{Reads: []store.Query{{Key: retired.Key()}}}, func(result store.Result) {
 		switch {
 		case result.Err != nil:
-		case len(result.Pages[0].Entries) > 0 || result.Pages[1].Count == 0:
+		case len(result.Pages[0].Entries) > 0:
 			r.remove(entry)
 		default:
-			r.readBindings(retired, "", func(binding Binding) {
-				r.enqueue(r.phone(binding.path()), &job{held: retired, change: func(stored []Binding) []Binding {
-					return slices.DeleteFunc(slices.Clone(stored), func(b Binding) bool { return b.address() == ip })
-				}})
-			})
+			ledger.Ask(r.cfg.Ledger, ledger.Usual, &ledger.ListPhones{Address: ip, Limit: 1}, onLoop(r, func(page ledger.PhonePage, err error) {
+				if err == nil && len(page.Phones) == 0 {
+					r.remove(entry)
+				} else {
+					r.unbind(retired)
+				}
+			}))
 		}
 	})
+}
+
+func (r *Registrar) unbind(retired *holding) {
+	r.readBindings(retired, "", func(binding Binding) {
+		r.enqueue(r.phone(binding.path()), &job{held: retired, change: func(stored []Binding) []Binding {
+			return slices.DeleteFunc(slices.Clone(stored), func(b Binding) bool { return b.address() == retired.IP })
+		}})
+	})
+}
+
+// remove deletes an address's entry, unless it has changed. If that fails, the next check finds it again.
+func (r *Registrar) remove(entry store.Entry) {
+	r.submit(store.Txn{If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}}, Then: []store.Op{{Key: entry.Key, Delete: true}}}, func(store.Result) {})
+}
+
+// submit sends a transaction to the root store, and calls done on the loop.
+func (r *Registrar) submit(txn store.Txn, done func(store.Result)) {
+	r.cfg.Store.Submit(txn, func(result store.Result) { r.cfg.Loop.Post(func() { done(result) }) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/ledger"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/store"
@@ -31,26 +32,27 @@ const (
 
 // readBindings reads an address's bindings, a page at a time.
 func (r *Registrar) readBindings(held *holding, after string, each func(Binding)) {
-	query := store.Query{Key: addressPrefix(boundPrefix, held.IP), Prefix: true, After: after, Limit: pageSize}
-	r.submit(store.Txn{Reads: []store.Query{query}}, func(result store.Result) {
-		if errors.Is(result.Err, store.ErrBusy) {
+	query := &ledger.ListPhones{Address: held.IP, After: after, Limit: pageSize}
+	ledger.Ask(r.cfg.Ledger, ledger.Usual, query, onLoop(r, func(page ledger.PhonePage, err error) {
+		if errors.Is(err, store.ErrBusy) {
 			r.cfg.Loop.After(busyRetry, func() { r.readBindings(held, after, each) })
 		}
-		if held.released || result.Err != nil {
+		if held.released || err != nil {
 			return
 		}
-		page := result.Pages[0]
-		for _, stored := range page.Entries {
-			if binding, err := codec.Decode[Binding](stored.Value); err != nil {
-				r.cfg.Log.Error("cannot read a binding", "key", stored.Key, "error", err)
-			} else {
+		for _, phone := range page.Phones {
+			bindings, err := decode(phone, held.IP)
+			if err != nil {
+				r.cfg.Log.Error("cannot read bindings", "extension", phone.Path, "error", err)
+			}
+			for _, binding := range bindings {
 				each(binding)
 			}
 		}
 		if page.More {
-			r.readBindings(held, page.Entries[len(page.Entries)-1].Key, each)
+			r.readBindings(held, page.Phones[len(page.Phones)-1].Path, each)
 		}
-	})
+	}))
 }
 
 // adopt takes on an inherited binding. One that has gone in the meantime does no harm: it is checked against
@@ -174,13 +176,7 @@ func (r *Registrar) amend(e *entry, edit func(stored []Binding, i int) []Binding
 	}})
 }
 
-// notice says that a REGISTER at another address removed or replaced a binding.
-type notice struct {
-	Binding Binding   `cbor:"1,keyasint"`
-	At      time.Time `cbor:"2,keyasint"`
-}
-
-// pollNotices costs the store one read a second for each server, where a watch would cost it one for each write.
+// pollNotices costs the ledger one read a second for each server, where a watch would cost it one for each write.
 func (r *Registrar) pollNotices() {
 	if r.polling || len(r.entries) == 0 {
 		return
@@ -190,49 +186,44 @@ func (r *Registrar) pollNotices() {
 	if r.unanswered.IsZero() {
 		r.unanswered = asked
 	}
-	var txn store.Txn
+	query := &ledger.ListNotices{Limit: 4 * pageSize}
 	for _, held := range addresses {
-		txn.Reads = append(txn.Reads, store.Query{Key: addressPrefix(displacedPrefix, held.IP), Prefix: true, Limit: 4 * pageSize})
+		query.Addresses = append(query.Addresses, held.IP)
 	}
-	r.submit(txn, func(result store.Result) {
+	ledger.Ask(r.cfg.Ledger, ledger.Usual, query, onLoop(r, func(found ledger.Notices, err error) {
 		r.cfg.Loop.After(time.Second-sweepTick, func() { r.polling = false })
-		for i, page := range result.Pages {
-			for _, stored := range page.Entries {
-				r.heed(addresses[i], stored, r.polled)
-			}
+		for _, notice := range found.Notices {
+			r.heed(addresses[slices.Index(query.Addresses, notice.Binding.Address)], notice, r.polled)
 		}
-		if result.Err == nil {
+		if err == nil {
 			r.polled = asked
 			r.pollAnswered()
 		}
-	})
+	}))
 }
 
 // heed forgets a displaced binding, or stores it again if the phone has come back and been answered from
 // memory since. Two servers' clocks are compared here, but only to choose between two flows that the phone
 // has both used since the last poll.
-func (r *Registrar) heed(held *holding, stored store.Entry, lastPoll time.Time) {
-	displaced, err := codec.Decode[notice](stored.Value)
+func (r *Registrar) heed(held *holding, notice ledger.Notice, lastPoll time.Time) {
+	displaced, err := codec.Decode[Binding](notice.Binding.Value)
 	if err != nil || held.released {
 		return
 	}
-	remove := func([]Binding) { r.remove(stored) }
-	e := r.phones[displaced.Binding.path()].find(&displaced.Binding)
+	remove := func([]Binding) { // If that fails, the next poll finds the notice again.
+		ledger.Submit(r.cfg.Ledger, ledger.Usual, &ledger.Dismiss{Address: held.IP, Key: notice.Key(), Serial: notice.Serial}, func(ledger.Done, error) {})
+	}
+	e := r.phones[notice.Path].find(&displaced)
 	if e == nil {
 		remove(nil)
 		return
 	}
 	r.enqueue(e.phone, &job{held: held, done: remove, change: func(bindings []Binding) []Binding {
 		present := slices.ContainsFunc(bindings, func(b Binding) bool { return e.samePlace(&b) })
-		if present || e.phone.find(&e.Binding) != e || !e.unchecked.After(displaced.At) || e.unchecked.Before(lastPoll) {
+		if present || e.phone.find(&e.Binding) != e || !e.unchecked.After(notice.At) || e.unchecked.Before(lastPoll) {
 			return bindings
 		}
 		others := slices.DeleteFunc(slices.Clone(bindings), func(b Binding) bool { return b.ID == e.ID })
 		return slices.Insert(others, 0, e.Binding)
 	}})
-}
-
-// remove deletes a key that polls look for, unless it has changed. If that fails, the next poll finds it again.
-func (r *Registrar) remove(entry store.Entry) {
-	r.submit(store.Txn{If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}}, Then: []store.Op{{Key: entry.Key, Delete: true}}}, func(store.Result) {})
 }

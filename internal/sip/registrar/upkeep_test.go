@@ -153,7 +153,7 @@ func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 	}
 	want := func(extensions ...string) {
 		t.Helper()
-		bindings, _, err := registrar.List(t.Context(), w.store, registrar.Filter{})
+		bindings, _, err := registrar.List(t.Context(), w.Log, registrar.Filter{})
 		if err != nil || !slices.EqualFunc(bindings, extensions, func(b registrar.Binding, extension string) bool { return b.Extension == extension }) {
 			t.Fatalf("want the bindings of %v: %v, %v", extensions, bindings, err)
 		}

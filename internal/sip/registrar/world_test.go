@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 	"stayline/internal/base/keys"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
+	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -38,18 +41,18 @@ const (
 	upkeep     = 5 * time.Second // Within which each flow has been looked after.
 )
 
-// world is a store, and a registrar for each address. It is their Session and their Flows.
+// world is a store, and a registrar for each address. It is their ledger's log and their Flows.
 type world struct {
 	*looptest.Loop
-	t               *testing.T
-	store           *memory.Store
+	t     *testing.T
+	store *memory.Store
+	*ledgertest.Log
 	dir             directory.Directory
 	secret          keys.Secret
 	holders         map[netip.Addr]*registrar.Registrar
 	epoch           ident.Epoch
 	sent            []sip.Packet
 	reads, writes   int
-	busy            bool
 	outageEnds      time.Time
 	sequence        sip.Sequence
 	closed, awaited sip.Flow
@@ -67,7 +70,7 @@ func newWorld(t *testing.T) *world {
 		t.Fatal(err)
 	}
 	w := &world{
-		Loop: looptest.New(), t: t, store: memory.New(), dir: dir, secret: keys.NewSecret(),
+		Loop: looptest.New(), t: t, store: memory.New(), Log: ledgertest.New(), dir: dir, secret: keys.NewSecret(),
 		holders: map[netip.Addr]*registrar.Registrar{}, resets: map[sip.Flow]sip.Sequence{}, keptAlive: map[string]int{},
 	}
 	w.takeOver(x)
@@ -79,31 +82,37 @@ func newWorld(t *testing.T) *world {
 // takeOver gives the address to a new server, and does not tell the old one.
 func (w *world) takeOver(ip netip.Addr) {
 	w.epoch++
-	address := cluster.Address{IP: ip, Epoch: w.epoch}
+	address, self, began := cluster.Address{IP: ip, Epoch: w.epoch}, ident.Incarnation(w.epoch), w.Now()
+	_, _ = w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: store.WriterKey(self)}}})
+	session := ledger.NewSession(w.t.Context(), ledger.SessionConfig{Log: w, Self: self, Run: 1, Uptime: func() time.Duration { return w.Now().Sub(began) }})
 	result, _ := w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
 	address.Rev = result.Rev
 	w.holders[ip] = registrar.New(registrar.Config{
-		Loop: w, Store: w, Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, ident.Incarnation(w.epoch)),
+		Loop: w, Ledger: session, Store: w.store.Session(w.t.Context(), self), Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, self),
 		Send: func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),
 	})
 	w.holders[ip].Hold(address)
 }
 
-func (w *world) Submit(txn store.Txn, done func(store.Result)) {
-	if w.busy {
-		done(store.Result{Err: store.ErrBusy})
-		return
+func (w *world) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
+	for _, command := range ledger.Commands(batch) {
+		if _, holds := command.(*ledger.Hold); !holds {
+			w.writes++
+		}
 	}
-	if len(txn.Then) > 0 {
-		w.writes++
-	} else if !txn.Reads[0].Prefix {
-		w.reads++
-	}
-	w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), func() {
-		result, _ := w.store.Do(w.t.Context(), txn)
-		done(result)
-	})
+	w.later(func() { w.Log.Propose(ctx, batch, urgent, done) })
 }
+
+func (w *world) Read(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
+	for _, query := range ledger.Queries(batch) {
+		if _, one := query.(*ledger.GetPhone); one {
+			w.reads++
+		}
+	}
+	w.later(func() { w.Log.Read(ctx, batch, urgent, done) })
+}
+
+func (w *world) later(f func()) { w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), f) }
 
 func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed }
 func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
@@ -157,7 +166,7 @@ func (w *world) register(code int, p *siptest.Phone, lines ...string) *sipgo.Res
 }
 
 func (w *world) lookup() (contacts []registrar.Contact) {
-	registrar.Lookup(w.store.Session(w.t.Context(), 0), w.dir, "acme", "100", func(found []registrar.Contact, err error) {
+	registrar.Lookup(w.Session(w.t.Context(), 0), w.dir, "acme", "100", func(found []registrar.Contact, err error) {
 		if contacts = found; err != nil {
 			w.t.Fatal(err)
 		}
@@ -165,15 +174,15 @@ func (w *world) lookup() (contacts []registrar.Contact) {
 	return contacts
 }
 
-// wantFlows checks extension 100's flows, and that the copies under the addresses agree.
+// wantFlows checks extension 100's flows, and that the counts at the addresses agree.
 func (w *world) wantFlows(want ...sip.Flow) {
 	w.t.Helper()
 	var got []sip.Flow
 	for _, c := range w.lookup() {
 		got = append(got, c.Flows...)
 	}
-	counts, err := registrar.Count(w.t.Context(), w.store, []netip.Addr{x, y})
-	if err != nil || !slices.Equal(got, want) || counts[x]+counts[y] != len(want) {
-		w.t.Fatalf("flows %v, counts %v (%v), want %v", got, counts, err, want)
+	counts := ledger.Inspect(w.State, &ledger.Count{}).Bindings
+	if !slices.Equal(got, want) || counts[x]+counts[y] != len(want) {
+		w.t.Fatalf("flows %v, counts %v, want %v", got, counts, want)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,6 +21,9 @@ const (
 	maxRequest  = 1 << 20
 	maxResponse = 256 << 20
 )
+
+// ErrUnknownMethod is the answer of a member that does not serve the method, as one of an older version may not.
+var ErrUnknownMethod = errors.New("unknown method")
 
 // Client calls members.
 type Client struct{ http http.Client }
@@ -57,6 +61,9 @@ func (m Method[Request, Response]) Call(ctx context.Context, c *Client, member i
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponse))
 	if err != nil {
 		return none, err
+	}
+	if response.StatusCode == http.StatusNotFound {
+		return none, fmt.Errorf("member at %s: %w %s", member, ErrUnknownMethod, string(m))
 	}
 	if response.StatusCode != http.StatusOK {
 		return none, fmt.Errorf("member at %s: %s", member, bytes.TrimSpace(body))

@@ -21,7 +21,6 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/records/billing"
-	"stayline/internal/store"
 )
 
 // ProgressHeader is in the 102 responses to a change that asked for them.
@@ -180,12 +179,13 @@ func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(D
 
 // History calls each once for every change of ownership from a revision on, in order, until ctx ends or each
 // fails. Status gives a revision to start from. It goes on through the loss of any node, or of all for a time.
-func (c *Client) History(ctx context.Context, from store.Revision, each func(Event) error) error {
-	seen := map[string]bool{} // The keys of revision from that each has had.
+func (c *Client) History(ctx context.Context, from Position, each func(Event) error) error {
+	seen := map[string]bool{} // The root store's keys of that revision which each has had.
 	for {
 		var stopped error
 		request := Request{Path: "/v1/history", Query: url.Values{}}
-		request.Query.Set("from", strconv.FormatInt(int64(from), 10))
+		request.Query.Set("from", strconv.FormatInt(int64(from.Revision), 10))
+		request.Query.Set("sequence", strconv.FormatUint(from.Sequence, 10))
 		err := c.Stream(ctx, request, func(body io.Reader) error {
 			for lines := json.NewDecoder(body); stopped == nil; {
 				var line struct {
@@ -194,14 +194,16 @@ func (c *Client) History(ctx context.Context, from store.Revision, each func(Eve
 				}
 				switch err := lines.Decode(&line); {
 				case err != nil:
-					return nil //nolint:nilerr // The node is gone; the loop resumes from the last revision.
+					return nil //nolint:nilerr // The node is gone; the loop resumes from the last position.
 				case line.Error != nil:
 					return line.Error
-				case line.Revision > from:
-					from = line.Revision
+				case line.Revision > from.Revision:
+					from.Revision = line.Revision
 					clear(seen)
 				}
-				if !seen[line.Key] {
+				if from.Sequence = line.Sequence; line.Call != "" {
+					stopped = each(line.Event)
+				} else if !seen[line.Key] {
 					seen[line.Key] = true
 					stopped = each(line.Event)
 				}

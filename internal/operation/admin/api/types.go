@@ -19,10 +19,10 @@ type Status struct {
 	Nodes  []Node       `json:"nodes"`
 	Trunks []TrunkState `json:"trunks"`
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
-	Majority bool           `json:"majority"`
-	Revision store.Revision `json:"revision"`
-	Troubles []Trouble      `json:"troubles,omitempty"`
-	Warnings []string       `json:"warnings,omitempty"`
+	Majority bool `json:"majority"`
+	Position
+	Troubles []Trouble `json:"troubles,omitempty"`
+	Warnings []string  `json:"warnings,omitempty"`
 }
 
 // Node is one process of the cluster.
@@ -159,9 +159,17 @@ type Draining struct {
 	Calls     int `json:"calls"`
 }
 
+// Position is a place in the history of ownership, from which /v1/history can go on.
+type Position struct {
+	// Revision is the root store's, which has the servers and addresses.
+	Revision store.Revision `json:"revision"`
+	// Sequence numbers the next change of a call, in the ledger.
+	Sequence uint64 `json:"sequence"`
+}
+
 // Event is one change of ownership. One of Head, Server and Address is set, except that a deleted key has none.
 type Event struct {
-	Revision store.Revision `json:"revision"`
+	Position
 	// At is when the answering node learnt of it.
 	At      time.Time        `json:"at"`
 	Key     string           `json:"key"`

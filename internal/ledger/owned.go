@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"stayline/internal/base/codec"
+	"stayline/internal/cluster"
+)
+
+// CallOf returns the call with an ownership record's fields filled in.
+func CallOf(owned cluster.Owned) Call {
+	call := Call{
+		ID: owned.ID, Owner: owned.Owner, Epoch: owned.Epoch, Serial: owned.Serial, Seen: owned.Seen, Via: owned.Via,
+		Offered: owned.Offered, LastAlive: owned.LastAlive, Summary: codec.Encode(&owned.Summary), Audio: owned.Audio,
+	}
+	if !owned.Summary.Ended {
+		call.OpenSince = owned.Summary.StartedAt
+	}
+	return call
+}
+
+// Owned returns the call's ownership record.
+func (call *Call) Owned() (cluster.Owned, error) {
+	summary, err := codec.Decode[cluster.CallSummary](call.Summary)
+	return cluster.Owned{
+		ID: call.ID, Owner: call.Owner, Epoch: call.Epoch, Serial: call.Serial, Seen: call.Seen, Via: call.Via,
+		Offered: call.Offered, LastAlive: call.LastAlive, Summary: summary, Audio: call.Audio,
+	}, err
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stayline/internal/ledger"
+)
+
+// ledgerLog is an incarnation's replica.Log. The ledger's State and Session are the real ones. Its four lanes overtake
+// one another and the root store's freely, and in a rough run it has elections of its own and applies late copies.
+type ledgerLog struct {
+	*incarnation
+	lanes [4]lane
+}
+
+func (r *replicas) openLedger() {
+	r.ledger = ledger.New()
+	r.ledger.Fork(0, "founding")
+	r.ledger.Apply(0, ledger.Lone(&ledger.Open{}))
+}
+
+func (in *incarnation) ledgerSession() *ledger.Session {
+	return ledger.NewSession(context.Background(), ledger.SessionConfig{
+		Log: &ledgerLog{incarnation: in}, Self: in.self.Incarnation, Run: 1,
+		Uptime: func() time.Duration { return in.world.now }, OnFenced: func() { in.renewer.do(in.end) },
+	})
+}
+
+func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done func([]byte, error)) {
+	commands := ledger.Commands(batch)
+	forCall := slices.ContainsFunc(commands, func(command any) bool {
+		_, saves := command.(*ledger.Save)
+		_, claims := command.(*ledger.Claim)
+		return saves || claims
+	})
+	l.act(forCall, func() {
+		l.enqueue(l.lane(0, urgent), func() func() {
+			result := l.commit(batch, commands)
+			return func() { done(result, nil) }
+		})
+	})
+}
+
+func (l *ledgerLog) Read(_ context.Context, query []byte, urgent bool, done func([]byte, error)) {
+	l.act(false, func() {
+		l.enqueue(l.lane(2, urgent), func() func() {
+			answer := l.world.store.ledger.Read(query)
+			return func() { done(answer, nil) }
+		})
+	})
+}
+
+func (*ledgerLog) Poll(context.Context, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }
+
+func (l *ledgerLog) lane(first int, urgent bool) *lane {
+	if urgent {
+		first++
+	}
+	l.lanes[first].stalled = &l.world.store.ledgerStalled
+	return &l.lanes[first]
+}
+
+func (l *ledgerLog) commit(batch []byte, commands []any) []byte {
+	w := l.world
+	fmt.Fprint(w.digest, w.now, len(commands))
+	check := w.judge.applying(l.incarnation, commands)
+	result := w.store.ledger.Apply(0, batch)
+	check()
+	if w.mishap(0.02) {
+		w.after(w.between(0, lateCommit), func() {
+			check := w.judge.applying(l.incarnation, nil)
+			w.store.ledger.Apply(0, batch)
+			check()
+		})
+	}
+	return result
+}
+
+// liveCalls lists what the ledger holds.
+func (r *replicas) liveCalls() []ledger.Call {
+	return ledger.Inspect(r.ledger, &ledger.ListCalls{}).Calls
+}

@@ -65,3 +65,7 @@ was read by [the audit](audit.md), a model that had not made the change.
 | `TestHolderThatCannotBeReachedDoesNotCostTheCall` required a hold to be confirmed within 5 s although the audio still passed | It requires that the hold is not confirmed until the holder has cut the audio, that it then is, and that the call lives. |
 | `TestListOfAnOfferedCallReopensNothing` waited for the record, which came with the save of the call's end | It waits for that save. The record now waits for the frozen holder. |
 | Simulated bills were excused 1.5 s for a lost ACK, and any excess up to a second fault | Neither is excused. |
+| `TestPhoneThatLosesItsAnchorWaitsOutNoRetryAfter` had the phone refuse one re-INVITE | It refuses two, since a first 500 that may have overtaken an ACK is now tried again at once. A simulated cascade had passed only when the two datagrams kept their order. |
+| `TestRecordsOutliveACrashOfTheForcedMember` closed the forced member's client | It runs that member without its archive. The ledger needs the client, and has its fork before any record. |
+| `TestStoredOnceBeforeThe200` had the store answer that it was busy | The ledger answers late. A session is busy only when 65,536 requests wait. |
+| A list of many reads from a distant store was tested on bindings by address | On calls. A page of bindings is now one read. |

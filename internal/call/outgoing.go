@@ -24,6 +24,8 @@ type outgoing struct {
 	Credentials credentials     `cbor:"4,keyasint,omitzero"`
 	// Early says that it was sent before the end's first ACK, so that a 481 may mean only that our 200 is late.
 	Early bool `cbor:"16,keyasint,omitempty"`
+	// withAck says that an earlier INVITE's ACK was sent along with it.
+	withAck bool
 	// Fresh is the dialog that it starts, if that is to replace the leg's.
 	Fresh  *dialog.Dialog `cbor:"17,keyasint,omitempty"`
 	Fields txn.Fields     `cbor:"6,keyasint,omitempty"`

@@ -39,8 +39,9 @@ func (s *step) settleOffer(l *leg) {
 	if l.requesting() && !s.displaced(l) {
 		return // Only an end without audio is worth withdrawing a request for.
 	}
+	withAck := l.Ack.Repeat
 	s.repeatAcks(l)
-	l.Out = &outgoing{Offer: s.reoffer(l), Early: (l.unconfirmed() || l.In != nil && l.In.Opens) && l.Tries < maxEarlyTries}
+	l.Out = &outgoing{Offer: s.reoffer(l), withAck: withAck, Early: (l.unconfirmed() || l.In != nil && l.In.Opens) && l.Tries < maxEarlyTries}
 	s.offerOnward(l, &l.Out.Offer)
 	l.Out.Seq, l.Out.Version = l.nextInvite(), s.version(l, &l.Out.Offer)
 	s.out.Save = s.out.Save || s.mayGoUnheard(l) && l.Out.Seq != l.savedSeq+1 && !opensEpoch(l.Out.Seq)
@@ -88,6 +89,8 @@ func (s *step) reinviteAnswered(l *leg, out *outgoing, res *sipgo.Response) {
 	case status == sipgo.StatusRequestPending && s.unstick(l):
 	case status == sipgo.StatusRequestPending:
 		s.owe(l, s.glareWait(l))
+	case status == sipgo.StatusInternalServerError && out.withAck && l.Tries == 1: // It overtook that ACK, which has come by now.
+		s.owe(l, 0)
 	case l.Session.raise(res):
 		s.owe(l, 0)
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):

@@ -110,8 +110,10 @@ func TestPhoneThatLosesItsAnchorWaitsOutNoRetryAfter(t *testing.T) {
 	w := newWorld(t, crashFixed, -1)
 	desk := w.phone("100")
 	a, b := w.connect(desk, "101", w.phone("101"))
-	desk.OnRequest = func(*sipgo.Request) (int, string) { desk.OnRequest = nil; return 500, "Retry-After: 10\r\n" }
+	desk.OnRequest = func(*sipgo.Request) (int, string) { return 500, "Retry-After: 10\r\n" }
 	w.takeOver()
+	desk.OnRequest = nil
+	expect(w, "the re-INVITEs before the loss, of which the first may have overtaken an ACK", len(desk.Requests(sipgo.INVITE)), 2)
 	expect(w, "the re-INVITEs accepted before the loss", a.Reinvites, 0)
 	holder := w.view.Servers[1]
 	holder.Fenced, w.home = true, address(3)

@@ -48,7 +48,7 @@ func (j *judge) hasBye(e *end) bool {
 func (j *judge) open(w *world) {
 	*j = judge{
 		world: w, quiet: map[ident.Incarnation]bool{},
-		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}},
+		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}, offered: map[ident.CallID]bool{}},
 		dialogs:   map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
 	}
 	w.newThread().every(watchEvery, j.watch)

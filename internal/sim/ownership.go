@@ -14,6 +14,7 @@ import (
 type ownership struct {
 	heads    map[ident.CallID]ledger.Head
 	fenced   map[ident.Incarnation]bool // A command has fenced it.
+	offered  map[ident.CallID]bool      // As the present batch found them.
 	changes  uint64                     // How many of the ledger's have been checked.
 	recorded ident.Serial               // That of the last record.
 }
@@ -39,6 +40,9 @@ func (j *judge) applying(by *incarnation, commands []any) (check func()) {
 			}
 		case *ledger.Claim:
 			w.note("%s claims %d calls", by, len(command.Bids))
+			for _, bid := range command.Bids {
+				j.offered[bid.ID] = j.stored(bid.ID).Offered
+			}
 		case *ledger.Fence:
 			w.note("%s fences incarnation %d in the ledger", by, command.Server)
 			j.fenced[command.Server] = j.fenced[command.Server] || !wasFenced
@@ -77,6 +81,8 @@ func (j *judge) owned(by *incarnation, id ident.CallID, head ledger.Head) {
 	case head.Gone && (before.Epoch == 0 || before.Owner == head.Owner && before.Epoch == head.Epoch):
 	case head.Epoch != before.Epoch+1:
 		w.fail("%v takes call %s from epoch %d to %d", by, id, before.Epoch, head.Epoch)
+	case before.Epoch > 0 && !j.fenced[before.Owner] && !j.offered[id]:
+		w.fail("%v takes call %s from incarnation %d, which runs it", by, id, before.Owner)
 	case before.Epoch > 0 && j.quiet[before.Owner]:
 		w.outcome.Takeovers++
 	}

@@ -26,10 +26,36 @@ var mutants = []struct {
 }{
 	{
 		"store takes a fenced writer", []cut{{"cluster/writes.go", `.*WriterKey.*Delete: true.*`, ""}},
-		"sim", "EveryStep/internal/freeze", "the store took a write from",
+		"sim", "Seeds$", "the store took a write from",
 	},
 	{
-		"store takes a claim without its revision", []cut{{"server/callstore/claim.go", `txn.If = append\(txn.If, store.Cond\{Key: was.Key\(\), Rev: was.Rev\}\)`, ""}},
+		"ledger takes a fenced writer", []cut{{"ledger/batch.go", `case w.fenced:`, "case false:"}},
+		"sim", "EveryStep/internal/freeze", "the ledger took a write from",
+	},
+	{
+		"ledger applies a batch twice", []cut{{"ledger/batch.go", `case h.number <= counter.applied:`, "case false:"}},
+		"ledger", "CopiesAndSnapshots", "",
+	},
+	{
+		"heir does not wait for the ledger's fence", []cut{
+			{"server/takeover/sweep.go", `t.final\[inc\] != nil && `, ""},
+			{"server/takeover/listing.go", `ahead == nil \|\|`, "ahead == nil || final == nil ||"},
+		},
+		"sim", "Seeds$", "which can still save or act",
+	},
+	{
+		"early list is not checked", []cut{
+			{"server/takeover/listing.go", ` \|\| ahead.found.LastChange != final.LastChange`, ""},
+			{"server/takeover/fencing.go", `ahead.found.LastChange != final.LastChange`, "false"},
+		},
+		"sim", "ListFromBeforeAHold", "does not hear",
+	},
+	{
+		"ledger takes bindings under an old epoch", []cut{{"ledger/phones.go", `b.Under.Since < s.address\(b.Under.Address\).heldSince`, "false"}},
+		"sip/registrar", "", "",
+	},
+	{
+		"ledger takes a claim without its serial", []cut{{"ledger/calls.go", `return call.Serial == bid.Serial .*`, "return true"}},
 		"sim", "EveryStep/internal/drain", "takes call|revives call",
 	},
 	{

@@ -360,8 +360,10 @@ func TestRecordsOutliveAForcedRestartFromAMemberThatWasBehind(t *testing.T) {
 func TestRecordsOutliveACrashOfTheForcedMember(t *testing.T) {
 	s := stoppedWithOneBehind(t)
 	nettest.Must(t, member.Force(s.DataDir(1)))
+	withArchive := s.Archive
+	s.Archive = nil // Whatever the archive would write comes too late.
 	s.Launch(1)
-	s.Nodes[1].Client.Close() // Whatever the node writes as a client comes too late.
+	s.Archive = withArchive
 	for range 20 {
 		s.write(1) // These follow the serials before the records that it lacks.
 	}

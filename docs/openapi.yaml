@@ -395,6 +395,9 @@ components:
       properties:
         endpoint:
           type: string
+        leads_ledger:
+          description: It leads the ledger. That is the root's leader, but for 2 s after an election.
+          type: boolean
         name:
           type: string
         role:

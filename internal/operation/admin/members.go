@@ -21,7 +21,7 @@ func (s *service) listMembers(ctx context.Context, _ *none) (api.Page[api.Member
 	states, err := s.Members.List(ctx)
 	page := api.Page[api.Member]{Items: make([]api.Member, len(states))}
 	for i, state := range states {
-		page.Items[i] = api.Member{Name: state.Name, Endpoint: state.Endpoint.String(), Role: string(state.Role)}
+		page.Items[i] = api.Member{Name: state.Name, Endpoint: state.Endpoint.String(), Role: string(state.Role), LeadsLedger: state.LeadsLedger}
 	}
 	return page, err
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/base/config"
@@ -102,7 +103,7 @@ func (e *exam) cluster() {
 		return
 	}
 	var down []ident.NodeName
-	var builds []string
+	var builds, notVoting []string
 	members := 0
 	for _, node := range e.status.Nodes {
 		if !node.Alive {
@@ -114,12 +115,19 @@ func (e *exam) cluster() {
 		if node.Member {
 			members++
 		}
+		if node.Self != nil && node.Self.Waiting != "" {
+			notVoting = append(notVoting, fmt.Sprintf("%s does not vote: %s", node.Name, node.Self.Waiting))
+		}
 	}
 	switch {
+	case !e.status.Majority && len(notVoting) > 0:
+		e.note(Failure, check, "the store has no majority; %s", strings.Join(notVoting, "; "))
 	case !e.status.Majority:
 		e.note(Failure, check, "the store has no majority; start %v", down)
 	case len(down) > 0:
 		e.note(Warning, check, "%v are down; start them", down)
+	case len(notVoting) > 0:
+		e.note(Warning, check, "%s", strings.Join(notVoting, "; "))
 	case members < 3:
 		e.note(Warning, check, "with %d members the store survives no loss; add members with `stayline invite --member`", members)
 	case len(builds) > 1:

@@ -30,6 +30,11 @@ func TestFindings(t *testing.T) {
 			e.status = api.Status{Majority: true, Nodes: []api.Node{up(true), up(false)}}
 			e.cluster()
 		},
+		"warning: s1 does not vote: the ledger: the disk is full": func(e *exam) {
+			e.status = api.Status{Majority: true, Nodes: []api.Node{up(true), up(true), up(true)}}
+			e.status.Nodes[0].Self = &api.Self{Waiting: "the ledger: the disk is full"}
+			e.cluster()
+		},
 		"check sip.tls_cert": func(e *exam) { e.node.SIP.TLSCert = t.TempDir(); e.certificate() },
 		"failure: 192.0.2.1 is not on the subnet": func(e *exam) {
 			e.node.Addresses = config.Addresses{Mode: config.ModeARP, Interface: "lo", Own: []netip.Addr{netip.MustParseAddr("192.0.2.1")}}

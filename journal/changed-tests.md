@@ -69,3 +69,8 @@ was read by [the audit](audit.md), a model that had not made the change.
 | `TestRecordsOutliveACrashOfTheForcedMember` closed the forced member's client | It runs that member without its archive. The ledger needs the client, and has its fork before any record. |
 | `TestStoredOnceBeforeThe200` had the store answer that it was busy | The ledger answers late. A session is busy only when 65,536 requests wait. |
 | A list of many reads from a distant store was tested on bindings by address | On calls. A page of bindings is now one read. |
+| The lease's tests ran at the default, and wanted a suspicion no sooner than a third of a lease | They run at 160 ms as before, the first also at 10 and 30, and want it no sooner than half a lease less one renewal. A stretched lease may take ten minutes to return, not five seconds. |
+| Two tests of the gate covered its background refresh, and one of the warden its excuses for a slow server | That code is gone. Tests of the extender, of a hung audio thread and of the server's excuses take their place. |
+| The tests on real clusters used the default lease | They name the same 160 ms. |
+| The test of an end that leaves a lost fixed address answered whichever of two flows rang first | It answers the one that its story needs. |
+| A server with 64 ends could send 20 probes in its first second | 50, since it now notices a cut in a third of a second. |

@@ -46,9 +46,13 @@ type Server struct {
 	Untested bool `cbor:"11,keyasint,omitempty"`
 	// Limping marks a server that is replaced for a bad link or starvation, and its next incarnation until that is
 	// over. It is given work only when no other is left.
-	Limping bool           `cbor:"30,keyasint,omitempty"`
-	Health  LinkHealth     `cbor:"31,keyasint,omitzero"`
-	Rev     store.Revision `cbor:"-"`
+	Limping bool       `cbor:"30,keyasint,omitempty"`
+	Health  LinkHealth `cbor:"31,keyasint,omitzero"`
+	// FewEnds, with CutOff, says that the silent ends are so few that they may have gone away by themselves.
+	FewEnds bool `cbor:"40,keyasint,omitempty"`
+	// Aside, with Draining, says that the drain answers FewEnds, and that the server will end it by itself.
+	Aside bool           `cbor:"41,keyasint,omitempty"`
+	Rev   store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

@@ -89,7 +89,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	in.warden, err = warden.Start(in.ctx, warden.Config{
 		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Lease: n.cfg.Lease, Page: n.page, Gate: in.gate.Key(),
 		Interface: n.cfg.Addresses.Interface, Floating: n.cfg.Addresses.Mode != config.ModeFixed,
-		OnVerdict: in.onVerdict, OnReopen: in.onGateReopen, OnRemade: in.onGateRemade, Log: n.log,
+		OnVerdict: in.onVerdict, OnReopen: in.onGateReopen, OnRemade: in.onGateRemade, OnUnanswered: n.watchGrantors(), Log: n.log,
 	})
 	if err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ func (in *incarnation) setView(view *cluster.View) {
 			in.noteServing()
 		})
 	}
-	if view.Servers[in.self.Incarnation].Draining && !in.draining.Swap(true) {
+	if self := view.Servers[in.self.Incarnation]; self.Draining && !self.Aside && !in.draining.Swap(true) {
 		go in.node.resign(in.ctx)
 	}
 }

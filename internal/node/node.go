@@ -134,7 +134,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		api.Waiting = voter.Waiting
 	}
 	if n.cfg.Server {
-		api.Local = n
+		api.Local, api.Lease = n, n.page.Lease
 	}
 	group.Go(func() error { return admin.Serve(ctx, api) })
 	group.Go(func() error { return n.paceCollector(ctx) })

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 )
 
@@ -16,6 +18,7 @@ import (
 const (
 	addressRemoved  trouble.Kind = "address_removed"
 	firewallFlushed trouble.Kind = "firewall_flushed"
+	grantorSilent   trouble.Kind = "grantor_silent"
 	diskStalled     trouble.Kind = "disk_stalled"
 )
 
@@ -32,6 +35,28 @@ func onGateMended() {
 func (in *incarnation) onGateRemade() {
 	onGateMended()
 	in.gate.Inspect()
+}
+
+// watchGrantors returns a function that names a member which votes and yet answers no renewal. One that is starting
+// or has just died looks the same for a moment.
+func (n *node) watchGrantors() func(unanswering []ident.NodeName) {
+	const patience = 5 * time.Second
+	type spell struct{ since, last time.Time }
+	spells := map[ident.NodeName]spell{}
+	return func(unanswering []ident.NodeName) {
+		for _, member := range n.store.Status() {
+			if !member.Led || !slices.Contains(unanswering, member.Name) {
+				continue
+			}
+			s, now := spells[member.Name], time.Now()
+			if now.Sub(s.last) > 2*time.Second {
+				s.since = now
+			}
+			if spells[member.Name] = (spell{s.since, now}); now.Sub(s.since) > patience {
+				trouble.Node.Raise(grantorSilent, fmt.Sprintf("%s answers no renewal of the lease at UDP %v", member.Name, member.Endpoint.For(ident.Grantor)))
+			}
+		}
+	}
 }
 
 // watchDisk names a data directory that takes no changes, as while it is frozen for a snapshot.

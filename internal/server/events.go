@@ -20,6 +20,7 @@ func (s *Server) SetView(view *cluster.View) {
 	s.env.SetView(view)
 	s.env.Root.ForgetShown()
 	s.takeover.NoteFences()
+	s.reach.NoteView()
 	s.reconcile()
 	s.owner.Repair(before)
 }

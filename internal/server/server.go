@@ -66,6 +66,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	s.env.SetView(view)
 	s.wire(cfg)
 	s.takeover.NoteFences()
+	s.reach.NoteView()
 
 	loop.Every(cfg.Loop, callstore.HeartbeatEvery, s.heartbeat.Beat)
 	loop.Every(cfg.Loop, takeover.AheadLifetime, s.takeover.ForgetListsAhead)

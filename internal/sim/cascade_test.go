@@ -28,7 +28,15 @@ func TestEndLeavesAFixedAddressThatIsLostBeforeTheCallIsSavedOnIt(t *testing.T) 
 		s.pause(time.Second)
 		s.bob.NewRegistration(1, time.Hour).Register(trace.Retry)
 		s.pause(time.Second)
-		caller, callee := s.call(s.alice, bob, s.bob)
+		// Both flows ring, in either order, and the one to the second server is answered.
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		if w.routes[callee.Server().Addr()].node != second {
+			callee = s.mustRing(caller, s.bob)
+		}
+		callee.Answer()
+		s.connected(caller)
+		s.talk(caller, callee)
 		s.pause(2 * time.Second)
 
 		for _, unsaved := range []bool{false, true} {

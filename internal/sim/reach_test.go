@@ -110,3 +110,20 @@ func TestPhoneThatVanishesInACallReplacesNobody(t *testing.T) {
 		s.await(time.Minute, bob.Over)
 	})
 }
+
+// From one server, a few ends that go away look the same as a cut.
+func TestServerWhoseFewEndsFallSilentIsDrainedAndNotFenced(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		alice, bob := s.call(s.alice, bob, s.bob)
+		home, ip := s.nodeOf(alice), alice.anchor.Addr()
+		w.faults.unhearing = []*node{home}
+		s.talkFor(8*time.Second, 4*time.Second, alice, bob)
+		w.faults.unhearing = nil
+		if !s.await(time.Minute, func() bool { return w.routes[ip].node == home }) {
+			s.broken("the address never came home")
+		}
+		s.nobodyWasReplaced()
+		s.hangUp(bob, alice)
+	})
+}

@@ -76,6 +76,16 @@ func (c *HolderCore) Lease(now clock.Boot) time.Duration {
 // Interval is the time between renewals.
 func (c *HolderCore) Interval() time.Duration { return c.length.interval() }
 
+// Unanswering lists the grantors that have answered no renewal for the given time, while the lease holds without them.
+func (c *HolderCore) Unanswering(now clock.Boot, span time.Duration) (names []ident.NodeName) {
+	for _, g := range c.grantors {
+		if c.holding() && now.Sub(g.last.Echo) > span {
+			names = append(names, g.member.Name)
+		}
+	}
+	return names
+}
+
 // Stumbled says that the gate shut although the lease held, so the lease is too short for this machine.
 func (c *HolderCore) Stumbled(now clock.Boot) { c.length.waited(now, usable(c.Lease(now))) }
 

@@ -59,10 +59,11 @@ type report struct {
 	Length   *lease.Length `cbor:",omitempty"`
 
 	// From a warden.
-	Verdict *lease.Verdict  `cbor:",omitempty"`
-	Excuses lease.Datagrams `cbor:",omitempty"`
-	ShutAt  clock.Boot      `cbor:",omitempty"`
-	Remade  bool            `cbor:",omitempty"`
+	Verdict     *lease.Verdict   `cbor:",omitempty"`
+	Excuses     lease.Datagrams  `cbor:",omitempty"`
+	ShutAt      clock.Boot       `cbor:",omitempty"`
+	Unanswering []ident.NodeName `cbor:",omitempty"`
+	Remade      bool             `cbor:",omitempty"`
 
 	// From a grantor.
 	Silent    []ident.NodeName `cbor:",omitempty"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +13,8 @@ import (
 // Page is memory that a node shares with its wardens, one at a time. It lasts as long as the process.
 type Page struct {
 	*shared
-	file *os.File
+	file   *os.File
+	length atomic.Int64
 }
 
 // shared gives each field a cache line, since every sender reads Until and each of the others has its own writer.
@@ -47,6 +49,9 @@ func mapShared(fd int) (*shared, error) {
 	}
 	return (*shared)(unsafe.Pointer(&memory[0])), nil
 }
+
+// Lease returns the length that the server asks for, or zero before its first renewal.
+func (p *Page) Lease() time.Duration { return time.Duration(p.length.Load()) }
 
 // Pulse shows that the server's audio thread runs. Without one for audioPatience, the warden stops renewing.
 func (p *Page) Pulse() { p.pulses.Add(1) }

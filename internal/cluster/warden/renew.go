@@ -28,6 +28,7 @@ type renewer struct {
 	pulses     int64
 	still      time.Duration // For how long there has been no pulse, with a stall of the whole machine counted once.
 	steppedAt  clock.Boot
+	countedAt  clock.Boot
 	extendedAt clock.Boot
 	leaseUntil clock.Boot
 	length     time.Duration
@@ -106,6 +107,12 @@ func (r *renewer) step(now clock.Boot) {
 	}
 	r.holder.Step()
 	r.page.rounds.Add(1)
+	if now.Sub(r.countedAt) >= tallyEvery && len(r.unsent) == 0 {
+		if names := r.holder.Unanswering(now, tallyEvery); names != nil {
+			r.tell(report{Unanswering: names})
+		}
+		r.countedAt = now
+	}
 	if length := r.holder.Lease(now); length != r.length {
 		r.length = length
 		r.tell(report{Length: &lease.Length{Server: r.Name, Lease: length}})

@@ -46,7 +46,9 @@ type Config struct {
 	OnReopen func(shutAt clock.Boot)
 	// OnRemade says that the gate's table was gone, and has been made again without the guards of the addresses.
 	OnRemade func()
-	Log      *slog.Logger
+	// OnUnanswered is told every second of the grantors that answer no renewal.
+	OnUnanswered func([]ident.NodeName)
+	Log          *slog.Logger
 }
 
 // Warden is the server's handle on the other process.
@@ -113,9 +115,12 @@ func (w *Warden) heed(r report) {
 		w.excuses = r.Excuses
 	case r.ShutAt != 0:
 		w.config.OnReopen(r.ShutAt)
+	case r.Unanswering != nil:
+		w.config.OnUnanswered(r.Unanswering)
 	case r.Remade:
 		w.config.OnRemade()
 	case r.Length != nil:
+		w.config.Page.length.Store(int64(r.Length.Lease))
 		leaseLength.Set(r.Length.Lease.Seconds())
 		logLength(w.config.Log, "lease asked for", *r.Length)
 	case r.Ready && !r.RealTime:

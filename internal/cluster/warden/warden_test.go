@@ -80,6 +80,7 @@ func startServer(ctx context.Context, secret keys.Secret) (*server, error) {
 	s.Warden, err = Start(ctx, Config{
 		Endpoint: endpoint, Secret: secret, Lease: testLease, Page: page, Gate: s.gate.Key(), Log: slog.Default(),
 		OnVerdict: func(v lease.Verdict) { s.verdicts <- v }, OnReopen: func(clock.Boot) {}, OnRemade: func() {},
+		OnUnanswered: func([]ident.NodeName) {},
 	})
 	return s, err
 }

@@ -52,6 +52,7 @@ func (h *harness) startCluster(ctx context.Context) error {
 		h.nodes = append(h.nodes, &node{Node: config, host: network.Host(i), site: h.sites()[i], poweredOff: true})
 	}
 	h.mountSlowDisks()
+	h.mountLoopDisks()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for _, n := range h.nodes {

@@ -25,7 +25,7 @@ type injection struct {
 
 // inject needs harness.mu.
 func (h *harness) inject(plan scenario.Fault, nodes []*node) (injection, error) {
-	if plan.Kind != scenario.Restart && slices.ContainsFunc(nodes, func(n *node) bool { return !n.running() }) {
+	if plan.Kind != scenario.Restart && plan.Kind != scenario.FirewallFlush && slices.ContainsFunc(nodes, func(n *node) bool { return !n.running() }) {
 		return injection{}, fmt.Errorf("not all of %v are running", names(nodes))
 	}
 	switch plan.Kind {
@@ -43,6 +43,17 @@ func (h *harness) inject(plan scenario.Fault, nodes []*node) (injection, error) 
 		return injection{undo: heal}, err
 	case scenario.BusyPrograms:
 		return starve(nodes, plan.Programs)
+	case scenario.AddressRemoval:
+		return h.meddle(nodes, removeAddresses)
+	case scenario.FirewallFlush:
+		return h.meddle(nodes, flushFirewall)
+	case scenario.WardenKill:
+		killChildren(nodes)
+		return injection{}, nil
+	case scenario.BlockedLog:
+		return blockLogs(nodes), nil
+	case scenario.FrozenDisk:
+		return freezeDisks(nodes)
 	case scenario.SlowDisk:
 		return slowDisks(plan, nodes)
 	case scenario.Drain:

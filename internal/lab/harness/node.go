@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"os/exec"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/network"
+	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/slowdisk"
 	"stayline/internal/lab/trace"
 )
@@ -23,9 +25,10 @@ import (
 // node is one node of the cluster and the machine under it. harness.mu guards what changes.
 type node struct {
 	config.Node
-	host network.Host
-	site int
-	disk *slowdisk.Disk // Nil unless the scenario slows a disk.
+	host     network.Host
+	site     int
+	disk     *slowdisk.Disk // Nil unless the scenario slows a disk.
+	loopDisk *os.File       // Nil unless it freezes one.
 
 	process    *process // The latest.
 	pauses     int
@@ -40,6 +43,7 @@ type process struct {
 	started time.Time
 	exited  chan struct{}
 	peakMB  int
+	log     *logPipe    // Nil unless the scenario blocks a log.
 	ended   atomic.Bool // The lab has ended it, or it has ended by itself.
 }
 
@@ -75,6 +79,12 @@ func (h *harness) start(n *node) error {
 		return err
 	}
 	defer cmd.Stderr.(io.Closer).Close()
+	var log *logPipe
+	if h.plans(func(f scenario.Fault) bool { return f.Kind == scenario.BlockedLog }) {
+		if log, err = pipeLog(cmd, h.cluster.LogFile(n.Name)); err != nil {
+			return err
+		}
+	}
 	cmd.Env = withCores(nodeCores(h.Scenario))
 	if h.network == nil {
 		err = cmd.Start()
@@ -84,10 +94,12 @@ func (h *harness) start(n *node) error {
 	if err != nil {
 		return err
 	}
-	p := &process{cmd: cmd, started: time.Now(), exited: make(chan struct{})}
+	p := &process{cmd: cmd, log: log, started: time.Now(), exited: make(chan struct{})}
 	n.process, n.pauses, n.draining = p, 0, false
 	go func() {
-		_ = cmd.Wait()
+		if _ = cmd.Wait(); log != nil {
+			go log.in.Close() //nolint:errcheck // It waits for a blocked write, and loses nothing.
+		}
 		expected := p.ended.Swap(true)
 		close(p.exited)
 		if expected {

@@ -179,7 +179,8 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	c.require(fault.ID != "", at+"id", "is missing")
 	c.require(!earlier(fault.ID), at+"id", "repeats %q", fault.ID)
 	within(c, at+"at_s", fault.At, 0, s.Run)
-	oneOf(c, at+"kind", fault.Kind, ProcessKill, MachineLoss, Pause, Partition, OneWayPartition, PacketLoss, PairCut, BlockedPort, BusyPrograms, SlowDisk, ClockStep, Drain, Restart)
+	oneOf(c, at+"kind", fault.Kind, ProcessKill, MachineLoss, Pause, Partition, OneWayPartition, PacketLoss, PairCut, BlockedPort, BusyPrograms,
+		AddressRemoval, FirewallFlush, WardenKill, BlockedLog, FrozenDisk, SlowDisk, ClockStep, Drain, Restart)
 	oneOf(c, at+"expect", fault.Expect, Survive, SurviveCalls, ExpectDrain, SafetyOnly)
 	within(c, at+"count", fault.Count, 0, s.Servers+s.StoreMembers)
 	within(c, at+"for_s", fault.For, 0, maxSeconds)

@@ -55,6 +55,8 @@ type Config struct {
 	Troubles *trouble.Board
 	// Local is nil on a node that is not a server.
 	Local Local
+	// Lease, if set, gives the length of lease that the server asks for now.
+	Lease func() time.Duration
 	Log   *slog.Logger
 }
 

@@ -50,7 +50,7 @@ func (s *service) markDraining(ctx context.Context, name ident.NodeName) (*clust
 			return nil, err
 		}
 		server, live := liveServer(view, name)
-		if !live || server.Draining {
+		if !live || server.Draining && !server.Aside {
 			return view, nil
 		}
 		servers := view.SortedServers()
@@ -58,7 +58,7 @@ func (s *service) markDraining(ctx context.Context, name ident.NodeName) (*clust
 		if heir < 0 {
 			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
 		}
-		server.Draining = true
+		server.Draining, server.Aside = true, false
 		txn := cluster.Update(server)
 		txn.If = append(txn.If, store.Cond{Key: servers[heir].Key(), Rev: servers[heir].Rev})
 		if _, err := s.Store.Do(ctx, txn); err != nil {

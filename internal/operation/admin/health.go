@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"syscall"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/version"
@@ -45,6 +46,14 @@ func (s *service) ready(ctx context.Context, _ *none) (none, error) {
 	return s.health(ctx, &healthInput{Store: true})
 }
 
+// lease is the length that the server asks for now, or else the configured one.
+func (s *service) lease() time.Duration {
+	if s.Lease == nil {
+		return s.Node.Lease
+	}
+	return max(s.Node.Lease, s.Lease())
+}
+
 func (s *service) waiting() string {
 	if s.Waiting == nil {
 		return ""
@@ -76,6 +85,6 @@ func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	return api.Self{
 		Build: version.String(), OpenFiles: files.Cur, Secrets: secrets,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
-		LeaseMS: s.Node.Lease.Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(), Troubles: s.troubles(),
+		LeaseMS: s.lease().Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(), Troubles: s.troubles(),
 	}, err
 }

@@ -48,8 +48,8 @@ func New(env *part.Env, calls Calls, addresses Addresses) *Drain {
 // Begin marks the server as draining, as an operator can from any node. It reports whether the server has
 // nothing left, or nobody to give it to.
 func (d *Drain) Begin() bool {
-	if self := d.View.Servers[d.Self]; !self.Draining {
-		self.Draining = true
+	if self := d.View.Servers[d.Self]; !self.Draining || self.Aside {
+		self.Draining, self.Aside = true, false
 		d.Root.Write(cluster.Update(self))
 		return false
 	}

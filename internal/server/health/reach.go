@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,17 +20,12 @@ const (
 	// probeRest keeps a server with few phones from pestering them.
 	probeRest = time.Second
 	// After doubtProbes probes in a row without an answer a server is in doubt, and after cutOffProbes it is cut off.
-	// Unless a call's audio depends on it, they must have gone to cutOffHosts hosts.
+	// Unless a call's audio depends on it, they must have gone to cutOffEnds ends.
 	doubtProbes  = 4
 	cutOffProbes = 15
-	cutOffHosts  = 3
+	cutOffEnds   = 3
 	// arrivalTime is how long the network may take to follow an address that has been announced.
 	arrivalTime = time.Second
-	// A server that has been in doubt replaces nobody for sharedDoubt: the cause may have been common to all, and
-	// the others find at their next probe that it is over.
-	sharedDoubt = probeRest + 500*time.Millisecond
-	// tryAfter is how long a server without targets waits, for one with some to act or to find itself cut off too.
-	tryAfter = probeRest + 2*ProbeEvery
 )
 
 // Addresses are the service addresses that the server holds.
@@ -67,20 +61,26 @@ type Reach struct {
 	// targets are whom the server can ask: the ends of its addresses' calls and, when those do not do, carriers and
 	// registered phones. They are probed in turn, the next one first.
 	targets   []*target
-	sampledAt time.Time
+	sampledAt map[bool]time.Time // By whether it was urgent.
 
 	// tested says that a round trip has shown the way to work. Until then, the silence of any target counts.
 	tested     bool
-	probesWork bool         // Some end has answered a probe.
-	unanswered []netip.Addr // The hosts of the probes that count, since touchedAt.
-	touchedAt  time.Time    // Of the last round trip or, until it is tested, of the first probe that counts.
+	probesWork bool             // Some end has answered a probe.
+	unanswered []netip.AddrPort // The ends of the probes that count, since touchedAt.
+	touchedAt  time.Time        // Of the last round trip or, until it is tested, of the first probe that counts.
 	doubtedAt  time.Time
 	// awaited are the calls whose INVITE has passed since touchedAt. The first response or ACK ends a round trip.
 	awaited map[connectedCall]bool
 	// travelling is when each address was last known not to have been drawn here yet.
-	travelling     map[netip.Addr]time.Time
+	travelling map[netip.Addr]time.Time
+	survey     survey // survey.go
+
+	// replacing.go
+	requesters     []cluster.Server
 	askedSince     time.Time // Since when another server has asked to be replaced; zero while none does.
 	severalAskedAt time.Time // When several last did.
+	asideFor       time.Duration
+	asideUntil     time.Time
 }
 
 type connectedCall struct {
@@ -90,7 +90,7 @@ type connectedCall struct {
 
 // NewReach returns a Reach that asks nobody until Probe.
 func NewReach(cfg ReachConfig) *Reach {
-	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}}
+	return &Reach{ReachConfig: cfg, travelling: map[netip.Addr]time.Time{}, sampledAt: map[bool]time.Time{}}
 }
 
 // DoubtedAt returns when the server was last in doubt that it reaches the ends.
@@ -118,10 +118,12 @@ func (r *Reach) touched() {
 		if min(r.Now().Sub(r.askedSince), r.Now().Sub(r.touchedAt)) > doubtProbes*ProbeEvery {
 			r.doubtedAt = r.Now() // Nobody has answered this server either, though no silence counted.
 		}
-		r.replace(r.requesters())
+		r.replace()
 	}
 	r.tested, r.unanswered, r.touchedAt = true, nil, r.Now()
+	r.survey.rounds, r.survey.limit, r.asideFor = 0, 0, 0
 	clear(r.awaited)
+	r.announce(request{})
 }
 
 // Probe is one round: it judges what came of the last ones, and asks again.
@@ -130,12 +132,18 @@ func (r *Reach) Probe() {
 		r.unanswered = nil
 		return
 	}
-	answering := slices.ContainsFunc(r.targets, func(w *target) bool { return w.answers })
+	r.stayAside()
+	answering := len(r.answering(manyHosts))
+	if answering == manyHosts && !r.survey.running {
+		r.surveyRound()
+	}
 	// The relay is asked only when the answer matters.
-	bridging := (!answering || len(r.unanswered) >= cutOffProbes) && r.Bridging()
+	bridging := (answering == 0 || len(r.unanswered) >= cutOffProbes) && r.Bridging()
 	mustAnswer := func(w *target) bool {
-		// A connection dies in a takeover, and its phone may be slow to come back.
-		return w.answers || !r.tested && bridging && (w.flow.Transport == sip.UDP || r.View.Addresses[w.flow.Local.Addr()].Planned)
+		// A connection dies in a takeover, and its phone may be slow to come back. The idle phones of an inherited
+		// address may be why it was handed on.
+		address := r.View.Addresses[w.flow.Local.Addr()]
+		return w.answers || !r.tested && (bridging || address.Home == r.Name) && (w.flow.Transport == sip.UDP || address.Planned || address.Epoch == 1)
 	}
 	// While others answer, an end that stays silent has gone away.
 	r.targets = slices.DeleteFunc(r.targets, func(w *target) bool {
@@ -148,8 +156,8 @@ func (r *Reach) Probe() {
 	if doubts {
 		r.doubtedAt = r.Now()
 	}
-	if doubts || !answering && (bridging || asked) {
-		r.sampleTargets()
+	if urgent := doubts || answering == 0 && (bridging || asked); urgent || answering < manyHosts {
+		r.sampleTargets(urgent)
 	}
 	// Silence is followed up at once, so that a few targets tell as soon as many. New ones take none of their turns.
 	rest := probeRest
@@ -160,7 +168,7 @@ func (r *Reach) Probe() {
 		if !r.tested && len(r.unanswered) == 0 {
 			r.touchedAt = r.Now()
 		}
-		r.unanswered = append(r.unanswered[max(0, len(r.unanswered)-maxTargets):], w.flow.Remote.Addr())
+		r.unanswered = append(r.unanswered[max(0, len(r.unanswered)-maxTargets):], w.flow.Remote)
 	}
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
 }
@@ -176,54 +184,16 @@ func (r *Reach) arrived(ip netip.Addr) bool {
 // judgeReach tells the cluster whether the server is cut off.
 func (r *Reach) judgeReach(bridging bool) {
 	silent := len(r.unanswered) >= cutOffProbes
-	cutOff := silent && (bridging || r.tested && len(slices.Compact(slices.SortedFunc(slices.Values(r.unanswered), netip.Addr.Compare))) >= cutOffHosts)
+	hosts, ends := countHosts(r.unanswered)
+	floating := !slices.ContainsFunc(r.targets, func(t *target) bool { return r.View.Addresses[t.flow.Local.Addr()].Fixed })
+	// A drain cannot bring a fixed address to a better server, and a fence would do its idle phones no good.
+	cutOff := silent && (bridging || hosts >= manyHosts || floating && ends >= cutOffEnds)
 	if silent && !cutOff || len(r.targets) == 0 && (r.probesWork || len(r.unanswered) > 0) {
 		// A few idle phones may simply have been switched off. Without them the server is as if it had just begun.
 		r.targets, r.unanswered, r.tested, cutOff = nil, nil, false, false
 	}
-	if self := r.View.Servers[r.Self]; r.View.Live(r.Self) && self.CutOff != cutOff {
-		self.CutOff, self.Untested = cutOff, cutOff && !r.tested
-		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", cutOff)
-		r.Root.Write(cluster.Update(self))
-	}
-}
-
-// requesters lists the other servers that say they are cut off.
-func (r *Reach) requesters() (requesters []cluster.Server) {
-	for _, server := range r.View.SortedServers() {
-		if server.CutOff && !server.Fenced && server.Incarnation != r.Self {
-			requesters = append(requesters, server)
-		}
-	}
-	return requesters
-}
-
-// heedRequesters reports whether there are any. A server with no target cannot show that it would do better, but is
-// worth a try if only one asks: when several do, the fault is more likely beyond them all.
-func (r *Reach) heedRequesters(hasTarget bool) bool {
-	requesters := r.requesters()
-	if len(requesters) == 0 {
-		r.askedSince = time.Time{}
-		return false
-	}
-	if r.askedSince = cmp.Or(r.askedSince, r.Now()); len(requesters) > 1 {
-		r.severalAskedAt = r.Now()
-	}
-	if !hasTarget && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
-		r.replace(requesters)
-	}
-	return true
-}
-
-// replace believes an untested server only where ends are known to answer probes.
-func (r *Reach) replace(requesters []cluster.Server) {
-	if r.Now().Sub(r.doubtedAt) < sharedDoubt {
-		return
-	}
-	for _, server := range requesters {
-		if r.probesWork || !server.Untested {
-			r.Fence(server)
-		}
+	if !r.survey.failed() {
+		r.announce(request{cutOff, cutOff && !r.tested, cutOff && floating && hosts < manyHosts})
 	}
 }
 

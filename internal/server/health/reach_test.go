@@ -25,7 +25,8 @@ type prober struct {
 	loop                       *looptest.Loop
 	connected, bridging, drawn bool
 	probes                     int
-	saidCutOff                 bool
+	saidCutOff, saidFew        bool
+	registered                 []sip.Flow
 }
 
 func newProber(t *testing.T, ends int) *prober {
@@ -34,6 +35,7 @@ func newProber(t *testing.T, ends int) *prober {
 	outages := NewOutages(env, nil)
 	p.Reach = NewReach(ReachConfig{
 		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
+		SamplePhones: func(n int, done func([]sip.Flow)) { done(p.registered[:min(n, len(p.registered))]) },
 		SendSIP: func(probe sip.Packet) {
 			if p.probes++; p.connected {
 				answer := sip.Reply(siptest.Parse[*sipgo.Request](t, probe.Data), probe.Flow, sipgo.StatusOK, "OK")
@@ -52,21 +54,21 @@ func newProber(t *testing.T, ends int) *prober {
 }
 
 func (p *prober) Holds(netip.Addr) bool            { return true }
-func (p *prober) Usable(netip.Addr) []netip.Addr   { return nil }
+func (p *prober) Usable(netip.Addr) []netip.Addr   { return []netip.Addr{{}} }
 func (p *prober) InheritedAt(netip.Addr) time.Time { return p.inheritedAt }
 
 func (p *prober) Submit(txn store.Txn, _ func(store.Result)) {
 	if txn.Then[0].Key == p.View.Servers[p.Self].Key() {
 		self, _ := codec.Decode[cluster.Server](txn.Then[0].Value)
-		p.saidCutOff = self.CutOff
+		p.saidCutOff, p.saidFew = self.CutOff, self.FewEnds
 	}
 }
 
 func TestACutOffIsNoticedSoonAfterTheFirstCalls(t *testing.T) {
-	for _, ends := range []int{1, cutOffHosts, maxTargets} {
+	for _, ends := range []int{1, cutOffEnds, maxTargets} {
 		p := newProber(t, ends)
-		p.bridging = ends < cutOffHosts
-		if p.loop.Advance(time.Second); p.saidCutOff || p.probes > 2*min(ends, 10) {
+		p.bridging = ends < cutOffEnds
+		if p.loop.Advance(time.Second); p.saidCutOff || p.probes > 2*min(ends, 25) {
 			t.Fatalf("%d ends that answer got %d probes in a second; cut off: %t", ends, p.probes, p.saidCutOff)
 		}
 		p.connected = false
@@ -77,7 +79,7 @@ func TestACutOffIsNoticedSoonAfterTheFirstCalls(t *testing.T) {
 }
 
 func TestAFewIdlePhonesMayBeSwitchedOff(t *testing.T) {
-	p := newProber(t, cutOffHosts-1)
+	p := newProber(t, cutOffEnds-1)
 	p.loop.Advance(2 * time.Second)
 	p.connected = false
 	p.loop.Advance(5 * time.Second)
@@ -96,5 +98,40 @@ func TestSilenceCountsOnceTheHookHasMovedTheAddress(t *testing.T) {
 	p.drawn = true
 	if p.loop.Advance(arrivalTime + (cutOffProbes+1)*ProbeEvery); !p.saidCutOff {
 		t.Error("it has not noticed")
+	}
+}
+
+func TestABusyServerNoticesACutWithinAThirdOfASecond(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 7 * time.Millisecond {
+		p := newProber(t, maxTargets)
+		p.loop.Advance(10*time.Second + phase)
+		p.connected = false
+		p.loop.Advance(100 * time.Millisecond)
+		p.connected = true
+		if p.loop.Advance(2 * time.Second); p.saidCutOff {
+			t.Fatal("it gave up after a blink")
+		}
+		p.connected = false
+		if p.loop.Advance(330 * time.Millisecond); !p.saidCutOff || p.saidFew {
+			t.Fatalf("at %v: cut off: %t; with few ends: %t", phase, p.saidCutOff, p.saidFew)
+		}
+	}
+}
+
+func TestAServerWithoutCallsNoticesACutFromItsPhones(t *testing.T) {
+	for _, phones := range []int{cutOffEnds, 100} {
+		p := newProber(t, 0)
+		for i := range phones {
+			p.registered = append(p.registered, sip.Flow{
+				Local: netip.MustParseAddrPort("192.0.2.1:5060"), Remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(i)}), 5060),
+			})
+		}
+		if p.loop.Advance(5 * time.Second); p.saidCutOff {
+			t.Fatal("cut off while its phones answer")
+		}
+		p.connected = false
+		if p.loop.Advance(3 * time.Second); !p.saidCutOff || p.saidFew != (phones < manyHosts) {
+			t.Errorf("with %d phones: cut off: %t; with few ends: %t", phones, p.saidCutOff, p.saidFew)
+		}
 	}
 }

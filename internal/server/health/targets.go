@@ -15,19 +15,20 @@ import (
 
 const (
 	maxTargets = 64
-	// A server that is short of targets picks up to sampleSize carriers and as many phones, once in sampleEvery.
+	// A server that is short of targets picks up to manyHosts phones, once in sampleEvery, and in need sampleSize carriers.
 	sampleSize  = 3
 	sampleEvery = 2 * time.Second
 )
 
 // target is an end that is probed with OPTIONS.
 type target struct {
-	flow    sip.Flow
-	callID  string
-	cseq    uint32
-	askedAt time.Time
-	missed  int
-	answers bool // It has answered a probe. Some ends ignore them.
+	flow      sip.Flow
+	callID    string
+	cseq      uint32
+	askedAt   time.Time
+	missed    int
+	roundTrip time.Duration
+	answers   bool // It has answered a probe. Some ends ignore them.
 }
 
 // addTarget does nothing if there are limit already.
@@ -38,19 +39,21 @@ func (r *Reach) addTarget(flow sip.Flow, limit int) {
 }
 
 // sampleTargets has room beyond maxTargets, since all of those may be the ones that have gone.
-func (r *Reach) sampleTargets() {
+func (r *Reach) sampleTargets(urgent bool) {
 	own := r.Addresses.Usable(netip.Addr{})
-	if len(own) == 0 || r.Now().Sub(r.sampledAt) < sampleEvery {
+	if len(own) == 0 || r.Now().Sub(r.sampledAt[urgent]) < sampleEvery {
 		return
 	}
-	r.sampledAt = r.Now()
+	r.sampledAt[urgent] = r.Now()
 	add := func(flows []sip.Flow) {
 		for _, flow := range flows {
-			r.addTarget(flow, maxTargets+2*sampleSize)
+			r.addTarget(flow, maxTargets+sampleSize+manyHosts)
 		}
 	}
-	add(r.carriers(own[0]))
-	r.SamplePhones(sampleSize, func(flows []sip.Flow) { r.Loop.Post(func() { add(flows) }) })
+	if urgent {
+		add(r.carriers(own[0]))
+	}
+	r.SamplePhones(manyHosts, func(flows []sip.Flow) { r.Loop.Post(func() { add(flows) }) })
 }
 
 // carriers returns flows to a few trunks. One that is pinned to another server is asked from the given address,
@@ -80,9 +83,13 @@ func (r *Reach) askNext(chosen func(*target) bool, rest time.Duration) *target {
 	}
 	t := r.targets[i]
 	r.targets = append(slices.Delete(r.targets, i, i+1), t)
+	r.ask(t)
+	return t
+}
+
+func (r *Reach) ask(t *target) {
 	t.askedAt, t.cseq, t.missed = r.Now(), t.cseq+1, t.missed+1
 	r.SendSIP(sip.Packet{Flow: t.flow, Data: t.options(r.View)})
-	return t
 }
 
 func (t *target) options(view *cluster.View) []byte {
@@ -101,7 +108,8 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 	}
 	i := slices.IndexFunc(r.targets, func(t *target) bool { return t.callID == response.CallID().Value() })
 	if i >= 0 {
-		r.targets[i].missed, r.targets[i].answers, r.probesWork = 0, true, true
+		t := r.targets[i]
+		t.missed, t.answers, t.roundTrip, r.probesWork = 0, true, r.Now().Sub(t.askedAt), true
 		r.touched()
 	}
 	return i >= 0

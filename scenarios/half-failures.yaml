@@ -1,0 +1,82 @@
+name: half-failures
+catches: Other programs remove addresses and rules, kill wardens, freeze disks and stop reading logs. Calls go on, and the status names each.
+
+size: small
+cores: 2
+wall_limit_s: 120
+seed: 1
+warmup_s: 6
+run_s: 75
+settle_s: 6
+
+servers: 3
+server_skew: {top_share: 0.45, zipf: 0.1}
+store_members: 3
+store_placement: shared
+addresses: floating
+network: {sites: 1, cluster_rtt_ms: 0, endpoint_rtt_ms: [10, 60], endpoint_loss: 0.0, address_move_ms: 0}
+
+tenants: 6
+tenant_skew: {top_share: 0.3, zipf: 1.0}
+tenant_call_skew: {top_share: 0.3, zipf: 1.0}
+numbers: 100
+number_skew: {top_share: 0.05, zipf: 0.9}
+
+phones: 600
+register_interval_s: {nat_udp: 60, other: 600}
+nat_share: 0.9
+nat_timeout_s: 90
+keepalive_s: 30
+transports: {udp: 1, tcp: 0, tls: 0}
+second_flow_share: 0
+srtp_share: 0
+
+trunks: 3
+trunk_skew: {top_share: 0.5, zipf: 1.0}
+single_registration_trunks: 2
+trunk_register_interval_s: 60
+trunk_second_register: replace
+trunk_reinvites_per_s: 1000
+
+concurrent_calls: 80
+answer_ratio: 0.67
+ring_s: [1, 3]
+call_length: {distribution: lognormal, median_s: 40, sigma: 1.1, max_s: 7200}
+patience_s: [6, 15]
+call_mix: {inbound: 0.35, outbound: 0.35, internal: 0.3}
+actions_per_call_minute: {refresh: 0.1}
+quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, silence_suppression: 0.1, late_offer: 0.05, near_wrap: 0.05, obeys_stale_cseq: 0.25, outbound_proxy_only: 0.3}
+
+faults:
+  - {id: addresses, at_s: 2, kind: address_removal, target: busiest_server, count: 3, named: address_removed, expect: survive_calls}
+  - {id: rules, at_s: 6, kind: firewall_flush, target: busiest_server, count: 3, named: firewall_flushed, expect: survive_calls}
+  - {id: warden, at_s: 10, kind: warden_kill, target: busiest_server, named: warden_restarted, expect: survive_calls}
+  - {id: grantor, at_s: 14, kind: blocked_port, target: store_follower, port: 7403, for_s: 10, named: grantor_silent, expect: survive_calls}
+  - {id: disks, at_s: 27, kind: frozen_disk, target: busiest_server, count: 3, for_s: 12, named: disk_stalled, expect: survive_calls}
+  - {id: logs, at_s: 50, kind: blocked_log, target: busiest_server, count: 3, for_s: 14, named: log_blocked, expect: survive_calls}
+  - {id: kill, at_s: 52, kind: process_kill, target: busiest_server, expect: survive}
+  - {id: flush, at_s: 53, kind: firewall_flush, target: "same_as:kill", expect: survive_calls}
+
+pass:
+  min_calls_hit: 15
+  silence_ms_max: 5000
+  lost_saved_calls: 0
+  double_owners: 0
+  stale_actions_accepted: 0
+  actions_after_lease: 0
+  dialog_errors: 0
+  stuck_calls: 0
+  unreachable_registrations: 0
+  double_registrations: 0
+  bystander_reregisters: 0
+  missing_records: 0
+  duplicate_records: 0
+  wrong_refusals: 0
+
+goal:
+  silence_p99_ms: 230
+  silence_worst_ms: 250
+  bystander_gap_ms: 60
+  setup_p99_ms: 250
+  refused_share: 0.001
+  record_error_ms: 1000

@@ -261,6 +261,22 @@ func TestLinearizableUnderPartitionsAndLoss(t *testing.T) {
 	w.check()
 }
 
+// It takes longer to send than a client bears with silence.
+func TestALargeBatchCrossesANarrowLink(t *testing.T) {
+	if _, err := exec.LookPath("tc"); err != nil {
+		t.Skip("tc is not installed")
+	}
+	if !isolated(t) {
+		return
+	}
+	c := storetest.New(t, 1)
+	c.Up(1)
+	if output, err := exec.Command("sh", "-c", "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 16mbit burst 32k latency 50ms").CombinedOutput(); err != nil {
+		t.Skipf("this kernel cannot narrow a link: %v: %s", err, output)
+	}
+	storetest.Append(t, c.LedgerClient(t), noise(4<<20))
+}
+
 func TestLinearizableWhenPowerIsCut(t *testing.T) {
 	if !isolated(t) {
 		return

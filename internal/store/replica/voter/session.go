@@ -42,7 +42,7 @@ func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
 	})
 	tasks.Go(s.inform)
 	for {
-		frame, err := conn.Read()
+		frame, err := conn.ReadReporting(s.sendBeat)
 		if err != nil {
 			return err
 		}
@@ -54,6 +54,8 @@ func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
 		}
 	}
 }
+
+func (s *session) sendBeat() { s.outbox.Add(wire.Frame{Kind: wire.Beat}) }
 
 func (s *session) submit(frame wire.Frame) error {
 	size := int64(min(cost(frame.Body), sessionWindow))
@@ -102,7 +104,7 @@ func (s *session) inform() {
 				changed = true
 			case <-s.beat.C:
 				if s.pending.Load() > 0 {
-					s.outbox.Add(wire.Frame{Kind: wire.Beat})
+					s.sendBeat()
 					s.beat.Reset(wire.BeatEvery)
 				}
 			}
@@ -129,7 +131,7 @@ func (s *session) relay(dialer *wire.Dialer, client *wire.Conn, tasks *sync.Wait
 		}
 	})
 	for {
-		frame, err := client.Read()
+		frame, err := client.ReadReporting(s.sendBeat)
 		if err == nil {
 			err = onward.Send(frame)
 		}

@@ -135,7 +135,10 @@ func Accept(w http.ResponseWriter) (*Conn, error) {
 }
 
 // Read returns the next frame, whose Body the caller may keep.
-func (c *Conn) Read() (Frame, error) {
+func (c *Conn) Read() (Frame, error) { return c.ReadReporting(func() {}) }
+
+// ReadReporting is Read, but calls arriving for each part of a large frame but the last.
+func (c *Conn) ReadReporting(arriving func()) (Frame, error) {
 	header, err := c.in.Peek(headerSize)
 	if err != nil {
 		return Frame{}, err
@@ -146,7 +149,14 @@ func (c *Conn) Read() (Frame, error) {
 	}
 	frame := Frame{Kind: Kind(header[4]), ID: binary.BigEndian.Uint64(header[5:]), Body: make([]byte, size)}
 	_, _ = c.in.Discard(headerSize) // It was peeked.
-	_, err = io.ReadFull(c.in, frame.Body)
+	rest := frame.Body
+	for ; len(rest) > ChunkSize; rest = rest[ChunkSize:] {
+		if _, err := io.ReadFull(c.in, rest[:ChunkSize]); err != nil {
+			return Frame{}, err
+		}
+		arriving()
+	}
+	_, err = io.ReadFull(c.in, rest)
 	return frame, err
 }
 

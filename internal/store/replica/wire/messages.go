@@ -25,7 +25,7 @@ const (
 const (
 	Result Kind = iota + 16
 	News        // A Leadership, at first and at each change.
-	Beat        // The member still works on a request from this connection.
+	Beat        // The member still reads or works on a request from this connection.
 )
 
 // Frames between members.

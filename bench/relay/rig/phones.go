@@ -108,7 +108,7 @@ func newPhones(r *Run) (*phones, error) {
 	}
 	for i, server := range r.servers {
 		err = server.Do(func() error {
-			ear, err := newRing(Interface, max(1, p.threads()/len(r.servers)), ServiceIP(i))
+			ear, err := newRing(Interface, max(1, p.threads()/len(r.servers)), ServiceIPs(i)...)
 			if err == nil {
 				p.ears = append(p.ears, ear)
 			}

@@ -32,6 +32,8 @@ type Contender struct {
 	PlainOnly bool
 }
 
+const maxCalls, maxServers = 22000, 38
+
 type options struct {
 	calls           []int
 	srtp            []bool
@@ -91,6 +93,10 @@ func parseOptions(all []Contender) *options {
 	flag.IntVar(&o.servers, "servers", 1, "Stayline servers")
 	flag.Float64Var(&o.across, "across", 0, "share of calls whose ends are anchored on different servers")
 	flag.Parse()
+	if slices.Max(o.calls) > maxCalls || o.servers > maxServers {
+		fmt.Fprintf(os.Stderr, "the rig has ports for %d calls and addresses for %d servers\n", maxCalls, maxServers)
+		os.Exit(2)
+	}
 	return o
 }
 

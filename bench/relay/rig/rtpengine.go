@@ -25,7 +25,7 @@ func startRTPEngine(r *Run) error {
 	}
 	control := netip.AddrPortFrom(ServerIP(0), 2223)
 	command := exec.Command("rtpengine", "--config-file=none", "--foreground", "--log-stderr", "--log-level=3", "--table=-1",
-		"--interface="+ServiceIP(0).String(), "--listen-ng="+control.String(), "--port-min=10000", "--port-max=32767",
+		"--interface="+ServiceIPs(0)[0].String(), "--listen-ng="+control.String(), "--port-min=10000", "--port-max=32767",
 		"--endpoint-learning=immediate", fmt.Sprint("--num-threads=", cmp.Or(r.options.threads, max(4, len(r.Ends)/1000))))
 	command.Stderr = os.Stderr
 	if err := r.Launch(0, command); err != nil {
@@ -112,6 +112,6 @@ func (c *ngClient) negotiate(fields map[string]string, call int, from, to *End) 
 		to.ListenKey = key[1]
 	}
 	number, err := strconv.ParseUint(port[1], 10, 16)
-	to.Anchor = netip.AddrPortFrom(ServiceIP(0), uint16(number))
+	to.Anchor = netip.AddrPortFrom(ServiceIPs(0)[0], uint16(number))
 	return err
 }

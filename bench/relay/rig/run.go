@@ -26,9 +26,12 @@ const (
 // ServerIP returns a server's own address.
 func ServerIP(server int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, byte(1 + server)}) }
 
-// ServiceIP returns the address of a server's anchors.
-func ServiceIP(server int) netip.Addr {
-	return netip.AddrFrom4([4]byte{198, 18, 0, byte(101 + server)})
+// ServiceIPs returns the addresses of a server's anchors. Each is used only once those before it are full.
+func ServiceIPs(server int) (ips []netip.Addr) {
+	for i := range 4 {
+		ips = append(ips, netip.AddrFrom4([4]byte{198, 18, 0, byte(101 + 4*server + i)}))
+	}
+	return ips
 }
 
 // Run is one relay carrying one workload.
@@ -91,11 +94,11 @@ func (r *Run) wire(servers int) error {
 		if bridged {
 			err = sandbox.IP("link set " + port + " master " + phonesInterface)
 		}
-		if err = errors.Join(err, m.IP(
-			fmt.Sprintf("address add %s/24 dev %s", ServerIP(i), Interface),
-			fmt.Sprintf("address add %s/32 dev %s", ServiceIP(i), Interface),
-			"route add default via "+router,
-		)); err != nil {
+		commands := []string{fmt.Sprintf("address add %s/24 dev %s", ServerIP(i), Interface), "route add default via " + router}
+		for _, ip := range ServiceIPs(i) {
+			commands = append(commands, fmt.Sprintf("address add %s/32 dev %s", ip, Interface))
+		}
+		if err = errors.Join(err, m.IP(commands...)); err != nil {
 			return err
 		}
 	}

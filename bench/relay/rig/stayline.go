@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -112,7 +113,9 @@ func stayline(engine string, openGate func() (*gate.Keeper, error)) Contender {
 		}
 		r.SetView(view)
 		began := time.Now()
-		err = r.Hold(ServiceIP(job.Server))
+		for _, ip := range ServiceIPs(job.Server) {
+			err = errors.Join(err, r.Hold(ip))
+		}
 		for i, e := range job.Ends {
 			if err != nil || e.Server != job.Server {
 				continue
@@ -138,7 +141,9 @@ func viewOf(servers int) *cluster.View {
 	for i := range servers {
 		view.Last++
 		view.Servers[view.Last] = cluster.Server{Incarnation: view.Last, Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ServerIP(i), 7000)}}
-		view.Addresses[ServiceIP(i)] = cluster.Address{IP: ServiceIP(i), Holder: view.Last, Epoch: 1}
+		for _, ip := range ServiceIPs(i) {
+			view.Addresses[ip] = cluster.Address{IP: ip, Holder: view.Last, Epoch: 1}
+		}
 	}
 	return view
 }

@@ -50,9 +50,13 @@ func (w workload) ends() []End {
 		}
 		return base64.StdEncoding.EncodeToString(raw)
 	}
-	ends, ports := make([]End, 0, 2*w.calls), make([][]int, w.servers)
-	for i := range ports {
-		ports[i] = random.Perm((32768 - firstPort) / 2)
+	ends, anchors := make([]End, 0, 2*w.calls), make([][]netip.AddrPort, w.servers)
+	for i := range anchors {
+		for _, ip := range ServiceIPs(i) {
+			for _, n := range random.Perm((32768 - firstPort) / 2) {
+				anchors[i] = append(anchors[i], netip.AddrPortFrom(ip, uint16(firstPort+2*n)))
+			}
+		}
 	}
 	for call := range w.calls {
 		phone := End{payloadSize: 160, Server: call % w.servers}
@@ -75,8 +79,7 @@ func (w workload) ends() []End {
 			carrier.Server = (phone.Server + 1 + other) % w.servers
 		}
 		for _, e := range []End{phone, carrier} {
-			e.Anchor = netip.AddrPortFrom(ServiceIP(e.Server), uint16(firstPort+2*ports[e.Server][0]))
-			ports[e.Server] = ports[e.Server][1:]
+			e.Anchor, anchors[e.Server] = anchors[e.Server][0], anchors[e.Server][1:]
 			e.ssrc, e.sequence = random.Uint32(), random.Uint32N(60000)
 			ends = append(ends, e)
 		}

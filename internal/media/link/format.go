@@ -1,8 +1,8 @@
-// Package link carries audio between servers. The packets that one tick has for a server travel in
+// Package link carries audio between servers. The packets that a few milliseconds bring for a server travel in
 // bundles, each encrypted and authenticated with AES-GCM under a key of the sending incarnation:
 //
-//	byte 0         1        9          17      21        29           -16
-//	     version | sender | receiver | stream | counter | entries... | tag
+//	byte 0         1        9          17      21        29               -16
+//	     version | sender | receiver | stream | counter | entries, zeros | tag
 //	                                 |<---- nonce ---->|
 //
 // An entry is:
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	version         = 1
+	version         = 2
 	nonceAt         = 17
 	counterAt       = 21
 	headerSize      = 29
@@ -40,7 +40,7 @@ type Kind uint8
 // The kinds.
 const (
 	// Audio is plain RTP or RTCP that the anchor From accepted, for the end of the anchor To.
-	Audio Kind = iota
+	Audio Kind = iota + 1
 	// Arrival is a datagram as it came from the address From to the port To, not yet looked at.
 	Arrival
 	// Probe asks for an Echo with the same number in Call. They measure the link, and have no anchors.
@@ -87,7 +87,7 @@ func (e *Entry) appendTo(b []byte) []byte {
 
 // appendEntries decodes a bundle's entries, which share its memory.
 func appendEntries(entries []Entry, b []byte) []Entry {
-	for len(b) >= entryHeaderSize {
+	for len(b) >= entryHeaderSize && b[0] != 0 {
 		end := entryHeaderSize + int(binary.BigEndian.Uint16(b[29:]))
 		if end > len(b) {
 			break

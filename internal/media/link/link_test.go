@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/media/engine"
@@ -30,28 +32,30 @@ func bundles(t testing.TB, from *Link, to ident.Incarnation, entries []Entry) (w
 		t.Fatal(err)
 	}
 	defer tap.Close()
-	sent := 0
-	s := from.NewSender(func() bool { sent++; return true })
+	s := from.NewSender(func() bool { return true })
 	for i := range entries {
 		s.Send(Peer{to, tap.LocalAddr().(*net.UDPAddr).AddrPort()}, &entries[i])
 	}
 	s.Flush()
-	_ = tap.SetReadDeadline(time.Now().Add(10 * time.Second))
-	for range sent {
+	engine.SendTo(s.fd, []byte("end"), tap.LocalAddr().(*net.UDPAddr).AddrPort())
+	_ = tap.SetReadDeadline(time.Now().Add(30 * time.Second))
+	for {
 		buffer := make([]byte, 1<<16)
 		n, err := tap.Read(buffer)
 		if err != nil {
 			t.Fatal(err)
 		}
+		if string(buffer[:n]) == "end" {
+			return wire
+		}
 		wire = append(wire, buffer[:n])
 	}
-	return wire
 }
 
 func someEntries(count, size int) (entries []Entry) {
 	for i := range count {
 		entries = append(entries, Entry{
-			Kind: Kind(i % 2), To: netip.MustParseAddrPort("192.0.2.1:10000"), From: netip.MustParseAddrPort("192.0.2.2:10002"),
+			Kind: Audio + Kind(i%2), To: netip.MustParseAddrPort("192.0.2.1:10000"), From: netip.MustParseAddrPort("192.0.2.2:10002"),
 			Call: uint32(i), Epoch: 2, FromEpoch: 3, ToEpoch: 4, Data: bytes.Repeat([]byte("s"), size),
 		})
 	}
@@ -74,6 +78,30 @@ func TestBundlesFitTheMTUAndHideTheAudio(t *testing.T) {
 	}
 	if len(wire) != 4 || !reflect.DeepEqual(got, entries) {
 		t.Errorf("%d bundles held %v", len(wire), got)
+	}
+}
+
+func TestTrainsArriveWholeAndInOrder(t *testing.T) {
+	secret := keys.NewSecret()
+	to, s := open(t, 2, secret), open(t, 1, secret).NewSender(func() bool { return true })
+	bound, err := unix.Getsockname(to.in[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	peer, r := Peer{2, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(bound.(*unix.SockaddrInet4).Port))}, to.Receivers(nobodyFenced)[0]
+	for _, count := range []int{1, 7, 8, 7 * maxTrain, 7*maxTrain + 1, 300} {
+		entries := someEntries(count, 172)
+		for i := range entries {
+			s.Send(peer, &entries[i])
+		}
+		s.Flush()
+		for deadline := time.Now().Add(30 * time.Second); len(entries) > 0; time.Sleep(time.Millisecond) {
+			got, _ := r.Receive()
+			if time.Now().After(deadline) || len(got) > len(entries) || len(got) > 0 && !reflect.DeepEqual(got, entries[:len(got)]) {
+				t.Fatalf("of %d entries, %d are left and came as %v", count, len(entries), got)
+			}
+			entries = entries[len(got):]
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"maps"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -25,9 +26,6 @@ var (
 	fencedSender = Refused.WithLabelValues("fenced")
 )
 
-// bundlesAtOnce hold one or two of an engine's batches.
-const bundlesAtOnce = 16
-
 // windowSize is how many bundles may overtake one.
 const windowSize = 256
 
@@ -37,7 +35,7 @@ type Receiver struct {
 	fd      int
 	fenced  func(ident.Incarnation) bool
 	entries []Entry
-	inbox   engine.Inbox
+	inbox   engine.Runs
 }
 
 // origin is a sending incarnation.
@@ -62,12 +60,13 @@ func (r *Receiver) FD() int { return r.fd }
 // Receive is engine.Lane's Receive for the entries of bundles.
 func (r *Receiver) Receive() (entries []Entry, drained bool) {
 	r.entries = r.entries[:0]
-	count := r.inbox.Read(r.fd, 0, bundlesAtOnce)
+	count := r.inbox.Read(r.fd)
 	for slot := range count {
-		data, _ := r.inbox.Datagram(slot)
-		r.entries = appendEntries(r.entries, r.unseal(data))
+		for bundle := range slices.Chunk(r.inbox.Run(slot)) {
+			r.entries = appendEntries(r.entries, r.unseal(bundle))
+		}
 	}
-	return r.entries, count < bundlesAtOnce
+	return r.entries, count < engine.RunsAtOnce
 }
 
 // unseal returns a bundle's entries, or nil if it is refused.

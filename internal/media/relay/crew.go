@@ -68,6 +68,7 @@ func (c *crew) work(ctx context.Context, t *thread) {
 		for active := int(c.active.Load()); t.number < active && ctx.Err() == nil; active = int(c.active.Load()) {
 			c.turn(t, active)
 		}
+		t.flush()
 		t.escort.Leave()
 		select {
 		case <-ctx.Done():
@@ -89,7 +90,7 @@ func (c *crew) turn(t *thread, active int) {
 	if t.number == 0 {
 		t.probe()
 	}
-	if t.finish(); t.number == 0 && c.relay.config.Pulse != nil {
+	if t.finish(count > 1); t.number == 0 && c.relay.config.Pulse != nil {
 		c.relay.config.Pulse()
 	}
 	t.escort.Follow() // The thread that waits is the one that has to wake promptly.

@@ -37,7 +37,7 @@ func TestOnlyTheEndOfABacklogIsPlayed(t *testing.T) {
 		w.began += gatherTime
 		w.now = w.began
 		w.retry(queue)
-		w.finish()
+		w.finish(false)
 		want := min(burst, maxBacklog)
 		if got := heard.sequences; len(got) != want || got[0] != a.sequence+1-uint16(want) || got[want-1] != a.sequence {
 			t.Errorf("of %d packets up to %d, the end got %v", burst, a.sequence, got)

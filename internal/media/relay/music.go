@@ -57,7 +57,7 @@ func (r *Relay) playMusic(ctx context.Context) {
 				}
 			}
 		}
-		w.finish()
+		w.finish(false)
 	}
 }
 

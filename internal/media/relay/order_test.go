@@ -42,13 +42,34 @@ func TestALaneWaitsForItsLastWorkerToSend(t *testing.T) {
 	first, second := newWorker(r), newWorker(r)
 	first.begin()
 	second.begin()
-	defer second.finish()
+	defer second.finish(false)
 	first.serve(l)
 	if second.serve(l); served != 1 {
 		t.Error("the lane was served while its last worker could still hold its packets")
 	}
-	first.finish()
+	first.finish(false)
 	if second.serve(l); served != 2 {
 		t.Error("the lane was not served after its last worker had sent")
+	}
+}
+
+func TestBundlesWaitOnlyForAPassThatFollowsAndKeepTheirAge(t *testing.T) {
+	s := newSite(t)
+	w, other := newWorker(s.server().Relay), s.server()
+	holds := func(more bool, sinceMove time.Duration) bool {
+		w.begin()
+		routes := *w.routes
+		routes.made, w.routes = w.now-sinceMove, &routes
+		w.flushed += time.Hour // However slowly the test runs, the bundle is young.
+		w.sendProbe(routes.peer(other.config.Incarnation), link.Echo, 0, echoSize)
+		w.finish(more)
+		return w.servers.Holds()
+	}
+	if holds(false, time.Hour) || holds(true, -time.Hour) || !holds(true, time.Hour) {
+		t.Fatal("a bundle must wait just when another pass follows and no address has moved")
+	}
+	w.flushed = w.relay.now() - staleAfter
+	if w.begin(); w.maySend() {
+		t.Error("a bundle that has waited through a freeze may be sent")
 	}
 }

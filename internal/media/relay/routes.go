@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -28,6 +29,7 @@ type routes struct {
 	view   *cluster.View
 	places engine.ByIP[place]
 	own    ownPorts
+	made   time.Duration
 }
 
 func (r *Relay) publishRoutes() {
@@ -43,6 +45,7 @@ func (r *Relay) publishRoutes() {
 		places[ip].tenure = t
 	}
 	next.places, next.own = engine.NewByIP(places), ownPortsOf(&r.config, r.view, maps.Keys(places))
+	next.made = now
 	r.routes.Store(next)
 	r.changes.Add(1)
 }

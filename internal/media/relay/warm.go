@@ -12,6 +12,7 @@ import (
 
 const (
 	cacheLine       = 64
+	warmAtOnce      = engine.BatchSize
 	anchorPerPacket = unsafe.Offsetof(anchor{}.latch) + latch.PerPacket
 )
 
@@ -19,8 +20,8 @@ const (
 // Read here, with no lock between them, the misses overlap; met one packet at a time, they add up.
 // Each loop needs only what the one before has fetched.
 func (w *worker) warm(entries []link.Entry) {
-	entries = entries[:min(len(entries), 2*engine.BatchSize)]
-	anchors := make([]*anchor, len(entries), 4*engine.BatchSize) // Those of the entries, and then their peers.
+	entries = entries[:min(len(entries), warmAtOnce)]
+	anchors := make([]*anchor, len(entries), 2*warmAtOnce) // Those of the entries, and then their peers.
 	for i := range entries {
 		anchors[i] = w.relay.anchorAt(entries[i].To)
 	}

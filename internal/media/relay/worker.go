@@ -17,6 +17,10 @@ const (
 	maxBatches = 16
 	// maxHeld is how long a pass may keep packets in order to send them together.
 	maxHeld = 4 * time.Millisecond
+	// A busy thread keeps what it has for other servers until a pass ends bundleTime after the first began: each
+	// datagram costs as much as several packets. It does not for calmAfter after an address has moved, when delay is silence.
+	bundleTime = 2500 * time.Microsecond
+	calmAfter  = 2 * time.Second
 )
 
 // worker is what one goroutine needs in order to move packets.
@@ -53,7 +57,10 @@ func (w *worker) maySend() bool {
 
 func (w *worker) begin() {
 	w.began, w.changes = w.relay.now(), w.relay.changes.Load() // Before the routes, so that no change goes unnoticed.
-	w.flushed, w.now, w.routes = w.began, w.began, w.relay.routes.Load()
+	w.now, w.routes = w.began, w.relay.routes.Load()
+	if !w.servers.Holds() {
+		w.flushed = w.began
+	}
 }
 
 // send hands w.out to the engine.
@@ -72,8 +79,13 @@ func (w *worker) flush() {
 	w.flushes.Add(1)
 }
 
-func (w *worker) finish() {
-	w.flush()
+// finish ends a pass. If another is to follow soon, the bundles may wait for it.
+func (w *worker) finish(more bool) {
+	if now := w.relay.now(); more && w.servers.Holds() && now-w.flushed < bundleTime && now-w.routes.made > calmAfter {
+		w.ends.Flush()
+	} else {
+		w.flush()
+	}
 	relayed.Add(float64(w.sent))
 	w.sent = 0
 }
@@ -109,8 +121,10 @@ func (w *worker) serve(l *lane) (count int, behind, parked bool) {
 		if len(entries) > 0 {
 			w.escort.Follow()
 		}
-		w.warm(entries)
 		for i := range entries {
+			if i%warmAtOnce == 0 {
+				w.warm(entries[i:])
+			}
 			if e := &entries[i]; e.Kind < link.Probe {
 				w.route(e, &l.lot)
 				count++

@@ -1,6 +1,6 @@
 // Command nftforward measures audio forwarded by nftables beside the packet ring, with bench/relay's
-// flags and method. See journal/audio-engines.md for why the ring was kept. It needs root: the kernel lets
-// no user namespace rewrite packets.
+// flags and method. It is the bound for the working cache that the script beside it builds. See
+// journal/kernel-forwarding.md for why the ring was kept. It needs root: the kernel lets no user namespace rewrite packets.
 //
 // One map lookup at the interface's ingress hook gives a packet its new addresses and ports. The packet
 // then takes the incarnation's mark and leaves by the egress hook, so the kernel's gate binds it.

@@ -18,9 +18,9 @@ import (
 const (
 	// followRootAfter is how long the two logs may have different leaders. It outlasts a takeover's urgent writes.
 	followRootAfter = 2 * time.Second
-	// unseatedPatience is how long a leader may leave this member out of its reports. A new one may not have applied
-	// the member's addition yet.
-	unseatedPatience = time.Second
+	// unseatedChecks is how often in a row a leader may leave this member out of its reports: a new one may not have
+	// applied the member's addition yet. It is a count and not a time, so that a pause of this process is no evidence.
+	unseatedChecks = 30
 )
 
 // ledgerServer is the ledger's voter, as a server.
@@ -29,7 +29,7 @@ type ledgerServer struct {
 	log  *ledgerLog
 	plan plan
 
-	unseated time.Time // Since when a leader has left it out. Only stopped uses it.
+	unseated int // For how many checks a leader has left it out. Only stopped uses it.
 }
 
 func (r *ledgerServer) id() raftID                   { return r.ID() }
@@ -94,10 +94,10 @@ func (r *ledgerServer) stopped() error {
 		_, seated := quorum.Find(heard.Seats, r.id())
 		return heard.commits() && !seated && time.Since(heard.at) < recently
 	})
-	if !left || r.unseated.IsZero() {
-		r.unseated = time.Now()
+	if r.unseated++; !left {
+		r.unseated = 0
 	}
-	if r.Removed(r.id()) || time.Since(r.unseated) > unseatedPatience {
+	if r.Removed(r.id()) || r.unseated > unseatedChecks {
 		return errRemoved
 	}
 	return nil

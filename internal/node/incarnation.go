@@ -160,6 +160,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
 	})
 	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
+	guard.Log = in.log
 	dns := trunk.NewDNS(in.ctx, net.DefaultResolver)
 
 	in.registrar = registrar.New(registrar.Config{

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"log/slog"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -31,6 +32,9 @@ var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Guard checks new requests for one incarnation. It is safe for concurrent use.
 type Guard struct {
+	// Log, if set, gets a line for each wrong password, in the form that packaging/fail2ban.conf matches.
+	Log *slog.Logger
+
 	mu       sync.Mutex
 	nonces   *nonces
 	throttle *throttle
@@ -122,6 +126,9 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	if !claimed.proves(&credentials, request) {
 		refusals.WithLabelValues("wrong").Inc()
 		g.throttle.failed(now, attempt)
+		if g.Log != nil { // The throttle bounds these lines.
+			g.Log.Warn("login failed", "service", "sip", "source", flow.Remote.Addr(), "tenant", claimed.Tenant, "extension", claimed.phone.Extension)
+		}
 		return refuse(sipgo.StatusForbidden, "Forbidden")
 	}
 	if !g.nonces.spend(now, nonce, &credentials, request, flow) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net/netip"
 
 	"stayline/internal/base/ident"
@@ -15,15 +16,12 @@ func (in *incarnation) Expect(ip netip.Addr) {
 
 // Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
+	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
 	if in.view.Reachable(held.IP) {
-		move := func(ip netip.Addr) error { return in.mover.Hold(ip, held.Epoch) }
-		for _, hold := range []func(netip.Addr) error{move, in.relay.Hold, in.transport.Hold} {
-			if err := hold(held.IP); err != nil {
-				in.log.Error("an address cannot be served", "address", held.IP, "error", err)
-			}
+		if err := errors.Join(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.transport.Hold(held)); err != nil {
+			in.log.Error("an address cannot be served", "address", held.IP, "error", err)
 		}
 	}
-	in.registrarLoop.Post(func() { in.registrar.Hold(held) })
 	in.trunks.Hold(held)
 }
 

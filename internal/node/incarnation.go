@@ -29,9 +29,11 @@ import (
 	"stayline/internal/server/health"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/marks"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/transport"
 	"stayline/internal/sip/trunk"
+	"stayline/internal/store"
 )
 
 // incarnation is everything that lives and dies with one lease. Nothing of it is reused by the next.
@@ -49,6 +51,8 @@ type incarnation struct {
 	relay     *relay.Relay
 	link      *link.Link
 	transport *transport.Transport
+	marks     *marks.Service
+	session   store.Session
 
 	loop   *loop.Real // Runs server and trunks.
 	server *server.Server
@@ -141,21 +145,14 @@ func (in *incarnation) open(closers *[]func()) error {
 	}
 	*closers = append(*closers, in.link.Close)
 
-	in.transport, err = transport.Start(in.ctx, transport.Config{
-		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate,
-		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
-	})
-	if err != nil {
-		return err
-	}
-	*closers = append(*closers, in.transport.Close)
-	return nil
+	in.session = in.node.store.Session(in.ctx, in.self.Incarnation)
+	return in.openSIP(closers)
 }
 
 // wire makes the parts that run on the loops.
 func (in *incarnation) wire(steadyAfter time.Duration) {
 	cfg := in.node.cfg
-	root, began := in.node.store.Session(in.ctx, in.self.Incarnation), time.Now()
+	root, began := in.session, time.Now()
 	session := ledger.NewSession(in.ctx, ledger.SessionConfig{
 		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
 	})

@@ -59,6 +59,7 @@ func (in *incarnation) setView(view *cluster.View) {
 	in.warden.SetView(in.self.Incarnation, view)
 	in.relay.SetView(view)
 	in.link.SetView(view)
+	in.marks.SetView(view)
 	// A loop that is behind goes straight to the newest view, which may give it an address that is silent until then.
 	if in.unseen.Swap(view) == nil {
 		in.loop.Hurry(func() {

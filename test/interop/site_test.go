@@ -56,13 +56,17 @@ func isolated(t *testing.T, programs ...string) bool {
 }
 
 func newSite(t *testing.T, mode config.AddressMode) *site {
+	return newSiteWithLease(t, mode, 160*time.Millisecond)
+}
+
+func newSiteWithLease(t *testing.T, mode config.AddressMode, lease time.Duration) *site {
 	s := &site{t: t, dir: t.ArtifactDir(), domain: domain, nextHost: servers, repair: func() {}}
 	var err error
 	s.net, err = network.New(t.Context(), network.Config{Sites: make([]int, servers+clients)})
 	nettest.Must(t, err)
 	t.Cleanup(s.net.Close)
 
-	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode, Lease: 160 * time.Millisecond})
+	nodes, err := localcluster.Plan(localcluster.Options{Servers: servers, Members: servers, Mode: mode, Lease: lease})
 	nettest.Must(t, err)
 	names := []string{domain}
 	for host := range network.Host(servers) {

@@ -108,7 +108,6 @@ func TestPhonesBehindNATTalkThroughAMachineLoss(t *testing.T) {
 			}
 			s.takeOver(lose)
 			ann.talksWith(bob)
-			// Without RFC 5626, baresip connects again only when it has something to send.
 			ann.hangUpOn(bob)
 			if record := s.recorded(1)[0]; record.Takeovers != 1 {
 				t.Errorf("%+v", record)
@@ -116,17 +115,6 @@ func TestPhonesBehindNATTalkThroughAMachineLoss(t *testing.T) {
 			ann.call(bob)
 		})
 	}
-}
-
-// The registration lasts minutes, so only the heir's reset can bring the phone back in time.
-func TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss(t *testing.T) {
-	if !isolated(t, "baresip", "linphonec", "nft", "ip") {
-		return
-	}
-	s := newSite(t, config.ModeARP)
-	ann, bob := s.newPhone(linphone, setup{server: 0, nat: true, Transport: "tcp"}), s.newPhone(baresip, setup{server: 1})
-	t.Logf("linphone registered again %v after the loss", ann.reconnectsAfterLoss(patience))
-	bob.call(ann)
 }
 
 func TestPhonesBehindNATTalkThroughADrain(t *testing.T) {

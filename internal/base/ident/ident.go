@@ -39,6 +39,9 @@ const (
 	PortCount
 )
 
+// Marks is TCP, for servers: the state of other servers' connections. It shares its number with a UDP port.
+const Marks = MediaLink
+
 // For returns the address of one of the node's services.
 func (e Endpoint) For(s Service) netip.AddrPort {
 	return netip.AddrPortFrom(e.Addr(), e.Port()+uint16(s))

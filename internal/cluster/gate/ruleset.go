@@ -15,9 +15,10 @@ import (
 //
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           for UDP, which is nearly every packet, the rule on @slots below
+//	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
-//	                      drop a bare ACK whose TTL is NoBareACKs
+//	                      drop a bare ACK whose TTL is NoBareACKs, and the resets and bare ACKs that a Priority forbids
 //	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
 //	                        and not in @barred, accept
 //	                      drop
@@ -49,6 +50,7 @@ const (
 type ruleset struct {
 	table                            *nftables.Table
 	slots, leased, barred, addresses *nftables.Set
+	equal                            *nftables.Set
 }
 
 func newRuleset() ruleset {
@@ -57,7 +59,7 @@ func newRuleset() ruleset {
 		return &nftables.Set{Table: table, Name: name, HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian}
 	}
 	return ruleset{
-		table: table,
+		table: table, equal: newEqualBytes(table),
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
 			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
@@ -76,15 +78,19 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 			return err
 		}
 	}
+	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
+		return err
+	}
 	gate := r.fill(conn, &nftables.Chain{Name: gateChain},
 		append([]expr.Any{
 			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
 			&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
 		}, r.acceptLeased()...),
+		r.dropSocketlessResets(),
 		r.markBySource(unix.ETH_P_IP, 12),
 		r.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
-		dropBareACKs(),
+		dropBareACKs(), dropResets(), r.dropOtherACKs(0), r.dropOtherACKs(1),
 		r.acceptLeased(),
 		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
 	)

@@ -41,7 +41,7 @@ const alertWarning, closeNotify = 1, 0
 var errBadRecord = errors.New("tls: bad record")
 
 // State is all that a connection needs to go on. Whoever resumes it must be the only one ever to do so,
-// and the connection that it came from must write no more: else a nonce is used twice.
+// and the connection that it came from must send no record that it seals later: else a nonce is used twice.
 type State struct {
 	Version uint16 `cbor:"1,keyasint"`
 	Suite   uint16 `cbor:"2,keyasint"`
@@ -82,35 +82,70 @@ func Resume(conn net.Conn, state State) (*Conn, error) {
 	return c, nil
 }
 
-// State may be called when nothing reads or writes.
-func (c *Conn) State() State {
+// Input is for the reader, between reads. It returns a State that lacks only Out, and that later reads leave alone.
+func (c *Conn) Input() State {
 	return State{
-		Version: c.version, Suite: c.suite, In: c.in.Keys, Out: c.out.Keys,
-		Partial: c.partial, Content: c.content, Message: c.message, OwesUpdate: c.owesUpdate.Load(),
+		Version: c.version, Suite: c.suite, In: c.in.Keys,
+		Partial: bytes.Clone(c.partial), Content: bytes.Clone(c.content), Message: bytes.Clone(c.message), OwesUpdate: c.owesUpdate.Load(),
 	}
 }
 
-// nextRecord takes a whole record off the front of buffer, which it first fills as need be.
-func nextRecord(from io.Reader, buffer *[]byte) ([]byte, error) {
+// Output is for the writer, between writes. It returns State's Out.
+func (c *Conn) Output() Keys { return c.out.Keys }
+
+// cutRecord takes a record off the front of buffer. It returns nil if none is whole.
+func cutRecord(buffer *[]byte) ([]byte, error) {
+	data := *buffer
+	if len(data) < headerSize {
+		return nil, nil
+	}
+	size := headerSize + int(binary.BigEndian.Uint16(data[3:]))
+	if size > headerSize+maxCiphertext || data[1] != tls.VersionTLS12>>8 {
+		return nil, errBadRecord
+	}
+	if len(data) < size {
+		return nil, nil
+	}
+	*buffer = data[size:]
+	return data[:size:size], nil
+}
+
+// fill reads once.
+func fill(from io.Reader, buffer *[]byte) error {
 	const readAhead = 1024
+	data := slices.Grow(*buffer, readAhead)
+	n, err := from.Read(data[len(data):cap(data)])
+	*buffer = data[:len(data)+n]
+	return err
+}
+
+// nextRecord is cutRecord that first fills the buffer as need be.
+func nextRecord(from io.Reader, buffer *[]byte) ([]byte, error) {
 	for {
-		data, size := *buffer, headerSize
-		if len(data) >= headerSize {
-			size += int(binary.BigEndian.Uint16(data[3:]))
-			if size > headerSize+maxCiphertext || data[1] != tls.VersionTLS12>>8 {
-				return nil, errBadRecord
-			}
+		record, err := cutRecord(buffer)
+		if record != nil || err != nil {
+			return record, err
 		}
-		if len(data) >= size {
-			*buffer = data[size:]
-			return data[:size:size], nil
-		}
-		data = slices.Grow(data, max(size-len(data), readAhead))
-		n, err := from.Read(data[len(data):cap(data)])
-		if *buffer = data[:len(data)+n]; err != nil {
+		if err := fill(from, buffer); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// Receive appends one record's content to text, or reads once if no record is whole. Unlike Read it may add
+// nothing, so its caller learns of every byte that has left the connection beneath.
+func (c *Conn) Receive(text []byte) ([]byte, error) {
+	var err error
+	if len(c.content) == 0 {
+		var record []byte
+		if record, err = cutRecord(&c.partial); record != nil {
+			err = c.receive(record)
+		} else if err == nil {
+			err = fill(c.Conn, &c.partial)
+		}
+	}
+	text, c.content = append(text, c.content...), nil
+	return text, err
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -207,20 +242,28 @@ func (c *Conn) receiveMessages(content []byte) error {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	var records []byte
+	records, err := c.Seal(p)
+	if err == nil {
+		_, err = c.Conn.Write(records)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Seal is Write that leaves the sending to its caller, who must send these records before any others.
+func (c *Conn) Seal(p []byte) (records []byte, err error) {
 	if c.owesUpdate.Swap(false) || c.version == tls.VersionTLS13 && c.out.Sequence >= rekeyAfter {
 		records = c.seal(records, typeHandshake, []byte{keyUpdate, 0, 0, 1, 0})
 		if err := c.out.update(); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	for content := range slices.Chunk(p, maxContent) {
 		records = c.seal(records, typeData, content)
 	}
-	if _, err := c.Conn.Write(records); err != nil {
-		return 0, err
-	}
-	return len(p), nil
+	return records, nil
 }
 
 // seal appends a record.

@@ -65,7 +65,9 @@ func pair(t *testing.T) (near, far net.Conn) {
 // moved passes a connection through its stored form.
 func moved(t *testing.T, conn net.Conn) *Conn {
 	c := conn.(*Conn)
-	state, err := codec.Decode[State](codec.Encode(c.State()))
+	state := c.Input()
+	state.Out = c.Output()
+	state, err := codec.Decode[State](codec.Encode(state))
 	nettest.Must(t, err)
 	c, err = Resume(c.Conn, state)
 	nettest.Must(t, err)

@@ -23,6 +23,10 @@ func gatedRig(t *testing.T) *rig {
 	if !nettest.Isolate(t) {
 		return nil
 	}
+	return newRig(t, someIP(), Config{Gate: kernelGate(t)})
+}
+
+func kernelGate(t *testing.T) *gate.Keeper {
 	keeper := gate.New(gate.Config{Log: slog.New(slog.DiscardHandler)})
 	var renewing sync.WaitGroup
 	t.Cleanup(func() {
@@ -39,7 +43,7 @@ func gatedRig(t *testing.T) *rig {
 			renew()
 		}
 	})
-	return newRig(t, someIP(), Config{Gate: keeper})
+	return keeper
 }
 
 func smallBuffer(_, _ string, raw syscall.RawConn) error {

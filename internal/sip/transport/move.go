@@ -2,46 +2,23 @@ package transport
 
 import (
 	"context"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
 
 	"stayline/internal/base/codec"
-	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
-	"stayline/internal/sip/tlsrecord"
 )
 
 const (
 	// flushTime is how long Pack waits for connections to be read dry, and for their queues to reach the kernel.
 	flushTime = 500 * time.Millisecond
-	// maxParcel bounds a connection's state. One that is further behind is reset instead.
-	maxParcel = 96 << 10
 	// parcelLife is how long an unpacked connection waits for its address.
 	parcelLife = 10 * time.Second
 	// deafTime is how long after its release a packed address still draws no reset, while the network follows it.
 	deafTime = 400 * time.Millisecond
 )
-
-// parcel is a connection on its way to the next holder of its address.
-type parcel struct {
-	Flow sip.Flow         `cbor:"1,keyasint"`
-	TCP  tcprepair.State  `cbor:"2,keyasint"`
-	TLS  *tlsrecord.State `cbor:"3,keyasint,omitempty"`
-	// Unread is a REGISTER that has had no answer, and the start of the next message.
-	Unread []byte `cbor:"4,keyasint,omitempty"`
-	Stored bool   `cbor:"5,keyasint,omitempty"`
-	Kept   bool   `cbor:"6,keyasint,omitempty"`
-}
-
-// unpacked is a parcel whose socket exists, so that the phone's first segment finds it.
-type unpacked struct {
-	parcel
-	conn *net.TCPConn
-	at   time.Time
-}
 
 // Movable reports whether Pack would take the flow's connection along, if it has one.
 func (t *Transport) Movable(flow sip.Flow) bool {
@@ -58,11 +35,12 @@ func (t *Transport) Pack(ip netip.Addr, done func(parcels [][]byte)) {
 			done(nil)
 			return
 		}
-		done(s.pack())
+		done(packSite(s))
 	})
 }
 
-func (s *site) pack() (parcels [][]byte) {
+func packSite(s *site) (parcels [][]byte) {
+	finished(s.ctx, s.arrivals.settled) // The address may only just have come.
 	streams := slices.DeleteFunc(s.stopAccepting(), func(c *stream) bool { return !c.movable() })
 	for _, c := range streams {
 		c.wire.freeze()
@@ -71,8 +49,8 @@ func (s *site) pack() (parcels [][]byte) {
 	defer cancel()
 	for _, c := range streams {
 		var data []byte
-		if c.settle(ctx) {
-			data = c.pack()
+		if settle(ctx, c) {
+			data = pack(c)
 		}
 		if data == nil {
 			c.close()
@@ -86,23 +64,12 @@ func (s *site) pack() (parcels [][]byte) {
 	return parcels
 }
 
-func (c *stream) movable() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, resumable := c.conn.(*tlsrecord.Conn)
-	return c.conn != nil && c.wire.repairable() && (resumable || c.flow.Transport == sip.TCP)
-}
-
 // settle waits until a frozen stream is still. From then on nothing is written under its keys.
-func (c *stream) settle(ctx context.Context) bool {
-	if !finished(ctx, c.readerDone) {
+func settle(ctx context.Context, c *stream) bool {
+	if !finished(ctx, c.reader.done) {
 		return false
 	}
-	c.mu.Lock()
-	c.packed = true
-	written := c.writerDone
-	c.mu.Unlock()
-	if written != nil && !finished(ctx, written) {
+	if written := c.writer.finish(); written != nil && !finished(ctx, written) {
 		return false
 	}
 	c.mu.Lock()
@@ -125,18 +92,12 @@ func finished(ctx context.Context, done <-chan struct{}) bool {
 }
 
 // pack returns nil for a connection that cannot move after all.
-func (c *stream) pack() []byte {
-	p := parcel{Flow: c.flow, Unread: c.unread, Stored: c.stored.Load(), Kept: c.kept.Load()}
-	if register := c.register.Load(); register != nil {
-		p.Unread = slices.Concat(*register, p.Unread)
-	}
-	if secure, is := c.conn.(*tlsrecord.Conn); is {
-		p.TLS = new(secure.State())
-	}
+func pack(c *stream) []byte {
+	p := c.marker.pack()
 	var err error
 	p.TCP, err = tcprepair.Save(c.wire.TCPConn)
-	data := codec.Encode(p)
-	if err != nil || len(data) > maxParcel {
+	data, whole := p.encode()
+	if err != nil || !whole {
 		return nil
 	}
 	if !c.dialled { // The deaf listener stands in for the socket, whose place the heir needs on loopback.
@@ -146,7 +107,7 @@ func (c *stream) pack() []byte {
 }
 
 // Unpack makes sockets for another transport's connections, and then calls done. They are served once their
-// address is held. No parcel may be unpacked twice.
+// address is held under the next epoch.
 func (t *Transport) Unpack(parcels [][]byte, done func()) {
 	t.group.Go(func() {
 		defer done()
@@ -164,34 +125,27 @@ func (t *Transport) Unpack(parcels [][]byte, done func()) {
 	})
 }
 
+// unpack makes the socket at once, so that the phone's first segment finds it.
 func (t *Transport) unpack(data []byte) error {
 	p, err := codec.Decode[parcel](data)
 	if err != nil {
 		return err
 	}
-	conn, err := tcprepair.Restore(t.ctx, t.dialer(), p.TCP)
-	if err != nil {
+	a, ip := &arrival{parcel: p, since: time.Now()}, p.Flow.Local.Addr()
+	if err := a.restore(t); err != nil {
 		return err
 	}
-	u, ip := unpacked{p, conn, time.Now()}, p.Flow.Local.Addr()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch s := t.sites[ip]; {
 	case t.ctx.Err() != nil:
-		u.discard()
+		a.discard()
 	case s != nil:
-		s.resume(u)
+		s.arrivals.add(a)
 	default:
-		t.unpacked[ip] = append(t.unpacked[ip], u)
+		t.unpacked[ip] = append(t.unpacked[ip], a)
 	}
 	return nil
-}
-
-func (u unpacked) discard() {
-	if raw, err := u.conn.SyscallConn(); err == nil {
-		_ = rawconn.Control(raw, tcprepair.Silence)
-	}
-	_ = u.conn.Close()
 }
 
 // discardUnpacked gives up the connections that came before a time.
@@ -199,50 +153,11 @@ func (t *Transport) discardUnpacked(before time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for ip, waiting := range t.unpacked {
-		if waiting[0].at.Before(before) {
+		if waiting[0].since.Before(before) {
 			delete(t.unpacked, ip)
-			for _, u := range waiting {
-				u.discard()
+			for _, a := range waiting {
+				a.discard()
 			}
 		}
 	}
-}
-
-// resume takes on connections. Messages for them queue from now on, while their sockets are made ready one after
-// another behind it: a thousand at once would hold up the address's audio.
-func (s *site) resume(waiting ...unpacked) {
-	streams := make([]*stream, len(waiting))
-	for i, u := range waiting {
-		c := newStream(s, u.Flow)
-		c.unread, c.dialled = u.Unread, u.TCP.Local != u.Flow.Local
-		c.stored.Store(u.Stored)
-		c.kept.Store(u.Kept)
-		streams[i] = c
-		s.add(c)
-	}
-	s.t.group.Go(func() {
-		for i, c := range streams {
-			if conn := c.reopen(waiting[i]); conn == nil {
-				c.close()
-			} else {
-				s.t.group.Go(func() { c.serve(conn) })
-			}
-		}
-	})
-}
-
-// reopen returns nil if the stream cannot go on.
-func (c *stream) reopen(u unpacked) net.Conn {
-	if !c.attach(u.conn) || !c.site.t.quota.admit(c) {
-		return nil
-	}
-	if c.wire.hush.end(); u.TLS == nil {
-		return c.wire
-	}
-	secure, err := tlsrecord.Resume(c.wire, *u.TLS)
-	if err != nil {
-		c.site.t.cfg.Log.Warn("cannot go on with a connection", "remote", c.flow.Remote, "error", err)
-		return nil
-	}
-	return secure
 }

@@ -36,8 +36,7 @@ func (r *rig) pass(meanwhile func()) *rig {
 	heir.Unpack(parcels, func() { unpacked <- true })
 	await(r.t, unpacked)
 	r.Release(r.ip)
-	heir.ip = r.ip
-	nettest.Must(r.t, heir.Hold(r.ip))
+	heir.hold(r.ip, r.epoch+1)
 	return heir
 }
 
@@ -153,7 +152,7 @@ func TestConnectionsWhoseAddressNeverComesAreDropped(t *testing.T) {
 	r.Pack(r.ip, func(parcels [][]byte) { heir.Unpack(append(parcels, []byte("junk")), func() { done <- true }) })
 	await(t, done)
 	heir.discardUnpacked(time.Now())
-	if nettest.Must(t, heir.Hold(r.ip)); heir.Connected(flow) {
+	if heir.hold(r.ip, r.epoch+1); heir.Connected(flow) {
 		t.Error("it is still there")
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"stayline/internal/sip"
 )
 
-// A phone does not notice that the server at the other end of its connection has died. So the heir sends a
-// segment that does not belong. The phone answers with its true numbers, the heir's kernel knows no such
+// A phone does not notice that the server at the other end of its connection has died. So an heir that cannot
+// adopt it sends a segment that does not belong. The phone answers with its true numbers, the heir's kernel knows no such
 // connection and resets it with those, and the phone reconnects and registers.
 const (
 	resetTick = 20 * time.Millisecond
@@ -70,13 +70,16 @@ func newResets(t *Transport) (*resets, error) {
 	return r, nil
 }
 
-func (r *resets) add(flow sip.Flow, at sip.Sequence) {
+// add reports whether the flow is new to it.
+func (r *resets) add(flow sip.Flow, at sip.Sequence) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.known[flow] == nil {
-		entry := &reset{flow: flow, at: at, due: time.Now().Add(idleDelay), tries: resetTries}
-		r.known[flow], r.idle[0] = entry, append(r.idle[0], entry)
+	if r.known[flow] != nil {
+		return false
 	}
+	entry := &reset{flow: flow, at: at, due: time.Now().Add(idleDelay), tries: resetTries}
+	r.known[flow], r.idle[0] = entry, append(r.idle[0], entry)
+	return true
 }
 
 func (r *resets) remove(flow sip.Flow) {

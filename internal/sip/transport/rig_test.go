@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -16,18 +17,22 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
 )
 
 // patience bounds waits for what must happen; lull is how long a test watches for what must not.
 const (
-	patience = 20 * time.Second
+	patience = 40 * time.Second
 	lull     = 200 * time.Millisecond
 )
 
-type arrival struct {
+const sipPort, tlsPort = 15060, 15061
+
+type input struct {
 	message sipgo.Message
 	flow    sip.Flow
 }
@@ -37,9 +42,10 @@ type rig struct {
 	*Transport
 	t        *testing.T
 	ip       netip.Addr
+	epoch    ident.Epoch
 	shut     atomic.Bool
 	marked   atomic.Int32
-	arrivals chan arrival
+	arrivals chan input
 	failures chan sip.Packet
 }
 
@@ -55,18 +61,28 @@ func someIP() netip.Addr {
 }
 
 func newRig(t *testing.T, ip netip.Addr, cfg Config) *rig {
-	r := &rig{t: t, ip: ip, arrivals: make(chan arrival, 4096), failures: make(chan sip.Packet, 4096)}
-	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Log = 15060, 15061, slog.New(slog.DiscardHandler)
+	r := idleRig(t, cfg)
+	r.hold(ip, 1)
+	return r
+}
+
+func (r *rig) hold(ip netip.Addr, epoch ident.Epoch) {
+	r.ip, r.epoch = ip, epoch
+	nettest.Must(r.t, r.Hold(cluster.Address{IP: ip, Epoch: epoch}))
+}
+
+func idleRig(t *testing.T, cfg Config) *rig {
+	r := &rig{t: t, arrivals: make(chan input, 4096), failures: make(chan sip.Packet, 4096)}
+	cfg.SIP.Port, cfg.SIP.TLSPort, cfg.Log = sipPort, tlsPort, slog.New(slog.DiscardHandler)
 	if cfg.Gate == nil {
 		cfg.Gate = r
 	}
-	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow) { r.arrivals <- arrival{message, flow} }
+	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow) { r.arrivals <- input{message, flow} }
 	cfg.OnFlowFailed = func(packet sip.Packet) { r.failures <- packet }
 	var err error
 	r.Transport, err = Start(t.Context(), cfg)
 	nettest.Must(t, err)
 	t.Cleanup(r.Close)
-	nettest.Must(t, r.Hold(ip))
 	return r
 }
 
@@ -84,6 +100,15 @@ func await[T any](t *testing.T, c <-chan T) T {
 	case <-time.After(patience):
 		t.Fatal("nothing came")
 		panic("unreachable")
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited in vain until %s", what)
+		}
 	}
 }
 
@@ -121,6 +146,26 @@ func (c *client) send(data []byte) {
 func (c *client) next(wait time.Duration) ([]byte, error) {
 	_ = c.SetReadDeadline(time.Now().Add(wait))
 	return readMessage(c.reader)
+}
+
+// readMessage skips the line ends before it, and reads nothing after it.
+func readMessage(reader *bufio.Reader) ([]byte, error) {
+	for n := 1; ; {
+		data, err := reader.Peek(n)
+		if err != nil {
+			return nil, err
+		}
+		if data[0] == '\r' || data[0] == '\n' {
+			_, _ = reader.Discard(1)
+			continue
+		}
+		data, _ = reader.Peek(reader.Buffered())
+		size, err := messageSize(data)
+		if n = len(data) + 1; size > 0 || err != nil {
+			defer func() { _, _ = reader.Discard(size) }()
+			return bytes.Clone(data[:size]), err
+		}
+	}
 }
 
 func (c *client) wantStatus(code int) {

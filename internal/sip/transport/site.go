@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/recent"
 	"stayline/internal/sip/tcprepair"
@@ -36,14 +39,18 @@ var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Int
 
 // site is one held address: its UDP socket, its listeners and its connections.
 type site struct {
-	t       *Transport
-	local   netip.AddrPort // For UDP and TCP.
-	since   time.Time
-	ctx     context.Context
-	cancel  context.CancelFunc
-	udp     *net.UDPConn
-	raw     syscall.RawConn
-	anyLeft atomic.Bool // A connection goes on at the next holder.
+	t        *Transport
+	local    netip.AddrPort // For UDP and TCP.
+	epoch    ident.Epoch
+	since    time.Time // On the cluster's clock.
+	opened   time.Time
+	ctx      context.Context
+	cancel   context.CancelFunc
+	udp      *net.UDPConn
+	raw      syscall.RawConn
+	anyLeft  atomic.Bool // A connection goes on at the next holder.
+	backup   Backup      // Nil if there is none.
+	arrivals *arrivals
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
@@ -52,9 +59,11 @@ type site struct {
 	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
 
-func openSite(t *Transport, ip netip.Addr) (*site, error) {
+// openSite goes on with the connections that have been unpacked for it, and then with those that have marks.
+func openSite(t *Transport, address cluster.Address, unpacked []*arrival) (*site, error) {
+	ip := address.IP
 	s := &site{
-		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), since: clock.Now(),
+		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, since: clock.Now(), opened: time.Now(),
 		streams: map[sip.Flow]*stream{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
 	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
@@ -66,6 +75,18 @@ func openSite(t *Transport, ip netip.Addr) (*site, error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(t.ctx)
+	if t.cfg.Backups != nil {
+		s.backup = t.cfg.Backups(s.ctx, address)
+	}
+	inherits := s.backup != nil && address.Epoch > 1
+	s.arrivals = newArrivals(s, inherits)
+	slices.SortStableFunc(unpacked, func(a, b *arrival) int { return cmp.Compare(b.Urge, a.Urge) })
+	for _, a := range unpacked {
+		s.arrivals.add(a)
+	}
+	if inherits {
+		t.group.Go(s.arrivals.inherit)
+	}
 	t.group.Go(s.readDatagrams)
 	s.listen(sip.TCP, s.local)
 	if t.tls.server != nil {
@@ -178,7 +199,12 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 }
 
 func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {
-	config := net.ListenConfig{Control: s.t.control, KeepAliveConfig: tcpKeepAlive}
+	config := net.ListenConfig{KeepAliveConfig: tcpKeepAlive, Control: func(network, address string, raw syscall.RawConn) error {
+		if !s.arrivals.isSettled() { // It would reset the connections that have no socket yet.
+			_ = rawconn.Control(raw, tcprepair.Deafen)
+		}
+		return s.t.control(network, address, raw)
+	}}
 	config.SetMultipathTCP(false) // An MPTCP socket does not show its sequence numbers.
 	bound, err := config.Listen(s.ctx, "tcp4", local.String())
 	if err != nil {
@@ -188,9 +214,22 @@ func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {
 	raw, _ := listener.SyscallConn() // Fails only for a nil listener.
 	_ = raw.Control(func(fd uintptr) { hushListener(int(fd)) })
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.listeners = append(s.listeners, raw)
+	s.mu.Unlock()
+	s.startHearing()
 	return listener, nil
+}
+
+// startHearing has the listeners take new connections and reset unknown ones, once no more will be adopted.
+func (s *site) startHearing() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.packed || !s.arrivals.isSettled() {
+		return
+	}
+	for _, listener := range s.listeners {
+		_ = rawconn.Control(listener, tcprepair.Hear)
+	}
 }
 
 func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local netip.AddrPort) {
@@ -221,7 +260,18 @@ func (s *site) add(c *stream) bool {
 	return !packed
 }
 
-// streamFor returns the packet's connection, or begins one if the packet says whom to dial. Else it returns nil.
+// stream returns nil if the flow has no connection.
+func (s *site) stream(flow sip.Flow) *stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.streams[flow.Ports()]; c != nil && c.flow == flow {
+		return c
+	}
+	return nil
+}
+
+// streamFor returns the packet's connection, which may be one whose mark is still to come, or a new one if the
+// packet says whom to dial. Else it returns nil.
 func (s *site) streamFor(packet sip.Packet) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -229,12 +279,24 @@ func (s *site) streamFor(packet sip.Packet) *stream {
 	if c != nil && c.flow != packet.Flow && packet.Dial == "" {
 		return nil
 	}
-	if c == nil && packet.Dial != "" && s.ctx.Err() == nil && !s.packed {
-		c = newStream(s, packet.Flow)
-		c.dialled, s.streams[c.flow.Ports()] = true, c
-		s.t.group.Go(func() { c.serveDialled(packet.Dial) })
+	if c != nil || s.ctx.Err() != nil || s.packed {
+		return c
 	}
+	c = newStream(s, packet.Flow)
+	switch {
+	case s.arrivals.await(c, packet.Dial):
+	case packet.Dial != "":
+		s.dial(c, packet.Dial)
+	default:
+		return nil
+	}
+	s.streams[c.flow.Ports()] = c
 	return c
+}
+
+func (s *site) dial(c *stream, name string) {
+	c.dialled = true
+	s.t.group.Go(func() { c.serveDialled(name) })
 }
 
 // connects reports whether any connection has the flow's ports.

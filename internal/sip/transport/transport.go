@@ -16,8 +16,11 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
+	"stayline/internal/sip/marks"
+	"stayline/internal/sip/tcprepair"
 )
 
 var (
@@ -42,7 +45,22 @@ var (
 	moved = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "stayline_sip_connections_moved_total", Help: "Connections that moved with their address, by step: packed or unpacked.",
 	}, []string{"step"})
+	adoptionTime = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "stayline_sip_adoption_seconds", Help: "Time from inheriting an address until each of its connections was adopted, by state: call or idle.",
+		Buckets: []float64{0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5},
+	}, []string{"state"})
+	notAdopted = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "stayline_sip_connections_not_adopted_total",
+		Help: "Connections of an inherited address that were reset, by reason: no_backup, cipher, behind, socket, limit or gap.",
+	}, []string{"reason"})
 )
+
+// Backup keeps the marks of one address's connections on another server. A *marks.Tenure is one.
+type Backup interface {
+	Put(mark marks.Mark) (confirmed <-chan struct{})
+	Forget(connection uint64)
+	Inherit(ctx context.Context, each func(marks.Mark)) error
+}
 
 // Config is what a Transport needs. The callbacks come from any goroutine, also from inside Send, and must not block.
 type Config struct {
@@ -50,6 +68,8 @@ type Config struct {
 	// Floating says that an heir takes over the addresses, and will prompt their phones to reconnect at its own
 	// pace. Phones' connections are then given up in silence rather than all reset at once.
 	Floating bool
+	// Backups begins an address's Backup, which ends with ctx. Without it, no connection outlives a crash.
+	Backups func(ctx context.Context, address cluster.Address) Backup
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
@@ -74,7 +94,7 @@ type Transport struct {
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site
-	unpacked map[netip.Addr][]unpacked // Oldest first.
+	unpacked map[netip.Addr][]*arrival // Oldest first.
 }
 
 // Start returns a transport that holds no address yet. It closes when ctx ends.
@@ -83,7 +103,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]unpacked{}}
+	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]*arrival{}}
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}
@@ -96,6 +116,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	t.group.Go(func() { t.connecting.Run(t.ctx) })
 	t.group.Go(func() { t.outbox.run(t.ctx) })
 	t.group.Go(func() {
+		defer tcprepair.Prepare()()
 		for clock.Pause(t.ctx, time.Second) {
 			t.discardUnpacked(time.Now().Add(-parcelLife))
 		}
@@ -117,16 +138,16 @@ func (t *Transport) Close() {
 }
 
 // Hold starts to serve an address, which need not be on an interface yet. Holding it twice changes nothing.
-func (t *Transport) Hold(ip netip.Addr) error {
+func (t *Transport) Hold(address cluster.Address) error {
+	ip := address.IP
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err := t.ctx.Err(); err != nil || t.sites[ip] != nil {
 		return err
 	}
-	s, err := openSite(t, ip)
+	s, err := openSite(t, address, t.unpacked[ip])
 	if err == nil {
 		t.sites[ip] = s
-		s.resume(t.unpacked[ip]...)
 		delete(t.unpacked, ip)
 	}
 	return err
@@ -161,7 +182,7 @@ func (t *Transport) Send(packet sip.Packet) {
 	case packet.Flow.Transport == sip.UDP:
 		s.sendDatagram(packet.Flow.Remote, packet.Data)
 	default:
-		if c := s.streamFor(packet); c == nil || !c.enqueue(packet) {
+		if c := s.streamFor(packet); c == nil || !c.writer.enqueue(packet) {
 			if packet.Call != "" && packet.Dial == "" {
 				t.quota.expect(packet.Flow.Remote.Addr())
 				t.resets.hurry(packet.Flow)
@@ -180,15 +201,22 @@ func (t *Transport) failed(packet sip.Packet) {
 
 // receive parses and delivers one message, or refuses it.
 func (t *Transport) receive(data []byte, flow sip.Flow) {
+	if message := t.parse(data, flow); message != nil {
+		t.cfg.OnMessage(message, flow)
+	}
+}
+
+// parse returns nil for a message that needs nothing more.
+func (t *Transport) parse(data []byte, flow sip.Flow) sipgo.Message {
 	message, err := sip.Parse(data)
 	if fault, bad := errors.AsType[*sip.Malformed](err); bad {
 		t.refuse(fault, flow)
-		return
+		return nil
 	}
-	received.Inc()
-	if !answersKeepAlive(message) {
-		t.cfg.OnMessage(message, flow)
+	if received.Inc(); answersKeepAlive(message) {
+		return nil
 	}
+	return message
 }
 
 func (t *Transport) refuse(fault *sip.Malformed, flow sip.Flow) {
@@ -211,11 +239,18 @@ func (t *Transport) Sequence(flow sip.Flow) sip.Sequence {
 	return c.sequence()
 }
 
-// Connected reports whether the flow has a connection.
-func (t *Transport) Connected(flow sip.Flow) bool { return t.streamOf(flow) != nil }
+// Connected reports whether the flow has a connection, or may yet be adopted.
+func (t *Transport) Connected(flow sip.Flow) bool {
+	s := t.siteOf(flow)
+	return s != nil && (s.arrivals.undecided() || s.stream(flow) != nil)
+}
 
 // Reset queues the reset of a connection that is gone, though its phone may not know.
-func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) { t.resets.add(flow, at) }
+func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) {
+	if s := t.siteOf(flow); t.resets.add(flow, at) && s != nil {
+		s.arrivals.missed(flow)
+	}
+}
 
 // Forget withdraws Reset, once the phone is back or its binding has ended.
 func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
@@ -225,7 +260,7 @@ func (t *Transport) Awaited(flow sip.Flow) bool { return t.resets.hurried(flow) 
 
 func (t *Transport) streamOf(flow sip.Flow) *stream {
 	if s := t.siteOf(flow); s != nil {
-		return s.streamFor(sip.Packet{Flow: flow})
+		return s.stream(flow)
 	}
 	return nil
 }

@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -327,10 +325,12 @@ func FuzzStream(f *testing.F) {
 		if answer, _ := answerKeepAlive(data, netip.MustParseAddrPort("192.0.2.1:1")); len(answer) > 2*len(data) {
 			t.Fatal("a keep-alive is amplified")
 		}
-		reader := bufio.NewReaderSize(bytes.NewReader(data), 16)
-		message, err := readMessage(reader)
-		if rest, _ := io.ReadAll(reader); err == nil && (len(message) > sip.MaxMessage || !bytes.Equal(append(message, rest...), data)) {
-			t.Fatalf("framed %q and %q", message, rest)
+		size, _ := messageSize(data)
+		if size > min(sip.MaxMessage, len(data)) {
+			t.Fatalf("framed %d bytes of %q", size, data)
+		}
+		if alone, _ := messageSize(data[:size]); alone != size {
+			t.Fatalf("framed %d bytes of %q, but %d of those alone", size, data, alone)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 )
@@ -32,35 +34,107 @@ type wire struct {
 	hush   *hush
 	// start is read once, since a socket cannot be used meanwhile, and bytes are counted from there.
 	// It is zero without CAP_NET_ADMIN.
-	start         sip.Sequence
+	start         tcprepair.State
+	since         time.Time
 	written, read atomic.Uint32
 	unanswered    atomic.Bool // Something has been read since the last write.
 	frozen        atomic.Bool
+	// usable is held for each read and write, and alone while the socket is in repair mode.
+	usable sync.RWMutex
+
+	// staged counts the bytes that have been written or are about to be. The last of them, which the peer may not
+	// have, are in tail. During the handshake both are its goroutine's, and then they are under the marker's lock.
+	staged uint32
+	tail   []byte
 }
 
-func newWire(c *stream, conn *net.TCPConn) *wire {
+// newWire takes the state of a new socket, or the one from which it was restored.
+func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	raw, _ := conn.SyscallConn() // Fails only for a nil connection.
-	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw)}
+	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw), start: start, since: time.Now(), tail: start.Unacknowledged}
+	w.staged = uint32(len(start.Unsent()))
+	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
-	_ = rawconn.Control(raw, func(fd int) (err error) {
-		w.start, err = tcprepair.Sequence(fd)
-		return err
-	})
 	return w
 }
 
-func (w *wire) repairable() bool { return w.start != sip.Sequence{} }
+func (w *wire) repairable() bool { return w.start.Remote.IsValid() }
 
 func (w *wire) sequence() sip.Sequence {
 	if !w.repairable() {
-		return w.start
+		return sip.Sequence{}
 	}
-	return sip.Sequence{Send: w.start.Send + w.written.Load(), Receive: w.start.Receive + w.read.Load()}
+	return sip.Sequence{Send: w.start.Next.Send + w.written.Load(), Receive: w.start.Next.Receive + w.read.Load()}
+}
+
+// stage adds bytes that are about to be sent.
+func (w *wire) stage(data []byte) {
+	w.trim()
+	w.tail, w.staged = append(w.tail, data...), w.staged+uint32(len(data))
+}
+
+// trim drops from tail what the peer has acknowledged. A write between its two readings makes it drop less.
+func (w *wire) trim() {
+	if len(w.tail) == 0 {
+		return
+	}
+	unwritten := int(w.staged - w.written.Load())
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		waiting, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		if keep := unwritten + waiting; err == nil && keep == 0 {
+			w.tail = nil
+		} else if err == nil && keep < len(w.tail) {
+			w.tail = w.tail[len(w.tail)-keep:]
+		}
+		return err
+	})
+}
+
+// state describes the connection as if all that is staged had been sent, and nothing received past an offset.
+func (w *wire) state(received uint32) tcprepair.State {
+	w.trim()
+	return w.start.At(sip.Sequence{Send: w.start.Next.Send + w.staged, Receive: received}, w.tail).After(time.Since(w.since))
+}
+
+// acknowledgeOnly has the gate drop the socket's resets, and its bare ACKs for anything past an offset. A dropped
+// ACK is not repeated until the peer asks again, so the kernel is told to delay them.
+func (w *wire) acknowledgeOnly(offset uint32) {
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		return errors.Join(setPriority(fd, gate.AcknowledgeOnly(offset)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+	})
+}
+
+// acknowledge sends the ACK that the kernel has been delaying, if there is one.
+func (w *wire) acknowledge() {
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		return errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+	})
+}
+
+func setPriority(fd int, priority gate.Priority) error {
+	return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, int(priority))
+}
+
+// missesBytes reports whether nothing has come on a restored socket, though the peer says that it has sent more.
+func (w *wire) missesBytes() (misses bool) {
+	w.usable.Lock()
+	defer w.usable.Unlock()
+	if w.read.Load() == 0 && !w.frozen.Load() && w.stream.site.open() {
+		_ = rawconn.Control(w.raw, func(fd int) (err error) {
+			if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); unread == 0 {
+				misses, err = tcprepair.PeerIsPast(fd, w.start.Next.Receive)
+			}
+			return err
+		})
+	}
+	return misses
 }
 
 // freeze lets nothing more in. Read returns what the kernel has, and then errFrozen.
 func (w *wire) freeze() {
+	w.usable.Lock()
+	defer w.usable.Unlock()
 	_ = rawconn.Control(w.raw, tcprepair.Deafen)
 	w.frozen.Store(true)
 	_ = w.SetReadDeadline(time.Now())
@@ -70,13 +144,17 @@ func (w *wire) Read(p []byte) (int, error) {
 	var n int
 	var inner error
 	receive := func(fd uintptr) {
+		w.usable.RLock()
+		defer w.usable.RUnlock()
 		frozen := w.frozen.Load()
 		n, inner = unix.Read(int(fd), p)
 		switch {
+		case inner == nil:
+			w.read.Add(uint32(n))
 		case !errors.Is(inner, unix.EAGAIN):
 		case frozen:
 			inner = errFrozen
-		case !w.hush.over.Load() && w.stream.register.Load() == nil && w.unanswered.Swap(false):
+		case !w.hush.over.Load() && !w.stream.writer.registering.Load() && w.unanswered.Swap(false):
 			w.hush.acknowledge(int(fd))
 		}
 	}
@@ -95,22 +173,29 @@ func (w *wire) Read(p []byte) (int, error) {
 	case n == 0:
 		return 0, io.EOF
 	}
-	w.read.Add(uint32(n))
 	w.unanswered.Store(true)
 	w.hush.heard()
 	return n, nil
 }
 
-// Write asks the gate before each system call, since a write to a slow peer may take several. Nobody repeats
-// a message on a connection, so it waits out a short suspension. A gate that opens again means that nothing
-// was taken over; after a fence it never does.
+// Write is for crypto/tls, whose bytes need no mark.
 func (w *wire) Write(p []byte) (int, error) {
+	w.stage(p)
+	return w.send(p)
+}
+
+// send writes what has been staged. It asks the gate before each system call, since a write to a slow peer may
+// take several. Nobody repeats a message on a connection, so it waits out a short suspension. A gate that opens
+// again means that nothing was taken over; after a fence it never does.
+func (w *wire) send(p []byte) (int, error) {
 	site := w.stream.site
 	done, giveUp := 0, time.Now().Add(writeTimeout)
 	w.unanswered.Store(false)
 	for done < len(p) {
 		var inner error
 		err := w.raw.Write(func(fd uintptr) bool {
+			w.usable.RLock()
+			defer w.usable.RUnlock()
 			if !site.open() {
 				inner = errGateClosed
 				return true
@@ -135,8 +220,17 @@ func (w *wire) Write(p []byte) (int, error) {
 // abort closes the socket with a reset or, if it may, without any packet at all.
 func (w *wire) abort(silently bool) {
 	w.hush.end()
-	if silently {
-		_ = rawconn.Control(w.raw, tcprepair.Silence)
-	}
+	w.usable.Lock()
+	frozen := w.frozen.Swap(true) // Nothing takes it out of repair mode from here on.
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		if silently {
+			return tcprepair.Silence(fd)
+		}
+		if frozen {
+			_ = tcprepair.Hear(fd)
+		}
+		return setPriority(fd, gate.Unrestricted)
+	})
+	w.usable.Unlock()
 	_ = w.Close()
 }

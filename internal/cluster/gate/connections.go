@@ -1,0 +1,128 @@
+package gate
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+// Priority is the SO_PRIORITY by which a marked TCP socket tells the gate what its kernel may not say on its own,
+// even after the process has frozen or died. The low four bits stay clear, since they choose a queue.
+//
+//	31    20                        4   0
+//	| tag | low half of an offset   | 0 |
+type Priority uint32
+
+const (
+	// Unrestricted lets everything pass.
+	Unrestricted Priority = 0
+
+	restricted  Priority = 0x535 << 20
+	tagMask     Priority = 0xfff << 20
+	offsetShift          = 4
+)
+
+// AcknowledgeOnly drops a socket's resets, and each bare ACK but that of the given offset. So what came later stays
+// unacknowledged, while the peer's TCP keep-alives are still answered.
+func AcknowledgeOnly(offset uint32) Priority {
+	return restricted | Priority(uint16(offset))<<offsetShift
+}
+
+// The fields of a TCP header that the rules read.
+const (
+	lastACKByteAt, flagsAt = 11, 13
+
+	flagRST, flagACK, flagsOfECN = 0x04, 0x10, 0xc0
+)
+
+// newEqualBytes names a set that stands in for the comparison of two registers, which nftables lacks.
+func newEqualBytes(table *nftables.Table) *nftables.Set {
+	return &nftables.Set{
+		Table: table, Name: "equal-bytes", Concatenation: true,
+		KeyType: nftables.MustConcatSetType(nftables.TypeInetProto, nftables.TypeClassID),
+	}
+}
+
+// equalBytes pairs each byte with its place in either half of a Priority's offset.
+func equalBytes() (elements []nftables.SetElement) {
+	pair := func(value byte, shift int) nftables.SetElement {
+		return nftables.SetElement{Key: binary.NativeEndian.AppendUint32([]byte{value, 0, 0, 0}, uint32(value)<<shift)}
+	}
+	for value := range byte(255) {
+		elements = append(elements, pair(value+1, offsetShift), pair(value+1, offsetShift+8))
+	}
+	return append(elements, pair(0, 0))
+}
+
+// dropOtherACKs checks one of the two low bytes of the acknowledged offset, counted from the lowest.
+func (r ruleset) dropOtherACKs(place int) []expr.Any {
+	return slices.Concat(isRestricted(), isBareACK(), []expr.Any{
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: uint32(lastACKByteAt - place), Len: 1},
+		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: nextRegister},
+		&expr.Bitwise{SourceRegister: nextRegister, DestRegister: nextRegister, Len: 4, Mask: markBytes(0xff << (offsetShift + 8*place)), Xor: make([]byte, 4)},
+		&expr.Lookup{SourceRegister: register, SetName: r.equal.Name, SetID: r.equal.ID, Invert: true},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	})
+}
+
+// dropResets is for the kernel that closes the sockets of a killed process.
+func dropResets() []expr.Any {
+	return slices.Concat(isRestricted(), hasFlags(flagRST, flagRST),
+		[]expr.Any{&expr.Verdict{Kind: expr.VerdictDrop}})
+}
+
+// dropSocketlessResets keeps a service address from resetting connections while nothing listens on it: just after
+// its process has died, and just before its heir has a socket. The refusal of a SYN has an ACK, and passes.
+func (r ruleset) dropSocketlessResets() []expr.Any {
+	const sourceAt = 12
+	return slices.Concat(notOurs(), hasFlags(flagRST|flagACK, flagRST), []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: register},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP)},
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: sourceAt, Len: 4},
+		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: r.addresses.Name, SetID: r.addresses.ID},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	})
+}
+
+func isRestricted() []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register},
+		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: markBytes(uint32(tagMask)), Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: markBytes(uint32(restricted))},
+	}
+}
+
+func hasFlags(mask, want byte) []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: register},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{unix.IPPROTO_TCP}},
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1},
+		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 1, Mask: []byte{mask}, Xor: []byte{0}},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{want}},
+	}
+}
+
+// isBareACK tells a bare ACK by its flags and size: a segment with data either has PSH or is full.
+func isBareACK() []expr.Any {
+	const lengthAt, longestHeaders = 2, 20 + 60
+	return append(hasFlags(^byte(flagsOfECN), flagACK),
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: lengthAt, Len: 2},
+		&expr.Cmp{Op: expr.CmpOpLte, Register: register, Data: binary.BigEndian.AppendUint16(nil, longestHeaders)},
+	)
+}
+
+// NoBareACKs is the TTL of a marked TCP socket that is to acknowledge only together with data of its own.
+// Unlike a priority, a TTL passes from a listener to its connections. Without the kernel's gate it has no effect.
+const NoBareACKs = 97
+
+func dropBareACKs() []expr.Any {
+	const ttlAt = 8
+	return append(isBareACK(),
+		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: ttlAt, Len: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: []byte{NoBareACKs}},
+		&expr.Verdict{Kind: expr.VerdictDrop},
+	)
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/cluster"
+	"stayline/internal/sip/marks"
+	"stayline/internal/sip/transport"
+)
+
+// backupPatience is how long a message to a phone waits for a backup server which is slow but not fenced, unless
+// the lease is long.
+const backupPatience = 80 * time.Millisecond
+
+// openSIP starts the transport, and the marks by which its connections outlive this server.
+func (in *incarnation) openSIP(closers *[]func()) (err error) {
+	cfg := in.node.cfg
+	in.marks, err = marks.Start(in.ctx, marks.Config{
+		Self: in.self, TLS: in.node.store.TLS(), Store: in.session, Leased: in.gate.Open, Log: in.log,
+		Patience: max(backupPatience, cfg.Lease/2),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { *closers = append(*closers, in.marks.Close) }() // After the transport, which uses it.
+
+	settings := transport.Config{
+		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate,
+		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
+	}
+	if settings.Floating {
+		settings.Backups = func(ctx context.Context, address cluster.Address) transport.Backup {
+			return in.marks.Hold(ctx, address)
+		}
+	}
+	if in.transport, err = transport.Start(in.ctx, settings); err == nil {
+		*closers = append(*closers, in.transport.Close)
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package marks
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"stayline/internal/base/clock"
+)
+
+const (
+	// fetchTime bounds the wait for a backup that does not answer and is not fenced.
+	fetchTime  = 3 * time.Second
+	fetchRetry = 20 * time.Millisecond
+)
+
+// ErrNoBackup says that the last holder left no marks that are safe to use.
+var ErrNoBackup = errors.New("the address had no backup, or that was lost too")
+
+// lookUp finds the replica that the last holder left. That holder can send nothing any more.
+func (t *Tenure) lookUp(ctx context.Context) {
+	defer close(t.lookedUp)
+	// Under an older epoch, a holder in between may have sent what these marks lack.
+	if id, _ := read[replicaID](ctx, t.service.cfg.Store, storeKey(t.address.IP)); id.Epoch+1 == t.address.Epoch {
+		t.inherited = id
+	}
+}
+
+// Inherit calls each with the last holder's marks, highest rank first. A mark may come twice.
+func (t *Tenure) Inherit(ctx context.Context, each func(Mark)) error {
+	<-t.lookedUp
+	ctx, cancel := context.WithTimeoutCause(ctx, fetchTime, ErrNoBackup)
+	defer cancel()
+	lost := func() bool { return !t.service.view().Live(t.inherited.Backup) }
+	if lost() {
+		return ErrNoBackup
+	}
+	t.service.workers.Go(func() { // A backup that died with the holder is fenced a moment later.
+		for clock.Pause(ctx, fetchRetry) && !lost() {
+			continue
+		}
+		cancel()
+	})
+	for {
+		err := t.fetch(ctx, each)
+		if err == nil {
+			return nil
+		}
+		if !clock.Pause(ctx, fetchRetry) {
+			return errors.Join(ErrNoBackup, err)
+		}
+	}
+}
+
+func (t *Tenure) fetch(ctx context.Context, each func(Mark)) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	c, err := t.service.dial(ctx, t.service.view().Servers[t.inherited.Backup], hello{Replica: t.inherited, Heir: true})
+	for err == nil {
+		var next batch
+		if err = c.Decode(&next); err != nil || next.Final {
+			break
+		}
+		for _, mark := range next.Marks {
+			each(mark)
+		}
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+// Package marks keeps, in another server's memory, what the heir of an address needs to go on with its TCP and TLS
+// connections. That is one mark for each connection, whose content is the transport's affair.
+//
+// An heir may use a mark only if the holder can have sent nothing that the mark lacks. Three rules see to that:
+//
+//   - The store names at most one backup for an address, with the holder's epoch. An heir asks only that backup,
+//     and only if the epoch is the one just before its own and the backup is not fenced.
+//   - A holder confirms a mark only once every backup has it that the store names, or may come to name. It goes on
+//     without a backup only after the store has stopped naming it, or has fenced it.
+//   - A backup confirms nothing more once an heir has asked it.
+//
+// Marks hold keys. They pass between servers under mutual TLS, and never reach the store or a disk.
+package marks
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+)
+
+var (
+	confirmTime = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "stayline_sip_mark_seconds", Help: "Time until a backup server confirmed a connection's mark.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 12),
+	})
+	backupsLost = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_backups_lost_total", Help: "Times that an address's backup server was given up as slow or gone.",
+	})
+	unprotected = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "stayline_sip_addresses_without_backup", Help: "Floating addresses held here whose connections a crash would reset.",
+	})
+)
+
+// Mark is the latest state of one connection.
+type Mark struct {
+	Connection uint64
+	// Rank orders the marks for an heir, highest first.
+	Rank int64
+	// Data is empty once the connection has closed. It is never changed.
+	Data []byte
+	// Age is how long ago the mark was made. Each server adds the time that it kept it, so no clocks are compared.
+	Age time.Duration
+}
+
+// table has the marks of one address.
+type table map[uint64]entry
+
+type entry struct {
+	Mark
+	since time.Time
+}
+
+func (t table) put(mark Mark) {
+	if len(mark.Data) == 0 {
+		delete(t, mark.Connection)
+	} else {
+		t[mark.Connection] = entry{mark, time.Now()}
+	}
+}
+
+func (e entry) aged() Mark {
+	e.Age += time.Since(e.since)
+	return e.Mark
+}
+
+// Config is one incarnation's settings.
+type Config struct {
+	Self  cluster.Server
+	TLS   *tls.Config
+	Store store.Session
+	// Leased reports whether the server may act now.
+	Leased func() bool
+	// Patience is how long a backup may take to confirm a mark.
+	Patience time.Duration
+	Log      *slog.Logger
+}
+
+// Service is one incarnation's part as the holder, the backup and the heir of addresses.
+type Service struct {
+	cfg     Config
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	latest  atomic.Pointer[sight]
+	backup  backup
+}
+
+// sight is a view, and the signal that there is a newer one.
+type sight struct {
+	*cluster.View
+	outdated chan struct{}
+}
+
+// Start listens on the server's Marks port.
+func Start(ctx context.Context, cfg Config) (*Service, error) {
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.Marks).String())
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{cfg: cfg, backup: backup{copies: map[netip.Addr][]*replica{}}}
+	s.latest.Store(&sight{&cluster.View{}, make(chan struct{})})
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.workers.Go(func() {
+		<-s.ctx.Done()
+		_ = listener.Close()
+	})
+	s.workers.Go(func() { s.accept(listener) })
+	s.workers.Go(func() { s.backup.tidy(s.ctx, s.view) })
+	return s, nil
+}
+
+// SetView gives the service a newer view. It must have a view before it is told to hold an address of that view.
+func (s *Service) SetView(view *cluster.View) {
+	close(s.latest.Swap(&sight{view, make(chan struct{})}).outdated)
+}
+
+func (s *Service) view() *cluster.View { return s.latest.Load().View }
+
+// Close returns when the port is free.
+func (s *Service) Close() {
+	s.cancel()
+	s.workers.Wait()
+}

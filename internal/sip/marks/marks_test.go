@@ -1,0 +1,291 @@
+package marks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+)
+
+// patience bounds waits for what must happen; lull is how long a test watches for what must not.
+const patience, lull = 60 * time.Second, 200 * time.Millisecond
+
+var serviceIP = netip.MustParseAddr("192.0.2.1")
+
+// keyValues is a store whose writes a test can hold up.
+type keyValues struct {
+	writable sync.Mutex
+	mu       sync.Mutex
+	entries  map[string]store.Entry
+	rev      store.Revision
+}
+
+func (s *keyValues) Submit(txn store.Txn, done func(store.Result)) {
+	go func() {
+		if len(txn.Then) > 0 {
+			s.writable.Lock()
+			defer s.writable.Unlock()
+		}
+		done(s.apply(txn))
+	}()
+}
+
+func (s *keyValues) apply(txn store.Txn) store.Result {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(txn.If, func(c store.Cond) bool { return s.entries[c.Key].Rev != c.Rev }) {
+		return store.Result{}
+	}
+	s.rev++
+	for _, op := range txn.Then {
+		s.entries[op.Key] = store.Entry{Key: op.Key, Value: op.Value, Rev: s.rev}
+	}
+	result := store.Result{OK: true, Pages: make([]store.Page, len(txn.Reads))}
+	for i, query := range txn.Reads {
+		if entry, found := s.entries[query.Key]; found {
+			result.Pages[i].Entries = []store.Entry{entry}
+		}
+	}
+	return result
+}
+
+// world is servers 1 to n, of which the first holds the address.
+type world struct {
+	t        *testing.T
+	store    *keyValues
+	services map[ident.Incarnation]*Service
+	view     cluster.View
+	address  cluster.Address
+	tenure   *Tenure
+	end      context.CancelFunc
+	lapsed   atomic.Bool
+}
+
+// newWorld's servers wait for a backup for as long as limit.
+func newWorld(t *testing.T, n int, limit time.Duration) *world {
+	w := &world{t: t, store: &keyValues{entries: map[string]store.Entry{}}, services: map[ident.Incarnation]*Service{}}
+	w.view.Servers, w.view.Last = map[ident.Incarnation]cluster.Server{}, ident.Incarnation(n)
+	secret, ip := keys.NewSecret(), nettest.Loopback24(t).Addr()
+	for inc := ident.Incarnation(1); inc <= w.view.Last; inc++ {
+		ip = ip.Next()
+		self := cluster.Server{Incarnation: inc, Name: ident.NodeName(fmt.Sprint("s", inc)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
+		secure, err := secret.TLS(string(self.Name), ip)
+		nettest.Must(t, err)
+		w.view.Servers[inc] = self
+		w.services[inc], err = Start(t.Context(), Config{
+			Self: self, TLS: secure, Store: w.store, Leased: func() bool { return !w.lapsed.Load() }, Patience: limit, Log: slog.New(slog.DiscardHandler),
+		})
+		nettest.Must(t, err)
+		t.Cleanup(w.services[inc].Close)
+	}
+	w.change(1, func(*cluster.Server) {})
+	w.pass(1, 1)
+	return w
+}
+
+func (w *world) change(inc ident.Incarnation, edit func(*cluster.Server)) {
+	server := w.view.Servers[inc]
+	edit(&server)
+	w.view.Servers = maps.Clone(w.view.Servers)
+	w.view.Servers[inc] = server
+	w.view.Addresses = map[netip.Addr]cluster.Address{serviceIP: {IP: serviceIP}}
+	for _, service := range w.services {
+		service.SetView(new(w.view))
+	}
+}
+
+// pass gives the address to a server, and leaves the last holder running.
+func (w *world) pass(to ident.Incarnation, epoch ident.Epoch) {
+	w.address = cluster.Address{IP: serviceIP, Holder: to, Epoch: epoch}
+	w.store.apply(store.Txn{Then: []store.Op{{Key: w.address.Key(), Value: codec.Encode(w.address)}}})
+	ctx, end := context.WithCancel(w.t.Context())
+	w.tenure, w.end = w.services[to].Hold(ctx, w.address), end
+}
+
+// awaitBackup returns the replica that the store names for the present holder, once it is on a server that suits.
+func (w *world) awaitBackup(suits func(ident.Incarnation) bool) *replica {
+	w.t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if id, _ := read[replicaID](w.t.Context(), w.store, storeKey(serviceIP)); id.Epoch == w.address.Epoch && suits(id.Backup) {
+			if r := w.services[id.Backup].backup.find(id); r != nil {
+				return r
+			}
+		}
+	}
+	w.t.Fatal("the address got no such backup")
+	return nil
+}
+
+func anyServer(ident.Incarnation) bool { return true }
+
+func other(than *replica) func(ident.Incarnation) bool {
+	return func(inc ident.Incarnation) bool { return inc != than.id.Backup }
+}
+
+func (w *world) put(connection uint64, text string) <-chan struct{} {
+	return w.tenure.Put(Mark{Connection: connection, Rank: int64(connection), Data: []byte(text)})
+}
+
+func (w *world) wantConfirmed(confirmed <-chan struct{}) {
+	w.t.Helper()
+	select {
+	case <-confirmed:
+	case <-time.After(patience):
+		w.t.Fatal("a mark was never confirmed")
+	}
+}
+
+func (w *world) wantUnconfirmed(confirmed <-chan struct{}) {
+	w.t.Helper()
+	select {
+	case <-confirmed:
+		w.t.Fatal("a mark was confirmed that an heir might not get")
+	case <-time.After(lull):
+	}
+}
+
+func (w *world) wantInherited(want ...string) {
+	w.t.Helper()
+	var got []string
+	err := w.tenure.Inherit(w.t.Context(), func(mark Mark) {
+		if !slices.Contains(got, string(mark.Data)) {
+			got = append(got, string(mark.Data))
+		}
+	})
+	if !slices.Equal(got, want) || errors.Is(err, ErrNoBackup) != (want == nil) {
+		w.t.Fatalf("inherited %q, %v, want %q", got, err, want)
+	}
+}
+
+func TestAnHeirGetsTheLatestMarksByRank(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	var want []string
+	for connection := uint64(3*batchSize + 1); connection > 2; connection-- { // Some come before the backup, and some after.
+		w.put(connection, "stale")
+		want = append(want, fmt.Sprint(connection))
+		w.put(connection, fmt.Sprint(connection))
+	}
+	w.awaitBackup(anyServer)
+	w.put(2, "closed")
+	w.tenure.Forget(2)
+	w.wantConfirmed(w.put(1, "last"))
+	w.end()
+	w.pass(2, 2)
+	w.wantInherited(append(want, "last")...)
+}
+
+func TestAHolderThatWakesGetsNothingConfirmed(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.awaitBackup(anyServer)
+	w.wantConfirmed(w.put(1, "before"))
+	old := w.tenure
+	w.pass(2, 2)
+	w.wantInherited("before")
+	w.wantUnconfirmed(old.Put(Mark{Connection: 1, Data: []byte("after")}))
+}
+
+func TestASlowBackupIsGivenUpOnlyOnceTheStoreSaysSo(t *testing.T) {
+	w := newWorld(t, 3, time.Second)
+	w.put(1, "stale")
+	slow := w.awaitBackup(anyServer)
+	w.store.writable.Lock()
+	slow.mu.Lock()
+	defer slow.mu.Unlock()
+	confirmed := w.put(1, "fresh")
+	time.Sleep(time.Second)
+	w.wantUnconfirmed(confirmed)
+	w.store.writable.Unlock()
+	w.wantConfirmed(confirmed)
+	if id, _ := read[replicaID](t.Context(), w.store, storeKey(serviceIP)); id == slow.id {
+		t.Fatal("the store still names the slow backup")
+	}
+}
+
+func TestALostBackupIsReplaced(t *testing.T) {
+	w := newWorld(t, 4, patience)
+	w.put(1, "stale")
+	w.put(2, "untouched")
+	lost := w.awaitBackup(anyServer)
+	w.services[lost.id.Backup].Close()
+	w.wantConfirmed(w.put(1, "fresh"))
+	next := w.awaitBackup(other(lost))
+	w.end()
+	w.pass(next.id.Backup, 2)
+	w.wantInherited("untouched", "fresh")
+}
+
+func TestAFencedBackupIsNeitherWaitedForNorAsked(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.put(1, "stale")
+	frozen := w.awaitBackup(anyServer)
+	w.store.writable.Lock()
+	defer w.store.writable.Unlock()
+	frozen.mu.Lock()
+	confirmed := w.put(1, "fresh")
+	w.change(frozen.id.Backup, func(s *cluster.Server) { s.Fenced = true })
+	w.wantConfirmed(confirmed)
+	frozen.mu.Unlock()
+	w.end()
+	w.pass(2+3-frozen.id.Backup, 2)
+	w.wantInherited()
+}
+
+func TestAHolderWithoutItsLeaseKeepsItsBackup(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.wantConfirmed(w.put(1, "before"))
+	w.awaitBackup(anyServer)
+	w.lapsed.Store(true)
+	w.tenure.mu.Lock()
+	for _, l := range w.tenure.links {
+		l.fail(errSlow)
+	}
+	w.tenure.mu.Unlock()
+	w.wantUnconfirmed(w.put(1, "after"))
+	w.pass(2, 2)
+	w.wantInherited("before")
+}
+
+func TestADrainingBackupIsReplacedWithoutAGap(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	draining := w.awaitBackup(anyServer)
+	w.put(1, "kept")
+	w.store.writable.Lock()
+	w.change(draining.id.Backup, func(s *cluster.Server) { s.Draining = true })
+	w.wantConfirmed(w.put(2, "meanwhile"))
+	if marks := draining.seal(); len(marks) != 2 {
+		t.Errorf("the backup that the store names has %v", marks)
+	}
+	w.store.writable.Unlock()
+	next := w.awaitBackup(other(draining))
+	w.end()
+	w.pass(next.id.Backup, 2)
+	w.wantInherited("meanwhile", "kept")
+}
+
+func TestMarksSkipNoHolder(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.put(1, "stale")
+	w.awaitBackup(anyServer)
+	w.end()
+	w.pass(2, 3)
+	w.wantInherited()
+}
+
+func TestALoneServerWaitsForNobody(t *testing.T) {
+	w := newWorld(t, 1, patience)
+	w.wantConfirmed(w.put(1, "alone"))
+}

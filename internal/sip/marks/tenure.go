@@ -1,0 +1,124 @@
+package marks
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"stayline/internal/cluster"
+)
+
+// Tenure is the marks of one address under one epoch, at its holder. It is safe for concurrent use.
+type Tenure struct {
+	service *Service
+	address cluster.Address
+	// lookedUp is closed once inherited has the last holder's entry in the store, which this one overwrites.
+	lookedUp  chan struct{}
+	inherited replicaID
+
+	mu    sync.Mutex
+	marks table
+	last  uint64 // The number of the latest change.
+	// links are the backups that must confirm each mark.
+	links   []*link
+	waiting []waiter // In order of number.
+}
+
+type waiter struct {
+	number    uint64
+	since     time.Time
+	confirmed chan struct{}
+}
+
+// Hold keeps a backup for an address until ctx ends.
+func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
+	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), marks: table{}}
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(s.ctx, cancel)
+	s.workers.Go(func() {
+		defer stop()
+		defer cancel()
+		t.lookUp(ctx)
+		newAppointer(t).run(ctx)
+	})
+	return t
+}
+
+// Put replaces a connection's mark. What the mark describes may be sent once the channel is closed, which may
+// never happen if the address is lost meanwhile.
+func (t *Tenure) Put(mark Mark) <-chan struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.change(mark)
+	confirmed := make(chan struct{})
+	if len(t.links) == 0 {
+		close(confirmed)
+	} else {
+		t.waiting = append(t.waiting, waiter{t.last, time.Now(), confirmed})
+	}
+	return confirmed
+}
+
+// Forget removes the mark of a connection that has closed.
+func (t *Tenure) Forget(connection uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.change(Mark{Connection: connection})
+}
+
+func (t *Tenure) change(mark Mark) {
+	t.marks.put(mark)
+	t.last++
+	for _, l := range t.links {
+		l.queue(t.last, mark)
+	}
+}
+
+// join has a link get every change from now on, and returns the connections whose marks it lacks.
+func (t *Tenure) join(l *link) []uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l.confirmed.Store(t.last)
+	t.links = append(t.links, l)
+	return slices.Collect(maps.Keys(t.marks))
+}
+
+// repeat queues the present marks of some connections for one link, and returns a number that confirms them.
+func (t *Tenure) repeat(l *link, connections []uint64) uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var marks []Mark
+	for _, connection := range connections {
+		if e, open := t.marks[connection]; open {
+			marks = append(marks, e.aged())
+		}
+	}
+	t.last++
+	l.queue(t.last, marks...)
+	return t.last
+}
+
+// leave stops waiting for a link. No heir must be able to use its replica, now or later.
+func (t *Tenure) leave(l *link) {
+	t.mu.Lock()
+	t.links = slices.DeleteFunc(t.links, func(other *link) bool { return other == l })
+	t.mu.Unlock()
+	t.release()
+}
+
+// release ends the wait for the marks that every link has confirmed.
+func (t *Tenure) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	confirmed := t.last
+	for _, l := range t.links {
+		confirmed = min(confirmed, l.confirmed.Load())
+	}
+	for len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
+		close(t.waiting[0].confirmed)
+		confirmTime.Observe(time.Since(t.waiting[0].since).Seconds())
+		t.waiting = t.waiting[1:]
+	}
+}

@@ -1,0 +1,552 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/gate"
+	"stayline/internal/sip"
+	"stayline/internal/sip/marks"
+	"stayline/internal/sip/siptest"
+)
+
+// fate is what becomes of a mark on its way to the backup.
+type fate int
+
+const (
+	confirmedMark fate = iota
+	unconfirmedMark
+	lostMark
+)
+
+// memoryBackup stands for one holder's backup server.
+type memoryBackup struct {
+	inherited []marks.Mark // Nil if the backup was lost too.
+	mayFetch  chan struct{}
+
+	mu    sync.Mutex
+	marks map[uint64]marks.Mark
+	fates map[uint16]fate
+	// latest has each phone's last mark, whatever became of it, and confirm confirms it.
+	latest  map[uint16]parcel
+	confirm map[uint16]chan struct{}
+}
+
+func (b *memoryBackup) Put(mark marks.Mark) <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	p, _ := codec.Decode[parcel](mark.Data)
+	port, confirmed := p.Flow.Remote.Port(), make(chan struct{})
+	if b.latest[port], b.confirm[port] = p, confirmed; b.fates[port] != lostMark {
+		b.marks[mark.Connection] = mark
+	}
+	if b.fates[port] == confirmedMark {
+		close(confirmed)
+	}
+	return confirmed
+}
+
+func (b *memoryBackup) Forget(connection uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.marks, connection)
+}
+
+func (b *memoryBackup) Inherit(_ context.Context, each func(marks.Mark)) error {
+	if <-b.mayFetch; b.inherited == nil {
+		return marks.ErrNoBackup
+	}
+	for _, mark := range b.inherited {
+		each(mark)
+	}
+	return nil
+}
+
+func (b *memoryBackup) locked(f func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f()
+}
+
+// crashRig is an address whose holders crash, one after another.
+type crashRig struct {
+	*rig
+	path   *path
+	backup *memoryBackup
+	// requests are those that the present holder has been given, by the phone's port.
+	requests map[uint16][]input
+}
+
+func newCrashRig(t *testing.T) *crashRig {
+	if !nettest.Isolate(t) {
+		return nil
+	}
+	r, cfg := &crashRig{path: newPath(t)}, withCertificate(t, "server.test")
+	cfg.Gate, cfg.Floating = kernelGate(t), true
+	r.rig = &rig{t: t, Transport: &Transport{cfg: cfg}}
+	r.succeed(nil)
+	return r
+}
+
+// succeed starts the next holder, which fetches its marks once mayFetch is closed.
+func (r *crashRig) succeed(inherited []marks.Mark) {
+	backup := &memoryBackup{
+		inherited: inherited, mayFetch: make(chan struct{}),
+		marks: map[uint64]marks.Mark{}, fates: map[uint16]fate{}, latest: map[uint16]parcel{}, confirm: map[uint16]chan struct{}{},
+	}
+	cfg, epoch := r.cfg, r.epoch+1
+	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
+	r.rig, r.backup, r.requests = idleRig(r.t, cfg), backup, map[uint16][]input{}
+	r.hold(nearEnd, epoch)
+}
+
+// crash ends the holder without a packet, and returns the marks that its backup has.
+func (r *crashRig) crash() (left []marks.Mark) {
+	r.path.setDown(true)
+	r.backup.locked(func() {
+		left = slices.SortedFunc(maps.Values(r.backup.marks), func(a, b marks.Mark) int { return cmp.Compare(b.Rank, a.Rank) })
+	})
+	r.Close()
+	return left
+}
+
+// takeOver lets the phones' segments reach the heir for a while before it has their marks.
+func (r *crashRig) takeOver(left []marks.Mark, meanwhile func()) {
+	r.succeed(left)
+	r.path.setDown(false)
+	meanwhile()
+	close(r.backup.mayFetch)
+}
+
+// crashPhone is a registered phone.
+type crashPhone struct {
+	*client
+	r    *crashRig
+	name string
+	tcp  net.Conn
+	port uint16
+	flow sip.Flow
+}
+
+var connectionKinds = map[string]*tls.Config{
+	"TCP":              nil,
+	"TLS 1.2 AES":      {MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}},
+	"TLS 1.2 ChaCha20": {MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256}},
+	"TLS 1.3":          {},
+}
+
+func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
+	port := uint16(sipPort)
+	if secure != nil {
+		port = tlsPort
+	}
+	tcp, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", netip.AddrPortFrom(farEnd, port).String())
+	nettest.Must(r.t, err)
+	conn := tcp
+	if secure != nil {
+		secure = secure.Clone()
+		secure.InsecureSkipVerify = true
+		conn = tls.Client(tcp, secure)
+	}
+	p := &crashPhone{client: newClient(r.t, conn), r: r, name: name, tcp: tcp}
+	p.port = p.Flow.Remote.Port()
+	p.send(p.Register())
+	request := p.awaitRequest()
+	p.flow = request.flow
+	r.Sequence(p.flow)
+	p.answer(request)
+	p.wantStatus(200)
+	return p
+}
+
+// awaitRequest returns the phone's next message at the present holder.
+func (p *crashPhone) awaitRequest() input {
+	p.t.Helper()
+	for len(p.r.requests[p.port]) == 0 {
+		select {
+		case next := <-p.r.arrivals:
+			p.r.requests[next.flow.Remote.Port()] = append(p.r.requests[next.flow.Remote.Port()], next)
+		case <-time.After(patience):
+			p.t.Fatalf("%s: its message never came", p.name)
+		}
+	}
+	first := p.r.requests[p.port][0]
+	p.r.requests[p.port] = p.r.requests[p.port][1:]
+	return first
+}
+
+func (p *crashPhone) answer(request input) {
+	p.r.Send(sip.Reply(request.message.(*sipgo.Request), request.flow, 200, "OK"))
+}
+
+// wantAnswered checks that the phone's last request is the next to reach the holder, and answers it.
+func (p *crashPhone) wantAnswered(request []byte) {
+	p.t.Helper()
+	got, want := p.awaitRequest(), siptest.Parse[*sipgo.Request](p.t, request).CSeq()
+	if *got.message.CSeq() != *want || got.flow != p.flow {
+		p.t.Fatalf("%s: %v came on %v, want %v", p.name, got.message.CSeq(), got.flow, want)
+	}
+	p.answer(got)
+	p.want(want.Value())
+}
+
+// notice takes three segments.
+func (p *crashPhone) notice(text string) sip.Packet {
+	body := strings.Repeat(text, 3500/len(text))
+	return sip.Packet{Flow: p.flow, Call: "call", Data: fmt.Appendf(nil, "NOTIFY sip:phone SIP/2.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body)}
+}
+
+func (p *crashPhone) want(text string) {
+	p.t.Helper()
+	if data, err := p.next(patience); !bytes.Contains(data, []byte(text)) {
+		p.t.Fatalf("%s: got %.80q, %v, want %q", p.name, data, err, text)
+	}
+}
+
+func (p *crashPhone) setFate(f fate) { p.r.backup.locked(func() { p.r.backup.fates[p.port] = f }) }
+
+func (p *crashPhone) awaitMark(what string, has func(parcel) bool) {
+	p.t.Helper()
+	eventually(p.t, p.name+" has a mark with "+what, func() (holds bool) {
+		p.r.backup.locked(func() { holds = has(p.r.backup.latest[p.port]) })
+		return holds
+	})
+}
+
+func writing3Segments(p parcel) bool { return len(p.TCP.Unacknowledged) > 3000 }
+
+func hasRequest(p parcel) bool { return len(p.Unhandled) > 0 }
+
+// sendOld has the holder write, and waits until that has left it.
+func (p *crashPhone) sendOld(loses func(segment) bool) {
+	p.r.path.lose(p.port, loses)
+	before := p.r.path.sent(p.port)
+	p.r.Send(p.notice("old"))
+	eventually(p.t, p.name+" has been written to", func() bool { return p.r.path.sent(p.port) > before+3000 })
+}
+
+// halfStep is begun last and ended first, since the rest of a message has a time limit.
+const halfStep = "half a request is acknowledged"
+
+// steps each bring a connection to one point, at which its holder will crash. They return what must follow.
+var steps = map[string]func(p *crashPhone) (afterwards func()){
+	"idle": func(*crashPhone) func() { return func() {} },
+	"a write's mark is lost": func(p *crashPhone) func() {
+		p.setFate(lostMark)
+		p.r.Send(p.notice("old"))
+		p.awaitMark("the write", writing3Segments)
+		return func() {}
+	},
+	"a write's mark is not confirmed": func(p *crashPhone) func() {
+		p.setFate(unconfirmedMark)
+		p.r.Send(p.notice("old"))
+		p.awaitMark("the write", writing3Segments)
+		return func() { p.want("old") }
+	},
+	"a write is lost": func(p *crashPhone) func() {
+		p.sendOld(func(s segment) bool { return s.toPhone })
+		return func() { p.want("old") }
+	},
+	"the middle of a write is lost": func(p *crashPhone) func() {
+		var offsets []uint32
+		p.sendOld(func(s segment) bool {
+			if s.toPhone && len(s.data) > 1000 {
+				offsets = append(offsets, s.offset)
+			}
+			return s.toPhone && len(offsets) > 1 && s.offset == offsets[1]
+		})
+		return func() { p.want("old") }
+	},
+	"a write's ACK is lost": func(p *crashPhone) func() {
+		p.sendOld(func(s segment) bool { return !s.toPhone })
+		p.want("old")
+		return func() {}
+	},
+	"more is lost than one flight carries": func(p *crashPhone) func() {
+		p.r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+		for range 3 {
+			p.r.Send(p.notice("old"))
+		}
+		p.awaitMark("the writes", func(p parcel) bool { return len(p.TCP.Unacknowledged) > 10000 })
+		return func() { p.want("old"); p.want("old"); p.want("old") }
+	},
+	"a keep-alive's answer is lost": func(p *crashPhone) func() {
+		p.r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+		before := p.r.path.sent(p.port)
+		p.send(ping)
+		eventually(p.t, "the answer has left", func() bool { return p.r.path.sent(p.port) > before })
+		return func() {}
+	},
+	"a request's mark is lost": func(p *crashPhone) func() {
+		p.setFate(lostMark)
+		request := p.Register()
+		p.send(request)
+		p.awaitMark("the request", hasRequest)
+		return func() { p.wantAnswered(request) }
+	},
+	"a request is acknowledged and not answered": func(p *crashPhone) func() {
+		request := p.Register()
+		p.send(request)
+		(&client{Conn: p.tcp, t: p.t}).awaitAcknowledged()
+		return func() { p.wantAnswered(request) }
+	},
+	halfStep: func(p *crashPhone) func() {
+		request := p.Register()
+		p.send(request[:50])
+		(&client{Conn: p.tcp, t: p.t}).awaitAcknowledged()
+		return func() {
+			p.send(request[50:])
+			p.wantAnswered(request)
+		}
+	},
+	"an answer's mark is lost": func(p *crashPhone) func() {
+		request := p.Register()
+		p.send(request)
+		p.awaitMark("the request", hasRequest)
+		p.setFate(lostMark)
+		p.answer(p.awaitRequest())
+		p.awaitMark("the answer", func(p parcel) bool { return !hasRequest(p) })
+		return func() { p.wantAnswered(request) }
+	},
+	"an answer's mark is not confirmed": func(p *crashPhone) func() {
+		p.send(p.Register())
+		p.awaitMark("the request", hasRequest)
+		p.setFate(unconfirmedMark)
+		p.answer(p.awaitRequest())
+		p.awaitMark("the answer", func(p parcel) bool { return !hasRequest(p) })
+		return func() { p.want("200 OK") }
+	},
+}
+
+func TestConnectionsGoOnAfterACrashAtEveryStep(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	var phones []*crashPhone
+	stepOf := map[*crashPhone]string{}
+	for step := range steps {
+		for kind, secure := range connectionKinds {
+			p := r.newPhone(kind+", "+step, secure)
+			if stepOf[p] = step; step == halfStep {
+				phones = append(phones, p)
+			} else {
+				phones = slices.Insert(phones, 0, p)
+			}
+		}
+	}
+	for range 2 { // The heir dies in turn.
+		afterwards := map[*crashPhone]func(){}
+		for _, p := range phones {
+			afterwards[p] = steps[stepOf[p]](p)
+		}
+		time.Sleep(lull) // For the ACKs that the kernel delays.
+		left := r.crash()
+		for _, p := range phones {
+			lost := false
+			r.path.lose(p.port, func(s segment) bool { // The heir's first data.
+				first := !lost && s.toPhone && len(s.data) > 0
+				lost = lost || first
+				return first
+			})
+		}
+		r.takeOver(left, func() { time.Sleep(lull) })
+		await(t, r.site(nearEnd).arrivals.settled)
+		time.Sleep(lull)
+		for _, p := range slices.Backward(phones) {
+			r.path.lose(p.port, nil)
+			afterwards[p]()
+			r.Send(p.notice("new"))
+		}
+		for _, p := range phones {
+			p.want("new")
+			request := p.Register()
+			p.send(request)
+			p.wantAnswered(request)
+		}
+	}
+}
+
+func counted(t *testing.T, counter prometheus.Counter) float64 {
+	var metric dto.Metric
+	nettest.Must(t, counter.Write(&metric))
+	return metric.GetCounter().GetValue()
+}
+
+func (p *crashPhone) wantResetFor(reason obstacle) {
+	p.t.Helper()
+	p.wantReset()
+	if count := counted(p.t, notAdopted.WithLabelValues(string(reason))); count != 1 {
+		p.t.Errorf("%v connections were reset for %q, want 1", count, reason)
+	}
+}
+
+func TestAMessageWaitsForItsConnectionsMark(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p, gone := r.newPhone("phone", &tls.Config{}), r.newPhone("gone", nil)
+	r.streamOf(gone.flow).close()
+	gone.wantReset()
+	r.takeOver(r.crash(), func() {
+		r.Send(p.notice("first"))
+		r.Send(gone.notice("first"))
+		if !r.Connected(p.flow) || len(r.failures) > 0 {
+			t.Error("a connection was given up before the marks came")
+		}
+	})
+	r.Send(p.notice("second"))
+	p.want("first")
+	p.want("second")
+	if failed := await(t, r.failures); failed.Flow != gone.flow {
+		t.Error(failed.Flow)
+	}
+}
+
+func TestPhonesInACallRankFirstAlsoAfterAMove(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	idle, calling, done := r.newPhone("idle", nil), r.newPhone("calling", nil), r.newPhone("done", nil)
+	r.Send(calling.notice("ring"))
+	calling.want("ring")
+	r.Send(sip.Packet{Flow: done.flow, Call: "call", Data: []byte("SIP/2.0 200 OK\r\nCSeq: 2 BYE\r\n\r\n")})
+	done.want("BYE")
+
+	packed, unpacked := make(chan [][]byte), make(chan bool)
+	r.Pack(nearEnd, func(parcels [][]byte) { packed <- parcels })
+	parcels := await(t, packed)
+	r.takeOver(r.crash(), func() {
+		r.Unpack(parcels, func() { unpacked <- true })
+		await(t, unpacked)
+	})
+	await(t, r.site(nearEnd).arrivals.settled)
+	var order []uint16
+	for _, mark := range r.crash() {
+		p, err := codec.Decode[parcel](mark.Data)
+		nettest.Must(t, err)
+		order = append(order, p.Flow.Remote.Port())
+	}
+	if want := []uint16{calling.port, done.port, idle.port}; !slices.Equal(order, want) {
+		t.Errorf("the order is %v, want %v", order, want)
+	}
+}
+
+func TestWithoutMarksConnectionsAreReset(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	at := r.Sequence(p.flow)
+	r.crash()
+	r.takeOver(nil, func() {})
+	await(t, r.site(nearEnd).arrivals.settled)
+	r.Reset(p.flow, at)
+	p.wantResetFor(noBackup)
+}
+
+func TestMarksOfAnEarlierHolderAreNotUsed(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	stale := r.crash()
+	r.takeOver(stale, func() {})
+	r.Send(p.notice("old"))
+	p.want("old")
+	r.crash()
+	r.takeOver(stale, func() {})
+	r.Send(p.notice("new"))
+	await(t, r.failures)
+	p.send(ping)
+	p.wantReset()
+}
+
+func TestAnOldCipherIsResetAndCounted(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA}})
+	r.takeOver(r.crash(), func() {})
+	p.send(ping)
+	p.wantResetFor(oldCipher)
+}
+
+func TestBytesThatOnlyTheDeadHolderHadEndInAReset(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	p.setFate(unconfirmedMark)
+	r.Send(p.notice("old"))
+	p.awaitMark("the write", writing3Segments)
+	var write chan struct{}
+	r.backup.locked(func() { write = r.backup.confirm[p.port] })
+	p.setFate(lostMark)
+	p.send(p.Register())
+	p.awaitRequest()
+	close(write) // It acknowledges the request.
+	p.want("old")
+	r.takeOver(r.crash(), func() {})
+	p.wantResetFor(missedBytes)
+}
+
+func TestAKilledHoldersKernelResetsNothing(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	nettest.Must(t, r.cfg.Gate.(*gate.Keeper).Guard(nearEnd))
+	var left []marks.Mark
+	r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
+	nettest.Must(t, r.streamOf(p.flow).wire.TCPConn.Close()) // As the end of the process does.
+	r.Close()
+	request := p.Register()
+	p.send(request)
+	time.Sleep(lull)
+	r.takeOver(left, func() {})
+	p.wantAnswered(request)
+}
+
+func TestAMarkedConnectionAnswersTCPKeepAlives(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	answers := make(chan bool, 100)
+	r.path.lose(p.port, func(s segment) bool {
+		if s.toPhone && len(answers) < cap(answers) {
+			answers <- true
+		}
+		return false
+	})
+	nettest.Must(t, p.tcp.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 100}))
+	await(t, answers)
+	await(t, answers)
+}

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster/gate"
+	"stayline/internal/sip/tcprepair"
+	"stayline/internal/sip/tlsrecord"
+)
+
+const (
+	// An adopted connection on which nothing has come is checked gapChecks times. The first check only provokes
+	// an ACK, so the peer has as long to send again what is missing as it has for the rest of any message.
+	gapCheckEvery = messageTimeout / 2
+	gapChecks     = 4
+)
+
+// arrival is a connection of the address's last holder, on its way to being served here.
+type arrival struct {
+	parcel
+	since time.Time // When the parcel was made.
+	// adopted says that the parcel is a mark, and not the last word of a holder that was alive.
+	adopted bool
+	conn    *net.TCPConn // Nil until it is restored.
+}
+
+// restore makes the socket. Its resets are held back from the start, since an heir may die in turn.
+func (a *arrival) restore(t *Transport) (err error) {
+	dialer := t.dialer()
+	if a.Kept && t.cfg.Backups != nil {
+		dialer.Control = func(network, address string, raw syscall.RawConn) error {
+			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, gate.AcknowledgeOnly(a.TCP.Next.Receive)) })
+			return t.control(network, address, raw)
+		}
+	}
+	a.TCP = a.TCP.After(time.Since(a.since))
+	a.conn, err = tcprepair.Restore(t.ctx, dialer, a.TCP)
+	return err
+}
+
+func (a *arrival) discard() {
+	if a.conn == nil {
+		return
+	}
+	if raw, err := a.conn.SyscallConn(); err == nil {
+		_ = rawconn.Control(raw, tcprepair.Silence)
+	}
+	_ = a.conn.Close()
+}
+
+// resume has a stream go on from the parcel, or says why it cannot.
+func (a *arrival) resume(c *stream) obstacle {
+	t := c.site.t
+	if a.conn == nil {
+		if err := a.restore(t); err != nil {
+			t.cfg.Log.Debug("cannot restore a connection", "remote", c.flow.Remote, "error", err)
+			return noSocket
+		}
+	}
+	c.dialled, c.reader.unread = a.TCP.Local != a.Flow.Local, a.input(time.Since(a.since))
+	if !c.attachAt(a.conn, a.TCP.After(tcprepair.ClockLead)) {
+		return noSocket
+	}
+	if !t.quota.admit(c) {
+		return overLimit
+	}
+	var conn net.Conn = c.wire
+	if c.wire.hush.end(); a.TLS != nil {
+		secure, err := tlsrecord.Resume(c.wire, *a.TLS)
+		if err != nil {
+			return oldCipher
+		}
+		conn = secure
+	}
+	c.begin(conn)
+	c.marker.resume(a.Urge)
+	if a.Urge&inCall != 0 {
+		t.quota.called(c)
+	}
+	if a.adopted {
+		watchForGap(c, 1)
+	}
+	unsent := a.TCP.Unsent()
+	t.group.Go(func() {
+		if _, err := c.wire.send(unsent); err != nil {
+			c.close()
+		}
+		c.run()
+	})
+	return ""
+}
+
+// watchForGap resets a connection whose last holder acknowledged bytes that no mark has. The gate prevents that for
+// bare ACKs, but a write may carry the ACK of bytes that came after its mark was made. Nobody has them any more.
+func watchForGap(c *stream, check int) {
+	time.AfterFunc(gapCheckEvery, func() {
+		switch misses := c.wire.missesBytes(); {
+		case misses && check > 1:
+			notAdopted.WithLabelValues(string(missedBytes)).Inc()
+			c.site.t.cfg.Log.Warn("resetting an adopted connection", "remote", c.flow.Remote, "reason", missedBytes)
+			c.close()
+		case check < gapChecks && c.wire.read.Load() == 0 && c.site.ctx.Err() == nil:
+			watchForGap(c, check+1)
+		}
+	})
+}

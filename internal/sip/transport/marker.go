@@ -1,0 +1,194 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/marks"
+	"stayline/internal/sip/tlsrecord"
+)
+
+// answerTime is how long what has been read waits for a write's mark to cover it, before it gets one of its own.
+// It is well below the 40 ms for which the kernel delays an ACK.
+const answerTime = 5 * time.Millisecond
+
+// marker keeps a stream's state as one consistent parcel, and has the backup confirm it. The peer is sent nothing,
+// and no bare ACK covers anything, that a confirmed mark lacks. So an heir needs no word from the peer to go on,
+// and no record number can protect two texts.
+type marker struct {
+	stream *stream
+
+	mu sync.Mutex
+	// Where the reader stands. Each byte before offset has been handled, or is in one of the next three.
+	offset    uint32
+	secure    *tlsrecord.State // Its Out is the writer's.
+	unread    []byte
+	unhandled unhandled
+
+	urge urgency
+	// id is 0 until the first mark, which a stranger never gets.
+	id uint64
+	// covered is the offset in the last mark, and serial its number. confirmed is the last serial to be confirmed.
+	covered           uint32
+	serial, confirmed uint64
+	timer             *time.Timer // Nil unless a mark is due for what has been read.
+	closed            bool
+}
+
+// begin is called before the reader and the writer run.
+func (m *marker) begin() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if secure := m.stream.secure(); secure != nil {
+		m.secure = &tlsrecord.State{Out: secure.Output()}
+	}
+	m.note(m.stream.reader.unread)
+}
+
+// received is for the reader, when all that it has not delivered is unread.
+func (m *marker) received(unread []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.note(unread)
+}
+
+// delivering is received, just before a message is passed on. It moves from unread to unhandled in one step.
+func (m *marker) delivering(message sipgo.Message, data, unread []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unhandled.add(message, data)
+	m.note(unread)
+}
+
+func (m *marker) note(unread []byte) {
+	m.offset, m.unread = m.stream.wire.sequence().Receive, unread
+	if secure := m.stream.secure(); secure != nil {
+		out := m.secure.Out
+		*m.secure = secure.Input()
+		m.secure.Out = out
+	}
+	if m.id != 0 && m.offset != m.covered && m.timer == nil && m.stream.resumable() {
+		m.timer = time.AfterFunc(answerTime, m.markInput)
+	}
+}
+
+func (m *marker) markInput() {
+	m.mu.Lock()
+	m.timer = nil
+	wait := func() error { return nil }
+	if m.offset != m.covered {
+		wait = m.mark()
+	}
+	m.mu.Unlock()
+	if wait() == nil {
+		m.stream.wire.acknowledge()
+	}
+}
+
+// sending is for the writer, and returns once it may send data, which is the packets as they go on the wire.
+// A request counts as answered only in the same mark as its response.
+func (m *marker) sending(packets []sip.Packet, data []byte) error {
+	m.mu.Lock()
+	c := m.stream
+	for _, packet := range packets {
+		m.unhandled.answer(packet.Data)
+		m.urge = m.urge.after(packet)
+	}
+	if secure := c.secure(); secure != nil {
+		m.secure.Out = secure.Output()
+	}
+	if c.resumable() {
+		c.wire.stage(data)
+	}
+	wait := m.mark()
+	m.mu.Unlock()
+	return wait()
+}
+
+// resume makes the first mark of a connection that has come from another holder. Nothing need wait for it,
+// since the backup has no older one.
+func (m *marker) resume(urge urgency) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.urge = urge
+	m.mark()
+}
+
+// mark is called with the lock held, so that marks leave in order. Its result is called without.
+func (m *marker) mark() (wait func() error) {
+	c := m.stream
+	switch {
+	case m.closed:
+		return func() error { return net.ErrClosed }
+	case c.site.backup == nil || !c.kept.Load() || !c.wire.repairable() || m.id != 0 && !c.resumable():
+		return func() error { return nil }
+	case m.id == 0:
+		m.id = rand.Uint64() | 1
+	}
+	p := m.parcel()
+	if c.resumable() {
+		p.TCP = c.wire.state(m.offset)
+	} else {
+		p.Obstacle = oldCipher
+	}
+	data, _ := p.encode()
+	confirmed := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(m.urge), Data: data})
+	m.serial, m.covered = m.serial+1, m.offset
+	serial, offset := m.serial, m.offset
+	return func() error {
+		select {
+		case <-confirmed:
+			m.confirm(serial, offset)
+			return nil
+		case <-c.site.ctx.Done():
+			return net.ErrClosed
+		}
+	}
+}
+
+func (m *marker) confirm(serial uint64, offset uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if serial > m.confirmed && !m.closed && m.stream.resumable() {
+		m.confirmed = serial
+		m.stream.wire.acknowledgeOnly(offset)
+	}
+}
+
+// parcel lacks TCP. It is called with the lock held.
+func (m *marker) parcel() parcel {
+	c := m.stream
+	return parcel{
+		Flow: c.flow, Epoch: c.site.epoch, TLS: m.secure, Unhandled: m.unhandled.list(), Unread: m.unread,
+		Stored: c.stored.Load(), Kept: c.kept.Load(), Urge: m.urge,
+	}
+}
+
+// pack returns the parcel, but for TCP, of a stream that is still.
+func (m *marker) pack() parcel {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.parcel()
+}
+
+// marked reports whether a mark of the stream could be adopted.
+func (m *marker) marked() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.id != 0 && m.stream.resumable()
+}
+
+// close removes the mark unless it is for an heir, and returns marked.
+func (m *marker) close(inherited bool) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed = true; m.id != 0 && !inherited {
+		m.stream.site.backup.Forget(m.id)
+	}
+	return m.id != 0 && m.stream.resumable()
+}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"stayline/internal/base/nettest"
+)
+
+// A path swaps each packet's addresses, which leaves its checksums right. So a phone dials farEnd and reaches
+// the server at nearEnd, in the same kernel.
+var nearEnd, farEnd = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+
+// segment is a TCP packet between a server and the phone that has the port.
+type segment struct {
+	port    uint16
+	toPhone bool
+	offset  uint32
+	data    []byte
+}
+
+// path is a network that loses and reorders packets, and captures all that servers send before it does.
+type path struct {
+	t      *testing.T
+	device *os.File
+
+	mu sync.Mutex
+	// loses has the rule for each phone's packets. down outweighs them.
+	loses    map[uint16]func(segment) bool
+	down     bool
+	captured map[uint16]map[uint32]byte
+}
+
+func newPath(t *testing.T) *path {
+	tun := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "path"}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
+	if err := netlink.LinkAdd(tun); err != nil {
+		t.Skipf("no TUN device: %v", err)
+	}
+	nettest.Must(t, netlink.AddrAdd(tun, &netlink.Addr{IPNet: netlink.NewIPNet(nearEnd.AsSlice()), Peer: netlink.NewIPNet(farEnd.AsSlice())}))
+	nettest.Must(t, netlink.LinkSetTxQLen(tun, 10000))
+	nettest.Must(t, netlink.LinkSetUp(tun))
+	p := &path{t: t, device: tun.Fds[0], loses: map[uint16]func(segment) bool{}, captured: map[uint16]map[uint32]byte{}}
+	go p.forward()
+	t.Cleanup(func() { p.setDown(true) })
+	return p
+}
+
+func (p *path) forward() {
+	buffer := make([]byte, 1<<16)
+	for {
+		n, err := p.device.Read(buffer)
+		if err != nil {
+			return
+		}
+		packet, be := slices.Clone(buffer[:n]), binary.BigEndian
+		if packet[0] != 0x45 || packet[9] != 6 {
+			continue
+		}
+		tcp := packet[20:]
+		s := segment{port: be.Uint16(tcp), offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
+		if s.toPhone = s.port == sipPort || s.port == tlsPort; s.toPhone {
+			s.port = be.Uint16(tcp[2:])
+		}
+		if p.passes(s) {
+			copy(packet[12:], slices.Concat(packet[16:20], packet[12:16]))
+			time.AfterFunc(rand.N(2*time.Millisecond), func() { _, _ = p.device.Write(packet) })
+		}
+	}
+}
+
+// passes also checks that no offset of a stream ever has two values. A TLS record's number follows from its
+// place in the stream, so none then protects two texts.
+func (p *path) passes(s segment) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.captured[s.port] == nil {
+		p.captured[s.port] = map[uint32]byte{}
+	}
+	for i := 0; s.toPhone && i < len(s.data); i++ {
+		offset := s.offset + uint32(i)
+		if before, seen := p.captured[s.port][offset]; seen && before != s.data[i] {
+			p.t.Errorf("the phone on port %d was sent two different bytes at offset %d", s.port, offset)
+			break
+		}
+		p.captured[s.port][offset] = s.data[i]
+	}
+	return !p.down && (p.loses[s.port] == nil || !p.loses[s.port](s))
+}
+
+func (p *path) setDown(down bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.down = down
+}
+
+func (p *path) lose(port uint16, rule func(segment) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.loses[port] = rule
+}
+
+// sent returns how many different bytes have left for a phone.
+func (p *path) sent(port uint16) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.captured[port])
+}

@@ -3,10 +3,12 @@ package interop
 import (
 	"os"
 	"regexp"
+	"syscall"
 	"testing"
 	"time"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
 )
 
@@ -28,6 +30,11 @@ func (s *site) holderOf(p *phone) (holder network.Host) {
 	return holder
 }
 
+func freezeUntilRepaired(s *site, host network.Host) {
+	nettest.Must(s.t, s.nodes[host].Process.Signal(syscall.SIGSTOP))
+	s.repair = func() { nettest.Must(s.t, s.nodes[host].Process.Signal(syscall.SIGCONT)) }
+}
+
 // strikeHolder strikes the server that has a phone's address, and waits until another has it.
 func (s *site) strikeHolder(p *phone, strike fault) {
 	s.t.Helper()
@@ -47,7 +54,7 @@ func TestConnectionsOutliveTheirServer(t *testing.T) {
 		first, second fault
 	}{
 		"tcp_lost_and_killed": {"tcp", lose, kill},
-		"tls_lost_and_frozen": {"tls", lose, freeze},
+		"tls_lost_and_frozen": {"tls", lose, freezeUntilRepaired},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if !isolated(t, "baresip", "linphonec", "nft", "ip") {
@@ -61,6 +68,7 @@ func TestConnectionsOutliveTheirServer(t *testing.T) {
 			s.strikeHolder(ann, c.first)
 			bob.call(ann)
 			s.strikeHolder(ann, c.second) // The heir, in turn.
+			s.whole()
 			ann.talksWith(bob)
 			bob.hangUpOn(ann)
 			s.recorded(1)

@@ -36,7 +36,7 @@ const (
 	rekeyAfter = 1 << 24
 )
 
-const alertWarning, closeNotify = 1, 0
+const alertWarning, closeNotify, userCanceled = 1, 0, 90
 
 var errBadRecord = errors.New("tls: bad record")
 
@@ -169,7 +169,7 @@ func (c *Conn) receive(record []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case kind == typeHandshake && c.version == tls.VersionTLS13:
+	case kind == typeHandshake && c.version == tls.VersionTLS13 && len(content) > 0: // RFC 8446 §5.1
 		return c.receiveMessages(content)
 	case len(c.message) > 0: // Nothing may come between a message's parts.
 	case kind == typeData:
@@ -179,7 +179,8 @@ func (c *Conn) receive(record []byte) error {
 		if content[1] == closeNotify {
 			return io.EOF
 		}
-		if content[0] == alertWarning && c.version != tls.VersionTLS13 {
+		// TLS 1.3 has no levels, and one alert that is no error (RFC 8446 §6.1).
+		if modern := c.version == tls.VersionTLS13; modern && content[1] == userCanceled || !modern && content[0] == alertWarning {
 			return nil
 		}
 		return tls.AlertError(content[1])

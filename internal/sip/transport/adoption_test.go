@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -9,6 +10,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -385,6 +387,41 @@ func TestConnectionsGoOnAfterACrashAtEveryStep(t *testing.T) {
 	}
 }
 
+func TestOpenSSLGoesOnAfterACrash(t *testing.T) {
+	if _, err := exec.LookPath("openssl"); err != nil {
+		t.Skip("openssl is not installed")
+	}
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	for _, version := range []string{"-tls1_2", "-tls1_3"} {
+		near, far := net.Pipe()
+		openssl := exec.CommandContext(t.Context(), "openssl", "s_client", "-quiet", version, "-connect", netip.AddrPortFrom(farEnd, tlsPort).String())
+		openssl.Stdin, openssl.Stdout = far, far
+		nettest.Must(t, openssl.Start())
+		t.Cleanup(func() { _, _ = far.Close(), openssl.Wait() })
+		p := &crashPhone{r: r, name: version, client: &client{Conn: near, t: t, reader: bufio.NewReaderSize(near, 1<<16)}}
+		p.Phone = siptest.Phone{Extension: "100", Domain: "acme.test", CallID: "c", Flow: sip.Flow{Remote: netip.AddrPortFrom(nearEnd, 1)}}
+		p.send(p.Register())
+		first := await(t, r.arrivals)
+		p.flow, p.port = first.flow, first.flow.Remote.Port()
+		r.Sequence(p.flow)
+		p.answer(first)
+		p.wantStatus(200)
+
+		p.sendOld(func(s segment) bool { return s.toPhone })
+		left := r.crash()
+		r.path.lose(p.port, nil)
+		r.takeOver(left, func() { r.Send(p.notice("new")) })
+		p.want("old")
+		p.want("new")
+		request := p.Register()
+		p.send(request)
+		p.wantAnswered(request)
+	}
+}
+
 func counted(t *testing.T, counter prometheus.Counter) float64 {
 	var metric dto.Metric
 	nettest.Must(t, counter.Write(&metric))
@@ -524,7 +561,7 @@ func TestAKilledHoldersKernelResetsNothing(t *testing.T) {
 	nettest.Must(t, r.cfg.Gate.(*gate.Keeper).Guard(nearEnd))
 	var left []marks.Mark
 	r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
-	nettest.Must(t, r.streamOf(p.flow).wire.TCPConn.Close()) // As the end of the process does.
+	nettest.Must(t, r.streamOf(p.flow).wire.Close()) // As the end of the process does.
 	r.Close()
 	request := p.Register()
 	p.send(request)

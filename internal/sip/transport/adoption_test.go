@@ -24,7 +24,6 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
-	"stayline/internal/cluster/gate"
 	"stayline/internal/sip"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/siptest"
@@ -38,6 +37,8 @@ const (
 	unconfirmedMark
 	lostMark
 )
+
+var testsBegan = time.Now()
 
 // memoryBackup stands for one holder's backup server.
 type memoryBackup struct {
@@ -58,6 +59,7 @@ func (b *memoryBackup) Put(mark marks.Mark) <-chan struct{} {
 	p, _ := codec.Decode[parcel](mark.Data)
 	port, confirmed := p.Flow.Remote.Port(), make(chan struct{})
 	if b.latest[port], b.confirm[port] = p, confirmed; b.fates[port] != lostMark {
+		mark.Age = -time.Since(testsBegan) // Inherit adds the time until then.
 		b.marks[mark.Connection] = mark
 	}
 	if b.fates[port] == confirmedMark {
@@ -77,6 +79,7 @@ func (b *memoryBackup) Inherit(_ context.Context, each func(marks.Mark)) error {
 		return marks.ErrNoBackup
 	}
 	for _, mark := range b.inherited {
+		mark.Age += time.Since(testsBegan)
 		each(mark)
 	}
 	return nil
@@ -93,6 +96,7 @@ type crashRig struct {
 	*rig
 	path   *path
 	backup *memoryBackup
+	phones int
 	// requests are those that the present holder has been given, by the phone's port.
 	requests map[uint16][]input
 }
@@ -102,7 +106,9 @@ func newCrashRig(t *testing.T) *crashRig {
 		return nil
 	}
 	r, cfg := &crashRig{path: newPath(t)}, withCertificate(t, "server.test")
-	cfg.Gate, cfg.Floating = kernelGate(t), true
+	keeper := kernelGate(t)
+	nettest.Must(t, keeper.Guard(nearEnd))
+	cfg.Gate, cfg.Floating = keeper, true
 	r.rig = &rig{t: t, Transport: &Transport{cfg: cfg}}
 	r.succeed(nil)
 	return r
@@ -160,7 +166,8 @@ func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
 	if secure != nil {
 		port = tlsPort
 	}
-	tcp, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", netip.AddrPortFrom(farEnd, port).String())
+	r.phones++ // The kernel would give a port twice, once for each of the server's.
+	tcp, err := (&net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{Port: 20000 + r.phones}}).Dial("tcp", netip.AddrPortFrom(farEnd, port).String())
 	nettest.Must(r.t, err)
 	conn := tcp
 	if secure != nil {
@@ -558,7 +565,6 @@ func TestAKilledHoldersKernelResetsNothing(t *testing.T) {
 		return
 	}
 	p := r.newPhone("phone", &tls.Config{})
-	nettest.Must(t, r.cfg.Gate.(*gate.Keeper).Guard(nearEnd))
 	var left []marks.Mark
 	r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
 	nettest.Must(t, r.streamOf(p.flow).wire.Close()) // As the end of the process does.

@@ -33,8 +33,9 @@ type marker struct {
 	urge urgency
 	// id is 0 until the first mark, which a stranger never gets.
 	id uint64
-	// covered is the offset in the last mark, and serial its number. confirmed is the last serial to be confirmed.
-	covered           uint32
+	// stale says that the reader has gone on since the last mark.
+	stale bool
+	// serial is the last mark's number, and confirmed that of the last to be confirmed.
 	serial, confirmed uint64
 	timer             *time.Timer // Nil unless a mark is due for what has been read.
 	closed            bool
@@ -62,17 +63,19 @@ func (m *marker) delivering(message sipgo.Message, data, unread []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.unhandled.add(message, data)
+	m.stale = true
 	m.note(unread)
 }
 
 func (m *marker) note(unread []byte) {
-	m.offset, m.unread = m.stream.wire.sequence().Receive, unread
+	offset := m.stream.wire.sequence().Receive
+	m.offset, m.unread, m.stale = offset, unread, m.stale || offset != m.offset
 	if secure := m.stream.secure(); secure != nil {
 		out := m.secure.Out
 		*m.secure = secure.Input()
 		m.secure.Out = out
 	}
-	if m.id != 0 && m.offset != m.covered && m.timer == nil && m.stream.resumable() {
+	if m.id != 0 && m.stale && m.timer == nil && m.stream.resumable() {
 		m.timer = time.AfterFunc(answerTime, m.markInput)
 	}
 }
@@ -81,7 +84,7 @@ func (m *marker) markInput() {
 	m.mu.Lock()
 	m.timer = nil
 	wait := func() error { return nil }
-	if m.offset != m.covered {
+	if m.stale {
 		wait = m.mark()
 	}
 	m.mu.Unlock()
@@ -138,7 +141,7 @@ func (m *marker) mark() (wait func() error) {
 	}
 	data, _ := p.encode()
 	confirmed := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(m.urge), Data: data})
-	m.serial, m.covered = m.serial+1, m.offset
+	m.serial, m.stale = m.serial+1, false
 	serial, offset := m.serial, m.offset
 	return func() error {
 		select {

@@ -87,6 +87,7 @@ func (r *reader) receive(data []byte) {
 	c := r.stream
 	if bytes.HasPrefix(data, registerLine) {
 		c.writer.registering.Store(true)
+		c.wire.unanswered.Store(false) // It is our turn, however soon the answer is queued.
 	}
 	if !c.site.open() {
 		// No ACK leaves either, so the peer backs off and holds back what follows. This one leaves as the gate opens.

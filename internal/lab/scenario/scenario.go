@@ -163,6 +163,7 @@ type QuirkShares struct {
 	ReliableProvisional float64 `yaml:"reliable_provisional"`
 	NATRebinds          float64 `yaml:"nat_rebinds"`
 	Challenges          float64 `yaml:"challenges"`
+	SlowReconnect       float64 `yaml:"slow_reconnect"`
 }
 
 // Burst is many endpoints doing the same thing at once.

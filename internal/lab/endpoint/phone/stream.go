@@ -17,6 +17,8 @@ const (
 	// Linphone and twinkle connect again this soon after a reset. Each further failure doubles the wait.
 	firstReconnect, lastReconnect = 100 * time.Millisecond, 30 * time.Second
 	maxWaiting                    = 16 // Messages that wait for a connection; more are dropped.
+	// Other phones, once they have registered on a connection, take this long (RFC 5626 §4.5).
+	slowReconnectFrom, slowReconnectTo = 30 * time.Second, 90 * time.Second
 )
 
 // stream is a TCP or TLS flow, through all its connections.
@@ -30,6 +32,7 @@ type stream struct {
 	connection   *link.Connection
 	up           bool
 	port         uint16
+	grantBefore  time.Time // When the registration ran out, as the connection was opened.
 	waiting      [][]byte
 	backoff      time.Duration
 	cancelTimer  func() // Of the wait for an answer or, while down, for the next attempt.
@@ -64,7 +67,7 @@ func (s *stream) connect() {
 }
 
 func (s *stream) opened(local netip.AddrPort) {
-	s.up, s.port = true, local.Port()
+	s.up, s.port, s.grantBefore = true, local.Port(), s.registration.Until
 	s.registration.Register(s.reason)
 	for _, data := range s.waiting {
 		s.Send(data, s.server)
@@ -107,11 +110,15 @@ func (s *stream) stopTimer() {
 }
 
 func (s *stream) broken() {
+	world := s.phone.World
+	wait := world.Between(s.backoff, s.backoff*3/2)
+	if s.phone.Quirks.SlowReconnect && s.up && s.registration.Until != s.grantBefore {
+		wait = world.Between(slowReconnectFrom, slowReconnectTo)
+	}
 	s.connection.Close()
 	s.registration.Stop()
 	s.down()
-	world := s.phone.World
-	s.cancelTimer = world.Loop.After(world.Between(s.backoff, s.backoff*3/2), func() {
+	s.cancelTimer = world.Loop.After(wait, func() {
 		s.cancelTimer = nil
 		s.connect()
 	})

@@ -74,3 +74,5 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The tests on real clusters used the default lease | They name the same 160 ms. |
 | The test of an end that leaves a lost fixed address answered whichever of two flows rang first | It answers the one that its story needs. |
 | A server with 64 ends could send 20 probes in its first second | 50, since it now notices a cut in a third of a second. |
+| `TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss` and the measurement `TestReconnectTimes` waited for a phone to reconnect after a loss | `TestConnectionsOutliveTheirServer` requires that baresip and linphone ring and hang up without reconnecting. `TestWithoutMarksConnectionsAreReset` covers the reset. |
+| `FuzzStream` compared a framed message and its rest with the input | The framer now returns a size. It must lie within the input and the limit, and be the same for the message alone. |

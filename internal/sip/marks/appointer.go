@@ -21,7 +21,10 @@ const (
 	reviewEvery = 100 * time.Millisecond
 	// A server that fails as a backup is not tried again for a rest, which doubles while it goes on failing.
 	firstRest, lastRest = 200 * time.Millisecond, time.Minute
-	leasePoll           = 2 * time.Millisecond
+	// longestWait is for a failing backup that no other can replace. It outlasts the time in which the cluster
+	// replaces a server whose links are bad.
+	longestWait = 5 * time.Second
+	leasePoll   = 2 * time.Millisecond
 )
 
 // appointer decides which server is a tenure's backup, and has the store name it. It is one goroutine.
@@ -29,9 +32,10 @@ type appointer struct {
 	tenure *Tenure
 	cfg    Config
 	// named is the link whose replica the store names, and next the one that is to take its place. Either may be nil.
-	named, next *link
-	serial      uint64
-	rests       map[ident.Incarnation]rest
+	named, next  *link
+	failingSince time.Time // Zero while named works.
+	serial       uint64
+	rests        map[ident.Incarnation]rest
 }
 
 type rest struct {
@@ -53,13 +57,14 @@ func (a *appointer) run(ctx context.Context) {
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
 	for ctx.Err() == nil {
-		var namedBroken, nextBroken, nextFilled <-chan struct{}
 		view := a.tenure.service.latest.Load()
-		if a.review(ctx, view.View); a.named != nil {
-			namedBroken = a.named.ctx.Done()
+		a.review(ctx, view.View)
+		var namedSlow, namedBroken, nextSlow, nextBroken, nextFilled <-chan struct{}
+		if a.named != nil && a.failingSince.IsZero() {
+			namedSlow, namedBroken = a.named.slow, a.named.ctx.Done()
 		}
 		if a.next != nil {
-			nextBroken, nextFilled = a.next.ctx.Done(), a.next.filled
+			nextSlow, nextBroken, nextFilled = a.next.slow, a.next.ctx.Done(), a.next.filled
 		}
 		select {
 		case <-ctx.Done():
@@ -69,18 +74,33 @@ func (a *appointer) run(ctx context.Context) {
 			next := a.next
 			a.next = nil
 			a.name(ctx, next)
+		case <-nextSlow:
+			a.dropNext(ctx)
 		case <-nextBroken:
-			a.giveUp(ctx, a.next)
-			a.tenure.leave(a.next)
-			a.next = nil
+			a.dropNext(ctx)
+		case <-namedSlow:
+			a.doubtNamed(ctx)
 		case <-namedBroken:
-			a.giveUp(ctx, a.named)
-			a.name(ctx, nil)
+			a.doubtNamed(ctx)
 		}
 	}
 }
 
-// review breaks the links to fenced servers, and starts to fill a better backup if there is one.
+// doubtNamed has review look for another backup. Phones wait meanwhile: the fault may be this server's own
+// link, and its heir will then need the marks.
+func (a *appointer) doubtNamed(ctx context.Context) {
+	a.failingSince = time.Now()
+	a.rest(ctx, a.named)
+}
+
+func (a *appointer) dropNext(ctx context.Context) {
+	a.rest(ctx, a.next)
+	a.next.fail(errSlow)
+	a.tenure.leave(a.next)
+	a.next = nil
+}
+
+// review lets go of a backup that is fenced or has failed for too long, and starts to fill a better one.
 func (a *appointer) review(ctx context.Context, view *cluster.View) {
 	for _, l := range [...]*link{a.named, a.next} {
 		if l != nil && view.Fenced(l.id.Backup) {
@@ -88,11 +108,18 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 			a.tenure.leave(l) // An heir's view is newer, and shows the fence too.
 		}
 	}
-	maps.DeleteFunc(a.rests, func(_ ident.Incarnation, r rest) bool { return time.Since(r.until) > lastRest })
-	if a.next != nil || a.named.broken() {
-		return
+	switch {
+	case a.named == nil:
+	case view.Fenced(a.named.id.Backup):
+		a.name(ctx, nil)
+	case !a.named.late.Load() && !a.named.broken():
+		a.failingSince = time.Time{}
+	case !a.failingSince.IsZero() && time.Since(a.failingSince) > longestWait:
+		a.name(ctx, nil)
 	}
-	if best, found := a.choose(view); found && (a.named == nil || a.named.id.Backup != best.Incarnation) {
+	maps.DeleteFunc(a.rests, func(_ ident.Incarnation, r rest) bool { return time.Since(r.until) > lastRest })
+	best, found := a.choose(view)
+	if found && a.next == nil && (a.named == nil || a.named.id.Backup != best.Incarnation || !a.failingSince.IsZero()) {
 		a.serial++
 		a.next = openLink(ctx, a.tenure, best, a.serial)
 	}
@@ -122,14 +149,14 @@ func count(condition bool) uint64 {
 	return 0
 }
 
-func (a *appointer) giveUp(ctx context.Context, l *link) {
+func (a *appointer) rest(ctx context.Context, l *link) {
 	if ctx.Err() != nil {
 		return
 	}
 	length := min(cmp.Or(2*a.rests[l.id.Backup].length, firstRest), lastRest)
 	a.rests[l.id.Backup] = rest{length, time.Now().Add(length)}
-	backupsLost.Inc()
-	a.cfg.Log.Warn("giving up the backup of an address's connections", "address", l.id.IP, "backup", l.id.Backup, "reason", context.Cause(l.ctx))
+	backupFailures.Inc()
+	a.cfg.Log.Warn("a backup of connections is failing", "address", l.id.IP, "backup", l.id.Backup, "reason", cmp.Or(context.Cause(l.ctx), errSlow))
 }
 
 // name has the store name a link's replica, or none, and then lets the last one go. If that fails, the address is
@@ -148,7 +175,7 @@ func (a *appointer) name(ctx context.Context, l *link) {
 		a.named.dismiss()
 	}
 	unprotected.Add(float64(count(l == nil)) - float64(count(a.named == nil)))
-	a.named = l
+	a.named, a.failingSince = l, time.Time{}
 	a.cfg.Log.Info("connections have a new backup", "address", a.tenure.address.IP, "epoch", a.tenure.address.Epoch, "backup", id.Backup)
 }
 

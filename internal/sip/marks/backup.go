@@ -19,8 +19,8 @@ const (
 	acceptRetry = 100 * time.Millisecond
 	// keepTime is how long a replica outlasts its epoch, for the heir to fetch it.
 	keepTime = 20 * time.Second
-	// maxReplicas is for one address. The store names one, and its holder may be filling the next.
-	maxReplicas = 4
+	// maxReplicas is for one address. The store names one, and its holder may have tried to fill others.
+	maxReplicas = 8
 )
 
 var (

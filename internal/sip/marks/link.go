@@ -31,7 +31,9 @@ type link struct {
 	filled    chan struct{}
 	confirmed atomic.Uint64
 	// Each of these has room for one signal, and one goroutine that waits for it.
-	unsent, unconfirmed, progress chan struct{}
+	unsent, unconfirmed, progress, slow chan struct{}
+	// late is set from a signal on slow until the mark that was waited for is confirmed.
+	late atomic.Bool
 
 	mu   sync.Mutex
 	next batch
@@ -58,6 +60,7 @@ func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) 
 	l := &link{
 		tenure: t, id: replicaID{IP: t.address.IP, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
 		filled: make(chan struct{}), unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
+		slow: make(chan struct{}, 1),
 	}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	t.service.workers.Go(func() { l.run(to) })
@@ -94,7 +97,7 @@ func (l *link) fill() {
 	}
 }
 
-// queue is called in order of number. A broken link keeps nothing, so no more waits than its patience allows.
+// queue is called in order of number. A broken link keeps nothing.
 func (l *link) queue(number uint64, marks ...Mark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -146,21 +149,23 @@ func (l *link) receive(c channel) error {
 	}
 }
 
-// watch breaks the link when a mark has waited too long. It counts its own turns rather than time, so that a
+// watch signals when a mark has waited too long. It counts its own turns rather than time, so that a
 // pause of this server is not held against the backup.
 func (l *link) watch(patience time.Duration) {
 	for l.await(l.unconfirmed) {
 		for due, waited := l.queued(), time.Duration(0); l.confirmed.Load() < due; waited += nudgeEvery {
-			if waited >= patience {
-				l.fail(errSlow)
-			} else if waited > 0 {
+			if waited >= patience && !l.late.Swap(true) {
+				signal(l.slow)
+			}
+			if waited > 0 {
 				signal(l.unsent)
 			}
 			if !clock.Pause(l.ctx, nudgeEvery) {
 				return
 			}
 		}
+		l.late.Store(false)
 	}
 }
 
-func (l *link) broken() bool { return l != nil && l.ctx.Err() != nil }
+func (l *link) broken() bool { return l.ctx.Err() != nil }

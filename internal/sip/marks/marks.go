@@ -35,8 +35,8 @@ var (
 		Name: "stayline_sip_mark_seconds", Help: "Time until a backup server confirmed a connection's mark.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 12),
 	})
-	backupsLost = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "stayline_sip_backups_lost_total", Help: "Times that an address's backup server was given up as slow or gone.",
+	backupFailures = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "stayline_sip_backup_failures_total", Help: "Times that an address's backup server was found slow or gone.",
 	})
 	unprotected = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "stayline_sip_addresses_without_backup", Help: "Floating addresses held here whose connections a crash would reset.",
@@ -82,7 +82,7 @@ type Config struct {
 	Store store.Session
 	// Leased reports whether the server may act now.
 	Leased func() bool
-	// Patience is how long a backup may take to confirm a mark.
+	// Patience is how long a backup may take to confirm a mark before another is sought.
 	Patience time.Duration
 	Log      *slog.Logger
 }

@@ -285,6 +285,17 @@ func TestMarksSkipNoHolder(t *testing.T) {
 	w.wantInherited()
 }
 
+func TestPhonesWaitOnlyAWhileForABackupThatNoneCanReplace(t *testing.T) {
+	w := newWorld(t, 2, patience)
+	w.awaitBackup(anyServer)
+	began := time.Now()
+	w.services[2].Close()
+	w.wantConfirmed(w.put(1, "fresh"))
+	if id, _ := read[replicaID](t.Context(), w.store, storeKey(serviceIP)); id.Backup != 0 || time.Since(began) < longestWait {
+		t.Errorf("the mark was confirmed after %v, while the store named %v", time.Since(began), id)
+	}
+}
+
 func TestALoneServerWaitsForNobody(t *testing.T) {
 	w := newWorld(t, 1, patience)
 	w.wantConfirmed(w.put(1, "alone"))

@@ -37,7 +37,7 @@ type marker struct {
 	stale bool
 	// serial is the last mark's number, and confirmed that of the last to be confirmed.
 	serial, confirmed uint64
-	timer             *time.Timer // Nil unless a mark is due for what has been read.
+	scheduled         bool // A mark for what has been read is due or awaited.
 	closed            bool
 }
 
@@ -75,22 +75,31 @@ func (m *marker) note(unread []byte) {
 		*m.secure = secure.Input()
 		m.secure.Out = out
 	}
-	if m.id != 0 && m.stale && m.timer == nil && m.stream.resumable() {
-		m.timer = time.AfterFunc(answerTime, m.markInput)
+	m.schedule()
+}
+
+func (m *marker) schedule() {
+	if m.id != 0 && m.stale && !m.scheduled && m.stream.resumable() {
+		m.scheduled = true
+		time.AfterFunc(answerTime, m.markInput)
 	}
 }
 
 func (m *marker) markInput() {
 	m.mu.Lock()
-	m.timer = nil
 	wait := func() error { return nil }
 	if m.stale {
 		wait = m.mark()
 	}
 	m.mu.Unlock()
-	if wait() == nil {
-		m.stream.wire.acknowledge()
+	if wait() != nil {
+		return
 	}
+	m.stream.wire.acknowledge()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.scheduled = false
+	m.schedule()
 }
 
 // sending is for the writer, and returns once it may send data, which is the packets as they go on the wire.

@@ -52,3 +52,32 @@ a carrier was still sending, because its re-INVITE was late. The new call came f
 Watching ports for stray packets would miss a stream that is silent just then, and the socket engine cannot watch closed ports. Two rules need neither. Each epoch of an address allocates
 from its own quarter of the ports, so a successor does not meet its predecessors' ends. And a port remembers the address and SSRC that it last latched, and refuses them.
 A leftover can still be latched when a quarter is nearly full, when an address is exactly four epochs on, or when the old end was never heard before its call ended.
+
+## One packet from the SDP's port
+
+"A better fit wins at once" was meant for the phone that arrives after a stranger. It also let the stranger arrive after the phone. A NAT changes a phone's port exactly when a neighbour already has it, so that neighbour fits
+the SDP better than the phone does, and one packet of his took the call for good. One of our own tests asserted this, under the name "better fit beats whoever came first".
+
+The two cases are mirror images: a first source that fits badly, and a second that fits well. No rule on ports can tell them apart, so the rule is now about time and persistence.
+
+| Rule | Verdict |
+|---|---|
+| Ignore the fit | A sweeper who comes just before a phone with a port-keeping NAT would keep the call, which he could not before. |
+| The fit wins, but only with a steady stream | Five packets in place of one take any call at any time. |
+| **A phone that has talked for a second keeps the latch. Before that, only a steady stream takes it.** | Chosen. A phone that was displaced while silent comes back by its address. |
+
+One slot for a challenger was too few: stray packets between the phone's kept it from ever counting five. There are three now. Only the last rule was built.
+
+## Carriers
+
+The rules for phones did carriers harm. One that sends from one port and listens on its SDP's heard nothing, and one that moved to a new port and SSRC was not heard again. A carrier's address is shared with no stranger, so the anchor is now told which kind of end it has.
+
+| Where a carrier's audio goes when its source is not its SDP's port | Verdict |
+|---|---|
+| To the SDP's, as RFC 3264 says | Silences a PBX behind a NAT that writes its public address in the SDP, which worked before. |
+| A setting for each trunk | The operator learns of it from a silent call. |
+| **To both** | Chosen. It costs such a carrier's calls half as many packets again. |
+
+Phones do not get the copy. Their SDP's port may be a neighbour's, and a phone that learnt its address by STUN looks exactly like one without a NAT.
+
+A carrier's new stream is followed after 100 ms of silence. That would also hand a pause to a stream left over from another call at the same carrier, which is another tenant's audio. A leftover is there from the start, and a successor is not, so a source that was present when the latched one began is never followed.

@@ -67,3 +67,23 @@ so 65 forgeries made an old report new. A test showed it. Only authentic streams
 
 Music inside the peer's stream would shift the peer's numbers when it resumes, and that shift would have to be stored before the next packet, or an heir would step back and mute the phone.
 As a stream of its own it needs nothing stored. It keeps one SSRC for all of a listener's holds, so that a receptionist's long call does not pile up streams in the phone.
+
+## A new SSRC at every holder, after all
+
+Above we accepted one case: a peer that reuses a sequence number across a takeover. The argument was that its audio was exposed anyway. That was wrong twice. A repeated GCM nonce gives away the authentication key of the *phone's* leg, and not just two packets.
+And the peer is another party, who may do it on purpose. The property test had been written round the case, with a comment that excused it.
+
+An heir cannot know how far its predecessor went, so it may use no index under the old SSRC without a bound that was stored beforehand.
+
+| Option | Verdict |
+|---|---|
+| Indexes reserved ahead in the store | Audio stops when the store is slow, and the heir's jump of thousands reads as loss. |
+| A bound that grows with the clock | A nonce would depend on two clocks agreeing. |
+| **A new SSRC at every holder** | Chosen. It is what transfers and music did already. It removed the stored run, a save for each encrypted leg, and the shares of SRTCP indexes. |
+
+The price is one change of stream for an encrypted end at each takeover or drain.
+
+Random SSRCs had a second hole. A peer that changes its SSRC with every packet drew a new one of ours each time, and by the birthday bound two meet within about half an hour. A holder now counts up from one random SSRC, and after 256 it carries new streams on its old SSRCs, with the index going on.
+What remains is the chance that two holders' ranges overlap. We looked for SSRCs that are distinct by construction, from the address's epoch. But an anchor can be reopened under one epoch, and that would repeat them with certainty.
+
+The receiver kept four streams, so a fifth SSRC made the first one's packets new again. The same held for SRTCP after 64, and for a key that was replaced and came back. It now forgets nothing, and refuses a 4,098th stream.

@@ -68,11 +68,40 @@ type Local interface {
 	Serving() bool
 }
 
+// service is the parts of the API, each of which has only what it needs.
 type service struct {
-	Config
-	startedAt time.Time
-	tokens    *tokens
-	nodes     *api.Client // Reaches the other nodes, through At.
+	self          *selfAPI
+	status        *statusAPI
+	drain         *drainAPI
+	history       *historyAPI
+	calls         *callsAPI
+	registrations *registrationsAPI
+	provisioning  *provisioningAPI
+	records       *recordsAPI
+	tokens        *tokensAPI
+	members       *membersAPI
+}
+
+func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
+	s := &service{}
+	others := &peers{Store: cfg.Store, View: cfg.View, nodes: nodes}
+	s.self = &selfAPI{
+		Node: cfg.Node, Secret: cfg.Secret, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning,
+		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, Local: cfg.Local, Lease: cfg.Lease, startedAt: clock.Now(),
+	}
+	s.status = &statusAPI{
+		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader,
+		peers: others,
+	}
+	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
+	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
+	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others}
+	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
+	s.provisioning = &provisioningAPI{Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued}
+	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
+	s.tokens = &tokensAPI{Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
+	s.members = &membersAPI{Members: cfg.Members}
+	return s
 }
 
 // Serve answers on the node's admin port until ctx ends.
@@ -81,14 +110,15 @@ func Serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	s := &service{Config: cfg, startedAt: clock.Now()}
-	if s.tokens, err = newTokens(cfg.Secret); err != nil {
+	issued, err := newTokens(cfg.Secret)
+	if err != nil {
 		return err
 	}
-	if s.nodes, err = api.NewClient(nil, s.tokens.root); err != nil {
+	nodes, err := api.NewClient(nil, issued.root)
+	if err != nil {
 		return err
 	}
-	defer s.nodes.Close()
+	defer nodes.Close()
 	listener, err := net.Listen("tcp", cfg.Node.Endpoint.For(ident.Admin).String())
 	if err != nil {
 		return err
@@ -97,7 +127,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	workers.Go(func() { cfg.Store.Mirror(ctx, tokenPrefix, s.tokens.apply) })
+	workers.Go(func() { cfg.Store.Mirror(ctx, tokenPrefix, issued.apply) })
 
 	if cfg.Capture != nil && cfg.Node.HEP.IsValid() {
 		workers.Go(func() {
@@ -107,7 +137,7 @@ func Serve(ctx context.Context, cfg Config) error {
 		})
 	}
 
-	handler, _ := s.routes()
+	handler, _ := newService(cfg, issued, nodes).routes(newRouter(issued, cfg.Log))
 	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
@@ -128,11 +158,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-func (s *service) at(endpoint ident.Endpoint) *api.Client {
-	return s.nodes.At(endpoint.For(ident.Admin).String())
-}
-
-func (s *service) read(ctx context.Context, queries ...store.Query) ([]store.Page, error) {
-	result, err := s.Store.Do(ctx, store.Txn{Reads: queries})
+func read(ctx context.Context, client store.Client, queries ...store.Query) ([]store.Page, error) {
+	result, err := client.Do(ctx, store.Txn{Reads: queries})
 	return result.Pages, err
 }

@@ -152,7 +152,7 @@ func TestEveryOperationChecksTheToken(t *testing.T) {
 	reader, _ := h.issue(api.Grant{Name: "reader", ReadOnly: true})
 	must(h.text(h.client, "DELETE", "/v1/tokens/old", ""))
 	h.eventually("the token is revoked", func() bool { _, err := h.text(revoked, "GET", "/v1/token", ""); return err != nil })
-	_, description := new(service).routes()
+	_, description := newService(Config{}, nil, nil).routes(newRouter(nil, nil))
 	var paths map[string]map[string]any
 	if err := json.Unmarshal(must(json.Marshal(description.Paths)), &paths); err != nil || len(paths) < 20 {
 		t.Fatal(len(paths), err)

@@ -10,6 +10,8 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/records"
+	"stayline/internal/store/replica"
 )
 
 type callsInput struct {
@@ -32,12 +34,20 @@ func callOf(view *cluster.View, owned cluster.Owned) api.Call {
 	}
 }
 
-func (s *service) listCalls(ctx context.Context, in *callsInput) (api.Page[api.Call], error) {
+// callsAPI lists, traces and ends live calls.
+type callsAPI struct {
+	Ledger  replica.Log
+	View    func() *cluster.View
+	Records records.Reader
+	peers   *peers
+}
+
+func (s *callsAPI) listCalls(ctx context.Context, in *callsInput) (api.Page[api.Call], error) {
 	tenant, err := scope(ctx, in.Tenant)
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
-	view, err := s.freshView(ctx)
+	view, err := s.peers.freshView(ctx)
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
@@ -50,7 +60,7 @@ func (s *service) listCalls(ctx context.Context, in *callsInput) (api.Page[api.C
 }
 
 // scanCalls returns a page of the calls that pick accepts.
-func (s *service) scanCalls(ctx context.Context, in *callsInput, pick func(cluster.Owned) (api.Call, bool)) (api.Page[api.Call], error) {
+func (s *callsAPI) scanCalls(ctx context.Context, in *callsInput, pick func(cluster.Owned) (api.Call, bool)) (api.Page[api.Call], error) {
 	page := api.Page[api.Call]{Items: []api.Call{}}
 	after, err := in.after()
 	if err != nil {
@@ -92,7 +102,7 @@ func noSuchCall(id ident.CallID) error {
 }
 
 // owned finds a live call that the caller's token may see.
-func (s *service) owned(ctx context.Context, id ident.CallID) (cluster.Owned, error) {
+func (s *callsAPI) owned(ctx context.Context, id ident.CallID) (cluster.Owned, error) {
 	found, err := ledger.Get(ctx, s.Ledger, &ledger.GetCall{ID: id})
 	if err != nil {
 		return cluster.Owned{}, err
@@ -107,20 +117,20 @@ func (s *service) owned(ctx context.Context, id ident.CallID) (cluster.Owned, er
 	return owned, err
 }
 
-func (s *service) getCall(ctx context.Context, in *callInput) (api.Call, error) {
+func (s *callsAPI) getCall(ctx context.Context, in *callInput) (api.Call, error) {
 	owned, err := s.owned(ctx, in.ID)
 	return callOf(s.View(), owned), err
 }
 
 // hangUp follows the call if it changes hands meanwhile.
-func (s *service) hangUp(ctx context.Context, in *callInput) (none, error) {
+func (s *callsAPI) hangUp(ctx context.Context, in *callInput) (none, error) {
 	request := api.Request{Method: http.MethodDelete, Path: "/v1/self/calls/" + string(in.ID)}
 	for {
 		owned, err := s.owned(ctx, in.ID)
 		if err != nil {
 			return none{}, err
 		}
-		if owner, known := s.View().Servers[owned.Owner]; known && s.tell(ctx, owner, request) == nil {
+		if owner, known := s.View().Servers[owned.Owner]; known && s.peers.tell(ctx, owner, request) == nil {
 			return none{}, nil
 		}
 		if !clock.Pause(ctx, retryEvery) {
@@ -129,7 +139,7 @@ func (s *service) hangUp(ctx context.Context, in *callInput) (none, error) {
 	}
 }
 
-func (s *service) hangUpHere(_ context.Context, in *callInput) (none, error) {
+func (s *selfAPI) hangUpHere(_ context.Context, in *callInput) (none, error) {
 	if s.Local == nil || !s.Local.HangUp(in.ID) {
 		return none{}, noSuchCall(in.ID)
 	}

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
+	"stayline/internal/store"
 )
 
 const (
@@ -29,7 +30,16 @@ type changeInput struct {
 	Body     directory.Change
 }
 
-func (s *service) change(ctx context.Context, in *changeInput) (api.Changed, error) {
+// provisioningAPI reads and changes the provisioning.
+type provisioningAPI struct {
+	Store        store.Client
+	View         func() *cluster.View
+	Provisioning *provision.Provisioning
+	peers        *peers
+	tokens       *tokens
+}
+
+func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Changed, error) {
 	writer, last := ctx.Value(writerKey{}).(http.ResponseWriter), time.Now()
 	progress := func(done, total int) {
 		if in.Progress && time.Since(last) > 500*time.Millisecond {
@@ -47,18 +57,18 @@ func (s *service) change(ctx context.Context, in *changeInput) (api.Changed, err
 }
 
 // apply returns once every live server uses the change.
-func (s *service) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
+func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
 	// A tenant's tokens go with it. That is done before each change too, so that none outlives a crash to see its name reused.
 	tokens, allow := s.tokens.ofTenants(), options.Allow
 	options.Allow = func(snapshot *directory.Snapshot) error {
-		if err := s.revokeOrphans(ctx, tokens, snapshot); err != nil || allow == nil {
+		if err := revokeOrphans(ctx, s.Store, tokens, snapshot); err != nil || allow == nil {
 			return err
 		}
 		return allow(snapshot)
 	}
 	outcome, err := s.Provisioning.Apply(ctx, change, options)
 	if err == nil && outcome.Diff.Deleted > 0 {
-		err = s.revokeOrphans(ctx, tokens, s.Provisioning.Current())
+		err = revokeOrphans(ctx, s.Store, tokens, s.Provisioning.Current())
 	}
 	changed := api.Changed{Version: uint64(outcome.Version), Diff: outcome.Diff}
 	if err != nil || options.DryRun {
@@ -66,7 +76,7 @@ func (s *service) apply(ctx context.Context, change directory.Change, options pr
 	}
 	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
-	view, err := s.freshView(ctx)
+	view, err := s.peers.freshView(ctx)
 	if err != nil {
 		return changed, err
 	}
@@ -76,7 +86,7 @@ func (s *service) apply(ctx context.Context, change directory.Change, options pr
 	var asking sync.WaitGroup
 	for i, server := range servers {
 		asking.Go(func() {
-			for !s.View().Fenced(server.Incarnation) && s.tell(ctx, server, request) != nil {
+			for !s.View().Fenced(server.Incarnation) && s.peers.tell(ctx, server, request) != nil {
 				if !clock.Pause(ctx, retryEvery) {
 					late[i] = errors.New(string(server.Name))
 					return
@@ -91,23 +101,7 @@ func (s *service) apply(ctx context.Context, change directory.Change, options pr
 	return changed, nil
 }
 
-// tell sends a server a request, and gives up as soon as the server is fenced.
-func (s *service) tell(ctx context.Context, server cluster.Server, request api.Request) error {
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watcher.Go(func() {
-		for clock.Pause(ctx, retryEvery) {
-			if s.View().Fenced(server.Incarnation) {
-				cancel()
-			}
-		}
-	})
-	return s.at(server.Endpoint).Do(ctx, request, nil)
-}
-
-func (s *service) export(complete bool) func(context.Context, *none) (directory.File, error) {
+func (s *provisioningAPI) export(complete bool) func(context.Context, *none) (directory.File, error) {
 	return func(ctx context.Context, _ *none) (directory.File, error) {
 		snapshot, err := s.latest(ctx)
 		if err != nil {
@@ -117,14 +111,14 @@ func (s *service) export(complete bool) func(context.Context, *none) (directory.
 	}
 }
 
-func (s *service) latest(ctx context.Context) (*directory.Snapshot, error) {
+func (s *provisioningAPI) latest(ctx context.Context) (*directory.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.Provisioning.Latest(ctx)
 }
 
 // knownTenant accepts "", which stands for all tenants.
-func (s *service) knownTenant(ctx context.Context, name string) error {
+func (s *provisioningAPI) knownTenant(ctx context.Context, name string) error {
 	if name == "" {
 		return nil
 	}

@@ -10,18 +10,17 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
-// freshView reads the view from the store, for decisions that a stale one would get wrong.
-func (s *service) freshView(ctx context.Context) (*cluster.View, error) {
-	result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.Prefix, Prefix: true}}})
-	if err != nil {
-		return nil, err
-	}
-	return new(cluster.View).With(result.Rev, result.Pages[0].Entries)
+// drainAPI starts a drain, and reports what is left.
+type drainAPI struct {
+	Store  store.Client
+	Ledger replica.Log
+	peers  *peers
 }
 
-func (s *service) drain(ctx context.Context, in *named) (left api.Draining, err error) {
+func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err error) {
 	name := ident.NodeName(in.Name)
 	view, err := s.markDraining(ctx, name)
 	if err != nil {
@@ -43,9 +42,9 @@ func (s *service) drain(ctx context.Context, in *named) (left api.Draining, err 
 }
 
 // markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.
-func (s *service) markDraining(ctx context.Context, name ident.NodeName) (*cluster.View, error) {
+func (s *drainAPI) markDraining(ctx context.Context, name ident.NodeName) (*cluster.View, error) {
 	for {
-		view, err := s.freshView(ctx)
+		view, err := s.peers.freshView(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -6,33 +6,54 @@ import (
 	"syscall"
 	"time"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
+	"stayline/internal/base/trouble"
 	"stayline/internal/base/version"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/operation/capture"
 	"stayline/internal/provision"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 type healthInput struct {
 	Store bool `query:"store" doc:"Also check that the node reaches a majority of the store."`
 }
 
-func (s *service) health(ctx context.Context, in *healthInput) (none, error) {
+// selfAPI answers for this node alone.
+type selfAPI struct {
+	Node         config.Node
+	Secret       keys.Secret
+	Store        store.Client
+	Ledger       replica.Log
+	View         func() *cluster.View
+	Provisioning *provision.Provisioning
+	Capture      *capture.Recorder
+	Troubles     *trouble.Board
+	Waiting      func() string
+	Local        Local
+	Lease        func() time.Duration
+	startedAt    time.Time
+}
+
+func (s *selfAPI) health(ctx context.Context, in *healthInput) (none, error) {
 	if !in.Store {
 		return none{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	_, err := s.read(ctx, store.Query{Key: cluster.MembersKey, CountOnly: true})
+	_, err := read(ctx, s.Store, store.Query{Key: cluster.MembersKey, CountOnly: true})
 	if err == nil {
 		_, err = ledger.Get(ctx, s.Ledger, &ledger.GetStatus{})
 	}
 	return none{}, err
 }
 
-func (s *service) ready(ctx context.Context, _ *none) (none, error) {
+func (s *selfAPI) ready(ctx context.Context, _ *none) (none, error) {
 	if s.Local != nil {
 		server, live := liveServer(s.View(), s.Node.Name)
 		if !live || server.Draining || !s.Local.Serving() {
@@ -47,14 +68,14 @@ func (s *service) ready(ctx context.Context, _ *none) (none, error) {
 }
 
 // lease is the length that the server asks for now, or else the configured one.
-func (s *service) lease() time.Duration {
+func (s *selfAPI) lease() time.Duration {
 	if s.Lease == nil {
 		return s.Node.Lease
 	}
 	return max(s.Node.Lease, s.Lease())
 }
 
-func (s *service) waiting() string {
+func (s *selfAPI) waiting() string {
 	if s.Waiting == nil {
 		return ""
 	}
@@ -74,7 +95,7 @@ type selfInput struct {
 	Provisioning uint64 `query:"provisioning" doc:"Answer only once the node uses this version of the provisioning."`
 }
 
-func (s *service) self(ctx context.Context, in *selfInput) (api.Self, error) {
+func (s *selfAPI) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	err := s.Provisioning.Await(ctx, provision.Version(in.Provisioning))
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // Fails only for an unknown resource.

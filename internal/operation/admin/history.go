@@ -18,10 +18,17 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
-func (s *service) takeovers(ctx context.Context, in *Paging) (api.Page[cluster.Takeover], error) {
-	return scanStore(ctx, s, cluster.TakeoverPrefix, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
+// historyAPI tells of changes of ownership.
+type historyAPI struct {
+	Store  store.Client
+	Ledger replica.Log
+}
+
+func (s *historyAPI) takeovers(ctx context.Context, in *Paging) (api.Page[cluster.Takeover], error) {
+	return scanStore(ctx, s.Store, cluster.TakeoverPrefix, *in, func(t cluster.Takeover) (cluster.Takeover, bool) { return t, true })
 }
 
 const (
@@ -35,7 +42,7 @@ type historyInput struct {
 	Sequence uint64         `query:"sequence" doc:"The first change of a call that is wanted: the sequence of the status or of the last event. Without it, calls start at about the time of the revision."`
 }
 
-func (s *service) history(ctx context.Context, in *historyInput) (*huma.StreamResponse, error) {
+func (s *historyAPI) history(ctx context.Context, in *historyInput) (*huma.StreamResponse, error) {
 	var (
 		present store.Result
 		calls   ledger.CallPage
@@ -71,7 +78,7 @@ func (s *service) history(ctx context.Context, in *historyInput) (*huma.StreamRe
 
 // follow merges the two logs until either fails. A call's change waits for the root store's changes that came before it.
 // The whole root store is watched, so that every revision is seen to pass.
-func (s *service) follow(ctx context.Context, out *stream) error {
+func (s *historyAPI) follow(ctx context.Context, out *stream) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	entries, polled, from := make(chan store.Entry), make(chan ledger.Changes), out.at
 	tasks.Go(func() error {
@@ -101,7 +108,7 @@ func (s *service) follow(ctx context.Context, out *stream) error {
 	return tasks.Wait()
 }
 
-func (s *service) pollChanges(ctx context.Context, from api.Position, to chan<- ledger.Changes) error {
+func (s *historyAPI) pollChanges(ctx context.Context, from api.Position, to chan<- ledger.Changes) error {
 	query := ledger.ListChanges{Sequence: from.Sequence, Seen: from.Revision + 1, Limit: changesPerPoll}
 	for {
 		changes, err := ledger.Get(ctx, s.Ledger, &query)

@@ -17,7 +17,12 @@ type Members interface {
 	Readmit(ctx context.Context, name ident.NodeName) error
 }
 
-func (s *service) listMembers(ctx context.Context, _ *none) (api.Page[api.Member], error) {
+// membersAPI changes the store's members.
+type membersAPI struct {
+	Members Members
+}
+
+func (s *membersAPI) listMembers(ctx context.Context, _ *none) (api.Page[api.Member], error) {
 	states, err := s.Members.List(ctx)
 	page := api.Page[api.Member]{Items: make([]api.Member, len(states))}
 	for i, state := range states {
@@ -26,11 +31,11 @@ func (s *service) listMembers(ctx context.Context, _ *none) (api.Page[api.Member
 	return page, err
 }
 
-func (s *service) admitMember(ctx context.Context, in *named) (*none, error) {
+func (s *membersAPI) admitMember(ctx context.Context, in *named) (*none, error) {
 	return nil, s.Members.Readmit(ctx, ident.NodeName(in.Name))
 }
 
-func (s *service) retireMember(ctx context.Context, in *named) (*none, error) {
+func (s *membersAPI) retireMember(ctx context.Context, in *named) (*none, error) {
 	err := s.Members.Retire(ctx, ident.NodeName(in.Name))
 	if errors.Is(err, member.ErrRefused) {
 		err = refuse(http.StatusConflict, "%v", err)

@@ -24,7 +24,7 @@ var (
 	trunkUp       = prometheus.NewDesc("stayline_trunk_up", "1 while the trunk works. Every node reports every trunk.", []string{"trunk"}, nil)
 )
 
-func (s *service) metrics() http.Handler {
+func metrics(s *selfAPI) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(stateCollector{s})
 	if s.Node.SIP.TLSCert != "" {
@@ -33,7 +33,7 @@ func (s *service) metrics() http.Handler {
 	return promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, registry}, promhttp.HandlerOpts{})
 }
 
-type stateCollector struct{ *service }
+type stateCollector struct{ *selfAPI }
 
 // Describe says nothing, which the registry takes as leave to vary what is collected.
 func (stateCollector) Describe(chan<- *prometheus.Desc) {}
@@ -52,7 +52,7 @@ func (s stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge(troubled, 1, t.Kind)
 	}
 	view := s.View()
-	for _, trunk := range s.trunkStates(view) {
+	for _, trunk := range trunkStates(s.Provisioning.Current(), view) {
 		gauge(trunkUp, flag[trunk.State != "down"], trunk.Name)
 	}
 	if s.Local == nil {

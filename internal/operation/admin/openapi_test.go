@@ -11,7 +11,7 @@ var update = flag.Bool("update", false, "rewrite docs/openapi.yaml")
 
 func TestTheDocumentedAPIIsTheServedOne(t *testing.T) {
 	const path = "../../../docs/openapi.yaml"
-	_, description := new(service).routes()
+	_, description := newService(Config{}, nil, nil).routes(newRouter(nil, nil))
 	served := must(description.YAML())
 	if *update {
 		if err := os.WriteFile(path, served, 0o644); err != nil {

@@ -61,13 +61,13 @@ const (
 )
 
 // scanStore returns a page of the values under a prefix of the root store that pick accepts.
-func scanStore[Stored, Item any](ctx context.Context, s *service, prefix string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
+func scanStore[Stored, Item any](ctx context.Context, client store.Client, prefix string, p Paging, pick func(Stored) (Item, bool)) (api.Page[Item], error) {
 	page := api.Page[Item]{Items: []Item{}}
 	after, err := p.after()
 	if err != nil {
 		return page, err
 	}
-	pages, err := s.read(ctx, store.Query{Key: prefix, Prefix: true, After: after, Limit: p.Limit})
+	pages, err := read(ctx, client, store.Query{Key: prefix, Prefix: true, After: after, Limit: p.Limit})
 	if err != nil {
 		return page, err
 	}

@@ -26,7 +26,7 @@ func (d distantLedger) Read(ctx context.Context, query []byte, urgent bool, done
 func TestListsOfManyReadsFromADistantLedgerComeInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := ledgertest.New()
-		s, session := &service{Config: Config{Ledger: distantLedger{log}}}, log.Session(t.Context(), 1)
+		s, session := &callsAPI{Ledger: distantLedger{log}}, log.Session(t.Context(), 1)
 		var got, want []ident.CallID
 		for i := range 30_000 {
 			call := ledger.CallOf(cluster.Owned{ID: ident.CallID(fmt.Sprint(i)), Summary: cluster.CallSummary{Answered: i%7000 == 9}})

@@ -12,7 +12,7 @@ type profileInput struct {
 	Kind string `path:"kind" enum:"cpu,heap,goroutine" doc:"A cpu profile takes 30 s."`
 }
 
-func (*service) profile(ctx context.Context, in *profileInput) (*huma.StreamResponse, error) {
+func profile(ctx context.Context, in *profileInput) (*huma.StreamResponse, error) {
 	if in.Kind == "cpu" {
 		return plain(http.HandlerFunc(pprof.Profile))(ctx, nil)
 	}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"regexp"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/records/billing"
+	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 var callID = regexp.MustCompile(`^[0-9a-f]{24}$`)
@@ -47,7 +50,16 @@ type recordsInput struct {
 	RecordFilter
 }
 
-func (s *service) recordQuery(ctx context.Context, f RecordRange) (records.Query, billing.Period, error) {
+// recordsAPI reads, restores and resends call records.
+type recordsAPI struct {
+	Store        store.Client
+	Ledger       replica.Log
+	Records      records.Reader
+	Log          *slog.Logger
+	provisioning *provisioningAPI
+}
+
+func (s *recordsAPI) recordQuery(ctx context.Context, f RecordRange) (records.Query, billing.Period, error) {
 	period, err := f.Period()
 	if err != nil {
 		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
@@ -56,14 +68,14 @@ func (s *service) recordQuery(ctx context.Context, f RecordRange) (records.Query
 	if bound := grantOf(ctx).Tenant; bound != "" && err == nil {
 		// An earlier tenant of the same name was somebody else.
 		var snapshot *directory.Snapshot
-		if snapshot, err = s.latest(ctx); err == nil && period.Since.Before(snapshot.DeletedAt(bound)) {
+		if snapshot, err = s.provisioning.latest(ctx); err == nil && period.Since.Before(snapshot.DeletedAt(bound)) {
 			period.Since = snapshot.DeletedAt(bound)
 		}
 	}
 	return records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, err
 }
 
-func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
+func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
 	query, period, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[records.Record]{}, err
@@ -98,7 +110,7 @@ func (s *service) listRecords(ctx context.Context, in *recordsInput) (api.Page[r
 	}
 }
 
-func (s *service) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
+func (s *recordsAPI) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
 	query, _, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[[]byte]{}, err
@@ -108,14 +120,14 @@ func (s *service) listPacked(ctx context.Context, in *packedInput) (api.Page[[]b
 	return api.Page[[]byte]{Items: append([][]byte{}, packed.Records...), Next: packed.Next}, err
 }
 
-func (s *service) completeness(ctx context.Context, _ *none) (api.Completeness, error) {
+func (s *recordsAPI) completeness(ctx context.Context, _ *none) (api.Completeness, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	until, err := s.Records.CompleteUntil(ctx)
 	return api.Completeness{Until: until.UTC()}, err
 }
 
-func (s *service) recordsCSV(ctx context.Context, in *csvInput) (*huma.StreamResponse, error) {
+func (s *recordsAPI) recordsCSV(ctx context.Context, in *csvInput) (*huma.StreamResponse, error) {
 	_, period, err := s.recordQuery(ctx, in.RecordRange)
 	if err != nil {
 		return nil, err

@@ -9,11 +9,11 @@ import (
 	"stayline/internal/records/sink"
 )
 
-func (s *service) listRefused(ctx context.Context, in *Paging) (api.Page[records.Refused], error) {
-	return scanStore(ctx, s, records.RefusedPrefix, *in, func(refused records.Refused) (records.Refused, bool) { return refused, true })
+func (s *recordsAPI) listRefused(ctx context.Context, in *Paging) (api.Page[records.Refused], error) {
+	return scanStore(ctx, s.Store, records.RefusedPrefix, *in, func(refused records.Refused) (records.Refused, bool) { return refused, true })
 }
 
-func (s *service) resendRefused(ctx context.Context, in *callInput) (none, error) {
+func (s *recordsAPI) resendRefused(ctx context.Context, in *callInput) (none, error) {
 	found, err := sink.Resend(ctx, s.Store, in.ID)
 	if err == nil && !found {
 		err = refuse(http.StatusNotFound, "no record with the id %q is set aside; `stayline refused list` shows them", in.ID)

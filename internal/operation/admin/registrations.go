@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/netip"
 
+	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/store/replica"
 )
 
 type registrationsInput struct {
@@ -17,7 +19,13 @@ type registrationsInput struct {
 	Address   string `query:"address" doc:"The service address."`
 }
 
-func (s *service) listRegistrations(ctx context.Context, in *registrationsInput) (api.Page[api.Registration], error) {
+// registrationsAPI lists registrations.
+type registrationsAPI struct {
+	Ledger replica.Log
+	View   func() *cluster.View
+}
+
+func (s *registrationsAPI) listRegistrations(ctx context.Context, in *registrationsInput) (api.Page[api.Registration], error) {
 	page := api.Page[api.Registration]{Items: []api.Registration{}}
 	tenant, forbidden := scope(ctx, in.Tenant)
 	after, err := in.after()

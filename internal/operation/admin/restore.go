@@ -12,11 +12,11 @@ import (
 
 const maxRestoreBytes = 64 << 20
 
-func (s *service) identity(context.Context, *none) (api.Identity, error) {
+func (s *selfAPI) identity(context.Context, *none) (api.Identity, error) {
 	return api.Identity{ID: hex.EncodeToString(s.Secret.Founding().Derive("cluster id")[:8])}, nil
 }
 
-func (s *service) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {
+func (s *recordsAPI) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {
 	for i, record := range in.Body {
 		if err := record.Check(); err != nil {
 			return nil, refuse(http.StatusUnprocessableEntity, "nothing was added: record %d: %v", i+1, err)

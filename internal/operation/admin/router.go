@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -58,12 +59,13 @@ type (
 )
 
 type router struct {
-	*service
-	mux *http.ServeMux
-	api huma.API
+	tokens *tokens
+	log    *slog.Logger
+	mux    *http.ServeMux
+	api    huma.API
 }
 
-func newRouter(s *service) router {
+func newRouter(issued *tokens, log *slog.Logger) router {
 	mux := http.NewServeMux()
 	config := huma.DefaultConfig("Stayline", "1")
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
@@ -74,7 +76,7 @@ func newRouter(s *service) router {
 	config.Formats["application/merge-patch+json"] = config.Formats["json"]
 	config.Transformers = []huma.Transformer{hideValues}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	return router{s, mux, humago.New(mux, config)}
+	return router{issued, log, mux, humago.New(mux, config)}
 }
 
 func decodeStrictly(data []byte, into any) error {
@@ -165,7 +167,7 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		call = huma.WithContext(call, ctx)
 		next(call)
 		if writes || route.access == secret {
-			r.Log.Info("admin request", "token", grant.Name, "from", call.RemoteAddr(), "method", call.Method(), "path", call.URL().Path, "status", call.Status())
+			r.log.Info("admin request", "token", grant.Name, "from", call.RemoteAddr(), "method", call.Method(), "path", call.URL().Path, "status", call.Status())
 		}
 	}
 }
@@ -176,7 +178,7 @@ var failedLogins = rate.NewLimiter(100, 100)
 // logFailedLogin writes the line that packaging/fail2ban.conf matches. A request without a token is no attempt.
 func (r router) logFailedLogin(call huma.Context) {
 	if source, err := netip.ParseAddrPort(call.RemoteAddr()); err == nil && call.Header("Authorization") != "" && failedLogins.Allow() {
-		r.Log.Warn("login failed", "service", "api", "source", source.Addr())
+		r.log.Warn("login failed", "service", "api", "source", source.Addr())
 	}
 }
 

@@ -13,57 +13,56 @@ import (
 )
 
 // routes lists the whole API, and returns it with its description.
-func (s *service) routes() (http.Handler, *huma.OpenAPI) {
-	r := newRouter(s)
-	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.health)
-	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store, votes if it is a member, and takes calls if it is a server", access: anyone}, s.ready)
-	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(s.metrics()))
+func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
+	handle(r, route{pattern: "GET /healthz", summary: "Check that the process answers", access: anyone}, s.self.health)
+	handle(r, route{pattern: "GET /readyz", summary: "Check that the node reaches the store, votes if it is a member, and takes calls if it is a server", access: anyone}, s.self.ready)
+	register(r, route{pattern: "GET /metrics", summary: "Get the node's metrics in Prometheus format"}, plain(metrics(s.self)))
 	handle(r, route{pattern: "GET /v1/openapi.json", summary: "Get this description", access: tenants}, func(context.Context, *none) (any, error) {
 		return r.api.OpenAPI(), nil
 	})
 
-	handle(r, route{pattern: "GET /v1/status", summary: "List the nodes and what they hold"}, s.status)
-	handle(r, route{pattern: "POST /v1/nodes/{name}/drain", summary: "Drain a node and get what it still holds; repeat until that is nothing"}, s.drain)
-	handle(r, route{pattern: "GET /v1/takeovers", summary: "List recent takeovers"}, s.takeovers)
-	register(r, route{pattern: "GET /v1/history", summary: "Follow every change of ownership, one JSON object a line", timeout: -1}, s.history)
+	handle(r, route{pattern: "GET /v1/status", summary: "List the nodes and what they hold"}, s.status.status)
+	handle(r, route{pattern: "POST /v1/nodes/{name}/drain", summary: "Drain a node and get what it still holds; repeat until that is nothing"}, s.drain.drain)
+	handle(r, route{pattern: "GET /v1/takeovers", summary: "List recent takeovers"}, s.history.takeovers)
+	register(r, route{pattern: "GET /v1/history", summary: "Follow every change of ownership, one JSON object a line", timeout: -1}, s.history.history)
 
-	handle(r, route{pattern: "GET /v1/calls", summary: "List live calls", access: tenants}, s.listCalls)
-	handle(r, route{pattern: "GET /v1/calls/{id}", summary: "Get a live call", access: tenants}, s.getCall)
-	handle(r, route{pattern: "DELETE /v1/calls/{id}", summary: "Hang up a call", access: tenants}, s.hangUp)
-	handle(r, route{pattern: "GET /v1/calls/{id}/trace", summary: "Get a live or ended call's owners and SIP messages"}, s.trace)
+	handle(r, route{pattern: "GET /v1/calls", summary: "List live calls", access: tenants}, s.calls.listCalls)
+	handle(r, route{pattern: "GET /v1/calls/{id}", summary: "Get a live call", access: tenants}, s.calls.getCall)
+	handle(r, route{pattern: "DELETE /v1/calls/{id}", summary: "Hang up a call", access: tenants}, s.calls.hangUp)
+	handle(r, route{pattern: "GET /v1/calls/{id}/trace", summary: "Get a live or ended call's owners and SIP messages"}, s.calls.trace)
 
-	handle(r, route{pattern: "GET /v1/registrations", summary: "List registrations", access: tenants}, s.listRegistrations)
+	handle(r, route{pattern: "GET /v1/registrations", summary: "List registrations", access: tenants}, s.registrations.listRegistrations)
 
-	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.listRecords)
-	handle(r, route{pattern: "GET /v1/records/packed", summary: "List call records as they are stored, for this build's own commands", access: tenants}, s.listPacked)
-	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.completeness)
-	handle(r, route{pattern: "GET /v1/records/refused", summary: "List the call records that the webhook refused"}, s.listRefused)
-	handle(r, route{pattern: "POST /v1/records/refused/{id}/resend", summary: "Send a refused record again; it has been taken once it is not listed"}, s.resendRefused)
-	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.recordsCSV)
-	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.restoreRecords)
-	handle(r, route{pattern: "GET /v1/identity", summary: "Get what tells this cluster from one with another secret"}, s.identity)
+	handle(r, route{pattern: "GET /v1/records", summary: "List call records in order of end time", access: tenants}, s.records.listRecords)
+	handle(r, route{pattern: "GET /v1/records/packed", summary: "List call records as they are stored, for this build's own commands", access: tenants}, s.records.listPacked)
+	handle(r, route{pattern: "GET /v1/records/complete", summary: "Get the time up to which the records are complete", access: tenants}, s.records.completeness)
+	handle(r, route{pattern: "GET /v1/records/refused", summary: "List the call records that the webhook refused"}, s.records.listRefused)
+	handle(r, route{pattern: "POST /v1/records/refused/{id}/resend", summary: "Send a refused record again; it has been taken once it is not listed"}, s.records.resendRefused)
+	register(r, route{pattern: "GET /v1/records.csv", summary: "Get call records as one CSV file", access: tenants, timeout: -1}, s.records.recordsCSV)
+	register(r, route{pattern: "POST /v1/records", summary: "Add call records from a backup", access: secret, timeout: changeTimeout, maxBody: maxRestoreBytes}, s.records.restoreRecords)
+	handle(r, route{pattern: "GET /v1/identity", summary: "Get what tells this cluster from one with another secret"}, s.self.identity)
 
-	handle(r, route{pattern: "GET /v1/members", summary: "List the store's members"}, s.listMembers)
-	register(r, route{pattern: "PUT /v1/members/{name}", summary: "Let a member that was removed join again"}, s.admitMember)
-	register(r, route{pattern: "DELETE /v1/members/{name}", summary: "Start to remove a member; it has gone once it is not listed"}, s.retireMember)
+	handle(r, route{pattern: "GET /v1/members", summary: "List the store's members"}, s.members.listMembers)
+	register(r, route{pattern: "PUT /v1/members/{name}", summary: "Let a member that was removed join again"}, s.members.admitMember)
+	register(r, route{pattern: "DELETE /v1/members/{name}", summary: "Start to remove a member; it has gone once it is not listed"}, s.members.retireMember)
 
-	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.change)
-	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.export(false))
-	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.export(true))
-	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioningWarnings)
-	provisioningRoutes(r)
+	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.provisioning.change)
+	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.provisioning.export(false))
+	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.provisioning.export(true))
+	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioning.provisioningWarnings)
+	provisioningRoutes(r, s.provisioning)
 
 	handle(r, route{pattern: "GET /v1/token", summary: "Get what the caller's token may do", access: tenants}, func(ctx context.Context, _ *none) (api.Grant, error) {
 		return grantOf(ctx), nil
 	})
-	handle(r, route{pattern: "GET /v1/tokens", summary: "List issued tokens"}, s.listTokens)
-	handle(r, route{pattern: "POST /v1/tokens", summary: "Issue a token", access: secret}, s.issueToken)
-	handle(r, route{pattern: "DELETE /v1/tokens/{name}", summary: "Revoke a token", access: secret}, s.revokeToken)
+	handle(r, route{pattern: "GET /v1/tokens", summary: "List issued tokens"}, s.tokens.listTokens)
+	handle(r, route{pattern: "POST /v1/tokens", summary: "Issue a token", access: secret}, s.tokens.issueToken)
+	handle(r, route{pattern: "DELETE /v1/tokens/{name}", summary: "Revoke a token", access: secret}, s.tokens.revokeToken)
 
-	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self)
-	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.hangUpHere)
-	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.messagesHere)
-	register(r, route{pattern: "GET /v1/self/profiles/{kind}", summary: "Get a profile of the answering node, for `go tool pprof`", timeout: time.Minute}, s.profile)
+	handle(r, route{pattern: "GET /v1/self", summary: "Describe the node that answers"}, s.self.self)
+	handle(r, route{pattern: "DELETE /v1/self/calls/{id}", summary: "Hang up a call that the answering node owns"}, s.self.hangUpHere)
+	handle(r, route{pattern: "GET /v1/self/calls/{id}/messages", summary: "Get a call's SIP messages at the answering node"}, s.self.messagesHere)
+	register(r, route{pattern: "GET /v1/self/profiles/{kind}", summary: "Get a profile of the answering node, for `go tool pprof`", timeout: time.Minute}, profile)
 	console.Mount(r.mux)
 	return r.mux, r.api.OpenAPI()
 }

@@ -13,11 +13,15 @@ import (
 	"syscall"
 	"time"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision"
+	"stayline/internal/provision/directory"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 const (
@@ -65,7 +69,18 @@ func roster(view *cluster.View) []api.Node {
 	})
 }
 
-func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
+// statusAPI gathers the state of the whole cluster.
+type statusAPI struct {
+	Node         config.Node
+	Store        store.Client
+	Ledger       replica.Log
+	View         func() *cluster.View
+	Provisioning *provision.Provisioning
+	Leader       func(context.Context) ident.NodeName
+	peers        *peers
+}
+
+func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 	view := s.View()
 	if len(view.Members.List) == 0 {
 		// The node has not reached the store since it started, so it knows only its configuration.
@@ -74,7 +89,7 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 			view.Members.List = append(view.Members.List, cluster.Member(founder))
 		}
 	}
-	status := api.Status{Nodes: roster(view), Trunks: s.trunkStates(view)}
+	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view)}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -106,9 +121,9 @@ func (s *service) status(ctx context.Context, _ *none) (api.Status, error) {
 	return status, nil
 }
 
-func (s *service) trunkStates(view *cluster.View) []api.TrunkState {
+func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkState {
 	states := []api.TrunkState{}
-	for _, provisioned := range s.Provisioning.Current().Trunks() {
+	for _, provisioned := range snapshot.Trunks() {
 		trunk := view.Trunks[provisioned.Name]
 		state := api.TrunkState{
 			Name: provisioned.Name, Host: provisioned.Host, State: "down", Problem: trunk.Problem,
@@ -163,7 +178,7 @@ func stateOf(node api.Node) string {
 	return "serving"
 }
 
-func (s *service) ask(ctx context.Context, node *api.Node) error {
+func (s *statusAPI) ask(ctx context.Context, node *api.Node) error {
 	if node.Admin == "" {
 		return nil
 	}
@@ -173,7 +188,7 @@ func (s *service) ask(ctx context.Context, node *api.Node) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	self, err := api.Fetch[api.Self](ctx, s.nodes.At(node.Admin), api.Request{Path: "/v1/self"})
+	self, err := api.Fetch[api.Self](ctx, s.peers.nodes.At(node.Admin), api.Request{Path: "/v1/self"})
 	if err == nil {
 		node.Self = &self
 	}
@@ -186,7 +201,7 @@ type holdings struct {
 	registrations map[netip.Addr]int
 }
 
-func (s *service) count(ctx context.Context, view *cluster.View) (holdings, error) {
+func (s *statusAPI) count(ctx context.Context, view *cluster.View) (holdings, error) {
 	held := holdings{calls: map[ident.NodeName]int{}}
 	result, err := s.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: cluster.MembersKey, CountOnly: true}}})
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // collection is the operations on one kind of provisioned thing, whose form in the API is T.
 type collection[T any] struct {
-	*service
+	*provisioningAPI
 	kind   directory.Kind
 	plural string
 	// readers and writers say whether a tenant's token may take part.
@@ -23,8 +23,7 @@ type collection[T any] struct {
 	file func(ref directory.Ref, thing T) (directory.File, error)
 }
 
-func provisioningRoutes(r router) {
-	s := r.service
+func provisioningRoutes(r router, s *provisioningAPI) {
 	addCollection[TopLevel, putTopLevel[directory.Tenant], putTopLevel[mergePatch]](r, collection[directory.Tenant]{s, directory.KindTenant, "tenants", tenants, operators,
 		func(ref directory.Ref, t directory.Tenant) (directory.File, error) {
 			err := agree(&t.Name, ref.Name)

@@ -113,24 +113,31 @@ func (t *tokens) ofTenants() []bearer {
 }
 
 // revokeOrphans revokes those of the tokens whose tenant is gone. They were listed before the snapshot was read.
-func (s *service) revokeOrphans(ctx context.Context, tokens []bearer, snapshot *directory.Snapshot) error {
+func revokeOrphans(ctx context.Context, client store.Client, tokens []bearer, snapshot *directory.Snapshot) error {
 	for _, token := range tokens {
 		if _, exists := snapshot.Tenant(token.Tenant); exists {
 			continue
 		}
-		if _, err := s.Store.Do(ctx, store.Txn{If: []store.Cond{token.stored}, Then: []store.Op{{Key: token.stored.Key, Delete: true}}}); err != nil {
+		if _, err := client.Do(ctx, store.Txn{If: []store.Cond{token.stored}, Then: []store.Op{{Key: token.stored.Key, Delete: true}}}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *service) issueToken(ctx context.Context, in *body[api.Grant]) (issued api.Issued, err error) {
+// tokensAPI issues and revokes tokens.
+type tokensAPI struct {
+	Store        store.Client
+	provisioning *provisioningAPI
+	tokens       *tokens
+}
+
+func (s *tokensAPI) issueToken(ctx context.Context, in *body[api.Grant]) (issued api.Issued, err error) {
 	grant := in.Body
 	if !tokenName.MatchString(grant.Name) || grant.Name == rootName {
 		return issued, refuse(http.StatusUnprocessableEntity, "a token's name is letters, digits, dots and dashes, and is not %q", rootName)
 	}
-	if err := s.knownTenant(ctx, grant.Tenant); err != nil {
+	if err := s.provisioning.knownTenant(ctx, grant.Tenant); err != nil {
 		return issued, err
 	}
 	grant.CreatedAt = clock.Now().UTC()
@@ -150,13 +157,13 @@ func (s *service) issueToken(ctx context.Context, in *body[api.Grant]) (issued a
 	return api.Issued{Grant: grant, Token: token}, nil
 }
 
-func (s *service) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
-	return scanStore(ctx, s, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
+func (s *tokensAPI) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
+	return scanStore(ctx, s.Store, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
 }
 
-func (s *service) revokeToken(ctx context.Context, in *named) (none, error) {
+func (s *tokensAPI) revokeToken(ctx context.Context, in *named) (none, error) {
 	key := tokenPrefix + in.Name
-	pages, err := s.read(ctx, store.Query{Key: key})
+	pages, err := read(ctx, s.Store, store.Query{Key: key})
 	if err != nil {
 		return none{}, err
 	}

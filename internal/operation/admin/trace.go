@@ -14,7 +14,7 @@ import (
 
 const tracePatience = 2 * time.Second
 
-func (s *service) messagesHere(_ context.Context, in *callInput) ([]api.Message, error) {
+func (s *selfAPI) messagesHere(_ context.Context, in *callInput) ([]api.Message, error) {
 	messages := []api.Message{}
 	for _, m := range s.Capture.Messages(in.ID) {
 		messages = append(messages, api.Message{
@@ -26,7 +26,7 @@ func (s *service) messagesHere(_ context.Context, in *callInput) ([]api.Message,
 }
 
 // trace asks every live server, since the store does not say who owned a live call before.
-func (s *service) trace(ctx context.Context, in *callInput) (api.Trace, error) {
+func (s *callsAPI) trace(ctx context.Context, in *callInput) (api.Trace, error) {
 	trace := api.Trace{Messages: []api.Message{}}
 	if call, err := s.getCall(ctx, in); err == nil {
 		trace.Call = &call
@@ -51,7 +51,7 @@ func (s *service) trace(ctx context.Context, in *callInput) (api.Trace, error) {
 		asking.Go(func() {
 			var messages []api.Message
 			request := api.Request{Path: "/v1/self/calls/" + url.PathEscape(string(in.ID)) + "/messages"}
-			answered := node.Admin != "" && s.nodes.At(node.Admin).Do(ctx, request, &messages) == nil
+			answered := node.Admin != "" && s.peers.nodes.At(node.Admin).Do(ctx, request, &messages) == nil
 			mu.Lock()
 			defer mu.Unlock()
 			if trace.Messages = append(trace.Messages, messages...); !answered {

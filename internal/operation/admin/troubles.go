@@ -7,7 +7,7 @@ import (
 )
 
 // troubles lists this node's own.
-func (s *service) troubles() (troubles []api.Trouble) {
+func (s *selfAPI) troubles() (troubles []api.Trouble) {
 	for _, t := range s.Troubles.Current() {
 		troubles = append(troubles, api.Trouble{Node: s.Node.Name, Kind: string(t.Kind), Detail: t.Detail, Since: t.Since.UTC(), LastSeen: t.Last.UTC()})
 	}

@@ -6,6 +6,6 @@ import (
 	"stayline/internal/operation/admin/api"
 )
 
-func (s *service) provisioningWarnings(context.Context, *none) (api.Page[string], error) {
+func (s *provisioningAPI) provisioningWarnings(context.Context, *none) (api.Page[string], error) {
 	return api.Page[string]{Items: append([]string{}, s.Provisioning.Current().EmergencyWarnings()...)}, nil
 }

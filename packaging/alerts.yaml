@@ -94,6 +94,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The SIP certificate of {{ $labels.instance }} expires within two weeks, or its files cannot be read"}
+      - alert: StaylineConnectionsWithoutBackup
+        expr: stayline_sip_addresses_without_backup > 0 and on() count(stayline_sip_addresses_without_backup) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A crash of {{ $labels.instance }} would reset its TCP and TLS phones; check that TCP 7405 is open between servers"}
       - alert: StaylinePasswordGuessing
         expr: sum(rate(stayline_auth_refusals_total{reason="throttled"}[10m])) > 1
         for: 10m

@@ -27,7 +27,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 	defer func() { *closers = append(*closers, in.marks.Close) }() // After the transport, which uses it.
 
 	settings := transport.Config{
-		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate,
+		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset,
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
 	}
 	if settings.Floating {

@@ -2,7 +2,9 @@ package gate
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -82,8 +84,20 @@ func (r ruleset) dropSocketlessResets() []expr.Any {
 		&expr.Meta{Key: expr.MetaKeyPROTOCOL, Register: register},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP)},
 		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: sourceAt, Len: 4},
+		&expr.Lookup{SourceRegister: register, SetName: r.resetting.Name, SetID: r.resetting.ID, Invert: true},
 		&expr.Lookup{SourceRegister: register, DestRegister: register, IsDestRegSet: true, SetName: r.addresses.Name, SetID: r.addresses.ID},
 		&expr.Verdict{Kind: expr.VerdictDrop},
+	})
+}
+
+// LetReset lets the kernel, for a while, reset a guarded address's connections on ports where nothing listens.
+// Those are the ones that its last holder had dialled, and that could not be adopted.
+func (k *Keeper) LetReset(ip netip.Addr) error {
+	const while = 10 * time.Minute
+	return k.withKernel(func() error {
+		return k.kernel.change(func() error {
+			return k.kernel.replace(k.kernel.resetting, nftables.SetElement{Key: ip.AsSlice(), Timeout: while})
+		})
 	})
 }
 

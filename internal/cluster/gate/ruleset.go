@@ -15,7 +15,7 @@ import (
 //
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           for UDP, which is nearly every packet, the rule on @slots below
-//	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN
+//	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
 //	                      drop a bare ACK whose TTL is NoBareACKs, and the resets and bare ACKs that a Priority forbids
@@ -50,7 +50,7 @@ const (
 type ruleset struct {
 	table                            *nftables.Table
 	slots, leased, barred, addresses *nftables.Set
-	equal                            *nftables.Set
+	resetting, equal                 *nftables.Set
 }
 
 func newRuleset() ruleset {
@@ -60,6 +60,7 @@ func newRuleset() ruleset {
 	}
 	return ruleset{
 		table: table, equal: newEqualBytes(table),
+		resetting: &nftables.Set{Table: table, Name: "resetting", HasTimeout: true, KeyType: nftables.TypeIPAddr},
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
 			KeyType: nftables.MustConcatSetType(nftables.TypeMark, nftables.TypeTimeDate),
@@ -73,7 +74,7 @@ func newRuleset() ruleset {
 // install queues everything that makes the table. It leaves the elements of other nodes as they are.
 func (r ruleset) install(conn *nftables.Conn, links []link) error {
 	conn.AddTable(r.table)
-	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.addresses} {
+	for _, set := range []*nftables.Set{r.slots, r.leased, r.barred, r.addresses, r.resetting} {
 		if err := conn.AddSet(set, nil); err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func (e *exam) ports() bool {
 	if e.node.Server {
 		// The service addresses are not here yet, but a program that listens on all addresses shows on this one.
 		sip := netip.AddrPortFrom(e.node.Endpoint.Addr(), e.node.SIP.Port)
-		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip))
+		errs = append(errs, tryPort("udp", sip), tryPort("tcp", sip), tryPort("tcp", e.node.Endpoint.For(ident.Marks)))
 	}
 	switch err := errors.Join(errs...); {
 	case errors.Is(err, syscall.EADDRNOTAVAIL):

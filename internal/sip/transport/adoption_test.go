@@ -108,7 +108,7 @@ func newCrashRig(t *testing.T) *crashRig {
 	r, cfg := &crashRig{path: newPath(t)}, withCertificate(t, "server.test")
 	keeper := kernelGate(t)
 	nettest.Must(t, keeper.Guard(nearEnd))
-	cfg.Gate, cfg.Floating = keeper, true
+	cfg.Gate, cfg.LetReset, cfg.Floating = keeper, keeper.LetReset, true
 	r.rig = &rig{t: t, Transport: &Transport{cfg: cfg}}
 	r.succeed(nil)
 	return r
@@ -427,6 +427,55 @@ func TestOpenSSLGoesOnAfterACrash(t *testing.T) {
 		p.send(request)
 		p.wantAnswered(request)
 	}
+}
+
+// dialCarrier has the holder connect to a carrier and send it a request.
+func (r *crashRig) dialCarrier() *crashPhone {
+	listener, err := net.Listen("tcp4", netip.AddrPortFrom(nearEnd, carrierPort).String())
+	nettest.Must(r.t, err)
+	defer listener.Close()
+	flow := sip.Flow{Transport: sip.TCP, Local: netip.AddrPortFrom(nearEnd, sipPort), Remote: netip.AddrPortFrom(farEnd, carrierPort)}
+	p := &crashPhone{r: r, name: "carrier", port: carrierPort, flow: flow}
+	r.Send(p.dialled("first"))
+	conn, err := listener.Accept()
+	nettest.Must(r.t, err)
+	p.client = newClient(r.t, conn)
+	p.want("first")
+	return p
+}
+
+func (p *crashPhone) dialled(text string) sip.Packet {
+	packet := p.notice(text)
+	packet.Dial = "carrier.test"
+	return packet
+}
+
+func TestAConnectionToACarrierIsAdopted(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	carrier := r.dialCarrier()
+	request := carrier.Register()
+	r.takeOver(r.crash(), func() {
+		r.Send(carrier.dialled("second"))
+		carrier.send(request)
+		time.Sleep(lull)
+	})
+	carrier.want("second")
+	carrier.wantAnswered(request)
+}
+
+func TestACarrierIsToldOfAConnectionThatIsNotAdopted(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	carrier := r.dialCarrier()
+	r.crash()
+	r.takeOver(nil, func() {})
+	carrier.send(ping)
+	carrier.wantReset()
 }
 
 func counted(t *testing.T, counter prometheus.Counter) float64 {

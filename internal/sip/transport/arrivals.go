@@ -201,6 +201,9 @@ func (r *arrivals) next() (*stream, *arrival) {
 	if r.running = false; r.awaited == nil && !r.isSettled() {
 		close(r.settled)
 		r.report()
+		if r.tally.unbacked || len(r.tally.reset) > 0 {
+			r.site.t.group.Go(r.site.letReset)
+		}
 	}
 	return nil, nil
 }

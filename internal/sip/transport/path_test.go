@@ -19,6 +19,8 @@ import (
 // the server at nearEnd, in the same kernel.
 var nearEnd, farEnd = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 
+const carrierPort = 15070
+
 // segment is a TCP packet between a server and the phone that has the port.
 type segment struct {
 	port    uint16
@@ -66,8 +68,8 @@ func (p *path) forward() {
 		}
 		tcp := packet[20:]
 		s := segment{port: be.Uint16(tcp), offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
-		if s.toPhone = s.port == sipPort || s.port == tlsPort; s.toPhone {
-			s.port = be.Uint16(tcp[2:])
+		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || to == carrierPort {
+			s.port, s.toPhone = to, true
 		}
 		if p.passes(s) {
 			copy(packet[12:], slices.Concat(packet[16:20], packet[12:16]))

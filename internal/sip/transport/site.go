@@ -232,6 +232,15 @@ func (s *site) startHearing() {
 	}
 }
 
+func (s *site) letReset() {
+	if s.t.cfg.LetReset == nil || s.ctx.Err() != nil {
+		return
+	}
+	if err := s.t.cfg.LetReset(s.local.Addr()); err != nil {
+		s.t.cfg.Log.Warn("carriers must notice by themselves that their connections are gone", "address", s.local.Addr(), "error", err)
+	}
+}
+
 func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local netip.AddrPort) {
 	for s.ctx.Err() == nil {
 		conn, err := listener.AcceptTCP()

@@ -70,6 +70,9 @@ type Config struct {
 	Floating bool
 	// Backups begins an address's Backup, which ends with ctx. Without it, no connection outlives a crash.
 	Backups func(ctx context.Context, address cluster.Address) Backup
+	// LetReset, if set, is called for an inherited address once it is known that some connections will not go on.
+	// It may block.
+	LetReset func(ip netip.Addr) error
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate

@@ -76,3 +76,4 @@ was read by [the audit](audit.md), a model that had not made the change.
 | A server with 64 ends could send 20 probes in its first second | 50, since it now notices a cut in a third of a second. |
 | `TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss` and the measurement `TestReconnectTimes` waited for a phone to reconnect after a loss | `TestConnectionsOutliveTheirServer` requires that baresip and linphone ring and hang up without reconnecting. `TestWithoutMarksConnectionsAreReset` covers the reset. |
 | `FuzzStream` compared a framed message and its rest with the input | The framer now returns a size. It must lie within the input and the limit, and be the same for the message alone. |
+| An heir had to draw its address during its own write, and to leave the fence to others | That write is off the audio's path. It must hold the address before the store shows it, and not before the holder is quiet. A fence must name no suspected heir. |

@@ -70,3 +70,15 @@ func TestEveryRuleOfReopeningIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddressHasOneHeir(t *testing.T) { wantSafe(t, search(t, "heirs.pml")) }
+
+func TestEveryRuleOfSuccessionIsNeeded(t *testing.T) {
+	for _, rule := range []string{"QUIET", "SKIPPING"} {
+		t.Run(rule, func(t *testing.T) {
+			if output := search(t, "heirs.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
+				t.Fatal(output)
+			}
+		})
+	}
+}

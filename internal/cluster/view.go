@@ -51,7 +51,9 @@ type Server struct {
 	// FewEnds, with CutOff, says that the silent ends are so few that they may have gone away by themselves.
 	FewEnds bool `cbor:"40,keyasint,omitempty"`
 	// Aside, with Draining, says that the drain answers FewEnds, and that the server will end it by itself.
-	Aside bool           `cbor:"41,keyasint,omitempty"`
+	Aside bool `cbor:"41,keyasint,omitempty"`
+	// Heirs, if the fence names any, hold the server's addresses as soon as it is quiet.
+	Heirs []Heir         `cbor:"42,keyasint,omitempty"`
 	Rev   store.Revision `cbor:"-"`
 }
 
@@ -69,9 +71,16 @@ type Address struct {
 	// Public is the address that phones see through a 1:1 NAT, if there is one.
 	Public netip.Addr `cbor:"6,keyasint"`
 	// Planned says that the last holder gave the address up while alive.
-	Planned bool           `cbor:"7,keyasint,omitempty"`
-	Rev     store.Revision `cbor:"-"`
+	Planned bool `cbor:"7,keyasint,omitempty"`
+	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
+	From ident.Incarnation `cbor:"-"`
+	// FenceRev, with From, is the revision of that server's fence.
+	FenceRev store.Revision `cbor:"-"`
+	Rev      store.Revision `cbor:"-"`
 }
+
+// Since returns the revision that made the holder one. It is higher for each later holder.
+func (a Address) Since() store.Revision { return max(a.Rev, a.FenceRev) }
 
 // Key returns the address's key.
 func (a Address) Key() string { return addressPrefix + a.IP.String() }

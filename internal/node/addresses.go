@@ -17,11 +17,19 @@ func (in *incarnation) Expect(ip netip.Addr) {
 // Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
 	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
+	if held.From != 0 { // The announcement need not wait for the kernel to have the address.
+		in.relay.Expect(held.IP)
+		in.mover.Expect(held.IP, held.Epoch)
+	}
 	if in.view.Reachable(held.IP) {
 		if err := errors.Join(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.transport.Hold(held)); err != nil {
 			in.log.Error("an address cannot be served", "address", held.IP, "error", err)
 		}
 	}
+}
+
+// Confirm implements holder.Service.
+func (in *incarnation) Confirm(held cluster.Address) {
 	in.trunks.Hold(held)
 }
 

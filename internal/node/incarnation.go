@@ -54,11 +54,12 @@ type incarnation struct {
 	marks     *marks.Service
 	session   store.Session
 
-	loop   *loop.Real // Runs server and trunks.
-	server *server.Server
-	trunks *trunk.Manager
-	view   *cluster.View                // The server's.
-	unseen atomic.Pointer[cluster.View] // The newest that the server has not had.
+	loop       *loop.Real // Runs server and trunks.
+	server     *server.Server
+	trunks     *trunk.Manager
+	view       *cluster.View                // The server's.
+	unseen     atomic.Pointer[cluster.View] // The newest that the server has not had.
+	succession cluster.Succession           // Under the node's lock.
 	// The registrar has a loop of its own, so that a crowd of phones delays no call.
 	registrarLoop *loop.Real
 	registrar     *registrar.Registrar

@@ -57,6 +57,14 @@ func (in *incarnation) setView(view *cluster.View) {
 		return
 	}
 	in.warden.SetView(in.self.Incarnation, view)
+	in.actOn(in.succession.SetView(view))
+	if self := view.Servers[in.self.Incarnation]; self.Draining && !self.Aside && !in.draining.Swap(true) {
+		go in.node.resign(in.ctx)
+	}
+}
+
+// actOn is called under the node's lock.
+func (in *incarnation) actOn(view *cluster.View) {
 	in.relay.SetView(view)
 	in.link.SetView(view)
 	in.marks.SetView(view)
@@ -68,9 +76,6 @@ func (in *incarnation) setView(view *cluster.View) {
 			in.updateTrunks()
 			in.noteServing()
 		})
-	}
-	if self := view.Servers[in.self.Incarnation]; self.Draining && !self.Aside && !in.draining.Swap(true) {
-		go in.node.resign(in.ctx)
 	}
 }
 
@@ -104,6 +109,9 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
 		in.loop.Hurry(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
+		in.node.mu.Lock()
+		in.actOn(in.succession.Quiet(verdict.Incarnation))
+		in.node.mu.Unlock()
 		in.loop.Hurry(func() { in.server.Quiet(verdict.Incarnation) })
 	}
 }

@@ -60,6 +60,7 @@ type incarnation struct {
 	obeying     ident.Incarnation
 	links       map[ident.Incarnation]*link
 	connections map[sip.Flow]*connection
+	succession  cluster.Succession
 	lookups     int // Of phones.
 }
 
@@ -108,13 +109,17 @@ func (in *incarnation) setView(view *cluster.View) {
 		in.end()
 		return
 	}
+	in.actOn(in.succession.SetView(view))
+	in.renew(in.holder.SetView(in.node.boot(), view))
+}
+
+func (in *incarnation) actOn(view *cluster.View) {
 	in.relay.SetView(view)
 	in.loop.Hurry(func() {
 		in.view = view
 		in.server.SetView(view)
 		in.trunks.Update(view, provisioned())
 	})
-	in.renew(in.holder.SetView(in.node.boot(), view))
 }
 
 // leave closes the gate for good and surrenders the lease.
@@ -170,6 +175,7 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 		in.loop.Hurry(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
+		in.actOn(in.succession.Quiet(verdict.Incarnation))
 		in.loop.Hurry(func() { in.server.Quiet(verdict.Incarnation) })
 	}
 }
@@ -205,6 +211,10 @@ func (in *incarnation) Hold(address cluster.Address) {
 		in.announce(address.IP)
 	}
 	in.loop.Post(func() { in.registrar.Hold(address) })
+}
+
+// Confirm implements holder.Service.
+func (in *incarnation) Confirm(address cluster.Address) {
 	in.trunks.Hold(address)
 }
 

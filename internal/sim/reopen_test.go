@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -128,8 +129,8 @@ func TestListOfAnOfferedCallReopensNothing(t *testing.T) {
 	})
 }
 
-// The ends' packets are on their way to the heir while it writes itself in, but it serves nothing until that is done.
-func TestAnHeirDrawsItsAddressDuringTheWrite(t *testing.T) {
+// The fence is the only write that the audio waits for.
+func TestAnHeirHoldsItsAddressOnceTheHolderIsQuiet(t *testing.T) {
 	tell(t, func(s *stage) {
 		w := s.world
 		caller, callee := s.call(s.alice, bob, s.bob)
@@ -138,13 +139,14 @@ func TestAnHeirDrawsItsAddressDuringTheWrite(t *testing.T) {
 		w.faults.strike(Fault{Kind: Crash}, lost.node)
 		var watch func()
 		watch = func() {
-			switch heir := w.routes[ip]; {
-			case heir == lost:
-				w.after(10*time.Microsecond, watch)
+			inherited := func(in *incarnation) bool { return in != lost && in.held[ip] }
+			switch {
+			case w.routes[ip] == lost && !slices.ContainsFunc(slices.Collect(maps.Values(w.incarnations)), inherited):
+				w.after(time.Microsecond, watch)
 			case !w.judge.quiet[lost.self.Incarnation]:
-				w.fail("the address was drawn before its holder was quiet")
-			case heir.held[ip]:
-				w.fail("%v drew the address only once it held it", heir)
+				w.fail("the address was taken before its holder was quiet")
+			case w.store.view.Addresses[ip].Holder != lost.self.Incarnation:
+				w.fail("the heir waited until the store showed it as the holder")
 			}
 		}
 		watch()

@@ -60,8 +60,14 @@ func (s *Store) Heartbeat(alive time.Time, done func()) {
 	s.env.Root.Submit(store.Txn{Reads: []store.Query{{Key: store.WriterKey(s.env.Self)}}, Urgent: true}, func(store.Result) { answered() })
 }
 
-// FenceRoot makes the root store refuse the server's writes, and the grantors its renewals.
-func (s *Store) FenceRoot(server cluster.Server) { s.env.Root.Write(cluster.Fence(server)) }
+// FenceRoot makes the root store refuse the server's writes, and the grantors its renewals. It names the heirs of the
+// server's addresses, unless the caller has.
+func (s *Store) FenceRoot(server cluster.Server) {
+	if server.Heirs == nil {
+		server.Heirs = s.env.Plan.Heirs(server.Incarnation)
+	}
+	s.env.Root.Write(cluster.Fence(server))
+}
 
 // FenceLedger makes the ledger refuse the server's commands.
 func (s *Store) FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error)) {

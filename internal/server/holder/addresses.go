@@ -21,7 +21,9 @@ import (
 type Service interface {
 	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
 	Expect(ip netip.Addr)
+	// Hold starts all but the trunks, which wait for Confirm: they need the store to show this server as the holder.
 	Hold(address cluster.Address)
+	Confirm(address cluster.Address)
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn(ip netip.Addr) bool
 	// Release has no heir for an address that is retired.
@@ -57,7 +59,8 @@ type Addresses struct {
 }
 
 type heldAddress struct {
-	epoch ident.Epoch
+	epoch     ident.Epoch
+	confirmed bool
 	// inherited is when it came from another holder; zero for the first.
 	inherited time.Time
 	// wantedSince is when a planned move began to wait for a lull.
@@ -93,11 +96,13 @@ func (a *Addresses) Claim() {
 		case address.Epoch <= a.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
 			a.pass(address, a.Plan.Holder(address.IP), true)
+		case address.From != 0:
+			a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
 		}
 	}
 }
 
-// inherit writes this server in for a holder that is quiet.
+// inherit writes this server in for a holder that is quiet, and whose fence named no heir that is left.
 func (a *Addresses) inherit(address cluster.Address) {
 	switch {
 	case a.Root.Writes(address.Key()):
@@ -145,18 +150,29 @@ func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {
 // Hold starts to serve the addresses that the view gives to this server.
 func (a *Addresses) Hold() {
 	for _, address := range a.View.SortedAddresses() {
-		if address.Holder != a.Self || a.Holds(address.IP) || address.Epoch <= a.given[address.IP] || a.retired(address) {
+		if address.Holder != a.Self || address.Epoch <= a.given[address.IP] || a.retired(address) {
 			continue
 		}
-		held := heldAddress{epoch: address.Epoch}
-		if address.Epoch > 1 {
-			held.inherited = a.Now()
+		if !a.Holds(address.IP) {
+			a.hold(address)
 		}
-		a.held[address.IP], a.homeView = held, nil
-		a.Service.Hold(address)
-		a.Takeover.Inherited(address.IP)
-		a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
+		if held := a.held[address.IP]; !held.confirmed && address.From == 0 {
+			held.confirmed = true
+			a.held[address.IP] = held
+			a.Service.Confirm(address)
+		}
 	}
+}
+
+func (a *Addresses) hold(address cluster.Address) {
+	held := heldAddress{epoch: address.Epoch}
+	if address.Epoch > 1 {
+		held.inherited = a.Now()
+	}
+	a.held[address.IP], a.homeView = held, nil
+	a.Service.Hold(address)
+	a.Takeover.Inherited(address.IP)
+	a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
 }
 
 // Served reports whether each address that this node brings has a live holder.

@@ -51,6 +51,7 @@ func newMover(parcels int) *mover {
 
 func (m *mover) Expect(netip.Addr)                      {}
 func (m *mover) Hold(cluster.Address)                   {}
+func (m *mover) Confirm(cluster.Address)                {}
 func (m *mover) Release(netip.Addr, ident.Incarnation)  {}
 func (m *mover) Drawn(netip.Addr) bool                  { return true }
 func (m *mover) Movable(sip.Flow) bool                  { return true }

@@ -107,10 +107,15 @@ func (p *Plan) Holder(ip netip.Addr) ident.Incarnation {
 	return cmp.Or(p.heirs[ip], p.view.Addresses[ip].Holder)
 }
 
-// AmongFewHeirs reports whether the server is to be given an address, and most of the others are not.
-func (p *Plan) AmongFewHeirs(server ident.Incarnation) bool {
-	heirs := slices.Compact(slices.Sorted(maps.Values(p.heirs)))
-	return slices.Contains(heirs, server) && 2*len(heirs) <= len(p.candidates)
+// Heirs returns what the server's fence should say of its floating addresses.
+func (p *Plan) Heirs(inc ident.Incarnation) (heirs []cluster.Heir) {
+	after := p.Without(inc)
+	for _, address := range p.view.SortedAddresses() {
+		if heir := after.heirs[address.IP]; address.Holder == inc && !address.Fixed && heir != 0 {
+			heirs = append(heirs, cluster.Heir{IP: address.IP, Epoch: address.Epoch, To: heir})
+		}
+	}
+	return heirs
 }
 
 // Via is an owner's choice, at each save, of the address whose holder would take the call: that of an end
@@ -180,7 +185,7 @@ func (p *Plan) Local(call cluster.Owned, server ident.Incarnation) []netip.Addr 
 // so an address that changed hands after the view of the last save was inherited in this fault or never repaired.
 func (p *Plan) heldBefore(call cluster.Owned, ip netip.Addr, server ident.Incarnation) bool {
 	address, known := p.view.Addresses[ip]
-	return known && address.Holder == server && address.Rev <= call.Seen && p.view.Reachable(ip)
+	return known && address.Holder == server && address.From == 0 && address.Rev <= call.Seen && p.view.Reachable(ip)
 }
 
 // Any spreads calls evenly over the servers that may be given work. It returns 0 if none is live.

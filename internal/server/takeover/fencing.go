@@ -17,9 +17,8 @@ const (
 )
 
 type report struct {
-	at, last time.Time // When it first came, and most recently.
-	unheard  time.Duration
-	standsBy bool // It leaves the fence to others for now.
+	at      time.Time // When it first came.
+	unheard time.Duration
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
@@ -28,38 +27,29 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	if inc == t.Self || !t.View.Live(inc) {
 		return
 	}
-	r := t.reported[inc]
-	first := t.Now().Sub(r.at) > reportLifetime
-	if r.last = t.Now(); first {
-		r.at, r.unheard = r.last, verdict.Unheard
+	first := t.Now().Sub(t.reported[inc].at) > reportLifetime
+	if first {
+		t.reported[inc] = report{t.Now(), verdict.Unheard}
 	}
-	r.standsBy = first && len(t.View.Servers) > firstFencers && t.Rand.IntN(len(t.View.Servers)) >= firstFencers
-	if first && !r.standsBy && t.Plan.Without(inc).AmongFewHeirs(t.Self) {
-		// Its address's write would wait behind a fence that loses. The others may be lost too, so it is not for long.
-		r.standsBy = true
-		t.Loop.After(t.Lease/4, func() { t.stepIn(inc) })
-	}
-	t.reported[inc] = r
 	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
 		t.listAhead(inc)
 	}
-	t.fenceLedger(inc)
-	t.fenceRoot(inc)
-}
-
-func (t *Takeover) stepIn(inc ident.Incarnation) {
-	if r, reported := t.reported[inc]; reported {
-		r.standsBy = false
-		t.reported[inc] = r
+	if !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers {
 		t.fenceRoot(inc)
 	}
+	t.fenceLedger(inc)
 }
 
-// fenceRoot acts on a fresh report.
+// fenceRoot names no heir that is suspected itself, as when a rack is lost.
 func (t *Takeover) fenceRoot(inc ident.Incarnation) {
-	if r := t.reported[inc]; t.View.Live(inc) && !r.standsBy && t.Now().Sub(r.last) <= t.Lease {
-		t.do.FenceRoot(t.View.Servers[inc])
+	plan, server := t.Plan, t.View.Servers[inc]
+	for other, ahead := range t.ahead {
+		if other != inc && t.View.Live(other) && t.Now().Sub(ahead.askedAt) < t.Lease {
+			plan = plan.Without(other)
+		}
 	}
+	server.Heirs = plan.Heirs(inc)
+	t.do.FenceRoot(server)
 }
 
 // fenceLedger is done by every survivor, since each needs the answer. If only this fence is ever written, the server

@@ -68,7 +68,7 @@ func (t *Takeover) NoteFences() {
 			report := t.reported[server.Incarnation]
 			l.account.ReportedAt, l.account.Unheard = cmp.Or(report.at, t.Now()), report.unheard
 			for _, address := range t.View.SortedAddresses() {
-				if address.Holder == server.Incarnation {
+				if address.Holder == server.Incarnation || address.From == server.Incarnation {
 					l.addresses = append(l.addresses, address.IP)
 				}
 			}

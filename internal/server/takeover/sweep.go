@@ -126,7 +126,7 @@ func (t *Takeover) reopen(owned callstore.Listed) {
 // remove takes a lost server out of the view once it has nothing left.
 func (t *Takeover) remove(inc ident.Incarnation) {
 	server, listed := t.View.Servers[inc]
-	if listed && !slices.ContainsFunc(t.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc }) {
+	if listed && !slices.ContainsFunc(t.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc || a.From == inc }) {
 		t.do.Remove(server)
 	}
 }

@@ -3,6 +3,7 @@ package takeover
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,21 +91,21 @@ func TestALossCostsTheStoreLittleMoreInALargeCluster(t *testing.T) {
 	}
 }
 
-func TestAnHeirLeavesTheFenceToOthersForAMoment(t *testing.T) {
-	const lost, heir = ident.Incarnation(1), ident.Incarnation(2)
-	for servers, waits := range map[ident.Incarnation]bool{2: false, 3: true} {
-		ip := netip.MustParseAddr("192.0.2.1")
-		view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{ip: {IP: ip, Home: "lost", Holder: lost}}}
-		for inc := range servers {
-			view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1}
+func TestAFenceNamesNoHeirThatIsSuspectedItself(t *testing.T) {
+	const lost, suspect, self = ident.Incarnation(1), ident.Incarnation(2), ident.Incarnation(3)
+	view := parttest.View(3)
+	view.Addresses = map[netip.Addr]cluster.Address{}
+	for ip := netip.MustParseAddr("192.0.2.1"); len(view.Addresses) < 4; ip = ip.Next() {
+		view.Addresses[ip] = cluster.Address{IP: ip, Home: "lost", Holder: lost, Epoch: 1}
+	}
+	s, named := survivor(looptest.New(), view, tally{self: self}), []ident.Incarnation{}
+	s.do.FenceRoot = func(server cluster.Server) {
+		for _, heir := range server.Heirs {
+			named = append(named, heir.To)
 		}
-		loop, asked := looptest.New(), map[string]map[ident.Incarnation]bool{"fence": {}}
-		s := survivor(loop, view, tally{heir, cluster.Owned{Owner: lost}, asked})
-		if s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}); asked["fence"][heir] == waits {
-			t.Errorf("among %d servers, fenced at once: %t", servers, !waits)
-		}
-		if loop.Advance(lease.Cautious / 4); !asked["fence"][heir] {
-			t.Errorf("among %d servers it never fenced", servers)
-		}
+	}
+	s.Suspected(suspect)
+	if s.Reported(lease.Verdict{Kind: lease.Reported, Incarnation: lost}); !slices.Equal(named, []ident.Incarnation{self, self, self, self}) {
+		t.Errorf("the fence names %v", named)
 	}
 }

@@ -88,7 +88,7 @@ type holding struct {
 	released bool
 }
 
-func (h *holding) epoch() ledger.Hold { return ledger.Hold{Address: h.IP, Since: h.Rev} }
+func (h *holding) epoch() ledger.Hold { return ledger.Hold{Address: h.IP, Since: h.Since()} }
 
 // phone is one extension. Its jobs run one at a time, so that its entries follow the store in order.
 type phone struct {

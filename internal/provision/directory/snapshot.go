@@ -2,13 +2,17 @@ package directory
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/internal/provision/directory/table"
 )
+
+var slotSeed = maphash.MakeSeed()
 
 // Snapshot is one version of the provisioning. It never changes.
 type Snapshot struct {
@@ -17,6 +21,13 @@ type Snapshot struct {
 	music  sync.Map // Name to samples, once played.
 	// tenants has each Tenant that has been asked for, by name. A call asks a dozen times.
 	tenants sync.Map
+	// phones has the last phone that was asked for in each slot. A call asks for each of its two several times.
+	phones [1 << 10]atomic.Pointer[askedPhone]
+}
+
+type askedPhone struct {
+	tenant string
+	Phone
 }
 
 // Open returns the provisioning that a table holds. A nil table is empty.
@@ -71,7 +82,15 @@ func (s *Snapshot) TenantByDomain(domain string) (Tenant, bool) {
 
 // Phone implements Directory.
 func (s *Snapshot) Phone(tenant, extension string) (Phone, bool) {
-	return decodePhone(extension, s.get(KindPhone, tenant, extension))
+	slot := &s.phones[maphash.Comparable(slotSeed, [2]string{tenant, extension})%uint64(len(s.phones))]
+	if last := slot.Load(); last != nil && last.tenant == tenant && last.Extension == extension {
+		return last.Phone, true
+	}
+	phone, found := decodePhone(extension, s.get(KindPhone, tenant, extension))
+	if found && phone.Forward == nil { // Callers may change what a phone points to.
+		slot.Store(&askedPhone{tenant, phone})
+	}
+	return phone, found
 }
 
 // Group implements Directory.

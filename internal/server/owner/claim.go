@@ -47,7 +47,7 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 		for i, b := range placed {
 			delete(o.claiming, b.Was.ID)
 			if outcomes[i].Won {
-				o.adopt(calls[i], outcomes[i], b.Adopted)
+				o.adopt(calls[i], outcomes[i], b)
 			}
 			b.Done(outcomes[i].Won)
 		}
@@ -75,8 +75,9 @@ func (o *Owner) local(was cluster.Owned) []netip.Addr {
 	})
 }
 
-// adopt starts the audio at once, and leaves the signalling until every claimed call has its audio.
-func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, adopted call.Adopted) {
+// adopt starts the audio at once, and leaves the signalling until every claimed call has its audio. A paced call then
+// waits for its turn, or for a message from an end.
+func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
 	if err := claimed.Err; err != nil {
 		o.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
 		return
@@ -85,7 +86,7 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, adopted call.Adopted
 		o.drop(duplicate)
 	}
 	c.machine, c.stored = claimed.Machine, claimed.Version
-	c.busy, c.queue = true, []call.Event{adopted}
+	c.busy, c.queue = true, []call.Event{b.Adopted}
 	if c.epoch >= ident.MaxEpoch {
 		c.queue = append(c.queue, call.HangUp{})
 	}
@@ -93,16 +94,39 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, adopted call.Adopted
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.syncAnchors(c, c.machine.Anchors())
 	o.noteMoves(c)
-	o.saveSoon(c)
+	o.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
+	if b.Paced {
+		o.Pacer.AfterAudio(func() { o.wake(c) })
+	} else {
+		o.wake(c)
+	}
 	o.Router.Arrived(c.id)
-	o.Loop.Post(func() {
-		o.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
-		c.busy = false
-		o.run(c)
-	})
-	if adopted.Planned {
+	if b.Adopted.Planned {
 		callsClaimed.WithLabelValues("handover").Inc()
 	} else {
 		callsClaimed.WithLabelValues("takeover").Inc()
 	}
+}
+
+// unstarted reports whether the call has been claimed and is held back from its first step.
+func (c *hosted) unstarted() bool {
+	if !c.busy || len(c.queue) == 0 {
+		return false
+	}
+	_, adopted := c.queue[0].(call.Adopted)
+	return adopted
+}
+
+// wake lets a claimed call take its first step, once the loop has adopted the rest.
+func (o *Owner) wake(c *hosted) {
+	if !c.unstarted() {
+		return
+	}
+	o.Loop.Post(func() {
+		if c.unstarted() && o.runs(c) {
+			c.busy = false
+			o.saveSoon(c)
+			o.run(c)
+		}
+	})
 }

@@ -31,6 +31,7 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 	// Of two calls that each ask for the other, one has to stay.
 	if heir != o.Self && (c.joining == "" || o.Draining() || heir < o.Self) {
 		c.heir = heir
+		o.wake(c)
 		o.run(c)
 	}
 }

@@ -84,6 +84,9 @@ func (o *Owner) trace(c *hosted, received *peer.SIP) {
 func (o *Owner) feed(c *hosted, event call.Event) {
 	if o.runs(c) {
 		c.queue = append(c.queue, event)
+		if _, routine := event.(call.Reported); !routine {
+			o.wake(c)
+		}
 		o.run(c)
 	}
 }

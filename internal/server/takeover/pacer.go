@@ -15,11 +15,11 @@ const (
 	mostTurns    = 100
 )
 
-// Pacer spreads the part of a takeover on which no audio waits: the claims and re-INVITEs of calls whose
+// Pacer spreads the part of a takeover on which no audio waits: the re-INVITEs of calls whose
 // anchors have moved with their addresses. All at once, they would take the cores that relay that audio.
 type Pacer struct {
 	loop loop.Loop
-	// tasks has at most one for each call that is to be claimed, and for each move of a call's address.
+	// tasks has at most one for each call that has been claimed, and for each move of a call's address.
 	tasks    []func()
 	perTurn  int
 	due      time.Time // Of the next turn.
@@ -39,7 +39,7 @@ func (p *Pacer) AfterAudio(task func()) {
 	}
 }
 
-// takeTurn also takes the turns that a busy loop has missed, since a call's messages wait for its claim.
+// takeTurn also takes the turns that a busy loop has missed.
 func (p *Pacer) takeTurn() {
 	turns := 1 + max(0, p.loop.Now().Sub(p.due))/turnEvery
 	p.due = p.due.Add(turns * turnEvery)

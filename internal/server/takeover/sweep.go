@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// claimAfter leaves the loop to the addresses' writes and the anchors, which the audio waits for.
+	claimAfter = 40 * time.Millisecond
 	// A lost server's calls are listed again until none is left, in case an adopter dies or plans otherwise.
 	sweepEvery = 100 * time.Millisecond
 	// What is left after strayTime may be filed under an address that is in nobody's share, so the coordinator lists it all.
@@ -60,7 +62,7 @@ func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
 }
 
 // takeShare reopens the audio of all of this server's share before it claims any. The calls whose audio waits for
-// a re-INVITE are claimed at once, and the others in their turn.
+// a re-INVITE are claimed at once, and all the others together a moment later.
 func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
 	if found == nil {
@@ -77,7 +79,7 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	for _, o := range share {
 		t.reopen(o)
 	}
-	var silent []Bid
+	var silent, paced []Bid
 	for _, o := range share {
 		if l.inheriting[o.ID] {
 			continue
@@ -85,17 +87,21 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 		if b := t.inherit(l, o.Owned); o.Summary.Answered && t.Plan.NeedsNewAnchor(o.Summary) {
 			silent = append(silent, b)
 		} else {
-			t.pacer.AfterAudio(func() { t.do.Claim([]Bid{b}) })
+			b.Paced = true
+			paced = append(paced, b)
 		}
 	}
 	t.do.Claim(silent)
+	if len(paced) > 0 {
+		t.Loop.After(claimAfter, func() { t.Loop.Hurry(func() { t.do.Claim(paced) }) })
+	}
 }
 
 // inherit counts a lost server's call as this server's until the bid for it is settled.
 func (t *Takeover) inherit(l *loss, owned cluster.Owned) Bid {
 	l.inheriting[owned.ID] = true
 	adopted := call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt), Back: t.Now()}
-	return Bid{owned, adopted, func(won bool) {
+	return Bid{Was: owned, Adopted: adopted, Done: func(won bool) {
 		if won {
 			l.account.Calls++
 			l.account.ClaimedAt = t.Now()

@@ -48,7 +48,9 @@ type Effects struct {
 type Bid struct {
 	Was     cluster.Owned
 	Adopted call.Adopted
-	Done    func(won bool)
+	// Paced says that no audio waits for the call's re-INVITEs, so that they can wait for their turn at the Pacer.
+	Paced bool
+	Done  func(won bool)
 }
 
 // Takeover is this server's part in replacing others.

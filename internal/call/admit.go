@@ -1,23 +1,16 @@
 package call
 
 import (
-	"cmp"
-	"strings"
-	"time"
-
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
-	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
-	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/privacy"
 )
-
-// The extensions that we support.
-var extensions = []string{"timer", "100rel", "replaces", "norefersub"}
 
 // IsEmergency reports whether an INVITE is for an emergency number.
 func IsEmergency(dir directory.Directory, req *sipgo.Request) bool {
@@ -34,7 +27,7 @@ func Place(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (Pho
 	if len(target.Members) > 0 {
 		target = routing.Follow(dir, target.Tenant, target.Members[0])
 	}
-	return Phone{target.Tenant, target.Name}, target.Kind == routing.Phone
+	return Phone{Tenant: target.Tenant, Extension: target.Name}, target.Kind == routing.Phone
 }
 
 // route returns who is calling, and what.
@@ -71,24 +64,20 @@ func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (rou
 func (s *step) invited(e Invited) {
 	req := e.Request
 	party, target := route(s.Directory, e.Caller, req)
-	l := s.addLeg(ringing, party, e.Flow)
-	l.Trunk, l.Dialog = e.Caller.Trunk, dialog.Accept(req, l.LocalTag)
-	l.Seq = s.Epoch.Sequence(0)
-	l.noteAbilities(req)
-	l.In = &incoming{Server: s.accept(l, req, e.Flow), First: true, Reliable: sip.HasOption(req, "Require", "100rel")}
-	if seconds, _ := readInterval(req, "Expires"); seconds > 0 {
-		l.In.Lapses = s.Now.Add(time.Duration(seconds) * time.Second)
-	}
-	s.followDialog(l)
+	l := s.addLeg(leg.Ringing, party, path.Path{Flow: e.Flow})
+	l.Trunk = e.Caller.Trunk
+	s.On(l).Invited(req)
 	s.Pair[0], s.Emergency = l.ID, target.Emergency
-	s.openRecord(l, target, sip.User(req.Recipient))
+	s.open(s.env, s.Epoch, l, target, sip.User(req.Recipient))
+	tenant, _ := s.Directory.Tenant(party.Tenant)
+	s.Music = tenant.Music
 
 	hops := 70
 	if header := req.MaxForwards(); header != nil {
 		hops = int(min(header.Val(), 70))
 	}
-	offer, refusal := readOffer(req)
-	plain, pickup := s.encryptionOf(l).refusal(e.Flow.Transport, offer), pickupIn(req, party, target, s.Now)
+	offer, refusal := leg.ReadOffer(req)
+	plain, pickup := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer), pickupIn(req, party, target, s.Now)
 	switch {
 	case refusal.Status == sipgo.StatusNotAcceptableHere:
 		s.end(routing.Incompatible, s.Now)
@@ -99,39 +88,15 @@ func (s *step) invited(e Invited) {
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
 	case plain.Status != 0 && !target.Emergency:
 		s.end(plain, s.Now)
-	case header(req, "Replaces") != "" && pickup == nil:
+	case sip.Value(req, "Replaces") != "" && pickup == nil:
 		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.
 	default:
-		l.Heard, l.In.Late = offer, !offer.Known()
-		l.Session = requestedSession(req)
-		s.findDevice(l)
+		l.In.TakeFirst(s.On(l), req, offer)
 		if s.Pickup = pickup; pickup != nil {
 			s.Emergency = false
 			return
 		}
 		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))
-		s.Hunt.Signed, s.Hunt.Location = signatureIn(req, s.trunkOf(l)), locationIn(req)
+		s.Hunt.Signed, s.Hunt.Location = signatureIn(req, s.TrunkOf(l)), locationIn(req)
 	}
-}
-
-func (s *step) openRecord(caller *leg, target routing.Target, dialled string) {
-	r := &s.Record
-	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, s.Now.UTC()
-	r.From, r.FromName = caller.Party.String(), caller.Party.ShownName()
-	r.To = cmp.Or(target.Number, target.Name, plainText(dialled))
-	r.Owners = []records.Owner{{Node: s.Node, Epoch: s.Epoch, Since: r.StartedAt}}
-	owner, _, _ := s.Directory.Number(target.Number)
-	switch {
-	case caller.Trunk != "" && !caller.Party.Feature:
-		r.Direction = "inbound"
-	case owner != r.Tenant && !target.Feature && (target.Emergency || strings.HasPrefix(r.To, "+")):
-		r.Direction = "outbound"
-	default:
-		r.Direction = "internal"
-	}
-	if phone, ok := s.Directory.Phone(r.Tenant, caller.Party.Extension); ok {
-		r.FromName = phone.Name
-	}
-	tenant, _ := s.Directory.Tenant(r.Tenant)
-	s.Music = tenant.Music
 }

@@ -9,8 +9,11 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -81,15 +84,15 @@ func (a *alarm) settle(s *step) (over bool) {
 	if a == nil {
 		return true
 	}
-	s.expired(&a.askAt)
-	if s.Admitted || s.out.Save {
+	txn.Expired(&a.askAt, s.Now)
+	if s.Admitted || s.Save {
 		if a.Webhook && !a.posted {
 			a.posted, s.out.Alert = true, &a.Alert
 		}
 		if a.askAt.IsZero() && len(a.Desks) > 0 {
 			a.askAt = s.Now.Add(askAgain)
 			for _, desk := range a.Desks {
-				s.locate(Phone{a.Alert.Tenant, desk})
+				s.Locate(Phone{Tenant: a.Alert.Tenant, Extension: desk})
 			}
 		}
 	}
@@ -101,15 +104,15 @@ func (a *alarm) located(s *step, e Located) {
 	if a == nil || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
 		return
 	}
-	a.Desks, s.out.SaveSoon = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension }), true
+	a.Desks, s.SaveSoon = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension }), true
 	tenant, _ := s.Directory.Tenant(a.Alert.Tenant)
 	text := fmt.Sprintf("EMERGENCY: %s has called %s. Call back on %s.", cmp.Or(a.Alert.Name, "The phone")+" at "+a.Alert.Extension, a.Alert.Number, cmp.Or(a.Alert.Callback, "no number"))
 	for _, contact := range e.Contacts {
-		if flows := s.ways(contact.Flows); len(flows) > 0 && s.LastLeg < maxLegs/2 {
-			l := s.addLeg(clearing, routing.Party{Tenant: e.Phone.Tenant, Extension: e.Phone.Extension}, flows[0])
-			l.CallID, l.Ours, l.Target, l.Spare, l.Device = s.newCallID(), true, contact.URI, flows[1:], contact.Device
-			l.Local, l.Remote = nameAddress("Emergency call", sipURI(a.Alert.Extension, tenant.Domain)), "<"+sipURI(e.Phone.Extension, tenant.Domain)+">"
-			l.enqueue(sipgo.MESSAGE, txn.Content{Fields: txn.Fields("").With("Priority", "emergency"), Type: "text/plain;charset=UTF-8", Body: []byte(text)})
+		if way, found := path.ToPhone(s.View, s.Home, contact); found && s.LastLeg < maxLegs/2 {
+			l := s.addLeg(leg.Clearing, routing.Party{Tenant: e.Phone.Tenant, Extension: e.Phone.Extension}, way)
+			l.CallID, l.Ours, l.Target = s.NewCallID(), true, contact.URI
+			l.Local, l.Remote = nameAddress("Emergency call", sip.URI(a.Alert.Extension, tenant.Domain)), "<"+sip.URI(e.Phone.Extension, tenant.Domain)+">"
+			l.Queue.Add(sipgo.MESSAGE, txn.Content{Fields: txn.Fields("").With("Priority", "emergency"), Type: "text/plain;charset=UTF-8", Body: []byte(text)})
 		}
 	}
 }

@@ -2,103 +2,170 @@ package call
 
 import (
 	"cmp"
-	"slices"
+	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
+	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
+	"stayline/internal/call/routing"
 	"stayline/internal/records"
 	"stayline/internal/sip/txn"
 )
 
-// Package liveness gives each leg's length. The call lasts from its caller's start until the first of the two legs
-// that were talking ends, and its record waits until every leg's bill is closed.
-
 // callerLeg is the leg of the INVITE that began the call.
 const callerLeg LegID = 1
 
-// entry is the place in the record of a leg whose bill is open.
-type entry struct {
-	Line int `cbor:"1,keyasint,omitempty"` // In Record.Legs.
-	// EndsCall says that the call lasted no longer than this leg.
-	EndsCall bool `cbor:"2,keyasint,omitempty"`
+// Who ended a call, as its record says it.
+const (
+	hungUpByCaller = "caller"
+	hungUpByCallee = "callee"
+	hungUpByServer = "server"
+)
+
+// billing makes the call's record. Package liveness gives each leg's length. The call lasts from its caller's start
+// until the first of the two legs that were talking ends, and the record waits until every leg's bill is closed.
+type billing struct {
+	// Record grows as the call goes on. It lists a leg once that has left.
+	Record records.Record `cbor:"1,keyasint"`
+	// Recorded says that it has been given.
+	Recorded bool    `cbor:"4,keyasint,omitempty"`
+	Silence  silence `cbor:"32,keyasint,omitzero"`
+}
+
+// open begins the record with what the caller's INVITE says.
+func (b *billing) open(env *Env, epoch ident.Epoch, caller *leg.Leg, target routing.Target, dialled string) {
+	r := &b.Record
+	r.SIPCallID, r.Tenant, r.StartedAt = caller.CallID, caller.Party.Tenant, env.Now.UTC()
+	r.From, r.FromName = caller.Party.String(), caller.Party.ShownName()
+	r.To = cmp.Or(target.Number, target.Name, plainText(dialled))
+	r.Owners = []records.Owner{{Node: env.Node, Epoch: epoch, Since: r.StartedAt}}
+	owner, _, _ := env.Directory.Number(target.Number)
+	switch {
+	case caller.Trunk != "" && !caller.Party.Feature:
+		r.Direction = "inbound"
+	case owner != r.Tenant && !target.Feature && (target.Emergency || strings.HasPrefix(r.To, "+")):
+		r.Direction = "outbound"
+	default:
+		r.Direction = "internal"
+	}
+	if phone, ok := env.Directory.Phone(r.Tenant, caller.Party.Extension); ok {
+		r.FromName = phone.Name
+	}
+}
+
+func (b *billing) answered() bool { return b.Record.AnsweredAt != nil }
+
+// followAnswer keeps the time of the answer in line with what is known of the caller.
+func (b *billing) followAnswer(caller *leg.Leg) {
+	if caller != nil && b.answered() && !b.Recorded && !b.Record.AnsweredAt.Equal(caller.Life.Start()) {
+		b.Record.AnsweredAt = new(caller.Life.Start().UTC())
+	}
+}
+
+// hungUp names the end that is about to end the call. Whoever a caller has been transferred to is a callee.
+func (b *billing) hungUp(l *leg.Leg) {
+	if b.Record.HungUpBy = hungUpByCallee; l.ID == callerLeg {
+		b.Record.HungUpBy = hungUpByCaller
+	}
+}
+
+// noteEnd says why the call ended. It lasted until the given time, unless its legs' bills say less.
+func (b *billing) noteEnd(why routing.Failure, at time.Time) {
+	r := &b.Record
+	switch r.Cause, r.EndedAt = why.Cause, at; {
+	case why == pickedUp:
+	case b.answered():
+		r.HungUpBy = cmp.Or(r.HungUpBy, hungUpByServer)
+	default:
+		if r.Status = why.Status; why == routing.Cancelled {
+			r.HungUpBy = hungUpByCaller
+		}
+	}
 }
 
 // openBill gives a leg that is about to leave its line in the record.
-func (s *step) openBill(l *leg) {
+func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 	if l.Life.Answered() {
-		l.Entry = entry{Line: len(s.Record.Legs), EndsCall: s.Ended && l.State == up && slices.Contains(s.Pair[:], l.ID)}
-		l.Life.Leave(s.Now)
+		l.Place.Line, l.Place.EndsCall = len(b.Record.Legs), endsCall
+		l.Life.Leave(now)
 	}
 	if l.ID == callerLeg {
-		s.Record.Codec = l.codec()
+		b.Record.Codec = codecOf(l)
 	}
-	s.Record.Legs = append(s.Record.Legs, l.line(l.Life.Known()))
+	b.Record.Legs = append(b.Record.Legs, lineOf(l, l.Life.Known()))
 }
 
-func (s *step) settleBills() {
-	if l := s.leg(callerLeg); l != nil && s.Record.AnsweredAt != nil && !s.Recorded && !s.Record.AnsweredAt.Equal(l.Life.Start()) {
-		s.Record.AnsweredAt = new(l.Life.Start().UTC())
-	}
-	for _, l := range s.Legs {
-		if l.Life.Bill != nil {
-			s.inquire(l)
-		}
-	}
-	if s.Ended && !s.Recorded && s.findLeg(func(l *leg) bool { return l.Life.Bill != nil }) == nil {
-		s.giveRecord()
-	}
-}
-
-// inquire asks whom the leg's bill wants asked, or closes it.
-func (s *step) inquire(l *leg) {
-	next := l.Life.Inquire(s.Now, liveness.Ways{Anchor: s.View.Reachable(l.Anchor.Addr()), End: l.search.at.IsZero()})
-	if next.AskAnchor {
-		s.out.Ask = append(s.out.Ask, l.Anchor)
-	}
-	if !l.Life.HoldsBye() {
-		l.dropQueued(sipgo.OPTIONS)
-	} else if next.AskEnd && len(l.Queue) == 0 {
-		l.enqueue(sipgo.OPTIONS, txn.Content{})
-	}
-	if next.Settled {
-		s.closeBill(l)
-	}
-}
-
-func (s *step) closeBill(l *leg) {
+func (b *billing) closeBill(l *leg.Leg) {
 	at := l.Life.Close()
-	s.Record.Legs[l.Entry.Line] = l.line(at)
-	if l.Entry.EndsCall {
-		s.Record.EndedAt = txn.Earliest(s.Record.EndedAt, at)
+	if b.Record.Legs[l.Place.Line] = lineOf(l, at); l.Place.EndsCall {
+		b.Record.EndedAt = txn.Earliest(b.Record.EndedAt, at)
 	}
-	l.dropQueued(sipgo.OPTIONS)
-	// Its anchor may now be removed, and the end told, so an heir could not learn the same again.
-	l.Entry, s.out.Save = entry{}, true
 }
 
-func (l *leg) line(endedAt time.Time) records.Leg {
+func lineOf(l *leg.Leg, endedAt time.Time) records.Leg {
+	quality := l.Audio.Quality
 	r := records.Leg{
-		Trunk: l.Trunk, SIPCallID: cmp.Or(l.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
-		Packets: l.Quality.Packets, LostPackets: l.Quality.Lost, JitterMS: l.Quality.jitterMS(),
+		Trunk: l.Trunk, SIPCallID: cmp.Or(l.Replacement.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
+		Packets: quality.Packets, LostPackets: quality.Lost, JitterMS: quality.JitterMS(), Status: l.Place.Refusal,
 	}
-	if r.Status = l.refusal; l.Life.Answered() {
-		r.Status, r.Codec = sipgo.StatusOK, l.codec()
+	if l.Life.Answered() {
+		r.Status, r.Codec = sipgo.StatusOK, codecOf(l)
 		r.BillableMS = max(endedAt.Sub(l.Life.Start()).Milliseconds(), 0)
 	}
 	return r
 }
 
-func (s *step) giveRecord() {
-	r := s.Record
+// codecOf names the one that an answered leg's end sends.
+func codecOf(l *leg.Leg) string {
+	agreed := l.Session.Codecs()
+	if len(agreed) == 0 || !l.Life.Answered() {
+		return ""
+	}
+	name, _, _ := strings.Cut(agreed[0].Format(), "/")
+	return plainText(name)
+}
+
+// giveRecord returns the finished record, and keeps only what the call's summary shows.
+func (b *billing) giveRecord() *records.Record {
+	r := b.Record
 	r.EndedAt = latest(r.EndedAt, r.StartedAt).UTC()
-	if r.AnsweredAt != nil {
+	if b.answered() {
 		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
-		r.Status, r.SilentMS = sipgo.StatusOK, min(s.Silence.within(r.EndedAt).Milliseconds(), r.BillableMS)
+		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(r.EndedAt).Milliseconds(), r.BillableMS)
 	}
-	s.Recorded = true
-	s.Record.Legs, s.Record.Owners, s.Record.Transfers = nil, nil, nil
-	s.out.Record, s.out.Save = &r, true
+	b.Recorded, b.Record.Legs, b.Record.Owners, b.Record.Transfers = true, nil, nil, nil
+	return &r
+}
+
+// silence adds up the outages of an answered call's audio.
+type silence struct {
+	Total time.Duration `cbor:"1,keyasint,omitempty"`
+	Until time.Time     `cbor:"2,keyasint,omitzero"`
+}
+
+// noteSilence may be told of one fault several times.
+func (b *billing) noteSilence(o liveness.Outage) {
+	if !b.answered() {
+		return
+	}
+	s := &b.Silence
+	if from := latest(o.From, latest(s.Until, *b.Record.AnsweredAt)); o.To.After(from) {
+		s.Total, s.Until = s.Total+o.To.Sub(from), o.To
+	}
+}
+
+// within leaves out what came after the call's end, as when an end hung up in the silence.
+func (s silence) within(end time.Time) time.Duration {
+	return max(0, s.Total-max(0, s.Until.Sub(end)))
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -8,6 +8,8 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/hunt"
+	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
@@ -43,7 +45,7 @@ func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
 	number := func(uri sipgo.Uri) string { return plainText(routing.FromTrunk(trunk, sip.User(uri))) }
 	s := &signed{From: number(from), To: number(req.To().Address)}
 	for _, name := range []string{"Date", "Attestation-Info", "Origination-Id"} {
-		s.Fields = s.Fields.With(name, header(req, name))
+		s.Fields = s.Fields.With(name, sip.Value(req, name))
 	}
 	for _, identity := range identities {
 		s.Fields = s.Fields.With("Identity", identity)
@@ -57,9 +59,9 @@ func signatureIn(req *sipgo.Request, trunk directory.Trunk) *signed {
 // presentation says what one callee is told of a call.
 type presentation struct {
 	dir  directory.Directory
-	hunt *hunt
+	hunt *dialler
 	// path leads from the callee's branch back to what was dialled. target is the first of it, with the nearest public number.
-	path   []*branch
+	path   []*hunt.Branch
 	target routing.Target
 	caller routing.Party
 	trunk  directory.Trunk
@@ -69,33 +71,33 @@ type presentation struct {
 }
 
 // present sets the From and To of a leg that we call, and returns the headers that say more about the call.
-func (s *step) present(l *leg, caller routing.Party) txn.Fields {
-	p := presentation{dir: s.Directory, hunt: s.Hunt, path: s.Hunt.path(l.Branch), caller: caller, trunk: s.trunkOf(l)}
+func (d *dialler) present(t *leg.Turn, l *leg.Leg, caller routing.Party) txn.Fields {
+	p := presentation{dir: t.Directory, hunt: d, path: d.Path(l.Place.Branch), caller: caller, trunk: t.TrunkOf(l)}
 	p.target, p.carrier = p.path[0].Target, l.Trunk != "" && !p.trunk.IsFeatureServer()
 	for _, b := range p.path {
 		if p.target.Number == "" {
 			p.target.Number, p.target.Label = b.Target.Number, b.Target.Label
 		}
 	}
-	tenant, _ := s.Directory.Tenant(p.target.Tenant)
-	if p.domain = cmp.Or(p.trunk.Domain, withoutPort(p.trunk.Host), tenant.Domain); p.target.Feature {
+	tenant, _ := t.Directory.Tenant(p.target.Tenant)
+	if p.domain = cmp.Or(p.trunk.Domain, sip.WithoutPort(p.trunk.Host), tenant.Domain); p.target.Feature {
 		p.domain = tenant.Domain
 	}
 	return p.identity(l) + p.purpose(l) + p.diversions()
 }
 
 func (p *presentation) uri(number string) string {
-	return sipURI(routing.ForTrunk(p.trunk, number), p.domain)
+	return sip.URI(routing.ForTrunk(p.trunk, number), p.domain)
 }
 
 // identity says who calls.
-func (p *presentation) identity(l *leg) (fields txn.Fields) {
+func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 	id := routing.Present(p.dir, p.caller, p.target)
 	uri := p.uri(id.Number)
 	if id.Withheld { // RFC 3323 §4.1.1.3.
 		uri, id.Name, fields = anonymousURI, cmp.Or(id.Name, "Anonymous"), fields.With("Privacy", "id")
 	}
-	if p.target.Label != "" && l.isPhone() { // Every phone shows this name, and few show anything else.
+	if p.target.Label != "" && l.IsPhone() { // Every phone shows this name, and few show anything else.
 		id.Name = p.target.Label + ": " + cmp.Or(id.Name, id.Number)
 	}
 	l.Local = nameAddress(id.Name, uri)
@@ -109,13 +111,13 @@ func (p *presentation) identity(l *leg) (fields txn.Fields) {
 }
 
 // purpose says what was dialled, and for whom.
-func (p *presentation) purpose(l *leg) (fields txn.Fields) {
+func (p *presentation) purpose(l *leg.Leg) (fields txn.Fields) {
 	if p.target.Emergency {
 		return fields.With("Priority", "emergency") + p.hunt.Location.fields(provisionedLocation(p.dir, p.caller))
 	}
 	if p.target.Number != "" && !p.carrier {
 		fields = fields.With("P-Called-Party-ID", nameAddress(p.target.Label, p.uri(p.target.Number))) // RFC 7315 §4.2.
-		if l.isPhone() {
+		if l.IsPhone() {
 			l.Remote = `"` + p.target.Number + `" ` + l.Remote
 		}
 	}
@@ -147,7 +149,7 @@ func (p *presentation) diversions() (fields txn.Fields) {
 		if b.Target.Number != "" && (b.Target.Kind == routing.Trunks || b.Target.Kind == routing.URI) {
 			fields += p.diversion(b.Target.Number, "unconditional", false)
 		}
-		if b.Parent == root {
+		if i == len(p.path)-1 {
 			break
 		}
 		// A group that rings a number outside its tenant diverts the call too.

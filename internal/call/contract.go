@@ -1,5 +1,14 @@
 // Package call is a call as plain data and a step function. It has no sockets, disk, clock or goroutines:
 // events come in and effects go out. The same value is stored, restored by a survivor and driven by tests.
+//
+// This package joins the parts, each of which owns its state and can be tested alone:
+//
+//	leg       one end: its dialog, transactions and anchor
+//	liveness  what is known of an end, and its bill
+//	path      the way to an end
+//	hunt      who is rung next
+//	transfer  a REFER's progress
+//	routing   where a number leads
 package call
 
 import (
@@ -10,6 +19,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/leg"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -36,18 +46,14 @@ type Env struct {
 	SentAt time.Time
 }
 
-// Trunks is what a call needs to know about carriers.
-type Trunks interface {
-	// Flows lead from the trunk's pinned address to its hosts, healthy ones first; none if it is down.
-	Flows(trunk string) []sip.Flow
-	// AllFlows lead to its hosts even if it seems to be down. They are for emergency calls.
-	AllFlows(trunk string) []sip.Flow
-	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
-	Pace(trunk string, now time.Time) time.Time
-}
-
-// LegID numbers the legs of one call.
-type LegID uint16
+// These are the legs' own types, for the call's owner.
+type (
+	Trunks     = leg.Trunks
+	LegID      = leg.ID
+	Phone      = leg.Phone
+	Allocation = leg.Allocation
+	Message    = leg.Message
+)
 
 // Event is something that happened to a call. While a save is in flight its events wait, in order.
 type Event interface{ isEvent() }
@@ -60,13 +66,7 @@ type (
 		Caller  auth.Caller
 	}
 	// Received is any later message of the call, retransmissions of the first INVITE included.
-	Received struct {
-		Message sipgo.Message
-		Flow    sip.Flow
-		At      time.Time // When it reached the cluster, which may be long before the step.
-		// Late says that earlier copies may have been lost, or that it lay unread, in an outage that was just over.
-		Late bool
-	}
+	Received leg.Received
 	// Tick says that the call's Deadline has come.
 	Tick struct{}
 	// Located answers Effects.Locate.
@@ -147,26 +147,8 @@ func (Alerted) isEvent()    {}
 
 func (FoundRinging) isEvent() {}
 
-// Phone names an extension.
-type Phone struct{ Tenant, Extension string }
-
 // Scope is something whose concurrent calls are limited, such as "tenant/acme". It ends without a slash.
 type Scope string
-
-// Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.
-type Allocation struct {
-	Leg  LegID
-	Near netip.Addr
-}
-
-// Message is a packet for an end.
-type Message struct {
-	sip.Packet
-	// Anchor is the end's. The message may tell the end that it hears nothing more, so it follows any order to that effect.
-	Anchor netip.AddrPort
-	// Repeated marks a request that the call sends again when its address moves.
-	Repeated bool
-}
 
 // Effects are carried out in this order: save, bring the anchors in line with Anchors, then the rest.
 // If the save is refused the call is dropped in silence, and nothing else happens.

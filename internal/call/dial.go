@@ -2,44 +2,82 @@ package call
 
 import (
 	"cmp"
-	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strconv"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/hunt"
+	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
-	"stayline/internal/sip/sdp"
 )
 
 const (
-	// How long an end may leave our INVITE without any response when there is somewhere else to try. A phone
-	// may first have to reconnect.
-	hostPatience  = 4 * time.Second
-	phonePatience = 8 * time.Second
+	// hostPatience is how long a host may leave our INVITE without any response when there is somewhere else to try.
+	hostPatience = 4 * time.Second
+	// askAgain is when a lookup without an answer is taken for lost.
+	askAgain = time.Second
 )
 
-// look asks, or asks again, where a branch's phone or host is.
-func (s *step) look(b *branch) {
-	if s.expired(&b.askAt); !b.askAt.IsZero() {
-		return
+// dialler rings the targets of a hunt for one waiting leg, and connects it to the first that answers. The methods that
+// every step calls do nothing for a call without one.
+type dialler struct {
+	hunt.Tree
+	For  LegID `cbor:"1,keyasint"`
+	Hops int   `cbor:"3,keyasint"`
+	// Progress is the status, 180 or 183, that the waiting caller should have.
+	Progress int `cbor:"4,keyasint,omitempty"`
+	// Diversions, Signed and Location are what the caller's INVITE brought.
+	Diversions []string `cbor:"5,keyasint,omitempty"`
+	Signed     *signed  `cbor:"6,keyasint,omitempty"`
+	Location   location `cbor:"7,keyasint,omitzero"`
+}
+
+func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
+	s.Hunt = &dialler{For: waiting.ID, Hops: hops, Diversions: diversions}
+	s.Hunt.Start(huntLegs{s}.world(), target)
+}
+
+func (d *dialler) branchOf(l *leg.Leg) *hunt.Branch { return d.Branches[l.Place.Branch] }
+
+func (d *dialler) settle(s *step) {
+	if d != nil && d.GatherOver(s.Now) && !s.Admitted {
+		s.Save = true
 	}
-	b.askAt = s.Now.Add(askAgain)
-	if b.Target.Kind == routing.Phone {
-		s.locate(Phone{b.Target.Tenant, b.Target.Name})
-	} else {
-		host, _ := hostOf(b.Target.Name)
-		s.out.Resolve = append(s.out.Resolve, host)
+	for s.Hunt != nil { // A transfer that fails may start another.
+		failure, over := s.Hunt.Advance(huntLegs{s}.world())
+		if !over {
+			return
+		}
+		if s.Hunt = nil; s.Transfer != nil {
+			transfers{s}.failed(failure)
+		} else {
+			s.end(failure, s.Now)
+		}
 	}
 }
 
-func (s *step) locate(phone Phone) {
-	if !slices.Contains(s.out.Locate, phone) {
-		s.out.Locate = append(s.out.Locate, phone)
+func (d *dialler) resolved(s *step, e Resolved) {
+	if d == nil {
+		return
+	}
+	for _, b := range d.Branches {
+		if !b.Looking || b.Target.Kind != routing.URI {
+			continue
+		}
+		if host, transport := hostOf(b.Target.Name); host == e.Host {
+			var flows []sip.Flow
+			for _, remote := range e.Remotes {
+				flows = append(flows, sip.Flow{Transport: transport, Local: s.Home, Remote: remote})
+			}
+			b.Found(flows...)
+		}
 	}
 }
 
@@ -57,162 +95,222 @@ func hostOf(text string) (string, sip.Transport) {
 	return net.JoinHostPort(uri.Host, strconv.Itoa(cmp.Or(uri.Port, int(transport.DefaultPort())))), transport
 }
 
-func withoutPort(host string) string {
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		return name
-	}
-	return host
-}
-
-func (s *step) resolved(e Resolved) {
-	if s.Hunt == nil {
+func (d *dialler) located(s *step, e Located) {
+	if d == nil {
 		return
 	}
-	for _, b := range s.Hunt.Branches {
-		if !b.Looking || b.Target.Kind != routing.URI {
+	for i, b := range d.Branches {
+		if !b.Looking || b.Target.Kind != routing.Phone || e.Phone != (Phone{Tenant: b.Target.Tenant, Extension: b.Target.Name}) {
 			continue
 		}
-		if host, transport := hostOf(b.Target.Name); host == e.Host {
-			b.Looking, b.askAt = false, time.Time{}
-			for _, remote := range e.Remotes {
-				b.Flows = append(b.Flows, sip.Flow{Transport: transport, Local: s.Home, Remote: remote})
-			}
-		}
-	}
-}
-
-func (s *step) located(e Located) {
-	for _, l := range s.Legs {
-		if l.phone() == e.Phone && e.Err == nil {
-			s.relocate(l, e.Contacts)
-		}
-	}
-	if s.Hunt == nil {
-		return
-	}
-	for i, b := range s.Hunt.Branches {
-		if !b.Looking || b.Target.Kind != routing.Phone || e.Phone != (Phone{b.Target.Tenant, b.Target.Name}) {
-			continue
-		}
-		b.Looking, b.askAt = false, time.Time{}
-		if e.Err != nil {
-			b.fail(routing.Unavailable)
+		if b.Found(); e.Err != nil {
+			b.Fail(routing.Unavailable, true)
 		}
 		for _, contact := range e.Contacts {
-			s.dialPhone(i, e.Phone, contact)
+			d.dialPhone(s, i, e.Phone, contact)
 		}
 	}
 }
 
-func (s *step) dialPhone(i int, phone Phone, contact registrar.Contact) {
-	b := s.Hunt.Branches[i]
+func (d *dialler) dialPhone(s *step, branch int, phone Phone, contact registrar.Contact) {
 	// A device rings once however many groups lead to it, and a group does not ring the caller's own phone.
-	if s.findLeg(func(l *leg) bool {
-		return l.phone() == phone && (l.calling() && l.Device == contact.Device || b.Grouped && l.ID == s.Hunt.For)
+	if s.findLeg(func(l *leg.Leg) bool {
+		return l.Phone() == phone && (l.Calling() && l.Path.Device == contact.Device || d.Branches[branch].Grouped && l.ID == d.For)
 	}) != nil {
 		return
 	}
-	flows := s.ways(contact.Flows)
-	if len(flows) == 0 || s.LastLeg >= maxLegs {
+	way, found := path.ToPhone(s.View, s.Home, contact)
+	if !found || s.LastLeg >= maxLegs {
 		return
 	}
 	tenant, _ := s.Directory.Tenant(phone.Tenant)
-	l := s.dial(i, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, flows[0])
-	l.Spare, l.Device, l.Guessed = flows[1:], contact.Device, !slices.Contains(contact.Flows, l.Flow)
-	if l.Guessed {
+	l := huntLegs{s}.add(branch, routing.Party{Tenant: phone.Tenant, Extension: phone.Extension}, way)
+	if l.Target, l.Remote = contact.URI, "<"+sip.URI(phone.Extension, tenant.Domain)+">"; way.Guessed {
 		l.Life.Reroute()
-		l.leaveProxy(contact.Flows[0].Local.Addr())
 	}
-	l.Target, l.Remote = contact.URI, "<"+sipURI(phone.Extension, tenant.Domain)+">"
 }
 
-func (s *step) dialOutside(i int, flow sip.Flow) {
-	b := s.Hunt.Branches[i]
-	if s.LastLeg >= maxLegs {
+// prepareInvites fixes the first INVITE of each leg that has its anchor. Nobody is rung for an end that is missing.
+func (d *dialler) prepareInvites(s *step) {
+	if d == nil {
 		return
 	}
-	l := s.dial(i, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, flow)
-	if b.Target.Kind == routing.URI {
-		host, _ := hostOf(b.Target.Name)
-		l.Target, l.Dial = b.Target.Name, withoutPort(host)
-	} else {
-		trunk, _ := s.Directory.Trunk(b.Target.Trunks[b.Next-1])
-		l.Target = sipURI(routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host))
-		l.Trunk, l.Dial = trunk.Name, withoutPort(trunk.Host)
-	}
-	l.Remote = "<" + l.Target + ">"
-	if flow.Transport == sip.UDP {
-		l.Dial = ""
-	}
-}
-
-func (s *step) dial(i int, party routing.Party, flow sip.Flow) *leg {
-	l := s.addLeg(preparing, party, flow)
-	l.Branch, l.Ours, l.CallID = i, true, s.newCallID()
-	return l
-}
-
-func (s *step) newCallID() string { return fmt.Sprintf("%016x%08x", s.Rand.Uint64(), s.Rand.Uint32()) }
-
-// prepareInvites fixes the first INVITE of each leg that has its anchor, so that the save holds enough to
-// repeat or cancel it.
-func (s *step) prepareInvites() {
-	h := s.Hunt
-	if h == nil || !s.leg(h.For).Anchor.IsValid() || s.leg(h.For).Life.Missing {
-		return
-	}
-	if !h.gather.IsZero() && (slices.ContainsFunc(h.Branches, func(b *branch) bool { return b.Looking }) ||
-		s.findLeg(func(l *leg) bool { return l.State == preparing && !l.Anchor.IsValid() }) != nil) {
+	waiting := s.leg(d.For)
+	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }
+	if !waiting.Audio.Anchor.IsValid() || waiting.Life.Missing || d.Gathering() && (d.Looking() || s.findLeg(unready) != nil) {
 		return
 	}
 	for _, l := range s.Legs {
-		if l.State == preparing && l.Anchor.IsValid() {
-			s.prepareInvite(l, s.leg(h.For))
-			h.gather = time.Time{}
+		if l.State != leg.Preparing || unready(l) {
+			continue
 		}
-	}
-}
-
-func (s *step) prepareInvite(l, waiting *leg) {
-	l.State, s.out.Save = ringing, true
-	l.Out = &outgoing{URI: l.Target, Fields: s.present(l, waiting.Party), Hops: s.Hunt.Hops, Unsent: true, SentBy: s.advertised(l.Flow.Local)}
-	l.Out.Method, l.Out.Seq = sipgo.INVITE, l.Next()
-	if s.Hunt.Branches[l.Branch].Target.Emergency {
-		l.Out.Location = s.Hunt.Location.Document
-	}
-	codecs := waiting.Heard.Codecs
-	if waiting.State == up {
-		// The waiting end can be offered another codec, if the new one has none of those in use.
-		codecs = waiting.accepts().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
-	}
-	if len(codecs) == 0 && (l.Flow.Transport != sip.UDP || waiting.Flow.Transport != sip.UDP) {
-		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
-		codecs = sdp.Common
-	}
-	if len(codecs) > 0 {
-		l.Out.Offer = s.describe(l, s.firstOffer(l), codecs, waiting.Heard.Ptime)
-		l.Out.Version = s.version(l, &l.Out.Offer)
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, waiting.Party), Hops: d.Hops}
+		if d.branchOf(l).Target.Emergency {
+			out.Location = d.Location.Document
+		}
+		out.Prepare(s.On(l), waiting)
+		d.Gathered()
 	}
 }
 
 // releaseInvites sends the prepared INVITEs, unless the save must first tell how many calls there are.
-func (s *step) releaseInvites() {
-	if s.out.Save && s.needsCount() {
-		s.counting = true
-	}
+func (d *dialler) releaseInvites(s *step) {
 	for _, l := range s.Legs {
-		if l.Out == nil || !l.Out.Unsent || s.counting {
+		if !l.Out.Unsent() || s.limits.counting {
 			continue
 		}
-		l.Out.Unsent, l.Checked = false, true
-		s.startInvite(l)
-		switch b := s.Hunt.Branches[l.Branch]; {
-		case len(b.Flows) > 0 || b.Next < len(b.Target.Trunks):
+		l.Place.Counted = true
+		l.Out.Release(s.On(l))
+		if b := d.branchOf(l); b.HasMore() {
 			l.Out.GiveUp = s.Now.Add(hostPatience)
-		case l.isPhone():
-			if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); to != "" {
-				l.Out.GiveUp = s.Now.Add(phonePatience)
-			}
+		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
+			l.Out.GiveUp = s.Now.Add(leg.PhonePatience)
 		}
+	}
+}
+
+// progressed passes early media on while only one callee rings.
+func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
+	alone := s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) == nil
+	switch {
+	case s.Transfer != nil:
+		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer.
+		s.Save = s.Save || p.EarlyMedia && p.Reliable
+	case p.EarlyMedia && alone && s.leg(d.For).Session.Remote.Known():
+		s.Pair[1], d.Progress = l.ID, sipgo.StatusSessionInProgress
+	case p.EarlyMedia || p.Status != sipgo.StatusSessionInProgress:
+		d.Progress = sipgo.StatusRinging
+	}
+}
+
+func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
+	b := d.branchOf(l)
+	l.Place.Refusal = res.StatusCode
+	if contacts := sip.Contacts(&res.MessageData); res.IsRedirection() && (l.IsPhone() || l.Party.Feature) && !b.Grouped && len(contacts) > 0 {
+		// Only the user counts, so that a phone's forward is routed and barred like its own calls.
+		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
+		return
+	}
+	if l.Out.Location != nil && d.Location.shed(res.StatusCode) {
+		b.Flows = slices.Insert(b.Flows, 0, l.Path.Flow)
+	}
+	failure := routing.FromStatus(res.StatusCode)
+	pinned := func(f sip.Flow) bool { return f.Local == l.Path.Flow.Local }
+	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
+		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
+	}
+	d.failed(s, l, failure, routing.FailsOver(res.StatusCode) || b.Target.Emergency)
+}
+
+// failed notes that a leg which we were calling will not answer.
+func (d *dialler) failed(s *step, l *leg.Leg, failure routing.Failure, failOver bool) {
+	d.branchOf(l).Fail(failure, failOver)
+	s.leave(l)
+}
+
+func (d *dialler) won(s *step, winner *leg.Leg) {
+	if d.branchOf(winner).Target.Emergency {
+		s.Emergency, s.Until = true, time.Time{}
+	}
+	d.close(s, winner)
+}
+
+// close ends the hunt, and connects the waiting leg to the given one.
+func (d *dialler) close(s *step, winner *leg.Leg) {
+	for _, l := range s.Legs {
+		if l.Calling() {
+			if l.Out != nil {
+				l.Out.Elsewhere = true
+			}
+			s.leave(l)
+		}
+	}
+	s.Hunt, s.Save, winner.Place.Branch = nil, true, 0
+	if s.Transfer != nil {
+		transfers{s}.made()
+	}
+	s.connect(s.leg(d.For), winner)
+}
+
+// huntLegs is the call as its hunt sees it. It implements hunt.Legs.
+type huntLegs struct{ *step }
+
+func (s huntLegs) world() hunt.World { return hunt.World{Now: s.Now, Directory: s.Directory, Legs: s} }
+
+func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
+	l := s.addLeg(leg.Preparing, party, way)
+	l.Place.Branch, l.Ours, l.CallID = branch, true, s.NewCallID()
+	return l
+}
+
+func (s huntLegs) Ringing(branch int) bool {
+	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch }) != nil
+}
+
+func (s huntLegs) Lingering(branch int) bool {
+	return s.findLeg(func(l *leg.Leg) bool { return l.Place.Branch == branch && l.Out != nil && l.Out.ViaGone }) != nil
+}
+
+func (s huntLegs) Cancel(branch int) {
+	for _, l := range s.Legs {
+		if l.Calling() && l.Place.Branch == branch {
+			s.leave(l)
+		}
+	}
+}
+
+func (s huntLegs) Dial(branch int, flow sip.Flow) {
+	if s.LastLeg >= maxLegs {
+		return
+	}
+	b := s.Hunt.Branches[branch]
+	l := s.add(branch, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, path.Path{Flow: flow})
+	var host string
+	if b.Target.Kind == routing.URI {
+		host, _ = hostOf(b.Target.Name)
+		l.Target = b.Target.Name
+	} else {
+		trunk, _ := s.Directory.Trunk(b.Trunk())
+		l.Trunk, l.Target, host = trunk.Name, sip.URI(routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host)), trunk.Host
+	}
+	if l.Remote = "<" + l.Target + ">"; flow.Transport != sip.UDP {
+		l.Path.Dial = sip.WithoutPort(host)
+	}
+}
+
+func (s huntLegs) Look(target routing.Target) {
+	if target.Kind == routing.Phone {
+		s.Locate(Phone{Tenant: target.Tenant, Extension: target.Name})
+		return
+	}
+	host, _ := hostOf(target.Name)
+	s.out.Resolve = append(s.out.Resolve, host)
+}
+
+// Flows takes an emergency call from this server if the trunk's own address is gone.
+func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
+	if !emergency {
+		return path.Reachable(s.View, s.Trunks.Flows(trunk))
+	}
+	flows := s.Trunks.AllFlows(trunk)
+	for i, flow := range flows {
+		if !s.View.Reachable(flow.Local.Addr()) {
+			flows[i].Local = netip.AddrPortFrom(s.Home.Addr(), flow.Local.Port())
+		}
+	}
+	return flows
+}
+
+func (s huntLegs) Reached(target *routing.Target) {
+	caller := s.leg(s.Hunt.For).Party
+	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
+		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))
+	}
+	if target.Emergency {
+		s.Alarm = cmp.Or(s.Alarm, newAlarm(s.Directory, s.Record.ID, caller, *target, s.Now))
+		// Those that seem to be down come last.
+		target.Trunks = slices.SortedStableFunc(slices.Values(target.Trunks), func(x, y string) int {
+			return cmp.Compare(min(len(s.Trunks.Flows(y)), 1), min(len(s.Trunks.Flows(x)), 1))
+		})
 	}
 }

@@ -5,50 +5,40 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"strconv"
-	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/leg"
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
 )
-
-const idLength = 24
 
 // Identify names the call of a message without any state: from our tag or a callback's URI, or for a first INVITE and its
 // CANCEL from a keyed hash, so that every server gives a retransmission the same id.
 func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
-	ours, theirs := tags(m)
+	ours, theirs := leg.Tags(m)
 	req, isRequest := m.(*sipgo.Request)
 	if !isRequest || ours != "" {
-		return callOfTag(ours)
+		return leg.CallOfTag(ours)
 	}
 	if !req.IsInvite() && !req.IsCancel() {
 		return "", false
 	}
-	if user := callbackIn(req); user != "" {
-		return callOfTag(user)
+	if user := leg.CallbackIn(req); user != "" {
+		return leg.CallOfTag(user)
 	}
 	mac := hmac.New(sha256.New, key)
 	fmt.Fprintf(mac, "%s\n%s\n%d", req.CallID().Value(), theirs, req.CSeq().SeqNo)
-	return ident.CallID(hex.EncodeToString(mac.Sum(nil)[:idLength/2])), true
+	return ident.CallID(hex.EncodeToString(mac.Sum(nil)[:leg.CallIDLength/2])), true
 }
 
-// tags returns our tag and the end's, of a message that we received.
-func tags(m sipgo.Message) (ours, theirs string) {
-	from, to := m.From().Params.GetOr("tag", ""), m.To().Params.GetOr("tag", "")
-	if _, isRequest := m.(*sipgo.Request); isRequest {
-		return to, from
-	}
-	return from, to
+// Opens reports whether a request starts a call.
+func Opens(req *sipgo.Request) bool {
+	return req.IsInvite() && !req.To().Params.Has("tag") && leg.CallbackIn(req) == ""
 }
 
-func legTag(id ident.CallID, leg LegID) string { return string(id) + "-" + strconv.Itoa(int(leg)) }
-
-func callOfTag(tag string) (ident.CallID, bool) {
-	id, _, found := strings.Cut(tag, "-")
-	if !found || len(id) != idLength || strings.Trim(id, "0123456789abcdef") != "" {
-		return "", false
-	}
-	return ident.CallID(id), true
+// Stray returns what to send for a message of a dialog that is over.
+func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
+	return leg.Stray(view, m, flow)
 }

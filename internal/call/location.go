@@ -3,8 +3,6 @@ package call
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"io"
 	"mime/multipart"
 	"net/url"
@@ -13,6 +11,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -28,19 +27,11 @@ const (
 
 // location is where a caller says that it is (RFC 6442). It goes only with an emergency call.
 type location struct {
-	References []string          `cbor:"1,keyasint,omitempty"` // Values of Geolocation.
-	Document   *locationDocument `cbor:"2,keyasint,omitempty"`
-	Routing    string            `cbor:"3,keyasint,omitempty"`
+	References []string      `cbor:"1,keyasint,omitempty"` // Values of Geolocation.
+	Document   *leg.Document `cbor:"2,keyasint,omitempty"`
+	Routing    string        `cbor:"3,keyasint,omitempty"`
 }
 
-// locationDocument is the part of an INVITE's body that a cid: URI names.
-type locationDocument struct {
-	ID   string `cbor:"1,keyasint"`
-	Type string `cbor:"2,keyasint"`
-	Body []byte `cbor:"3,keyasint"`
-}
-
-// locationIn leaves out what it could not pass on whole.
 func locationIn(req *sipgo.Request) (l location) {
 	for _, value := range sip.Items(strings.Join(sip.Values(req, "Geolocation"), ",")) {
 		uri, _, _ := strings.Cut(strings.TrimPrefix(value, "<"), ">")
@@ -52,15 +43,15 @@ func locationIn(req *sipgo.Request) (l location) {
 			l.References = append(l.References, value)
 		}
 	}
-	if routing := strings.ToLower(header(req, "Geolocation-Routing")); routing == "yes" || routing == "no" {
+	if routing := strings.ToLower(sip.Value(req, "Geolocation-Routing")); routing == "yes" || routing == "no" {
 		l.Routing = routing
 	}
 	return l
 }
 
-func documentIn(req *sipgo.Request, id string) *locationDocument {
+func documentIn(req *sipgo.Request, id string) *leg.Document {
 	plain, _ := url.PathUnescape(id) // RFC 2392 §2. One that cannot be read names no part.
-	_, params := contentType(&req.MessageData)
+	_, params := leg.ContentType(&req.MessageData)
 	for parts := multipart.NewReader(bytes.NewReader(req.Body()), params["boundary"]); ; {
 		part, err := parts.NextPart()
 		if err != nil {
@@ -73,7 +64,7 @@ func documentIn(req *sipgo.Request, id string) *locationDocument {
 		if err != nil || len(body) > maxLocationDocument {
 			return nil
 		}
-		return &locationDocument{plainText(plain), cmp.Or(plainText(part.Header.Get("Content-Type")), "application/pidf+xml"), body}
+		return &leg.Document{ID: plainText(plain), Type: cmp.Or(plainText(part.Header.Get("Content-Type")), "application/pidf+xml"), Body: body}
 	}
 }
 
@@ -109,20 +100,4 @@ func (l *location) shed(status int) bool {
 	}
 	l.Document = nil
 	return true
-}
-
-// attach puts the document, if there is one, beside a message's description.
-func (d *locationDocument) attach(content txn.Content) txn.Content {
-	if d == nil {
-		return content
-	}
-	sum := sha256.Sum256(d.Body) // The same for every copy, and in no part.
-	boundary := fmt.Sprintf("%x", sum[:12])
-	var body []byte
-	if len(content.Body) > 0 {
-		body = fmt.Appendf(body, "--%s\r\nContent-Type: %s\r\n\r\n%s\r\n", boundary, content.Type, content.Body)
-	}
-	content.Type, content.Body = "multipart/mixed;boundary="+boundary, fmt.Appendf(body,
-		"--%s\r\nContent-Type: %s\r\nContent-ID: <%s>\r\nContent-Disposition: by-reference;handling=optional\r\n\r\n%s\r\n--%[1]s--\r\n", boundary, d.Type, d.ID, d.Body)
-	return content
 }

@@ -8,7 +8,9 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
+	"stayline/internal/call/transfer"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/txn"
@@ -27,8 +29,8 @@ var (
 // pickup is the search for the call that a phone wants.
 type pickup struct {
 	// Wanted has no extension if any of the tenant's will do. Replaces names one dialog instead.
-	Wanted   Phone    `cbor:"1,keyasint"`
-	Replaces replaces `cbor:"2,keyasint,omitzero"`
+	Wanted   Phone             `cbor:"1,keyasint"`
+	Replaces transfer.Replaces `cbor:"2,keyasint,omitzero"`
 	// Other is the ringing call, once it is known.
 	Other ident.CallID `cbor:"3,keyasint,omitempty"`
 	Until time.Time    `cbor:"4,keyasint"`
@@ -42,9 +44,9 @@ func pickupIn(req *sipgo.Request, caller routing.Party, target routing.Target, n
 	if caller.Extension == "" {
 		return nil
 	}
-	if value := header(req, "Replaces"); value != "" {
-		p.Replaces = parseReplaces(value)
-		if p.Other, _ = callOfTag(p.Replaces.Ours); p.Other == "" {
+	if value := sip.Value(req, "Replaces"); value != "" {
+		p.Replaces = transfer.ParseReplaces(value)
+		if p.Other, _ = leg.CallOfTag(p.Replaces.Ours); p.Other == "" {
 			return nil
 		}
 		return p
@@ -79,14 +81,14 @@ func (p *pickup) settle(s *step) {
 	if p == nil {
 		return
 	}
-	switch s.expired(&p.askAt); {
+	switch txn.Expired(&p.askAt, s.Now); {
 	case !s.Now.Before(p.Until):
 		s.end(routing.Unavailable, s.Now)
 	case !p.askAt.IsZero():
 	case p.Other == "":
 		s.out.FindRinging, p.askAt = &p.Wanted, s.Now.Add(askAgain)
-	case s.leg(callerLeg).Anchor.IsValid():
-		s.out.Join, s.out.Save, p.askAt = p.Other, s.out.Save || !s.Admitted, s.Now.Add(askAgain)
+	case s.leg(callerLeg).Audio.Anchor.IsValid():
+		s.out.Join, s.Save, p.askAt = p.Other, s.Save || !s.Admitted, s.Now.Add(askAgain)
 	}
 }
 
@@ -101,16 +103,16 @@ func (p *pickup) found(s *step, other ident.CallID) {
 }
 
 // mayTake reports whether a call still rings where the picker wants, for somebody else.
-func (p *pickup) mayTake(ringing *call, picker *leg) bool {
-	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).phone() == picker.phone() || ringing.LastLeg >= maxLegs {
+func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
+	if ringing.Hunt == nil || ringing.leg(ringing.Hunt.For).Phone() == picker.Phone() || ringing.LastLeg >= maxLegs {
 		return false
 	}
-	return slices.ContainsFunc(ringing.Legs, func(l *leg) bool {
-		if !l.calling() || !l.isPhone() || l.Party.Tenant != p.Wanted.Tenant {
+	return slices.ContainsFunc(ringing.Legs, func(l *leg.Leg) bool {
+		if !l.Calling() || !l.IsPhone() || l.Party.Tenant != p.Wanted.Tenant {
 			return false
 		}
 		if p.Replaces.Ours != "" {
-			return p.Replaces.matches(l)
+			return p.Replaces.Matches(&l.Dialog)
 		}
 		return slices.Contains([]string{"", l.Party.Extension, ringing.Hunt.groupOf(l)}, p.Wanted.Extension)
 	})
@@ -119,7 +121,7 @@ func (p *pickup) mayTake(ringing *call, picker *leg) bool {
 // join moves the picker's leg out of its own call, and has it answer the ringing one.
 func (p *pickup) join(own, ringing *step) {
 	picker := own.leg(callerLeg)
-	if !picker.Anchor.IsValid() {
+	if !picker.Audio.Anchor.IsValid() {
 		return
 	}
 	if !p.mayTake(ringing.call, picker) {
@@ -134,28 +136,25 @@ func (p *pickup) join(own, ringing *step) {
 	own.Legs, own.GaveAway, own.out.Yields = nil, true, true
 	own.end(pickedUp, own.Now)
 
-	ringing.LastLeg++
-	picker.ID, ringing.Legs = ringing.LastLeg, append(ringing.Legs, picker)
+	ringing.takeLeg(picker)
 	if ringing.Transfer != nil {
 		ringing.Transfer.To = picker.Party.Extension
 	}
-	ringing.closeHunt(picker)
-	description, _ := ringing.describeToCaller(picker, waiting) // They share a codec.
-	ringing.tell(picker, description)
-	picker.In.Described = true
-	ringing.answerLeg(picker, false)
+	ringing.Hunt.close(ringing, picker)
+	picker.In.Describe(ringing.On(picker), waiting) // They share a codec.
+	picker.In.Accept(ringing.On(picker), false)
 }
 
-func mayShareCodec(a, b *leg) bool {
-	if a.Heard.Known() && b.Heard.Known() {
-		return a.accepts().Shared(b.Heard.Codecs) != nil
+func mayShareCodec(a, b *leg.Leg) bool {
+	if a.Session.Remote.Known() && b.Session.Remote.Known() {
+		return a.Session.Codecs().Shared(b.Session.Remote.Codecs) != nil
 	}
-	return a.Heard.Known() || b.Heard.Known()
+	return a.Session.Remote.Known() || b.Session.Remote.Known()
 }
 
 // groupOf returns the ring group of its own tenant through which a leg is being called, or "".
-func (h *hunt) groupOf(l *leg) string {
-	for _, b := range h.path(l.Branch) {
+func (d *dialler) groupOf(l *leg.Leg) string {
+	for _, b := range d.Path(l.Place.Branch) {
 		if b.Target.Kind == routing.Group && b.Target.Tenant == l.Party.Tenant {
 			return b.Target.Name
 		}
@@ -166,11 +165,11 @@ func (h *hunt) groupOf(l *leg) string {
 // Dialogs leaves out a phone that we call until it says that it rings.
 func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 	for _, l := range c.Legs {
-		if !l.isPhone() || l.State != up && (l.State != ringing || l.RemoteTag == "") {
+		if !l.IsPhone() || l.State != leg.Up && (l.State != leg.Ringing || l.RemoteTag == "") {
 			continue
 		}
-		d := lamps.Dialog{Phone: lamps.Phone(l.phone()), Tag: l.LocalTag, Early: l.State != up, Incoming: l.Ours}
-		if l.calling() {
+		d := lamps.Dialog{Phone: lamps.Phone(l.Phone()), Tag: l.LocalTag, Early: l.State != leg.Up, Incoming: l.Ours}
+		if l.Calling() {
 			start := strings.LastIndexByte(l.Local, '<')
 			d.CallID, d.PhoneTag, d.Group = l.CallID, l.RemoteTag, c.Hunt.groupOf(l)
 			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)

@@ -90,7 +90,7 @@ var mutants = []struct {
 		"media/relay", "ClosedGateSendsNothing", "",
 	},
 	{
-		"CSeq ignores the epoch", []cut{{"call/takeover.go", `l.Seq = .*raised.*`, ""}},
+		"CSeq ignores the epoch", []cut{{"call/leg/recovery.go", `s.Seq = .*raised.*`, ""}},
 		"sim", "Seeds$", "for a second request",
 	},
 	{

@@ -1,0 +1,77 @@
+package call
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
+	"stayline/internal/call/routing"
+)
+
+// bridge is the call as its legs see it. It implements leg.Call.
+type bridge struct{ s *step }
+
+func (b bridge) Status() leg.Status {
+	c := b.s.call
+	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Transferring: c.Transfer != nil}
+	if c.Hunt != nil {
+		status.Progress = c.Hunt.Progress
+	}
+	return status
+}
+
+func (b bridge) Peer(l *leg.Leg) *leg.Leg { return b.s.peer(l) }
+
+func (b bridge) AddLeg(state leg.State, party routing.Party, way path.Path) *leg.Leg {
+	return b.s.addLeg(state, party, way)
+}
+
+func (b bridge) End(why routing.Failure, at time.Time) { b.s.end(why, at) }
+
+// Departed lets only a transferor go without ending the call.
+func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
+	s := b.s
+	if s.Transfer != nil && s.Transfer.By == l.ID {
+		s.leave(l)
+		s.Save = true
+		return
+	}
+	if why == routing.Completed && !s.Ended {
+		s.hungUp(l)
+	}
+	s.end(why, at)
+}
+
+func (b bridge) Progressed(l *leg.Leg, progress leg.Progress) { b.s.Hunt.progressed(b.s, l, progress) }
+func (b bridge) Answered(l *leg.Leg)                          { b.s.Hunt.won(b.s, l) }
+func (b bridge) Refused(l *leg.Leg, res *sipgo.Response)      { b.s.Hunt.refused(b.s, l, res) }
+
+func (b bridge) Failed(l *leg.Leg, failure routing.Failure, failOver bool) {
+	b.s.Hunt.failed(b.s, l, failure, failOver)
+}
+
+func (b bridge) Redial(l *leg.Leg) {
+	b.s.Hunt.branchOf(l).Restart(b.s.Now)
+	b.s.leave(l)
+}
+
+func (b bridge) CallerAnswered() {
+	s := b.s
+	s.Record.AnsweredAt = new(s.Now.UTC())
+	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
+		s.Until = s.Now.Add(routing.MaxCall(tenant))
+	}
+}
+
+func (b bridge) Referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
+	return transfers{b.s}.referred(l, req)
+}
+
+func (b bridge) DialogReplaced(l *leg.Leg) {
+	l.Place.Referred = false
+	if t := b.s.Transfer; t != nil && t.By == l.ID {
+		t.Unsubscribe()
+	}
+}

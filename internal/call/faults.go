@@ -1,0 +1,124 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/liveness"
+	"stayline/internal/call/routing"
+	"stayline/internal/records"
+	"stayline/internal/sip/txn"
+)
+
+// faults takes the events that tell of a takeover, a handover, an outage or a move. Each leg then mends itself.
+type faults struct{ *step }
+
+func (s faults) adopted(e Adopted) {
+	raised, o := e.Epoch-s.Epoch, s.Outage(e.LastAlive, e.Back)
+	if s.Epoch = e.Epoch; !s.Ended {
+		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.env.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
+		s.SaveSoon = s.Admitted
+	}
+	if e.Planned {
+		for _, l := range s.Legs {
+			s.On(l).Recovery().RaiseEpoch(raised)
+			l.Life.InterruptReports(o)
+		}
+		if !e.LastAlive.IsZero() && s.Now.Sub(e.LastAlive) > liveness.LongOutage {
+			s.resumed(Resumed{Since: e.LastAlive})
+		}
+	} else {
+		s.Record.Takeovers += int(raised) // Owners that died before their first save count too.
+		s.FaultAt = o.From
+		s.interrupt(o)
+		for _, l := range s.Legs {
+			l.Place.Counted = true
+			s.On(l).Recovery().TakeOver(raised)
+		}
+	}
+	for _, l := range s.Legs {
+		s.On(l).Route().FindDevice()
+		local := l.IsPhone() && slices.Contains(e.Local, l.Path.Flow.Local.Addr()) && slices.Contains(e.Local, l.Audio.Anchor.Addr())
+		s.On(l).Recovery().Repair(!e.Planned && !local)
+	}
+	if !s.answered() && !e.Planned {
+		s.end(routing.ServerLost, s.Now)
+	}
+	transfers(s).askJoin()
+}
+
+// interrupt notes an outage of the whole call that is over.
+func (s faults) interrupt(o liveness.Outage) {
+	s.noteSilence(o)
+	for _, l := range s.Legs {
+		s.On(l).Recovery().Interrupt(o)
+		l.Life.InterruptReports(o)
+	}
+}
+
+func (s faults) resumed(e Resumed) {
+	o := s.Outage(e.Since, e.Until)
+	// A shorter one delays no message by more than the network may.
+	interrupted := o.To.Sub(o.From) >= txn.T1 || s.Now.Sub(o.To) > liveness.LongOutage
+	if s.FaultAt = e.Since; interrupted {
+		s.interrupt(o)
+	}
+	forgotten := s.Now.Sub(e.Since) > txn.Timeout-txn.T2 // The ends' transactions may have run out.
+	if forgotten && !s.answered() {
+		s.end(routing.ServerLost, s.Now) // Its caller may have had no response, and given up without a CANCEL.
+	}
+	transfers(s).askJoin()
+	for _, l := range s.Legs {
+		if interrupted && l.State == leg.Up && l.Audio.Anchor.IsValid() {
+			s.Reports = append(s.Reports, l.Audio.Anchor) // Its reports may have been lost.
+		}
+		s.On(l).Recovery().Resume(forgotten && s.Now.Sub(s.env.SentAt) > liveness.LongOutage)
+	}
+}
+
+func (s faults) moved(e Moved) {
+	o := s.Outage(e.LastAlive, e.Back)
+	for _, l := range s.Legs {
+		anchored := l.Audio.Anchor.Addr() == e.IP
+		if anchored && !e.Planned && l.State == leg.Up {
+			s.noteSilence(o)
+		}
+		if anchored || l.Path.Flow.Local.Addr() == e.IP {
+			s.On(l).Recovery().Moved(e.IP, e.Planned, o)
+		}
+	}
+}
+
+func (s faults) flowFailed(e FlowFailed) {
+	for _, l := range s.Legs {
+		if l.Path.Flow == e.Flow {
+			s.On(l).Route().FlowFailed()
+		}
+	}
+}
+
+func (s faults) anchorLost(e AnchorLost) {
+	if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Anchor == e.Anchor && l.State != leg.Clearing }); l != nil {
+		l.Audio.Drop()
+	}
+}
+
+// allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
+// went out in that time, so its running out says nothing about the end.
+func (s faults) allowForStall(event Event) {
+	const stall = 2 * time.Second
+	switch event.(type) {
+	case Adopted, Resumed: // They say more exactly what was missed.
+		return
+	}
+	if deadline := s.Deadline(); txn.Due(deadline, s.Now.Add(-stall)) {
+		for _, l := range s.Legs {
+			if l.Unconfirmed() {
+				l.In.Outages += s.Now.Sub(deadline)
+			}
+			s.On(l).Recovery().RestartTimers()
+		}
+		transfers(s).askJoin()
+	}
+}

@@ -1,0 +1,290 @@
+// Package hunt searches for someone to answer a call. It keeps a tree of the targets tried, through groups, forwards
+// and trunks, and says which to ring next. Its user rings them, and reports those that fail.
+package hunt
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	maxDepth    = 10  // Forwards and groups on one path.
+	maxBranches = 128 // In one hunt.
+	// gatherTime is how long INVITEs wait for one another, so that one save admits a whole ring group. It is
+	// also when a caller must have 100 Trying (RFC 3261 §17.2.1).
+	gatherTime = 200 * time.Millisecond
+	// askAgain is when a lookup without an answer is taken for lost.
+	askAgain = time.Second
+
+	root      = -1 // The parent of the first branch.
+	exhausted = math.MaxInt16
+)
+
+// Legs are the calls that a hunt has under way, each on one of its branches.
+type Legs interface {
+	// Ringing reports whether a leg of the branch has yet to answer or fail.
+	Ringing(branch int) bool
+	// Lingering reports whether one whose address was lost is still being cancelled.
+	Lingering(branch int) bool
+	// Dial calls the branch's trunk or URI at one host.
+	Dial(branch int, flow sip.Flow)
+	Cancel(branch int)
+	// Look asks where a phone or the host of a URI is. The answer goes to Branch.Found.
+	Look(target routing.Target)
+	// Flows returns the ways to a trunk's hosts. For an emergency call they include those that seem to be down.
+	Flows(trunk string, emergency bool) []sip.Flow
+	// Reached is told of each target as it is added, and may change it.
+	Reached(target *routing.Target)
+}
+
+// World is what a hunt needs in order to move.
+type World struct {
+	Now       time.Time
+	Directory directory.Directory
+	Legs      Legs
+}
+
+// Tree is one hunt.
+type Tree struct {
+	// A branch comes after its parent, and none is removed.
+	Branches []*Branch `cbor:"2,keyasint"`
+
+	gather time.Time
+}
+
+// Branch is one target.
+type Branch struct {
+	Parent int            `cbor:"1,keyasint"`
+	Target routing.Target `cbor:"2,keyasint"`
+	// Reason says why the parent diverted the call here (RFC 5806); empty for a group's member.
+	Reason string `cbor:"3,keyasint,omitempty"`
+	// Next counts the members, trunks or lookups that have been tried.
+	Next int `cbor:"4,keyasint,omitempty"`
+	// Flows are the hosts not yet tried, of the trunk before Next or of the URI.
+	Flows   []sip.Flow `cbor:"5,keyasint,omitempty"`
+	Looking bool       `cbor:"6,keyasint,omitempty"`
+	Until   time.Time  `cbor:"7,keyasint,omitzero"`
+	// Grouped branches are inside a group, where one member's voicemail must not take the call from the rest.
+	Grouped  bool            `cbor:"8,keyasint,omitempty"`
+	FellBack bool            `cbor:"9,keyasint,omitempty"`
+	Closed   bool            `cbor:"10,keyasint,omitempty"`
+	Failure  routing.Failure `cbor:"11,keyasint,omitzero"`
+
+	askAt time.Time
+	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
+	pause time.Time
+}
+
+// Found ends the branch's lookup. The flows are those of a URI's host.
+func (b *Branch) Found(flows ...sip.Flow) {
+	b.Looking, b.askAt, b.Flows = false, time.Time{}, append(b.Flows, flows...)
+}
+
+// Fail notes a reason why the branch may not be answered. Unless it fails over, no other host or trunk is tried.
+func (b *Branch) Fail(failure routing.Failure, failOver bool) {
+	if b.Failure = b.Failure.Or(failure); !failOver {
+		b.Next, b.Flows = exhausted, nil
+	}
+}
+
+// Restart has the branch tried from its beginning, once its last attempt has been cleared.
+func (b *Branch) Restart(now time.Time) { b.Next, b.Flows, b.pause = 0, nil, now.Add(askAgain) }
+
+// HasMore reports whether there is another host or trunk to try.
+func (b *Branch) HasMore() bool { return len(b.Flows) > 0 || b.Next < len(b.Target.Trunks) }
+
+// Trunk returns the one that is being tried.
+func (b *Branch) Trunk() string { return b.Target.Trunks[b.Next-1] }
+
+func (b *Branch) stop() {
+	b.Next, b.Flows, b.Looking, b.Until, b.askAt = exhausted, nil, false, time.Time{}, time.Time{}
+}
+
+// Deadline is when Advance should next be called; zero for never.
+func (t *Tree) Deadline() time.Time {
+	next := t.gather
+	for _, b := range t.Branches {
+		if !b.Closed {
+			next = txn.Earliest(next, b.Until, b.askAt, b.pause)
+		}
+	}
+	return next
+}
+
+// Path returns a branch and its ancestors, nearest first.
+func (t *Tree) Path(i int) []*Branch {
+	var path []*Branch
+	for ; i != root; i = t.Branches[i].Parent {
+		path = append(path, t.Branches[i])
+	}
+	return path
+}
+
+// Gathering reports whether INVITEs that are ready should wait for others.
+func (t *Tree) Gathering() bool { return !t.gather.IsZero() }
+
+// GatherOver reports, once, that they have waited long enough.
+func (t *Tree) GatherOver(now time.Time) bool { return txn.Expired(&t.gather, now) }
+
+// Gathered notes that they are being sent.
+func (t *Tree) Gathered() { t.gather = time.Time{} }
+
+// Looking reports whether any lookup is still unanswered.
+func (t *Tree) Looking() bool {
+	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Looking })
+}
+
+// LookAgain repeats those lookups at the next Advance.
+func (t *Tree) LookAgain() {
+	for _, b := range t.Branches {
+		b.askAt = time.Time{}
+	}
+}
+
+// Start gives an empty tree its first target.
+func (t *Tree) Start(w World, target routing.Target) { t.open(w, root, target, "") }
+
+func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
+	path, target := t.Path(parent), target.At(w.Now)
+	if len(path) >= maxDepth || len(t.Branches) >= maxBranches || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
+		t.Branches[parent].Fail(routing.Loop, true)
+		return
+	}
+	b := &Branch{Parent: parent, Target: target, Reason: reason, Failure: target.Failure}
+	ring := target.Ring
+	if target.InOrder {
+		ring = 0
+	}
+	if parent != root {
+		above := path[0]
+		member := above.Target.Kind == routing.Group && reason == ""
+		if b.Grouped = above.Grouped || member; b.Grouped {
+			ring = 0
+		}
+		if member && above.Target.InOrder {
+			ring = above.Target.Ring
+		}
+	}
+	if ring > 0 {
+		b.Until = w.Now.Add(ring)
+	}
+	if target.Failure.Status != 0 {
+		b.Next = exhausted
+	}
+	w.Legs.Reached(&b.Target)
+	t.Branches, t.gather = append(t.Branches, b), w.Now.Add(gatherTime)
+}
+
+// Advance moves every branch as far as it can go. Once nobody is left to try, it returns why.
+func (t *Tree) Advance(w World) (failure routing.Failure, over bool) {
+	for i := 0; i < len(t.Branches) && !t.Branches[0].Closed; i++ {
+		if t.advance(w, i) {
+			i = -1 // Its parent may be able to move now.
+		}
+	}
+	return t.Branches[0].Failure, t.Branches[0].Closed
+}
+
+// advance moves one branch a step, and reports whether it did.
+func (t *Tree) advance(w World, i int) bool {
+	b := t.Branches[i]
+	if b.Closed {
+		return false
+	}
+	if txn.Expired(&b.Until, w.Now) {
+		t.abandon(w, i)
+		b.Failure = routing.NoAnswer
+	}
+	if b.Looking {
+		if txn.Expired(&b.askAt, w.Now); b.askAt.IsZero() {
+			b.askAt = w.Now.Add(askAgain)
+			w.Legs.Look(b.Target)
+		}
+		return false
+	}
+	if txn.Expired(&b.pause, w.Now); !w.Legs.Lingering(i) {
+		b.pause = time.Time{}
+	}
+	if w.Legs.Ringing(i) || t.hasOpenChild(i) || !b.pause.IsZero() {
+		return false
+	}
+	if t.tryNext(w, i) {
+		return true
+	}
+	b.stop()
+	b.Failure = cmp.Or(b.Failure, routing.Unreachable)
+	if to, reason := routing.Fallback(w.Directory, b.Target, b.Failure); to != "" && !b.Grouped && !b.FellBack {
+		t.Divert(w, i, routing.Follow(w.Directory, b.Target.Tenant, to), reason)
+		return true
+	}
+	if b.Closed = true; b.Parent != root {
+		t.Branches[b.Parent].Fail(b.Failure, true)
+	}
+	return true
+}
+
+// Divert replaces all that a branch was ringing by one other target.
+func (t *Tree) Divert(w World, i int, target routing.Target, reason string) {
+	b := t.Branches[i]
+	t.abandon(w, i)
+	b.FellBack, b.Failure = true, routing.Failure{}
+	t.open(w, i, target, reason)
+}
+
+func (t *Tree) hasOpenChild(i int) bool {
+	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Parent == i && !b.Closed })
+}
+
+// abandon stops everything under a branch.
+func (t *Tree) abandon(w World, i int) {
+	t.Branches[i].stop()
+	w.Legs.Cancel(i)
+	for j, child := range t.Branches {
+		if child.Parent == i && !child.Closed {
+			t.abandon(w, j)
+			child.Closed = true
+		}
+	}
+}
+
+// tryNext starts the branch's next attempt, if it has one.
+func (t *Tree) tryNext(w World, i int) bool {
+	b := t.Branches[i]
+	target := b.Target
+	switch {
+	case len(b.Flows) > 0:
+		flow := b.Flows[0]
+		b.Flows = b.Flows[1:]
+		w.Legs.Dial(i, flow)
+	case b.Next < len(target.Trunks):
+		b.Flows = w.Legs.Flows(target.Trunks[b.Next], target.Emergency)
+		b.Next++
+		b.Fail(routing.Unavailable, true)
+	case b.Next < len(target.Members):
+		members, reason := target.Members[b.Next:], ""
+		if target.InOrder {
+			members = members[:1]
+		}
+		if target.Closed {
+			reason = "time-of-day"
+		} else if target.Kind == routing.Forward {
+			reason = "unconditional"
+		}
+		b.Next += len(members)
+		for _, member := range members {
+			t.open(w, i, routing.Follow(w.Directory, target.Tenant, member), reason)
+		}
+	case b.Next == 0 && (target.Kind == routing.Phone || target.Kind == routing.URI):
+		b.Next, b.Looking = 1, true
+	default:
+		return false
+	}
+	return true
+}

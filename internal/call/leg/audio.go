@@ -1,0 +1,177 @@
+package leg
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/media"
+	"stayline/internal/sip/sdp"
+)
+
+// askAgain is when an allocation without an answer is taken for lost.
+const askAgain = time.Second
+
+// Audio is the end's anchor, and what that has reported.
+type Audio struct {
+	Anchor netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	Learnt media.Learnt   `cbor:"2,keyasint,omitzero"`
+	// Onward replaces an anchor on a fixed address that a drain takes with it. The end keeps the old one until it
+	// accepts, so that a slow phone loses no more audio than a quick one.
+	Onward netip.AddrPort `cbor:"3,keyasint,omitzero"`
+	// Forbidden says that no audio may be sent to the address in the end's description.
+	Forbidden bool    `cbor:"4,keyasint,omitempty"`
+	Quality   Quality `cbor:"5,keyasint,omitzero"`
+
+	allocateAt time.Time // When to ask for an anchor again.
+}
+
+// Quality sums up an anchor's reports.
+type Quality struct {
+	Packets uint64 `cbor:"1,keyasint,omitempty"`
+	Lost    uint64 `cbor:"2,keyasint,omitempty"`
+	// Jitter is the sum over packets, in microseconds.
+	Jitter uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// JitterMS is the mean.
+func (q Quality) JitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1)) / 1000 }
+
+// Uses reports whether the anchor is one of the end's.
+func (a *Audio) Uses(anchor netip.AddrPort) bool { return a.Anchor == anchor || a.Onward == anchor }
+
+// AskAgain has a missing anchor asked for at once.
+func (a *Audio) AskAgain() { a.allocateAt = time.Time{} }
+
+// Drop forgets an anchor that is gone.
+func (a *Audio) Drop() { *a = Audio{Forbidden: a.Forbidden, Quality: a.Quality} }
+
+// Report takes a report of the anchor.
+func (a *Audio) Report(s Side, r media.Report) {
+	if r.Learnt != a.Learnt {
+		a.Learnt, s.SaveSoon = r.Learnt, true
+	}
+	a.Quality.Packets += uint64(r.Packets)
+	a.Quality.Lost += uint64(r.Lost)
+	a.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
+	s.Life.Report(r)
+	s.SaveSoon = s.SaveSoon || r.Heard && s.Unconfirmed() // An heir would know of no other sign from it.
+}
+
+// settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
+func (a *Audio) settle(s Side) {
+	if !a.allocateAt.After(s.Now) {
+		a.AskAgain()
+	}
+	if a.Anchor.IsValid() && !a.needsOnward(s) || s.State == Clearing || !a.allocateAt.IsZero() {
+		return
+	}
+	allocation := Allocation{Leg: s.ID}
+	if s.IsPhone() {
+		allocation.Near = s.Path.Flow.Local.Addr()
+	}
+	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
+}
+
+// Allocated takes the answer to an Allocation.
+func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
+	switch {
+	case a.Anchor.IsValid():
+		if err == nil && a.needsOnward(s) && !s.View.Leaving(anchor.Addr()) {
+			a.Onward, a.allocateAt, s.Save = anchor, time.Time{}, true
+		}
+	case err == nil:
+		a.Anchor, a.allocateAt = anchor, time.Time{}
+		s.Session.RenewKey(s.Rand)
+		s.noteChange()
+	case s.State == Up || s.Call.Status().Answered:
+		a.allocateAt = s.Now.Add(askAgain / 10)
+	case s.Ours:
+		s.Call.Failed(s.Leg, routing.Unavailable, false)
+	default:
+		s.Call.End(routing.Unavailable, s.Now)
+	}
+}
+
+func (a *Audio) needsOnward(s Side) bool {
+	return !a.Onward.IsValid() && s.View.Leaving(a.Anchor.Addr()) && s.Route().mayLeave()
+}
+
+// offerOnward turns an offer into one of the onward anchor, if there is one.
+func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
+	if !a.Onward.IsValid() {
+		return
+	}
+	if offer.RTP = s.Advertised(a.Onward); offer.Crypto.Suite != "" {
+		offer.Crypto.Key = sdp.NewKey(offer.Crypto.Suite, s.Rand)
+	}
+}
+
+// moveOnward follows an end that has accepted an offer, and reports whether that was of its onward anchor.
+func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
+	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
+	if moved {
+		a.Anchor, a.Onward, a.Learnt, s.Session.Key = a.Onward, netip.AddrPort{}, media.Learnt{}, offer.Crypto.Key
+	}
+	return moved
+}
+
+// hurryOnward replaces an anchor that is gone by the onward one, if there is one, since the end may be sending there already.
+func (a *Audio) hurryOnward(s Side) {
+	onward := a.Onward
+	a.Drop()
+	switch a.Anchor = onward; {
+	case !onward.IsValid():
+	case s.Out != nil && s.Out.Offer.RTP == s.Advertised(onward):
+		s.Session.Key = s.Out.Offer.Crypto.Key
+	default:
+		s.Session.RenewKey(s.Rand)
+	}
+}
+
+// AwaitsAnswer reports whether audio passes ahead of the caller's answer to the offer in our 200, to where its own
+// packets come from. An ACK that is lost comes again only for the next copy of the 200, or on the end's next connection.
+func (l *Leg) AwaitsAnswer() bool {
+	return !l.Session.Remote.Known() && l.Life.Answered() && !l.Ours && l.Session.Local.Crypto.Suite == ""
+}
+
+// Described reports whether the end's audio has somewhere to go.
+func (l *Leg) Described() bool { return l.Session.Remote.Known() || l.AwaitsAnswer() }
+
+// mayCarry is false until we know whether the end's audio is encrypted, and with which keys.
+func (l *Leg) mayCarry() bool {
+	remote := &l.Session.Remote
+	return remote.Known() && (remote.Crypto.Suite == "" || l.Session.Key != "") || l.AwaitsAnswer()
+}
+
+// Spec returns what the end's anchor is to do, but for the call's id and epoch. The peer is nil if there is none.
+func (l *Leg) Spec(peer *Leg, music string) media.Spec {
+	remote := &l.Session.Remote
+	spec := media.Spec{
+		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "",
+		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives(),
+	}
+	if remote.RTP.IsValid() && !l.Audio.Forbidden {
+		spec.Remote, spec.RemoteRTCP = remote.RTP, remote.RTCP()
+	}
+	if !l.mayCarry() {
+		return spec
+	}
+	if crypto := remote.Crypto; crypto.Suite != "" {
+		spec.SRTP = media.SRTP{Suite: crypto.Suite, RemoteKey: crypto.Key, LocalKey: l.Session.Key}
+	}
+	codecs := l.Session.Codecs()
+	if len(codecs) > 0 {
+		spec.ClockRate = codecs[0].ClockRate()
+	}
+	if peer != nil && peer.mayCarry() {
+		spec.Peer = peer.Audio.Anchor
+	}
+	if waits := peer == nil || peer.Session.Holding; waits && l.State == Up && !spec.Mute {
+		if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
+			spec.Music = media.Music{On: true, Name: music, PayloadType: codecs[i].Type}
+		}
+	}
+	return spec
+}

@@ -1,0 +1,38 @@
+package leg
+
+import (
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
+)
+
+var withoutTLS = routing.Failure{Status: sipgo.StatusForbidden, Cause: routing.Incompatible.Cause}
+
+// Encryption is what provisioning says of an end.
+type Encryption struct{ offered, required bool }
+
+// EncryptionOf returns what holds for a leg.
+func (t *Turn) EncryptionOf(l *Leg) Encryption {
+	if !l.IsPhone() {
+		trunk := t.TrunkOf(l)
+		return Encryption{trunk.SRTP || trunk.RequireEncryption, trunk.RequireEncryption}
+	}
+	tenant, _ := t.Directory.Tenant(l.Party.Tenant)
+	phone, _ := t.Directory.Phone(l.Party.Tenant, l.Party.Extension)
+	required := directory.RequiresEncryption(tenant, phone)
+	return Encryption{phone.SRTP || required, required}
+}
+
+// Refusal returns why a first INVITE falls short, if it does. One without an offer is offered only SRTP.
+func (e Encryption) Refusal(transport sip.Transport, offer sdp.Description) routing.Failure {
+	switch {
+	case e.required && transport != sip.TLS:
+		return withoutTLS
+	case e.required && offer.Known() && offer.Crypto.Suite == "":
+		return routing.Incompatible
+	}
+	return routing.Failure{}
+}

@@ -1,0 +1,172 @@
+package leg
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/liveness"
+	"stayline/internal/call/path"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// Received is a message from the end.
+type Received struct {
+	Message sipgo.Message
+	Flow    sip.Flow
+	At      time.Time // When it reached the cluster, which may be long before the step.
+	// Late says that earlier copies may have been lost, or that it lay unread, in an outage that was just over.
+	Late bool
+}
+
+// Inbox passes each of the end's messages to the part of the leg that it concerns.
+type Inbox struct{ Side }
+
+// Take reports whether a message that the leg Claims was for its present dialog, or for one that replaces that.
+func (s Inbox) Take(e Received) bool {
+	if e.Flow == s.Path.Flow {
+		s.Path.Guessed = false
+	}
+	req, isRequest := e.Message.(*sipgo.Request)
+	if !isRequest {
+		s.response(e.Message.(*sipgo.Response), e)
+		return true
+	}
+	tag := req.From().Params.GetOr("tag", "")
+	if req.Method != sipgo.BYE {
+		s.returnToFork(tag)
+	}
+	switch elsewhere := s.CallID != req.CallID().Value(); {
+	case elsewhere && req.IsInvite() && CallbackIn(req) != "":
+		s.Replacement.calledBack(s.Side, req, e)
+	case elsewhere: // It has overtaken the new dialog's 200, and comes again.
+	case tag != s.RemoteTag:
+		return false
+	default:
+		s.request(req, e)
+	}
+	return true
+}
+
+func (s Inbox) response(res *sipgo.Response, e Received) {
+	method := res.CSeq().MethodName
+	if res.StatusCode == sipgo.StatusTrying {
+		s.Life.Trying()
+	} else if !dialogFailed(res.StatusCode) {
+		s.Path.Found()
+		if method != sipgo.BYE { // Many answer that with 200 whatever its dialog.
+			s.Life.Responded(res.CSeq().SeqNo)
+		}
+		if res.IsSuccess() && method == sipgo.INVITE {
+			s.Life.Acknowledged(e.At)
+		}
+	}
+	if method != sipgo.INVITE {
+		s.Queue.response(s.Side, res)
+		return
+	}
+	if res.IsSuccess() && s.Calling() && s.Now.Sub(e.At) >= txn.Timeout {
+		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
+	}
+	s.answeredBy = e.Flow
+	s.Out.response(s.Side, res, e.Flow)
+}
+
+// dialogFailed reports whether a response says that the end is gone or cannot be found (RFC 5057 §5.1).
+func dialogFailed(status int) bool {
+	switch status {
+	case 404, 408, 410, 481, 502, 504, 604:
+		return true
+	}
+	return false
+}
+
+func (s Inbox) request(req *sipgo.Request, e Received) {
+	if req.IsAck() {
+		s.In.acked(s.Side, req, e.At)
+		return
+	}
+	server := s.wire().accept(req, e.Flow)
+	earlier, repeated := s.Replies.find(server.Seq)
+	switch {
+	case req.IsCancel():
+		s.In.cancelled(s.Side, server, e.At)
+	case s.In != nil && s.In.Seq == server.Seq && req.IsInvite():
+		// The end may have found another way to us, when the first one failed.
+		s.In.Flow = server.Flow
+		s.Route().followPhone(e.Flow)
+		s.In.send(s.Side)
+	case repeated:
+		earlier.send(s.Side, server)
+	case req.IsInvite() && (server.Seq+1 == s.NextRemote || !req.To().Params.Has("tag")):
+		// A copy that its own ACK overtook.
+	case !s.Call.Status().Admitted:
+	case server.Seq < s.NextRemote:
+		Reply{Status: sipgo.StatusInternalServerError}.send(s.Side, server)
+	default:
+		s.NextRemote, s.Path.Proxy = server.Seq+1, path.Proxy{}
+		if req.Method != sipgo.PRACK {
+			s.Life.UsedDialog(s.arrival(e))
+		}
+		if req.Method != sipgo.BYE {
+			s.Life.Requested(s.arrival(e))
+		}
+		s.Route().followPhone(e.Flow)
+		s.newRequest(req, server, e)
+	}
+}
+
+func (s Inbox) arrival(e Received) liveness.Arrival {
+	return liveness.Arrival{At: e.At, Late: e.Late || s.Path.StaleContact, Stream: e.Flow.Transport != sip.UDP}
+}
+
+func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
+	give := func(r Reply) { s.Replies.give(s.Side, server, r) }
+	switch {
+	case req.Method == sipgo.BYE:
+		give(Reply{Status: sipgo.StatusOK})
+		s.hungUp(e)
+	case req.Method == sipgo.PRACK:
+		give(s.In.pracked(s.Side, req))
+	case s.State == Clearing:
+		give(Reply{Status: sipgo.StatusRequestTerminated})
+	case req.Method == sipgo.INVITE:
+		s.offers().reinvited(req, server)
+	case req.Method == sipgo.UPDATE:
+		give(s.offers().updated(req))
+	case req.Method == sipgo.REFER:
+		reply := s.Call.Referred(s.Leg, req)
+		if reply.Status == sipgo.StatusAccepted {
+			reply.Fields = s.wire().contact() + reply.Fields
+		}
+		give(reply)
+	case req.Method == sipgo.INFO:
+		give(informed(req, s.Call.Peer(s.Leg)))
+	case req.Method == sipgo.OPTIONS || sip.IsKeepAlive(req) || req.Method == sipgo.NOTIFY && sip.Event(req) == "refer":
+		give(Reply{Status: sipgo.StatusOK})
+	case req.Method == sipgo.NOTIFY:
+		give(Reply{Status: sip.StatusBadEvent})
+	default:
+		give(Reply{Status: sipgo.StatusMethodNotAllowed, Fields: txn.Fields("").With("Allow", allowed)})
+	}
+}
+
+func (s Inbox) hungUp(e Received) {
+	switch {
+	case s.Out.replacing():
+		return // The end clears the old dialog as it accepts the new. If it has hung up, it refuses that.
+	case s.Calling():
+		s.Call.Failed(s.Leg, routing.NoAnswer, false)
+	case s.State == Ringing:
+		s.Call.End(routing.Cancelled, e.At)
+	case s.State == Up:
+		s.Call.Departed(s.Leg, routing.Completed, e.At)
+	}
+	s.Life.HungUp(s.arrival(e))
+	if s.In != nil && s.In.Accepted() {
+		s.In = nil
+	}
+	s.NeedsBye, s.Queue = false, nil
+}

@@ -1,0 +1,329 @@
+package leg
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/session"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// severedPatience is how long a callee is left with a caller who may be gone.
+	severedPatience = 5 * time.Second
+	// ringingEvery repeats a provisional response, without which a proxy may cancel the call (RFC 3261 §13.3.1.1).
+	ringingEvery = time.Minute
+)
+
+// Kind says what an end's INVITE is for.
+type Kind uint8
+
+// The kinds of INVITE.
+const (
+	Reinvite Kind = iota
+	Initial
+	Callback // It starts a dialog in place of the leg's.
+)
+
+// Provisional says how provisional responses are sent (RFC 3262).
+type Provisional uint8
+
+// Only one reliable response is unacknowledged at a time.
+const (
+	Unreliable Provisional = iota
+	Reliable
+	AwaitingPrack
+)
+
+// Connection says whether the caller's connection failed while the call rang, which makes many phones give the INVITE up.
+type Connection uint8
+
+// An OPTIONS in the early dialog finds out.
+const (
+	Intact Connection = iota
+	Severed
+	SeveredAndAsked
+)
+
+// Incoming is an INVITE from the end, until its final response is acknowledged. The methods that a leg calls at
+// every step or for any message take a nil Incoming for none.
+type Incoming struct {
+	txn.Server `cbor:"1,keyasint"`
+	Kind       Kind             `cbor:"17,keyasint,omitempty"`
+	Exchange   session.Exchange `cbor:"18,keyasint,omitempty"`
+	// Offer is a re-INVITE's, while it waits for the peer to take one of its codecs.
+	Offer       sdp.Description `cbor:"4,keyasint,omitzero"`
+	Fields      txn.Fields      `cbor:"6,keyasint,omitempty"` // Of a refusal.
+	Provisional Provisional     `cbor:"19,keyasint,omitempty"`
+	RSeq        uint32          `cbor:"8,keyasint,omitempty"`
+	Connection  Connection      `cbor:"20,keyasint,omitempty"`
+	// AckInDoubt says that the ACK may have gone to a server that died, so that its absence proves nothing.
+	// Our own re-INVITE then waits for it only until grace.
+	AckInDoubt bool `cbor:"10,keyasint,omitempty"`
+	// Outages sums those since a first INVITE's 200, in which its ACK could not have come.
+	Outages time.Duration `cbor:"13,keyasint,omitempty"`
+	// Lapses is the end of a first INVITE's Expires (RFC 3261 §13.3.1).
+	Lapses time.Time `cbor:"14,keyasint,omitzero"`
+	// Before is what a refusal of a re-INVITE restores (RFC 3261 §12.2.2).
+	Before *Refreshable `cbor:"15,keyasint,omitempty"`
+
+	remindAt time.Time
+	grace    time.Time
+	crossed  time.Time // Until when it waits for our own re-INVITE.
+}
+
+// Refreshable is what a re-INVITE changes beside the session.
+type Refreshable struct {
+	Target string        `cbor:"1,keyasint"`
+	Timer  session.Timer `cbor:"2,keyasint,omitzero"`
+}
+
+func (in *Incoming) first() bool { return in != nil && in.Kind == Initial }
+
+// Unanswered reports whether it is a first INVITE that has no final response.
+func (in *Incoming) Unanswered() bool { return in.first() && !in.Final() }
+
+func (in *Incoming) deadline() time.Time {
+	if in == nil {
+		return time.Time{}
+	}
+	return txn.Earliest(in.Deadline(), in.grace, in.crossed, in.remindAt, in.Lapses)
+}
+
+// TakeFirst takes the offer and the session timer of a first INVITE that is not refused.
+func (in *Incoming) TakeFirst(s Side, req *sipgo.Request, offer sdp.Description) {
+	s.offers().setRemote(offer)
+	in.Exchange, s.Timer = session.Begin(offer), session.RequestedTimer(req)
+	s.Route().FindDevice()
+}
+
+// send sends, or repeats, the last response.
+func (in *Incoming) send(s Side) {
+	if in.Status == 0 {
+		return
+	}
+	if in.Status == sipgo.StatusTrying || in.Status >= 300 {
+		s.wire().respond(&in.Server, txn.Content{Fields: in.Fields})
+		return
+	}
+	content := txn.Content{Fields: s.wire().introduction()}
+	if in.Kind != Reinvite {
+		content.Fields += s.RecordRoute()
+	}
+	if in.Final() {
+		content.Fields += s.Timer.ResponseFields()
+	} else if in.Provisional != Unreliable {
+		content.Fields = content.Fields.With("Require", "100rel").With("RSeq", strconv.FormatUint(uint64(in.RSeq), 10))
+	}
+	if in.Exchange.Described() {
+		content = s.Session.LocalContent(content.Fields)
+	}
+	s.wire().respond(&in.Server, content)
+}
+
+// Finish gives the final response.
+func (in *Incoming) Finish(s Side, status int) {
+	if in.Before != nil && status >= 300 {
+		s.Target, s.Timer = in.Before.Target, in.Before.Timer
+		s.Route().followDialog()
+	}
+	in.Status, in.Offer, in.Provisional, in.Before = status, sdp.Description{}, min(in.Provisional, Reliable), nil
+	in.Lapses, in.remindAt, in.crossed = time.Time{}, time.Time{}, time.Time{}
+	in.AwaitAck(s.Now)
+	in.send(s)
+}
+
+func (in *Incoming) settle(s Side) {
+	if in == nil || in.Final() {
+		return
+	}
+	switch {
+	case !s.Audio.Anchor.IsValid():
+	case in.first():
+		in.settleFirst(s)
+	case s.Out == nil:
+		in.crossed = time.Time{}
+		in.settleReinvite(s)
+	}
+	if in.Connection == Severed && s.State == Ringing && in.Status > sipgo.StatusTrying {
+		in.Connection = SeveredAndAsked
+		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+	}
+	// 100 Trying stops the retransmissions from which another server could learn of the request.
+	if s.In != nil && in.Status == 0 && (s.Save || !in.first() || s.Call.Status().Admitted) {
+		s.Save = s.Save || !in.first()
+		in.Status = sipgo.StatusTrying
+		in.send(s)
+	}
+}
+
+func (in *Incoming) settleFirst(s Side) {
+	peer := s.Call.Peer(s.Leg)
+	answered := peer != nil && peer.State == Up
+	if in.Provisional == AwaitingPrack && (in.Exchange.Described() || !answered) {
+		return // RFC 3262 §3.
+	}
+	news := !in.Exchange.Described() && peer != nil && (answered || !in.Exchange.Delayed())
+	if news && !in.Describe(s, peer) {
+		s.Call.End(routing.Incompatible, s.Now)
+		return
+	}
+	switch progress := s.Call.Status().Progress; {
+	case answered:
+		s.Call.CallerAnswered()
+		in.Accept(s, !news)
+	case progress == 0 || progress == in.Status && !news && !in.remindAt.IsZero():
+	case in.Provisional != Unreliable && in.Exchange.Delayed(): // The first reliable response would need an offer, and we have none yet.
+	default:
+		if in.Status, in.remindAt = progress, s.Now.Add(ringingEvery); in.Provisional != Unreliable {
+			in.RSeq, in.Provisional = in.RSeq+1, AwaitingPrack
+			in.AwaitAck(s.Now)
+		}
+		in.send(s)
+	}
+}
+
+// Describe makes the description for the responses to a first INVITE, and reports whether the peer's codecs allow one.
+func (in *Incoming) Describe(s Side, peer *Leg) bool {
+	o := s.offers()
+	var d sdp.Description
+	ok := true
+	if theirs := &peer.Session; in.Exchange.Delayed() {
+		d = s.Session.Describe(o.site(), o.firstFrame(), theirs.Remote.Codecs.With(theirs.Local.Codecs), theirs.Remote.Ptime)
+	} else if d, ok = o.answerTo(s.Session.Remote); !ok {
+		return false
+	}
+	s.Session.SetLocal(d, s.Rand)
+	in.Exchange = in.Exchange.Sent()
+	return ok
+}
+
+// Accept gives a first INVITE its 200 OK, which follows the save that makes the call one that survives.
+func (in *Incoming) Accept(s Side, earlyMedia bool) {
+	s.State, s.NeedsBye, s.Save = Up, true, true
+	s.Life.CallerAnswered(s.Now.UTC(), earlyMedia)
+	if s.IsPhone() && s.Path.Device == "" {
+		s.Locate(s.Phone()) // It could not be recognised once a NAT has changed its flow and its Contact.
+	}
+	s.Timer.Restart(s.Now)
+	if in.Finish(s, sipgo.StatusOK); in.Connection != Intact {
+		in.Expires = s.Now.Add(severedPatience)
+	}
+}
+
+func (in *Incoming) settleReinvite(s Side) {
+	switch peer := s.Call.Peer(s.Leg); {
+	case in.Exchange.Delayed():
+		offer := s.offers().reoffer()
+		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
+		s.Session.SetLocal(offer, s.Rand)
+		s.Save = true
+	case s.offers().takeOffer(in.Offer):
+	case peer.Session.RefusesChange || peer.State != Up:
+		s.Save = true
+		in.Finish(s, sipgo.StatusNotAcceptableHere)
+		return
+	default:
+		return
+	}
+	in.Exchange = in.Exchange.Sent()
+	in.Finish(s, sipgo.StatusOK)
+}
+
+func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
+	if in == nil || !in.Final() || in.Seq != req.CSeq().SeqNo {
+		return
+	}
+	s.In, s.SaveSoon = nil, !s.Call.Status().Ended
+	if in.first() {
+		s.Life.Acknowledged(at)
+		s.Route().FindDevice() // Its INVITE may have come before its registration was stored.
+	}
+	if !in.Exchange.Delayed() || !in.Accepted() || s.State != Up {
+		return
+	}
+	answer, _ := readDescription(&req.MessageData)
+	switch {
+	case s.offers().takeAnswer(s.Session.Local, s.Session.Origin.Version, answer):
+		s.Session.Holding, s.Save = !in.first() && !answer.Direction.Receives(), true
+	case !s.Session.Remote.Known():
+		s.Call.End(routing.Incompatible, s.Now)
+	}
+}
+
+func (in *Incoming) pracked(s Side, req *sipgo.Request) Reply {
+	rack := strings.Fields(sip.Value(req, "RAck"))
+	if in == nil || in.RSeq == 0 || len(rack) == 0 || rack[0] != strconv.FormatUint(uint64(in.RSeq), 10) {
+		return Reply{Status: sipgo.StatusCallTransactionDoesNotExists}
+	}
+	if in.Provisional == AwaitingPrack {
+		in.Provisional, in.Timer = Reliable, txn.Timer{}
+	}
+	// A PRACK cannot refuse its offer (RFC 3262 §5), so one that we cannot take gets the last answer again.
+	offer, _ := readDescription(&req.MessageData)
+	if offer.Known() && in.Exchange.Described() && s.offers().refusal(offer, false).Status == 0 {
+		s.offers().takeOffer(offer)
+	}
+	return Reply{Status: sipgo.StatusOK, Described: offer.Known()}
+}
+
+func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
+	if server.Status = sipgo.StatusOK; server.Seq >= s.NextRemote {
+		server.Status = sipgo.StatusCallTransactionDoesNotExists
+	}
+	pending := in != nil && in.Seq == server.Seq && !in.Final()
+	if pending || s.Call.Status().Admitted {
+		s.wire().respond(&server, txn.Content{})
+	}
+	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
+	if pending && in.first() {
+		s.Call.End(routing.Cancelled, at)
+	}
+}
+
+func (in *Incoming) tick(s Side) {
+	if in == nil {
+		return
+	}
+	// Every takeover restarts the transaction's timer, so this limit rests on what is stored.
+	if s.Unconfirmed() && s.Now.Sub(s.Life.Seen) > txn.Timeout+in.Outages {
+		s.Presence().vanish()
+	}
+	txn.Expired(&in.grace, s.Now)
+	txn.Expired(&in.remindAt, s.Now)
+	if txn.Expired(&in.Lapses, s.Now) {
+		s.Call.End(routing.Cancelled, s.Now)
+	}
+	if txn.Expired(&in.crossed, s.Now) {
+		s.Save = true
+		in.Finish(s, sipgo.StatusRequestPending)
+	}
+	switch in.Tick(s.Now) {
+	case txn.Resend:
+		in.send(s)
+		s.Route().check()
+	case txn.TimedOut:
+		in.timedOut(s)
+	}
+}
+
+// timedOut is for a response that was never acknowledged. RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows
+// has evidently had the 200, and an ACK that is in doubt may have been sent.
+func (in *Incoming) timedOut(s Side) {
+	if !in.Final() {
+		s.Call.End(routing.Failure{Status: sipgo.StatusGatewayTimeout, Cause: routing.Vanished.Cause}, s.Now)
+		return
+	}
+	s.In = nil
+	described := s.Session.Remote.Known()
+	excused := described && in.Connection == Intact && in.AckInDoubt
+	if in.Accepted() && s.State == Up && (!described && !s.AwaitsAnswer() || !excused && !s.Life.Audible(s.Now)) {
+		s.Presence().vanish()
+	}
+}

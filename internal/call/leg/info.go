@@ -1,0 +1,46 @@
+package leg
+
+import (
+	"slices"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	maxInfo              = 512
+	statusBadInfoPackage = 469 // RFC 6086 §11.6.
+)
+
+// informed passes DTMF on to the peer. It is not saved: a digit sent twice is worse than one lost. An INFO that
+// asks for anything else is refused, so that its sender does not believe it done.
+func informed(req *sipgo.Request, peer *Leg) Reply {
+	kind, _ := ContentType(&req.MessageData)
+	digits := (kind == "application/dtmf-relay" || kind == "application/dtmf") && len(req.Body()) <= maxInfo
+	switch {
+	case sip.Value(req, "Require") != "":
+		return Reply{Status: sipgo.StatusBadExtension, Fields: txn.Fields("").With("Unsupported", sip.Value(req, "Require"))}
+	case slices.ContainsFunc(req.Headers(), isOrder):
+		return Reply{Status: sipgo.StatusNotImplemented}
+	case !digits && sip.Value(req, "Info-Package") != "":
+		return Reply{Status: statusBadInfoPackage, Fields: "Recv-Info:\r\n"}
+	case len(req.Body()) == 0: // A keep-alive.
+	case !digits:
+		return Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
+	case peer == nil || peer.RemoteTag == "":
+	case peer.Queue.Full():
+		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
+	default:
+		peer.Queue.Add(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
+	}
+	return Reply{Status: sipgo.StatusOK}
+}
+
+// isOrder recognises the headers by which a phone's keys ask for recording, a client code or another service.
+func isOrder(h sipgo.Header) bool {
+	name := strings.ToLower(h.Name())
+	return strings.Contains(name, "record") && name != "record-route" || slices.Contains([]string{"x-clientcode", "event", "action", "x-action"}, name)
+}

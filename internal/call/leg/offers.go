@@ -1,0 +1,171 @@
+package leg
+
+import (
+	"net/netip"
+	"strconv"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/session"
+	"stayline/internal/sip/txn"
+)
+
+// crossPatience is how long a re-INVITE waits for the end of one of ours that it crossed.
+const crossPatience = 2 * time.Second
+
+// offers fits the leg's session to its anchor and its peer. Each leg has its own offer and answer, and only the codecs
+// pass from one end to the other. This file takes the end's offers, and reinvite.go makes ours.
+type offers struct{ Side }
+
+func (s offers) site() session.Site {
+	return session.Site{RTP: s.Advertised(s.Audio.Anchor), Rand: s.Rand}
+}
+
+// firstFrame returns the frame of our first offer to the end.
+func (s offers) firstFrame() sdp.Description {
+	if s.EncryptionOf(s.Leg).offered {
+		return sdp.Description{Profile: sdp.Secure, Crypto: sdp.Crypto{Tag: 1, Suite: sdp.DefaultSuite}}
+	}
+	return sdp.Description{}
+}
+
+// setRemote takes the end's description. One that aims our audio at the cluster itself, or at an address that the
+// end cannot have, is not refused, because a phone behind NAT may innocently share a private address with a
+// server. Its audio goes only to where its own packets come from.
+func (s offers) setRemote(d sdp.Description) {
+	ip := d.RTP.Addr()
+	possible := ip.IsGlobalUnicast() || ip.IsLoopback() && s.Path.Flow.Remote.Addr().IsLoopback()
+	s.Session.Remote, s.Audio.Forbidden = d, d.RTP.IsValid() && (!possible || inside(s.View, d.RTP) || inside(s.View, d.RTCP()))
+}
+
+func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {
+	fits := s.Session.TakeAnswer(offer, version, answer)
+	if fits {
+		s.setRemote(s.Session.Remote)
+	}
+	return fits
+}
+
+func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
+	var theirs *session.Session
+	if peer := s.Call.Peer(s.Leg); peer != nil {
+		theirs = &peer.Session
+	}
+	return s.Session.Answer(s.site(), offer, theirs)
+}
+
+// takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.
+func (s offers) takeOffer(offer sdp.Description) bool {
+	answer, ok := s.answerTo(offer)
+	if !ok {
+		return false
+	}
+	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
+	s.setRemote(offer)
+	s.Session.SetLocal(answer, s.Rand)
+	s.Session.Holding, s.Session.RefusesChange = s.State == Up && !offer.Direction.Receives(), false
+	return true
+}
+
+// refusal returns that of a re-INVITE or UPDATE which comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2), if it does.
+// A re-INVITE that crosses ours waits until the end has refused ours. With 491, linphone and pjsua would drop a
+// hold, and an end that needs a new anchor would be silent through the back-off.
+func (s offers) refusal(offer sdp.Description, invite bool) Reply {
+	in, mayWait, described := s.In, invite && s.State == Up && !s.Out.replacing(), s.Session.Remote.Known()
+	switch {
+	case !invite && !offer.Known():
+		return Reply{}
+	case s.Out != nil && !mayWait && (invite || s.State == Up || !described) || s.Ack.Waiting():
+		return Reply{Status: sipgo.StatusRequestPending}
+	case in != nil && (!in.Final() && (invite || !in.Exchange.Described()) || in.Accepted() && !described), !invite && !s.Audio.Anchor.IsValid():
+		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", strconv.Itoa(s.Rand.IntN(3)))}
+	case s.Session.Downgrades(offer):
+		return Reply{Status: sipgo.StatusNotAcceptableHere}
+	}
+	return Reply{}
+}
+
+// reinvited takes the end's re-INVITE. We answer it ourselves, and the peer hears of it only if its codec must change.
+func (s offers) reinvited(req *sipgo.Request, server txn.Server) {
+	offer, refusal := ReadOffer(req)
+	if refusal.Status == 0 {
+		refusal = s.refusal(offer, true)
+	}
+	if refusal.Status != 0 {
+		s.Replies.give(s.Side, server, refusal)
+		return
+	}
+	s.takeInvite(req, &Incoming{Server: server, Offer: offer})
+}
+
+func (s offers) takeInvite(req *sipgo.Request, in *Incoming) {
+	s.In, in.Exchange, in.Before = in, session.Begin(in.Offer), &Refreshable{s.Target, s.Timer}
+	if s.Out != nil {
+		in.crossed = s.Now.Add(crossPatience)
+		if !s.Out.Proceeding { // Ours or its refusal may be lost, and this may be the end's last copy.
+			s.Out.send(s.Side)
+		}
+	}
+	s.Path.StaleContact, s.Replacement.Callback = false, "" // Our 200 has the new Contact.
+	s.refreshed(req)
+	if peer := s.Call.Peer(s.Leg); peer != nil {
+		peer.Session.RefusesChange = false
+	}
+}
+
+func (s offers) updated(req *sipgo.Request) Reply {
+	offer, refusal := ReadOffer(req)
+	if refusal.Status == 0 {
+		refusal = s.refusal(offer, false)
+	}
+	if refusal.Status != 0 {
+		return refusal
+	}
+	if offer.Known() && !s.takeOffer(offer) {
+		return Reply{Status: sipgo.StatusNotAcceptableHere}
+	}
+	s.refreshed(req)
+	return Reply{Status: sipgo.StatusOK, Refreshes: true, Described: offer.Known()}
+}
+
+// refreshed takes the target and the session timer of a re-INVITE or UPDATE.
+func (s offers) refreshed(req *sipgo.Request) {
+	target, timer := s.Target, s.Timer
+	s.Refresh(&req.MessageData)
+	s.Route().followDialog()
+	if s.State == Up {
+		s.Timer.Renew(session.RequestedTimer(req), s.Now)
+	}
+	s.SaveSoon = true
+	s.Save = s.Save || s.Target != target || s.Timer.Seconds != timer.Seconds || s.Timer.Ours != timer.Ours
+}
+
+// inside reports whether an address and port are the cluster's own.
+func inside(view *cluster.View, to netip.AddrPort) bool {
+	if _, service := view.Addresses[to.Addr()]; service {
+		return true
+	}
+	serves := func(e ident.Endpoint) bool {
+		return e.Addr() == to.Addr() && to.Port()-e.Port() < uint16(ident.PortCount)
+	}
+	for _, address := range view.Addresses {
+		if address.Public == to.Addr() {
+			return true
+		}
+	}
+	for _, server := range view.Servers {
+		if serves(server.Endpoint) {
+			return true
+		}
+	}
+	for _, member := range view.Members.List {
+		if serves(member.Endpoint) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,347 @@
+package leg
+
+import (
+	"cmp"
+	"net/netip"
+	"strconv"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/session"
+	"stayline/internal/sip/txn"
+)
+
+// Phase is how far a first INVITE of ours has come.
+type Phase uint8
+
+// It goes from Prepared to Sent, and from there to Cancelled if its leg leaves.
+const (
+	Sent Phase = iota
+	Prepared
+	Cancelled
+	// CancelMissed says that the CANCEL found no INVITE, which may yet arrive.
+	CancelMissed
+)
+
+// Outgoing is an INVITE of ours, until its final response. The methods that a leg calls at every step or for any
+// message take a nil Outgoing for none.
+type Outgoing struct {
+	txn.Client `cbor:"1,keyasint"`
+	// Offer is absent if the caller made none; the end's 200 then has one.
+	Offer       sdp.Description `cbor:"2,keyasint,omitzero"`
+	Version     uint32          `cbor:"3,keyasint,omitempty"`
+	Credentials credentials     `cbor:"4,keyasint,omitzero"`
+	Fields      txn.Fields      `cbor:"6,keyasint,omitempty"`
+	// BeforeAck says that it was sent before the end's first ACK, so that a 481 may mean only that our 200 is late.
+	BeforeAck bool `cbor:"16,keyasint,omitempty"`
+	// Fresh is the dialog that it starts, if that is to replace the leg's.
+	Fresh *dialog.Dialog `cbor:"17,keyasint,omitempty"`
+	// withAck says that an earlier INVITE's ACK was sent along with it.
+	withAck bool
+
+	// The rest is for a first INVITE, which is one with a URI.
+	URI   string `cbor:"5,keyasint,omitempty"`
+	Hops  int    `cbor:"7,keyasint,omitempty"`
+	Phase Phase  `cbor:"18,keyasint,omitempty"`
+	// GiveUp is when to try elsewhere, if there has been no response at all.
+	GiveUp time.Time `cbor:"9,keyasint,omitzero"`
+	RSeq   uint32    `cbor:"10,keyasint,omitempty"`
+	// Elsewhere says that another leg answered, so that the phone shows no missed call (RFC 3326).
+	Elsewhere bool `cbor:"12,keyasint,omitempty"`
+	// SentBy is the address in its Via, which names the transaction even when we send from another.
+	SentBy netip.AddrPort `cbor:"13,keyasint,omitzero"`
+	// ViaGone says that this address is gone, and with it the INVITE's responses.
+	ViaGone bool `cbor:"14,keyasint,omitempty"`
+	// Location goes beside the offer, in an emergency call.
+	Location *Document `cbor:"31,keyasint,omitempty"`
+	// Forks are its early dialogs other than the leg's own.
+	Forks []fork `cbor:"30,keyasint,omitempty"`
+}
+
+func (o *Outgoing) first() bool     { return o != nil && o.URI != "" }
+func (o *Outgoing) replacing() bool { return o != nil && o.Fresh != nil }
+
+// Unsent reports whether it is a first INVITE that waits for Release.
+func (o *Outgoing) Unsent() bool { return o != nil && o.Phase == Prepared }
+
+func (o *Outgoing) deadline() time.Time {
+	if o == nil {
+		return time.Time{}
+	}
+	return txn.Earliest(o.Deadline(), o.GiveUp)
+}
+
+// Prepare makes this the leg's first INVITE, for the given waiting end. The save that follows holds enough to repeat
+// or cancel it.
+func (o *Outgoing) Prepare(s Side, waiting *Leg) {
+	s.State, s.Out, s.Save = Ringing, o, true
+	o.URI, o.Phase, o.SentBy, o.Method, o.Seq = s.Target, Prepared, s.Advertised(s.Path.Flow.Local), sipgo.INVITE, s.Next()
+	codecs := waiting.Session.Remote.Codecs
+	if waiting.State == Up {
+		// The waiting end can be offered another codec, if the new one has none of those in use.
+		codecs = waiting.Session.Codecs().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+	}
+	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams()) {
+		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
+		codecs = sdp.Common
+	}
+	if len(codecs) > 0 {
+		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
+		o.Version = s.Session.Number(&o.Offer, s.Rand)
+	}
+}
+
+// Release sends a prepared INVITE.
+func (o *Outgoing) Release(s Side) {
+	o.Phase = Sent
+	o.start(s)
+}
+
+// open numbers and sends an INVITE in an established dialog. It does not wait in the queue.
+func (o *Outgoing) open(s Side) {
+	s.Out = o
+	s.Queue.withdraw()
+	o.Seq, o.Version = s.Next(), s.Session.Number(&o.Offer, s.Rand)
+	o.start(s)
+}
+
+func (o *Outgoing) start(s Side) {
+	o.Client = s.wire().begin(sipgo.INVITE, o.Seq)
+	o.send(s)
+}
+
+func (o *Outgoing) send(s Side) {
+	supported := "timer, replaces"
+	if o.first() && o.Offer.Known() {
+		supported += ", 100rel"
+	}
+	fields := s.wire().introduction().With("Supported", supported) + s.Timer.RequestFields() + o.Fields + o.Credentials.Fields
+	if s.State == Clearing {
+		// An end that has the INVITE takes this for a copy, and repeats its response. Any other refuses it without
+		// ringing (RFC 3261 §8.2.2.3), and takes the original for a copy if that is still on its way.
+		fields = fields.With("Require", "x-cancelled")
+	}
+	s.wire().sendCopy(o.dialog(s.Leg), dialog.Request{Method: sipgo.INVITE, Seq: o.Seq, MaxForwards: o.Hops, Content: o.content(s.Leg, fields)})
+}
+
+func (o *Outgoing) content(l *Leg, fields txn.Fields) txn.Content {
+	return o.Location.attach(l.Session.Content(fields, &o.Offer, o.Version))
+}
+
+// dialog returns the leg's as the INVITE was sent in it, before any response changed it.
+func (o *Outgoing) dialog(l *Leg) *dialog.Dialog {
+	d := l.Dialog
+	if o.first() {
+		d.Target, d.RemoteTag, d.Routes = o.URI, "", nil
+	} else if o.replacing() {
+		d = *o.Fresh
+	}
+	return &d
+}
+
+// forget gives up a re-INVITE whose response cannot come. The end may have accepted it, so one that replaces the
+// dialog is repeated instead.
+func (o *Outgoing) forget(l *Leg) {
+	if o.replacing() {
+		o.Proceeding = false
+		return
+	}
+	l.Ack.addUnseen(o.Seq)
+	l.Out = nil
+}
+
+// response takes any response to any INVITE of ours, even to an earlier owner's.
+func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
+	seq, tag := res.CSeq().SeqNo, res.To().Params.GetOr("tag", "")
+	if res.StatusCode >= 300 {
+		d := o.dialog(s.Leg)
+		d.CallID, d.RemoteTag = res.CallID().Value(), tag
+		s.wire().send(d, dialog.Request{Method: sipgo.ACK, Seq: seq})
+	}
+	switch answered := s.Life.Answered(); {
+	case o != nil && o.Matches(res):
+		o.ownResponse(s, res)
+	case res.IsProvisional() && s.Ours && o == nil && (!answered || tag != "" && tag != s.RemoteTag):
+		s.dismiss(res, flow, s.Next) // A copy of the INVITE came after its CANCEL, or after the end had forgotten it.
+	case !res.IsSuccess():
+	case tag != s.RemoteTag || !answered:
+		s.dismiss(res, flow, s.Next) // A second fork beyond a proxy answered.
+	default:
+		s.Ack.send(s, seq)
+	}
+}
+
+func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
+	switch {
+	case res.IsProvisional() && o.Phase == CancelMissed:
+		// The end would only repeat its refusal of the CANCEL, so its early dialog gets BYE (RFC 3261 §15).
+		if res.To().Params.GetOr("tag", "") != "" {
+			s.Establish(res)
+			o.Expires = s.Now
+		}
+	case res.IsProvisional():
+		o.proceeding(s, res)
+	case s.State != Clearing && !res.IsSuccess() &&
+		(o.Credentials.answer(res, s.TrunkOf(s.Leg), o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
+		s.Queue.withdraw()
+		o.Seq, o.RSeq, o.Forks, s.Save = s.Next(), 0, nil, s.Save || o.first() || o.replacing()
+		o.start(s)
+	case o.replacing():
+		s.Out = nil
+		s.Replacement.answered(s, o, res)
+	case !o.first():
+		s.Out = nil
+		s.offers().answered(o, res)
+	case res.IsSuccess():
+		o.accepted(s, res)
+	default:
+		if s.State != Clearing {
+			s.Call.Refused(s.Leg, res)
+		} else if o.Phase == CancelMissed && res.StatusCode == sipgo.StatusBadExtension {
+			o.clearUnanswered(s) // It may have answered the original, and forgotten that transaction.
+		}
+		s.Out, s.Queue = nil, nil
+	}
+}
+
+func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
+	if o.first() && res.StatusCode != sipgo.StatusTrying {
+		s.establish(res)
+	}
+	expires := o.Expires
+	if o.Provisional(); !o.first() || o.Phase >= Cancelled {
+		o.Expires = expires // Only a ringing phone may take its time.
+		return
+	}
+	o.GiveUp = time.Time{}
+	if res.StatusCode == sipgo.StatusTrying || s.State == Clearing {
+		return
+	}
+	reliable := sip.HasOption(res, "Require", "100rel")
+	if reliable {
+		rseq, err := strconv.ParseUint(sip.Value(res, "RSeq"), 10, 32)
+		if err != nil || o.RSeq != 0 && uint32(rseq) != o.RSeq+1 {
+			return // RFC 3262 §4.
+		}
+		o.RSeq = uint32(rseq)
+		rack := strconv.FormatUint(rseq, 10) + " " + strconv.FormatUint(uint64(o.Seq), 10) + " INVITE"
+		s.Queue.Add(sipgo.PRACK, txn.Content{Fields: txn.Fields("").With("RAck", rack)})
+	}
+	answer, _ := readDescription(&res.MessageData)
+	s.Call.Progressed(s.Leg, Progress{Status: res.StatusCode, EarlyMedia: s.offers().takeAnswer(o.Offer, o.Version, answer), Reliable: reliable})
+}
+
+// accepted takes the 200 to a first INVITE.
+func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
+	s.establish(res)
+	s.Life.CalleeAnswered(s.Now)
+	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields}
+	s.Replacement.noteAbilities(res)
+	s.Queue.drop(sipgo.CANCEL)
+	s.Route().followDialog()
+	d, _ := readDescription(&res.MessageData)
+	switch {
+	case o.Offer.Known():
+		if d.Known() && !s.offers().takeAnswer(o.Offer, o.Version, d) {
+			s.Session.Remote = sdp.Description{}
+		}
+	case d.Known():
+		s.offers().setRemote(d)
+		s.Ack.Exchange = session.OfferReceived
+		if s.EncryptionOf(s.Leg).offered && d.Crypto.Suite == "" && s.State != Clearing {
+			s.Call.Failed(s.Leg, routing.Incompatible, false)
+		}
+	}
+	s.Ack.send(s, o.Seq)
+	switch {
+	case s.State == Clearing:
+		s.Save = true
+	case !s.Session.Remote.Known():
+		s.Call.Failed(s.Leg, routing.Incompatible, false)
+	default:
+		s.State = Up
+		s.Timer.Renew(session.GrantedTimer(res), s.Now)
+		s.Call.Answered(s.Leg)
+	}
+}
+
+// cancel waits for a provisional response (RFC 3261 §9.1).
+func (o *Outgoing) cancel(s Side) {
+	if !o.Proceeding || o.Phase >= Cancelled {
+		return
+	}
+	var content txn.Content
+	if o.Elsewhere {
+		content.Fields = content.Fields.With("Reason", `SIP;cause=200;text="Call completed elsewhere"`)
+	}
+	o.Phase, o.Timer, s.Queue = Cancelled, txn.Timer{Expires: s.Now.Add(txn.Timeout)}, nil
+	s.Queue.Add(sipgo.CANCEL, content)
+}
+
+// cancelAnew has a first INVITE whose fate is unknown cancelled from the start. It may be ringing, so there is no
+// wait for a provisional response.
+func (o *Outgoing) cancelAnew() { o.Proceeding, o.Phase, o.Next = true, Sent, time.Time{} }
+
+// cancelAnswered gives the INVITE's final response a last chance to come. It may have been sent already, to a
+// server or on a connection that died.
+func (o *Outgoing) cancelAnswered(s Side, res *sipgo.Response) {
+	if !res.IsSuccess() {
+		// If the first copy is merely late, only the response to another can tell us that it rings.
+		o.start(s)
+		o.Phase, o.Expires, s.Save = CancelMissed, s.Now.Add(txn.Timeout), true
+		return
+	}
+	if o.Phase, o.Expires = Cancelled, s.Now.Add(txn.T2+txn.T1); o.ViaGone {
+		o.Expires = s.Now
+	}
+	s.RemoteTag = cmp.Or(s.RemoteTag, res.To().Params.GetOr("tag", "")) // It has the tag of the INVITE's responses (§9.2).
+}
+
+// clearUnanswered ends the dialog of a cancelled INVITE whose final response never came, in case that was a 200.
+func (o *Outgoing) clearUnanswered(s Side) {
+	s.Queue.drop(sipgo.CANCEL)
+	s.Save = true // An heir that repeated the INVITE could lose the end's tag.
+	// If the INVITE had no offer, the ACK would need the answer to one that we never saw.
+	if s.NeedsBye = s.RemoteTag != ""; s.NeedsBye && o.Offer.Known() {
+		s.wire().send(&s.Dialog, dialog.Request{Method: sipgo.ACK, Seq: o.Seq})
+	}
+}
+
+func (o *Outgoing) tick(s Side) {
+	if o == nil {
+		return
+	}
+	action := o.Tick(s.Now)
+	if (txn.Expired(&o.GiveUp, s.Now) || action == txn.TimedOut) && s.Calling() {
+		noResponse(s)
+	}
+	switch action {
+	case txn.Resend:
+		o.send(s)
+		s.Route().check()
+	case txn.TimedOut:
+		if o.Phase >= Cancelled && s.IsPhone() && s.Path.Retry() {
+			o.cancelAnew()
+			return
+		}
+		if o.first() {
+			o.clearUnanswered(s)
+		}
+		if s.Replacement.dropReinvite(s); s.State == Up {
+			s.offers().timedOut()
+		}
+	}
+}
+
+func noResponse(s Side) {
+	if s.IsPhone() {
+		s.Call.Failed(s.Leg, routing.Unreachable, true)
+	} else {
+		s.Call.Failed(s.Leg, routing.Unavailable, true)
+	}
+}

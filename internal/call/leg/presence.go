@@ -1,0 +1,101 @@
+package leg
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/liveness"
+	"stayline/internal/call/path"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/txn"
+)
+
+// Presence sends the probes that package liveness wants, and clears an end that is found to be gone.
+type Presence struct{ Side }
+
+// settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
+func (s Presence) settleProbe() {
+	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding)
+	s.Life.Tick(s.Now)
+	if s.probeAt = (time.Time{}); s.State != Up || s.Unconfirmed() || !s.mayProbe() {
+		return
+	}
+	sparing := uint16(s.Seq) >= maxPerEpoch/2 // Each probe takes a CSeq.
+	switch due := s.Life.NextProbe(sparing); {
+	case due.After(s.Now):
+		s.probeAt = due
+	case s.Life.Probe(sparing) && !s.Reinvite.Wanted:
+		s.Reinvite.Wanted = true
+		s.offers().settle()
+	default:
+		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+	}
+}
+
+// mayProbe lets a probe go ahead of a re-INVITE that waits for its carrier's turn.
+func (s Presence) mayProbe() bool {
+	return s.Out == nil && len(s.Queue) == 0 && (!s.Reinvite.Wanted || s.Reinvite.Waiting() && !s.offers().outdated())
+}
+
+// settleNews acts on what has been learnt of the end in this step.
+func (s Presence) settleNews() {
+	news := s.Life.TakeNews()
+	s.SaveSoon = s.SaveSoon || news.Save && s.Life.Answered() && !s.Call.Status().Recorded
+	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back) {
+		s.Ack.send(s.Side, s.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
+	}
+}
+
+// Inquire asks whom the leg's open bill wants asked, and reports whether that can be closed.
+func (s Presence) Inquire() (settled bool) {
+	next := s.Life.Inquire(s.Now, liveness.Ways{Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching()})
+	if next.AskAnchor {
+		s.Reports = append(s.Reports, s.Audio.Anchor)
+	}
+	if next.Settled || !s.Life.HoldsBye() {
+		s.Queue.drop(sipgo.OPTIONS)
+	} else if next.AskEnd && len(s.Queue) == 0 {
+		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+	}
+	return next.Settled
+}
+
+func (s Presence) tickSession() {
+	switch {
+	case !txn.Expired(&s.Timer.Due, s.Now):
+	case s.Timer.Ours || s.Life.Audible(s.Now):
+		// An end whose audio flows may have sent its refresh to a server that died, so it is asked.
+		s.Reinvite.Wanted = true
+	default:
+		s.vanish()
+	}
+}
+
+// unanswered handles a request of ours that timed out, and reports whether the end stays in the call.
+func (s Presence) unanswered() bool {
+	quiet := s.Now.Sub(s.Life.Known())
+	stays := quiet < liveness.AudibleFor || s.Path.Lost() && s.IsPhone() && quiet < path.ReconnectTime
+	if !stays {
+		s.vanish()
+	}
+	return stays
+}
+
+// vanish clears an end that went without a BYE.
+func (s Presence) vanish() {
+	s.Call.Departed(s.Leg, routing.Vanished, s.Now)
+	s.Life.Vanished()
+}
+
+// disowned clears an end that no longer knows the dialog. One that was there a moment ago, or until an outage,
+// hung up, and its BYE was lost.
+func (s Presence) disowned() {
+	why := routing.Vanished
+	if s.Life.Missing || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter {
+		why = routing.Completed
+	}
+	s.Call.Departed(s.Leg, why, s.Now)
+	s.Life.Disowned()
+}

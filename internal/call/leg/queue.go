@@ -1,0 +1,153 @@
+package leg
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+const maxQueued = 32
+
+// Queue holds our requests other than INVITE and ACK. Only the first is in flight, so that they arrive in order.
+type Queue []*request
+
+// request has no Seq until it is sent.
+type request struct {
+	txn.Client  `cbor:"1,keyasint"`
+	Content     txn.Content `cbor:"2,keyasint,omitzero"`
+	Credentials credentials `cbor:"3,keyasint,omitzero"`
+	// Fork is the early dialog that it belongs to, if the leg has since followed another.
+	Fork *dialog.Dialog `cbor:"4,keyasint,omitempty"`
+}
+
+// Add queues a request.
+func (q *Queue) Add(method sipgo.RequestMethod, content txn.Content) {
+	*q = append(*q, &request{Client: txn.Client{Method: method}, Content: content})
+}
+
+// Full reports whether an end's request that would add to the queue must be refused.
+func (q *Queue) Full() bool { return len(*q) >= maxQueued }
+
+func (q *Queue) drop(methods ...sipgo.RequestMethod) {
+	*q = slices.DeleteFunc(*q, func(r *request) bool { return slices.Contains(methods, r.Method) })
+}
+
+// head returns the first request, or nil.
+func (q *Queue) head() *request {
+	if len(*q) == 0 {
+		return nil
+	}
+	return (*q)[0]
+}
+
+func (q *Queue) pop()           { *q = (*q)[1:] }
+func (q *Queue) inFlight() bool { return len(*q) > 0 && q.head().Seq != 0 }
+
+func (q *Queue) deadline() time.Time {
+	if r := q.head(); r != nil {
+		return r.Deadline()
+	}
+	return time.Time{}
+}
+
+// withdraw gives up the request in flight, of which no copy may follow a higher CSeq. What must arrive goes again
+// under a new number. A digit sent twice is worse than one lost.
+func (q *Queue) withdraw() {
+	if !q.inFlight() {
+		return
+	}
+	if r := q.head(); r.Method == sipgo.INFO || r.Method == sipgo.OPTIONS {
+		q.pop()
+	} else {
+		r.Client, r.Credentials = txn.Client{Method: r.Method}, credentials{}
+	}
+}
+
+func (q *Queue) settle(s Side) {
+	r := q.head()
+	if r == nil || q.inFlight() {
+		return
+	}
+	if s.Out != nil && !s.Out.first() && !s.Out.Proceeding {
+		return // It would overtake a re-INVITE whose first copy was lost, which the end would then refuse.
+	}
+	if r.Method == sipgo.CANCEL {
+		r.Seq = s.Out.Seq
+	} else {
+		r.Seq = s.Next()
+	}
+	r.Client = s.wire().begin(r.Method, r.Seq)
+	r.send(s)
+}
+
+func (r *request) send(s Side) {
+	d, content := cmp.Or(r.Fork, &s.Dialog), r.Content
+	content.Fields += r.Credentials.Fields
+	switch r.Method {
+	case sipgo.CANCEL:
+		d = s.Out.dialog(s.Leg)
+	case sipgo.NOTIFY, sipgo.REFER:
+		content.Fields += s.wire().contact()
+	}
+	s.wire().sendCopy(d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
+}
+
+func (q *Queue) response(s Side, res *sipgo.Response) {
+	r := q.head()
+	switch {
+	case r == nil || !r.Matches(res):
+		return
+	case res.IsProvisional():
+		r.Provisional()
+		return
+	case r.Method != sipgo.CANCEL && !res.IsSuccess() && r.Credentials.answer(res, s.TrunkOf(s.Leg), cmp.Or(r.Fork, &s.Dialog).URI(), r.Content.Body):
+		r.Client = txn.Client{Method: r.Method}
+		return
+	}
+	q.pop()
+	switch failed := dialogFailed(res.StatusCode); {
+	case r.Method == sipgo.CANCEL:
+		s.Out.cancelAnswered(s, res)
+	case r.Method == sipgo.NOTIFY:
+		s.SaveSoon = true
+	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
+		s.Call.End(routing.ServerLost, s.Now)
+	case r.Method == sipgo.BYE && !failed:
+		s.Life.Cleared()
+	case s.State == Clearing && (r.Method == sipgo.BYE || r.Method == sipgo.OPTIONS) && failed:
+		s.Life.Disowned()
+	case r.Method == sipgo.OPTIONS && failed:
+		s.Reinvite.Wanted = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
+	}
+}
+
+func (q *Queue) tick(s Side) {
+	r := q.head()
+	if r == nil {
+		return
+	}
+	switch r.Tick(s.Now) {
+	case txn.Resend:
+		if r.Method == sipgo.OPTIONS && s.State == Up { // Some ends ignore it, so a re-INVITE asks in place of a copy.
+			q.pop()
+			s.Reinvite.Wanted = true
+			s.Life.Insist()
+			return
+		}
+		r.send(s)
+		s.Route().check()
+	case txn.TimedOut:
+		switch q.pop(); {
+		case r.Method == sipgo.OPTIONS && s.State != Clearing:
+			s.Presence().unanswered()
+		case r.Method == sipgo.BYE && s.IsPhone() && s.Path.Retry():
+			s.NeedsBye = true
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package leg
+
+import (
+	"net/netip"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/routing"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/session"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// maxRefusals bounds the re-INVITEs that an end may refuse in a row for a passing reason.
+	maxRefusals = 30
+	// maxEarlyRefusals bounds those of a caller who may not have had our 200 yet.
+	maxEarlyRefusals = 5
+)
+
+// outdated reports whether the end has no audio until it accepts a re-INVITE.
+func (s offers) outdated() bool { return s.Session.Outdated(s.Advertised(s.Audio.Anchor)) }
+
+// wanted returns the codecs that the end must fit: those of its peer's waiting offer, or else of its session.
+func (s offers) wanted() sdp.Codecs {
+	switch peer := s.Call.Peer(s.Leg); {
+	case peer == nil || peer.State != Up:
+		return nil
+	case peer.In != nil && peer.In.Offer.Known():
+		return peer.In.Offer.Codecs
+	default:
+		return peer.Session.Codecs()
+	}
+}
+
+func (s offers) reoffer() sdp.Description { return s.Session.Reoffer(s.site(), s.wanted()) }
+
+// want has the end sent a re-INVITE after wait, or at its carrier's next turn after that.
+func (s offers) want(wait time.Duration) {
+	s.Reinvite.Wanted, s.Reinvite.NotBefore, s.Reinvite.NeedsTurn = true, s.Now.Add(wait), s.Trunk != ""
+	s.tick()
+}
+
+func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.outdated(), s.Rand)) }
+
+func (s offers) tick() {
+	s.Reinvite.Tick(s.Now, func() time.Time { return s.Trunks.Pace(s.Trunk, s.Now) })
+}
+
+// settle sends a re-INVITE if the end needs one and the dialog is free for it.
+func (s offers) settle() {
+	if s.State != Up || s.Out != nil || s.Ack.Waiting() || !s.Audio.Anchor.IsValid() || s.Reinvite.Waiting() {
+		return
+	}
+	// An end that has no audio is given no time for an ACK in doubt, which may be bound for a lost address as well.
+	in, outdated := s.In, s.outdated()
+	if in != nil && (!in.Final() || in.Accepted() && (!in.AckInDoubt || !in.grace.IsZero() && !outdated)) {
+		return
+	}
+	// Codecs change at one end at a time, or the two could swap for ever.
+	answerLost := !s.Session.Remote.Known() && (in == nil || in.Interval > txn.T1) // A copy of our 200 has drawn no ACK.
+	if !s.Reinvite.Wanted && !answerLost && !outdated && (!s.Session.Mismatches(s.wanted()) || s.Call.Peer(s.Leg).Out != nil) {
+		return
+	}
+	s.Queue.drop(sipgo.OPTIONS) // The re-INVITE asks the same.
+	if s.Queue.inFlight() && !outdated {
+		return // Only an end without audio is worth withdrawing a request for.
+	}
+	out := &Outgoing{withAck: s.Ack.Repeat, BeforeAck: in != nil && in.Kind != Reinvite && s.Reinvite.Refusals < maxEarlyRefusals}
+	s.Ack.repeat(s.Side)
+	out.Offer = s.reoffer()
+	s.Audio.offerOnward(s.Side, &out.Offer)
+	out.open(s.Side)
+	s.Save = s.Save || s.Recovery().mayGoUnheard() && out.Seq != s.savedSeq+1 && !opensEpoch(out.Seq)
+}
+
+// answered takes the final response to our re-INVITE.
+func (s offers) answered(out *Outgoing, res *sipgo.Response) {
+	if res.IsSuccess() {
+		s.accepted(out, res)
+		return
+	}
+	s.Reinvite.Refusals++
+	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
+	switch status := res.StatusCode; {
+	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:
+		s.NeedsBye = false
+		s.Presence().disowned()
+	case dialogFailed(status) && !out.BeforeAck:
+		s.timedOut()
+	case s.Reinvite.Refusals > maxRefusals:
+		s.refused()
+	case status == sipgo.StatusRequestPending && s.Replacement.unstick(s.Side):
+	case status == sipgo.StatusRequestPending:
+		s.wantAfterGlare()
+	case status == sipgo.StatusInternalServerError && out.withAck && s.Reinvite.Refusals == 1: // It overtook that ACK, which has come by now.
+		s.want(0)
+	case s.Timer.Raise(res):
+		s.want(0)
+	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
+		s.want(session.RetryWait(res, s.Rand))
+	default:
+		s.refused()
+	}
+}
+
+func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
+	local, remote, target := s.Session.Local, s.Session.Remote, s.Target
+	s.Refresh(&res.MessageData)
+	s.Path.StaleContact, s.Replacement.Callback = false, ""
+	moved := s.Audio.moveOnward(s.Side, out.Offer)
+	s.Route().followRedirection()
+	if moved || s.View.Addresses[s.Audio.Anchor.Addr()].Fixed {
+		// Leaving a fixed anchor waits for no save, since an heir would offer another too. The end sends to the new
+		// one already, and in a takeover these saves would hold up the claims.
+		local.RTP, local.Crypto.Key = out.Offer.RTP, out.Offer.Crypto.Key
+	}
+	s.Route().followDialog()
+	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(out.Offer, out.Version, answer) {
+		// An end that accepts with no usable answer goes on as before, at our new address.
+		s.Session.Local, s.Session.Origin.Version, s.Session.RefusesChange = out.Offer, out.Version, true
+		if remote.Codecs.Shared(out.Offer.Codecs) == nil {
+			s.Session.Local.Codecs = local.Codecs
+		}
+	}
+	if s.In != nil && s.In.Accepted() {
+		s.In = nil
+	}
+	s.Ack, s.Reinvite.Wanted, s.Reinvite.Refusals = Ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, false, 0
+	s.Timer.Renew(session.GrantedTimer(res), s.Now)
+	s.Ack.send(s.Side, out.Seq)
+	// Narrowing our own offer to the codecs in use is no change.
+	local.Codecs = local.Codecs.Shared(remote.Codecs)
+	remote.Codecs = remote.Codecs.Shared(local.Codecs)
+	s.SaveSoon = true
+	s.Save = s.Save || !local.Equal(&s.Session.Local) || !remote.Equal(&s.Session.Remote) || target != s.Target
+	s.checkCodecs()
+}
+
+// refused leaves the session as it was (RFC 3261 §14.1), which ends the call only if that has no audio.
+func (s offers) refused() {
+	if s.outdated() {
+		if s.want(time.Second); s.Reinvite.Refusals >= 3 {
+			s.Call.Departed(s.Leg, routing.AudioLost, s.Now)
+		}
+		return
+	}
+	s.Reinvite.Wanted, s.Reinvite.Refusals, s.Session.RefusesChange, s.Audio.Onward = false, 0, true, netip.AddrPort{}
+	s.Timer.Refused(s.Now)
+	s.checkCodecs()
+}
+
+// checkCodecs ends a call whose ends share no codec, once both have refused to change.
+func (s offers) checkCodecs() {
+	own, peer := &s.Session, s.Call.Peer(s.Leg)
+	if peer != nil && own.RefusesChange && peer.Session.RefusesChange && own.Codecs().Shared(peer.Session.Codecs()) == nil {
+		s.Call.End(routing.Incompatible, s.Now)
+	}
+}
+
+func (s offers) timedOut() {
+	if s.Presence().unanswered() {
+		s.Session.RefusesChange = true
+		s.want(time.Second)
+	}
+}

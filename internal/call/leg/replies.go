@@ -1,0 +1,69 @@
+package leg
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const keptReplies = 4
+
+// Reply is our final response to a request that was answered at once.
+type Reply struct {
+	Seq    uint32     `cbor:"1,keyasint"`
+	Status int        `cbor:"2,keyasint"`
+	Fields txn.Fields `cbor:"3,keyasint,omitempty"`
+	// Refreshes adds our Contact and the session timer, and Described the session's Local description.
+	Refreshes bool `cbor:"4,keyasint,omitempty"`
+	Described bool `cbor:"5,keyasint,omitempty"`
+}
+
+func (r Reply) send(s Side, server txn.Server) {
+	content := txn.Content{Fields: r.Fields}
+	if r.Refreshes {
+		content.Fields += s.wire().introduction() + s.Timer.ResponseFields()
+	}
+	if r.Described {
+		content = s.Session.LocalContent(content.Fields)
+	}
+	server.Status = r.Status
+	s.wire().respond(&server, content)
+}
+
+// Replies holds our answers to the end's last few requests, for their retransmissions.
+type Replies struct {
+	Kept []Reply `cbor:"1,keyasint,omitempty"`
+
+	// overStream is the last that went over a connection, on which the end will not repeat its request.
+	overStream *sentReply
+}
+
+type sentReply struct {
+	server txn.Server
+	reply  Reply
+	at     time.Time
+}
+
+func (r *Replies) give(s Side, server txn.Server, reply Reply) {
+	reply.Seq = server.Seq
+	r.Kept = append(r.Kept[max(0, len(r.Kept)-keptReplies+1):], reply)
+	if reply.send(s, server); server.Flow.Transport != sip.UDP {
+		r.overStream = &sentReply{server, reply, s.Now}
+	}
+}
+
+func (r *Replies) find(seq uint32) (Reply, bool) {
+	if i := slices.IndexFunc(r.Kept, func(reply Reply) bool { return reply.Seq == seq }); i >= 0 {
+		return r.Kept[i], true
+	}
+	return Reply{}, false
+}
+
+// repeatAfter repeats a reply that the fault which began at the given time may have taken.
+func (r *Replies) repeatAfter(s Side, fault time.Time) {
+	if last := r.overStream; last != nil && sentNear(last.at, fault) {
+		last.reply.send(s, last.server)
+	}
+}

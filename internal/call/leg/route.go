@@ -1,0 +1,223 @@
+package leg
+
+import (
+	"net/netip"
+	"slices"
+
+	"stayline/internal/call/path"
+	"stayline/internal/sip"
+	"stayline/internal/sip/registrar"
+)
+
+// Route moves a leg from one flow to another, as its Path chooses them, and repeats there what was in flight.
+type Route struct{ Side }
+
+// FindDevice looks up a caller's registration, if its flow is one that a takeover would not bring back.
+func (s Route) FindDevice() {
+	if s.IsPhone() && s.Path.Device == "" && s.State != Clearing && (!s.datagrams() || s.View.Addresses[s.Path.Flow.Local.Addr()].Fixed) {
+		s.Locate(s.Phone())
+	}
+}
+
+// check is for an end that has left a message unanswered.
+func (s Route) check() {
+	if s.IsPhone() && s.Path.Check() {
+		s.Locate(s.Phone())
+	}
+}
+
+// Located takes the phone's present registrations.
+func (s Route) Located(contacts []registrar.Contact) {
+	device := s.Path.Device
+	finding := s.Path.Update(s.View, contacts, s.Target)
+	if device != s.Path.Device && !s.Unconfirmed() { // Its ACK brings a save.
+		s.noteChange()
+	}
+	if finding != path.Nothing && s.takeSpare() || finding == path.Returned && !s.Path.Guessed && s.View.Reachable(s.Path.Flow.Local.Addr()) {
+		s.resend()
+	}
+}
+
+// FlowFailed says that a message found no connection on the leg's flow.
+func (s Route) FlowFailed() {
+	if s.In != nil && s.State == Ringing {
+		s.In.Connection = max(s.In.Connection, Severed)
+	}
+	switch s.Ack.doubt(s.Side); {
+	case s.Out.first() && !s.IsPhone() && !s.Out.Proceeding:
+		if s.Calling() {
+			noResponse(s.Side)
+		}
+		s.Out = nil
+	case s.takeSpare() || s.Trunk != "" && s.Path.Dial == "" && !s.datagrams() && s.takeTrunkFlow():
+		s.resend()
+	default:
+		s.lose()
+	}
+}
+
+func (s Route) lose() {
+	s.Life.Disconnect(s.Now)
+	s.Path.Lose(s.Now)
+}
+
+func (s Route) use(flow sip.Flow) {
+	if in := s.In; in != nil && flow.Transport == sip.UDP && in.Flow.Transport == sip.UDP && flow.Remote == s.Path.Flow.Remote {
+		in.Flow.Local = flow.Local
+	} else if in != nil {
+		in.Flow = flow
+	}
+	if flow != s.Path.Flow {
+		s.noteChange()
+	}
+	s.Path.Use(flow)
+}
+
+func (s Route) takeSpare() bool {
+	flow, found := s.Path.TakeSpare(s.View)
+	if found {
+		s.use(flow)
+	}
+	return found
+}
+
+func (s Route) takeTrunkFlow() bool {
+	flow, found := s.Path.Among(path.Reachable(s.View, s.Trunks.Flows(s.Trunk)))
+	if !found {
+		return false
+	}
+	if flow.Transport != sip.UDP {
+		s.Path.Dial = sip.WithoutPort(s.TrunkOf(s.Leg).Host)
+	}
+	s.use(flow)
+	return true
+}
+
+// sendFromHome gives the end a flow from this server. A phone is looked for all the same, until it answers there.
+func (s Route) sendFromHome() {
+	old := s.Path.Flow
+	s.use(sip.Flow{Transport: old.Transport, Local: s.Home, Remote: old.Remote})
+	if s.Path.Guessed = s.IsPhone(); s.Path.Guessed {
+		s.Path.Proxy.Leave(old.Local.Addr())
+	}
+}
+
+// leaveAddress finds another way to an end whose service address is no longer reachable.
+func (s Route) leaveAddress() {
+	switch {
+	case s.Trunk != "" && s.takeTrunkFlow() || s.takeSpare():
+	case s.datagrams() || s.Path.Dial != "":
+		s.sendFromHome()
+	default:
+		s.lose()
+	}
+}
+
+// followPhone moves a phone to the flow of its latest request: it has reconnected, or its NAT has changed.
+func (s Route) followPhone(flow sip.Flow) {
+	if old := s.Path.Flow; !s.IsPhone() || flow == old || old.Transport == sip.TLS && flow.Transport != sip.TLS {
+		return
+	}
+	lost := s.Path.Lost()
+	s.use(flow)
+	if s.Path.Found(); lost {
+		s.resendRequests()
+	}
+}
+
+// followDialog points a carrier's flow at the next hop that its dialog names. A phone's requests keep to its
+// flow, since that is the only way through its NAT; so do those of a carrier that names a private address.
+func (s Route) followDialog() {
+	flow := &s.Path.Flow
+	hop, ok := s.NextHop(flow.Transport)
+	if ok && !s.IsPhone() && s.datagrams() && scopeOf(hop.Addr()) == scopeOf(flow.Remote.Addr()) && !inside(s.View, hop) {
+		flow.Remote = hop
+	}
+}
+
+func scopeOf(ip netip.Addr) [3]bool {
+	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
+}
+
+// tick looks for a lost end again, while there is something to send it.
+func (s Route) tick() {
+	if s.Path.Proxy.CheckDue(s.Now, s.State == Up && s.Replacement.ByInvite && s.Path.Proxy.Gone(s.View)) {
+		s.Reinvite.Wanted = true
+	}
+	if !s.Path.LookDue(s.Now) || s.In == nil && s.Out == nil && len(s.Queue) == 0 && !s.Ack.awaited(s.Now) {
+		return
+	}
+	if s.IsPhone() {
+		s.Path.Look()
+		s.Locate(s.Phone())
+		s.lose()
+		return
+	}
+	if s.Trunk != "" {
+		s.takeTrunkFlow()
+	}
+	s.resend()
+}
+
+// resend repeats whatever is in flight, on the present flow. The time limits stay as they were.
+func (s Route) resend() {
+	if s.In != nil {
+		s.In.send(s.Side)
+	}
+	s.resendRequests()
+}
+
+func (s Route) resendRequests() {
+	out, transport := s.Out, s.Path.Flow.Transport
+	// The ACKs that went before a re-INVITE died with it.
+	if s.Ack.awaited(s.Now) || !s.datagrams() && out != nil && !out.first() {
+		s.Ack.Repeat = true
+		s.Ack.repeat(s.Side)
+	}
+	// An INVITE that a later request has followed had its provisional response, and is not sent again.
+	if out != nil && !out.Unsent() && (!out.Proceeding || !out.first() && out.Seq == s.Seq) {
+		out.Insist(s.Now, transport)
+		out.send(s.Side)
+	}
+	if s.Queue.inFlight() {
+		s.Queue.head().Insist(s.Now, transport)
+		s.Queue.head().send(s.Side)
+	}
+}
+
+// A drain with fixed addresses takes its addresses with it. While they still work, each end on them is moved off.
+
+// mayLeave reports whether the end should be moved off a leaving address now.
+func (s Route) mayLeave() bool {
+	return s.State == Up && !s.Session.RefusesChange && !s.View.Leaving(s.Home.Addr())
+}
+
+func (s Route) leaving() bool { return s.View.Leaving(s.Path.Flow.Local.Addr()) && s.mayLeave() }
+
+// redirected reports whether our Contact names this server in place of the flow's address. The re-INVITE itself
+// keeps to the old flow, which a NAT admits.
+func (s Route) redirected() bool { return s.datagrams() && s.leaving() }
+
+// followRedirection is for an end that has accepted such a re-INVITE.
+func (s Route) followRedirection() {
+	if s.redirected() {
+		s.sendFromHome()
+		s.Life.Reroute()
+	}
+}
+
+func (s Route) settleLeaving() {
+	if s.Out != nil || s.Queue.inFlight() || s.Audio.needsOnward(s.Side) { // A request on the new flow could overtake one on the old.
+		return
+	}
+	from := s.Path.Flow.Local
+	if s.leaving() {
+		s.Path.Spare = slices.DeleteFunc(s.Path.Spare, func(f sip.Flow) bool { return s.View.Leaving(f.Local.Addr()) })
+		if !s.takeSpare() && s.Trunk != "" {
+			s.takeTrunkFlow()
+		}
+	}
+	if s.Path.Flow.Local != from || s.Audio.Onward.IsValid() && s.mayLeave() || s.redirected() {
+		s.Reinvite.Wanted = true
+	}
+}

@@ -1,0 +1,139 @@
+package leg
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/path"
+	"stayline/internal/call/routing"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+)
+
+// Call is all that a leg knows of its call, and all that it can do to it.
+type Call interface {
+	Status() Status
+	// Peer returns the leg that the given one hears, or nil.
+	Peer(l *Leg) *Leg
+	AddLeg(state State, party routing.Party, way path.Path) *Leg
+	// End clears every leg. Departed is for an end that was talking, and ends the call unless that can do without it.
+	End(why routing.Failure, at time.Time)
+	Departed(l *Leg, why routing.Failure, at time.Time)
+
+	// These tell what has become of our first INVITE. After Failed, Refused or Redial the leg is Clearing.
+	Progressed(l *Leg, progress Progress)
+	Answered(l *Leg)
+	Refused(l *Leg, res *sipgo.Response)
+	Failed(l *Leg, failure routing.Failure, failOver bool)
+	Redial(l *Leg)
+
+	// CallerAnswered says that the caller is being given its 200.
+	CallerAnswered()
+	Referred(l *Leg, req *sipgo.Request) Reply
+	DialogReplaced(l *Leg)
+}
+
+// Status is how far a call has come.
+type Status struct {
+	// Admitted says that it has been saved. Nothing is sent before that.
+	Admitted                  bool
+	Answered, Ended, Recorded bool
+	Transferring              bool
+	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
+	Progress int
+}
+
+// Progress is a callee's provisional response.
+type Progress struct {
+	Status int
+	// EarlyMedia says that it had a usable answer.
+	EarlyMedia, Reliable bool
+}
+
+// Trunks is what a call needs to know about carriers.
+type Trunks interface {
+	// Flows lead from the trunk's pinned address to its hosts, healthy ones first; none if it is down.
+	Flows(trunk string) []sip.Flow
+	// AllFlows also has those that seem to be down, last.
+	AllFlows(trunk string) []sip.Flow
+	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
+	Pace(trunk string, now time.Time) time.Time
+}
+
+// Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.
+type Allocation struct {
+	Leg  ID
+	Near netip.Addr
+}
+
+// Message is a packet for an end.
+type Message struct {
+	sip.Packet
+	// Anchor is the end's. The message may tell the end that it hears nothing more, so it follows any order to that effect.
+	Anchor netip.AddrPort
+	// Repeated marks a request that the call sends again when its address moves.
+	Repeated bool
+}
+
+// Effects are what legs ask of their call's owner. Package call describes them.
+type Effects struct {
+	Save, SaveSoon bool
+	Messages       []Message
+	Phones         []Phone
+	Allocations    []Allocation
+	Reports        []netip.AddrPort
+}
+
+// Locate asks for a phone's registrations.
+func (e *Effects) Locate(phone Phone) {
+	if !slices.Contains(e.Phones, phone) {
+		e.Phones = append(e.Phones, phone)
+	}
+}
+
+// Turn is one step of a call as its legs see it: the world, and their effects so far.
+type Turn struct {
+	Now       time.Time
+	View      *cluster.View
+	Directory directory.Directory
+	Rand      *rand.Rand
+	// Home is a reachable service address of this server, with the SIP port.
+	Home   netip.AddrPort
+	Trunks Trunks
+	Call   Call
+	// FaultAt is the start of the outage of which the step's event tells, if it does.
+	FaultAt time.Time
+	Effects
+
+	// answeredBy is the flow of the event, if that is a response to an INVITE.
+	answeredBy sip.Flow
+}
+
+// On returns a leg as it acts in this turn.
+func (t *Turn) On(l *Leg) Side { return Side{l, t} }
+
+// Advertised returns one of our addresses as ends know it.
+func (t *Turn) Advertised(local netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(t.View.Advertised(local.Addr()), local.Port())
+}
+
+// NewCallID returns a SIP Call-ID.
+func (t *Turn) NewCallID() string { return fmt.Sprintf("%016x%08x", t.Rand.Uint64(), t.Rand.Uint32()) }
+
+// TrunkOf returns the zero Trunk for a leg that has none.
+func (t *Turn) TrunkOf(l *Leg) directory.Trunk {
+	if l.Trunk == "" {
+		return directory.Trunk{}
+	}
+	trunk, _ := t.Directory.Trunk(l.Trunk)
+	return trunk
+}
+
+// noteChange asks for a save that nothing waits for. A call that is not admitted has its first still to come.
+func (t *Turn) noteChange() { t.SaveSoon = t.SaveSoon || t.Call.Status().Admitted }

@@ -1,0 +1,123 @@
+package leg
+
+import (
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/cluster"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, NOTIFY"
+
+// wire writes a leg's messages. It is the only part that adds to the turn's Messages.
+type wire struct{ Side }
+
+func (w wire) origin(flow sip.Flow) dialog.Origin {
+	return dialog.Origin{Transport: flow.Transport, Address: w.Advertised(flow.Local)}
+}
+
+// begin starts the transaction of a request that is being sent now.
+func (w wire) begin(method sipgo.RequestMethod, seq uint32) txn.Client {
+	w.Life.Asked(seq, w.Now)
+	client := txn.Start(w.Now, method, seq, w.Path.Flow.Transport)
+	client.Insist(w.Now, w.Path.Flow.Transport)
+	return client
+}
+
+// send is for a request that has no transaction, and so is sent once.
+func (w wire) send(d *dialog.Dialog, r dialog.Request) {
+	w.Messages = append(w.Messages, w.write(d, r))
+}
+
+// sendCopy is for the request of a transaction.
+func (w wire) sendCopy(d *dialog.Dialog, r dialog.Request) {
+	if w.Path.Guessed {
+		w.Route().lose()
+	}
+	m := w.write(d, r)
+	m.Repeated = true
+	w.Messages = append(w.Messages, m)
+}
+
+func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
+	flow := w.Path.Flow
+	if w.Path.Lost() && !w.View.Reachable(flow.Local.Addr()) {
+		w.Route().lose() // No failure is reported from an address that is gone.
+	}
+	if by := w.answeredBy; r.Method == sipgo.ACK && w.Path.Guessed && by.Remote == flow.Remote && w.View.Reachable(by.Local.Addr()) {
+		flow = by // A NAT admits that, and the guess only once the phone has followed our Contact.
+	}
+	via := w.origin(flow)
+	if w.Out.first() && r.Seq == w.Out.Seq {
+		via.Address = w.Out.SentBy
+	}
+	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: w.Path.Dial}, Anchor: w.Audio.Anchor}
+}
+
+// accept begins the transaction of an end's request. A carrier that does not ask for symmetric responses
+// gets them on the port in its Via (RFC 3261 §18.2.2).
+func (w wire) accept(req *sipgo.Request, flow sip.Flow) txn.Server {
+	server := txn.Accept(req, flow, w.LocalTag)
+	if via := req.Via(); !w.IsPhone() && flow.Transport == sip.UDP && !via.Params.Has("rport") {
+		if sentBy, ok := sip.UDP.Literal(via.SentBy()); ok && sentBy.Addr() == flow.Remote.Addr() {
+			server.Flow.Remote = sentBy
+		}
+	}
+	return server
+}
+
+func (w wire) respond(server *txn.Server, content txn.Content) {
+	w.Messages = append(w.Messages, Message{Packet: sip.Packet{Flow: server.Flow, Data: server.Response(content)}, Anchor: w.Audio.Anchor})
+}
+
+// introduction returns the headers of a message that sets up or refreshes the dialog.
+func (w wire) introduction() txn.Fields { return w.contact().With("Allow", allowed) }
+
+func (w wire) contact() txn.Fields {
+	flow := w.Path.Flow
+	if w.Route().redirected() {
+		flow.Local = w.Home
+	}
+	return txn.Fields("").With("Contact", w.Contact(w.origin(flow)))
+}
+
+// Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
+// ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
+func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
+	t := Turn{View: view}
+	switch m := m.(type) {
+	case *sipgo.Request:
+		server := txn.Accept(m, flow, "gone")
+		if server.Status = sipgo.StatusCallTransactionDoesNotExists; m.Method == sipgo.BYE {
+			server.Status = sipgo.StatusOK
+		}
+		if !m.IsAck() {
+			t.On(&Leg{}).wire().respond(&server, txn.Content{})
+		}
+	case *sipgo.Response:
+		if m.CSeq().MethodName == sipgo.INVITE {
+			t.dismiss(m, flow, func() uint32 { return m.CSeq().SeqNo + 1 })
+		}
+	}
+	return t.Messages
+}
+
+// dismiss ends the dialog of a response to an INVITE that we no longer want answered. next numbers its BYE.
+func (t *Turn) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
+	l := &Leg{Dialog: dialog.Answered(res)}
+	l.Path.Flow = flow
+	w := t.On(l).wire()
+	if res.IsProvisional() {
+		invite := l.Dialog
+		invite.RemoteTag, invite.Routes = "", nil
+		w.send(&invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
+	} else {
+		w.send(&l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: res.IsSuccess()})
+	}
+	// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
+	if res.StatusCode < 300 && l.RemoteTag != "" {
+		w.send(&l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: next(), OwnBranch: true})
+	}
+}

@@ -1,0 +1,209 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/path"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip/txn"
+)
+
+// maxLegs is for the life of one call.
+const maxLegs = 250
+
+// step is a call while it handles one event. It passes the event to the parts that it concerns, and sets the order
+// in which they then move.
+type step struct {
+	*call
+	leg.Turn
+	env *Env
+	// out has the effects that no leg can have.
+	out Effects
+}
+
+func (c *call) begin(env *Env) *step {
+	s := &step{call: c, env: env, Turn: leg.Turn{
+		Now: env.Now, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
+	}}
+	s.Call = bridge{s}
+	return s
+}
+
+// Step notes what the event says, and then does whatever the call's state calls for. Since the second part
+// looks only at the state, it is the same for a new owner as for the old.
+func (c *call) Step(env *Env, event Event) Effects {
+	s := c.begin(env)
+	faults{s}.allowForStall(event)
+	switch e := event.(type) {
+	case Invited:
+		s.invited(e)
+	case Received:
+		s.received(e)
+	case Located:
+		s.located(e)
+	case Resolved:
+		s.Hunt.resolved(s, e)
+	case Anchored:
+		s.anchored(e)
+	case Counted:
+		s.limits.counted(s, e)
+	case Reported:
+		if l := s.findLeg(func(l *leg.Leg) bool {
+			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Bill != nil)
+		}); l != nil {
+			l.Audio.Report(s.On(l), e.Report)
+		}
+	case FlowFailed:
+		faults{s}.flowFailed(e)
+	case Adopted:
+		faults{s}.adopted(e)
+	case Moved:
+		faults{s}.moved(e)
+	case AnchorLost:
+		faults{s}.anchorLost(e)
+	case Resumed:
+		faults{s}.resumed(e)
+	case HangUp:
+		s.end(routing.ByOperator, s.Now)
+	case JoinFailed:
+		transfers{s}.joinFailed()
+	case FoundRinging:
+		s.Pickup.found(s, e.Call)
+	case Alerted:
+		s.Alarm.alerted()
+	}
+	return s.settle()
+}
+
+func (s *step) received(e Received) {
+	l := s.legOf(e.Message)
+	if taken := l != nil && s.On(l).Inbox().Take(leg.Received(e)); !taken && s.Admitted && (l != nil || !s.GaveAway) {
+		s.Messages = append(s.Messages, Stray(s.View, e.Message, e.Flow)...)
+	}
+}
+
+func (s *step) located(e Located) {
+	for _, l := range s.Legs {
+		if l.Phone() == e.Phone && e.Err == nil {
+			s.On(l).Route().Located(e.Contacts)
+		}
+	}
+	s.Hunt.located(s, e)
+	s.Alarm.located(s, e)
+}
+
+func (s *step) anchored(e Anchored) {
+	switch l := s.leg(e.Leg); {
+	case l == nil || l.State == leg.Clearing:
+	case e.Err == nil && s.findLeg(func(l *leg.Leg) bool { return l.Audio.Uses(e.Anchor) }) != nil:
+		l.Audio.AskAgain() // An address's new holder cannot know what the last one gave out just before.
+	default:
+		l.Audio.Allocated(s.On(l), e.Anchor, e.Err)
+	}
+}
+
+// settle runs the timers, then moves every part as far as it can go. A part that moves may free another.
+func (s *step) settle() Effects {
+	if txn.Expired(&s.Until, s.Now) {
+		s.end(routing.TooLong, s.Now)
+	}
+	s.eachLeg(leg.Side.Tick)
+	transfers{s}.tick()
+	s.Pickup.settle(s)
+	s.Hunt.settle(s)
+	s.eachLeg(leg.Side.SettleAnchor)
+	s.Hunt.prepareInvites(s)
+	s.eachLeg(leg.Side.SettleAnswer)
+	s.eachLeg(leg.Side.SettleSession)
+	s.limits.counting = s.limits.counting || s.Save && s.limits.needsCount(s.call)
+	s.Hunt.releaseInvites(s)
+	if s.Alarm.settle(s) {
+		s.Alarm = nil
+	}
+	s.settleBills()
+	for _, l := range s.Legs {
+		s.On(l).SettleRequests(s.findLeg(func(next *leg.Leg) bool { return next.CallsBackFrom(l) }) != nil)
+	}
+	s.Legs = slices.DeleteFunc(s.Legs, (*leg.Leg).Cleared)
+	return s.effects()
+}
+
+func (s *step) eachLeg(f func(leg.Side)) {
+	for _, l := range s.Legs {
+		f(s.On(l))
+	}
+}
+
+func (s *step) settleBills() {
+	s.followAnswer(s.leg(callerLeg))
+	open := false
+	for _, l := range s.Legs {
+		if l.Life.Bill != nil && s.On(l).Presence().Inquire() {
+			s.closeBill(l)
+			s.Save = true // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
+		}
+		open = open || l.Life.Bill != nil
+	}
+	if s.Ended && !s.Recorded && !open {
+		s.out.Record, s.Save = s.giveRecord(), true
+	}
+}
+
+func (s *step) effects() Effects {
+	if s.Save {
+		s.Admitted, s.limits.saved, s.SaveSoon = true, s.Uses(), false
+		for _, l := range s.Legs {
+			l.Saved()
+		}
+	}
+	out := s.out
+	out.Save, out.SaveSoon, out.Done = s.Save, s.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
+	out.Send, out.Locate, out.Allocate, out.Ask = s.Messages, s.Phones, s.Allocations, s.Reports
+	return out
+}
+
+func (s *step) addLeg(state leg.State, party routing.Party, way path.Path) *leg.Leg {
+	s.LastLeg++
+	l := leg.New(s.Record.ID, s.Epoch, s.LastLeg, state, party, way, s.Now)
+	s.Legs = append(s.Legs, l)
+	return l
+}
+
+// end starts to clear every leg. The call lasted until the given time, unless its legs' bills say less.
+func (s *step) end(why routing.Failure, at time.Time) {
+	if s.Ended {
+		return
+	}
+	if s.Transfer != nil {
+		transfers{s}.notify(sipgo.StatusRequestTerminated)
+	}
+	s.Ended, s.Save = true, true
+	s.noteEnd(why, at)
+	for _, l := range s.Legs {
+		if l.In.Unanswered() {
+			l.Place.Refusal = why.Status
+			l.In.Finish(s.On(l), why.Status)
+		}
+		s.leave(l)
+	}
+	s.Hunt, s.Transfer, s.Pickup, s.Until = nil, nil, nil, time.Time{}
+}
+
+// leave takes a leg out of the call and into its record.
+func (s *step) leave(l *leg.Leg) {
+	if l.State == leg.Clearing {
+		return
+	}
+	paired := slices.Index(s.Pair[:], l.ID)
+	if l.Contacted() {
+		s.openBill(l, s.Ended && l.State == leg.Up && paired >= 0, s.Now)
+	}
+	if paired >= 0 {
+		s.Pair[paired] = 0
+	}
+	s.On(l).Leave()
+}

@@ -1,0 +1,61 @@
+package session
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const maxRetryAfter = 10 * time.Second
+
+// Schedule says whether the end is to get a re-INVITE, and when it may.
+type Schedule struct {
+	// Wanted says that it must get one even if nothing changes. None is sent before NotBefore.
+	Wanted    bool      `cbor:"1,keyasint,omitempty"`
+	NotBefore time.Time `cbor:"2,keyasint,omitzero"`
+	// NeedsTurn says that at NotBefore it has still to take its turn among its carrier's re-INVITEs.
+	NeedsTurn bool `cbor:"3,keyasint,omitempty"`
+	// Refusals counts those in a row.
+	Refusals int `cbor:"4,keyasint,omitempty"`
+}
+
+// Waiting reports whether no re-INVITE may be sent yet.
+func (s *Schedule) Waiting() bool { return !s.NotBefore.IsZero() }
+
+// Tick ends a wait that is over. turn takes the carrier's next turn, and returns when that is.
+func (s *Schedule) Tick(now time.Time, turn func() time.Time) {
+	if txn.Expired(&s.NotBefore, now) && s.NeedsTurn {
+		s.NeedsTurn, s.NotBefore = false, turn()
+		txn.Expired(&s.NotBefore, now)
+	}
+}
+
+// GlareWait is the wait after a 491 (RFC 3261 §14.1), which is longer for the side that made the Call-ID. It is short
+// for an urgent re-INVITE, without which the end has no audio.
+func (s *Schedule) GlareWait(ownCallID, urgent bool, random *rand.Rand) time.Duration {
+	const unit = 10 * time.Millisecond
+	switch {
+	case urgent:
+		return unit * time.Duration(10*min(s.Refusals, 10)+random.IntN(20))
+	case ownCallID:
+		return unit * time.Duration(210+random.IntN(190))
+	}
+	return unit * time.Duration(1+random.IntN(200))
+}
+
+// RetryWait is the wait after a passing refusal. It has a random part, so that the calls which a carrier refused
+// together do not return together.
+func RetryWait(res *sipgo.Response, random *rand.Rand) time.Duration {
+	wait := time.Second
+	digits, _, _ := strings.Cut(strings.NewReplacer(";", " ", "(", " ").Replace(sip.Value(res, "Retry-After")), " ")
+	if seconds, err := strconv.ParseUint(digits, 10, 16); err == nil {
+		wait = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	return wait + time.Duration(1+random.IntN(500))*time.Millisecond
+}

@@ -1,0 +1,190 @@
+// Package session holds one dialog's offers and answers (RFC 3264), its session timer (RFC 4028) and the schedule of
+// its re-INVITEs, all as plain data. It sends nothing, and knows the other end of the call only by its codecs.
+package session
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/txn"
+)
+
+// Exchange is how far the offer and answer of one INVITE have come (RFC 6337 §2.2).
+//
+//	the end's INVITE has an offer, or its 200 to ours has:  OfferReceived  -> AnswerSent
+//	the end's INVITE has none:                              OfferRequested -> OfferSent, answered in the ACK
+type Exchange uint8
+
+// The states of an Exchange.
+const (
+	NoExchange Exchange = iota
+	OfferReceived
+	AnswerSent
+	OfferRequested
+	OfferSent
+)
+
+// Begin returns the state after an INVITE with the given description, which is unknown if it has none.
+func Begin(offer sdp.Description) Exchange {
+	if offer.Known() {
+		return OfferReceived
+	}
+	return OfferRequested
+}
+
+// Sent returns the state once our description has been given.
+func (e Exchange) Sent() Exchange {
+	if e.Delayed() {
+		return OfferSent
+	}
+	return AnswerSent
+}
+
+// Delayed reports whether the offer is ours to make, because the INVITE had none.
+func (e Exchange) Delayed() bool { return e == OfferRequested || e == OfferSent }
+
+// Described reports whether our messages in this exchange carry the session's Local description.
+func (e Exchange) Described() bool { return e == AnswerSent || e == OfferSent }
+
+// Session is what has been agreed with one end.
+type Session struct {
+	// Local and Remote are the last descriptions that were accepted: ours and the end's.
+	Local  sdp.Description `cbor:"1,keyasint,omitzero"`
+	Remote sdp.Description `cbor:"2,keyasint,omitzero"`
+	// Origin goes with Local. Version is the highest ever used, which a refused offer leaves ahead of Origin's.
+	Origin  sdp.Origin `cbor:"3,keyasint,omitzero"`
+	Version uint32     `cbor:"4,keyasint"`
+	// Key is our SRTP key. It is ahead of Local's while the end has not accepted a new one.
+	Key string `cbor:"5,keyasint,omitempty"`
+	// Holding says that the end has put the call on hold.
+	Holding bool `cbor:"6,keyasint,omitempty"`
+	// RefusesChange says that the end has refused an offer, and is not asked again until something else changes.
+	RefusesChange bool `cbor:"7,keyasint,omitempty"`
+}
+
+// Site is where our descriptions tell the end to send, and the source of their keys and identifiers.
+type Site struct {
+	RTP  netip.AddrPort
+	Rand *rand.Rand
+}
+
+// Codecs returns those on which the end and we agree, under the end's numbers.
+func (s *Session) Codecs() sdp.Codecs {
+	if !s.Local.Known() {
+		return s.Remote.Codecs
+	}
+	return s.Remote.Codecs.Shared(s.Local.Codecs)
+}
+
+// Describe fills a frame, which says how the audio is carried, with our address, our key and the codecs.
+func (s *Session) Describe(at Site, frame sdp.Description, codecs sdp.Codecs, ptime int) sdp.Description {
+	frame.RTP, frame.RTCPPort, frame.Codecs, frame.Ptime = at.RTP, 0, codecs, ptime
+	if suite := frame.Crypto.Suite; suite != "" {
+		if s.Key == "" || s.Local.Known() && s.Local.Crypto.Suite != suite {
+			s.Key = sdp.NewKey(suite, at.Rand)
+		}
+		frame.Crypto.Key = s.Key
+	}
+	return frame
+}
+
+// Number returns the version under which to send a description: a new one unless it repeats the last.
+func (s *Session) Number(d *sdp.Description, random *rand.Rand) uint32 {
+	if !s.Origin.Address.IsValid() {
+		s.Origin.Session, s.Origin.Address = random.Uint32()>>1, d.RTP.Addr()
+	}
+	if s.Version != s.Origin.Version || !d.Equal(&s.Local) {
+		s.Version++
+	}
+	return s.Version
+}
+
+// SetLocal takes a description that the end cannot refuse: an answer, or an offer in a 200.
+func (s *Session) SetLocal(d sdp.Description, random *rand.Rand) {
+	version := s.Number(&d, random)
+	s.Local, s.Origin.Version = d, version
+}
+
+// TakeAnswer completes an offer of ours, and reports whether the answer fits it.
+func (s *Session) TakeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {
+	if answer.Codecs.Shared(offer.Codecs) == nil || offer.Profile == sdp.Secure && answer.Crypto.Suite != offer.Crypto.Suite {
+		return false
+	}
+	if answer.Crypto.Suite != offer.Crypto.Suite {
+		answer.Crypto = sdp.Crypto{}
+	}
+	answer.Direction |= offer.Direction.Mirror()
+	s.Local, s.Origin.Version, s.Remote, s.Holding = offer, version, answer, s.Holding && !answer.Direction.Receives()
+	return true
+}
+
+// Answer returns our answer to an offer, if the peer can take one of its codecs. Audio passes unchanged, so each end
+// is given the other's payload numbers. The peer is nil while there is none.
+func (s *Session) Answer(at Site, offer sdp.Description, peer *Session) (sdp.Description, bool) {
+	codecs, ptime := offer.Codecs, offer.Ptime
+	if peer != nil && peer.Remote.Known() {
+		codecs, ptime = peer.Codecs().Shared(offer.Codecs), peer.Remote.Ptime
+	} else if inUse := s.Local.Codecs.Shared(offer.Codecs); inUse != nil {
+		codecs = inUse
+	}
+	if codecs == nil {
+		return sdp.Description{}, false
+	}
+	offer.Direction = offer.Direction.Mirror()
+	return s.Describe(at, offer, codecs, ptime), true
+}
+
+// Mismatches reports whether the end may send a codec that is not among those wanted, and could be asked to change.
+func (s *Session) Mismatches(wanted sdp.Codecs) bool {
+	return wanted != nil && !s.RefusesChange && !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
+}
+
+// Reoffer returns the last accepted description, at the present site and with codecs that suit those wanted, if any are.
+func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
+	codecs := s.Local.Codecs
+	if inUse := codecs.Shared(s.Remote.Codecs); inUse != nil {
+		codecs = inUse
+	}
+	if s.Mismatches(wanted) {
+		codecs = wanted
+		if shared := codecs.Shared(s.Codecs()); shared != nil {
+			codecs = shared
+		}
+	}
+	return s.Describe(at, s.Local, codecs, s.Local.Ptime)
+}
+
+// Outdated reports whether the end sends its audio to another address than the given one, or with a key that we no
+// longer have.
+func (s *Session) Outdated(rtp netip.AddrPort) bool {
+	return s.Local.RTP != rtp || s.Local.Crypto.Suite != "" && s.Local.Crypto.Key != s.Key
+}
+
+// Downgrades reports whether an offer would take the encryption from the session, which keeps it for life.
+func (s *Session) Downgrades(offer sdp.Description) bool {
+	return offer.Known() && s.Remote.Crypto.Suite != "" && offer.Crypto.Suite == ""
+}
+
+// RenewKey is for a new address (RFC 4568 §7.1.4), and for a new dialog, in which the end starts its counters afresh.
+func (s *Session) RenewKey(random *rand.Rand) {
+	if s.Key != "" {
+		s.Key = sdp.NewKey(cmp.Or(s.Remote.Crypto.Suite, sdp.DefaultSuite), random)
+	}
+}
+
+// Content returns a message's headers with a description of ours, if that is known.
+func (s *Session) Content(fields txn.Fields, d *sdp.Description, version uint32) txn.Content {
+	if !d.Known() {
+		return txn.Content{Fields: fields}
+	}
+	origin := s.Origin
+	origin.Version = version
+	return txn.Content{Fields: fields, Type: sdp.ContentType, Body: d.Write(origin)}
+}
+
+// LocalContent is Content for the Local description.
+func (s *Session) LocalContent(fields txn.Fields) txn.Content {
+	return s.Content(fields, &s.Local, s.Origin.Version)
+}

@@ -1,0 +1,134 @@
+package session
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	statusIntervalTooSmall = 422
+	minSessionSeconds      = 90 // RFC 4028 §4.
+)
+
+// Timer is RFC 4028's, for one dialog. It runs only if the end asks for it.
+type Timer struct {
+	Seconds int `cbor:"1,keyasint,omitempty"`
+	// Ours says that we refresh the session. Due is then the time for that, and otherwise its expiry.
+	Ours bool      `cbor:"2,keyasint,omitempty"`
+	Due  time.Time `cbor:"3,keyasint,omitzero"`
+	// Unaware says that the end does not support the timer; a proxy asked for it.
+	Unaware bool `cbor:"4,keyasint,omitempty"`
+	// Minimum is the highest of the end's requests and 422s, which our requests must state (§7.4).
+	Minimum int `cbor:"5,keyasint,omitempty"`
+	// Lapses is when the side that does not refresh gives the session up (§10).
+	Lapses time.Time `cbor:"6,keyasint,omitzero"`
+}
+
+// Interval reads a header that has a number of seconds and parameters.
+func Interval(m sipgo.Message, name string) (seconds int, params string) {
+	digits, params, _ := strings.Cut(strings.ToLower(strings.ReplaceAll(sip.Value(m, name), " ", "")), ";")
+	n, _ := strconv.ParseUint(digits, 10, 24) // An interval that cannot be read is none.
+	return int(n), params
+}
+
+// CheckTimer returns the status and the headers that refuse a request whose interval is too short; 0 if it is not.
+func CheckTimer(req *sipgo.Request) (status int, fields txn.Fields) {
+	if seconds, _ := Interval(req, "Session-Expires"); seconds == 0 || seconds >= minSessionSeconds {
+		return 0, ""
+	}
+	return statusIntervalTooSmall, fields.With("Min-SE", strconv.Itoa(minSessionSeconds))
+}
+
+// RequestedTimer returns the timer for an end's request (§9).
+func RequestedTimer(req *sipgo.Request) Timer {
+	seconds, params := Interval(req, "Session-Expires")
+	minimum, _ := Interval(req, "Min-SE")
+	if seconds == 0 {
+		return Timer{Minimum: minimum}
+	}
+	unaware := !sip.HasOption(req, "Supported", "timer") && !sip.HasOption(req, "Require", "timer")
+	return Timer{Seconds: seconds, Ours: unaware || strings.Contains(params, "refresher=uas"), Unaware: unaware, Minimum: minimum}
+}
+
+// GrantedTimer returns the timer of a 2xx to our request. One without an interval turns it off (§7.2).
+func GrantedTimer(res *sipgo.Response) Timer {
+	seconds, params := Interval(res, "Session-Expires")
+	if seconds == 0 {
+		return Timer{}
+	}
+	return Timer{Seconds: max(seconds, minSessionSeconds), Ours: !strings.Contains(params, "refresher=uas")}
+}
+
+// Raise reports whether the response is a 422 whose minimum is news, and takes that.
+func (t *Timer) Raise(res *sipgo.Response) bool {
+	minimum, _ := Interval(res, "Min-SE")
+	raised := res.StatusCode == statusIntervalTooSmall && minimum > t.Minimum
+	if raised {
+		t.Seconds, t.Minimum = max(t.Seconds, minimum), minimum
+	}
+	return raised
+}
+
+// Renew takes the timer of a refresh that has succeeded.
+func (t *Timer) Renew(next Timer, now time.Time) {
+	next.Minimum = max(next.Minimum, t.Minimum)
+	*t = next
+	t.Restart(now)
+}
+
+// Refused has a refresh tried again before the session lapses, since only a 2xx extends it (§10).
+func (t *Timer) Refused(now time.Time) {
+	switch left := t.Lapses.Sub(now); {
+	case !t.Due.IsZero(): // The re-INVITE was no refresh.
+	case left > time.Second:
+		t.Due = now.Add(left / 2)
+	default:
+		t.Restart(now)
+	}
+}
+
+// Restart begins the interval anew.
+func (t *Timer) Restart(now time.Time) {
+	interval := time.Duration(t.Seconds) * time.Second
+	if interval == 0 {
+		return
+	}
+	t.Lapses = now.Add(interval - min(txn.Timeout, interval/3))
+	if t.Due = t.Lapses; t.Ours {
+		t.Due = now.Add(interval / 2)
+	}
+}
+
+func (t *Timer) fields(clientRefreshes bool) txn.Fields {
+	refresher := "uas"
+	if clientRefreshes {
+		refresher = "uac"
+	}
+	if t.Seconds == 0 {
+		return ""
+	}
+	return txn.Fields("").With("Session-Expires", strconv.Itoa(t.Seconds)+";refresher="+refresher)
+}
+
+// RequestFields are the headers of our INVITE.
+func (t *Timer) RequestFields() txn.Fields {
+	if t.Minimum > 0 {
+		return t.fields(t.Ours).With("Min-SE", strconv.Itoa(t.Minimum))
+	}
+	return t.fields(t.Ours)
+}
+
+// ResponseFields are the headers of our 200.
+func (t *Timer) ResponseFields() txn.Fields {
+	fields := t.fields(!t.Ours).With("Supported", "timer, replaces")
+	if t.Seconds > 0 && !t.Unaware {
+		fields = fields.With("Require", "timer")
+	}
+	return fields
+}

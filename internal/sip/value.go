@@ -1,0 +1,35 @@
+package sip
+
+import (
+	"net"
+	"net/url"
+	"strings"
+
+	sipgo "github.com/emiago/sipgo/sip"
+)
+
+var userEscapes = strings.NewReplacer("+", "%20", "%2B", "+", "%2A", "*")
+
+// URI returns a sip: URI, with the user escaped.
+func URI(user, host string) string {
+	if user == "" {
+		return "sip:" + host
+	}
+	return "sip:" + userEscapes.Replace(url.QueryEscape(user)) + "@" + host
+}
+
+// Value returns the first value of a header, or "".
+func Value(message sipgo.Message, name string) string {
+	if values := Values(message, name); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// WithoutPort returns the name or address in a host that may have a port.
+func WithoutPort(host string) string {
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		return name
+	}
+	return host
+}

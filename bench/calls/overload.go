@@ -64,6 +64,7 @@ func judgeOverload(outcomes []outcome, all []records.Record, largest string, bes
 	var setups []time.Duration
 	var refused, quick, failed, lost, misbilled, others, othersServed int
 	var example error
+	var wrongBill string
 	for _, o := range outcomes {
 		recorded := byCall[o.id]
 		no, isRefusal := errors.AsType[refusal](o.err)
@@ -76,7 +77,10 @@ func judgeOverload(outcomes []outcome, all []records.Record, largest string, bes
 				othersServed++
 			}
 			if len(recorded) != 1 || (time.Duration(recorded[0].BillableMS)*time.Millisecond-o.talked).Abs() > billingError {
-				misbilled++
+				misbilled, wrongBill = misbilled+1, fmt.Sprintf("; one talked for %v, was over after %v, and has %d records", o.talked, o.lasted-o.setup, len(recorded))
+				for _, record := range recorded {
+					wrongBill += fmt.Sprintf(", %s for %d ms", record.Cause, record.BillableMS)
+				}
 			} else if o.err != nil || recorded[0].Cause != "completed" {
 				lost, example = lost+1, errors.Join(o.err, errors.New(recorded[0].Cause))
 			}
@@ -104,5 +108,5 @@ func judgeOverload(outcomes []outcome, all []records.Record, largest string, bes
 	if example != nil {
 		text += fmt.Sprintf(" (%q)", example)
 	}
-	return text
+	return text + wrongBill
 }

@@ -7,6 +7,7 @@ was read by [the audit](audit.md), a model that had not made the change.
 
 | Test | Change and reason |
 |---|---|
+| `TestLabSharesAgainstARunningCluster` | It wanted `void` for a run without one share's log. Since `fail` outranks `void`, a starved run gives `fail` there. It now wants the missing log named, and `void` whenever the whole run passed. |
 | `TestDeletingLeavesNothingBehind`, `TestANumberMovesBetweenTenants` | The behaviour changed on purpose: a deleted tenant leaves its date, and a move must be asked for. All else is still compared. |
 
 ## In force

@@ -170,8 +170,11 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 	}
 	o.save("observed.json", observed())
 	const judging = "lab judge s.yaml --layout layout.yaml --observed observed.json --fault f1=s1 0.log"
-	o.expect(o.judged(judging+" 1.log"), judge.Pass)
-	if report := o.judged(judging); report.Verdict != judge.Void {
+	whole := o.judged(judging + " 1.log")
+	o.expect(whole, judge.Pass)
+	// A starved run may have failed, which the missing log must not hide.
+	report := o.judged(judging)
+	if !slices.Contains(report.Void, "the log of share 1 is missing or cut short") || whole.Verdict == judge.Pass && report.Verdict != judge.Void {
 		t.Errorf("the verdict without one share's log is %s", report.Verdict)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// leaderSilence is how long a follower bears with a leader whose lease nobody reports.
-	leaderSilence = 125 * time.Millisecond
+	leaderSilence = 140 * time.Millisecond
 	// False alarms raise that patience, and it falls again by a second in this many.
 	patienceRecovery = 50
 	// Members campaign in order of rank, a turn apart. The first waits a moment for the others to forget the leader.
@@ -28,7 +28,8 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 	ticker := time.NewTicker(greetLeaderEvery)
 	defer ticker.Stop()
 	var (
-		current        raftID
+		leader         seat
+		known          bool
 		since, checked = time.Now(), time.Now()
 		patience       = leaderSilence
 	)
@@ -43,13 +44,19 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		case reported = <-m.lost:
 		case <-ticker.C:
 		}
-		leader, known := leaderOf(r)
+		before := leader.ID
+		if !known || r.leaderID() != before || reported != "" {
+			leader, known = leaderOf(r)
+		}
 		// Time in which this process did not run is no evidence against the leader.
-		if leader.ID != current || time.Since(checked) > leaderSilence/2 {
-			current, since = leader.ID, time.Now()
+		if leader.ID != before || time.Since(checked) > leaderSilence/2 {
+			since = time.Now()
 		}
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
 		heard, alive := m.peers.heardWithin(leader, patience)
+		if known && alive && heard.Leader == leader.ID && heard.Stall <= 2*patience && reported == "" {
+			continue
+		}
 		sync := m.majoritySync(r, leader.ID)
 		// A leader whose disk hangs still answers, but it commits nothing, and could not even hand over.
 		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(sync, m.health.stall())

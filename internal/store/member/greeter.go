@@ -72,7 +72,7 @@ func (g *greeter) seated() (members []cluster.Member) {
 }
 
 func (g *greeter) keepGreeting(ctx context.Context, member cluster.Member) {
-	for ctx.Err() == nil {
+	for lastElection := time.Now(); ctx.Err() == nil; {
 		var elected [2]<-chan struct{}
 		for i, log := range g.logs {
 			if r := log.running(); r != nil {
@@ -81,11 +81,9 @@ func (g *greeter) keepGreeting(ctx context.Context, member cluster.Member) {
 		}
 		g.greet(ctx, member)
 		pause := greetEvery
-		for _, log := range g.logs {
-			if r := log.running(); r != nil {
-				if leader, _ := leaderOf(r); leader.Member.Endpoint == member.Endpoint {
-					pause = greetLeaderEvery
-				}
+		if g.leads(member) {
+			if pause = greetLeaderEvery; time.Since(lastElection) > steadyAfter {
+				pause = greetSteadyEvery
 			}
 		}
 		select {
@@ -93,8 +91,21 @@ func (g *greeter) keepGreeting(ctx context.Context, member cluster.Member) {
 		case <-elected[0]:
 		case <-elected[1]:
 		case <-time.After(pause):
+			continue
 		}
+		lastElection = time.Now()
 	}
+}
+
+func (g *greeter) leads(member cluster.Member) bool {
+	return slices.ContainsFunc(g.logs, func(log *supervisor) bool {
+		r := log.running()
+		if r == nil {
+			return false
+		}
+		leader, _ := leaderOf(r)
+		return leader.Member.Endpoint == member.Endpoint
+	})
 }
 
 func (g *greeter) greet(ctx context.Context, member cluster.Member) {

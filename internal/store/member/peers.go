@@ -16,7 +16,10 @@ import (
 
 const (
 	// Followers greet the leader often, which is how they notice its silence, and each other seldom.
+	// The greetings are most of an idle member's work, so they slow down once a leader has lasted.
 	greetLeaderEvery = 20 * time.Millisecond
+	greetSteadyEvery = 2 * greetLeaderEvery
+	steadyAfter      = time.Second
 	greetEvery       = 200 * time.Millisecond
 	greetPatience    = 2 * time.Second
 )

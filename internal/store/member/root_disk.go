@@ -21,6 +21,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	ledgerdisk "stayline/internal/store/replica/disk"
 )
 
 func peerURL(endpoint ident.Endpoint) string {
@@ -115,6 +116,7 @@ func (d *disk) spendVotes(term uint64, log *slog.Logger) error {
 		if !wal.Repair(log, dir) { // A crash can leave half a record.
 			return fmt.Errorf("%w: the end of the log cannot be repaired", errBroken)
 		}
+		ledgerdisk.AwaitUnlocked(dir)
 		file, err := wal.Open(log, dir, d.start)
 		if err != nil {
 			return err

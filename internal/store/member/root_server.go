@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"google.golang.org/grpc"
 
 	"stayline/internal/base/clock"
@@ -25,6 +26,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
+	ledgerdisk "stayline/internal/store/replica/disk"
 )
 
 // raftServer is one run of the etcd server. It is served here and not by etcd's embed package, whose stop waits
@@ -65,6 +67,7 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 		return nil, err
 	}
 	r.files = append(r.files, clientListener)
+	ledgerdisk.AwaitUnlocked(datadir.ToWALDir(plan.path))
 	settings := m.settings(plan, r.failure.logger(m.log))
 	if settings.PeerTLSInfo, err = r.peerTLS(m.client); err != nil {
 		return nil, err

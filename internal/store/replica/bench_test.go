@@ -2,12 +2,19 @@ package replica_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/store/replica"
@@ -116,4 +123,40 @@ func BenchmarkBatches(b *testing.B) {
 		batches = append(batches, stop()...)
 	}
 	report(b, "batch", batches)
+}
+
+// BenchmarkFloor times what a commit cannot do without: a synced write of 1 KiB, and a round trip on loopback.
+func BenchmarkFloor(b *testing.B) {
+	file, err := os.Create(filepath.Join(b.TempDir(), "log"))
+	nettest.Must(b, err)
+	defer file.Close()
+	nettest.Must(b, unix.Fallocate(int(file.Fd()), 0, 0, 16<<20))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	nettest.Must(b, err)
+	defer listener.Close()
+	go func() {
+		if echo, err := listener.Accept(); err == nil {
+			_, _ = io.Copy(echo, struct{ io.Reader }{echo})
+		}
+	}()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	nettest.Must(b, err)
+	defer conn.Close()
+	var syncs, trips []time.Duration
+	timed := func(times *[]time.Duration, write io.Writer, finish func(data []byte) error) {
+		time.Sleep(2 * time.Millisecond)
+		data, start := noise(1024), time.Now()
+		_, err := write.Write(data)
+		nettest.Must(b, errors.Join(err, finish(data)))
+		*times = append(*times, time.Since(start))
+	}
+	for b.Loop() {
+		timed(&syncs, file, func([]byte) error { return unix.Fdatasync(int(file.Fd())) })
+		timed(&trips, conn, func(data []byte) error {
+			_, err := io.ReadFull(conn, data)
+			return err
+		})
+	}
+	report(b, "sync", syncs)
+	report(b, "trip", trips)
 }

@@ -158,6 +158,7 @@ func Open(dir string) (_ *Log, err error) {
 }
 
 func (l *Log) read(start *walpb.Snapshot) (err error) {
+	AwaitUnlocked(walDir(l.dir))
 	if l.wal, err = wal.Open(zap.NewNop(), walDir(l.dir), start); err != nil {
 		return err
 	}

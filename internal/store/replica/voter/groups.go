@@ -7,7 +7,7 @@ import (
 )
 
 // A group of batches costs every member a sync and a round of messages, however little it holds. So a leader starts
-// at most this many a second, beyond a burst: a quiet cluster waits for nothing, and a busy one 2 ms on average.
+// at most this many a second, beyond a burst: a quiet cluster waits for nothing, and a busy one 3 ms on average.
 // journal/ledger-log.md has the gain.
 const (
 	groupsPerSecond = 250

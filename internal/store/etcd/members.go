@@ -127,28 +127,6 @@ func (c *Client) recall() []cluster.Member {
 	return members.List
 }
 
-// CountVoters asks the members now, since Status lags behind a restart, and stops at enough that vote.
-func (c *Client) CountVoters(ctx context.Context, members []cluster.Member, enough int) (count int) {
-	ctx, cancel := context.WithTimeout(ctx, pollPatience)
-	defer cancel()
-	c.Introduce(members...)
-	links, _ := c.ranked()
-	links = slices.DeleteFunc(links, func(l *link) bool { return !slices.Contains(members, l.member) })
-	votes := make(chan bool, len(links))
-	for _, l := range links {
-		go func() {
-			answer, err := pb.NewMaintenanceClient(l.conn).Status(ctx, &pb.StatusRequest{}, grpc.WaitForReady(true))
-			votes <- err == nil && !answer.IsLearner && answer.Leader != 0
-		}()
-	}
-	for range links {
-		if count < enough && <-votes {
-			count++
-		}
-	}
-	return count
-}
-
 // Seats reads Raft's own list of members, linearizably.
 func (c *Client) Seats(ctx context.Context) (*pb.MemberListResponse, error) {
 	return hedge(ctx, c, c.reading(nil, c.ranked), func(ctx context.Context, conn *grpc.ClientConn) (*pb.MemberListResponse, error) {

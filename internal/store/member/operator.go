@@ -35,18 +35,17 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 		return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
 	}
 	rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
-	alive := min(o.Client.CountVoters(ctx, rest, store.Majority(len(rest))), o.countLedgerVoters(ctx, rest))
-	if alive < store.Majority(len(rest)) {
+	if alive := o.countVoters(ctx, rest); alive < store.Majority(len(rest)) {
 		return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
 	}
 	_, err = o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})
 	return err
 }
 
-// countLedgerVoters stops at a majority.
-func (o Operator) countLedgerVoters(ctx context.Context, members []cluster.Member) (count int) {
-	for _, reports := range describe.Each(ctx, o.Client.Probe(), members, greetPatience, struct{}{}) {
-		if role := reports[len(reports)-1].role(); role == Leader || role == Follower {
+// countVoters counts those that have a vote in both logs, even in the middle of an election. It stops at a majority.
+func (o Operator) countVoters(ctx context.Context, members []cluster.Member) (count int) {
+	for _, reports := range describe.Each(ctx, o.Client.Probe(), members, 2*storePatience, struct{}{}) {
+		if !slices.ContainsFunc(reports, func(r report) bool { return !r.Running || r.role() == Joining }) {
 			count++
 		}
 		if count >= store.Majority(len(members)) {

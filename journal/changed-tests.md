@@ -78,3 +78,5 @@ was read by [the audit](audit.md), a model that had not made the change.
 | `TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss` and the measurement `TestReconnectTimes` waited for a phone to reconnect after a loss | `TestConnectionsOutliveTheirServer` requires that baresip and linphone ring and hang up without reconnecting. `TestWithoutMarksConnectionsAreReset` covers the reset. |
 | `FuzzStream` compared a framed message and its rest with the input | The framer now returns a size. It must lie within the input and the limit, and be the same for the message alone. |
 | An heir had to draw its address during its own write, and to leave the fence to others | That write is off the audio's path. It must hold the address before the store shows it, and not before the holder is quiet. A fence must name no suspected heir. |
+| The simulation's judge wanted each answered caller's own record to be answered | A pickup's own record has no legs, so its leg must be in exactly one other record, where its bill is checked as any other's. |
+| The digest test called `auth.Answer`; the CSV test took `from_name` for the last column | The same example runs through `auth.Challenges` beside two more. The column is named by its place. |

@@ -61,7 +61,7 @@ func run(ctx context.Context) error {
 	}
 	var addresses []netip.AddrPort
 	var last *exec.Cmd
-	for _, node := range nodes {
+	for _, node := range cluster.Nodes {
 		cmd, err := cluster.Command(*binary, node.Name)
 		if err == nil {
 			err = cmd.Start()
@@ -94,8 +94,11 @@ func run(ctx context.Context) error {
 func measure(ctx context.Context, t *town, victim *os.Process) error {
 	start := time.Now()
 	t.do(t.boot)
-	if err := t.await(ctx, 2*time.Minute, func() bool { return t.booted == len(t.phones) && t.wrong() == 0 }); err != nil {
-		return fmt.Errorf("the phones did not all start: %w", err)
+	if err := t.await(ctx, time.Minute, func() bool { return t.booted == len(t.phones) && t.wrong() == 0 }); err != nil {
+		t.do(func() {
+			err = fmt.Errorf("%d phones started, %d requests failed and %d lamps are wrong: %w", t.booted, t.failed, t.wrong(), err)
+		})
+		return err
 	}
 	fmt.Printf("%d phones registered and lit %d lamps in %.1f s\n", *phones, *phones**perPhone, time.Since(start).Seconds())
 	t.do(func() { t.calling = true; t.dial() })

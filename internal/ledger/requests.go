@@ -39,11 +39,13 @@ var (
 		command[Hold, Done](), command[Bind, Bound](), command[Dismiss, Done](),
 		command[AddRecords, Added](), command[Trim, Done](), command[GiveUp, Done](),
 		early(command[Import, Done]()), early(command[Open, Done]()),
+		command[PutNote, Noted](),
 	}
 	queries = []kind{
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),
 		query[GetPhone, Phone](), query[ListPhones, PhonePage](), query[ListNotices, Notices](),
 		query[ListChanges, Changes](), query[FindOldest, Oldest](), query[Count, Census](), early(query[GetStatus, Status]()),
+		query[ListNotes, NotePage](),
 	}
 	tags = tagsOf(commands, queries)
 )

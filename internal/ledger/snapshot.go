@@ -16,8 +16,8 @@ import (
 // recordsPerFrame keeps a backlog of records from needing one huge buffer.
 const recordsPerFrame = 4096
 
-// A snapshot is a series of frames, each with its length first: the head, each slot, and the pending records, of
-// which an empty frame is the last.
+// A snapshot is a series of frames, each with its length first: the head, each slot, the pending records and
+// the notes. An empty frame ends each of the last two.
 
 // head is all of a snapshot that is not in slots or records.
 type head struct {
@@ -84,6 +84,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		h.addresses = append(h.addresses, address{ip: a.ip, heldSince: a.heldSince, notices: a.notices.Copy()})
 	}
 	calls, phones, records := s.calls.freeze(), s.phones.freeze(), s.records.records
+	notes := s.notes.Copy()
 	return func(to io.Writer) error {
 		slices.SortFunc(h.writers, func(a, b writer) int { return cmp.Compare(a.id, b.id) })
 		slices.SortFunc(h.addresses, func(a, b address) int { return a.ip.Compare(b.ip) })
@@ -99,6 +100,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 			out.write(new(recordFrame(part)))
 		}
 		out.write(new(recordFrame))
+		writeNotes(&out, notes)
 		return out.to.Flush()
 	}
 }
@@ -168,6 +170,7 @@ func (s *State) Restore(snapshot io.Reader) error {
 		}
 		more = len(part) > 0
 	}
+	readNotes(&in, next.notes)
 	if in.err != nil {
 		return fmt.Errorf("the ledger's snapshot: %w", in.err)
 	}

@@ -37,6 +37,7 @@ type State struct {
 	phones    table[string, Phone]
 	addresses map[netip.Addr]*address
 	records   pending
+	notes     *btree.Map[string, []byte]
 
 	// The indexes follow from the rest, and are in no snapshot.
 	owned  map[ident.Incarnation]map[netip.Addr]set[ident.CallID]
@@ -52,7 +53,7 @@ type set[K comparable] map[K]struct{}
 // New returns a ledger that is empty, and refuses all but imports until Open.
 func New() *State {
 	return &State{
-		writers: map[ident.Incarnation]*writer{}, addresses: map[netip.Addr]*address{},
+		writers: map[ident.Incarnation]*writer{}, addresses: map[netip.Addr]*address{}, notes: new(btree.Map[string, []byte]),
 		owned: map[ident.Incarnation]map[netip.Addr]set[ident.CallID]{}, uses: map[string]int{}, takers: map[ident.CallID]set[ident.CallID]{},
 	}
 }

@@ -30,6 +30,7 @@ func (in *incarnation) Hold(held cluster.Address) {
 
 // Confirm implements holder.Service.
 func (in *incarnation) Confirm(held cluster.Address) {
+	in.lampLoop.Post(func() { in.lamps.Hold(held) })
 	in.trunks.Hold(held)
 }
 
@@ -43,4 +44,5 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.relay.Release(ip, heir)
 	in.mover.Release(ip)
 	in.registrarLoop.Post(func() { in.registrar.Release(ip) })
+	in.lampLoop.Post(func() { in.lamps.Release(ip) })
 }

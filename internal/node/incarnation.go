@@ -29,6 +29,7 @@ import (
 	"stayline/internal/server/health"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/transport"
@@ -63,8 +64,11 @@ type incarnation struct {
 	// The registrar has a loop of its own, so that a crowd of phones delays no call.
 	registrarLoop *loop.Real
 	registrar     *registrar.Registrar
-	// What each source has waiting on the two loops.
-	registering, calling transport.Backlog
+	// So have the lamps.
+	lampLoop *loop.Real
+	lamps    *lamps.Service
+	// What each source has waiting on the three loops.
+	registering, calling, watching transport.Backlog
 
 	serving  atomic.Bool
 	draining atomic.Bool
@@ -72,7 +76,7 @@ type incarnation struct {
 
 // incarnate runs one incarnation until it is fenced or ctx ends, and returns when nothing of it is left.
 func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, draining bool) (*incarnation, error) {
-	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New()}
+	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New()}
 	in.draining.Store(draining)
 	in.ctx, in.end = context.WithCancel(ctx)
 	var closers []func()
@@ -119,7 +123,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	n.running.Store(in)
 	in.setView(in.view)
 	n.mu.Unlock()
-	if err := runWatched(in.ctx, in.node.page.AskReplacement, in.log, in.loop, in.registrarLoop); err != nil {
+	if err := runWatched(in.ctx, in.node.page.AskReplacement, in.log, in.loop, in.registrarLoop, in.lampLoop); err != nil {
 		closers = []func(){in.mover.Close} // The loop may hold the other parts' locks, and they end with the process.
 		return nil, err
 	}
@@ -165,6 +169,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Loop: in.registrarLoop, Ledger: session, Store: root, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
 		Rand: newRand(), Log: in.log,
 	})
+	in.wireLamps(session, guard)
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: root, Self: in.self.Incarnation, SIP: cfg.SIP, Guard: guard, Send: in.transport.Send, Resolver: dns,
 		Rand: newRand(), Log: in.log,
@@ -181,6 +186,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Vitals: func() health.Vitals {
 			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
 		},
+		Secret: in.node.secret, Office: office{in},
 		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
 		},

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/transport"
 )
 
@@ -67,6 +68,7 @@ func (in *incarnation) setView(view *cluster.View) {
 func (in *incarnation) actOn(view *cluster.View) {
 	in.relay.SetView(view)
 	in.link.SetView(view)
+	in.lampLoop.Post(func() { in.lamps.SetView(view) })
 	in.marks.SetView(view)
 	// A loop that is behind goes straight to the newest view, which may give it an address that is silent until then.
 	if in.unseen.Swap(view) == nil {
@@ -135,6 +137,10 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 	switch at := in.loop.Now(); { // The loop may be seconds behind, and a BYE ends its bill.
 	case request != nil && request.Method == sipgo.REGISTER:
 		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
+	case lamps.Takes(message) && request != nil:
+		offerFairly(in.lampLoop, "lamp", lampBacklog, &in.watching, lampBacklog/2, flow, func() { in.lamps.Receive(message, flow) })
+	case lamps.Takes(message):
+		offer(in.lampLoop, "lamp", lampBacklog, func() { in.lamps.Receive(message, flow) })
 	case request != nil && in.server.Screen(request, flow, at):
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
 		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow, at) })
@@ -147,6 +153,10 @@ func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
 }
 
 func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
+	if message.Lamps != nil {
+		offer(in.lampLoop, "lamp", 2*lampBacklog, func() { in.lamps.FromPeer(from, *message.Lamps) })
+		return
+	}
 	if message.ToOwner != nil && message.ToOwner.SIP != nil {
 		_ = message.ToOwner.SIP.Parse() // To spare the loop, which reports a failure.
 	}

@@ -9,6 +9,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/base/loop"
 	"stayline/internal/base/trouble"
 	"stayline/internal/call"
@@ -20,6 +21,7 @@ import (
 	"stayline/internal/server/edge"
 	"stayline/internal/server/health"
 	"stayline/internal/server/holder"
+	"stayline/internal/server/owner"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
@@ -35,7 +37,9 @@ type Config struct {
 	Lease    time.Duration
 	// SteadyAfter is how long the lease must have held before the server asks for work back.
 	SteadyAfter time.Duration
-	CallKey     []byte
+	// Secret seals the SRTP keys of stored calls.
+	Secret  keys.Secret
+	CallKey []byte
 
 	Loop        loop.Loop
 	Rand        *rand.Rand
@@ -59,6 +63,7 @@ type Config struct {
 	// Vitals measures the links and the machine. Raise names a trouble.
 	Vitals func() health.Vitals
 	Raise  func(trouble.Kind, string)
+	Office owner.Office
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }

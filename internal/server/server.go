@@ -90,7 +90,7 @@ func New(cfg Config, view *cluster.View) *Server {
 // wire makes the parts, the lower ones first. A closure is a call upwards, to a part that is made later.
 func (s *Server) wire(cfg Config) {
 	env := s.env
-	calls, pacer, accounts := callstore.New(env, cfg.Ledger), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
+	calls, pacer, accounts := callstore.New(env, cfg.Ledger, cfg.Secret), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
 	s.takeover = takeover.New(env, pacer, takeover.Effects{
@@ -130,7 +130,7 @@ func (s *Server) wire(cfg Config) {
 	s.owner = owner.New(owner.Config{
 		Env: env, SIPPort: cfg.SIPPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, Pacer: pacer,
-		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Trace: cfg.Trace,
+		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Office: cfg.Office, Trace: cfg.Trace,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,

@@ -38,6 +38,10 @@ func (j *judge) audit() {
 		switch {
 		case len(own) > 1 || len(legs) > 1:
 			w.fail("the dialog of %v is in %d records, and %d times a leg", e, len(own), len(legs))
+		case len(own) == 1 && own[0].Cause == "picked_up":
+			if len(legs) == 0 {
+				w.fail("%v picked a call up, and is in no record", e)
+			}
 		case answered && (len(own) == 0 || own[0].AnsweredAt == nil):
 			w.fail("the answered call of %v has no record, or one that says unanswered", e)
 		case !e.Caller && len(legs) == 0:

@@ -20,6 +20,7 @@ import (
 	"stayline/internal/server"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/trunk"
 )
@@ -54,6 +55,7 @@ type incarnation struct {
 	server    *server.Server
 	registrar *registrar.Registrar
 	trunks    *trunk.Manager
+	lamps     *lamps.Service // Nil unless the plan is an office's.
 	relay     *relay
 	held      map[netip.Addr]bool
 	// obeying is the owner whose order the loop is handling, if any.
@@ -80,22 +82,23 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	log := slog.New(logHandler{w, in.String()})
 	store, book, guard := &session{incarnation: in}, in.ledgerSession(), auth.NewGuard(secret, self.Incarnation)
 	in.registrar = registrar.New(registrar.Config{
-		Loop: in.loop, Store: store, Ledger: book, Directory: provisioned, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
+		Loop: in.loop, Store: store, Ledger: book, Directory: w.directory, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
 	})
 	in.trunks = trunk.New(trunk.Config{
 		Loop: in.loop, Store: store, Self: self.Incarnation, SIP: config.SIP{Port: sipPort}, Guard: guard, Send: in.send,
 		Rand: w.newRand(), Log: log,
 	})
+	in.wireLamps(book, guard, log)
 	in.server = server.New(server.Config{
 		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
-		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: provisioned,
+		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: w.directory,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
-		Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
+		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			in.lookups++
-			registrar.Lookup(book, provisioned(), phone.Tenant, phone.Extension, done)
+			registrar.Lookup(book, w.directory(), phone.Tenant, phone.Extension, done)
 		},
 	}, view)
 	in.setView(view)
@@ -118,8 +121,9 @@ func (in *incarnation) actOn(view *cluster.View) {
 	in.loop.Hurry(func() {
 		in.view = view
 		in.server.SetView(view)
-		in.trunks.Update(view, provisioned())
+		in.trunks.Update(view, in.world.directory())
 	})
+	in.toLamps(func(s *lamps.Service) { s.SetView(view) })
 }
 
 // leave closes the gate for good and surrenders the lease.
@@ -215,6 +219,7 @@ func (in *incarnation) Hold(address cluster.Address) {
 
 // Confirm implements holder.Service.
 func (in *incarnation) Confirm(address cluster.Address) {
+	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
 	in.trunks.Hold(address)
 }
 
@@ -233,6 +238,7 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
 	in.relay.Release(ip, heir)
 	in.loop.Post(func() { in.registrar.Release(ip) })
+	in.toLamps(func(s *lamps.Service) { s.Release(ip) })
 }
 
 func (in *incarnation) announce(ip netip.Addr) {
@@ -303,6 +309,8 @@ func (in *incarnation) handle(message sipgo.Message, flow sip.Flow, at time.Time
 	}
 	if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {
 		in.registrar.Handle(request, flow)
+	} else if lamps.Takes(message) {
+		in.toLamps(func(s *lamps.Service) { s.Receive(message, flow) })
 	} else {
 		if ok && request.Method == sipgo.BYE {
 			in.world.judge.byes[request.CallID().Value()] = bye{in, in.world.store.hasMajority()}

@@ -18,7 +18,7 @@ type link struct {
 
 func (in *incarnation) sendPeer(to ident.Incarnation, message peer.Message) {
 	data := codec.Encode(message)
-	in.act(message.ToOwner == nil || message.ToOwner.Report == nil, func() {
+	in.act(message.Lamps == nil && (message.ToOwner == nil || message.ToOwner.Report == nil), func() {
 		receiver := in.world.incarnations[to]
 		if receiver == nil || !in.open() {
 			return
@@ -61,6 +61,10 @@ func (l *link) deliver(messages [][]byte) {
 	for _, data := range messages {
 		message, to := decode[peer.Message](data), l.to
 		to.loop.Post(func() {
+			if message.Lamps != nil {
+				to.lamps.FromPeer(l.from.self.Incarnation, *message.Lamps)
+				return
+			}
 			if message.ToHolder != nil {
 				to.obeying = message.ToHolder.Owner
 			}

@@ -36,6 +36,8 @@ type Plan struct {
 	Moving bool
 	// Reticent parties often mute for a while, and some of them ignore OPTIONS.
 	Reticent bool
+	// Office adds feature servers and lamps, for OfficeStories.
+	Office bool
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault

@@ -27,6 +27,7 @@ type stage struct {
 	world                      *world
 	tenant                     int
 	carrier, alice, bob, carol *party
+	pbx                        *party // Only in an office.
 
 	yield func(struct{}) bool
 	// rivals have answered one call. Until the losers are cleared, the story cannot tell which has it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/lab/endpoint/audio"
 	"stayline/internal/lab/endpoint/ua"
@@ -25,6 +26,7 @@ type street struct {
 	ends    []*end
 	stages  []*stage
 	stops   []func()
+	alerts  []call.Alert // What the tenants' webhooks got.
 	// lost has what the network has dropped. It drops nothing twice, so that time limits can be strict.
 	lost      map[string]bool
 	datagrams []*datagram
@@ -43,7 +45,8 @@ type party struct {
 	offered         []*end           // Incoming calls that the story has not taken up.
 	unregistered    bool             // A carrier's only contact has been removed at some time.
 	rtt             time.Duration
-	stream          *stream // Nil unless it uses TCP.
+	stream          *stream  // Nil unless it uses TCP.
+	console         *console // Nil unless a story gives it one.
 }
 
 // end is one dialog of a party.
@@ -82,6 +85,9 @@ func (s *street) open(w *world) {
 	for t := range tenants {
 		st := &stage{world: w, tenant: t}
 		st.carrier = s.newParty(st, 0, "carrier")
+		if w.plan.Office {
+			st.pbx = s.newParty(st, pbxIndex, "voicemail")
+		}
 		if t < len(w.plan.Calls) {
 			st.alice, st.bob, st.carol = s.newParty(st, 1, alice), s.newParty(st, 2, bob), s.newParty(st, 3, carol)
 			s.stages = append(s.stages, st)
@@ -118,7 +124,7 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 		},
 	}
 	p.Quirks.IgnoresOptions = w.plan.Reticent && w.rand.IntN(3) == 0
-	if index == 0 {
+	if index == 0 || index == pbxIndex {
 		p.Party.Trunk = st.tenant
 	} else {
 		if w.plan.Connected && w.rand.IntN(2) == 0 {
@@ -177,7 +183,11 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		s.play(st.script(stories[w.plan.Calls[i]]))
+		story := stories[w.plan.Calls[i]]
+		if story == nil {
+			story = officeStories[w.plan.Calls[i]]
+		}
+		s.play(st.script(story))
 	}
 }
 
@@ -187,7 +197,7 @@ func (w *world) ready() bool {
 		if n.current == nil || slices.ContainsFunc(n.own, func(a cluster.Address) bool { return w.routes[a.IP] == nil }) {
 			return false
 		}
-		for _, trunk := range provisioned().Trunks() {
+		for _, trunk := range w.directory().Trunks() {
 			if len(n.current.trunks.Flows(trunk.Name)) == 0 {
 				return false
 			}
@@ -230,6 +240,7 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 	switch {
 	case err != nil:
 		p.stage.world.fail("a server's message does not parse: %v", err)
+	case p.console != nil && p.console.takes(data, from):
 	case message.Method == "REGISTER" && message.Status == 0:
 		p.server = from
 		p.unregistered = p.unregistered || message.Expiry(message.Contacts()[0], 1) == 0 && len(message.Contacts()) == 1

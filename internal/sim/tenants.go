@@ -29,8 +29,16 @@ func hostOf(tenant, index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 51, 100, byte(10*tenant + index + 10)}), sipPort)
 }
 
-var provisioned = sync.OnceValue(func() directory.Directory {
-	var file directory.File
+var provisioned = sync.OnceValue(func() directory.Directory { return build(provisioning()) })
+
+func (w *world) directory() directory.Directory {
+	if w.plan.Office {
+		return officeProvisioned()
+	}
+	return provisioned()
+}
+
+func provisioning() (file directory.File) {
 	for t := range tenants {
 		name := fmt.Sprint("t", t)
 		tenant := directory.Tenant{
@@ -52,9 +60,13 @@ var provisioned = sync.OnceValue(func() directory.Directory {
 		file.Trunks = append(file.Trunks, directory.Trunk{Name: name, Host: hostOf(t, 0).String(), Register: t == 0, Username: name, Password: password})
 		file.Routes = append(file.Routes, directory.Route{Prefix: "+1", Tenant: name, Trunks: []string{name}})
 	}
+	return file
+}
+
+func build(file directory.File) directory.Directory {
 	dir, err := directory.Build(file)
 	if err != nil {
 		panic(err)
 	}
 	return dir
-})
+}

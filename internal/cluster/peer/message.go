@@ -14,15 +14,17 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 )
 
 // Message has exactly one of its parts.
 type Message struct {
-	ToHolder *ToHolder `cbor:"1,keyasint,omitempty"`
-	ToOwner  *ToOwner  `cbor:"2,keyasint,omitempty"`
-	Offer    *Offer    `cbor:"3,keyasint,omitempty"`
-	Shipment *Shipment `cbor:"4,keyasint,omitempty"`
+	ToHolder *ToHolder      `cbor:"1,keyasint,omitempty"`
+	ToOwner  *ToOwner       `cbor:"2,keyasint,omitempty"`
+	Offer    *Offer         `cbor:"3,keyasint,omitempty"`
+	Shipment *Shipment      `cbor:"4,keyasint,omitempty"`
+	Lamps    *lamps.Message `cbor:"15,keyasint,omitempty"`
 }
 
 // ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove,

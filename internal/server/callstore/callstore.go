@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -23,10 +24,13 @@ const HeartbeatEvery = time.Second
 type Store struct {
 	env    *part.Env
 	ledger *ledger.Session
+	sealer sealer
 }
 
 // New returns the door of an incarnation.
-func New(env *part.Env, session *ledger.Session) *Store { return &Store{env: env, ledger: session} }
+func New(env *part.Env, session *ledger.Session, secret keys.Secret) *Store {
+	return &Store{env: env, ledger: session, sealer: newSealer(secret)}
+}
 
 // Version is what a call's last save or claim left in the ledger. The next save succeeds only if that is still there.
 // It is zero until the call is admitted.

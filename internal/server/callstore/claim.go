@@ -1,6 +1,7 @@
 package callstore
 
 import (
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -31,11 +32,19 @@ func (s *Store) Claim(claims []Claim, done func([]Claimed)) {
 		for i, value := range answer.Values {
 			if outcome := &outcomes[i]; value != nil {
 				outcome.Won = true
-				if outcome.Machine, outcome.Err = call.Decode(value); outcome.Err == nil {
+				if outcome.Machine, outcome.Err = s.decode(claims[i].Was.ID, value); outcome.Err == nil {
 					outcome.Version = Version{answer.Serial, outcome.Machine.Uses()}
 				}
 			}
 		}
 		done(outcomes)
 	}))
+}
+
+func (s *Store) decode(id ident.CallID, stored []byte) (call.Machine, error) {
+	value, err := s.sealer.open(id, stored)
+	if err != nil {
+		return nil, err
+	}
+	return call.Decode(value)
 }

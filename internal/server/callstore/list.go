@@ -38,6 +38,9 @@ func (s *Store) List(share Share, done func(*Listing)) {
 		listing := &Listing{NoneLeft: found.NoneLeft, LastAlive: found.LastAlive, LastChange: found.LastChange}
 		for i := range found.Calls {
 			owned, err := found.Calls[i].Owned()
+			if err == nil {
+				owned.Audio, err = s.sealer.open(owned.ID, owned.Audio)
+			}
 			if err != nil {
 				s.env.Log.Error("an ownership record is unreadable", "call", owned.ID, "error", err)
 				continue

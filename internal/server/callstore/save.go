@@ -40,7 +40,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 	command, saves := &ledger.Save{Writes: make([]ledger.Write, len(writes))}, make([]Saved, len(writes))
 	for i, w := range writes {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
-		command.Writes[i], saves[i] = prepare(w)
+		command.Writes[i], saves[i] = s.prepare(w)
 	}
 	s.send(command, func(answer ledger.Saved, err error) {
 		if err != nil {
@@ -70,13 +70,14 @@ func (s *Store) send(command *ledger.Save, done func(ledger.Saved, error)) {
 	}))
 }
 
-func prepare(w Write) (write ledger.Write, saved Saved) {
+func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	saved.Owned = w.Owned
 	if write.End = w.Done; w.Done {
 		write.ID, write.Serial, write.Seen = w.Owned.ID, w.Owned.Serial, w.Owned.Seen
 	} else {
 		write.Call, saved.Version.uses = ledger.CallOf(w.Owned), w.Machine.Uses()
-		write.Value, write.Absorbed = w.Machine.Encode(), w.Machine.Absorbed()
+		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode()), w.Machine.Absorbed()
+		write.Audio = s.sealer.seal(write.ID, write.Audio)
 	}
 	for _, scope := range saved.Version.uses {
 		write.Uses = append(write.Uses, string(scope))

@@ -23,7 +23,7 @@ import (
 	"stayline/internal/sip/registrar"
 )
 
-const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY"
+const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY, SUBSCRIBE"
 
 // locateTime is how long a carrier's call waits to learn where its phone is, before it starts here.
 const locateTime = time.Second

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/server/takeover"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
@@ -44,7 +45,7 @@ func TestSilentCallsAreClaimedTogetherAndAChangedOneCostsOnlyItself(t *testing.T
 	last, loop := &bids[len(bids)-1].Was, looptest.New()
 	last.Serial--
 	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
-	calls := callstore.New(env, ledgertest.SessionOn(t.Context(), log, 1))
+	calls := callstore.New(env, ledgertest.SessionOn(t.Context(), log, 1), keys.Secret{})
 	New(Config{Env: env, Store: calls, Takeover: takeover.New(env, nil, takeover.Effects{})}).Claim(bids)
 	loop.Advance(0)
 	if want := []int{callstore.MaxClaims, 2}; !slices.Equal(log.bids, want) {

@@ -21,6 +21,7 @@ import (
 	"stayline/internal/server/router"
 	"stayline/internal/server/takeover"
 	"stayline/internal/sip"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 )
 
@@ -48,6 +49,7 @@ type Config struct {
 	Trunks    call.Trunks
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host string, done func([]netip.AddrPort))
+	Office    Office
 	// Trace sees each message of a call. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }
@@ -90,6 +92,7 @@ type hosted struct {
 	saveDue bool
 	heir    ident.Incarnation // The server to which the call is handed once it is idle.
 	joining ident.CallID
+	shown   lamps.Call
 
 	admitting // admitting.go
 	anchoring // anchors.go
@@ -109,6 +112,9 @@ func (o *Owner) Runs(id ident.CallID) bool { return o.calls[id] != nil }
 func (o *Owner) host(c *hosted) *hosted {
 	o.calls[c.id] = c
 	callsOwned.Set(float64(len(o.calls)))
+	if c.admitted() {
+		o.show(c, c.machine.Dialogs()) // It may end at its first step here, and its lamps must learn of that.
+	}
 	return c
 }
 
@@ -122,6 +128,7 @@ func (o *Owner) drop(c *hosted) {
 		t.Stop()
 	}
 	o.stopJoining(c)
+	o.stopShowing(c)
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:

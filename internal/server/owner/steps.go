@@ -8,6 +8,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
+	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 )
 
@@ -53,7 +54,7 @@ func (c *hosted) step(env *call.Env, event call.Event) step {
 func (c *hosted) outcome(effects call.Effects) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Record != nil || effects.Done && c.admitted()}
 	if !effects.Done && (st.saves || c.admitted()) {
-		st.anchors = c.machine.Anchors()
+		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()
 	}
 	if !effects.Done && st.saves {
 		st.value = c.machine.Encode()
@@ -74,6 +75,7 @@ type step struct {
 	effects call.Effects
 	saves   bool
 	anchors []media.Spec
+	dialogs []lamps.Dialog
 	value   []byte // The encoded call, if it is to be saved.
 }
 
@@ -95,7 +97,7 @@ func (o *Owner) carryOut(st step) {
 	for _, message := range effects.Send {
 		o.sendToEnd(c, message)
 	}
-	if effects.Done {
+	if o.show(c, st.dialogs); effects.Done {
 		o.drop(c)
 		return
 	}
@@ -129,6 +131,7 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 	for _, anchor := range effects.Ask {
 		o.Orders.Submit(o.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))
 	}
+	o.askOffice(effects, later)
 	if effects.Join != "" {
 		o.startJoining(c, effects.Join)
 	}

@@ -100,6 +100,13 @@ func (s *Service) send(to ident.Incarnation, message Message) {
 
 // SetView gives the service a newer view.
 func (s *Service) SetView(view *cluster.View) {
+	if before := s.env.view; before != nil {
+		for ip, address := range before.Addresses {
+			if _, kept := view.Addresses[ip]; !kept && address.Holder == s.env.Self {
+				s.dialogs.purge(address)
+			}
+		}
+	}
 	s.env.view = view
 	s.publisher.setView(view)
 	s.board.setView(view)

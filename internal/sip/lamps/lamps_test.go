@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 )
 
 const (
@@ -174,6 +175,17 @@ func TestLampFollowsAPhoneToItsNewFlowAndForgetsOneThatRestarted(t *testing.T) {
 	w.services[2].Show(talking("a", 1))
 	w.Advance(soon)
 	w.want("the stored subscriptions", len(w.stored[addressOf(1)]), 0)
+}
+
+func TestRetiredAddressLeavesNoSubscriptions(t *testing.T) {
+	w := newWorld(t, 1)
+	w.device("100", 1).subscribe("dialog", "101")
+	w.Advance(soon)
+	w.view = &cluster.View{Servers: w.view.Servers}
+	w.services[1].SetView(w.view)
+	w.services[1].Release(addressOf(1))
+	w.Advance(soon)
+	w.want("subscriptions and writes", fmt.Sprint(len(w.stored[addressOf(1)]), w.writes), "0 2")
 }
 
 func TestSearchFindsTheCallThatHasRungLongest(t *testing.T) {

@@ -148,6 +148,26 @@ func (s *subscriptions) load(held *holding, cursor string) {
 	})
 }
 
+// purge deletes the subscriptions of an address that has been retired.
+func (s *subscriptions) purge(address cluster.Address) {
+	var page func(cursor string)
+	page = func(cursor string) {
+		s.Store.Subscriptions(address, cursor, func(values [][]byte, next string, _ error) {
+			s.Loop.Post(func() {
+				for _, value := range values {
+					if stored, err := codec.Decode[terms](value); err == nil {
+						s.Store.PutSubscription(address, stored.id(), nil, func(error) {})
+					}
+				}
+				if next != "" {
+					page(next)
+				}
+			})
+		})
+	}
+	page("")
+}
+
 func (s *subscriptions) add(held *holding, t terms) *subscription {
 	sub := &subscription{terms: t, held: held}
 	held.byID[t.id()] = sub

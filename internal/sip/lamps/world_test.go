@@ -137,7 +137,7 @@ func (w *world) move(from, to ident.Incarnation, lost bool) {
 }
 
 func (w *world) PutSubscription(address cluster.Address, id string, value []byte, done func(error)) {
-	if w.writes++; w.view.Addresses[address.IP].Epoch != address.Epoch {
+	if w.writes++; w.view.Addresses[address.IP].Epoch > address.Epoch {
 		done(errors.New("superseded"))
 		return
 	}

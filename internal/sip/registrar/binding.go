@@ -87,9 +87,13 @@ func (b *Binding) samePlace(other *Binding) bool {
 	return b.ID == other.ID && b.address() == other.address()
 }
 
-// provisioned reports whether the binding's extension exists, with the password under which the binding was made.
+// provisioned reports whether the binding's extension exists, with the password under which the binding was made,
+// and may use its transport.
 func (b *Binding) provisioned(dir directory.Directory) bool {
 	phone, exists := dir.Phone(b.Tenant, b.Extension)
+	if tenant, _ := dir.Tenant(b.Tenant); b.Flow.Transport != sip.TLS && directory.RequiresEncryption(tenant, phone) {
+		return false
+	}
 	return exists && (b.Credential == 0 || b.Credential == auth.CredentialOf(phone))
 }
 

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"stayline/internal/base/ident"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger"
+	"stayline/internal/operation/alarm"
+	"stayline/internal/sip/lamps"
+	"stayline/internal/sip/registrar"
+)
+
+// lampBacklog bounds what may wait on the lamps' loop when a message for it is dropped. Every sender repeats its own.
+const lampBacklog = 30000
+
+func (in *incarnation) wireLamps(session *ledger.Session, guard lamps.Guard) {
+	in.lamps = lamps.New(lamps.Config{
+		Self: in.self.Incarnation, Loop: in.lampLoop, Store: lamps.Ledger{Session: session}, Directory: in.directory, Guard: guard,
+		Send: in.transport.Send, Rand: newRand(), Log: in.log,
+		SendPeer: func(to ident.Incarnation, message lamps.Message) { in.link.Send(to, peer.Message{Lamps: &message}) },
+		Locate: func(phone lamps.Phone, done func([]registrar.Contact, error)) {
+			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
+		},
+	}, in.view)
+}
+
+// office implements owner.Office.
+type office struct{ *incarnation }
+
+func (o office) Show(shown lamps.Call) { o.lampLoop.Post(func() { o.lamps.Show(shown) }) }
+
+func (o office) FindRinging(phone lamps.Phone, done func(ident.CallID)) {
+	o.lampLoop.Post(func() { o.lamps.FindRinging(phone, done) })
+}
+
+func (o office) Alert(alert call.Alert, done func()) {
+	tenant, _ := o.directory().Tenant(alert.Tenant)
+	go func() {
+		if tenant.EmergencyWebhook == "" || alarm.Post(o.ctx, o.log, tenant.EmergencyWebhook, alert) {
+			done()
+		}
+	}()
+}

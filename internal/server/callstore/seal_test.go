@@ -1,0 +1,28 @@
+package callstore
+
+import (
+	"bytes"
+	"testing"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/keys"
+	"stayline/internal/media"
+	"stayline/internal/sip/sdp"
+)
+
+func TestOnlyTheClusterOpensACallsKeys(t *testing.T) {
+	s := newSealer(keys.NewSecret())
+	value := codec.Encode(media.SRTP{Suite: sdp.DefaultSuite, LocalKey: "the key itself"})
+	sealed := s.seal("a", value)
+	if opened, err := s.open("a", sealed); bytes.Contains(sealed, []byte("key itself")) || err != nil || !bytes.Equal(opened, value) {
+		t.Errorf("%q opens as %q, %v", sealed, opened, err)
+	}
+	_, byStranger := newSealer(keys.NewSecret()).open("a", sealed)
+	_, asAnother := s.open("b", sealed)
+	if byStranger == nil || asAnother == nil {
+		t.Error("it opens for another cluster or another call")
+	}
+	if opened, err := s.open("a", value); err != nil || !bytes.Equal(opened, value) {
+		t.Error("a value from before the sealing does not open:", err)
+	}
+}

@@ -1,0 +1,38 @@
+# Lamps
+
+## The problem
+
+A busy lamp shows another phone's calls. That phone's calls can be owned by any server, and the lamp's subscription is held by any other, and either can die. With ten lamps on each
+phone, one internal call changes some sixty lamps. None of that may slow a call or a takeover.
+
+## Where the state lives
+
+| Option | For | Against |
+|---|---|---|
+| Index calls by phone in the ledger, and let servers follow its changes | The lamp is derived from the truth, so it cannot stay wrong | A 180 is not saved, so a ringing lamp would need a write that calls do not have. Each server's feed costs the members time, and they are the bottleneck. |
+| A broker for each tenant, chosen by hash | Owners need not know who watches | Two hops, and a third kind of server to take over |
+| **Owners publish straight to the servers that watch the tenant** | No store work, one hop, and nothing is sent while nobody subscribes | Messages can be lost, so the state must heal |
+
+Only the last was built. The first two were rejected on these arguments, without measurements.
+
+Healing has one rule. News is numbered and comes twice a second even when there is none, so a watcher notices any loss and asks for everything again. A call that nobody vouches for
+leaves the board after 2 s. The same timer covers a dead owner, a handover and a new session, and lets a lamp stay lit through all three.
+
+Subscriptions are stored, like bindings, under their address and without a deadline. A stateless design was considered, since a refresh carries the whole dialog. But the heir must
+send NOTIFYs long before the next refresh, and to do so it must know of the subscription.
+
+## What an heir sends
+
+It does not know what each phone last saw, and storing that would cost a write for each NOTIFY. Telling every lamp at once is a rush of tens of thousands of requests. So publishers
+remember which phones changed in the last 15 to 30 s. The heir tells those lamps and the lit ones at once, and all others at 1,000 a second, as a net under the first rule.
+
+CSeq and the document's version rise by 65,536 for each epoch of the address, as in a call. RFC 4235 allows a gap in versions when each document is the full state.
+
+## Pickup
+
+The picker's INVITE could have been routed to the ringing call as one more event. But its copies and its CANCEL hash to another call id, and would each need the same search, which
+fails once the call is answered. As a call of its own that is then joined, it reuses the attended transfer's path, with its one transaction and its fault tests. The price is a second record.
+
+## Tests
+
+`TestNoLampStaysWrong` loses a fifth of all messages while calls change owners, an address moves and a server dies. The simulation's office stories do the same with real calls.

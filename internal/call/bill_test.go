@@ -2,6 +2,7 @@ package call_test
 
 import (
 	"bytes"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -172,5 +173,21 @@ func TestEndWhoseReportsStopIsStillAsked(t *testing.T) {
 		w.unreported = true
 		a.State, b.State = calltest.Down, calltest.Down // Their BYEs are lost.
 		expect(w, "that the call has a record", w.until(time.Minute+10*time.Second, func() bool { return len(w.records) > 0 }), true)
+	})
+}
+
+func TestMutedPhoneThatIsLocalToItsHeirIsLeftAlone(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.local = []netip.Addr{desk.Flow.Local.Addr()}
+		desk.silent = true
+		got := len(desk.Got)
+		w.crash(gap)
+		w.wait(8 * time.Second)
+		expect(w, "the messages to the phone", len(desk.Got), got)
+		b.HangUp()
+		went := w.now
+		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }

@@ -46,13 +46,17 @@ type Env struct {
 	SentAt time.Time
 }
 
-// These are the legs' own types, for the call's owner.
 type (
-	Trunks     = leg.Trunks
-	LegID      = leg.ID
-	Phone      = leg.Phone
+	// Trunks is what a call needs to know about carriers.
+	Trunks = leg.Trunks
+	// LegID numbers the legs of one call.
+	LegID = leg.ID
+	// Phone names an extension.
+	Phone = leg.Phone
+	// Allocation asks for an anchor.
 	Allocation = leg.Allocation
-	Message    = leg.Message
+	// Message is a packet for an end.
+	Message = leg.Message
 )
 
 // Event is something that happened to a call. While a save is in flight its events wait, in order.

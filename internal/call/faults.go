@@ -31,16 +31,21 @@ func (s faults) adopted(e Adopted) {
 	} else {
 		s.Record.Takeovers += int(raised) // Owners that died before their first save count too.
 		s.FaultAt = o.From
-		s.interrupt(o)
+		s.noteSilence(o)
 		for _, l := range s.Legs {
+			// The messages of a local end came to this server all along, and it has kept them.
+			if l.Life.InterruptReports(o); e.isLocal(l) && o.To.Sub(o.From) <= liveness.LongOutage {
+				l.Life.LeaveAlone(s.Now)
+			} else {
+				s.On(l).Recovery().Interrupt(o)
+			}
 			l.Place.Counted = true
 			s.On(l).Recovery().TakeOver(raised)
 		}
 	}
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
-		local := l.IsPhone() && slices.Contains(e.Local, l.Path.Flow.Local.Addr()) && slices.Contains(e.Local, l.Audio.Anchor.Addr())
-		s.On(l).Recovery().Repair(!e.Planned && !local)
+		s.On(l).Recovery().Repair(!e.Planned && !e.isLocal(l))
 	}
 	if !s.answered() && !e.Planned {
 		s.end(routing.ServerLost, s.Now)
@@ -48,13 +53,9 @@ func (s faults) adopted(e Adopted) {
 	transfers(s).askJoin()
 }
 
-// interrupt notes an outage of the whole call that is over.
-func (s faults) interrupt(o liveness.Outage) {
-	s.noteSilence(o)
-	for _, l := range s.Legs {
-		s.On(l).Recovery().Interrupt(o)
-		l.Life.InterruptReports(o)
-	}
+// isLocal reports whether the new owner held both of a phone's addresses before the fault.
+func (e Adopted) isLocal(l *leg.Leg) bool {
+	return l.IsPhone() && slices.Contains(e.Local, l.Path.Flow.Local.Addr()) && slices.Contains(e.Local, l.Audio.Anchor.Addr())
 }
 
 func (s faults) resumed(e Resumed) {
@@ -62,7 +63,11 @@ func (s faults) resumed(e Resumed) {
 	// A shorter one delays no message by more than the network may.
 	interrupted := o.To.Sub(o.From) >= txn.T1 || s.Now.Sub(o.To) > liveness.LongOutage
 	if s.FaultAt = e.Since; interrupted {
-		s.interrupt(o)
+		s.noteSilence(o)
+		for _, l := range s.Legs {
+			s.On(l).Recovery().Interrupt(o)
+			l.Life.InterruptReports(o)
+		}
 	}
 	forgotten := s.Now.Sub(e.Since) > txn.Timeout-txn.T2 // The ends' transactions may have run out.
 	if forgotten && !s.answered() {

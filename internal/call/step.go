@@ -30,6 +30,9 @@ func (c *call) begin(env *Env) *step {
 		Now: env.Now, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
 	}}
 	s.Call = bridge{s}
+	for _, l := range c.Legs {
+		l.Life.Sent(env.SentAt)
+	}
 	return s
 }
 

@@ -175,3 +175,18 @@ func TestEndThatHangsUpAsItsAddressMovesIsBilledUntilThen(t *testing.T) {
 		})
 	}
 }
+
+// The caller's anchor has been open since the early media, while the save that its 200 waits for hangs.
+func TestAnswerThatWaitsForTheStoreIsBilledFromWhenItLeaves(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller := s.dial(s.alice, outside)
+		callee := s.mustRing(caller, s.carrier)
+		caller.previewing, w.store.stalled = true, w.now+2500*time.Millisecond
+		callee.Answer()
+		s.connected(caller)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		s.expectBill(caller, caller, 200*time.Millisecond)
+	})
+}

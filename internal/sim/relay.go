@@ -32,6 +32,7 @@ type relay struct {
 type anchor struct {
 	media.Spec
 	heard    bool
+	packets  uint32 // Since its last report, roughly.
 	heardAt  time.Duration
 	beganAt  time.Duration
 	reportAt time.Duration
@@ -136,7 +137,7 @@ func (r *relay) hear(a *anchor) bool {
 		if !a.heard {
 			a.beganAt = w.now
 		}
-		a.heard, a.heardAt, a.Learnt.Source = true, w.now, source
+		a.heard, a.heardAt, a.Learnt.Source, a.packets = true, w.now, source, a.packets+1
 		if owner := w.incarnations[a.Owner]; r.in.serving() && owner.serving() && w.store.hasMajority() {
 			a.servedAt = w.now
 		}
@@ -148,7 +149,7 @@ func (r *relay) report(a *anchor) {
 	in, now := r.in, r.in.world.now
 	report := media.Report{Anchor: a.Anchor, Call: a.Call, Owner: a.Owner, Learnt: a.Learnt, At: in.loop.Now(), Heard: a.heard}
 	if a.heard {
-		report.Quiet, report.Began = now-a.heardAt, now-a.beganAt
+		report.Quiet, report.Began, report.Packets, a.packets = now-a.heardAt, now-a.beganAt, a.packets, 0
 	}
 	a.reportAt, a.flowing = now+media.ReportEvery, report.Flowing()
 	in.loop.Post(func() { in.server.Report(report) })

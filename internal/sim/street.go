@@ -59,6 +59,7 @@ type end struct {
 	severed     bool
 	holding     bool // Its hold was accepted, and it has not asked to resume.
 	muted       bool // It sends no audio, though its description says that it does.
+	previewing  bool // It is a caller that sends audio to the anchor of its early media.
 }
 
 func (*end) Ended()         {}
@@ -228,7 +229,7 @@ func (s *street) over(callID string) bool {
 // senderTo returns the source of the audio that is being sent to an anchor. An end on hold sends none.
 func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 	for _, e := range s.ends {
-		if e.anchor == anchor && e.TwoWay() && !e.muted {
+		if e.anchor == anchor && (e.TwoWay() || e.previewing && e.Answered == 0) && !e.muted {
 			return e.Stream.Local(), true
 		}
 	}

@@ -14,6 +14,8 @@ type Answer struct {
 	Shown time.Time `cbor:"2,keyasint,omitzero"`
 	// EarlyMedia says that the caller knew its anchor before the 200, and so may have been sending already.
 	EarlyMedia bool `cbor:"3,keyasint,omitempty"`
+
+	unsent bool // The 200 may be waiting for the store.
 }
 
 // Answered reports whether the end has given or been given a 200 to the first INVITE.
@@ -32,7 +34,14 @@ func (e *End) CalleeAnswered(now time.Time) {
 
 // CallerAnswered notes that the end is being sent its 200.
 func (e *End) CallerAnswered(now time.Time, earlyMedia bool) {
-	e.Answer, e.Seen = Answer{Given: now, EarlyMedia: earlyMedia}, now
+	e.Answer, e.Seen = Answer{Given: now, EarlyMedia: earlyMedia, unsent: true}, now
+}
+
+// Sent says when the messages of the call's last step left, which they did only once the store had taken that step.
+func (e *End) Sent(at time.Time) {
+	if a := &e.Answer; a.unsent {
+		a.Given, a.unsent, e.Seen = latest(a.Given, at), false, latest(e.Seen, at)
+	}
 }
 
 // Acknowledged takes a message that the end sends as soon as it has the answer: its ACK, or its 200 to a re-INVITE.

@@ -57,6 +57,10 @@ type End struct {
 	// held, once a fault has ended it.
 	Flowing     bool      `cbor:"7,keyasint,omitempty"`
 	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
+	// StoppedAt is the time of its last packet, while its anchor says that no more come. Pauses says that it has stayed
+	// in the call through such a stop.
+	StoppedAt time.Time `cbor:"12,keyasint,omitzero"`
+	Pauses    bool      `cbor:"13,keyasint,omitempty"`
 	// Rerouted says that its service address went away. An end that sends everything to its outbound proxy, whatever
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
 	Rerouted bool   `cbor:"9,keyasint,omitempty"`
@@ -75,9 +79,7 @@ type audio struct {
 	expected bool      // The end's description says that it sends.
 	lastAt   time.Time // Of its last packet.
 	reportAt time.Time // The date of the last report.
-	quiet    bool      // It has sent audio, and none comes now.
-	stopped  bool      // The anchor that says so is the one that had its last packet.
-	pauses   bool      // It has stayed in the call through a stop.
+	unheard  bool      // It has sent audio, and its anchor's new holder has had none.
 }
 
 // News is what has changed that calls for action.
@@ -108,13 +110,15 @@ func (e *End) Known() time.Time {
 // stoppedBefore reports whether the end's audio stopped, for no reason that we know, so shortly before the given time
 // that nobody may have found out why. Something then did say that it had gone.
 func (e *End) stoppedBefore(at time.Time) bool {
-	a := &e.audio
-	return a.stopped && a.expected && !a.pauses && !e.Seen.After(a.lastAt) && at.Sub(a.lastAt) < stopChecked
+	return e.audio.expected && !e.Pauses && !e.Seen.After(e.StoppedAt) && at.Sub(e.StoppedAt) < stopChecked
 }
+
+// quiet reports whether audio that the end has sent, and should be sending, has stopped.
+func (e *End) quiet() bool { return e.audio.expected && (e.audio.unheard || !e.StoppedAt.IsZero()) }
 
 // talking reports whether the end has sent audio without a pause for as long as its anchor could tell.
 func (e *End) talking() bool {
-	return e.audio.expected && !e.audio.pauses && (e.Flowing || !e.FlowedUntil.IsZero())
+	return e.audio.expected && !e.Pauses && (e.Flowing || !e.FlowedUntil.IsZero())
 }
 
 // prove is the one way in which Seen rises.
@@ -147,7 +151,7 @@ func (e *End) regainTouch(at time.Time) {
 	if at.After(e.FlowedUntil) {
 		e.FlowedUntil = time.Time{}
 	}
-	e.audio.pauses = e.audio.pauses || e.audio.quiet && e.audio.expected
+	e.Pauses = e.Pauses || e.quiet() && at.After(e.StoppedAt)
 	e.probes.insisting, e.probes.overdueAt = false, time.Time{}
 }
 
@@ -184,7 +188,7 @@ func (e *End) Reroute() { e.Rerouted = true }
 // ExpectAudio says whether the end's description has it send audio. Otherwise its silence means nothing.
 func (e *End) ExpectAudio(expected bool) {
 	if e.audio.expected = expected; !expected {
-		e.audio.quiet = false // Its audio may be back after a hold, long before the next report.
+		e.audio.unheard, e.StoppedAt = false, time.Time{} // Its audio may be back after a hold, long before the next report.
 	}
 }
 
@@ -199,7 +203,7 @@ func (e *End) Report(r media.Report) {
 	}
 	if !r.Heard { // Its address has a new holder, which may never hear it.
 		e.InterruptReports(Outage{r.At, r.At})
-		a.quiet = !a.lastAt.IsZero() || !e.FlowedUntil.IsZero()
+		a.unheard = !a.lastAt.IsZero() || !e.FlowedUntil.IsZero()
 		return
 	}
 	e.prove(last)
@@ -207,7 +211,9 @@ func (e *End) Report(r media.Report) {
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
 	e.news.Save = e.news.Save || e.Touch != InTouch && flowing != e.Flowing
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}
-	a.lastAt, a.quiet, a.stopped = latest(a.lastAt, last), !r.Flowing(), !r.Flowing()
+	if a.lastAt, a.unheard, e.StoppedAt = latest(a.lastAt, last), false, last; r.Flowing() {
+		e.StoppedAt = time.Time{}
+	}
 }
 
 // Audible reports whether the end's audio has come within AudibleFor.

@@ -31,6 +31,7 @@ type probes struct {
 	last, previous question
 	insisting      bool // The next request is a probe that the end must answer.
 	overdueAt      time.Time
+	restUntil      time.Time
 	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
 
@@ -59,11 +60,21 @@ func (e *End) Responded(seq uint32) {
 	}
 }
 
+// LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it.
+func (e *End) LeaveAlone(now time.Time) { e.probes.restUntil = now.Add(probePaused) }
+
 // NextProbe returns when the end is to be asked whether it is there. A sparing caller is short of CSeqs.
 func (e *End) NextProbe(sparing bool) time.Time {
+	if e.Touch == InTouch {
+		return latest(e.probeDue(sparing), e.probes.restUntil)
+	}
+	return e.probeDue(sparing)
+}
+
+func (e *End) probeDue(sparing bool) time.Time {
 	asked := e.probes.last.at
 	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back)); {
-	case e.Missing || untried && !e.Flowing && (e.audio.quiet || !e.audio.expected):
+	case e.Missing || untried && !e.Flowing && (e.quiet() || !e.audio.expected):
 		return latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
 		return latest(e.Back, e.Seen).Add(reportGrace)
@@ -81,9 +92,9 @@ func (e *End) probeWait(sparing bool) time.Duration {
 		return probeRerouted
 	case e.Rerouted:
 		return probePaused
-	case e.probes.waited > 0 || !e.audio.quiet:
+	case e.probes.waited > 0 || !e.quiet():
 		return ProbeAfter
-	case e.audio.pauses:
+	case e.Pauses:
 		return probePaused
 	}
 	return media.StoppedAfter

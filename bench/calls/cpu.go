@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -10,20 +11,38 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// othersCPU returns the user and system time of the sandbox's other processes, which are all the system's.
-// It leaves out members that have nodes of their own.
-func othersCPU(sys system) (sum time.Duration) {
-	var skipped []*exec.Cmd
+// cpuTime is the user and system time of the sandbox's other processes, which are all the system's.
+type cpuTime struct {
+	servers time.Duration
+	members time.Duration // Of those that have nodes of their own, with their child processes.
+}
+
+func readCPU(sys system) (sum cpuTime) {
+	var separate []*exec.Cmd
 	if c, ours := sys.(*cluster); ours {
-		skipped = c.running[c.servers:]
+		separate = c.running[c.servers:]
 	}
 	processes, _ := procfs.AllProcs() // The sandbox has mounted /proc.
 	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && process.PID != os.Getpid() && !slices.ContainsFunc(skipped, func(cmd *exec.Cmd) bool { return cmd.Process.Pid == process.PID }) {
-			sum += time.Duration(stat.CPUTime() * float64(time.Second))
+		stat, err := process.Stat()
+		switch spent := time.Duration(stat.CPUTime() * float64(time.Second)); {
+		case err != nil || process.PID == os.Getpid():
+		case slices.ContainsFunc(separate, func(cmd *exec.Cmd) bool { return cmd.Process.Pid == process.PID || cmd.Process.Pid == stat.PPID }):
+			sum.members += spent
+		default:
+			sum.servers += spent
 		}
 	}
 	return sum
+}
+
+// perCall describes what was spent since an earlier reading.
+func (now cpuTime) perCall(before cpuTime, calls int) string {
+	text := fmt.Sprintf(", %5d us CPU", (now.servers-before.servers).Microseconds()/int64(calls))
+	if now.members > 0 {
+		text += fmt.Sprintf(" and %d at the members", (now.members-before.members).Microseconds()/int64(calls))
+	}
+	return text
 }
 
 // takeCores moves the first count cores of a set to a new one.

@@ -3,6 +3,9 @@
 // It is run from the repository's root. The rival needs root, Kamailio, rtpengine, Redis and keepalived.
 //
 //	go build -o stayline ./cmd/stayline && go run ./bench/calls -binary ./stayline -cores 12
+//
+// With -scenario bench/calls/provider.yaml -systems stayline most calls use trunks. With -cluster, several machines
+// play shares of the calls against a cluster that runs on others.
 package main
 
 import (
@@ -11,6 +14,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
@@ -36,6 +40,17 @@ var (
 	keep         = flag.Bool("keep", false, "keep the servers' files and logs")
 )
 
+// oneMachine has an address for each office, and one more for the carriers.
+var oneMachine = layout{shares: 1, hosts: []netip.Addr{endpointAddress(officeCount)}, office: endpointAddress}
+
+func endpointAddress(i int) netip.Addr {
+	ip := network.EndpointNet(0).Addr().Next()
+	for range i {
+		ip = ip.Next()
+	}
+	return ip
+}
+
 // system is what carries the calls.
 type system interface {
 	// start returns each server's service addresses.
@@ -47,7 +62,11 @@ type system interface {
 
 func main() {
 	flag.Parse()
-	sandbox.Main(measureAll)
+	if *nodeFile == "" {
+		sandbox.Main(measureAll)
+	} else if err := measureAll(context.Background()); err != nil {
+		log.Fatal(err)
+	}
 }
 
 func measureAll(ctx context.Context) error {
@@ -62,6 +81,9 @@ func measureAll(ctx context.Context) error {
 	s, err := scenario.Load(*scenarioFile)
 	if err != nil {
 		return err
+	}
+	if *nodeFile != "" {
+		return playShare(ctx, s, rates)
 	}
 	s.Seed = 1 + rand.Uint64N(1e9)
 	s.Servers = cmp.Or(*serverCount, s.Servers)
@@ -95,7 +117,7 @@ func measure(ctx context.Context, sys system, lan *network.Network, cores sandbo
 	if err := errors.Join(err, sandbox.MoveTo(cores.Phones)); err != nil {
 		return err
 	}
-	town, err := openTown(population, servers, s.Seed)
+	town, err := openTown(population, s, servers, oneMachine)
 	defer town.close()
 	if err != nil {
 		return err
@@ -110,12 +132,12 @@ func measure(ctx context.Context, sys system, lan *network.Network, cores sandbo
 		if c, ours := sys.(*cluster); ours && *profiles != "" {
 			profiled = c.profile(ctx, filepath.Join(*profiles, fmt.Sprint(rate)))
 		}
-		before := othersCPU(sys)
+		before := readCPU(sys)
 		outcomes := town.offer(rate, *period)
-		step := summarize(outcomes, othersCPU(sys)-before)
+		step, cpu, faults := summarize(outcomes), readCPU(sys).perCall(before, len(outcomes)), town.faults()
 		profiled()
-		fmt.Printf("%6.0f/s: %s\n", rate, step)
-		if made = append(made, outcomes...); !step.sustained() {
+		fmt.Printf("%6.0f/s: %s%s%s\n", rate, step, cpu, faults)
+		if made = append(made, outcomes...); !step.sustained() || faults != "" {
 			break
 		}
 		best = rate

@@ -45,6 +45,8 @@ type request struct {
 func (e *end) user() string   { return fmt.Sprint("p", e.Index) }
 func (e *end) callID() string { return e.tag + "@" + e.domain }
 
+func (e *end) uri(number string) string { return "sip:" + number + "@" + e.domain }
+
 func (e *end) contact() string {
 	return fmt.Sprintf("Contact: <sip:%s@%s>\r\n", e.user(), e.conn.LocalAddr())
 }
@@ -62,7 +64,7 @@ var (
 
 func (e *end) checkSDP(body []byte) error {
 	if match := sdpAddress.FindSubmatch(body); match != nil && sdpAudio.Match(body) {
-		if ip, _ := netip.ParseAddr(string(match[1])); slices.Contains(slices.Concat(e.servers...), ip) {
+		if ip, _ := netip.ParseAddr(string(match[1])); slices.ContainsFunc(e.servers, func(own []netip.Addr) bool { return slices.Contains(own, ip) }) {
 			return nil
 		}
 	}
@@ -178,9 +180,12 @@ func (e *end) register() error {
 }
 
 // dial makes a call, talks and hangs up. It notes the times in o.
-func (e *end) dial(extension string, talk time.Duration, o *outcome) error {
-	start, target := time.Now(), fmt.Sprintf("sip:%s@%s", extension, e.domain)
-	answer, err := e.authenticate(request{method: sipgo.INVITE, target: target, to: "<" + target + ">", lines: e.contact(), body: e.sdp()})
+func (e *end) dial(target string, talk time.Duration, o *outcome) error {
+	start, introduce := time.Now(), e.authenticate
+	if e.Password == "" { // A carrier is known by its address.
+		introduce = func(r request) (*sipgo.Response, error) { return succeeded(e.transact(r, nil)) }
+	}
+	answer, err := introduce(request{method: sipgo.INVITE, seq: 2, target: target, to: "<" + target + ">", lines: e.contact(), body: e.sdp()})
 	if err != nil {
 		o.lasted = time.Since(start)
 		return err

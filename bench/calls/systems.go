@@ -22,7 +22,6 @@ import (
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/localcluster"
 	"stayline/internal/provision/directory"
-	"stayline/internal/records"
 )
 
 // rival shares its cores between both servers, since the standby has little to do.
@@ -96,7 +95,7 @@ func (c *cluster) start(ctx context.Context, lan *network.Network, cores sandbox
 		return nil, err
 	}
 	c.client, c.admins = local.Client(), local.Addresses()
-	_, err = c.client.Change(ctx, directory.Change{File: population.Directory(nil, servers)})
+	_, err = c.client.Change(ctx, directory.Change{File: oneMachine.directory(population, servers)})
 	return servers, err
 }
 
@@ -117,38 +116,8 @@ func (c *cluster) profile(ctx context.Context, prefix string) (wait func()) {
 	return group.Wait
 }
 
-// audit wants one right record for each completed call, at most one for a failed call, and no other.
 func (c *cluster) audit(ctx context.Context, made []outcome) (string, error) {
-	all, err := c.client.Records(ctx)
-	if err != nil {
-		return "", err
-	}
-	unclaimed := map[string]records.Record{}
-	for _, record := range all {
-		if _, twice := unclaimed[record.SIPCallID]; twice {
-			return "", fmt.Errorf("call %s has two records", record.SIPCallID)
-		}
-		unclaimed[record.SIPCallID] = record
-	}
-	for _, call := range made {
-		record := unclaimed[call.id]
-		delete(unclaimed, call.id)
-		if call.err == nil && !call.matches(record) {
-			return "", fmt.Errorf("call %+v has the record %+v", call, record)
-		}
-	}
-	if len(unclaimed) > 0 {
-		return "", fmt.Errorf("%d records belong to no call", len(unclaimed))
-	}
-	takeovers, err := c.client.Takeovers(ctx)
-	return fmt.Sprintf("%d records checked, %d takeovers", len(all), len(takeovers)), err
-}
-
-// matches allows the answer and the end to lie anywhere between the caller's request and its response.
-func (o outcome) matches(record records.Record) bool {
-	billed := time.Duration(record.BillableMS) * time.Millisecond
-	return record.Tenant == o.tenant && record.From == o.from && record.To == o.to && record.AnsweredAt != nil &&
-		billed >= o.talked-time.Millisecond && billed <= o.lasted+time.Millisecond
+	return audit(ctx, c.client, "", made)
 }
 
 func (c *cluster) stop() {

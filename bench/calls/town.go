@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,11 +8,11 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/sip"
 )
@@ -21,19 +20,24 @@ import (
 const (
 	officeCount = 200
 	sipPort     = 5060
-	// Calls are short, so that the rate is what is measured and not the number of calls held.
-	shortestTalk, longestTalk = 100 * time.Millisecond, 300 * time.Millisecond
-	inboxSize                 = 16
+	inboxSize   = 16
 )
 
-// town is all the phones. A phone takes any number of calls at once, but only one from each other phone,
+// town is one share of the phones and carriers. A phone takes any number of calls at once, but only one from each other phone,
 // which is how a callee knows what call an INVITE belongs to.
 type town struct {
+	layout
 	population *scenario.Population
+	mix        scenario.CallMix
+	phones     [][]int // This share's, for each tenant.
 	servers    [][]netip.Addr
 	random     *rand.Rand
 	offices    []*net.UDPConn
+	trunks     []*net.UDPConn // From which carriers call.
+	sockets    []*net.UDPConn
 	readers    sync.WaitGroup
+	// carried counts the calls that came to this share's carriers, and carrierFaults those that went wrong there.
+	carried, carrierFaults atomic.Int64
 	// inboxes has a chan sipgo.Message for each end: by its tag, and for a callee also by its pairing.
 	inboxes sync.Map
 	calls   int
@@ -45,29 +49,52 @@ type town struct {
 func pairing(callerExtension, calleeUser string) string { return callerExtension + ">" + calleeUser }
 
 // openTown returns a town to close even if it fails.
-func openTown(population *scenario.Population, servers [][]netip.Addr, seed uint64) (*town, error) {
-	t := &town{population: population, servers: servers, random: rand.New(rand.NewPCG(seed, 1))}
-	ip := network.EndpointNet(0).Addr()
-	for range officeCount {
-		ip = ip.Next()
-		conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: ip.AsSlice()})
-		if err != nil {
-			return t, err
-		}
-		t.offices = append(t.offices, conn)
-		t.readers.Go(func() { t.read(conn) })
+func openTown(population *scenario.Population, s *scenario.Scenario, servers [][]netip.Addr, where layout) (t *town, err error) {
+	t = &town{
+		layout: where, population: population, mix: s.CallMix, servers: servers, random: rand.New(rand.NewPCG(s.Seed, uint64(where.share))),
+		phones: make([][]int, len(population.Tenants)),
 	}
-	return t, nil
+	for i := where.share; i < len(population.Phones); i += where.shares {
+		t.phones[population.Phones[i].Tenant] = append(t.phones[population.Phones[i].Tenant], i)
+	}
+	listen := func(at netip.AddrPort, carrier bool) *net.UDPConn {
+		conn, failure := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(at))
+		if failure != nil {
+			err = failure
+			return nil
+		}
+		_ = conn.SetReadBuffer(4 << 20) // As far as the system allows.
+		t.sockets = append(t.sockets, conn)
+		t.readers.Go(func() { t.read(conn, carrier) })
+		return conn
+	}
+	for i := range officeCount {
+		t.offices = append(t.offices, listen(netip.AddrPortFrom(where.office(i), 0), false))
+	}
+	for i := range population.Trunks {
+		if t.trunks = append(t.trunks, listen(netip.AddrPortFrom(where.hosts[where.share], 0), false)); i%where.shares == where.share {
+			listen(where.carrier(i), true)
+		}
+	}
+	return t, err
 }
 
 func (t *town) close() {
-	for _, conn := range t.offices {
+	for _, conn := range t.sockets {
 		_ = conn.Close()
 	}
 	t.readers.Wait()
 }
 
-func (t *town) read(conn *net.UDPConn) {
+// faults describes what has gone wrong at the carriers since it was last called.
+func (t *town) faults() string {
+	if n := t.carrierFaults.Swap(0); n > 0 {
+		return fmt.Sprintf(", %d failed at a carrier", n)
+	}
+	return ""
+}
+
+func (t *town) read(conn *net.UDPConn, carrier bool) {
 	buffer := make([]byte, 1<<16)
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(buffer)
@@ -82,6 +109,10 @@ func (t *town) read(conn *net.UDPConn) {
 			if m.IsInvite() && m.To().Params.Has("tag") { // After a takeover.
 				self := &end{conn: conn}
 				_, _ = conn.WriteToUDPAddrPort(respond(m, "200 OK", "", "Contact: <"+m.Recipient.String()+">\r\n", self.sdp()), from)
+				continue
+			}
+			if carrier && m.IsInvite() {
+				t.takeOutbound(conn, from, m)
 				continue
 			}
 			delivered := t.deliver(m.To().Params.GetOr("tag", pairing(m.From().Address.User, m.Recipient.User)), m)
@@ -107,7 +138,7 @@ func (t *town) deliver(key string, message sipgo.Message) bool {
 func (t *town) open(index int, tag string) *end {
 	phone := t.population.Phones[index]
 	e := &end{
-		Phone: phone, domain: t.population.Tenants[phone.Tenant].Domain, tag: tag, conn: t.offices[index%officeCount],
+		Phone: phone, domain: t.population.Tenants[phone.Tenant].Domain, tag: tag, conn: t.offices[index/t.shares%officeCount],
 		server: netip.AddrPortFrom(phone.Address(t.servers), sipPort), servers: t.servers, inbox: make(chan sipgo.Message, inboxSize),
 		abandoned: make(chan struct{}),
 	}
@@ -121,66 +152,11 @@ func (t *town) register() error {
 	var group sync.WaitGroup
 	for lane := range together {
 		group.Go(func() {
-			for i := lane; i < len(t.population.Phones) && errs[lane] == nil; i += together {
+			for i := t.share + lane*t.shares; i < len(t.population.Phones) && errs[lane] == nil; i += together * t.shares {
 				errs[lane] = t.open(i, fmt.Sprint("r", i)).register()
 			}
 		})
 	}
 	group.Wait()
 	return errors.Join(errs...)
-}
-
-// offer starts calls at random times, whatever becomes of them, and returns when the last has ended.
-func (t *town) offer(rate float64, period time.Duration) []outcome {
-	var weights []float64
-	for _, tenant := range t.population.Tenants {
-		weights = append(weights, tenant.CallWeight)
-	}
-	tenants, outcomes := scenario.NewPicker(weights), make([]outcome, int(rate*period.Seconds()))
-	var group sync.WaitGroup
-	due := time.Now()
-	for i := range outcomes {
-		due = due.Add(time.Duration(t.random.ExpFloat64() / rate * float64(time.Second)))
-		time.Sleep(time.Until(due))
-		caller, callee := t.pick(func() int {
-			if t.random.Float64() < t.surge {
-				return 0
-			}
-			return tenants.Pick(t.random)
-		})
-		talk := t.extraTalk + shortestTalk + time.Duration(t.random.Int64N(int64(longestTalk-shortestTalk)))
-		group.Go(func() { outcomes[i] = t.call(caller, callee, talk) })
-	}
-	group.Wait()
-	return outcomes
-}
-
-// pick draws two phones of a tenant, of which the first is not calling the second already.
-func (t *town) pick(tenant func() int) (caller, callee *end) {
-	t.calls++
-	for {
-		phones := t.population.Tenants[tenant()].Phones
-		a, b := phones[t.random.IntN(len(phones))], phones[t.random.IntN(len(phones))]
-		caller, callee = t.open(a, fmt.Sprint("a", t.calls)), t.open(b, fmt.Sprint("b", t.calls))
-		if a == b {
-			continue
-		}
-		if _, taken := t.inboxes.LoadOrStore(pairing(caller.Extension, callee.user()), callee.inbox); !taken {
-			return caller, callee
-		}
-	}
-}
-
-func (t *town) call(caller, callee *end, talk time.Duration) outcome {
-	answered := make(chan error, 1)
-	go func() { answered <- callee.answer() }()
-	o := outcome{id: caller.callID(), tenant: t.population.Tenants[caller.Tenant].Name, from: caller.Extension, to: callee.Extension}
-	if o.err = caller.dial(callee.Extension, talk, &o); o.err != nil {
-		close(callee.abandoned)
-	}
-	o.err = cmp.Or(o.err, <-answered)
-	for _, key := range []string{caller.tag, callee.tag, pairing(caller.Extension, callee.user())} {
-		t.inboxes.Delete(key)
-	}
-	return o
 }

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/records"
+	"stayline/internal/records/billing"
+)
+
+// auditLanes read parts of the run's time side by side.
+const auditLanes = 4
+
+// findings counts each kind of mismatch, and keeps an example of it.
+type findings struct {
+	counts   map[string]int
+	examples map[string]string
+}
+
+func (f findings) add(kind string, example ...any) {
+	if f.counts[kind]++; f.counts[kind] == 1 {
+		f.examples[kind] = fmt.Sprintf("%+v", example)
+	}
+}
+
+// audit wants one right record for each completed call, at most one for a failed call, and no other whose Call-ID has the prefix.
+func audit(ctx context.Context, client *api.Client, prefix string, made []outcome) (string, error) {
+	found, calls, recorded := findings{map[string]int{}, map[string]string{}}, make(map[string]int, len(made)), make([]bool, len(made))
+	for i, call := range made {
+		calls[call.id] = i
+	}
+	checked := 0
+	err := eachRecord(ctx, client, made[0].due, func(record records.Record) {
+		if !strings.HasPrefix(record.SIPCallID, prefix) {
+			return
+		}
+		checked++
+		switch i, known := calls[record.SIPCallID]; {
+		case !known:
+			found.add("records of no call", record)
+		case recorded[i]:
+			found.add("second records", record)
+		default:
+			if recorded[i] = true; made[i].err == nil && !made[i].matches(record) {
+				found.add("wrong records", made[i], record)
+			}
+		}
+	})
+	if err != nil {
+		return "", err
+	}
+	for i, call := range made {
+		if call.err == nil && !recorded[i] {
+			found.add("calls without a record", call)
+		}
+	}
+	takeovers, err := client.Takeovers(ctx)
+	text := fmt.Sprintf("%d records checked, %d takeovers", checked, len(takeovers))
+	for _, kind := range slices.Sorted(maps.Keys(found.counts)) {
+		text += fmt.Sprintf("\n%d %s, such as %s", found.counts[kind], kind, found.examples[kind])
+	}
+	if len(found.counts) > 0 {
+		return "", fmt.Errorf("%s", text)
+	}
+	return text, err
+}
+
+// eachRecord calls each for every record of the cluster, one at a time. Most ended after since.
+func eachRecord(ctx context.Context, client *api.Client, since time.Time, each func(records.Record)) error {
+	var mu sync.Mutex
+	lanes, ctx := errgroup.WithContext(ctx)
+	part := time.Since(since) / auditLanes
+	for lane := range time.Duration(auditLanes) {
+		period := url.Values{}
+		if lane > 0 {
+			period.Set("since", since.Add(lane*part).Format(time.RFC3339))
+		}
+		if lane < auditLanes-1 {
+			period.Set("until", since.Add((lane+1)*part).Format(time.RFC3339))
+		}
+		lanes.Go(func() error {
+			for record, err := range client.EachRecord(ctx, billing.Period{Zone: time.UTC}, period) {
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				each(record)
+				mu.Unlock()
+			}
+			return nil
+		})
+	}
+	return lanes.Wait()
+}
+
+// matches allows the answer and the end to lie anywhere between the caller's request and its response.
+func (o outcome) matches(record records.Record) bool {
+	billed := time.Duration(record.BillableMS) * time.Millisecond
+	return record.Tenant == o.tenant && record.From == o.from && record.To == o.to && record.AnsweredAt != nil &&
+		slices.ContainsFunc(record.Legs, func(leg records.Leg) bool { return leg.Trunk == o.trunk }) &&
+		billed >= o.talked-time.Millisecond && billed <= o.lasted+time.Millisecond
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"net"
 	"net/netip"
@@ -10,6 +11,8 @@ import (
 	"stayline/internal/lab/scenario"
 	"stayline/internal/provision/directory"
 )
+
+var pinned = flag.Bool("pinned", false, "pin each trunk to one service address, whose server then passes on all its outgoing calls")
 
 // firstCarrierPort is that of the first trunk's host. The others follow.
 const firstCarrierPort = 6060
@@ -35,6 +38,9 @@ func (l layout) directory(population *scenario.Population, servers [][]netip.Add
 	}
 	file := population.Directory(carriers, servers)
 	for i := range file.Trunks {
+		if !*pinned {
+			file.Trunks[i].Address = directory.AnyAddress
+		}
 		for _, host := range l.hosts {
 			file.Trunks[i].Sources = append(file.Trunks[i].Sources, netip.PrefixFrom(host, host.BitLen()))
 		}

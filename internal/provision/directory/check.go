@@ -160,8 +160,11 @@ func (e *edit) checkTrunk(at place, t Trunk) {
 	if t.Register && t.Username == "" {
 		e.fail(at, "register", "a trunk that registers needs a username")
 	}
-	if ip, _ := netip.ParseAddr(t.Address); t.Address != "" && !ip.Is4() {
-		e.fail(at, "address", "address %q must be one of the cluster's service addresses", t.Address)
+	if ip, _ := netip.ParseAddr(t.Address); t.Pinned() && !ip.Is4() {
+		e.fail(at, "address", "address %q must be one of the cluster's service addresses, or any", t.Address)
+	}
+	if t.Address == AnyAddress && (t.Register || t.Transport != "" && t.Transport != "udp") {
+		e.fail(at, "address", "address any is for a trunk on UDP that does not register")
 	}
 	for i, source := range t.Sources {
 		if !source.Addr().Is4() || source.Bits() < 8 {

@@ -160,3 +160,11 @@ type Directory interface {
 	// Music returns a tenant's music on hold, by Tenant.Music, as 8 kHz mono samples; nil if there is none.
 	Music(name string) []int16
 }
+
+// AnyAddress, as a trunk's address, lets each call leave from the server that runs it. That saves a hop, and no one server
+// has to pass on all of a busy trunk's messages (journal/ledger-at-size.md). It is not the default because the carrier must
+// have every service address on its list: set it where it does.
+const AnyAddress = "any"
+
+// Pinned reports whether the operator has chosen the trunk's service address.
+func (t *Trunk) Pinned() bool { return t.Address != "" && t.Address != AnyAddress }

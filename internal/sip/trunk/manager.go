@@ -137,7 +137,7 @@ func (m *Manager) Flows(name string) []sip.Flow {
 	var flows []sip.Flow
 	for _, host := range bestFirst(record.Hosts) {
 		if host.Health != cluster.HostDown {
-			flows = append(flows, m.flow(&spec, record.IP, host.Remote))
+			flows = append(flows, m.flow(&spec, m.source(&spec, record.IP), host.Remote))
 		}
 	}
 	return flows
@@ -152,6 +152,17 @@ func (m *Manager) AllFlows(name string) []sip.Flow {
 		flows = append(flows, m.flow(&spec, record.IP, host.Remote))
 	}
 	return flows
+}
+
+// source returns the address from which this server's calls leave.
+func (m *Manager) source(spec *directory.Trunk, pin netip.Addr) netip.Addr {
+	var own netip.Addr
+	for ip := range m.held {
+		if spec.Address == directory.AnyAddress && m.view.Reachable(ip) && !m.view.Leaving(ip) && (!own.IsValid() || ip.Less(own)) {
+			own = ip
+		}
+	}
+	return cmp.Or(own, pin)
 }
 
 func (m *Manager) flow(spec *directory.Trunk, ip netip.Addr, remote netip.AddrPort) sip.Flow {

@@ -143,6 +143,24 @@ func TestACarrierThatIgnoresProbesStillGetsCalls(t *testing.T) {
 	}
 }
 
+func TestCallsThroughATrunkWithAnyAddressLeaveFromTheirOwnServer(t *testing.T) {
+	w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1", Address: directory.AnyAddress})
+	w.Advance(time.Minute)
+	for i, m := range w.managers {
+		if flows := m.Flows("main"); len(flows) != 1 || flows[0].Local.Addr() != ipOf(i) {
+			t.Errorf("server %d calls on %v", i, flows)
+		}
+	}
+	if problem := w.view.Trunks["main"].Problem; problem != "" {
+		t.Error(problem)
+	}
+	registering := account
+	registering.Address = directory.AnyAddress
+	if _, err := directory.Build(directory.File{Trunks: []directory.Trunk{registering}}); err == nil {
+		t.Error("a trunk that registers may have any address")
+	}
+}
+
 func TestTrunksAreSpreadAndShareTheirRate(t *testing.T) {
 	var trunks []directory.Trunk
 	for i := range 12 {

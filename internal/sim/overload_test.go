@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,4 +30,25 @@ func TestNewCallsAreRefusedWhileTheStoreTakesNoWrite(t *testing.T) {
 		s.mustRing(third, s.bob)
 		third.Cancel()
 	})
+}
+
+// Copies of the INVITE wait through the outage, and some are recent when it ends.
+func TestACallThatIsRefusedAfterAnOutageRingsNobody(t *testing.T) {
+	for before := -60 * time.Millisecond; before < 200*time.Millisecond; before += 4 * time.Millisecond {
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				s.world.after(max(0, -before), func() { s.loseMajority(9 * time.Second) })
+				s.pause(max(0, before))
+				caller := s.dial(s.carrier, alice)
+				if s.pause(8 * time.Second); caller.Status != 0 || len(s.world.street.ends) > 1 {
+					s.pause(2 * time.Second) // It was admitted in time.
+					caller.Cancel()
+					return
+				}
+				if s.pause(10 * time.Second); caller.Status != 503 || len(s.world.street.ends) > 1 {
+					s.broken("the caller got %d, and there are %d ends", caller.Status, len(s.world.street.ends))
+				}
+			})
+		})
+	}
 }

@@ -47,6 +47,11 @@ const (
 	Refused
 )
 
+type memo struct {
+	fate            Fate
+	unansweredSince int64 // When an admitted call arrived, in Unix nanoseconds; 0 once it has had a response.
+}
+
 // Call is an authenticated new call. Exactly one of its functions is called. They must not block or use the Queue.
 type Call struct {
 	ID            ident.CallID
@@ -59,7 +64,7 @@ type Call struct {
 // Queue is safe for concurrent use.
 type Queue struct {
 	mu      sync.Mutex
-	fates   *recent.Map[ident.CallID, Fate]
+	memos   *recent.Map[ident.CallID, memo]
 	window  window
 	tenants tenants
 	paused  bool
@@ -73,15 +78,26 @@ type Queue struct {
 
 // New returns an empty queue.
 func New() *Queue {
-	return &Queue{fates: recent.New[ident.CallID, Fate](remembered), window: newWindow(), tenants: tenants{byName: map[string]*tenant{}}}
+	return &Queue{memos: recent.New[ident.CallID, memo](remembered), window: newWindow(), tenants: tenants{byName: map[string]*tenant{}}}
 }
 
 // Fate returns what has become of a call.
 func (q *Queue) Fate(id ident.CallID) Fate {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	fate, _ := q.fates.Get(id)
-	return fate
+	m, _ := q.memos.Get(id)
+	return m.fate
+}
+
+// Arrived returns when the first copy of a call's INVITE came, while that has no response, and else the given time.
+// So all copies run out of Patience together, and none is admitted after another has been refused.
+func (q *Queue) Arrived(id ident.CallID, at time.Time) time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if m, _ := q.memos.Get(id); m.unansweredSince != 0 {
+		return at.Add(time.Duration(m.unansweredSince - at.UnixNano()))
+	}
+	return at
 }
 
 // Sheds reports whether to refuse a tenant's call before it is even challenged, which costs a fraction of refusing it
@@ -93,7 +109,7 @@ func (q *Queue) Sheds(id ident.CallID, tenant string) bool {
 	if !q.overloaded || t == nil || t.challenges() {
 		return false
 	}
-	q.fates.Put(id, Refused)
+	q.memos.Put(id, memo{fate: Refused})
 	return true
 }
 
@@ -101,10 +117,10 @@ func (q *Queue) Sheds(id ident.CallID, tenant string) bool {
 func (q *Queue) Offer(call Call) {
 	q.change(call.At, func() {
 		if call.Emergency {
-			q.fates.Put(call.ID, Admitted)
+			q.memos.Put(call.ID, memo{Admitted, call.At.UnixNano()})
 			call.Admit()
 		} else {
-			q.fates.Put(call.ID, Waiting)
+			q.memos.Put(call.ID, memo{fate: Waiting})
 			q.tenants.add(call)
 		}
 	})
@@ -114,8 +130,8 @@ func (q *Queue) Offer(call Call) {
 func (q *Queue) Withdraw(id ident.CallID, now time.Time) Fate {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if fate, _ := q.fates.Get(id); fate != Waiting {
-		return fate
+	if m, _ := q.memos.Get(id); m.fate != Waiting {
+		return m.fate
 	}
 	for _, call := range q.tenants.remove(func(call Call) bool { return call.ID == id }) {
 		q.refuse(call, now)
@@ -126,8 +142,13 @@ func (q *Queue) Withdraw(id ident.CallID, now time.Time) Fate {
 // Responded is called for each response to a caller or callee. A call's first ends its set-up, and may be a refusal.
 func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) {
 	q.change(now, func() {
-		if q.window.leave(id, now) && refusal {
-			q.fates.Put(id, Refused)
+		q.window.leave(id, now)
+		switch m, _ := q.memos.Get(id); {
+		case m.unansweredSince == 0:
+		case refusal:
+			q.memos.Put(id, memo{fate: Refused})
+		default:
+			q.memos.Put(id, memo{fate: Admitted})
 		}
 	})
 }
@@ -155,7 +176,7 @@ func (q *Queue) change(now time.Time, event func()) {
 	for !q.paused && q.tenants.waiting > 0 && q.window.hasRoom() {
 		call := q.tenants.takeLightest()
 		q.window.enter(call.ID, now)
-		q.fates.Put(call.ID, Admitted)
+		q.memos.Put(call.ID, memo{Admitted, call.At.UnixNano()})
 		call.Admit()
 	}
 	for q.tenants.waiting > maxWaiting || q.overloaded && !q.paused && q.tenants.tooMany() {
@@ -189,7 +210,7 @@ func (q *Queue) expire(now time.Time) {
 }
 
 func (q *Queue) refuse(call Call, now time.Time) {
-	q.fates.Put(call.ID, Refused)
+	q.memos.Put(call.ID, memo{fate: Refused})
 	q.refusedAt = now
 	call.Refuse()
 }

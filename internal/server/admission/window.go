@@ -43,15 +43,12 @@ func (w *window) hasRoom() bool {
 
 func (w *window) enter(id ident.CallID, now time.Time) { w.since[id] = now }
 
-// leave reports whether the call was in set-up.
-func (w *window) leave(id ident.CallID, now time.Time) bool {
-	since, entered := w.since[id]
-	if entered {
+func (w *window) leave(id ident.CallID, now time.Time) {
+	if since, entered := w.since[id]; entered {
 		delete(w.since, id)
 		took := now.Sub(since)
 		w.finished, w.took, w.quickest[0] = w.finished+1, w.took+took, min(w.quickest[0], took)
 	}
-	return entered
 }
 
 // adjust resizes a window that was full: by a tenth upwards while set-ups are quick, and downwards by up to a quarter.

@@ -112,6 +112,7 @@ func (e *Edge) repeated(request *sipgo.Request, invite peer.ToOwner) {
 		e.Orders.Reply(*refusal)
 		return
 	}
+	invite.SIP.At = e.Queue.Arrived(invite.Call, invite.SIP.At)
 	e.start(request, invite, caller)
 }
 
@@ -183,7 +184,8 @@ func (e *Edge) Admit(invite peer.ToOwner) {
 		invite.SIP.Caller, invite.SIP.Challenge = nil, &refusal
 		e.Router.LookUp(invite)
 		return
-	case e.Owner.Stalled(): // Every server has the same store.
+	case e.Queue.Fate(invite.Call) == admission.Refused, // An earlier copy was.
+		e.Owner.Stalled(): // Every server has the same store.
 		e.Owner.Refuse(invite.Call, invite.SIP)
 		return
 	}

@@ -60,6 +60,7 @@ func (e Adopted) isLocal(l *leg.Leg) bool {
 
 func (s faults) resumed(e Resumed) {
 	o := s.Outage(e.Since, e.Until)
+	s.noteSilence(o)
 	// A shorter one delays no message by more than the network may.
 	interrupted := o.To.Sub(o.From) >= txn.T1 || s.Now.Sub(o.To) > liveness.LongOutage
 	if s.FaultAt = e.Since; interrupted {

@@ -51,7 +51,7 @@ func (w *world) replacesOf(extension string) string {
 	w.await("a lamp that rings", func() bool {
 		for _, h := range w.calls() {
 			for _, d := range h.machine.Dialogs() {
-				if d.Phone.Extension == extension && d.CallID != "" {
+				if d.Phone.Extension == extension && d.PhoneTag != "" {
 					header = fmt.Sprintf("Replaces: %s;to-tag=%s;from-tag=%s;early-only\r\n", d.CallID, d.Tag, d.PhoneTag)
 				}
 			}

@@ -162,10 +162,10 @@ func (d *dialler) groupOf(l *leg.Leg) string {
 	return ""
 }
 
-// Dialogs leaves out a phone that we call until it says that it rings.
+// Dialogs includes a phone that has not said yet that it rings. That is never saved, and an heir must name it too.
 func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 	for _, l := range c.Legs {
-		if !l.IsPhone() || l.State != leg.Up && (l.State != leg.Ringing || l.RemoteTag == "") {
+		if !l.IsPhone() || l.State != leg.Up && l.State != leg.Ringing {
 			continue
 		}
 		d := lamps.Dialog{Phone: lamps.Phone(l.Phone()), Tag: l.LocalTag, Early: l.State != leg.Up, Incoming: l.Ours}

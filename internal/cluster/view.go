@@ -53,8 +53,10 @@ type Server struct {
 	// Aside, with Draining, says that the drain answers FewEnds, and that the server will end it by itself.
 	Aside bool `cbor:"41,keyasint,omitempty"`
 	// Heirs, if the fence names any, hold the server's addresses as soon as it is quiet.
-	Heirs []Heir         `cbor:"42,keyasint,omitempty"`
-	Rev   store.Revision `cbor:"-"`
+	Heirs []Heir `cbor:"42,keyasint,omitempty"`
+	// HeardAt, in a fence, is when it last renewed its lease, for a survivor that sees the fence before any report.
+	HeardAt time.Time      `cbor:"50,keyasint,omitzero"`
+	Rev     store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.

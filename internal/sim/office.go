@@ -89,13 +89,7 @@ func busyLamp(s *stage) {
 func pickUp(s *stage) {
 	caller := s.dial(s.carrier, alice)
 	away := s.mustRing(caller, s.alice)
-	s.pause(time.Second) // Its 180 is on its way.
 	picker := s.dial(s.carol, "**"+alice)
-	s.await(patience, func() bool { return picker.Answered != 0 || picker.Over() })
-	if picker.Answered == 0 && s.world.plan.Rough { // The 180 may have been lost.
-		caller.Cancel()
-		return
-	}
 	s.connected(picker)
 	s.connected(caller)
 	s.talk(caller, picker)

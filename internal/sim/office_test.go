@@ -10,6 +10,35 @@ import (
 
 func TestOfficeSeeds(t *testing.T) { playSeeds(t, DrawOffice, (*seedCount+4)/5) }
 
+func TestLampOfACallThatRangOnALostServerGoesOutAtOnce(t *testing.T) {
+	tellIn(t, Plan{Office: true}, func(s *stage) {
+		lamp := s.watch(s.carol.newConsole(), "dialog", alice)
+		caller := s.dial(s.carrier, alice)
+		s.mustRing(caller, s.alice)
+		s.shows(lamp, "early", always)
+		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		if !s.await(lease.Cautious+500*time.Millisecond, func() bool { return lamp.shown == "terminated" }) {
+			s.broken("the lamp still shows %q", lamp.shown)
+		}
+	})
+}
+
+func TestRecordGivesTheSilenceThatItsEndsHad(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		lost := w.now
+		s.await(patience, func() bool { return s.hears(caller, callee) && s.hears(callee, caller) })
+		silence := w.now - lost
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		if recorded := time.Duration(s.record().SilentMS) * time.Millisecond; (recorded - silence).Abs() > 2*packetTime {
+			s.broken("a silence of %v is recorded as %v", silence, recorded)
+		}
+	})
+}
+
 func TestEveryStepInAnOffice(t *testing.T) {
 	for _, story := range OfficeStories() {
 		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: Drain, For: time.Second}} {

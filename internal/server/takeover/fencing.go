@@ -48,6 +48,9 @@ func (t *Takeover) fenceRoot(inc ident.Incarnation) {
 			plan = plan.Without(other)
 		}
 	}
+	if report := t.reported[inc]; report.unheard > 0 {
+		server.HeardAt = report.at.Add(-report.unheard)
+	}
 	server.Heirs = plan.Heirs(inc)
 	t.do.FenceRoot(server)
 }

@@ -67,6 +67,9 @@ func (t *Takeover) NoteFences() {
 			l.account.LostName, l.account.FencedAt = server.Name, t.Now()
 			report := t.reported[server.Incarnation]
 			l.account.ReportedAt, l.account.Unheard = cmp.Or(report.at, t.Now()), report.unheard
+			if report.unheard == 0 && !server.HeardAt.IsZero() {
+				l.account.Unheard = max(0, l.account.ReportedAt.Sub(server.HeardAt))
+			}
 			for _, address := range t.View.SortedAddresses() {
 				if address.Holder == server.Incarnation || address.From == server.Incarnation {
 					l.addresses = append(l.addresses, address.IP)

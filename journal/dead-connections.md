@@ -1,4 +1,6 @@
-# Dead connections: provoke a reset, do not adopt
+# Dead connections: provoking a reset
+
+An heir now [adopts](adopting-connections.md) connections. What follows still applies to those that it cannot.
 
 ## Problem
 

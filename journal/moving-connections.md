@@ -31,7 +31,7 @@ Messages for the connections wait meanwhile with the other orders for an address
 sends that again. If the heir does not confirm within a second the address moves all the same, and the phones are reset as after a crash.
 
 To deafen a socket, CRIU uses a firewall rule and others a socket filter. `IP_MINTTL` of 255 does it with one call and no privilege. On a listener it also
-swallows segments of connections that are already closed. A phone on the server's own network that sends with a TTL of 255 gets through, and may be reset.
+swallows segments of connections that are already closed. A phone on the server's own network that sends with a TTL of 255 got through, so a signature has [replaced it](adopting-connections.md#faults-that-drains-had-too).
 
 ## TLS
 

@@ -242,7 +242,10 @@ func (p *crashPhone) awaitMark(what string, has func(parcel) bool) {
 
 func writing3Segments(p parcel) bool { return len(p.TCP.Unacknowledged) > 3000 }
 
-func hasRequest(p parcel) bool { return len(p.Unhandled) > 0 }
+// hasRequest allows for a mark that was made before the reader had got to the request.
+func hasRequest(p parcel) bool {
+	return len(p.Unhandled) > 0 || len(p.Unread) > 0 || p.TLS != nil && len(p.TLS.Partial) > 0
+}
 
 // sendOld has the holder write, and waits until that has left it.
 func (p *crashPhone) sendOld(loses func(segment) bool) {

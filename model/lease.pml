@@ -3,8 +3,8 @@
  * three are members at first. The claim: the successor never acts while the holder still may.
  *
  * Anything may happen at any time, or never: that covers loss, delay, reordering and freezes. The fence is
- * written for no reason at all, since a wrong report must be harmless. Grantors restart any number of times, and the member list
- * changes, in the same run.
+ * written for no reason at all, since a wrong report must be harmless. Grantors and the holder restart any number
+ * of times, the lease gets longer and shorter, and the member list changes, in the same run.
  *
  * Three simplifications each give the adversary more, not less:
  *   - A renewal and its acknowledgement take no time. A slower one ends no later at the holder, which counts
@@ -17,7 +17,7 @@
  */
 
 #define GRANTORS 4
-#define LEASE    2 /* ticks */
+#define LEASE    2 /* ticks, at the longest; any renewal may ask for 1 */
 #ifndef CHANGES
 #define CHANGES  2 /* at most 3 */
 #endif
@@ -85,13 +85,27 @@ inline settle() {
 	forget()
 }
 
-inline acknowledge(g) {
-#ifdef WITHOUT_EXTENDING
-	grant[g] = (grant[g] == 0 -> LEASE : grant[g]);
+inline acknowledge(g, length) {
+#if defined(WITHOUT_EXTENDING)
+	grant[g] = (grant[g] == 0 -> length : grant[g]);
+#elif defined(WITHOUT_LONGEST)
+	grant[g] = length;
+#else
+	grant[g] = (grant[g] > length -> grant[g] : length);
+#endif
+	promised[g] = (promised[g] > length -> promised[g] : length)
+}
+
+inline restart(g) {
+	checked = checked & ~(1 << g);
+#if defined(WITHOUT_ASSUMED_LEASE)
+	grant[g] = 0;
+#elif defined(WITHOUT_ASSUMED_LONGEST)
+	grant[g] = 1;
 #else
 	grant[g] = LEASE;
 #endif
-	promised[g] = LEASE
+	older[g] = grant[g]
 }
 
 inline catchUpTo(g, position) {
@@ -112,19 +126,14 @@ active [GRANTORS] proctype grantor() {
 end:	do
 #ifdef WITHOUT_ONE_LOCK
 	:: d_step { WILLING(_pid) -> checked = checked | 1 << _pid }
-	:: d_step { checked >> _pid & 1 -> checked = checked & ~(1 << _pid); acknowledge(_pid); settle() }
+	:: d_step { checked >> _pid & 1 -> checked = checked & ~(1 << _pid); acknowledge(_pid, LEASE); settle() }
 #else
-	:: d_step { WILLING(_pid) -> acknowledge(_pid); settle() }
+	:: d_step { WILLING(_pid) -> acknowledge(_pid, LEASE); settle() }
+	:: d_step { WILLING(_pid) -> acknowledge(_pid, 1); settle() }
 #endif
 	:: d_step { applied[_pid] < LOG_LENGTH -> catchUpTo(_pid, applied[_pid] + 1); settle() }
-	:: d_step { members[0] -> /* a restart */
-		checked = checked & ~(1 << _pid);
-#ifdef WITHOUT_ASSUMED_LEASE
-		grant[_pid] = 0;
-#else
-		grant[_pid] = LEASE;
-#endif
-		older[_pid] = grant[_pid];
+	:: d_step { members[0] -> restart(_pid); settle() } /* of its process alone, which the member gives its last view */
+	:: d_step { members[0] -> restart(_pid);            /* of the member */
 #ifdef WITHOUT_CATCHING_UP
 		applied[_pid] = 0;
 #else
@@ -153,6 +162,10 @@ active proctype world() {
 	:: d_step { holderVersion < version ->
 		holderVersion++;
 		checked = 0;
+		for (i : 0 .. GRANTORS - 1) { promised[i] = 0 }
+		skip
+	}
+	:: d_step { /* The warden is started again. It knows of no grant, and the gate keeps its deadline. */
 		for (i : 0 .. GRANTORS - 1) { promised[i] = 0 }
 		skip
 	}

@@ -50,7 +50,7 @@ func wantSafe(t *testing.T, output string) {
 func TestEveryRuleIsNeeded(t *testing.T) {
 	// Member changes are left out where the counterexample needs none, which finds it sooner.
 	for rule, changes := range map[string]string{
-		"EXTENDING": "0", "ONE_LOCK": "0", "ONE_REPORT": "0", "ASSUMED_LEASE": "0", "CATCHING_UP": "0",
+		"EXTENDING": "0", "ONE_LOCK": "0", "ONE_REPORT": "0", "ASSUMED_LEASE": "0", "CATCHING_UP": "0", "LONGEST": "0", "ASSUMED_LONGEST": "0",
 		"VERSION": "2", "WAITING": "2", "OUTWAITING": "2",
 	} {
 		t.Run(rule, func(t *testing.T) {

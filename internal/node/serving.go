@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// A server is steady after firstSteady. Each incarnation that is fenced within forgiveAfter doubles the wait
-	// of the next, so that a server that flaps does not keep taking work back.
+	// A new process is steady after firstSteady. One that was fenced while it ran had most likely only stalled, and
+	// is steady again after againSteady. Each incarnation that is fenced within forgiveAfter makes the next wait four
+	// times as long, so that a server that flaps does not keep taking work back.
 	firstSteady  = 10 * time.Second
+	againSteady  = 2 * time.Second
 	lastSteady   = 5 * time.Minute
 	forgiveAfter = 10 * time.Minute
 	rejoinPause  = 250 * time.Millisecond
@@ -51,7 +53,7 @@ func (n *node) serve(ctx context.Context) error {
 		defer speaker.Close()
 		n.routers = speaker
 	}
-	steadyAfter, draining := firstSteady, false
+	steadyAfter, penalty, draining := firstSteady, againSteady, false
 	for {
 		for n.routers != nil && !n.routers.Up() { // No address could be served here.
 			if !clock.Pause(ctx, pollEvery) {
@@ -64,9 +66,10 @@ func (n *node) serve(ctx context.Context) error {
 			return err
 		}
 		draining = ended.draining.Load()
-		if steadyAfter = min(2*steadyAfter, lastSteady); time.Since(began) > forgiveAfter {
-			steadyAfter = firstSteady
+		if time.Since(began) > forgiveAfter {
+			penalty = againSteady
 		}
+		steadyAfter, penalty = penalty, min(4*penalty, lastSteady)
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
 		clock.Pause(ctx, rejoinPause)
 	}

@@ -137,7 +137,7 @@ func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
 		m.grantor = NewGrantorCore(m.name(), 2, b.now)
 	}
 	b.fences = append(b.fences, 4)
-	b.expectQuiet(longest(Cautious)+overhead, 0, 3)
+	b.expectQuiet(Longest(Cautious)+overhead, 0, 3)
 	b.expectServing(3)
 }
 
@@ -258,6 +258,15 @@ func TestLeaseFollowsTheDelaysDownAndUp(t *testing.T) {
 	expect("long after it", Default, Default)
 	if m.verdicts[about{Suspended, 4}] != 0 {
 		t.Error("the stall cost the lease")
+	}
+}
+
+func TestAHolderThatFollowsAnotherAsksForMore(t *testing.T) {
+	b := newBench(t, 3, 3, Default)
+	holder := b.machines[0].holder
+	holder.Follow(b.now, Default)
+	if b.run(time.Minute); holder.Lease(b.now) < 2*Default || holder.Lease(b.now) > 3*Default {
+		t.Errorf("a lease of %v", holder.Lease(b.now))
 	}
 }
 

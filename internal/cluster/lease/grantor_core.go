@@ -259,7 +259,7 @@ func (f Findings) equal(other Findings) bool {
 }
 
 // longestOf is the most that the server is ever granted.
-func longestOf(server cluster.Server) time.Duration { return longest(cmp.Or(server.Lease, Max)) }
+func longestOf(server cluster.Server) time.Duration { return Longest(cmp.Or(server.Lease, Max)) }
 
 func find(grants []*grant, inc ident.Incarnation) *grant {
 	if i := slices.IndexFunc(grants, func(g *grant) bool { return g.server.Incarnation == inc }); i >= 0 {

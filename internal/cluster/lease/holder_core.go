@@ -86,6 +86,10 @@ func (c *HolderCore) Unanswering(now clock.Boot, span time.Duration) (names []id
 	return names
 }
 
+// Follow says that the node's last holder ended, perhaps in a stall that it had no time to measure, with a lease of
+// the given length.
+func (c *HolderCore) Follow(now clock.Boot, lease time.Duration) { c.length.remember(now, 2*lease) }
+
 // Stumbled says that the gate shut although the lease held, so the lease is too short for this machine.
 func (c *HolderCore) Stumbled(now clock.Boot) { c.length.waited(now, usable(c.Lease(now))) }
 

@@ -28,8 +28,8 @@ const (
 	Max = 3 * time.Second
 )
 
-// longest is the most that a holder configured with base asks for.
-func longest(base time.Duration) time.Duration { return min(4*max(base, Cautious), Max) }
+// Longest is the most that a holder configured with base asks for.
+func Longest(base time.Duration) time.Duration { return min(4*max(base, Cautious), Max) }
 
 // usable is the part of a lease in which the holder acts. The rest allows for a grantor's clock running
 // faster than the holder's: chrony slews a clock by up to 8.3%.

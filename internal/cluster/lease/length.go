@@ -53,11 +53,15 @@ func (l *length) at(now clock.Boot) time.Duration {
 
 // waited takes the time from sending one renewal that a majority granted until the next was granted.
 func (l *length) waited(now clock.Boot, wait time.Duration) {
-	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), longest(l.configured)))
+	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), Longest(l.configured)))
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
-		l.older.note(now, rememberFor, min(l.step(wait*3/2), Cautious))
+		l.remember(now, wait*3/2)
 	}
+}
+
+func (l *length) remember(now clock.Boot, lease time.Duration) {
+	l.older.note(now, rememberFor, min(l.step(lease), Cautious))
 }
 
 // step rounds up to one of a few lengths, since every change is logged.

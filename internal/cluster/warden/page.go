@@ -13,8 +13,7 @@ import (
 // Page is memory that a node shares with its wardens, one at a time. It lasts as long as the process.
 type Page struct {
 	*shared
-	file   *os.File
-	length atomic.Int64
+	file *os.File
 }
 
 // shared gives each field a cache line, since every sender reads Until and each of the others has its own writer.
@@ -25,6 +24,7 @@ type shared struct {
 	pulses atomic.Int64 // Of the server's audio thread.
 	_      [56]byte
 	rounds atomic.Int64 // Of the warden's loop.
+	length atomic.Int64 // Of the lease that it asks for.
 	asked  atomic.Bool
 }
 

@@ -86,6 +86,7 @@ func (r *renewer) obey(o *orders) (err error) {
 		if err != nil {
 			return err
 		}
+		r.holder.Follow(clock.BootNow(), time.Duration(r.page.length.Load()))
 	}
 	r.holder.SetView(o.view())
 	return nil
@@ -115,6 +116,7 @@ func (r *renewer) step(now clock.Boot) {
 	}
 	if length := r.holder.Lease(now); length != r.length {
 		r.length = length
+		r.page.length.Store(int64(length))
 		r.tell(report{Length: &lease.Length{Server: r.Name, Lease: length}})
 	}
 }

@@ -120,7 +120,6 @@ func (w *Warden) heed(r report) {
 	case r.Remade:
 		w.config.OnRemade()
 	case r.Length != nil:
-		w.config.Page.length.Store(int64(r.Length.Lease))
 		leaseLength.Set(r.Length.Lease.Seconds())
 		logLength(w.config.Log, "lease asked for", *r.Length)
 	case r.Ready && !r.RealTime:

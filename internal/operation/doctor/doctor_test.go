@@ -21,7 +21,8 @@ func TestFindings(t *testing.T) {
 	for want, run := range map[string]func(*exam){
 		"failure: the running node may open only 1024": func(e *exam) { e.running.OpenFiles = 1024; e.openFiles() },
 		"ok: the running node may open 1048576":        func(e *exam) { e.running.OpenFiles = 1 << 20; e.openFiles() },
-		"leaves too little of a lease":                 func(e *exam) { e.node.Lease = -time.Second; e.roundTrip(t.Context(), "", listener.Addr().String()) },
+		"leaves too little of a lease":                 func(e *exam) { e.judgeRoundTrips("", "", []time.Duration{400 * time.Millisecond}, nil) },
+		"against a lease of 200ms":                     func(e *exam) { e.judgeRoundTrips("", "", []time.Duration{80 * time.Millisecond}, nil) },
 		"against a lease of 1m0s":                      func(e *exam) { e.node.Lease = time.Minute; e.roundTrip(t.Context(), "", listener.Addr().String()) },
 		"failure: the running node has none":           func(e *exam) { e.status.Nodes = []api.Node{up(true)}; e.kernelGate(false) },
 		"warning: not checked":                         func(e *exam) { e.kernelGate(false) },

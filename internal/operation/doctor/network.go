@@ -16,6 +16,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/bgp"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/operation/setup"
 )
 
@@ -149,16 +150,22 @@ func (e *exam) roundTrip(ctx context.Context, check, address string) {
 			return
 		}
 	}
+	e.judgeRoundTrips(check, address, times, err)
+}
+
+// judgeRoundTrips is given the error of the last.
+func (e *exam) judgeRoundTrips(check, address string, times []time.Duration, err error) {
 	slices.Sort(times)
-	// A renewal counts from when it was sent, so the round trip comes out of the lease.
-	switch median := round(times[len(times)/2]); {
-	case median > e.node.Lease/2:
-		e.note(Failure, check, "%v leaves too little of a lease of %v; set lease to at least %v", median, e.node.Lease, 5*median.Round(time.Millisecond))
-	case median > e.node.Lease/5:
-		e.note(Warning, check, "%v leaves little slack in a lease of %v; set lease to at least %v", median, e.node.Lease, 5*median.Round(time.Millisecond))
+	// A renewal counts from when it was sent, so a lease lengthens itself to about 2.5 round trips, as far as it may.
+	median, longest := round(times[len(times)/2]), lease.Longest(e.node.Lease)
+	switch {
+	case median > longest/2:
+		e.note(Failure, check, "%v leaves too little of a lease of at most %v; set lease to at least %v", median, longest, 2*median.Round(time.Millisecond))
+	case median > longest/5:
+		e.note(Warning, check, "%v leaves little slack in a lease of at most %v; set lease to at least %v", median, longest, 2*median.Round(time.Millisecond))
 	case err != nil:
 		e.note(Warning, check, "%v, but nothing listens at %s; start that node", median, address)
 	default:
-		e.note(OK, check, "%v (worst %v), against a lease of %v", median, round(times[len(times)-1]), e.node.Lease)
+		e.note(OK, check, "%v (worst %v), against a lease of %v", median, round(times[len(times)-1]), max(e.node.Lease, median*5/2))
 	}
 }

@@ -619,6 +619,7 @@ func TestAKilledHoldersKernelResetsNothing(t *testing.T) {
 	p := r.newPhone("phone", &tls.Config{})
 	var left []marks.Mark
 	r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
+	r.site(nearEnd).stopAccepting()
 	nettest.Must(t, r.streamOf(p.flow).wire.Close()) // As the end of the process does.
 	r.Close()
 	request := p.Register()

@@ -51,7 +51,7 @@ shows long before TCP's 200 ms timeout.
 - **A slow backup was given up at once**, and then replaced. In `false-death`, a server whose own link lost 30% of its packets gave up every backup in turn, and was replaced
   2 s later with no marks for half of its addresses: 43 of 500 phones did not ring. A backup now stays until another has the marks, or it is fenced, or 5 s have passed. In the next run all 500 rang.
 - **Dropping every reset without a socket** also silenced those for connections that the last holder had dialled, since nothing listens on their ports. The heir lets them pass once it knows that some connection is not adopted.
-- **A TLS record that was marked before it was decrypted** got no second mark, since the offset had not changed. An heir would have passed that message on again however old it was. About 1 run in 20 of the crash test showed it, on a busy machine.
+- **A TLS record that was marked before it was decrypted** got no second mark, since the offset had not changed. An heir would have passed that message on again however old it was. A few runs in a hundred of the crash test showed it, on a busy machine.
 
 ## Faults that drains had too
 
@@ -65,10 +65,15 @@ shows long before TCP's 200 ms timeout.
 ## Checks
 
 `TestConnectionsGoOnAfterACrashAtEveryStep` brings 52 connections, on TCP and three kinds of TLS, each to one of 13 steps of a write or a read, crashes the holder, and then its heir.
-All packets pass through a TUN device that loses and reorders them, and that fails the test if any offset of a stream ever carries two different bytes. It passed 300 runs of 300 on a machine with a load over 100.
+All packets pass through a TUN device that loses and reorders them, and that fails the test if any offset of a stream ever carries two different bytes. It was run several hundred times on a machine with a load over 100.
 
 `FuzzAgainstCryptoTLS` gives the record layer and `crypto/tls` the same records under the same keys. It found two differences under TLS 1.3: an empty handshake record was accepted,
 and `user_canceled` ended the connection. After those, 57,000 inputs found none. Neither the record layer nor the marks have had an outside review.
+
+## Result
+
+[Performance](../docs/performance.md#connections) has the figures. Every called phone rang and no connection was reset. Two aims were missed. In one run of three, phones in a call took 149 ms, when the whole takeover was slow.
+And a mark takes 2 to 4 ms at p99, against the aim of 1. Its median is under 0.5 ms, so the tail is probably the wait for a core at two servers on one busy machine. That was not traced, and it has not been measured on separate machines.
 
 ## Left as it is
 

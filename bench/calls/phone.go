@@ -200,11 +200,25 @@ func (e *end) dial(target string, talk time.Duration, o *outcome) error {
 	}
 	ack := e.format(next)
 	e.send(ack)
-	time.Sleep(talk)
+	e.talk(talk, ack)
 	next.method, next.seq, o.talked = sipgo.BYE, 3, time.Since(start)-o.setup
 	_, err = succeeded(e.transact(next, ack))
 	o.lasted = time.Since(start)
 	return errors.Join(err, e.checkSDP(answer.Body()))
+}
+
+// talk acknowledges each repeat of the 200 OK meanwhile.
+func (e *end) talk(lasting time.Duration, ack []byte) {
+	for over := time.After(lasting); ; {
+		select {
+		case message := <-e.inbox:
+			if response, ok := message.(*sipgo.Response); ok && response.IsSuccess() {
+				e.send(ack)
+			}
+		case <-over:
+			return
+		}
+	}
 }
 
 // answer takes a call at once, and stays until the caller hangs up.

@@ -15,8 +15,8 @@ const (
 	surplus, recovery = 1.1, 1.07
 	// In overload as many calls wait as are set up in shortWait, or leastWaiting.
 	shortWait, leastWaiting = 30 * time.Millisecond, 8
-	// A light tenant's calls may fill lightRoom times the queue that a heavy one's may.
-	lightRoom = 4
+	// A light tenant has had under half as many calls as the heaviest. Its calls may fill lightRoom times the queue that a heavy one's may.
+	lightRoom = 12
 )
 
 // tenants shares the set-ups between tenants: whoever has had the fewest lately goes first, and whoever has had the
@@ -69,7 +69,9 @@ func (ts *tenants) takeLightest() Call {
 
 func (ts *tenants) takeHeaviest() Call {
 	t := ts.heaviest()
-	t.refused++
+	if ts.heavy(t) {
+		t.refused++
+	}
 	return ts.take(t)
 }
 
@@ -77,10 +79,12 @@ func (ts *tenants) heaviest() *tenant {
 	return slices.MaxFunc(ts.queued, func(a, b *tenant) int { return cmp.Compare(a.load(), b.load()) })
 }
 
+func (ts *tenants) heavy(t *tenant) bool { return 2*t.load() >= ts.most }
+
 // tooMany reports whether more calls wait than an overloaded server lets.
 func (ts *tenants) tooMany() bool {
 	length := max(leastWaiting, int(ts.all*(1-decay)*shortWait.Seconds()/TickEvery.Seconds()))
-	return ts.waiting > lightRoom*length || ts.waiting > length && 2*ts.heaviest().load() >= ts.most
+	return ts.waiting > lightRoom*length || ts.waiting > length && ts.heavy(ts.heaviest())
 }
 
 func (ts *tenants) take(t *tenant) Call {

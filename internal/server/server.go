@@ -90,10 +90,10 @@ func New(cfg Config, view *cluster.View) *Server {
 // wire makes the parts, the lower ones first. A closure is a call upwards, to a part that is made later.
 func (s *Server) wire(cfg Config) {
 	env := s.env
-	calls, pacer, accounts := callstore.New(env, cfg.Ledger, cfg.Secret), takeover.NewPacer(cfg.Loop), takeover.Accounts{Root: env.Root}
+	calls, accounts := callstore.New(env, cfg.Ledger, cfg.Secret), takeover.Accounts{Root: env.Root}
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
-	s.takeover = takeover.New(env, pacer, takeover.Effects{
+	s.takeover = takeover.New(env, takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve,
 		Fenced:  func(inc ident.Incarnation) { s.router.Gap(inc) },
@@ -129,7 +129,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.owner = owner.New(owner.Config{
 		Env: env, SIPPort: cfg.SIPPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
-		Routes: s.routes, Router: s.router, Takeover: s.takeover, Pacer: pacer,
+		Routes: s.routes, Router: s.router, Takeover: s.takeover,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Office: cfg.Office, Trace: cfg.Trace,
 	})
 	s.edge = edge.New(edge.Config{

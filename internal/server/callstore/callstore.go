@@ -42,11 +42,11 @@ type Version struct {
 // Admitted reports whether the call has been stored.
 func (v Version) Admitted() bool { return v.serial != 0 }
 
-// onLoop passes an answer to the loop, unless the session has ended: the incarnation ends with it.
-func onLoop[A any](s *Store, done func(A, error)) func(A, error) {
+// via passes an answer to the loop, unless the session has ended: the incarnation ends with it.
+func via[A any](post func(func()), done func(A, error)) func(A, error) {
 	return func(answer A, err error) {
 		if !errors.Is(err, store.ErrFenced) && !errors.Is(err, store.ErrClosed) {
-			s.env.Loop.Post(func() { done(answer, err) })
+			post(func() { done(answer, err) })
 		}
 	}
 }
@@ -60,7 +60,7 @@ func (s *Store) Heartbeat(alive time.Time, done func()) {
 			done()
 		}
 	}
-	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Alive{At: alive, Seen: s.env.View.Rev}, onLoop(s, func(ledger.Done, error) { answered() }))
+	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Alive{At: alive, Seen: s.env.View.Rev}, via(s.env.Loop.Hurry, func(ledger.Done, error) { answered() }))
 	s.env.Root.Submit(store.Txn{Reads: []store.Query{{Key: store.WriterKey(s.env.Self)}}, Urgent: true}, func(store.Result) { answered() })
 }
 
@@ -75,5 +75,5 @@ func (s *Store) FenceRoot(server cluster.Server) {
 
 // FenceLedger makes the ledger refuse the server's commands.
 func (s *Store) FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error)) {
-	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Fence{Server: inc}, onLoop(s, done))
+	ledger.Submit(s.ledger, ledger.Urgent, &ledger.Fence{Server: inc}, via(s.env.Loop.Hurry, done))
 }

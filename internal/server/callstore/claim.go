@@ -27,7 +27,7 @@ func (s *Store) Claim(claims []Claim, done func([]Claimed)) {
 	for i, claim := range claims {
 		command.Bids[i] = ledger.Bid{ID: claim.Was.ID, Serial: claim.Was.Serial, Via: claim.Owned.Via, LastAlive: claim.Owned.LastAlive}
 	}
-	ledger.Submit(s.ledger, ledger.Urgent, &command, onLoop(s, func(answer ledger.Claimed, _ error) { // After an error none is won.
+	ledger.Submit(s.ledger, ledger.Urgent, &command, via(s.env.Loop.Hurry, func(answer ledger.Claimed, _ error) { // After an error none is won.
 		outcomes := make([]Claimed, len(claims))
 		for i, value := range answer.Values {
 			if outcome := &outcomes[i]; value != nil {

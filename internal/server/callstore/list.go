@@ -30,7 +30,7 @@ type Listed struct {
 
 // List gives done nil if the ledger refuses.
 func (s *Store) List(share Share, done func(*Listing)) {
-	ledger.Ask(s.ledger, ledger.Urgent, &share, onLoop(s, func(found ledger.Share, err error) {
+	ledger.Ask(s.ledger, ledger.Urgent, &share, via(s.env.Loop.Hurry, func(found ledger.Share, err error) {
 		if err != nil {
 			done(nil)
 			return
@@ -54,10 +54,10 @@ func (s *Store) List(share Share, done func(*Listing)) {
 
 // Find reads who owns a call. One that was never admitted counts as gone.
 func (s *Store) Find(id ident.CallID, done func(cluster.Head, error)) {
-	ledger.Ask(s.ledger, ledger.Usual, &ledger.FindCall{ID: id}, onLoop(s, func(head ledger.Head, err error) { done(cluster.Head(head), err) }))
+	ledger.Ask(s.ledger, ledger.Usual, &ledger.FindCall{ID: id}, via(s.env.Loop.Post, func(head ledger.Head, err error) { done(cluster.Head(head), err) }))
 }
 
 // Takers finds the calls that took a leg from the given one in a transfer.
 func (s *Store) Takers(id ident.CallID, done func([]ident.CallID, error)) {
-	ledger.Ask(s.ledger, ledger.Usual, &ledger.FindTakers{ID: id}, onLoop(s, func(takers ledger.Takers, err error) { done(takers.Calls, err) }))
+	ledger.Ask(s.ledger, ledger.Usual, &ledger.FindTakers{ID: id}, via(s.env.Loop.Post, func(takers ledger.Takers, err error) { done(takers.Calls, err) }))
 }

@@ -55,7 +55,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 }
 
 func (s *Store) send(command *ledger.Save, done func(ledger.Saved, error)) {
-	ledger.Submit(s.ledger, ledger.Usual, command, onLoop(s, func(answer ledger.Saved, err error) {
+	ledger.Submit(s.ledger, ledger.Usual, command, via(s.env.Loop.Post, func(answer ledger.Saved, err error) {
 		switch {
 		case errors.Is(err, store.ErrBusy) && command.Writes[0].Serial != 0:
 			s.env.Loop.After(busyRetry, func() { s.send(command, done) })

@@ -81,7 +81,7 @@ func (o *Owner) discard(c *hosted) {
 	switch {
 	case !c.refused || c.writing:
 	case c.admitted():
-		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c), Done: true}
+		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c, c.machine.Summary()), Done: true}
 		if write.Record != nil { // Else it ended in its first step.
 			write.Record.Cause = "overloaded"
 			callsEnded.WithLabelValues(write.Record.Cause).Inc()

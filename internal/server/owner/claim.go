@@ -96,7 +96,7 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
 	o.noteMoves(c)
 	o.Log.Debug("call claimed", "call", c.id, "epoch", c.epoch, "planned", c.planned)
 	if b.Paced {
-		o.Pacer.AfterAudio(func() { o.wake(c) })
+		o.pacer.afterAudio(func() { o.wake(c) })
 	} else {
 		o.wake(c)
 	}

@@ -46,7 +46,7 @@ func TestSilentCallsAreClaimedTogetherAndAChangedOneCostsOnlyItself(t *testing.T
 	last.Serial--
 	env := parttest.Env(loop, parttest.View(1), 1, parttest.Dead)
 	calls := callstore.New(env, ledgertest.SessionOn(t.Context(), log, 1), keys.Secret{})
-	New(Config{Env: env, Store: calls, Takeover: takeover.New(env, nil, takeover.Effects{})}).Claim(bids)
+	New(Config{Env: env, Store: calls, Takeover: takeover.New(env, takeover.Effects{})}).Claim(bids)
 	loop.Advance(0)
 	if want := []int{callstore.MaxClaims, 2}; !slices.Equal(log.bids, want) {
 		t.Errorf("the commands had %v bids, want %v", log.bids, want)

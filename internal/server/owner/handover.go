@@ -18,7 +18,7 @@ func (o *Owner) HandOver(n int) {
 	calls := o.sortedCalls()
 	for _, c := range calls[:min(len(calls), n)] {
 		if c.admitted() {
-			o.yield(c, o.Plan.Adopter(o.owned(c)))
+			o.yield(c, o.Plan.Adopter(o.owned(c, c.machine.Summary())))
 		}
 	}
 }

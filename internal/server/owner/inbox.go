@@ -76,9 +76,19 @@ func tellsOfHangUp(m sipgo.Message) bool {
 }
 
 func (o *Owner) trace(c *hosted, received *peer.SIP) {
-	if o.Trace != nil {
+	if o.Trace == nil {
+		return
+	}
+	if c.untraced = append(c.untraced, received); !o.Loop.Behind() || c.busy {
+		o.flushTrace(c)
+	}
+}
+
+func (o *Owner) flushTrace(c *hosted) {
+	for _, received := range c.untraced {
 		o.Trace(c.id, max(c.epoch, 1), received.Flow, false, received.Text())
 	}
+	c.untraced = slices.Delete(c.untraced, 0, len(c.untraced))
 }
 
 func (o *Owner) feed(c *hosted, event call.Event) {

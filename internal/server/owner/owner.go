@@ -43,20 +43,20 @@ type Config struct {
 	Routes    *router.Routes
 	Router    *router.Router
 	Takeover  *takeover.Takeover
-	Pacer     *takeover.Pacer
 
 	Directory func() directory.Directory
 	Trunks    call.Trunks
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host string, done func([]netip.AddrPort))
 	Office    Office
-	// Trace sees each message of a call. It may be nil.
+	// Trace sees each message of a call, on any goroutine. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }
 
 // Owner has the calls that this server runs.
 type Owner struct {
 	Config
+	pacer pacer
 
 	calls    map[ident.CallID]*hosted
 	ready    []*hosted // The calls whose next step waits for stepTogether.
@@ -70,7 +70,7 @@ type Owner struct {
 
 // New returns an Owner without calls.
 func New(cfg Config) *Owner {
-	return &Owner{Config: cfg, calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}}
+	return &Owner{Config: cfg, pacer: pacer{loop: cfg.Loop}, calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}}
 }
 
 // hosted is a call that this server runs.
@@ -86,13 +86,14 @@ type hosted struct {
 
 	queue []call.Event
 	// busy is set from the start of a step until its effects are carried out, which may wait for the store.
-	busy    bool
-	sentAt  time.Time // When they last were.
-	listed  bool      // It is in Owner.ready.
-	saveDue bool
-	heir    ident.Incarnation // The server to which the call is handed once it is idle.
-	joining ident.CallID
-	shown   lamps.Call
+	busy     bool
+	sentAt   time.Time   // When they last were.
+	listed   bool        // It is in Owner.ready.
+	untraced []*peer.SIP // Received while the loop was behind, and left for the next step to trace.
+	saveDue  bool
+	heir     ident.Incarnation // The server to which the call is handed once it is idle.
+	joining  ident.CallID
+	shown    lamps.Call
 
 	admitting // admitting.go
 	anchoring // anchors.go
@@ -128,6 +129,7 @@ func (o *Owner) drop(c *hosted) {
 		t.Stop()
 	}
 	o.stopJoining(c)
+	o.flushTrace(c)
 	o.stopShowing(c)
 	for _, event := range c.queue {
 		switch event := event.(type) {

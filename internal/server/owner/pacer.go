@@ -1,4 +1,4 @@
-package takeover
+package owner
 
 import (
 	"time"
@@ -15,9 +15,9 @@ const (
 	mostTurns    = 100
 )
 
-// Pacer spreads the part of a takeover on which no audio waits: the re-INVITEs of calls whose
+// pacer spreads the part of a takeover on which no audio waits: the re-INVITEs of calls whose
 // anchors have moved with their addresses. All at once, they would take the cores that relay that audio.
-type Pacer struct {
+type pacer struct {
 	loop loop.Loop
 	// tasks has at most one for each call that has been claimed, and for each move of a call's address.
 	tasks    []func()
@@ -26,11 +26,8 @@ type Pacer struct {
 	nextTurn loop.Timer
 }
 
-// NewPacer returns a Pacer with nothing to do.
-func NewPacer(l loop.Loop) *Pacer { return &Pacer{loop: l} }
-
-// AfterAudio runs the task in its turn.
-func (p *Pacer) AfterAudio(task func()) {
+// afterAudio runs the task in its turn.
+func (p *pacer) afterAudio(task func()) {
 	p.tasks = append(p.tasks, task)
 	p.perTurn = max(p.perTurn, leastPerTurn, len(p.tasks)/mostTurns)
 	if !p.nextTurn.Running() {
@@ -40,14 +37,14 @@ func (p *Pacer) AfterAudio(task func()) {
 }
 
 // takeTurn also takes the turns that a busy loop has missed.
-func (p *Pacer) takeTurn() {
+func (p *pacer) takeTurn() {
 	turns := 1 + max(0, p.loop.Now().Sub(p.due))/turnEvery
 	p.due = p.due.Add(turns * turnEvery)
 	turn := p.tasks[:min(int(turns)*p.perTurn, len(p.tasks))]
 	if p.tasks = p.tasks[len(turn):]; len(p.tasks) > 0 {
 		p.nextTurn.Start(p.loop, p.due.Sub(p.loop.Now()), p.takeTurn)
 	} else {
-		*p = Pacer{loop: p.loop}
+		*p = pacer{loop: p.loop}
 	}
 	for _, task := range turn {
 		task()

@@ -106,7 +106,7 @@ func (o *Owner) moved(c *hosted, event call.Moved) {
 	if event.Planned || o.Plan.NeedsNewAnchor(summary) || !summary.Answered || c.heir != 0 || o.joins[c.id] != nil {
 		o.tellMoves(c)
 	} else {
-		o.Pacer.AfterAudio(func() { o.tellMoves(c) })
+		o.pacer.afterAudio(func() { o.tellMoves(c) })
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/server/callstore"
@@ -32,7 +31,8 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c := st.call
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
-		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done}
+		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done}
+		writes[i].Owned.Audio = st.audio
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
 		if steps[0].call.overdue {
@@ -62,15 +62,12 @@ type encoded struct {
 
 func (e encoded) Encode() []byte { return e.value }
 
-// owned returns the ownership record that the call's next save writes.
-func (o *Owner) owned(c *hosted) cluster.Owned {
-	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: c.machine.Summary(), Offered: c.heir != 0}
+// owned returns the ownership record that the call's next save writes, but for its audio.
+func (o *Owner) owned(c *hosted, summary cluster.CallSummary) cluster.Owned {
+	owned := cluster.Owned{ID: c.id, Owner: o.Self, Epoch: max(c.epoch, 1), Summary: summary, Offered: c.heir != 0}
 	// An ended call is soon gone, and filing it elsewhere would cost the store another key.
 	if owned.Via = c.via; !owned.Summary.Ended || !c.via.IsValid() {
 		owned.Via = o.Plan.Via(owned)
-	}
-	if owned.Summary.Answered && !owned.Summary.Ended {
-		owned.Audio = codec.Encode(c.machine.Anchors())
 	}
 	return owned
 }

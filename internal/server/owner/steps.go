@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/call"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip/lamps"
@@ -24,7 +26,7 @@ func (o *Owner) run(c *hosted) {
 			o.stepLater(c)
 			return
 		case len(c.queue) > 0:
-			o.apply(c.step(o.env(c), c.begin()))
+			o.apply(o.step(c, o.env(c), c.begin()))
 		case c.heir != 0 && c.admitted() && !c.withholds():
 			o.handOver(c)
 		case c.saveDue && c.admitted():
@@ -45,19 +47,27 @@ func (c *hosted) begin() call.Event {
 	return event
 }
 
-// step touches nothing but the call's value.
-func (c *hosted) step(env *call.Env, event call.Event) step {
+// step touches nothing but the call, and may run beside other calls' steps.
+func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
+	o.flushTrace(c)
 	return c.outcome(c.machine.Step(env, event))
 }
 
 // outcome works out all that carrying out the effects needs from the call's value.
 func (c *hosted) outcome(effects call.Effects) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Record != nil || effects.Done && c.admitted()}
+	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
 		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()
 	}
 	if !effects.Done && st.saves {
 		st.value = c.machine.Encode()
+	}
+	if st.saves {
+		st.summary = c.machine.Summary()
+	}
+	if st.summary.Answered && !st.summary.Ended {
+		st.audio = codec.Encode(st.anchors)
 	}
 	return st
 }
@@ -71,12 +81,15 @@ func (o *Owner) env(c *hosted) *call.Env {
 
 // step is a call and the effects of its last step, none of which has been carried out.
 type step struct {
-	call    *hosted
-	effects call.Effects
-	saves   bool
-	anchors []media.Spec
-	dialogs []lamps.Dialog
-	value   []byte // The encoded call, if it is to be saved.
+	call     *hosted
+	effects  call.Effects
+	saves    bool
+	anchors  []media.Spec
+	dialogs  []lamps.Dialog
+	deadline time.Time
+	// If it saves: the encoded call, and what its ownership record says of it.
+	value, audio []byte
+	summary      cluster.CallSummary
 }
 
 // apply is the one place that holds to "store first, then send".
@@ -105,7 +118,7 @@ func (o *Owner) carryOut(st step) {
 	if effects.SaveSoon {
 		o.saveSoon(c)
 	}
-	o.schedule(c)
+	o.schedule(c, st.deadline)
 	c.busy = false
 }
 
@@ -142,8 +155,7 @@ func (o *Owner) order(c *hosted, ip netip.Addr, order peer.ToHolder) peer.ToHold
 	return order
 }
 
-func (o *Owner) schedule(c *hosted) {
-	deadline := c.machine.Deadline()
+func (o *Owner) schedule(c *hosted, deadline time.Time) {
 	switch {
 	case deadline.IsZero():
 		c.tick.Stop()

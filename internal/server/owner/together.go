@@ -38,7 +38,7 @@ func (o *Owner) stepTogether() {
 			steps, envs, events = append(steps, step{call: c}), append(envs, env), append(events, c.begin())
 		}
 	}
-	o.Loop.Each(len(steps), func(i int) { steps[i] = steps[i].call.step(envs[i], events[i]) })
+	o.Loop.Each(len(steps), func(i int) { steps[i] = o.step(steps[i].call, envs[i], events[i]) })
 	for _, st := range steps {
 		o.apply(st)
 		o.run(st.call)

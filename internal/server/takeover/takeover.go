@@ -48,7 +48,7 @@ type Effects struct {
 type Bid struct {
 	Was     cluster.Owned
 	Adopted call.Adopted
-	// Paced says that no audio waits for the call's re-INVITEs, so that they can wait for their turn at the Pacer.
+	// Paced says that no audio waits for the call's re-INVITEs, so that they can wait for their turn.
 	Paced bool
 	Done  func(won bool)
 }
@@ -56,8 +56,7 @@ type Bid struct {
 // Takeover is this server's part in replacing others.
 type Takeover struct {
 	*part.Env
-	do    Effects
-	pacer *Pacer
+	do Effects
 
 	ahead    map[ident.Incarnation]*listAhead // The suspected.
 	reported map[ident.Incarnation]report     // The reported, until they are fenced.
@@ -67,9 +66,9 @@ type Takeover struct {
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.
-func New(env *part.Env, pacer *Pacer, effects Effects) *Takeover {
+func New(env *part.Env, effects Effects) *Takeover {
 	return &Takeover{
-		Env: env, do: effects, pacer: pacer,
+		Env: env, do: effects,
 		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
 		final: map[ident.Incarnation]*ledger.Fenced{},
 	}

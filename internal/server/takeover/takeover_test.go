@@ -35,7 +35,7 @@ func (t tally) list(share callstore.Share) *callstore.Listing {
 // survivor wins no claim.
 func survivor(loop *looptest.Loop, view *cluster.View, session tally) *Takeover {
 	env := parttest.Env(loop, view, session.self, parttest.Dead)
-	t := New(env, NewPacer(loop), Effects{
+	t := New(env, Effects{
 		List: func(share callstore.Share, done func(*callstore.Listing)) {
 			loop.Post(func() { done(session.list(share)) })
 		},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -53,8 +54,10 @@ func (j *judge) audit() {
 	}
 }
 
-// checkBills holds a record's lengths against its ends' own times. No single fault excuses too much. Too little is
-// excused only for the time in which no witness was left. A leg may end with the call, its transfer or its BYE.
+// checkBills holds a record's lengths against its ends' own times. The rule is that an end is billed for as long as it
+// is known to have been in the call, so no fault excuses too much, and too little is excused only for a time of which
+// no server could keep evidence. The judge finds that time from its own record of the faults and of what each anchor
+// heard, and shares nothing with package liveness. A leg may end with the call, its transfer or its BYE.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var billed []int64
@@ -117,8 +120,8 @@ func (e *end) transferredIn(record records.Record) bool {
 
 func (e *end) left() time.Duration { return sinceStart(e.End.Ended) }
 
-// answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. A caller's
-// ACK may be lost, or not saved before a fault: the call then counts from the next.
+// answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. If a fault
+// came before a caller's ACK could be saved, the call counts from the first packet that a surviving anchor heard.
 func (j *judge) answering(e *end) span {
 	at := sinceStart(e.Answered)
 	start := span{at, at}
@@ -127,6 +130,11 @@ func (j *judge) answering(e *end) span {
 	}
 	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found {
 		start.to = trouble.to
+		for a := range j.anchorsOf(e) {
+			if e.Caller && a.removed && a.beganAt >= at {
+				start.to = min(start.to, a.beganAt)
+			}
+		}
 	}
 	return start
 }
@@ -141,15 +149,12 @@ func (j *judge) lostCopy(method string, e *end) bool {
 	return false
 }
 
-// leftBy returns the latest time to which an end may be billed. Nothing tells a BYE's second copy from its first. And
-// if one fault keeps the owner from hearing or saving that the end has gone, and another soon ends the owner, its heir
-// takes the end to have been there until then.
+// leftBy returns the latest time to which an end may be billed. Nothing tells a BYE's second copy from its first.
 func (j *judge) leftBy(e *end) time.Duration {
-	by := e.left()
 	if j.lostCopy("BYE", e) {
-		by += txn.T1
+		return e.left() + txn.T1
 	}
-	return by
+	return e.left()
 }
 
 // unsavedTime is how long a save may wait that nothing waits for.
@@ -174,18 +179,26 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	if e.Cause == trace.RemoteBye { // The trouble may have held our BYE back.
 		return known
 	}
-	for _, in := range j.world.incarnations {
-		for _, a := range in.relay.opened {
-			if a.Learnt.Source != e.Stream.Local() {
-				continue
-			}
-			// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.
-			if known = max(known, a.servedAt-media.StopNoticed-unsavedTime); a.removed {
-				known = max(known, a.heardAt)
-			}
+	for a := range j.anchorsOf(e) {
+		// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.
+		if known = max(known, a.servedAt-media.StopNoticed-unsavedTime); a.removed {
+			known = max(known, a.heardAt)
 		}
 	}
 	return min(known, left)
+}
+
+// anchorsOf yields the anchors that have heard the end, on any server.
+func (j *judge) anchorsOf(e *end) iter.Seq[*anchor] {
+	return func(yield func(*anchor) bool) {
+		for _, in := range j.world.incarnations {
+			for _, a := range in.relay.opened {
+				if a.heard && a.Learnt.Source == e.Stream.Local() && !yield(a) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // troubleAt returns the run of faults, with the recovery from each, that kept the end from the cluster at the given time.

@@ -182,6 +182,7 @@ func TestAnswerThatWaitsForTheStoreIsBilledFromWhenItLeaves(t *testing.T) {
 		w := s.world
 		caller := s.dial(s.alice, outside)
 		callee := s.mustRing(caller, s.carrier)
+		caller.anchor = s.owned().Summary.Ends[0].Anchor
 		caller.previewing, w.store.stalled = true, w.now+2500*time.Millisecond
 		callee.Answer()
 		s.connected(caller)

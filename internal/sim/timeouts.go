@@ -36,17 +36,20 @@ func (j *judge) gaveUp(e *end) bool {
 func (e *end) has(d *datagram) bool { return bytes.Contains(d.data, []byte(e.DialogID())) }
 
 // answerable reports whether a copy of an end's message reached a working cluster, and no answer to it was lost or
-// held up past its time.
+// held up past its time or into an outage.
 func (j *judge) answerable(e *end, sent *datagram) bool {
 	w := j.world
 	struck := func(at time.Duration) bool { return sent.at+e.party.rtt > at-lateCommit && sent.at < at+takeoverTime }
 	lostAnswer := func(d *datagram) bool {
 		// The ACK to a callee that made the offer waits for the caller's.
-		lateAnswer := d.from != nil && d.from.stage == e.party.stage && d.from.Quirks.LateOffer && bytes.HasPrefix(d.data, []byte("ACK"))
+		lateAnswer := slices.ContainsFunc(w.street.ends, func(caller *end) bool {
+			return caller.party.stage == e.party.stage && caller.party.Quirks.LateOffer && caller.Caller && caller.has(d)
+		})
 		return d.lost && d.at > sent.at && d.at < sent.at+time.Second && (d.from == nil && e.has(d) || lateAnswer)
 	}
 	heldUp := func(at time.Duration) bool {
-		return (at-sent.at).Abs() < lateCommit && sinceStart(e.End.Ended)-at < lateCommit+e.party.rtt
+		// Nothing is answered before it is saved, and the store was slow until the end gave up or an outage began.
+		return (at-sent.at).Abs() < lateCommit && (sinceStart(e.End.Ended)-at < lateCommit+e.party.rtt || j.down(at+2*lateCommit))
 	}
 	return !sent.lost && !slices.ContainsFunc(w.holdUps, heldUp) &&
 		!j.down(sent.at) && !slices.ContainsFunc(w.faults.times, struck) && !slices.ContainsFunc(w.street.datagrams, lostAnswer)

@@ -93,6 +93,8 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	if len(codecs) > 0 {
 		o.Offer = s.Session.Describe(s.offers().site(), s.offers().firstFrame(), codecs, waiting.Session.Remote.Ptime)
 		o.Version = s.Session.Number(&o.Offer, s.Rand)
+	} else {
+		s.CallID += noOffer
 	}
 }
 

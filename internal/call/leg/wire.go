@@ -1,15 +1,24 @@
 package leg
 
 import (
+	"math/rand/v2"
+	"strings"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/session"
 	"stayline/internal/sip/txn"
 )
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, INFO, PRACK, UPDATE, REFER, NOTIFY"
+
+// noOffer ends the Call-ID of a dialog whose first INVITE had no offer. Any server can so tell that the ACK of a 200
+// must have an answer, even when the call is long gone.
+const noOffer = ".n"
 
 // wire writes a leg's messages. It is the only part that adds to the turn's Messages.
 type wire struct{ Side }
@@ -114,10 +123,26 @@ func (t *Turn) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
 		invite.RemoteTag, invite.Routes = "", nil
 		w.send(&invite, dialog.Request{Method: sipgo.CANCEL, Seq: l.Seq})
 	} else {
-		w.send(&l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: res.IsSuccess()})
+		w.send(&l.Dialog, dialog.Request{Method: sipgo.ACK, Seq: l.Seq, OwnBranch: res.IsSuccess(), Content: t.declining(res, flow)})
 	}
 	// An end that has refused one CANCEL repeats that refusal, so its early dialog gets BYE too (§15).
 	if res.StatusCode < 300 && l.RemoteTag != "" {
 		w.send(&l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: next(), OwnBranch: true})
 	}
+}
+
+// declining returns the answer to the offer in an unwanted 200, if that made one (RFC 3261 §13.2.2.4). It lets no audio
+// pass, so its address and key are never used, and every copy is the same.
+func (t *Turn) declining(res *sipgo.Response, flow sip.Flow) txn.Content {
+	offer, _ := readDescription(&res.MessageData)
+	if !res.IsSuccess() || !strings.HasSuffix(res.CallID().Value(), noOffer) {
+		return txn.Content{}
+	}
+	var s session.Session
+	site := session.Site{RTP: t.Advertised(flow.Local), Rand: rand.New(rand.NewPCG(0, 0))}
+	if answer, ok := s.Answer(site, offer, nil); ok {
+		answer.Direction = sdp.Inactive
+		s.SetLocal(answer, site.Rand)
+	}
+	return s.LocalContent("")
 }

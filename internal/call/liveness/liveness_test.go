@@ -1,0 +1,171 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/media"
+)
+
+var start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func at(seconds float64) time.Time { return start.Add(time.Duration(seconds * float64(time.Second))) }
+
+// story drives an end that was answered at 0 s.
+type story struct {
+	*End
+	seq uint32
+}
+
+func (s *story) audio(last, reported float64) {
+	s.Report(media.Report{At: at(reported), Heard: true, Quiet: at(reported).Sub(at(last)), Began: at(reported).Sub(start), Packets: 1})
+}
+
+func (s *story) ask(when float64) {
+	s.seq++
+	s.Asked(s.seq, at(when))
+}
+
+func (s *story) answers(when float64) {
+	s.ask(when)
+	s.Responded(s.seq)
+}
+
+func (s *story) ignoresReinvite(when float64) {
+	s.Insist()
+	s.ask(when)
+	s.Tick(s.Deadline())
+}
+
+func (s *story) outage(from, to float64) {
+	s.Interrupt(Outage{at(from), at(to)}, at(to))
+	s.InterruptReports(Outage{at(from), at(to)})
+}
+
+// inherit keeps only what is stored.
+func (s *story) inherit() {
+	end, _ := codec.Decode[End](codec.Encode(s.End))
+	s.End = &end
+	s.ExpectAudio(true)
+}
+
+func (s *story) bye(when float64, late bool) {
+	s.Leave(at(when))
+	s.HungUp(Arrival{At: at(when), Late: late})
+}
+
+// clear has the call end, and sends our BYE unless the end is to be asked first.
+func (s *story) clear(when float64) {
+	s.Leave(at(when))
+	s.Inquire(at(when), Ways{End: true})
+}
+
+// billedUntil lets every wait run out.
+func (s *story) billedUntil() time.Time {
+	for now := s.Bill.Until; !s.Inquire(now, Ways{End: true}).Settled; {
+		now = s.Deadline()
+	}
+	return s.Close()
+}
+
+func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		until float64
+		tell  func(s *story)
+	}{
+		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
+		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
+		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},
+		{"its own BYE, which ours crossed", 57, func(s *story) { s.clear(60); s.HungUp(Arrival{At: at(57)}) }},
+		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(); s.HungUp(Arrival{At: at(60.4)}) }},
+		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned() }},
+		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
+		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},
+		{"a BYE that a running server took in the outage", 24, func(s *story) { s.outage(20, 30); s.bye(24, false) }},
+		{"a late BYE after it has answered", 33, func(s *story) { s.outage(20, 30); s.answers(30); s.bye(33, true) }},
+		{"an answer to what was asked before the outage", 20, func(s *story) { s.ask(19); s.outage(20, 30); s.Responded(s.seq); s.bye(33, true) }},
+		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},
+		{"a second outage, while it is out of touch", 20, func(s *story) { s.outage(20, 30); s.inherit(); s.outage(40, 41); s.clear(42) }},
+		{"the same while its audio flows", 39.65, func(s *story) { s.outage(20, 30); s.audio(31, 31); s.inherit(); s.outage(40, 41); s.clear(42) }},
+		{"an outage after it stopped answering", 10, func(s *story) { s.answers(10); s.ignoresReinvite(40); s.inherit(); s.outage(50, 51); s.clear(52) }},
+		{"an outage that explains why it stopped answering", 39.9, func(s *story) { s.ignoresReinvite(40); s.outage(39.9, 43); s.clear(44) }},
+		{"an outage just after its audio stopped", 18, func(s *story) { s.outage(20, 21); s.bye(22, true); s.audio(18, 22) }},
+		{"the same, for one that is known to pause", 20, func(s *story) {
+			s.audio(5, 6)
+			s.answers(6)
+			s.outage(20, 21)
+			s.bye(22, true)
+			s.audio(18, 22)
+		}},
+		{"a probe that it answers as the call ends", 60, func(s *story) { s.outage(20, 30); s.clear(60); s.answers(60) }},
+	} {
+		s := &story{End: &End{}}
+		s.CalleeAnswered(start)
+		s.ExpectAudio(true)
+		if c.tell(s); s.Bill == nil {
+			t.Fatalf("%s: the end has not left", c.name)
+		}
+		if got := s.billedUntil(); got.Sub(at(c.until)).Abs() > time.Millisecond {
+			t.Errorf("%s: billed until %v, not %v s", c.name, got.Sub(start), c.until)
+		}
+	}
+}
+
+func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
+	early := media.Report{At: at(9), Heard: true, Began: 20 * time.Second}
+	for _, c := range []struct {
+		name string
+		from float64
+		tell func(s *story)
+	}{
+		{"a prompt ACK", 0, func(s *story) { s.Acknowledged(at(0.1)) }},
+		{"the ACK of a later copy", 1.25, func(s *story) { s.Acknowledged(at(1.5)) }},
+		{"an earlier ACK that another server had kept", 0, func(s *story) { s.Acknowledged(at(5)); s.Acknowledged(at(0.1)) }},
+		{"audio that goes on from early media", 0, func(s *story) { s.Report(early) }},
+		{"the same after an outage", 7.75, func(s *story) { s.outage(0, 8); s.Report(early) }},
+		{"the same after a slow save", 3, func(s *story) { s.Sent(at(3)); s.Report(early) }},
+		{"a request without an ACK", 0, func(s *story) { s.UsedDialog(Arrival{At: at(28)}) }},
+		{"the same after an outage", 27.75, func(s *story) { s.outage(0, 27); s.UsedDialog(Arrival{At: at(28)}) }},
+	} {
+		s := &story{End: &End{}}
+		s.CallerAnswered(start, true)
+		if c.tell(s); !s.Confirmed() || !s.Start().Equal(at(c.from)) {
+			t.Errorf("%s: billed from %v, not %v s", c.name, s.Start().Sub(start), c.from)
+		}
+	}
+}
+
+func TestCallerThatShowsNothingIsBilledNothing(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CallerAnswered(start, true)
+	s.Report(media.Report{At: at(5), Heard: true, Quiet: 6 * time.Second, Began: 9 * time.Second}) // Early media only.
+	if s.clear(32); s.HoldsBye() || !s.billedUntil().Equal(s.Start()) {
+		t.Error("it was asked or billed")
+	}
+}
+
+func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		due  float64
+		tell func(s *story)
+	}{
+		{"audio flows", 40, func(s *story) { s.audio(10, 10) }},
+		{"audio stops", 10.2, func(s *story) { s.audio(10, 10.5) }},
+		{"audio stops again", 30, func(s *story) { s.audio(10, 10.5); s.answers(10.5); s.audio(20, 20.5) }},
+		{"a hold", 40, func(s *story) { s.audio(10, 10.5); s.ExpectAudio(false) }},
+		{"a short outage", 20.5, func(s *story) { s.outage(20, 20.2) }},
+		{"a short outage, and audio after it", 51, func(s *story) { s.outage(20, 20.2); s.audio(21, 21) }},
+		{"a long outage", 30, func(s *story) { s.outage(20, 30) }},
+		{"its address is gone", 10.7, func(s *story) { s.Reroute(); s.answers(10) }},
+	} {
+		s := &story{End: &End{}}
+		s.CalleeAnswered(start)
+		s.ExpectAudio(true)
+		if c.tell(s); s.NextProbe(false).Sub(at(c.due)).Abs() > time.Millisecond {
+			t.Errorf("%s: asked at %v, not %v s", c.name, s.NextProbe(false).Sub(start), c.due)
+		}
+	}
+}

@@ -132,8 +132,16 @@ func TestALocalClusterFromStartToRestart(t *testing.T) {
 	o.run("records --csv --tenant acne --dir c", 2, "there is no tenant acne")
 	o.run("calls --tenant acne --dir c", 2, "there is no tenant acne")
 	o.run("trace 0123 --dir c", 2, "no call or record")
+	carrier, err := net.ListenPacket("udp4", "127.0.0.1:0") // It takes the trunk's probes.
+	nettest.Must(t, err)
+	defer carrier.Close()
+	const noCallback = "would show only its extension"
+	o.write("911.yaml", "trunks: [{name: main, host: \""+carrier.LocalAddr().String()+"\"}]\nemergency: [{number: \"911\", trunks: [main]}]\n")
+	o.run("apply 911.yaml --dir c", 0, noCallback)
+	exported = o.run("export --dir c", 0, `number: "911"`)
 	// Its verdict depends on this machine's disk and load.
-	if findings, _ := o.command("doctor --config c/s1/node.yaml").Output(); !bytes.Contains(findings, []byte("round trip to s2")) {
+	findings, _ := o.command("doctor --config c/s1/node.yaml").Output()
+	if !bytes.Contains(findings, []byte("round trip to s2")) || !bytes.Contains(findings, []byte(noCallback)) {
 		t.Errorf("doctor says:\n%s", findings)
 	}
 

@@ -39,6 +39,16 @@ func TestRecordGivesTheSilenceThatItsEndsHad(t *testing.T) {
 	})
 }
 
+func TestKeepAliveNotifyIsAnswered(t *testing.T) {
+	tell(t, func(s *stage) {
+		desk := s.alice.newConsole()
+		alive, unknown := desk.ask("NOTIFY", "", "", "Event: keep-alive"), desk.ask("NOTIFY", bob, "", "Event: check-sync")
+		if !s.await(time.Second, func() bool { return alive.status == 200 && unknown.status == 489 }) {
+			s.broken("the answers are %d and %d", alive.status, unknown.status)
+		}
+	})
+}
+
 func TestEveryStepInAnOffice(t *testing.T) {
 	for _, story := range OfficeStories() {
 		for _, fault := range []Fault{{Kind: Crash}, {Kind: Freeze, For: 2 * time.Second}, {Kind: Drain, For: time.Second}} {

@@ -122,6 +122,23 @@ func TestANewPasswordEndsTheBindingsOfTheOld(t *testing.T) {
 	w.wantFlows(owner.Flow)
 }
 
+func TestAPhoneThatMustUseTLSHasNoOtherBinding(t *testing.T) {
+	w, plain, secure := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
+	secure.Flow.Transport = sip.TLS
+	w.register(200, plain, "Contact: <sip:100@10.0.0.9>")
+	w.register(200, secure, "Contact: <sip:100@10.0.0.8>")
+	var err error
+	if w.dir, err = directory.Build(directory.File{Tenants: []directory.Tenant{{
+		Name: "acme", Domain: "acme.test", Phones: []directory.Phone{{Extension: "100", Password: "secret", RequireEncryption: true}},
+	}}}); err != nil {
+		t.Fatal(err)
+	}
+	w.Advance(10 * time.Second)
+	w.wantFlows(secure.Flow)
+	w.register(403, plain, "Contact: <sip:100@10.0.0.9>")
+	w.register(200, secure, "Contact: <sip:100@10.0.0.8>")
+}
+
 func TestBindingsAtARetiredAddressAreRemoved(t *testing.T) {
 	w, left, stays := newWorld(t), phoneAt(x, 4000), phoneAt(y, 4001)
 	w.register(200, left, "Contact: <sip:100@10.0.0.9>")

@@ -149,7 +149,7 @@ func (m *Manager) AllFlows(name string) []sip.Flow {
 	spec, _ := m.dir.Trunk(name)
 	var flows []sip.Flow
 	for _, host := range bestFirst(record.Hosts) {
-		flows = append(flows, m.flow(&spec, record.IP, host.Remote))
+		flows = append(flows, m.flow(&spec, m.source(&spec, record.IP), host.Remote))
 	}
 	return flows
 }

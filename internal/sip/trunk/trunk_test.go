@@ -127,6 +127,9 @@ func TestHostsFailOverAndComeBack(t *testing.T) {
 	w.wantRegistered(10)
 	w.dead[backup] = true
 	wantHosts(24 * time.Second)
+	if flows := w.managers[0].AllFlows("main"); len(flows) != 2 {
+		t.Fatalf("an emergency call would try %v", flows)
+	}
 	w.dead[primary] = false
 	wantHosts(3*time.Second, primary)
 	w.Advance(10 * time.Second)

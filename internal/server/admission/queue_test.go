@@ -87,7 +87,7 @@ func p99(times []time.Duration) time.Duration {
 }
 
 func TestASurgeCostsOnlyItsOwnTenant(t *testing.T) {
-	const lasting = 40 * time.Second
+	const lasting = 90 * time.Second
 	for _, c := range []struct {
 		capacity int
 		latency  time.Duration
@@ -134,6 +134,18 @@ func TestAStallOrABurstRefusesNothing(t *testing.T) {
 	burst := s.offer("burst", 10_000, 50*time.Millisecond)
 	if s.loop.Advance(time.Minute); len(steady.refusals)+len(burst.refusals) > 0 {
 		t.Errorf("%d and %d calls were refused", len(steady.refusals), len(burst.refusals))
+	}
+}
+
+func TestAStoreThatBecomesSlowCostsCallsOnlyForAMoment(t *testing.T) {
+	s := newServer(3000, 5*time.Millisecond)
+	calls := s.offer("steady", 1500, time.Minute)
+	s.loop.Advance(10 * time.Second)
+	s.latency = 200 * time.Millisecond
+	s.loop.Advance(20 * time.Second)
+	refused := len(calls.refusals)
+	if s.loop.Advance(time.Minute); len(calls.refusals) > refused {
+		t.Errorf("it refused %d calls in the first 20 s, and %d later", refused, len(calls.refusals)-refused)
 	}
 }
 

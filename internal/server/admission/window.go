@@ -10,11 +10,12 @@ import (
 const (
 	// queueing is how much longer than the quickest one a set-up may take, on average. Less would leave the store's
 	// batches small and the cores idle between them.
-	queueing = 80 * time.Millisecond
-	// The quickest set-up counts for between one and two quickestLife. A distant store makes it slow.
-	quickestLife = 10 * time.Minute
+	queueing = 60 * time.Millisecond
+	// The quickest set-up counts for between one and two quickestLife. A distant or slow store makes it slow.
+	quickestLife = 5 * time.Second
 	// The window is never under calmSize unless the server is overloaded, so that a slow moment makes no queue.
-	leastSize, calmSize, mostSize = 8, 128, 4096
+	// Nor is it ever under leastSize, for not all slowness is of this server's making.
+	leastSize, calmSize, mostSize = 64, 128, 4096
 )
 
 // window bounds the calls that are in set-up.
@@ -29,6 +30,7 @@ type window struct {
 
 	quickest   [2]time.Duration // Of this quickestLife and the last.
 	quickestAt time.Time
+	turns      int
 }
 
 func newWindow() window {
@@ -63,11 +65,15 @@ func (w *window) adjust(now time.Time, overloaded bool) {
 			w.size = max(w.size*3/4, int(time.Duration(w.size)*target/mean))
 		}
 	}
+	if now.Sub(w.quickestAt) > quickestLife {
+		w.quickest, w.quickestAt = [2]time.Duration{Patience, w.quickest[0]}, now
+		// In a lasting overload every set-up queues. Emptying the queues now and then keeps the quickest from creeping up.
+		if w.turns++; w.turns%2 == 0 && w.filled {
+			w.size /= 2
+		}
+	}
 	if w.size = min(max(w.size, leastSize), mostSize); !overloaded {
 		w.size = max(w.size, calmSize)
 	}
 	w.filled, w.finished, w.took = false, 0, 0
-	if now.Sub(w.quickestAt) > quickestLife {
-		w.quickest, w.quickestAt = [2]time.Duration{Patience, w.quickest[0]}, now
-	}
 }

@@ -33,8 +33,12 @@ func (s faults) adopted(e Adopted) {
 		s.FaultAt = o.From
 		s.noteSilence(o)
 		for _, l := range s.Legs {
+			// The old owner may have given an end on a leaving address a Contact of its own, and not saved that.
+			if s.View.Leaving(l.Path.Flow.Local.Addr()) {
+				l.Life.Reroute()
+			}
 			// The messages of a local end came to this server all along, and it has kept them.
-			if l.Life.InterruptReports(o); e.isLocal(l) && o.To.Sub(o.From) <= liveness.LongOutage {
+			if l.Life.InterruptReports(o); e.isLocal(l) && !l.Life.Rerouted && o.To.Sub(o.From) <= liveness.LongOutage {
 				l.Life.LeaveAlone(s.Now)
 			} else {
 				s.On(l).Recovery().Interrupt(o)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -91,7 +92,7 @@ func (j *judge) checkBills(record records.Record) {
 	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
 		ending.to = slices.Max(latest) // A transferee waits while the transferor is rung back.
 	}
-	j.checkBill(record.ID, record.BillableMS, j.answering(ends[caller]), ending)
+	j.checkBill(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, j.answering(ends[caller]), ending)
 	for i, e := range ends {
 		end := span{known[i], latest[i]}
 		if _, troubled := j.troubleAt(e, e.left()); e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.

@@ -2,8 +2,12 @@ package liveness
 
 import "time"
 
-// answerTrip is the longest round trip that leaves a call's answer as it was given.
-const answerTrip = 250 * time.Millisecond
+const (
+	// answerTrip is the longest round trip that leaves a call's answer as it was given.
+	answerTrip = 250 * time.Millisecond
+	// longestHoldUp is how long a server or a link may hold a 200 back without the call's hearing of a fault.
+	longestHoldUp = 5 * time.Second
+)
 
 // Answer is what is known of when the end's call began. A 200 OK may be lost or held back, so a caller's counts from
 // just before the first sign that it had one.
@@ -54,10 +58,10 @@ func (e *End) Acknowledged(at time.Time) {
 	e.news.Save = e.news.Save || !confirmed || start.Sub(e.Start()) > closeEnough
 }
 
-// UsedDialog takes a request, which shows that the end has had the answer but not since when. Unless a fault came
-// between, that was when it was given, so a caller gains nothing by keeping its ACK back.
+// UsedDialog takes a request, which shows that the end has had the answer but not since when. Unless a fault may have
+// come between, that was when it was given, so a caller gains nothing by keeping its ACK back.
 func (e *End) UsedDialog(a Arrival) {
-	if !e.Confirmed() && !a.Late && e.Touch == InTouch && e.Back.Before(e.Answer.Given) {
+	if !e.Confirmed() && !a.Late && e.Touch == InTouch && e.Back.Before(e.Answer.Given) && a.At.Sub(e.Answer.Given) > longestHoldUp {
 		a.At = e.Answer.Given
 	}
 	e.Acknowledged(a.At)

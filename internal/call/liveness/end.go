@@ -230,7 +230,8 @@ type Arrival struct {
 
 // dates reports whether a request was sent when it arrived.
 func (e *End) dates(a Arrival) bool {
-	afterOutage := e.Missing && e.Back.Sub(a.At) < LongOutage
+	// A datagram that came well before an outage ended was taken by a server that was running.
+	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && e.Back.Sub(a.At) < LongOutage
 	return !a.Late && (e.Touch == InTouch || e.Touch == Interrupted && !a.Stream && !afterOutage)
 }
 

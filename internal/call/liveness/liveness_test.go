@@ -84,6 +84,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},
 		{"a BYE that a running server took in the outage", 24, func(s *story) { s.outage(20, 30); s.bye(24, false) }},
+		{"a BYE as a shorter outage ends", 20, func(s *story) { s.outage(20, 21.2); s.bye(21.2, false) }},
 		{"a late BYE after it has answered", 33, func(s *story) { s.outage(20, 30); s.answers(30); s.bye(33, true) }},
 		{"an answer to what was asked before the outage", 20, func(s *story) { s.ask(19); s.outage(20, 30); s.Responded(s.seq); s.bye(33, true) }},
 		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},
@@ -127,7 +128,8 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 		{"the same after an outage", 7.75, func(s *story) { s.outage(0, 8); s.Report(early) }},
 		{"the same after a slow save", 3, func(s *story) { s.Sent(at(3)); s.Report(early) }},
 		{"a request without an ACK", 0, func(s *story) { s.UsedDialog(Arrival{At: at(28)}) }},
-		{"the same after an outage", 27.75, func(s *story) { s.outage(0, 27); s.UsedDialog(Arrival{At: at(28)}) }},
+		{"one that may only have overtaken the ACK of a 200 that was held up", 1.75, func(s *story) { s.UsedDialog(Arrival{At: at(2)}) }},
+		{"a request after an outage", 27.75, func(s *story) { s.outage(0, 27); s.UsedDialog(Arrival{At: at(28)}) }},
 	} {
 		s := &story{End: &End{}}
 		s.CallerAnswered(start, true)

@@ -4,6 +4,7 @@ package directory
 import (
 	"iter"
 	"net/netip"
+	"time"
 )
 
 // File is the form that `stayline apply` takes and `stayline export` gives.
@@ -146,6 +147,8 @@ type Emergency struct {
 type Directory interface {
 	Tenant(name string) (Tenant, bool)
 	TenantByDomain(domain string) (Tenant, bool)
+	// DeletedAt returns when a tenant of the name was last deleted, or zero. What came before is not a later tenant's.
+	DeletedAt(tenant string) time.Time
 	Phone(tenant, extension string) (Phone, bool)
 	Phones(tenant string) iter.Seq[Phone]
 	Group(tenant, extension string) (Group, bool)
@@ -161,7 +164,7 @@ type Directory interface {
 	Music(name string) []int16
 }
 
-// AnyAddress, as a trunk's address, lets each call leave from the server that runs it. That saves a hop, and no one server
+// AnyAddress as a trunk's address lets each call leave from the server that runs it. That saves a hop, and no one server
 // has to pass on all of a busy trunk's messages (journal/ledger-at-size.md). It is not the default because the carrier must
 // have every service address on its list: set it where it does.
 const AnyAddress = "any"

@@ -57,7 +57,7 @@ func (s *Snapshot) get(kind Kind, tenant, name string) []byte {
 	return s.table.Get(Ref{kind, tenant, name}.key())
 }
 
-// DeletedAt returns when a tenant of the name was last deleted, or zero. What came before is not a later tenant's.
+// DeletedAt implements Directory.
 func (s *Snapshot) DeletedAt(tenant string) time.Time {
 	at, _ := decode[time.Time](s.get(kindDeleted, "", tenant))
 	return at

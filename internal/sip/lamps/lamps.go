@@ -35,8 +35,8 @@ type Store interface {
 	// of earlier epochs that can ever succeed.
 	Subscriptions(address cluster.Address, cursor string, done func(values [][]byte, next string, err error))
 	// PutMailbox deletes for an empty summary.
-	PutMailbox(mailbox Phone, summary string, done func(error))
-	Mailbox(mailbox Phone, done func(summary string, err error))
+	PutMailbox(key, summary string, done func(error))
+	Mailbox(key string, done func(summary string, err error))
 }
 
 // Guard authenticates a request, or returns its challenge or refusal.

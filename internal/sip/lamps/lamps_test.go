@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
 )
 
 const (
@@ -114,10 +115,24 @@ func TestMessageLamp(t *testing.T) {
 	w.want("the answer", w.tell("203.0.113.1", "100", waiting+"Message-Account: sip:vm@10.0.0.1\r\n").status, 200)
 	w.want("the lamps", lamp.shown+passive.unasked+subscribed.unasked, waiting+waiting)
 
-	w.mailboxes[Phone{"acme", "100"}] = "" // A server stores a change, and dies before it can tell anyone.
+	w.mailboxes[mailboxKey(w.dir, Phone{"acme", "100"})] = "" // A server stores a change, and dies before it can tell anyone.
 	w.move(3, 2, true)
 	w.Advance(time.Second)
 	w.want("the lamp after the loss", lamp.shown, emptySummary)
+}
+
+// successor is a directory in which every tenant has replaced one of the same name.
+type successor struct{ directory.Directory }
+
+func (successor) DeletedAt(string) time.Time { return time.Unix(1, 0) }
+
+func TestALaterTenantOfTheSameNameHasEmptyMailboxes(t *testing.T) {
+	w := newWorld(t, 1)
+	w.want("the answer", w.tell("203.0.113.1", "100", waiting).status, 200)
+	w.dir = successor{w.dir}
+	lamp := w.device("100", 1).subscribe("message-summary", "100")
+	w.Advance(soon)
+	w.want("the lamp", lamp.shown, emptySummary)
 }
 
 func TestHeirTellsLikelyChangesFirstAndTheRestSlowly(t *testing.T) {

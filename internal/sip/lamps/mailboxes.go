@@ -62,7 +62,7 @@ func (m *mailboxes) notified(request *sipgo.Request, flow sip.Flow) {
 		if summary == emptySummary {
 			summary = ""
 		}
-		e.Store.PutMailbox(mailbox, summary, func(err error) {
+		e.Store.PutMailbox(mailboxKey(dir, mailbox), summary, func(err error) {
 			e.Loop.Post(func() {
 				if err != nil {
 					e.unavailable(replier, flow)

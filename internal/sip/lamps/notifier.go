@@ -193,7 +193,7 @@ func (n *notifier) changed(t topic) {
 func (n *notifier) read(l *lamp) {
 	l.reads++
 	read := l.reads
-	n.Store.Mailbox(l.topic.Phone, func(summary string, err error) {
+	n.Store.Mailbox(mailboxKey(n.Directory(), l.topic.Phone), func(summary string, err error) {
 		n.Loop.Post(func() {
 			switch {
 			case l.reads != read || len(l.watchers) == 0:

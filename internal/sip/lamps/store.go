@@ -3,9 +3,11 @@ package lamps
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
+	"stayline/internal/provision/directory"
 )
 
 // pageSize keeps an heir's reading from holding up the calls' commands.
@@ -20,9 +22,9 @@ func subscriptionsOf(address cluster.Address) string {
 	return "subscription/" + address.IP.String() + "/"
 }
 
-// key ends with a slash, which no tenant or extension holds, so that it is the prefix of no other.
-func (mailbox Phone) key() string {
-	return "mailbox/" + mailbox.Tenant + "/" + mailbox.Extension + "/"
+// mailboxKey differs for a later tenant of the same name. It ends with a slash, which no tenant or extension holds, so that it is the prefix of no other.
+func mailboxKey(dir directory.Directory, mailbox Phone) string {
+	return fmt.Sprintf("mailbox/%s/%d/%s/", mailbox.Tenant, dir.DeletedAt(mailbox.Tenant).UnixMilli(), mailbox.Extension)
 }
 
 func epochOf(address cluster.Address) ledger.Hold {
@@ -66,13 +68,13 @@ func (l Ledger) Subscriptions(address cluster.Address, cursor string, done func(
 }
 
 // PutMailbox implements Store.
-func (l Ledger) PutMailbox(mailbox Phone, summary string, done func(error)) {
-	l.put(ledger.Hold{}, ledger.Note{Key: mailbox.key(), Value: []byte(summary)}, done)
+func (l Ledger) PutMailbox(key, summary string, done func(error)) {
+	l.put(ledger.Hold{}, ledger.Note{Key: key, Value: []byte(summary)}, done)
 }
 
 // Mailbox implements Store.
-func (l Ledger) Mailbox(mailbox Phone, done func(string, error)) {
-	ledger.Ask(l.Session, ledger.Usual, &ledger.ListNotes{Prefix: mailbox.key(), Limit: 1}, func(page ledger.NotePage, err error) {
+func (l Ledger) Mailbox(key string, done func(string, error)) {
+	ledger.Ask(l.Session, ledger.Usual, &ledger.ListNotes{Prefix: key, Limit: 1}, func(page ledger.NotePage, err error) {
 		if len(page.Notes) == 0 {
 			done("", err)
 		} else {

@@ -45,7 +45,7 @@ type world struct {
 	loss float64
 
 	stored    map[netip.Addr]map[string][]byte
-	mailboxes map[Phone]string
+	mailboxes map[string]string
 	writes    int
 }
 
@@ -65,7 +65,7 @@ func addressOf(n ident.Incarnation) netip.Addr { return netip.AddrFrom4([4]byte{
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		Loop: looptest.New(), t: t, rand: rand.New(rand.NewPCG(seed, 0)), services: map[ident.Incarnation]*Service{}, devices: map[netip.AddrPort]*device{},
-		stored: map[netip.Addr]map[string][]byte{}, mailboxes: map[Phone]string{},
+		stored: map[netip.Addr]map[string][]byte{}, mailboxes: map[string]string{},
 		view: &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
 	w.provision(provisioning())
@@ -161,12 +161,12 @@ func (w *world) Subscriptions(address cluster.Address, cursor string, done func(
 	w.After(delay, func() { done(values, next, nil) })
 }
 
-func (w *world) PutMailbox(mailbox Phone, summary string, done func(error)) {
+func (w *world) PutMailbox(mailbox, summary string, done func(error)) {
 	w.mailboxes[mailbox] = summary
 	w.After(delay, func() { done(nil) })
 }
 
-func (w *world) Mailbox(mailbox Phone, done func(string, error)) {
+func (w *world) Mailbox(mailbox string, done func(string, error)) {
 	summary := w.mailboxes[mailbox]
 	w.After(delay, func() { done(summary, nil) })
 }

@@ -20,6 +20,7 @@ import (
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/replica"
+	"stayline/internal/store/replica/client"
 	"stayline/internal/store/storetest"
 )
 
@@ -259,6 +260,31 @@ func TestLinearizableUnderPartitionsAndLoss(t *testing.T) {
 		nft(t, "delete table ip cut")
 	}
 	w.check()
+}
+
+func TestADeposedLeaderAnswersNoReadOfTheClientsThatItKept(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	c := storetest.New(t, 3)
+	c.Up(1, 2, 3)
+	root, err := c.Dial(t.Context(), 201, storetest.Log(t))
+	nettest.Must(t, err)
+	t.Cleanup(root.Close)
+	kept := client.Dial(t.Context(), root)
+	t.Cleanup(kept.Close)
+	w := &workload{t: t, root: c.Client(t), logs: []replica.Log{c.LedgerClient(t), kept}}
+	nft(t, fmt.Sprintf(`add table ip cut; add chain ip cut in { type filter hook input priority 0; }
+		add rule ip cut in ip saddr { %[1]s, %[2]s } ip daddr != { %[1]s, %[2]s } drop
+		add rule ip cut in ip daddr { %[1]s, %[2]s } ip saddr != { %[1]s, %[2]s } drop`,
+		c.Member(w.settle(1, 2, 3)).Endpoint.Addr(), root.Self().Endpoint.Addr()))
+	length, answers := storetest.Append(t, w.logs[0], nil), make(chan []byte, 1)
+	kept.Read(t.Context(), storetest.Query(0), false, func(answer []byte, _ error) { answers <- answer })
+	time.Sleep(100 * time.Millisecond) // The old leader takes a second to find out.
+	nft(t, "delete table ip cut")
+	if state, err := codec.Decode[storetest.JournalState](<-answers); err != nil || state.Length != length {
+		t.Errorf("read %d batches of %d: %v", state.Length, length, err)
+	}
 }
 
 // It takes longer to send than a client bears with silence.

@@ -175,7 +175,7 @@ func (e *End) InterruptReports(o Outage) {
 	switch {
 	case o.To.Sub(e.audio.lastAt) < closeEnough: // The reopened anchor has reported already.
 	case e.Flowing || until.Before(e.FlowedUntil) && !e.audio.lastAt.IsZero():
-		e.Flowing, e.FlowedUntil = false, until
+		e.Flowing, e.FlowedUntil, e.probes.sinceFlowing = false, until, false
 	}
 }
 

@@ -31,6 +31,7 @@ type probes struct {
 	last, previous question
 	insisting      bool // The next request is a probe that the end must answer.
 	overdueAt      time.Time
+	sinceFlowing   bool // One has been made since FlowedUntil was set.
 	restUntil      time.Time
 	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
@@ -44,6 +45,7 @@ type question struct {
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (e *End) Asked(seq uint32, now time.Time) {
 	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
+	e.probes.sinceFlowing = true
 	if e.probes.insisting && e.Bill == nil {
 		e.probes.insisting, e.probes.overdueAt = false, now.Add(probePatience)
 	}
@@ -73,12 +75,12 @@ func (e *End) NextProbe(sparing bool) time.Time {
 
 func (e *End) probeDue(sparing bool) time.Time {
 	asked := e.probes.last.at
-	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back)); {
+	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back) || e.probes.last.answered); {
 	case e.Missing || untried && !e.Flowing && (e.quiet() || !e.audio.expected):
 		return latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
 		return latest(e.Back, e.Seen).Add(reportGrace)
-	case !e.FlowedUntil.IsZero() && e.audio.expected && asked.Before(e.FlowedUntil): // No report says that its audio goes on.
+	case !e.FlowedUntil.IsZero() && e.audio.expected && !e.probes.sinceFlowing: // No report says that its audio goes on.
 		return e.FlowedUntil.Add(2 * media.StopNoticed)
 	}
 	return latest(e.Seen, asked).Add(e.probeWait(sparing))

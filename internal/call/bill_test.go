@@ -176,6 +176,19 @@ func TestEndWhoseReportsStopIsStillAsked(t *testing.T) {
 	})
 }
 
+func TestRecordDoesNotWaitLongForATalkingEndThatIgnoresOurBye(t *testing.T) {
+	scripted(t, func(w *world) {
+		_, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		w.wait(3 * time.Second)
+		desk := w.ends[0]
+		desk.hidden, desk.Flow.Remote, desk.flows = true, netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000), nil
+		b.HangUp()
+		expect(w, "that there is a record", w.until(1500*time.Millisecond, func() bool { return len(w.records) > 0 }), true)
+		near(w, "the billed time", w.records[0].BillableMS, 4*time.Second)
+		desk.hidden = false
+	})
+}
+
 func TestMutedPhoneThatIsLocalToItsHeirIsLeftAlone(t *testing.T) {
 	scripted(t, func(w *world) {
 		desk := w.phone("100")

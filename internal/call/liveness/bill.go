@@ -50,7 +50,7 @@ func (b *Bill) gone() bool { return b != nil && b.Stage >= Denied }
 
 func (b *Bill) advance(to Stage) {
 	if to > b.Stage {
-		b.Stage, b.endDue = to, time.Time{}
+		b.Stage, b.endDue, b.askAt = to, time.Time{}, time.Time{}
 	}
 }
 
@@ -124,8 +124,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	proved := b.Until.Sub(e.Seen) < closeEnough
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
 	e.review(now, ways)
-	// An end in touch mostly proves its whole length by its answer to our BYE, so its anchor is not troubled.
-	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved && (b.Stage != Clearing || e.Touch != InTouch))
+	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	if txn.Due(b.Due, now) || !wantsAnchor && b.Stage == Gone {
 		return Inquiry{Settled: true}
 	}
@@ -133,7 +132,8 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	if !wantsAnchor {
 		b.askAt = time.Time{}
 	} else if anchorLate || b.askAt.IsZero() {
-		b.askAt, next.AskAnchor = now.Add(askAgain), true
+		// An end in touch mostly proves its whole length by its answer to our BYE, so its anchor is not troubled at once.
+		b.askAt, next.AskAnchor = now.Add(askAgain), anchorLate || b.Stage != Clearing || e.Touch != InTouch || e.startInDoubt()
 	}
 	switch b.Stage {
 	case Asking:

@@ -2,20 +2,86 @@
 
 ## Problem
 
+The [first design](#the-first-design) brought most bills within a second, but it got there by a case for each failing seed. A leg had nine fields about its end's presence, and one function with five cases
+decided whether a BYE's arrival could be believed. The simulation's judge had grown an excuse beside many of them. From outside it still gave wrong bills with no fault at all:
+
+- A caller with early media that never sent its ACK talked for 28 s and was billed 250 ms.
+- An end that muted and ignored OPTIONS was cut off at 33 s and billed 1 s.
+- About one fresh seed in 25,000 failed.
+
+## The rule
+
+An end is billed from the first sign that it had the answer until the last moment at which it is known to have been in the call. [The manual](../docs/call-records.md#the-billed-length) has it in full.
+Two things made it possible to drop the cases.
+
+**Proof and presumption are kept apart.** The old code had one time, and raised it both for a packet and for "no BYE had come when the fault began". A presumption that later proved wrong had
+to be taken back, and each way of that was a case. Now `Seen` holds only proof and never goes back. The presumption is a separate time, the start of the *first* fault, so it does not matter in which order a
+call hears of its faults.
+
+**Silence is evidence only once something has come the same way.** The owner cannot know that an end's BYE is waiting at a stalled holder or behind a blocked link. But the answer to our own BYE takes that same way, in order.
+So every record waits for that answer. It costs a round trip of delay and no write, because the record goes with the write that removes the call.
+
+| Option | |
+|---|---|
+| Poll the anchor and the end twice a second while the end is out of touch | Rejected on paper. It would make the presumption about audio needless, but an heir needs the result, so it is two writes a second for each call of a takeover. |
+| Probe every end after any lapse of the lease | Rejected on paper: two requests and a write for each call of a server that is already in trouble. An outage under 0.5 s is now ignored, and an end whose audio flows is not asked. |
+| Always take the 200 to our BYE as the only probe | Rejected on paper. A phone that is ending the dialog itself may accept it, after an outage of any length. It counts only for an end that was in touch, or that ignored OPTIONS. |
+| Count an unanswered OPTIONS as doubt | Built first. With ends that mute and ignore OPTIONS, 17 of 3,000 seeds of drains were billed 1 to 7.5 s short. Counting only an unanswered re-INVITE left 3 of 2,000. |
+| Send the callee's ACK before the answer is saved | Rejected on paper. It would keep the two harsh seeds in which a slow save ran into an outage of 30 s or more, and the callee gave up. But an heir would then not know of a dialog that a carrier is billing. The judge excuses those two now. |
+
+## What I got wrong on the way
+
+| Found by | Fault | Change to the rule |
+|---|---|---|
+| Seeds of drains | An ignored OPTIONS stood at the head of the dialog's queue for 32 s, and a transfer's NOTIFY behind it. | OPTIONS gets no second copy. A re-INVITE takes its place. |
+| The lab | I counted every end as out of touch after a takeover, so silent phones that were local to the heir were probed, and those that ignore OPTIONS got a re-INVITE. | A local end's messages never stopped arriving, so it stays in touch. |
+| The lab, with frozen disks | Early media counted from when the 200 was made, though its save took 11 s. | From when it left. |
+| The lab | The record of a talking phone that could not be reached waited 8 s for the answer to our BYE. | Its anchor is asked after 1 s. |
+| Seed 209248 | That an end's audio had stopped was only a hint, and a handover lost it. | It is stored. |
+| Seeds 311212, 339731 | An end had been given another Contact in a drain, unsaved, and its BYE went to a dead address. | An heir takes any end on a leaving address for rerouted. |
+| Seed 323742 | A BYE overtook the ACK of a 200 that a frozen holder had kept for 2 s, and was taken for a withheld ACK. | Only after 5 s. |
+| Harsh seed 102588 | Not the rule's: the simulation let the lease's clock drift by 4% against the same machine's wall clock, and so dated a 40 s freeze 1.3 s early. | |
+
+## The call that stayed up with no record
+
+One run in ten of several drains with a machine lost had left such a call, on real processes. I gave the simulation that mix, with connections that move in a drain. It showed one cause, and reading showed a second.
+I did not see either on real processes, so I cannot show which it was.
+
+- A holder with a stale route passed a TCP phone's request to the last owner, which passed it on to a server that had just died. Only the first hop kept a copy, and it waited for the wrong server's fence.
+  A TCP phone never repeats a request. Now every hop keeps it, and a drain is not over until the owners that it last wrote to would have been fenced.
+- An end whose last report said that its audio flowed was never probed. If the reports stopped coming and its BYE was lost, the call stayed for ever. It is now probed after 30 s.
+
+## Results
+
+In the lab, a machine loss under 150 calls, with ends that suppress silence, ignore OPTIONS and send RTCP, billed all 374 calls within 10 ms (one run, at 4441b3b).
+
+## Still open
+
+- Seed 330265: a re-INVITE that was 600 ms on its way to a holder followed a newer one, which had left from another address. The end refuses it.
+- A frozen server's socket holds a BYE with the kernel's time of arrival. Reading that would date a hang-up over UDP while a majority is frozen. Not built.
+- A silent end on a lost fixed address is probed 1.4 times a second for the rest of its call, or until it sends a request. I did not measure that load at full size.
+- A caller that sends no audio, and keeps its ACK back for up to 32 s, listens for that long without being billed. Nothing tells it from one whose 200s were lost.
+
+## The first design
+
+This is the entry as it stood before the rule. Its witnesses and its dating of messages are still in use.
+
+### Problem
+
 Bills were seconds off around faults: 5.6 s short in `fixed-addresses`, 3.5 s in `random-faults`, 5 s in a boot storm and 15.5 s short in `majority-loss`. The [audit](audit.md) had a call of 4.5 s billed 16 ms.
 The simulation passed, because it excused 5 s too little with loss or TCP, 15 s too much after a lost connection, and the length of every short fault.
 
 I first replaced those excuses with a model of what the cluster can know: a bill may be short only by the time in which no surviving anchor heard the end. Under that model
 one seed in 60 failed at 816a05c, and mostly by billing too much, which the lab's runs had hardly shown.
 
-## Causes
+### Causes
 
 - The record was written in the step that ended the call, from whatever the owner knew. Its last report could be 5 s old, and the other end had not yet been able to answer.
 - Reports and messages were dated when a loop got to them.
 - The answer was dated from a 200 that might never have arrived, and early media counted as proof that it had.
 - A server's loss was dated within a second, from its heartbeat.
 
-## Options
+### Options
 
 | | |
 |---|---|
@@ -32,7 +98,7 @@ A leg that leaves in doubt has two bounds, its last sign and the BYE. Its anchor
 An anchor that is about to die cannot be asked. For that case it reports a stop at once, but only after a report that said the audio flowed. That bounds an end at two reports in 5 s, and "flowing" then means "until at most 0.7 s ago".
 An end's first stop is probed at once, and only an unanswered probe is saved.
 
-## The answer
+### The answer
 
 I built two designs.
 
@@ -42,7 +108,7 @@ the owner had resumed after an outage, sent the 200 and died. A stalled holder b
 The second bills from 250 ms before the caller's first proof. It needs no history, and no fault can make it too long. It has a price. A call that is answered in the last 250 ms before its owner dies has no saved ACK,
 so in an outage it loses the outage, in which it had no audio. The audit, which aims answers at faults, saw 38 such calls in two runs. Saving each ACK at once would close that window at a write for every call.
 
-## What more seeds and real runs found
+### What more seeds and real runs found
 
 | Found by | Fault |
 |---|---|
@@ -59,7 +125,7 @@ so in an outage it loses the outage, in which it had no audio. The audit, which 
 I could not reproduce the audit's A42 at 816a05c. It was seen at 4c98662, where an end that was owed a re-INVITE got no credit up to an outage, and 2b8797d had changed that.
 The nearest case that still failed, an end that leaves a re-INVITE unanswered as an outage begins, is now a test.
 
-## Results
+### Results
 
 The simulation, with `-first 800000 -seeds 40000`, which adds 8,000 harsh seeds. Both commits were held to the final model, and no fix came from this range.
 
@@ -85,14 +151,8 @@ Real processes, one run each unless two figures are given:
 I had expected `majority-loss` to improve. It cannot: by its last fault nearly all calls are on the three servers that then lose power, so no witness is left. The two bills over 1 s in `random-faults` were
 hang-ups at a server that was frozen or cut off from its phones. The run at 420 ms failed for another reason: a new call got its carrier's 403 just after the loss.
 
-## What only the full size showed
+### What only the full size showed
 
 `harborline` billed two calls 2.5 and 4.1 s short after one machine loss. Their owners lived, and [put off](audio-before-the-claim.md#the-pace) telling each call that its end's address had moved.
 The hang-up came first, and was dated by the last periodic report, as if there had been no fault. The wait is 60 ms in the simulation and up to a second with 2,000 calls, so no seed had hit it.
 A call now hears of a move before any SIP message. It cannot yet if the lost server's calls have not been listed, which after a killed process takes some 40 ms.
-
-## Still open
-
-- About one fresh seed in 25,000 breaks the model. Most have three or more faults and are off by 1 to 3 s: 645946 and 817660, harsh 19133 and 57570. Harsh 604099 and 111709 leave out an outage that an anchor had witnessed.
-- A frozen server's socket holds a BYE with the kernel's time of arrival. Reading that would date a hang-up over UDP while a majority is frozen. Not built.
-- A silent end on a lost fixed address is probed 1.4 times a second for the rest of its call, or until it sends a request. I did not measure that load at full size.

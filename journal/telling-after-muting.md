@@ -29,7 +29,8 @@ so I suspected a stale list of calls at the heir too. The first run aimed at tha
 | **One end's messages wait for its own anchor's mute** | Chosen. A leg that is being cleared keeps its anchor, muted, so each cut is an `Install`, which every release answers. |
 
 My first version made the BYE wait 1.5 s for a slow holder although the other anchor had long been cut, and the bill was that much short. Either holder's word is now enough.
-The wait ends after 4 s. An owner that cannot reach a live holder must choose between the leak and an end that gives its call up, and the phone has muted itself anyway.
+At first the wait ended after 4 s, on the argument that an owner which cannot reach a live holder must choose between the leak and an end that gives its call up. That was a false choice: the end
+waits 32 s, and a holder that answers nobody is replaced long before. The limit is gone, and only a BYE still goes after 32 s, when its leg is given up.
 
 ## The same kind, found on the way
 

@@ -1,0 +1,54 @@
+package drain
+
+import (
+	"net/netip"
+	"testing"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part/parttest"
+)
+
+// load is a server's calls and addresses. Calls leave as soon as they are offered.
+type load struct{ calls, moves int }
+
+func (l *load) HandOver(n int)     { l.calls = max(0, l.calls-n) }
+func (l *load) Empty() bool        { return l.calls == 0 }
+func (*load) Lull(netip.Addr) bool { return true }
+
+func (l *load) MoveOne(func(cluster.Address) ident.Incarnation, func(netip.Addr) bool) bool {
+	l.moves++
+	return true
+}
+
+func draining(servers ident.Incarnation, l *load) *Drain {
+	view := parttest.View(servers)
+	view.Servers[1] = cluster.Server{Incarnation: 1, Draining: true}
+	return New(parttest.Env(looptest.New(), view, 1, parttest.Dead), l, l)
+}
+
+func TestCallsLeaveInBatchesAndBeforeAnyAddress(t *testing.T) {
+	l := &load{calls: 2*batch + 1}
+	d := draining(2, l)
+	for range 3 {
+		if d.Begin() {
+			t.Fatalf("it is done with %d calls left", l.calls)
+		}
+		d.Step()
+	}
+	if l.calls > 0 || l.moves > 0 {
+		t.Fatalf("%d calls are left, and %d addresses have moved", l.calls, l.moves)
+	}
+	if d.Step(); l.moves != 1 {
+		t.Errorf("%d addresses have moved", l.moves)
+	}
+}
+
+func TestTheLastServerKeepsItsCalls(t *testing.T) {
+	l := &load{calls: 1}
+	d := draining(1, l)
+	if d.Step(); !d.Begin() || l.calls != 1 {
+		t.Errorf("it has %d calls, or waits for an heir", l.calls)
+	}
+}

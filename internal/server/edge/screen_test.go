@@ -1,0 +1,108 @@
+package edge
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/base/nettest"
+	"stayline/internal/provision/directory"
+	"stayline/internal/server/admission"
+	"stayline/internal/server/part/parttest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/siptest"
+)
+
+// door is an Edge whose loop never runs what is admitted, so that no set-up finishes. Its guard believes everyone.
+type door struct {
+	*Edge
+	t        *testing.T
+	caller   auth.Caller
+	admitted int
+	sent     [][]byte
+}
+
+func (d *door) Check(time.Time, directory.Directory, *sipgo.Request, sip.Flow) (auth.Caller, *sip.Packet) {
+	return d.caller, nil
+}
+
+// newFullDoor returns a door at which the next call has to wait.
+func newFullDoor(t *testing.T, caller auth.Caller) *door {
+	dir, err := directory.Build(directory.File{
+		Trunks:    []directory.Trunk{{Name: "carrier", Host: "192.0.2.9"}},
+		Emergency: []directory.Emergency{{Number: "911", Trunks: []string{"carrier"}}},
+	})
+	nettest.Must(t, err)
+	d := &door{t: t, caller: caller}
+	d.Edge = New(Config{
+		Env: parttest.Env(counter{looptest.New(), d}, parttest.View(1), 1, parttest.Dead), Queue: admission.New(), Guard: d,
+		Directory: func() directory.Directory { return dir }, SendSIP: func(packet sip.Packet) { d.sent = append(d.sent, packet.Data) },
+	})
+	for calls := 0; calls == d.admitted; calls++ {
+		d.request(sipgo.INVITE, "100", fmt.Sprint("filler", calls))
+	}
+	return d
+}
+
+// counter counts what is posted.
+type counter struct {
+	*looptest.Loop
+	door *door
+}
+
+func (c counter) Post(func()) { c.door.admitted++ }
+
+func (d *door) request(method sipgo.RequestMethod, dialled, callID string) (taken bool) {
+	target := "sip:" + dialled + "@example.net"
+	request := siptest.Parse[*sipgo.Request](d.t, sip.Lone{
+		Method: method, Target: target, SentBy: netip.MustParseAddrPort("192.0.2.9:5060"), Branch: "z9hG4bK" + callID,
+		From: "sip:101@example.net", To: target, CallID: callID, Seq: 1,
+	}.Bytes())
+	d.sent = nil
+	return d.Screen(request, sip.Flow{}, d.Now())
+}
+
+func (d *door) expect(texts ...string) {
+	d.t.Helper()
+	for _, text := range texts {
+		if all := bytes.Join(d.sent, nil); !bytes.Contains(all, []byte(text)) {
+			d.t.Errorf("no %q in %q", text, all)
+		}
+	}
+}
+
+func TestAnEmergencyCallDoesNotWait(t *testing.T) {
+	d := newFullDoor(t, auth.Caller{Tenant: "acme", Extension: "101"})
+	before := d.admitted
+	if d.request(sipgo.INVITE, "911", "help"); d.admitted != before+1 {
+		t.Error("it was not admitted")
+	}
+	if d.request(sipgo.INVITE, "911", "help") {
+		t.Error("its retransmission was kept from the call")
+	}
+}
+
+func TestACallThatIsCancelledWhileItWaitsStaysRefused(t *testing.T) {
+	d := newFullDoor(t, auth.Caller{Tenant: "acme", Extension: "101"})
+	for range 2 {
+		if !d.request(sipgo.INVITE, "100", "call") || len(d.sent) > 0 {
+			t.Fatalf("it did not wait, and got %q", d.sent)
+		}
+	}
+	d.request(sipgo.CANCEL, "100", "call")
+	d.expect("SIP/2.0 503", "Retry-After: 1", "SIP/2.0 200")
+	d.request(sipgo.INVITE, "100", "call")
+	d.expect("SIP/2.0 503")
+}
+
+func TestATrunkIsNotToldToStayAway(t *testing.T) {
+	d := newFullDoor(t, auth.Caller{Trunk: "carrier"})
+	d.Queue.Tick(d.Now().Add(admission.Patience))
+	d.expect("SIP/2.0 503", "Retry-After: 0")
+}

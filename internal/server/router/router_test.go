@@ -1,0 +1,72 @@
+package router
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/part/parttest"
+)
+
+const self, lost, heir ident.Incarnation = 1, 2, 3
+
+// rig is a Router whose one call is owned by a lost server.
+type rig struct {
+	*Router
+	loop      *looptest.Loop
+	head      cluster.Head
+	runs      bool
+	delivered int
+	sentTo    []ident.Incarnation
+}
+
+func newRig() *rig {
+	r, view := &rig{loop: looptest.New(), head: cluster.Head{Owner: lost, Epoch: 1}}, parttest.View(3)
+	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	env := parttest.Env(r.loop, view, self, parttest.Dead)
+	env.SendPeer = func(to ident.Incarnation, _ peer.Message) { r.sentTo = append(r.sentTo, to) }
+	r.Router = New(Config{Env: env, Routes: NewRoutes(env), Store: r, Outages: r, Deliver: func(peer.ToOwner) bool {
+		if r.runs {
+			r.delivered++
+		}
+		return r.runs
+	}})
+	return r
+}
+
+func (r *rig) Find(_ ident.CallID, done func(cluster.Head, error)) {
+	r.loop.Post(func() { done(r.head, nil) })
+}
+func (*rig) Takers(ident.CallID, func([]ident.CallID, error)) {}
+func (*rig) Suspended() bool                                  { return false }
+func (*rig) SuspendedAt() time.Time                           { return time.Time{} }
+
+var hangUp = peer.ToOwner{Call: "call", HangUp: true}
+
+func TestAMessageWaitsForTheCallsNextOwner(t *testing.T) {
+	r := newRig()
+	r.Route(hangUp)
+	if r.loop.Advance(time.Second); len(r.sentTo) > 0 {
+		t.Fatalf("it went to %v", r.sentTo)
+	}
+	r.head = cluster.Head{Owner: heir, Epoch: 2}
+	r.loop.Advance(lookupRetry)
+	if r.Route(hangUp); !slices.Equal(r.sentTo, []ident.Incarnation{heir, heir}) {
+		t.Errorf("it and the next went to %v", r.sentTo)
+	}
+}
+
+func TestAClaimedCallGetsWhatWaitedAtOnce(t *testing.T) {
+	r := newRig()
+	for range 2 * maxWaiting {
+		r.Route(hangUp)
+	}
+	r.runs = true
+	if r.Arrived("call"); r.delivered != maxWaiting {
+		t.Errorf("it got %d messages", r.delivered)
+	}
+}

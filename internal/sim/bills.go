@@ -158,6 +158,9 @@ func (j *judge) leftBy(e *end) time.Duration {
 	return e.left()
 }
 
+// probeTime is how long it may take to find that an end which has just muted is still there.
+const probeTime = 2 * time.Second
+
 // unsavedTime is how long a save may wait that nothing waits for.
 const unsavedTime = 250*time.Millisecond + lateCommit
 
@@ -172,6 +175,13 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 			left = min(left, transfer.At.Sub(epoch))
 		}
 	}
+	for _, other := range j.records { // A consultation ends with its transfer, however long our BYE takes.
+		for _, transfer := range other.Transfers {
+			if transfer.Consultation == record.ID {
+				left = min(left, transfer.At.Sub(epoch))
+			}
+		}
+	}
 	trouble, found := j.troubleAt(e, left)
 	if !found {
 		return left
@@ -179,6 +189,9 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	known := trouble.from
 	if e.Cause == trace.RemoteBye { // The trouble may have held our BYE back.
 		return known
+	}
+	if e.muted && e.mutedAt < known && known-e.mutedAt < probeTime { // Nothing tells that from a hang-up.
+		known = e.mutedAt
 	}
 	for a := range j.anchorsOf(e) {
 		// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.

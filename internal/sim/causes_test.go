@@ -107,3 +107,23 @@ func TestByeThatIsForwardedTwiceOutlivesItsOwner(t *testing.T) {
 		w.street.detain = nil
 	})
 }
+
+// The holder gets its lease back a moment after the owner has asked, and dies before it would be asked again.
+func TestWhatAnAnchorHeardInAnOutageIsReportedAsSoonAsItCanBe(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		holder := w.routes[callee.anchor.Addr()]
+		s.loseMajority(20 * time.Second)
+		s.pause(19 * time.Second)
+		w.street.dropped = "BYE "
+		callee.HangUp(trace.HungUp)
+		holder.renewer.freeze(1050 * time.Millisecond)
+		s.await(patience, func() bool { return w.store.hasMajority() && holder.open() })
+		s.pause(50 * time.Millisecond)
+		w.faults.strike(Fault{Kind: Crash}, holder.node)
+		s.pause(time.Second)
+		w.street.dropped = ""
+		s.expectBill(caller, callee, billingError)
+	})
+}

@@ -215,7 +215,7 @@ func (s *stage) talk(a, b *end) {
 	if w.plan.Reticent && w.rand.IntN(2) == 0 {
 		e := pick(w.rand, a, b)
 		w.after(w.between(0, length), func() {
-			e.muted = !e.muted
+			e.muted, e.mutedAt = !e.muted, w.now
 			w.note("%v: muted=%v", e, e.muted)
 		})
 	}

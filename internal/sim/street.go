@@ -59,6 +59,7 @@ type end struct {
 	severed     bool
 	holding     bool // Its hold was accepted, and it has not asked to resume.
 	muted       bool // It sends no audio, though its description says that it does.
+	mutedAt     time.Duration
 	previewing  bool // It is a caller that sends audio to the anchor of its early media.
 }
 

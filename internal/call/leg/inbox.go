@@ -56,7 +56,8 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
-		if method != sipgo.BYE { // Many answer that with 200 whatever its dialog.
+		// Many answer a BYE with 200 whatever its dialog, and an end that hangs up ends our requests with 487.
+		if method != sipgo.BYE && res.StatusCode != sipgo.StatusRequestTerminated {
 			s.Life.Responded(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {

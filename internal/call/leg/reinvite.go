@@ -96,7 +96,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.wantAfterGlare()
 	case status == sipgo.StatusInternalServerError && out.withAck && s.Reinvite.Refusals == 1: // It overtook that ACK, which has come by now.
 		s.want(0)
-	case s.Timer.Raise(res):
+	case s.Timer.Raise(res), status == sipgo.StatusRequestTerminated && s.Reinvite.Refusals == 1: // It may be hanging up.
 		s.want(0)
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
 		s.want(session.RetryWait(res, s.Rand))

@@ -3,6 +3,8 @@ package router
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
+	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -28,6 +32,8 @@ type replaying struct {
 	kept []kept // Oldest first. When it is full, the oldest go.
 	// copies has the digests of what came in the present suspension.
 	copies map[[sha256.Size]byte]bool
+	// reports has the last of each anchor from the present suspension, in which none can be sent.
+	reports map[netip.AddrPort]media.Report
 	// soleAt is when the server last passed on a message of which no other server has a copy.
 	soleAt time.Time
 }
@@ -36,6 +42,7 @@ type kept struct {
 	message   peer.ToOwner
 	to        ident.Incarnation // Where it was passed; 0 if it has still to be.
 	at, until time.Time
+	sole      bool // No other server has a copy.
 }
 
 func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
@@ -49,12 +56,20 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 		}
 		r.copies[digest], to = true, 0
 	}
-	if message.Hops == 0 {
+	sole := message.Hops == 0
+	if sole {
 		r.soleAt = r.Now()
 	}
 	message.Hops = 0
-	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime)})
+	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole})
 	r.forgetKept()
+}
+
+func (r *Router) keepReport(report media.Report) {
+	if r.reports == nil {
+		r.reports = map[netip.AddrPort]media.Report{}
+	}
+	r.reports[report.Anchor] = report
 }
 
 // Settled reports whether the server could stop without losing an end's message: each has found its owner, and that
@@ -65,7 +80,13 @@ func (r *Router) Settled() bool {
 			return false
 		}
 	}
-	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime
+	// A link may be blocked for longer, and only over UDP would the end repeat its request.
+	r.forgetKept()
+	unanswered := func(k kept) bool {
+		request, isRequest := k.message.SIP.Message.(*sipgo.Request)
+		return isRequest && !request.IsAck() && k.message.SIP.Flow.Transport != sip.UDP && !r.Routes.heardSince(k.message.Call, k.at)
+	}
+	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime && !slices.ContainsFunc(r.kept, func(k kept) bool { return k.sole && unanswered(k) })
 }
 
 // forgetKept lets nothing age in a suspension.
@@ -90,6 +111,11 @@ func (r *Router) Resume(since time.Time) {
 		r.kept[i].until = r.kept[i].until.Add(r.Now().Sub(since))
 	}
 	r.replay()
+	reports := r.reports
+	r.reports = nil
+	for _, anchor := range slices.SortedFunc(maps.Keys(reports), netip.AddrPort.Compare) {
+		r.Report(reports[anchor])
+	}
 }
 
 // Gap says that recent messages to a server may not have arrived.

@@ -94,6 +94,8 @@ func (r *Router) Forwarded(message peer.ToOwner) {
 func (r *Router) Report(report media.Report) {
 	message := peer.ToOwner{Call: report.Call, Report: &report}
 	switch _, listed := r.View.Servers[report.Owner]; {
+	case report.Owner != r.Self && r.Outages.Suspended():
+		r.keepReport(report)
 	case r.View.Live(report.Owner):
 		r.Tell(report.Owner, message)
 	case r.View.Fenced(report.Owner) && !listed:

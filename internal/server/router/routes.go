@@ -21,6 +21,8 @@ type route struct {
 	owner ident.Incarnation
 	epoch ident.Epoch // 0 for a call that was placed there and may not be admitted yet.
 	used  bool
+	// heardAt is when an order for the call last came from its owner.
+	heardAt time.Time
 }
 
 // NewRoutes returns Routes that know no call.
@@ -47,10 +49,15 @@ func (r *Routes) Epoch(id ident.CallID) ident.Epoch {
 // Learn notes a call's owner, unless a newer one is known.
 func (r *Routes) Learn(id ident.CallID, owner ident.Incarnation, epoch ident.Epoch) {
 	if known := r.routes[id]; known != nil && epoch <= known.epoch {
-		known.used = true
+		known.used, known.heardAt = true, r.Now()
 		return
 	}
-	r.routes[id] = &route{owner: owner, epoch: epoch, used: true}
+	r.routes[id] = &route{owner: owner, epoch: epoch, used: true, heardAt: r.Now()}
+}
+
+func (r *Routes) heardSince(id ident.CallID, at time.Time) bool {
+	known := r.routes[id]
+	return known != nil && known.heardAt.After(at)
 }
 
 // Place notes where a call that is not yet admitted has been sent.

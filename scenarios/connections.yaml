@@ -1,5 +1,5 @@
 name: connections
-catches: With 45% of phones on TCP or TLS, a server is lost, then its heir, and then one freezes and wakes.
+catches: With 45% of phones on TCP or TLS, a server freezes and wakes, another is lost, and then its heir.
 
 size: one_machine
 cores: 32
@@ -49,9 +49,9 @@ quirks: {strict_source: 0.5, follows_any_source: 0.15, slow_reinvite: 0.03, sile
   ignores_options: 0.1, rtcp: 0.3, session_timer: 0.1, reliable_provisional: 0.1, nat_rebinds: 0.02, challenges: 0.2, slow_reconnect: 0.8}
 
 faults:
-  - {id: f1, at_s: 3, kind: machine_loss, target: busiest_server, expect: survive}
-  - {id: f2, at_s: 12, kind: machine_loss, target: "adopter_of:f1", expect: survive}
-  - {id: f3, at_s: 21, kind: pause, target: busiest_server, for_s: 2, expect: survive}
+  - {id: f1, at_s: 3, kind: pause, target: busiest_server, for_s: 2, expect: survive}
+  - {id: f2, at_s: 12, kind: machine_loss, target: busiest_server, expect: survive}
+  - {id: f3, at_s: 21, kind: machine_loss, target: "adopter_of:f2", expect: survive}
 
 pass:
   min_calls_hit: 700

@@ -132,7 +132,7 @@ What decided against it:
 - The time at which an end was last heard, which decides a bill after a fault, would be known only to 320 ms.
 - The ring taps frames before the ingress hook. It would have to move behind it, at a cost to SRTP and to calls across servers, which gain nothing.
 
-That is four new ways to be wrong, for a tenth of a core on a server with 700 calls.
+That is four new ways to be wrong, for a tenth of a core on a server with 700 calls. It was [built and measured later](kernel-forwarding.md).
 
 ## Reopening
 

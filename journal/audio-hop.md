@@ -92,3 +92,23 @@ With 1,400 calls on 8 cores the hops show: worst gaps of 38, 35 and 39 ms, alter
 An old holder that is frozen or fenced in the overlap does no harm: its gate shuts, the heir stops handing back to a fenced server, and the anchors are silent only until their owners' orders arrive.
 
 The wrong guess did name a second, smaller hole. A phone that opens its NAT with one packet is latched only by the holder that took it. The heir now takes a source that is reported late, if it has not heard the end itself.
+
+## Trains of bundles
+
+A call across two servers cost 1.7 times one on a single server. In a profile with every call across, sending bundles was a fifth of the time and reading them a twentieth, nearly all of it in the kernel.
+That cost is for each datagram. With 12 servers a pass has four or five packets for each of the others, and a datagram holds seven at most, so neither longer passes nor fuller bundles could help much alone.
+
+Two changes went in together, and were not timed apart. A busy thread keeps its bundles for 3 ms, while audio for its own ends still leaves at each pass. And up to 16 bundles for one server cross the kernel as one buffer, by UDP segmentation and receive offload. On the wire they are ordinary datagrams.
+
+Old and new ran alternately on an idle 32-core machine. The figures are µs for each packet:
+
+| | Both ends on one server | Every call across two | Ratio of the medians | Added p99 across, ms |
+|---|---|---|---|---|
+| 12 servers and 4,000 calls, before | 7.4, 8.9, 9.1 | 15.3, 14.6, 15.2 | 1.70 | 2.9 to 3.2 |
+| After | 9.2, 10.1, 9.3 | 10.5, 12.8, 11.2 | 1.20 | 6.2 to 6.4 |
+| 3 servers and 2,100 calls, before | 8.0, 7.2, 6.0 | 11.4, 11.3, 10.1 | 1.57 | 3.1 to 3.2 |
+| After | 6.5, 7.4, 7.3 | 6.9, 7.6, 7.3 | 1.00 | 6.5 to 6.9 |
+
+With 12 servers the local figure rose too, perhaps through the [probes](bad-links.md) that now run. Against the old local figure the new ratio is 1.25.
+
+The price is 3 ms of delay on such calls. In a takeover that would be silence, so nothing is kept for 2 s after any change in the cluster's view.

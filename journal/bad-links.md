@@ -61,7 +61,7 @@ One run of each, with the times in milliseconds. Those marked * ran on a machine
 | Each of the other five ports | `blocked-ports` | nobody is replaced | 34 to 41 |
 | 100 busy programs* | `busy-programs` | 2,739 | 1,567 |
 
-In `lossy-link`, on 12 cores, the fence came after 2.2 to 3.1 s. Two fresh seeds passed with worst silences of 472 and 441 ms. A third kept every limit, with 858, but was void because the lab's own audio ran late.
+In `lossy-link`, on 12 cores, the fence came after 2.2 to 3.1 s. Three fresh seeds passed with worst silences of 472, 441 and 611 ms. A fourth kept every limit, with 858, but was void because the lab's own audio ran late.
 Two earlier seeds, with 578 and 545, failed on needless re-INVITEs, which were a fault of the liveness checks and have since been mended.
 
 A port that is blocked on every server of a large cluster is named and not mended. Only consolidating all calls on one server would mend it, and that server could not carry them.

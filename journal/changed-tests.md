@@ -82,3 +82,4 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The digest test called `auth.Answer`; the CSV test took `from_name` for the last column | The same example runs through `auth.Challenges` beside two more. The column is named by its place. |
 | The simulation blamed the cluster for a callee that timed out when a slow save ran into an outage of 30 s, or when the 200 to a caller with a late offer was lost just before one | Both are excused, since nothing may be acknowledged before it is saved. A story requires that both ends are then cleared and nothing is billed. A caller's start is excused less: only until a surviving anchor first heard it. |
 | A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/proofs.md. |
+| `TestRenumbersPayloadTypes` | Removed with `Spec.Renumber`, which nothing set. |

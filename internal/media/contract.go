@@ -34,8 +34,6 @@ type Spec struct {
 	Planned bool `cbor:"13,keyasint,omitempty"`
 	// ClockRate is that of the end's RTP timestamps, for jitter; 0 means 8000.
 	ClockRate uint32 `cbor:"14,keyasint,omitempty"`
-	// Renumber rewrites payload types on the way to the end, where the two ends number one format differently.
-	Renumber [4]Renumbering `cbor:"15,keyasint"`
 	// Unclaimed is set by a survivor that has yet to claim the call. It never replaces a claimed Spec of its epoch.
 	Unclaimed bool `cbor:"16,keyasint,omitempty"`
 	// Carrier says that the end is on a trunk, and so shares its addresses with no stranger.
@@ -49,12 +47,6 @@ func (s *Spec) Outranks(later *Spec) bool {
 
 // Bridges reports whether the anchor joins an end to a peer.
 func (s *Spec) Bridges() bool { return s.Remote.IsValid() && s.Peer.IsValid() }
-
-// Renumbering turns the peer's payload type into the end's. The zero value changes nothing.
-type Renumbering struct {
-	From uint8 `cbor:"1,keyasint,omitempty"`
-	To   uint8 `cbor:"2,keyasint,omitempty"`
-}
 
 // Music is played to the end in place of its peer's audio.
 type Music struct {
@@ -97,7 +89,7 @@ type Report struct {
 	Call   ident.CallID      `cbor:"2,keyasint"`
 	Owner  ident.Incarnation `cbor:"3,keyasint"`
 	Learnt Learnt            `cbor:"4,keyasint"`
-	// At is when the report was made. An older release leaves it out.
+	// At is when the report was made.
 	At time.Time `cbor:"10,keyasint,omitzero"`
 	// Heard is false if this holder has had no RTP or RTCP from the end. Otherwise the last came Quiet before At.
 	Heard bool          `cbor:"5,keyasint,omitempty"`

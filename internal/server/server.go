@@ -72,6 +72,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, takeover.AheadLifetime, s.takeover.ForgetListsAhead)
 	loop.Every(cfg.Loop, health.WakeEvery, s.outages.NoticeStall)
 	loop.Every(cfg.Loop, router.RouteLifetime, s.routes.ForgetIdle)
+	loop.Every(cfg.Loop, router.DetourAfter, s.router.Detour)
 	loop.Every(cfg.Loop, holder.PatienceStep, s.mover.ForgetInvites)
 	loop.Every(cfg.Loop, drain.StepEvery, func() {
 		if s.outages.Leased() {

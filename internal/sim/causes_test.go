@@ -127,3 +127,19 @@ func TestWhatAnAnchorHeardInAnOutageIsReportedAsSoonAsItCanBe(t *testing.T) {
 		s.expectBill(caller, callee, billingError)
 	})
 }
+
+// Only the first copy of the BYE arrives, at a holder that cannot reach the owner and is soon replaced for that.
+func TestRequestGoesRoundABlockedLink(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		w.faults.block(s.ownerNode(), w.routes[callee.Server().Addr()].node, 10*time.Second)
+		callee.HangUp(trace.HungUp)
+		w.street.dropped = "BYE sip:call"
+		if !s.await(1500*time.Millisecond, caller.Over) {
+			s.broken("the call is still up")
+		}
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}

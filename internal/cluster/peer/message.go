@@ -78,7 +78,7 @@ type SIP struct {
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
 	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
 	Challenge *sip.Packet `cbor:"-"`
-	// At is when it reached the cluster. An older release sends and reads only its Age.
+	// At is when it reached the cluster. Age keeps that from lying in the future of a server whose clock is behind.
 	At  time.Time     `cbor:"20,keyasint,omitzero"`
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
 	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.

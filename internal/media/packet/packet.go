@@ -67,9 +67,6 @@ func (p RTP) Split() (header, payload []byte, ok bool) {
 	return p[:size], p[size:], true
 }
 
-// SetPayloadType keeps the marker bit.
-func (p RTP) SetPayloadType(t uint8) { p[1] = p[1]&0x80 | t&0x7f }
-
 // SetSequence sets the field.
 func (p RTP) SetSequence(n uint16) { binary.BigEndian.PutUint16(p[2:], n) }
 

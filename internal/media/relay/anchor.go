@@ -66,7 +66,6 @@ type orders struct {
 	call      uint32 // A digest of the id.
 	epoch     ident.Epoch
 	clockRate uint32
-	renumber  [len(media.Spec{}.Renumber)]media.Renumbering
 	planned   bool
 	deaf      bool // The end gets none of its peer's RTP.
 	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
@@ -74,7 +73,7 @@ type orders struct {
 
 func ordersOf(spec *media.Spec) orders {
 	return orders{
-		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, renumber: spec.Renumber,
+		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate,
 		planned: spec.Planned, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
 	}
 }

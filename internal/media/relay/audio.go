@@ -81,19 +81,8 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
 		stale.Inc()
 		return false
-	case kind == packet.IsRTP:
-		a.renumber(e.Data)
 	}
 	return a.prepare(e.Data, e.From, w)
-}
-
-func (a *anchor) renumber(p packet.RTP) {
-	for _, r := range a.orders.renumber {
-		if r.From != r.To && r.From == p.PayloadType() {
-			p.SetPayloadType(r.To)
-			return
-		}
-	}
 }
 
 // fromMusic stands for the peer of a packet that the anchor made itself.

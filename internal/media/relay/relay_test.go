@@ -229,20 +229,6 @@ func TestNoAudioGoesToTheClustersOwnPorts(t *testing.T) {
 	a.reaches(b)
 }
 
-func TestRenumbersPayloadTypes(t *testing.T) {
-	s := newSite(t)
-	x := s.server()
-	a, b := s.call(x, x, func(_, b *media.Spec) { b.Renumber[0] = media.Renumbering{From: 101, To: 96} })
-	b.carry(b.spec.Anchor, func() []byte {
-		data := a.next()
-		data[1] = 0x80 | 101
-		a.send(data, a.spec.Anchor)
-		data[1] = 0x80 | 96
-		return data
-	})
-	a.reaches(b)
-}
-
 func TestAnchorsLife(t *testing.T) {
 	s := newSite(t)
 	x := s.server(func(c *Config) { c.Media = config.Media{FirstPort: 20001, LastPort: 20008} })

@@ -11,6 +11,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip"
@@ -21,6 +22,8 @@ const (
 	// ReplayTime outlasts the longest that an owner can be useless before it is fenced.
 	ReplayTime = 5 * time.Second
 	maxReplays = 1 << 15
+	// DetourAfter is how long a request may have no answer before it is also sent by way of another server.
+	DetourAfter = 500 * time.Millisecond
 	// fenceTime is how long past its lease a lost server may take to be fenced.
 	fenceTime = 500 * time.Millisecond
 )
@@ -43,6 +46,7 @@ type kept struct {
 	to        ident.Incarnation // Where it was passed; 0 if it has still to be.
 	at, until time.Time
 	sole      bool // No other server has a copy.
+	checked   bool // Detour has seen it.
 }
 
 func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
@@ -61,7 +65,7 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 		r.soleAt = r.Now()
 	}
 	message.Hops = 0
-	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole})
+	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole, false})
 	r.forgetKept()
 }
 
@@ -80,13 +84,39 @@ func (r *Router) Settled() bool {
 			return false
 		}
 	}
-	// A link may be blocked for longer, and only over UDP would the end repeat its request.
 	r.forgetKept()
-	unanswered := func(k kept) bool {
-		request, isRequest := k.message.SIP.Message.(*sipgo.Request)
-		return isRequest && !request.IsAck() && k.message.SIP.Flow.Transport != sip.UDP && !r.Routes.heardSince(k.message.Call, k.at)
+	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime && !slices.ContainsFunc(r.kept, r.unanswered)
+}
+
+// unanswered reports whether a message is a request within a dialog, whose only copy is here, and which its owner may
+// not have. Over UDP the end would repeat it, but a BYE's first copy dates the hang-up.
+func (r *Router) unanswered(k kept) bool {
+	received := k.message.SIP
+	request, isRequest := received.Message.(*sipgo.Request)
+	return k.sole && isRequest && !request.IsAck() && received.Caller == nil && (received.Flow.Transport != sip.UDP || request.Method == sipgo.BYE) &&
+		!r.Routes.heardSince(k.message.Call, k.at)
+}
+
+// Detour must be called every DetourAfter. The link to an owner may be blocked, and this server may be replaced for
+// that, so a request that has had no answer is also given to a third server.
+func (r *Router) Detour() {
+	var stuck []kept
+	for i := len(r.kept) - 1; i >= 0 && !r.kept[i].checked; i-- {
+		if k := &r.kept[i]; r.Now().Sub(k.at) >= DetourAfter {
+			if k.checked = true; k.to != 0 && r.unanswered(*k) {
+				stuck = append(stuck, *k)
+			}
+		}
 	}
-	return r.Now().Sub(r.soleAt) > r.Lease+fenceTime && !slices.ContainsFunc(r.kept, func(k kept) bool { return k.sole && unanswered(k) })
+	for _, k := range slices.Backward(stuck) {
+		others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
+			return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to
+		})
+		if len(others) > 0 {
+			k.message.Hops = 1
+			r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
+		}
+	}
 }
 
 // forgetKept lets nothing age in a suspension.

@@ -17,7 +17,8 @@ func (in *incarnation) Expect(ip netip.Addr) {
 // Hold implements holder.Service.
 func (in *incarnation) Hold(held cluster.Address) {
 	in.registrarLoop.Post(func() { in.registrar.Hold(held) }) // Ahead of the REGISTERs that come with connections.
-	if held.From != 0 {                                       // The announcement need not wait for the kernel to have the address.
+	in.lampLoop.Post(func() { in.lamps.Hold(held) })
+	if held.From != 0 { // The announcement need not wait for the kernel to have the address.
 		in.relay.Expect(held.IP)
 		in.mover.Expect(held.IP, held.Epoch)
 	}
@@ -30,7 +31,6 @@ func (in *incarnation) Hold(held cluster.Address) {
 
 // Confirm implements holder.Service.
 func (in *incarnation) Confirm(held cluster.Address) {
-	in.lampLoop.Post(func() { in.lamps.Hold(held) })
 	in.trunks.Hold(held)
 }
 

@@ -215,11 +215,11 @@ func (in *incarnation) Hold(address cluster.Address) {
 		in.announce(address.IP)
 	}
 	in.loop.Post(func() { in.registrar.Hold(address) })
+	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
 }
 
 // Confirm implements holder.Service.
 func (in *incarnation) Confirm(address cluster.Address) {
-	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
 	in.trunks.Hold(address)
 }
 

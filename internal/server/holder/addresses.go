@@ -22,6 +22,7 @@ type Service interface {
 	// Expect draws a lost server's floating address here ahead of Hold. Nothing is served, and nothing needs undoing.
 	Expect(ip netip.Addr)
 	// Hold starts all but the trunks, which wait for Confirm: they need the store to show this server as the holder.
+	// Whatever writes to the ledger takes the address from Hold. A write under the later revision of Confirm would shut the others out.
 	Hold(address cluster.Address)
 	Confirm(address cluster.Address)
 	// Drawn reports whether the network has been told to deliver a held address here.

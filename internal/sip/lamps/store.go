@@ -28,7 +28,7 @@ func mailboxKey(dir directory.Directory, mailbox Phone) string {
 }
 
 func epochOf(address cluster.Address) ledger.Hold {
-	return ledger.Hold{Address: address.IP, Since: address.Rev}
+	return ledger.Hold{Address: address.IP, Since: address.Since()}
 }
 
 func (l Ledger) put(under ledger.Hold, note ledger.Note, done func(error)) {

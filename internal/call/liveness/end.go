@@ -86,7 +86,7 @@ type audio struct {
 type News struct {
 	// Save says that a new owner would give a different bill without the change.
 	Save bool
-	// Returned says that the end is no longer Missing.
+	// Returned says that the end is back in touch, or no longer Missing.
 	Returned bool
 }
 
@@ -146,7 +146,7 @@ func (e *End) regainTouch(at time.Time) {
 		return
 	}
 	e.news.Save = e.news.Save || e.Touch != InTouch
-	e.news.Returned = e.news.Returned || e.Missing
+	e.news.Returned = e.news.Returned || e.Missing || e.Touch != InTouch
 	e.Touch, e.LostAt, e.Presumed, e.Missing = InTouch, time.Time{}, false, false
 	if at.After(e.FlowedUntil) {
 		e.FlowedUntil = time.Time{}

@@ -62,7 +62,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 }
 
 func TestEveryRuleOfReopeningIsNeeded(t *testing.T) {
-	for _, rule := range []string{"LAST_WRITE", "CONDITION", "OFFERED", "GIVING_WAY", "NOTING_REMOVALS"} {
+	for _, rule := range []string{"LEDGER_FENCE", "LAST_CHANGE", "OFFERED", "GIVING_WAY", "NOTING_REMOVALS"} {
 		t.Run(rule, func(t *testing.T) {
 			if output := search(t, "reopen.pml", "-DWITHOUT_"+rule); !strings.Contains(output, "assertion violated") {
 				t.Fatal(output)

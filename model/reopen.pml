@@ -3,10 +3,11 @@
  * is one call, its first owner, two survivors that may both think it theirs, and the heir of its anchor's address.
  *
  * The claims: an anchor that is reopened for talking belongs to a call that was talking, under the lost owner, at the
- * fence; and once all orders have arrived, no call that is held, transferred or ended is bridged.
+ * ledger's fence; and once all orders have arrived, no call that is held, transferred or ended is bridged.
  *
  * Any step may come at any time, or never. A write that commits late is a write that happens later. That the first
- * owner does nothing after its fence is what lease.pml shows.
+ * owner sends nothing once the root's fence has made it quiet is what lease.pml shows. The ledger's fence is a write of
+ * its own, which may come before or after that one. Until it does, a save that the owner sent earlier can still apply.
  *
  * Defining one of the WITHOUT_ names takes one rule out; model_test.go shows that each is needed.
  */
@@ -21,13 +22,14 @@ typedef Record { byte owner; byte epoch; byte rev; mtype state; bool offered };
 typedef Order { bool sent; byte epoch; mtype state };
 
 Record stored;
-byte lastWrite = 1;        /* the revision of the first owner's writer key */
-bool fenced, talkedAtFence;
-byte namedWrite;           /* what the fence says of lastWrite; 0 for nothing */
+byte lastChange = 1;        /* the last change to the first owner's calls, up to the ledger's fence */
+bool quiet;                 /* the root has fenced it, and the grantors are quiet */
+bool fenced, talkedAtFence; /* the ledger has fenced it */
+byte finalChange[2];        /* the ledger's answer to each survivor's fence; 0 before that */
 
 Record list[2];
-byte listedWrite[2];       /* lastWrite as of the list; 0 for a list after the fence */
-bool listed[2], reopened[2];
+byte listedChange[2];       /* lastChange as of the list */
+bool listed[2], early[2], reopened[2];
 Order reopening[2], newest[2];
 
 bool bridged;
@@ -41,44 +43,45 @@ inline save(next) { stored.state = next; stored.rev++ }
 inline readList(s) {
 	list[s].owner = stored.owner; list[s].epoch = stored.epoch; list[s].rev = stored.rev;
 	list[s].state = stored.state; list[s].offered = stored.offered;
-	listed[s] = true; listedWrite[s] = (fenced -> 0 : lastWrite)
+	listed[s] = true; listedChange[s] = lastChange; early[s] = !quiet
 }
 
-inline fence(named) { fenced = true; namedWrite = named; talkedAtFence = (OWNS(FIRST) && stored.state == talking) }
+inline fence(s) {
+	talkedAtFence = (fenced -> talkedAtFence : OWNS(FIRST) && stored.state == talking);
+	fenced = true; finalChange[s] = lastChange
+}
 
-/* Until the fence an order goes to the server that is about to be lost, and an ended call's is never repeated. */
-inline order(s) { newest[s].sent = (fenced || stored.state != ended); newest[s].epoch = stored.epoch; newest[s].state = stored.state }
+/* Until it is quiet, an order goes to the server that is about to be lost, and an ended call's is never repeated. */
+inline order(s) { newest[s].sent = (quiet || stored.state != ended); newest[s].epoch = stored.epoch; newest[s].state = stored.state }
 
-inline claim(s) { stored.owner = s; stored.epoch++; stored.rev++; stored.offered = false; order(s) }
+inline claim(s) { lastChange = lastChange + (fenced -> 0 : 1); stored.owner = s; stored.epoch++; stored.rev++; stored.offered = false; order(s) }
 
-#ifdef WITHOUT_LAST_WRITE
-#define UNWRITTEN(s) true
+#ifdef WITHOUT_LAST_CHANGE
+#define CHECKED(s) (finalChange[s] != 0)
+#elif defined(WITHOUT_LEDGER_FENCE)
+#define CHECKED(s) (listedChange[s] == lastChange)
 #else
-#define UNWRITTEN(s) (listedWrite[s] == namedWrite)
+#define CHECKED(s) (listedChange[s] == finalChange[s])
 #endif
 #ifdef WITHOUT_OFFERED
 #define UNCLAIMABLE(s) true
 #else
-#define UNCLAIMABLE(s) (!list[s].offered)
+#define UNCLAIMABLE(s) (!early[s] || !list[s].offered)
 #endif
-#define CURRENT(s) (fenced && listed[s] && (listedWrite[s] == 0 || UNWRITTEN(s) && UNCLAIMABLE(s)))
+#define CURRENT(s) (quiet && listed[s] && CHECKED(s) && UNCLAIMABLE(s))
 #define ORPHAN(s)  (CURRENT(s) && list[s].owner == FIRST && list[s].state != ended)
 
 active [2] proctype survivor() {
 	byte writes;
 end:	do
 	:: d_step { stored.epoch > 0 && !reopened[_pid] -> readList(_pid) }
-	:: d_step { stored.epoch > 0 && !fenced -> fence(0) }
-#ifdef WITHOUT_CONDITION
-	:: d_step { !fenced && listed[_pid] -> fence(listedWrite[_pid]) }
-#else
-	:: d_step { !fenced && listed[_pid] && listedWrite[_pid] == lastWrite -> fence(listedWrite[_pid]) }
-#endif
+	:: d_step { stored.epoch > 0 && !quiet -> quiet = true }
+	:: d_step { stored.epoch > 0 && finalChange[_pid] == 0 -> fence(_pid) }
 	:: d_step { ORPHAN(_pid) && !reopened[_pid] ->
 		reopened[_pid] = true;
 		reopening[_pid].sent = true; reopening[_pid].epoch = list[_pid].epoch; reopening[_pid].state = list[_pid].state
 	}
-	:: d_step { reopened[_pid] && stored.rev == list[_pid].rev -> claim(_pid) }
+	:: d_step { reopened[_pid] && stored.rev == list[_pid].rev && fenced -> claim(_pid) }
 	:: d_step { OWNS(FIRST) && stored.offered -> claim(_pid) }
 	:: atomic { stored.epoch > 0 && OWNS(_pid) && stored.state != ended && writes < WRITES ->
 		writes++;
@@ -91,8 +94,8 @@ end:	do
 active proctype firstOwner() {
 	d_step { stored.owner = FIRST; stored.epoch = 1; stored.state = talking }
 end:	do
-	:: atomic { !fenced && OWNS(FIRST) && !stored.offered && stored.state != ended && lastWrite <= WRITES ->
-		lastWrite++;
+	:: atomic { !fenced && OWNS(FIRST) && !stored.offered && stored.state != ended && lastChange <= WRITES ->
+		lastChange++;
 		if :: save(talking) :: save(apart) :: save(ended) :: save(stored.state); stored.offered = true fi
 	}
 	od
@@ -126,8 +129,8 @@ active proctype heir() {
 end:	do
 	:: d_step { reopening[0].sent -> obeyReopening(0) }
 	:: d_step { reopening[1].sent -> obeyReopening(1) }
-	:: d_step { fenced && newest[0].sent && !reopening[0].sent -> obeyOwner(0) }
-	:: d_step { fenced && newest[1].sent && !reopening[1].sent -> obeyOwner(1) }
+	:: d_step { quiet && newest[0].sent && !reopening[0].sent -> obeyOwner(0) }
+	:: d_step { quiet && newest[1].sent && !reopening[1].sent -> obeyOwner(1) }
 	:: d_step { DELIVERED && bridged -> assert(stored.state == talking) }
 	od
 }

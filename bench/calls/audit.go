@@ -17,8 +17,12 @@ import (
 	"stayline/internal/records/billing"
 )
 
-// auditLanes read parts of the run's time side by side.
-const auditLanes = 4
+const (
+	// auditLanes read parts of the run's time side by side.
+	auditLanes = 4
+	// clockDifference is allowed between separate machines, since one may date the answer and another the BYE.
+	clockDifference = 50 * time.Millisecond
+)
 
 // findings counts each kind of mismatch, and keeps an example of it.
 type findings struct {
@@ -104,8 +108,11 @@ func eachRecord(ctx context.Context, client *api.Client, since time.Time, each f
 
 // matches allows the answer and the end to lie anywhere between the caller's request and its response.
 func (o outcome) matches(record records.Record) bool {
-	billed := time.Duration(record.BillableMS) * time.Millisecond
+	billed, slack := time.Duration(record.BillableMS)*time.Millisecond, time.Millisecond
+	if *nodeFile != "" {
+		slack = clockDifference
+	}
 	return record.Tenant == o.tenant && record.From == o.from && record.To == o.to && record.AnsweredAt != nil &&
 		slices.ContainsFunc(record.Legs, func(leg records.Leg) bool { return leg.Trunk == o.trunk }) &&
-		billed >= o.talked-time.Millisecond && billed <= o.lasted+time.Millisecond
+		billed >= o.talked-slack && billed <= o.lasted+slack
 }

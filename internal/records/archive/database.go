@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"database/sql"
@@ -10,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	_ "modernc.org/sqlite" // The driver.
@@ -118,8 +120,18 @@ func (d *database) add(ctx context.Context, rows []row, held holding) error {
 		return err
 	}
 	defer func() { _ = insert.Close() }()
-	for _, r := range rows {
-		if err := addRow(tx, insert, r); err != nil {
+	decoded, order := make([]records.Record, len(rows)), make([]int, len(rows))
+	for i, r := range rows {
+		if decoded[i], err = codec.Decode[records.Record](r.Body); err != nil {
+			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
+		}
+		order[i] = i
+	}
+	// Ids are random, and their index outgrows the cache. In this order each of its pages is read and written once.
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(decoded[a].ID, decoded[b].ID) })
+	for _, i := range order {
+		r := rows[i]
+		if err := addRow(tx, insert, r, decoded[i]); err != nil {
 			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
 		}
 	}
@@ -129,11 +141,7 @@ func (d *database) add(ctx context.Context, rows []row, held holding) error {
 	return tx.Commit()
 }
 
-func addRow(tx *sql.Tx, insert *sql.Stmt, r row) error {
-	record, err := codec.Decode[records.Record](r.Body)
-	if err != nil {
-		return err
-	}
+func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) error {
 	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
 	ctx := context.Background()
 	for {

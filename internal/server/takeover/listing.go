@@ -51,6 +51,8 @@ func (t *Takeover) takeListAhead(inc ident.Incarnation) *callstore.Listing {
 	switch {
 	case ahead == nil || ahead.found.LastChange != final.LastChange:
 		return nil
+	case slices.ContainsFunc(ahead.found.Calls, func(o callstore.Listed) bool { return o.Offered }):
+		return nil // It may have been claimed and ended after the fence, and the order to that effect sent to the lost server.
 	case slices.ContainsFunc(t.Plan.Share(t.Self), func(ip netip.Addr) bool { return !slices.Contains(ahead.via, ip) }):
 		return nil
 	}

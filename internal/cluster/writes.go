@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"slices"
+
 	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
 
@@ -33,6 +36,17 @@ func (v *View) FenceAll() store.Txn {
 	txn := store.Txn{If: []store.Cond{{Key: lastKey, Rev: v.lastRev}}, Then: []store.Op{{Key: lastKey, Value: codec.Encode(v.Last)}}}
 	for _, server := range v.SortedServers() {
 		fence := Fence(server)
+		txn.If, txn.Then = append(txn.If, fence.If...), append(txn.Then, fence.Then...)
+	}
+	return txn
+}
+
+// ListFenced returns the write that lists incarnations as fenced, which the view does not have.
+func (v *View) ListFenced(incarnations []ident.Incarnation) store.Txn {
+	last := max(v.Last, slices.Max(incarnations))
+	txn := store.Txn{If: []store.Cond{{Key: lastKey, Rev: v.lastRev}}, Then: []store.Op{{Key: lastKey, Value: codec.Encode(last)}}}
+	for _, inc := range incarnations {
+		fence := Fence(Server{Incarnation: inc})
 		txn.If, txn.Then = append(txn.If, fence.If...), append(txn.Then, fence.Then...)
 	}
 	return txn

@@ -71,7 +71,7 @@ func run(ctx context.Context, root store.Client, log replica.Log, logger *slog.L
 		}
 	}
 	if found.Moved {
-		return nil
+		return listStrayOwners(ctx, root, log)
 	}
 	if err := deleteOld(ctx, root); err != nil {
 		return err

@@ -139,3 +139,24 @@ func check(t *testing.T, c *crashing, entries []store.Entry, counts map[string]i
 		}
 	}
 }
+
+func TestTheOwnerOfACallIsListedAgainAfterTheLogsHaveParted(t *testing.T) {
+	root, log := memory.New(), ledgertest.Unopened()
+	opening.Run(t.Context(), root, log, storetest.Log(t))
+	view := func() *cluster.View {
+		result := storetest.Do(t, root, store.Txn{Reads: []store.Query{{Key: cluster.Prefix, Prefix: true}}})
+		view, err := new(cluster.View).With(result.Rev, result.Pages[0].Entries)
+		nettest.Must(t, err)
+		return view
+	}
+	live, join := view().Join(cluster.Server{Name: "s1"})
+	storetest.Do(t, root, join)
+	for _, owner := range []ident.Incarnation{live.Incarnation, 7} {
+		_, err := ledgertest.Submit(log.Session(t.Context(), owner), &ledger.Save{Writes: []ledger.Write{{Call: ledger.Call{ID: ident.CallID(fmt.Sprint(owner))}}}})
+		nettest.Must(t, err)
+	}
+	opening.Run(t.Context(), root, log, storetest.Log(t))
+	if now := view(); !now.Live(live.Incarnation) || !now.Servers[7].Fenced || now.Last != 7 {
+		t.Errorf("the view is %+v", now)
+	}
+}

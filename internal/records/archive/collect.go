@@ -17,9 +17,11 @@ import (
 
 const (
 	// minFree is well above what the store's member needs, so that records never fill its disk.
-	minFree      = 192 << 20
-	copyPage     = 4096
-	mostAdded    = 1 << 16 // In one transaction.
+	minFree  = 192 << 20
+	copyPage = 4096
+	// mostAdded bounds one transaction. A larger one costs less for each record, since more of them share a page of the
+	// index of ids. So an archive that falls behind gets quicker.
+	mostAdded    = 1 << 18
 	copyPatience = 10 * time.Second
 )
 
@@ -162,6 +164,7 @@ func (a *Archive) catchUp(ctx context.Context, now local) error {
 }
 
 func (a *Archive) copyFrom(ctx context.Context, source cluster.Member) error {
+	var rows []row
 	for from := endOf(a.held.Load().Serial); ; {
 		asking, cancel := context.WithTimeout(ctx, copyPatience)
 		page, err := askCopy.Call(asking, a.client.Probe(), source.Endpoint, from)
@@ -172,8 +175,12 @@ func (a *Archive) copyFrom(ctx context.Context, source cluster.Member) error {
 		if held := a.held.Load(); page.Held.Fork != held.Fork || page.Held.Serial < held.Serial {
 			return fmt.Errorf("%s no longer holds the records that it offered", source.Name)
 		}
-		if err := a.add(ctx, page.Rows, page.Held); err != nil || len(page.Rows) < copyPage {
-			return err
+		last := len(page.Rows) < copyPage
+		if rows = append(rows, page.Rows...); last || len(rows) >= mostAdded {
+			if err := a.add(ctx, rows, page.Held); err != nil || last {
+				return err
+			}
+			rows = nil
 		}
 		from = page.Rows[copyPage-1].Place
 	}

@@ -159,6 +159,9 @@ func (c *core) store(m *raftpb.Message) {
 		job.received, c.handed = &point, point.Index
 		c.setRoll(point.Roll)
 	}
+	for _, entry := range m.Entries {
+		c.links.appended.Add(int64(len(entry.Data)))
+	}
 	c.proposals.place(m.Entries)
 	c.writer.add(job)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -27,10 +28,11 @@ const (
 
 // links sends to the other members, on one connection to each. The core's lock guards it.
 type links struct {
-	core   *core
-	config Config
-	spawn  func(func(context.Context)) bool
-	to     map[quorum.ID]*link
+	appended atomic.Int64 // The bytes of all entries that this member has added to its log.
+	core     *core
+	config   Config
+	spawn    func(func(context.Context)) bool
+	to       map[quorum.ID]*link
 }
 
 type link struct {
@@ -115,7 +117,7 @@ func (ls *links) keep(l *link, id quorum.ID) {
 	for pause := time.Duration(0); clock.Pause(l.ctx, pause); {
 		pause = min(pause+redialAfter, 4*redialAfter)
 		if conn, err := ls.dial(l, wire.PeerPath); err == nil {
-			_ = l.stream(conn) // Whatever ended it, the answer is another.
+			_ = l.stream(conn, &ls.appended) // Whatever ended it, the answer is another.
 			pause = redialAfter
 		}
 		l.messages.Take(nil)
@@ -123,7 +125,7 @@ func (ls *links) keep(l *link, id quorum.ID) {
 	}
 }
 
-func (l *link) stream(conn *wire.Conn) error {
+func (l *link) stream(conn *wire.Conn, appended *atomic.Int64) error {
 	defer conn.Close()
 	defer context.AfterFunc(l.ctx, conn.Close)()
 	if err := errors.Join(conn.GiveUpAfter(linkPatience), conn.Send()); err != nil {
@@ -132,6 +134,7 @@ func (l *link) stream(conn *wire.Conn) error {
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
 	var body []byte
+	keepingUp := allowance{appended: appended, counted: appended.Load()}
 	for messages := []*raftpb.Message(nil); ; clear(messages) {
 		select {
 		case <-pacer.Ended():
@@ -144,7 +147,7 @@ func (l *link) stream(conn *wire.Conn) error {
 			if body, err = (proto.MarshalOptions{}).MarshalAppend(body[:0], m); err != nil {
 				return err
 			}
-			if frame := (wire.Frame{Kind: wire.Raft, Body: body}); !catchesUp(m) {
+			if frame := (wire.Frame{Kind: wire.Raft, Body: body}); keepingUp.spend(len(body)) || !catchesUp(m) {
 				conn.Write(frame)
 			} else if err := pacer.Write(l.ctx, frame); err != nil {
 				return err
@@ -154,6 +157,26 @@ func (l *link) stream(conn *wire.Conn) error {
 			return err
 		}
 	}
+}
+
+// maxAllowance is about what a round of pacing adds to the log at the highest rate.
+const maxAllowance = 2 << 20
+
+// allowance lets a member that is behind be sent half as much again as the log grows, whatever the pacer thinks of the
+// link. A member that keeps up costs the link nearly as much, and one that got less would never catch up.
+type allowance struct {
+	appended      *atomic.Int64
+	counted, left int64
+}
+
+func (a *allowance) spend(bytes int) bool {
+	appended := a.appended.Load()
+	a.counted, a.left = appended, min(a.left+(appended-a.counted)*3/2, maxAllowance)
+	if a.left <= 0 {
+		return false
+	}
+	a.left -= int64(bytes)
+	return true
 }
 
 // catchesUp reports whether a message is a full one of entries that a majority has already.

@@ -36,14 +36,18 @@ func (f findings) add(kind string, example ...any) {
 	}
 }
 
-// audit wants one right record for each completed call, at most one for a failed call, and no other whose Call-ID has the prefix.
+// audit wants one right record for each completed call, one for any other that was answered and is over, at most one for the rest, and no other whose Call-ID has the prefix.
 func audit(ctx context.Context, client *api.Client, prefix string, made []outcome) (string, error) {
 	found, calls, recorded := findings{map[string]int{}, map[string]string{}}, make(map[string]int, len(made)), make([]bool, len(made))
 	for i, call := range made {
 		calls[call.id] = i
 	}
-	checked := 0
-	err := eachRecord(ctx, client, made[0].due, func(record records.Record) {
+	live, err := client.Calls(ctx)
+	if err != nil {
+		return "", err
+	}
+	checked, unrecorded := 0, map[string]outcome{}
+	err = eachRecord(ctx, client, made[0].due, func(record records.Record) {
 		if !strings.HasPrefix(record.SIPCallID, prefix) {
 			return
 		}
@@ -63,12 +67,18 @@ func audit(ctx context.Context, client *api.Client, prefix string, made []outcom
 		return "", err
 	}
 	for i, call := range made {
-		if call.err == nil && !recorded[i] {
-			found.add("calls without a record", call)
+		if call.setup > 0 && !recorded[i] {
+			unrecorded[call.id] = call
 		}
 	}
+	for _, call := range live { // A caller whose BYE went unanswered may have left its call up.
+		delete(unrecorded, call.SIPCallID)
+	}
+	for _, call := range unrecorded {
+		found.add("answered calls without a record", call)
+	}
 	takeovers, err := client.Takeovers(ctx)
-	text := fmt.Sprintf("%d records checked, %d takeovers", checked, len(takeovers))
+	text := fmt.Sprintf("%d records checked, %d calls still up, %d takeovers", checked, len(live), len(takeovers))
 	for _, kind := range slices.Sorted(maps.Keys(found.counts)) {
 		text += fmt.Sprintf("\n%d %s, such as %s", found.counts[kind], kind, found.examples[kind])
 	}

@@ -30,7 +30,7 @@ var mutants = []struct {
 	},
 	{
 		"ledger takes a fenced writer", []cut{{"ledger/batch.go", `case w.fenced:`, "case false:"}},
-		"sim", "EveryStep/internal/freeze", "the ledger took a write from",
+		"sim", "Seeds$", "the ledger took a write from",
 	},
 	{
 		"ledger applies a batch twice", []cut{{"ledger/batch.go", `case h.number <= counter.applied:`, "case false:"}},

@@ -72,14 +72,18 @@ func wait[A any](send func(done func(A, error))) (answer A, err error) {
 func play(s *ledger.Session, m move, saves bool) (callState, error) {
 	switch {
 	case m.read:
-		page, err := wait(func(done func(ledger.CallPage, error)) { ledger.Ask(s, ledger.Usual, &ledger.GetCall{ID: m.call}, done) })
+		page, err := wait(func(done func(ledger.CallPage, error)) {
+			ledger.Ask(s, ledger.Usual, &ledger.GetCall{ID: m.call}, done)
+		})
 		if len(page.Calls) == 0 {
 			return callState{}, err
 		}
 		return callState{page.Calls[0].Owner, page.Calls[0].Serial}, err
 	case saves:
 		offer := ledger.Write{Call: ledger.Call{ID: m.call, Serial: m.serial, Offered: true, Value: []byte{1}}}
-		saved, err := wait(func(done func(ledger.Saved, error)) { ledger.Submit(s, ledger.Usual, &ledger.Save{Writes: []ledger.Write{offer}}, done) })
+		saved, err := wait(func(done func(ledger.Saved, error)) {
+			ledger.Submit(s, ledger.Usual, &ledger.Save{Writes: []ledger.Write{offer}}, done)
+		})
 		return callState{serial: saved.Serial}, err
 	}
 	claimed, err := wait(func(done func(ledger.Claimed, error)) {

@@ -54,7 +54,7 @@ func oldKeys(t *testing.T) []store.Entry {
 type crashing struct {
 	*memory.Store
 	replica.Log
-	book *ledgertest.Log
+	book  *ledgertest.Log
 	left  int
 	crash context.CancelFunc
 }

@@ -185,7 +185,9 @@ func (a *appointer) write(ctx context.Context, id replicaID) bool {
 	held := a.tenure.address
 	for {
 		stored, rev := read[cluster.Address](ctx, a.cfg.Store, held.Key())
-		if stored.Holder != held.Holder || stored.Epoch != held.Epoch {
+		// An heir that a fence names holds the address before the store shows that.
+		inherited := held.From != 0 && stored.Holder == held.From && stored.Epoch+1 == held.Epoch
+		if !inherited && (stored.Holder != held.Holder || stored.Epoch != held.Epoch) {
 			return false
 		}
 		for !a.cfg.Leased() && clock.Pause(ctx, leasePoll) {

@@ -163,7 +163,7 @@ func (b *backup) tidy(ctx context.Context, view func() *cluster.View) {
 	for clock.Pause(ctx, time.Second) {
 		addresses := view().Addresses
 		b.drop(func(r *replica) bool {
-			if address, known := addresses[r.id.IP]; known && address.Epoch <= r.id.Epoch || r.outdated.IsZero() {
+			if address := addresses[r.id.IP]; address.Holder == r.id.Holder && address.Epoch == r.id.Epoch || r.outdated.IsZero() {
 				r.outdated = time.Now()
 			}
 			return time.Since(r.outdated) > keepTime

@@ -58,7 +58,7 @@ func (l *link) await(signal chan struct{}) bool {
 
 func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) *link {
 	l := &link{
-		tenure: t, id: replicaID{IP: t.address.IP, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
+		tenure: t, id: replicaID{IP: t.address.IP, Holder: t.address.Holder, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
 		filled: make(chan struct{}), unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
 		slow: make(chan struct{}, 1),
 	}

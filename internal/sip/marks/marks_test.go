@@ -92,7 +92,6 @@ func newWorld(t *testing.T, n int, limit time.Duration) *world {
 		nettest.Must(t, err)
 		t.Cleanup(w.services[inc].Close)
 	}
-	w.change(1, func(*cluster.Server) {})
 	w.pass(1, 1)
 	return w
 }
@@ -102,7 +101,7 @@ func (w *world) change(inc ident.Incarnation, edit func(*cluster.Server)) {
 	edit(&server)
 	w.view.Servers = maps.Clone(w.view.Servers)
 	w.view.Servers[inc] = server
-	w.view.Addresses = map[netip.Addr]cluster.Address{serviceIP: {IP: serviceIP}}
+	w.view.Addresses = map[netip.Addr]cluster.Address{serviceIP: w.address}
 	for _, service := range w.services {
 		service.SetView(new(w.view))
 	}
@@ -110,10 +109,17 @@ func (w *world) change(inc ident.Incarnation, edit func(*cluster.Server)) {
 
 // pass gives the address to a server, and leaves the last holder running.
 func (w *world) pass(to ident.Incarnation, epoch ident.Epoch) {
-	w.address = cluster.Address{IP: serviceIP, Holder: to, Epoch: epoch}
-	w.store.apply(store.Txn{Then: []store.Op{{Key: w.address.Key(), Value: codec.Encode(w.address)}}})
+	address := cluster.Address{IP: serviceIP, Holder: to, Epoch: epoch}
+	w.store.apply(store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
+	w.hold(address)
+}
+
+// hold shows the address in every view, whatever the store says, and has its holder serve it.
+func (w *world) hold(address cluster.Address) {
+	w.address = address
+	w.change(address.Holder, func(*cluster.Server) {})
 	ctx, end := context.WithCancel(w.t.Context())
-	w.tenure, w.end = w.services[to].Hold(ctx, w.address), end
+	w.tenure, w.end = w.services[address.Holder].Hold(ctx, address), end
 }
 
 // awaitBackup returns the replica that the store names for the present holder, once it is on a server that suits.
@@ -299,4 +305,39 @@ func TestPhonesWaitOnlyAWhileForABackupThatNoneCanReplace(t *testing.T) {
 func TestALoneServerWaitsForNobody(t *testing.T) {
 	w := newWorld(t, 1, patience)
 	w.wantConfirmed(w.put(1, "alone"))
+}
+
+func TestAnHeirGetsABackupBeforeTheStoreShowsItAsTheHolder(t *testing.T) {
+	w := newWorld(t, 4, patience)
+	w.awaitBackup(anyServer)
+	w.end()
+	w.hold(cluster.Address{IP: serviceIP, Holder: 2, Epoch: 2, From: 1})
+	lost := w.awaitBackup(anyServer)
+	w.store.apply(store.Txn{Then: []store.Op{{Key: w.address.Key(), Value: codec.Encode(w.address)}}})
+	w.services[lost.id.Backup].Close()
+	w.wantConfirmed(w.put(1, "fresh"))
+	next := w.awaitBackup(other(lost))
+	w.end()
+	w.pass(next.id.Backup, 3)
+	w.wantInherited("fresh")
+}
+
+// An address that is retired and brought back goes through its epochs again, and as a rule gets the same backup.
+func TestMarksFromBeforeAnAddressWasRetiredAreNotUsed(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.change(2, func(s *cluster.Server) { s.Draining = true })
+	w.change(1, func(s *cluster.Server) { s.Draining = true })
+	w.end()
+	w.pass(1, 7)
+	third := func(inc ident.Incarnation) bool { return inc == 3 }
+	w.awaitBackup(third)
+	w.wantConfirmed(w.put(1, "stale"))
+	w.end()
+	w.store.apply(store.Txn{Then: []store.Op{Retire(serviceIP)}})
+	w.pass(2, 7)
+	w.awaitBackup(third)
+	w.wantConfirmed(w.put(1, "fresh"))
+	w.end()
+	w.pass(3, 8)
+	w.wantInherited("fresh")
 }

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 )
 
 const (
@@ -32,10 +33,15 @@ type replicaID struct {
 	Backup ident.Incarnation `cbor:"3,keyasint"`
 	// Serial rises with each backup that the holder tries.
 	Serial uint64 `cbor:"4,keyasint"`
+	// Holder tells apart the epochs of an address that was retired and brought back, which begin at 1 again.
+	Holder ident.Incarnation `cbor:"5,keyasint"`
 }
 
 // storeKey holds the replicaID that an heir may use. Its Backup is 0 if there is none.
 func storeKey(ip netip.Addr) string { return "marks/" + ip.String() }
+
+// Retire returns what goes with the deletion of a service address, so that no later heir finds its marks.
+func Retire(ip netip.Addr) store.Op { return store.Op{Key: storeKey(ip), Delete: true} }
 
 type batch struct {
 	Number uint64

@@ -104,6 +104,10 @@ func (r *Registrar) write(p *phone, serial ident.Serial, next []Binding) {
 		case bound.OK:
 			r.succeed(p, next, bound.Phone.Serial)
 		case bound.Superseded:
+			if held := p.jobs[0].held; !held.superseded {
+				held.superseded = true
+				r.cfg.Log.Warn("the ledger refuses bindings at an address, which has a later holder", "address", held.IP, "epoch", held.Epoch)
+			}
 			r.finish(p)
 		default:
 			r.change(p, bound.Phone)

@@ -85,7 +85,8 @@ type Registrar struct {
 // holding is one spell of holding an address.
 type holding struct {
 	cluster.Address
-	released bool
+	released   bool
+	superseded bool // The ledger has refused a write under it, and the log has said so.
 }
 
 func (h *holding) epoch() ledger.Hold { return ledger.Hold{Address: h.IP, Since: h.Since()} }

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
+	"stayline/internal/sip/marks"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/store"
 )
@@ -93,7 +94,10 @@ func (a *Addresses) Claim() {
 		case address.Holder != a.Self:
 		case a.retired(address):
 			a.release(address.IP, 0)
-			a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP)}})
+			a.Root.Write(store.Txn{
+				If:   []store.Cond{{Key: address.Key(), Rev: address.Rev}},
+				Then: []store.Op{{Key: address.Key(), Delete: true}, registrar.Retire(address.IP), marks.Retire(address.IP)},
+			})
 		case address.Epoch <= a.given[address.IP]:
 			// Either the write that gave it away is on its way, or its heir died first.
 			a.pass(address, a.Plan.Holder(address.IP), true)

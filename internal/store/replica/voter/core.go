@@ -49,6 +49,7 @@ type core struct {
 	node             *raft.RawNode // nil once Raft has failed.
 	roll             disk.Roll     // As of handed.
 	handed           uint64        // The last entry that was given to the applier.
+	handedTerm       uint64        // Its term, unless it came in a snapshot.
 	groups           *groups
 	proposals        proposals
 	reads            reads
@@ -114,7 +115,11 @@ func (c *core) settle() {
 		if basic.RaftState != raft.StateLeader {
 			return
 		}
-		c.reads.confirm(c.node, &c.readRounds)
+		// A new leader's commit index may lag until an entry of its own term commits. Raft waits for that only if there
+		// are other voters.
+		if c.handedTerm == basic.GetTerm() {
+			c.reads.confirm(c.node, &c.readRounds)
+		}
 		// Raft drops proposals while it hands leadership over.
 		if basic.LeadTransferee == raft.None {
 			c.proposals.admit(c.node, c.groupDue, int(c.applier.backlog.Load()))
@@ -175,7 +180,8 @@ func (c *core) commit(m *raftpb.Message) {
 			c.writer.add(writeJob{sync: true}) // A restart must not bring a removed member back.
 		}
 	}
-	c.handed = m.Entries[len(m.Entries)-1].GetIndex()
+	last := m.Entries[len(m.Entries)-1]
+	c.handed, c.handedTerm = last.GetIndex(), last.GetTerm()
 	c.applier.add(applyJob{message: m, roll: c.roll, proposals: c.proposals.upTo(c.handed)})
 }
 

@@ -1,0 +1,67 @@
+package voter
+
+import (
+	"io"
+	"log/slog"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"stayline/internal/base/nettest"
+	"stayline/internal/store/quorum"
+	"stayline/internal/store/replica"
+	"stayline/internal/store/replica/disk"
+	"stayline/internal/store/replica/wire"
+)
+
+// counter is a machine that counts its batches.
+type counter struct{ batches byte }
+
+func (c *counter) Apply(replica.Index, []byte) []byte { c.batches++; return nil }
+func (*counter) Fork(replica.Index, string)           {}
+func (c *counter) Read([]byte) []byte                 { return []byte{c.batches} }
+func (*counter) Snapshot() func(io.Writer) error      { return func(io.Writer) error { return nil } }
+func (*counter) Restore(io.Reader) error              { return nil }
+
+// The commit index is not synced, so after a crash a lone member's lies before batches that it has confirmed.
+func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testing.T) {
+	dir, self, state := t.TempDir(), quorum.Seat{ID: 1}, NewState(&counter{})
+	log, err := disk.Create(dir, self)
+	nettest.Must(t, err)
+	nettest.Must(t, log.Begin([]quorum.Seat{self}, "founded", state.Empty))
+	term, last := log.Found.Last()
+	nettest.Must(t, log.Save(nil, []*raftpb.Entry{{Term: &term, Index: new(last + 1), Data: wire.Pack([]byte("confirmed"))}}))
+	nettest.Must(t, log.Close())
+	log, err = disk.Open(dir)
+	nettest.Must(t, err)
+	v, err := Start(Config{Disk: log, State: state, Log: slog.New(slog.DiscardHandler)})
+	nettest.Must(t, err)
+	defer v.Close()
+
+	// From here on the test takes the turns of the writer and the applier.
+	v.stop(nil)
+	v.tasks.Wait()
+	turn := func() {
+		for _, job := range v.writer.jobs.Take(nil) {
+			nettest.Must(t, v.writer.gather(job))
+		}
+		nettest.Must(t, v.writer.flush())
+		for _, job := range v.applier.jobs.Take(nil) {
+			nettest.Must(t, v.applier.do(t.Context(), job))
+		}
+	}
+	for v.Campaign(); v.Status().Leader != self.ID; {
+		turn()
+	}
+	var answer []byte
+	nettest.Must(t, v.whileLeading(v.Status().Term, func(*raft.RawNode) {
+		v.reads.waiting = append(v.reads.waiting, request{ctx: t.Context(), reply: func(a []byte) { answer = a }})
+	}))
+	for range 3 {
+		turn()
+	}
+	if len(answer) != 1 || answer[0] != 1 {
+		t.Errorf("the read saw %v batches", answer)
+	}
+}

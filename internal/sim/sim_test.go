@@ -42,6 +42,20 @@ func TestHarshSeeds(t *testing.T) { playSeeds(t, DrawHarsh, (*seedCount+4)/5) }
 // So does a seed of drains.
 func TestDrainSeeds(t *testing.T) { playSeeds(t, DrawDrains, (*seedCount+9)/10) }
 
+// The other seeds have longer leases. Faults that are drawn around a lease's length shrink with it.
+func TestSeedsAtTheDefaultLease(t *testing.T) {
+	playSeeds(t, func(seed uint64) Plan {
+		plan := Draw(seed)
+		for i, fault := range plan.Faults {
+			if fault.For <= 2*plan.Lease {
+				plan.Faults[i].For = fault.For * lease.Default / plan.Lease
+			}
+		}
+		plan.Lease = lease.Default
+		return plan
+	}, (*seedCount+3)/4)
+}
+
 func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	t.Helper()
 	var next, stories, told, takeovers atomic.Uint64

@@ -14,6 +14,9 @@ import (
 // overhead is what a takeover may take beyond the lease: five packets or writes in a row.
 const overhead = 6 * step
 
+// usualLeases are those of a server with real-time priority, and of one without.
+var usualLeases = []time.Duration{Default, Cautious}
+
 func TestDeadServerIsQuietOneLeaseLater(t *testing.T) {
 	for _, lease := range []time.Duration{Min, Default, 60 * time.Millisecond, Cautious, time.Second} {
 		b := newBench(t, 4, 3, lease)
@@ -64,62 +67,72 @@ func TestExcusesPutOffAReportAndGrantNothing(t *testing.T) {
 }
 
 func TestLastSurvivorFencesAllTheOthers(t *testing.T) {
-	b := newBench(t, 12, 3, Cautious)
-	b.cut = func(from, _ int) bool { return from > 2 && from < 11 }
-	for _, m := range b.machines[:3] { // These are members only from now on.
-		m.holder = NewHolderCore(m.holder.self, 2, Cautious)
+	for _, lease := range usualLeases {
+		b := newBench(t, 12, 3, lease)
+		b.cut = func(from, _ int) bool { return from > 2 && from < 11 }
+		for _, m := range b.machines[:3] { // These are members only from now on.
+			m.holder = NewHolderCore(m.holder.self, 2, lease)
+		}
+		b.expectQuiet(lease+overhead, 11, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 	}
-	b.expectQuiet(Cautious+overhead, 11, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 }
 
 func TestStallOfEveryMachineFencesNobody(t *testing.T) {
-	for stall := 10 * step; stall < 3*Cautious; stall += 10 * step {
-		b := newBench(t, 5, 3, Cautious)
-		b.freeze(true, 0, 1, 2, 3, 4)
-		b.run(stall)
-		for i := range b.machines { // They do not wake at the same instant.
-			b.freeze(false, i)
-			b.run(10 * step)
+	for _, lease := range usualLeases {
+		for stall := 10 * step; stall < 3*lease; stall += 10 * step {
+			b := newBench(t, 5, 3, lease)
+			b.freeze(true, 0, 1, 2, 3, 4)
+			b.run(stall)
+			for i := range b.machines { // They do not wake at the same instant.
+				b.freeze(false, i)
+				b.run(10 * step)
+			}
+			b.expectServing()
 		}
-		b.expectServing()
 	}
 }
 
 func TestLossOfTheMajorityIsASuspension(t *testing.T) {
-	faults := map[string]func(b *bench, on bool){
-		"frozen members": func(b *bench, on bool) { b.freeze(on, 0, 1) },
-		"all cut apart":  func(b *bench, on bool) { b.cut = func(int, int) bool { return on } },
-	}
-	for name, fault := range faults {
-		b := newBench(t, 5, 3, Cautious)
-		fault(b, true)
-		b.run(Cautious)
-		last := b.machines[4]
-		if last.until > b.now || last.verdicts[about{Suspended, 5}] == 0 {
-			t.Fatalf("%s: not suspended within the lease", name)
+	for _, lease := range usualLeases {
+		faults := map[string]func(b *bench, on bool){
+			"frozen members": func(b *bench, on bool) { b.freeze(on, 0, 1) },
+			"all cut apart":  func(b *bench, on bool) { b.cut = func(int, int) bool { return on } },
 		}
-		b.run(time.Second)
-		fault(b, false)
-		b.expectServing()
-		if last.verdicts[about{Resumed, 5}] == 0 {
-			t.Fatalf("%s: not resumed", name)
+		for name, fault := range faults {
+			b := newBench(t, 5, 3, lease)
+			fault(b, true)
+			b.run(lease)
+			last := b.machines[4]
+			if last.until > b.now || last.verdicts[about{Suspended, 5}] == 0 {
+				t.Fatalf("%s: not suspended within the lease", name)
+			}
+			b.run(time.Second)
+			fault(b, false)
+			b.expectServing()
+			if last.verdicts[about{Resumed, 5}] == 0 {
+				t.Fatalf("%s: not resumed", name)
+			}
 		}
 	}
 }
 
 func TestDeafServerIsReplaced(t *testing.T) {
-	b := newBench(t, 4, 3, Cautious)
-	b.cut = func(_, to int) bool { return to == 3 }
-	b.expectQuiet(Cautious*3/2+2*overhead, 0, 3)
-	b.expectServing(3)
+	for _, lease := range usualLeases {
+		b := newBench(t, 4, 3, lease)
+		b.cut = func(_, to int) bool { return to == 3 }
+		b.expectQuiet(lease*3/2+2*overhead, 0, 3)
+		b.expectServing(3)
+	}
 }
 
 func TestServerThatReachesOneOfTwoLiveGrantorsIsReplaced(t *testing.T) {
-	b := newBench(t, 4, 3, Cautious)
-	b.freeze(true, 0)
-	b.cut = func(from, to int) bool { return from == 3 && to == 2 }
-	b.expectQuiet(3*Cautious, 1, 0, 3)
-	b.expectServing(0, 3)
+	for _, lease := range usualLeases {
+		b := newBench(t, 4, 3, lease)
+		b.freeze(true, 0)
+		b.cut = func(from, to int) bool { return from == 3 && to == 2 }
+		b.expectQuiet(3*lease, 1, 0, 3)
+		b.expectServing(0, 3)
+	}
 }
 
 func TestRestartedGrantorAllowsForAStretchedLease(t *testing.T) {
@@ -188,25 +201,29 @@ func TestSeveralAskersAreNotReplacedByThoseThatDoNotAsk(t *testing.T) {
 }
 
 func TestSurrenderSparesTheWait(t *testing.T) {
-	b := newBench(t, 4, 3, Cautious)
-	leaver := b.machines[3]
-	leaver.until = 0
-	leaver.held(HolderEffects{Send: leaver.holder.Surrender()})
-	b.freeze(true, 3)
-	b.expectQuiet(overhead, 0, 3)
+	for _, lease := range usualLeases {
+		b := newBench(t, 4, 3, lease)
+		leaver := b.machines[3]
+		leaver.until = 0
+		leaver.held(HolderEffects{Send: leaver.holder.Surrender()})
+		b.freeze(true, 3)
+		b.expectQuiet(overhead, 0, 3)
+	}
 }
 
 func TestNewListCountsAsInstalledOnlyWhenOldGrantsAreOver(t *testing.T) {
-	b := newBench(t, 4, 4, Cautious)
-	b.change(func(v *cluster.View) { v.Members = cluster.Members{Version: 2, List: v.Members.List[:3]} })
-	if b.run(Cautious * 3 / 4); b.machines[0].installed != 1 {
-		t.Fatalf("installed version %d too soon", b.machines[0].installed)
-	}
-	if b.run(Cautious / 2); b.machines[0].installed != 2 {
-		t.Fatalf("installed version is still %d", b.machines[0].installed)
-	}
-	if b.machines[3].verdicts[about{Suspended, 4}] != 0 {
-		t.Fatal("the change cost a lease")
+	for _, lease := range usualLeases {
+		b := newBench(t, 4, 4, lease)
+		b.change(func(v *cluster.View) { v.Members = cluster.Members{Version: 2, List: v.Members.List[:3]} })
+		if b.run(lease * 3 / 4); b.machines[0].installed != 1 {
+			t.Fatalf("installed version %d too soon", b.machines[0].installed)
+		}
+		if b.run(lease / 2); b.machines[0].installed != 2 {
+			t.Fatalf("installed version is still %d", b.machines[0].installed)
+		}
+		if b.machines[3].verdicts[about{Suspended, 4}] != 0 {
+			t.Fatal("the change cost a lease")
+		}
 	}
 }
 

@@ -14,14 +14,7 @@ import (
 )
 
 const (
-	// A new process is steady after firstSteady. One that was fenced while it ran had most likely only stalled, and
-	// is steady again after againSteady. Each incarnation that is fenced within forgiveAfter makes the next wait four
-	// times as long, so that a server that flaps does not keep taking work back.
-	firstSteady  = 10 * time.Second
-	againSteady  = 2 * time.Second
-	lastSteady   = 5 * time.Minute
-	forgiveAfter = 10 * time.Minute
-	rejoinPause  = 250 * time.Millisecond
+	rejoinPause = 250 * time.Millisecond
 
 	drainTime = 30 * time.Second
 	// lingerTime lets a drained server pass on the audio that is still on its way to it.
@@ -53,7 +46,8 @@ func (n *node) serve(ctx context.Context) error {
 		defer speaker.Close()
 		n.routers = speaker
 	}
-	steadyAfter, penalty, draining := firstSteady, againSteady, false
+	var waits probation
+	steadyAfter, draining := firstSteady, false
 	for {
 		for n.routers != nil && !n.routers.Up() { // No address could be served here.
 			if !clock.Pause(ctx, pollEvery) {
@@ -66,10 +60,7 @@ func (n *node) serve(ctx context.Context) error {
 			return err
 		}
 		draining = ended.draining.Load()
-		if time.Since(began) > forgiveAfter {
-			penalty = againSteady
-		}
-		steadyAfter, penalty = penalty, min(4*penalty, lastSteady)
+		steadyAfter = waits.next(time.Since(began), n.cutOff.Load())
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
 		clock.Pause(ctx, rejoinPause)
 	}

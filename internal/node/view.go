@@ -20,7 +20,7 @@ func (n *node) mirror(ctx context.Context) error {
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.noteLimping(ctx, view)
+		n.noteAilments(ctx, view)
 		n.view.Store(view)
 		n.store.ShareWith(len(view.Servers))
 		close(n.changed)
@@ -32,10 +32,15 @@ func (n *node) mirror(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// noteLimping keeps the mark for the next incarnation, since a fenced one's entry is soon removed. A node that
+// noteAilments keeps them for the next incarnation, since a fenced one's entry is soon removed. A node that
 // limps must not lead the store either.
-func (n *node) noteLimping(ctx context.Context, view *cluster.View) {
-	if latest, found := view.Latest(n.cfg.Name); found && !n.limping.Swap(latest.Limping) && latest.Limping {
+func (n *node) noteAilments(ctx context.Context, view *cluster.View) {
+	latest, found := view.Latest(n.cfg.Name)
+	if !found {
+		return
+	}
+	n.cutOff.Store(latest.CutOff)
+	if !n.limping.Swap(latest.Limping) && latest.Limping {
 		go n.resign(ctx)
 	}
 }

@@ -1,0 +1,32 @@
+package node
+
+import "time"
+
+const (
+	// A new process is steady after firstSteady. One that was fenced while it ran had most likely only stalled, and
+	// is steady again after againSteady.
+	firstSteady = 10 * time.Second
+	againSteady = 2 * time.Second
+	// Only a server that holds addresses can test its way to the phones. If that is still cut, the test silences
+	// their calls for 3 s, so it waits until a short cut is surely over.
+	cutOffSteady = 20 * time.Second
+	lastSteady   = 5 * time.Minute
+	forgiveAfter = 10 * time.Minute
+)
+
+// probation says how long a fenced server's next incarnation waits for work. Each incarnation that is fenced within
+// forgiveAfter makes that four times as long, so that a server that flaps does not keep taking work back.
+type probation struct{ last time.Duration }
+
+// next is called for each fenced incarnation, with how long it ran and whether it was cut off from its phones.
+func (p *probation) next(ran time.Duration, cutOff bool) time.Duration {
+	if ran > forgiveAfter {
+		p.last = 0
+	}
+	least := againSteady
+	if cutOff {
+		least = cutOffSteady
+	}
+	p.last = min(max(4*p.last, least), lastSteady)
+	return p.last
+}

@@ -109,6 +109,9 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		in.loop.Hurry(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
 		in.node.store.Avoid(in.node.view.Load().Servers[verdict.Incarnation].Name)
+		if !verdict.Asked {
+			in.relay.Await(verdict.Incarnation)
+		}
 		in.loop.Hurry(func() { in.server.Reported(verdict) })
 	case lease.Quiet:
 		in.node.mu.Lock()

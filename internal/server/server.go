@@ -96,7 +96,7 @@ func (s *Server) wire(cfg Config) {
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
 	s.takeover = takeover.New(env, takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
-		Reserve: cfg.Relay.Reserve,
+		Reserve: cfg.Relay.Reserve, Expect: cfg.Addresses.Expect,
 		Fenced:  func(inc ident.Incarnation) { s.router.Gap(inc) },
 		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:   func(bids []takeover.Bid) { s.owner.Claim(bids) },

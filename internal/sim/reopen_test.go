@@ -141,7 +141,9 @@ func TestAnHeirHoldsItsAddressOnceTheHolderIsQuiet(t *testing.T) {
 		watch = func() {
 			inherited := func(in *incarnation) bool { return in != lost && in.held[ip] }
 			switch {
-			case w.routes[ip] == lost && !slices.ContainsFunc(slices.Collect(maps.Values(w.incarnations)), inherited):
+			case w.routes[ip] != lost && lost.open():
+				w.fail("the address was drawn while its holder had a lease")
+			case !slices.ContainsFunc(slices.Collect(maps.Values(w.incarnations)), inherited):
 				w.after(time.Microsecond, watch)
 			case !w.judge.quiet[lost.self.Incarnation]:
 				w.fail("the address was taken before its holder was quiet")

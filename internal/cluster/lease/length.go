@@ -10,8 +10,8 @@ const (
 	// A slow renewal keeps the lease at about 2.5 times its wait for up to stretchFor, so that a server which is getting
 	// slow, perhaps under the load of a takeover, is not the next to be taken over.
 	stretchFor = 5 * time.Second
-	// It keeps the lease at 1.5 times its wait, but no more than Cautious, for up to rememberFor: a machine that has
-	// stalled once does so again.
+	// It keeps room for four times its lateness, but no more than Cautious, for up to rememberFor: a machine that
+	// has stalled once does so again, and for longer.
 	rememberFor = 10 * time.Minute
 	// Each server of the cluster adds perServer to the shortest lease, which bounds the renewals that a grantor gets.
 	perServer = 600 * time.Microsecond
@@ -56,7 +56,7 @@ func (l *length) waited(now clock.Boot, wait time.Duration) {
 	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), Longest(l.configured)))
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
-		l.remember(now, wait*3/2)
+		l.remember(now, 4*wait-3*l.interval())
 	}
 }
 

@@ -25,6 +25,27 @@ func (r *Relay) SetView(view *cluster.View) {
 	r.publishRoutes()
 }
 
+// Await says that a server's lease has run out. For as long as packets keep, those for its addresses wait here for
+// the heirs, since it could not send them on.
+func (r *Relay) Await(lapsed ident.Incarnation) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lapsed == nil {
+		r.lapsed = map[ident.Incarnation]bool{}
+	}
+	if r.lapsed[lapsed] {
+		return
+	}
+	r.lapsed[lapsed] = true
+	r.publishRoutes()
+	time.AfterFunc(parkTime, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.lapsed, lapsed)
+		r.publishRoutes()
+	})
+}
+
 // Expect takes in the audio of an address that is likely to be held soon, and treats it like that of one which has
 // left: it waits, or goes to the server that the view names.
 func (r *Relay) Expect(ip netip.Addr) {

@@ -37,6 +37,9 @@ func (r *Relay) publishRoutes() {
 	before, now := cmp.Or(r.routes.Load(), &routes{}), r.now()
 	for ip, address := range r.view.Addresses {
 		p := &place{epoch: address.Epoch, planned: address.Planned, confirmed: address.Holder == next.self, holder: next.peer(address.Holder)}
+		if r.lapsed[address.Holder] {
+			p.holder = link.Peer{}
+		}
 		p.follow(before.place(ip), next, now)
 		places[ip] = p
 	}

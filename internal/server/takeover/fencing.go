@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/ledger"
 )
@@ -34,14 +35,22 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
 		t.listAhead(inc)
 	}
+	fence := t.fenceOf(inc)
 	if !first || len(t.View.Servers) <= firstFencers || t.Rand.IntN(len(t.View.Servers)) < firstFencers {
-		t.fenceRoot(inc)
+		t.do.FenceRoot(fence)
 	}
 	t.fenceLedger(inc)
+	// The server has no lease, so the ends' packets are better kept by its heirs while the fence is written.
+	for _, heir := range fence.Heirs {
+		if first && !verdict.Asked && heir.To == t.Self {
+			t.do.Expect(heir.IP)
+		}
+	}
 }
 
-// fenceRoot names no heir that is suspected itself, as when a rack is lost.
-func (t *Takeover) fenceRoot(inc ident.Incarnation) {
+// fenceOf returns the server's entry as its fence is to leave it. It names no heir that is suspected itself, as when
+// a rack is lost.
+func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
 	plan, server := t.Plan, t.View.Servers[inc]
 	for other, ahead := range t.ahead {
 		if other != inc && t.View.Live(other) && t.Now().Sub(ahead.askedAt) < t.Lease {
@@ -52,7 +61,7 @@ func (t *Takeover) fenceRoot(inc ident.Incarnation) {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
 	server.Heirs = plan.Heirs(inc)
-	t.do.FenceRoot(server)
+	return server
 }
 
 // fenceLedger is done by every survivor, since each needs the answer. If only this fence is ever written, the server

@@ -185,3 +185,30 @@ func TestAnOldHolderThatLosesItsLeaseInTheOverlapRelaysNothing(t *testing.T) {
 		})
 	}
 }
+
+// Each try takes new servers, since a starved machine may keep the packet waiting for too long.
+func TestAudioForALapsedServerWaitsForItsHeir(t *testing.T) {
+	s := newSite(t)
+	eventually(t, "a packet from before the fence was relayed by the heir", func() bool {
+		x, y := s.server(), s.server()
+		a, b := s.call(x, y)
+		b.reaches(a)
+		x.config.Gate.(*testGate).closed.Store(true)
+		y.Await(x.config.Incarnation)
+		sent := b.speak()
+		time.Sleep(parkTime / 4)
+		s.change(fence(x))
+		s.change(move(x.ip, y, false))
+		a.reopenAt(y)
+		got, _ := a.receive(hush)
+		return bytes.Equal(got, sent)
+	})
+}
+
+func TestAudioForALapsedServerThatIsNotFencedGoesToItAgain(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	a, b := s.call(x, y)
+	y.Await(x.config.Incarnation)
+	b.reaches(a)
+}

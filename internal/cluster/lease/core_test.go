@@ -270,7 +270,7 @@ func TestLeaseFollowsTheDelaysDownAndUp(t *testing.T) {
 	b.run(15 * step)
 	b.freeze(false, 3)
 	b.run(Default)
-	expect("after a stall", 36*step, 70*step)
+	expect("after a stall", 36*step, 100*step)
 	b.run(rememberFor)
 	expect("long after it", Default, Default)
 	if m.verdicts[about{Suspended, 4}] != 0 {

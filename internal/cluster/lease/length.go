@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/base/clock"
@@ -22,6 +23,7 @@ type length struct {
 	configured    time.Duration
 	servers       int
 	began         clock.Boot
+	usual         time.Duration // A moving mean of the waits.
 	recent, older peak
 }
 
@@ -56,7 +58,9 @@ func (l *length) waited(now clock.Boot, wait time.Duration) {
 	l.recent.note(now, stretchFor, min(l.step(wait*5/2-l.interval()), Longest(l.configured)))
 	// A longer wait was an outage, which no short lease would have bridged.
 	if wait < Cautious {
-		l.remember(now, 4*wait-3*l.interval())
+		l.usual = cmp.Or(l.usual, wait)
+		l.remember(now, l.usual+4*(wait-l.usual))
+		l.usual += (wait - l.usual) / 16
 	}
 }
 

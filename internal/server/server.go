@@ -97,9 +97,9 @@ func (s *Server) wire(cfg Config) {
 	s.takeover = takeover.New(env, takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve, Expect: cfg.Addresses.Expect,
-		Fenced:  func(inc ident.Incarnation) { s.router.Gap(inc) },
-		Order:   func(order peer.ToHolder) { s.orders.Submit(order) },
-		Claim:   func(bids []takeover.Bid) { s.owner.Claim(bids) },
+		Fenced: func(inc ident.Incarnation) { s.router.Gap(inc) },
+		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
+		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },
 	})
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: cfg.Addresses, Takeover: s.takeover})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)

@@ -73,7 +73,7 @@ type Relay struct {
 	closed  bool
 	view    *cluster.View
 	tenures map[netip.Addr]tenure
-	lapsed map[ident.Incarnation]bool // See Await.
+	lapsed  map[ident.Incarnation]bool // See Await.
 	anchors engine.Table[anchor]
 	busy    busyPorts
 	// speakers holds the stream that each port last had, long after its anchor is gone.

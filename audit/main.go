@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func loadFlags(command *cobra.Command) (*traffic.Options, *time.Duration) {
 	flags.StringVar(&options.Client.Binary, "binary", "", "the stayline program")
 	flags.Uint64Var(&options.Seed, "seed", 1, "decides the faults and the calls")
 	flags.BoolVar(&options.Fixed, "fixed", false, "the service addresses do not move")
-	flags.DurationVar(&options.Lease, "lease", 160*time.Millisecond, "the nodes' lease")
+	flags.DurationVar(&options.Lease, "lease", 0, "the nodes' lease, if it is not the default")
 	flags.IntVar(&options.Phones, "phones", 400, "about how many phones register")
 	flags.Float64Var(&options.Rate, "rate", 10, "new calls a second")
 	flags.DurationVar(&options.Talk, "talk", 24*time.Second, "the longest stretch of talking")
@@ -54,6 +55,7 @@ func runCommand() *cobra.Command {
 	dir := command.Flags().String("dir", "", "a new folder for the nodes' files and the history")
 	servers := command.Flags().Int("servers", 3, "how many nodes; three of them are members")
 	kinds := command.Flags().StringSlice("faults", rig.Faults(), "the faults to draw from")
+	command.Flags().Float64Var(&options.SurgeRate, "surge", 5000, "calls a second in a surge")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		for _, kind := range *kinds {
@@ -69,7 +71,7 @@ func runCommand() *cobra.Command {
 		}
 		options.NAT, options.TCP = true, true
 		path := filepath.Join(*dir, "history.jsonl")
-		plan := rig.Plan{Seed: options.Seed, Kinds: *kinds, Length: *length, Lease: options.Lease}
+		plan := rig.Plan{Seed: options.Seed, Kinds: *kinds, Length: *length, Lease: cmp.Or(options.Lease, traffic.DefaultLease)}
 		if err := logged(path, options, func() error { return run(command.Context(), *dir, *servers, options, plan) }); err != nil {
 			return err
 		}
@@ -113,7 +115,7 @@ func run(ctx context.Context, dir string, servers int, options *traffic.Options,
 	load, stop := context.WithCancel(ctx)
 	recorded := make(chan error, 1)
 	go func() { recorded <- recorder.Run(load) }()
-	plan.Announce = recorder.Announce
+	plan.Announce, plan.Surge = recorder.Announce, recorder.Surge
 	err = cluster.Break(ctx, plan)
 	time.Sleep(6 * time.Second) // long enough for a call that the last fault lost to show
 	stop()

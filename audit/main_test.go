@@ -18,7 +18,7 @@ func TestShortRun(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	output, err := exec.CommandContext(t.Context(), filepath.Join(dir, "audit"), "run", "--binary", filepath.Join(dir, "stayline"),
-		"--dir", filepath.Join(dir, "run"), "--length", "1s", "--faults", "power-off", "--phones", "60", "--rate", "3", "--talk", "12s").CombinedOutput()
+		"--dir", filepath.Join(dir, "run"), "--length", "1s", "--lease", "160ms", "--faults", "power-off", "--phones", "60", "--rate", "3", "--talk", "12s").CombinedOutput()
 	t.Logf("%s", output)
 	if err != nil {
 		t.Fatal(err)

@@ -47,7 +47,9 @@ type Config struct {
 	Replaces bool
 	// CallsBack makes it carry out a REFER.
 	CallsBack bool
-	Log       *history.Log
+	// Surging makes it a party of a surge, which is always busy and logs no messages.
+	Surging bool
+	Log     *history.Log
 }
 
 // Agent is one party.
@@ -146,9 +148,15 @@ func (a *Agent) currentServer() netip.AddrPort {
 	return a.server
 }
 
+func (a *Agent) logMessage(text string, remote netip.AddrPort, sent bool) {
+	if !a.Surging {
+		a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Sent: sent, Remote: remote.String(), Text: text}}})
+	}
+}
+
 func (a *Agent) send(m *message.Message, to netip.AddrPort) {
 	text := m.String()
-	a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Sent: true, Remote: to.String(), Text: text}}})
+	a.logMessage(text, to, true)
 	// A failure is a lost packet.
 	if stream := a.stream.Load(); stream != nil {
 		_, _ = stream.Write([]byte(text))
@@ -177,7 +185,7 @@ func (a *Agent) read() {
 }
 
 func (a *Agent) deliver(text string, from netip.AddrPort) {
-	a.Log.Add(history.History{Packets: []history.Packet{{At: history.Now(), Party: a.Name, Remote: from.String(), Text: text}}})
+	a.logMessage(text, from, false)
 	if m, err := message.Parse(text); err == nil {
 		a.mu.Lock()
 		a.receive(m, from)
@@ -191,6 +199,8 @@ func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
 	case m.Status != 0:
 		if leg != nil {
 			leg.response(m, from)
+		} else if a.Surging {
+			a.acknowledge(m, from)
 		}
 		select {
 		case a.waiting[m.Transaction()] <- m:
@@ -203,6 +213,8 @@ func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
 	case m.Method == "ACK":
 	case m.Method == "CANCEL" || message.Param(m.Get("To"), "tag") != "":
 		a.send(m.Reply(481), from)
+	case m.Method == "INVITE" && a.Surging:
+		a.send(m.Reply(486).Set("To", m.Get("To")+";tag=b"), from)
 	case m.Method == "INVITE" && m.Get("Replaces") != "":
 		a.replace(m, from)
 	case m.Method == "INVITE" && m.Get("Require") != "": // RFC 3261 §8.2.2.3

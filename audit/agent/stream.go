@@ -33,7 +33,7 @@ type stream struct{ net.Conn }
 func (a *Agent) stayConnected() {
 	for {
 		server := a.currentServer()
-		seen := history.Connection{Party: a.Name, Address: server.Addr().String()}
+		seen := history.Connection{Party: a.Name, Address: server.Addr().String(), Halting: a.Halting}
 		err := a.converse(server, &seen)
 		if a.ctx.Err() != nil {
 			return

@@ -61,12 +61,16 @@ func (c *checker) judgeGap(gap history.Span, listener, speaker history.LegID) (k
 	rule, limit, kind := "P1: audio flows without a fault", calmSilence, "no fault"
 	for _, f := range faults {
 		rule, limit, kind = "P1: audio is back within 5 s", crashSilence, f.Kind
-		if f.Outage || len(f.Nodes) > 1 && (c.legs[listener].TwoFlows || c.legs[speaker].TwoFlows) { // both flows can be lost
+		if f.Outage || len(f.Nodes) > 1 && troubleOf[f.Kind] == nil && (c.legs[listener].TwoFlows || c.legs[speaker].TwoFlows) { // both flows can be lost
 			gap.From = max(gap.From, min(f.To, gap.To))
 		}
 	}
-	if len(faults) == 1 && kind == history.Drain && gap.From < faults[0].To+handOver {
+	drains := !slices.ContainsFunc(faults, func(f history.Fault) bool { return f.Kind != history.Drain })
+	switch {
+	case drains && slices.ContainsFunc(faults, func(f history.Fault) bool { return gap.From < f.To+handOver }):
 		rule, limit = "P2: a drain leaves a gap under 200 ms", drainSilence
+	case len(faults) == 0 && slices.ContainsFunc(c.Surges, func(surge history.Span) bool { return surge.Overlap(gap) > 0 }):
+		rule, limit, kind = "overload: calls that are up notice nothing", drainSilence, "surge"
 	}
 	if length = gap.To - gap.From - c.stalled(gap); length >= limit {
 		c.broken(rule, gap.From, "%s heard nothing for %.3f s", c.describe(listener), float64(length))

@@ -32,8 +32,10 @@ func (c *checker) outcomes() {
 		case caller.Status == 0 && !c.mayGoUnanswered(caller):
 			c.broken("calls: an INVITE gets a final response", caller.From, "%s got none", c.describe(caller.ID))
 		case call.Expect == history.Answer && caller.Status != 200,
-			call.Expect == history.MayShed && !slices.Contains([]int{0, 200, 503}, caller.Status) && !c.outageIn(caller.Span) && !c.lapsed(call.Callee, caller.From):
+			call.Expect == history.MayShed && !slices.Contains([]int{0, 200, 503}, caller.Status) && !c.outageIn(caller.Span):
 			c.broken("P5: a registered phone rings, or the call gets 503", caller.From, "%s to %s got %d", c.describe(caller.ID), call.Callee, caller.Status)
+		case call.Expect == history.MayShed && caller.Status == 503 && !c.changingHands(caller.Span):
+			c.broken("calls: 503 only in a takeover, or for the tenant that surges", caller.From, "%s to %s got it after %.3f s", c.describe(caller.ID), call.Callee, float64(caller.To-caller.From))
 		}
 		if call.Trouble != "" && !c.excused(call) {
 			c.broken("calls: holds and transfers survive", call.Over, "%s: %s", c.describe(caller.ID), call.Trouble)
@@ -44,17 +46,6 @@ func (c *checker) outcomes() {
 		counts = append(counts, fmt.Sprintf("%d: %d", status, statuses[status]))
 	}
 	c.note("  calls by final status: %v", counts)
-}
-
-// lapsed reports whether a phone's registration had run out because an outage kept it from refreshing.
-func (c *checker) lapsed(phone string, at history.Time) bool {
-	var until history.Time
-	for _, r := range c.Registrations {
-		if r.Party == phone && r.Status == 200 && r.To < at {
-			until = max(until, r.To+r.Granted)
-		}
-	}
-	return until < at && c.outageIn(history.Span{From: until, To: until})
 }
 
 // rungAnew reports whether a callee whose fixed address was lost while it rang was cleared, or gave up in an outage, and was rung again in the same call.

@@ -60,6 +60,7 @@ type checker struct {
 	callers  map[int]history.Leg    // by call
 	dialogOf map[string]history.Leg // by party and Call-ID, also of a dialog that replaced another
 	heard    map[history.LegID][]history.Audio
+	statuses []reply[status]
 	rebirths []rebirth
 	packets  []packet // those that could be read
 }
@@ -90,7 +91,7 @@ func Check(h *history.History) Report {
 	for _, rule := range []func(){
 		c.readPackets, c.readRebirths, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
 		c.dialogs, c.strays, c.reinvites, c.trunk, c.registrations,
-		c.records, c.owners, c.provisioning,
+		c.records, c.overload, c.troubles, c.owners, c.provisioning,
 	} {
 		rule()
 	}
@@ -139,6 +140,9 @@ func (c *checker) coverage() {
 // faultsIn returns the faults that, with the time allowed for their repair, touch a span.
 func (c *checker) faultsIn(span history.Span) []history.Fault {
 	return slices.DeleteFunc(slices.Clone(c.Faults), func(f history.Fault) bool {
+		if c.Setup.Fixed { // the address of a server that is set aside is out of use
+			f.To = max(f.To, f.Back)
+		}
 		return span.Overlap(history.Span{From: f.From, To: f.To + crashSilence}) < 0
 	})
 }
@@ -177,7 +181,7 @@ type reply[T any] struct {
 func replies[T any](c *checker, name string) []reply[T] {
 	var all []reply[T]
 	for _, command := range c.Commands {
-		if command.Args[0] != name || command.Error != "" {
+		if command.Args[0] != name || command.Error != "" || command.Wrong {
 			continue
 		}
 		r := reply[T]{command, make([]T, len(command.Output))}

@@ -134,6 +134,7 @@ func endedIn(heard history.Time, ms int) change {
 func resigns(then change) change {
 	return func(h *history.History) {
 		h.Bursts[1].To = 29
+		named("cut_off", 28)(h)
 		h.Faults = append(h.Faults, history.Fault{Span: span(27, 30), Kind: history.NoPhones, Nodes: []string{"s3"}})
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.01, 30.3), Address: "a", Node: "s3"}, history.Burst{Span: span(30.4, 40), Address: "a", Node: "s2", SIP: true})
 		then(h)
@@ -157,6 +158,69 @@ func targetGaveUp(ms int) change {
 	}
 }
 
+// named has the status at 28 s show a trouble that was last seen then.
+func named(kind string, seen int) change {
+	return func(h *history.History) {
+		h.Commands = append(h.Commands, command("status", 28, false, fmt.Sprintf(`{"troubles":[{"kind":%q,"last_seen":"1970-01-01T00:00:%02dZ"}]}`, kind, seen)))
+	}
+}
+
+// lossy makes the fault a lossy link until 30 s, in which the phone misses that many packets at 27 s.
+func lossy(missed uint32, then change) change {
+	return func(h *history.History) {
+		h.Faults[0].Kind, h.Faults[0].To = history.LossyLink, 30
+		h.Audio[1].To, h.Audio[1].Packets = 27, 335
+		h.Audio = append(h.Audio, history.Audio{Span: span(27.2, 40), Leg: 1, Speaker: 2, Seq: uint16(850 + missed), Count: 850 + missed, Packets: 600})
+		then(h)
+	}
+}
+
+// surge has one call of a surge from 32 to 36 s, with the records that it left.
+func surge(attempt history.Attempt, lines ...string) change {
+	return func(h *history.History) {
+		attempt.CallID, attempt.From, attempt.To = "surge", 33, 33+attempt.To
+		h.Surges, h.Attempts = []history.Span{span(32, 36)}, []history.Attempt{attempt}
+		records(append(lines, good)...)(h)
+	}
+}
+
+func surgeRecord(cause string, ms int) string {
+	return fmt.Sprintf(`{"id":"r2","sip_call_id":"surge","cause":%q,"billable_ms":%d}`, cause, ms)
+}
+
+// reset has that many connections of the registered phone break with their server.
+func reset(count int, halting bool, then change) change {
+	return func(h *history.History) {
+		h.Connections = slices.Repeat([]history.Connection{{Span: span(1, 21), Party: "phone", Address: "a", Halting: halting}}, count)
+		then(h)
+	}
+}
+
+// shed refuses the call with 503 at that time.
+func shed(at history.Time) change {
+	return func(h *history.History) {
+		refused(503)(h)
+		h.Legs[0].Span = span(at, at)
+		records(callRecord("r1", "in", "t", 0, 0))(h)
+	}
+}
+
+// listening has an outage from 35 to 41 s that spares or takes the anchors' server, and the call billed to its start.
+func listening(lost string) change {
+	return func(h *history.History) {
+		endedIn(35, 25000)(h)
+		h.Faults[1].To, h.Faults[1].Nodes, h.Audio[1].Source, h.Audio[3].Source = 41, []string{lost}, "a:1", "a:2"
+	}
+}
+
+// calm takes the fault away.
+func calm(then change) change {
+	return func(h *history.History) {
+		h.Faults, h.Commands = nil, h.Commands[:len(h.Commands)-2]
+		then(h)
+	}
+}
+
 func nothing(*history.History) {}
 
 var good = callRecord("r1", "in", "t", 30000, 30000)
@@ -174,10 +238,27 @@ var breaches = map[string][]change{
 		flows("s1"),
 		func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 30.1 },
 	},
-	"P1: audio flows without a fault":       {func(h *history.History) { h.Audio[1].To = 37 }},
-	"P1, P8: no saved call is hung up":      {func(h *history.History) { h.Legs[1].To = 39 }},
-	"P2: a drain leaves a gap under 200 ms": {func(h *history.History) { h.Faults[0].Kind = history.Drain }},
-	"P3: no packet is relayed twice":        {func(h *history.History) { h.Audio[1].Count = 499 }},
+	"P5: a connection outlives the loss of one server":             {reset(1, false, nothing), reset(3, true, nothing)},
+	"overload: emergency calls are never refused":                  {surge(history.Attempt{Emergency: true, Status: 503, RetryAfter: "1"})},
+	"overload: a refusal is 503 with Retry-After":                  {surge(history.Attempt{Status: 503}), surge(history.Attempt{}), surge(history.Attempt{Status: 500, RetryAfter: "1"})},
+	"overload: a refusal is quick":                                 {surge(history.Attempt{Span: span(0, 1.1), Status: 503, RetryAfter: "1"})},
+	"overload: calls that are up notice nothing":                   {func(h *history.History) { h.Surges, h.Audio[1].To = []history.Span{span(35, 41)}, 39.7 }},
+	"calls: 503 only in a takeover, or for the tenant that surges": {shed(9), func(h *history.History) { shed(32)(h); h.Faults[0].To = 35 }},
+	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10))},
+	"troubles: audio is whole again within 5 s":                    {lossy(10, named("audio_link", 28))},
+	"records: status and silence are the call's": {
+		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), calm(records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))),
+	},
+	"secret: a retired one is refused": {func(h *history.History) {
+		h.Commands = append(h.Commands, history.Command{Args: []string{"list"}, Wrong: true})
+	}},
+	"P1: audio flows without a fault":  {func(h *history.History) { h.Audio[1].To = 37 }},
+	"P1, P8: no saved call is hung up": {func(h *history.History) { h.Legs[1].To = 39 }},
+	"P2: a drain leaves a gap under 200 ms": {func(h *history.History) { h.Faults[0].Kind = history.Drain }, func(h *history.History) {
+		h.Faults[0].Kind = history.Drain
+		h.Faults = append(h.Faults, history.Fault{Span: span(17, 18), Kind: history.Drain, Nodes: []string{"s2"}})
+	}},
+	"P3: no packet is relayed twice": {func(h *history.History) { h.Audio[1].Count = 499 }},
 	"P3: a call has one owner in each epoch": {
 		endWith(lateCalls, "calls", `{"id":"r1","owner":"s2","epoch":1}`),
 		endWith(lateCalls, "calls", `{"id":"r1","owner":"s1","epoch":0}`),
@@ -242,11 +323,12 @@ var breaches = map[string][]change{
 	},
 	"P6: one record for each call": {
 		records(), records(good, callRecord("r2", "in", "t", 30000, 0)), records(good, callRecord("r2", "ghost", "t", 1, 0)),
+		surge(history.Attempt{Status: 486}), surge(history.Attempt{Status: 486}, surgeRecord("busy", 1)), surge(history.Attempt{Status: 503, RetryAfter: "1"}, surgeRecord("busy", 0)),
 	},
 	"P6: a record has the call's length": {
 		records(callRecord("r1", "in", "t", 27000, 30000)), records(callRecord("r1", "in", "t", 33000, 30000)), refused(503),
 		records(callRecord("r1", "in", "t", 30300, 30000)), records(callRecord("r1", "in", "t", 29700, 30000)), answeredBefore(10.4), consultation(30500), targetGaveUp(26000),
-		endedIn(40, 25000), endedIn(35, 23500), endedIn(35, 31500),
+		endedIn(40, 25000), endedIn(35, 23500), endedIn(35, 31500), listening("s1"),
 		func(h *history.History) { h.Legs[0].Answered, h.Legs[1].Ending = 40, history.TimedOut },
 	},
 	"P6: a carrier's leg is billed once, for its length": {
@@ -321,12 +403,20 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a hang-up that an outage hid":              endedIn(35, 25000),
 		"a holder that is replaced as its cut ends": resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
 		"a call that ends as its target gives up":   targetGaveUp(28000),
-		"SRTP":                       encrypted(nothing),
-		"a dialog that is replaced":  replaced(nothing),
-		"a hold that parts the ends": held(19.99),
+		"a hang-up whose anchors' server was down":  listening("s2"),
+		"no fault":                        calm(nothing),
+		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
+		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),
+		"a 503 in a takeover":             shed(21),
+		"a lossy link that is dealt with": lossy(2, named("audio_link", 28)),
+		"bytes in a server's last moment": reset(2, true, nothing),
+		"a server lost with its backup":   reset(5, false, func(h *history.History) { h.Faults[0].Nodes = []string{"s1", "s3"} }),
+		"SRTP":                            encrypted(nothing),
+		"a dialog that is replaced":       replaced(nothing),
+		"a hold that parts the ends":      held(19.99),
 		"a hold that went to a lost fixed address, without Replaces": lostHold(false),
 		"the loss of both flows":                                     flows("s1", "s3"),
-		"a connection whose server is lost":                          broke(history.Connection{Span: span(1, 21), Address: "a"}),
+		"a connection that had not registered":                       broke(history.Connection{Span: span(1, 21), Address: "a"}),
 		"a connection that cannot move":                              broke(history.Connection{Span: span(1, 15), Address: "a", Suite: "TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA"}),
 		"silence just under 5 s":                                     func(h *history.History) { h.Audio[1].From = 24.9 },
 		"silence in an outage":                                       func(h *history.History) { h.Faults[0].Outage, h.Audio[1].From = true, 29.9 },

@@ -7,21 +7,39 @@ import (
 	"stayline/audit/history"
 )
 
-// handshake is how long after the phone a server may finish its side of one.
-const handshake history.Time = 0.1
+const (
+	// handshake is how long after the phone a server may finish its side of one.
+	handshake history.Time = 0.1
+	// together is how close the losses of two servers must be for one to have been the other's backup, or its heir for only a moment.
+	together history.Time = 1
+	// slowReset is how long an heir may take to find that a connection cannot go on.
+	slowReset history.Time = 10
+	// lastMoment is how many of the halting phones can have written in a server's last millisecond.
+	lastMoment = 2
+)
 
-// connections checks that TLS stays readable, and that a connection breaks only with the server that holds its address.
+// connections checks that TLS stays readable, and that a connection breaks only for a reason that docs/phones.md gives.
 func (c *checker) connections() {
-	losses, statuses := c.losses(), replies[status](c, "status")
+	losses, statuses := c.losses(), c.statuses
+	unlucky := map[rebirth]int{}
 	for _, conn := range c.Connections {
+		var with []rebirth // the losses of its server
+		for _, loss := range losses {
+			if loss.From <= conn.To && conn.To <= max(loss.To+crashSilence, loss.From+slowReset) && c.held(statuses, loss, conn.Address) {
+				with = append(with, loss)
+			}
+		}
 		switch {
 		case conn.Garbled:
 			c.broken("TLS: every record can be read", conn.To, "%s at %s, %s: %s", conn.Party, conn.Address, conn.Suite, conn.Error)
 		case strings.Contains(conn.Suite, "_CBC_"), conn.To-conn.From < handshake, c.outageIn(history.Span{From: conn.To, To: conn.To}):
-		case !slices.ContainsFunc(losses, func(loss rebirth) bool {
-			return loss.From <= conn.To && conn.To <= loss.To+crashSilence && c.held(statuses, loss, conn.Address)
-		}):
+		case len(with) == 0:
 			c.broken("P2, P9: a connection breaks only with its server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
+		case slices.ContainsFunc(with, func(loss rebirth) bool { return !c.registeredOn(conn, loss.From) || twoLost(loss, losses) }):
+		case conn.Halting && unlucky[with[0]] < lastMoment:
+			unlucky[with[0]]++
+		default:
+			c.broken("P5: a connection outlives the loss of one server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
 		}
 	}
 	most := 0
@@ -38,14 +56,33 @@ func (c *checker) connections() {
 	c.note("  %d connections broke; up to %d calls on a server that was struck", len(c.Connections), most)
 }
 
+// registeredOn reports whether a connection had carried a registration by then, which gives it its first mark.
+func (c *checker) registeredOn(conn history.Connection, by history.Time) bool {
+	return slices.ContainsFunc(c.Registrations, func(r history.Registration) bool {
+		return r.Party == conn.Party && r.Status == 200 && conn.From < r.To && r.To < by
+	})
+}
+
+func twoLost(loss rebirth, losses []rebirth) bool {
+	return slices.ContainsFunc(losses, func(other rebirth) bool {
+		return other.node != loss.node && max(other.From-loss.From, loss.From-other.From) < together+statusEvery
+	})
+}
+
 // losses are the spans in which a server was struck or replaced, other than by a drain and the restart after it.
+// A bad link loses only the server that is replaced for it.
 func (c *checker) losses() []rebirth {
+	strikes := func(f history.Fault) bool {
+		return f.Kind != history.Drain && (troubleOf[f.Kind] == nil || f.Kind == history.NoPhones)
+	}
 	losses := slices.DeleteFunc(slices.Clone(c.rebirths), func(r rebirth) bool {
-		return slices.ContainsFunc(c.faultsIn(r.Span), func(f history.Fault) bool { return f.Kind == history.Drain && f.Nodes[0] == r.node })
+		return slices.ContainsFunc(c.faultsIn(r.Span), func(f history.Fault) bool {
+			return (f.Kind == history.Drain || strikes(f)) && slices.Contains(f.Nodes, r.node)
+		})
 	})
 	for _, f := range c.Faults {
 		for _, node := range f.Nodes {
-			if f.Kind != history.Drain {
+			if strikes(f) {
 				losses = append(losses, rebirth{f.Span, node})
 			}
 		}

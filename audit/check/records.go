@@ -25,6 +25,8 @@ type record struct {
 	Answered          *time.Time `json:"answered_at"`
 	Ended             time.Time  `json:"ended_at"`
 	Billable          int        `json:"billable_ms"`
+	Status            int
+	Silent            int `json:"silent_ms"`
 	Legs              []struct {
 		CallID   string `json:"sip_call_id"`
 		Billable int    `json:"billable_ms"`
@@ -66,6 +68,7 @@ func (c *checker) records() {
 			}
 		}
 	}
+	c.attemptRecords(byCaller)
 	for callID, records := range byCaller {
 		c.broken("P6: one record for each call", history.At(records[0].Ended), "nobody made the call %s of record %s", callID, records[0].ID)
 	}
@@ -82,6 +85,9 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 	r := records[0]
 	if r.Tenant != call.Tenant {
 		c.broken("isolation: a record names the call's tenant", caller.From, "%s is billed to %s", c.describe(caller.ID), r.Tenant)
+	}
+	if calm := !c.troubled(caller.Span); calm && (r.Status != caller.Status || r.Silent > 0 && len(c.Stalls) == 0) || r.Silent > r.Billable {
+		c.broken("records: status and silence are the call's", caller.From, "%s got %d; record %s has %d, and %d of %d ms silent", c.describe(caller.ID), caller.Status, r.ID, r.Status, r.Silent, r.Billable)
 	}
 	switch {
 	case caller.Answered == 0 && caller.Status != 0 && r.Billable > 0:
@@ -147,6 +153,9 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 	start, length := c.answering(call), history.Time(ms)/1000
 	heard, left := c.heardUntil(call), end.From
 	for _, f := range c.faultsIn(end) {
+		if f.Outage && c.witnessed(call, f) {
+			continue
+		}
 		unheard := max(f.From, heard)
 		if !f.Outage && !c.Setup.Fixed && f.Kind != history.NoPhones {
 			unheard = max(unheard, left-takeover)
@@ -162,6 +171,26 @@ func (c *checker) lasted(call history.Call, ms int, end history.Span) bool {
 	}
 	slack += c.stalled(history.Span{From: end.From, To: end.To + slack})
 	return length >= end.From-start.To-slack && length <= end.To-start.From+slack
+}
+
+// witnessed reports whether both ends talked from before an outage until they hung up, to anchors on a server that it left running.
+// Such an anchor goes on listening, so the outage hides nothing.
+func (c *checker) witnessed(call history.Call, outage history.Fault) bool {
+	if len(call.Talks) == 0 {
+		return false
+	}
+	talk := call.Talks[len(call.Talks)-1]
+	if talk.From > outage.From-1 || talk.To < call.Over-calmError || c.givenUp(talk) {
+		return false
+	}
+	before := history.Span{From: outage.From - 0.1, To: outage.From}
+	return !slices.ContainsFunc(talk.Legs[:], func(leg history.LegID) bool {
+		return !slices.ContainsFunc(c.heard[leg], func(run history.Audio) bool {
+			return run.Overlap(before) >= 0 && slices.ContainsFunc(c.Bursts, func(b history.Burst) bool {
+				return b.From < before.From && b.To > before.From && strings.HasPrefix(run.Source, b.Address+":") && !slices.Contains(outage.Nodes, b.Node)
+			})
+		})
+	})
 }
 
 // heardUntil is the last time at which the cluster is seen to have had the audio of both ends of the call's last talk.
@@ -225,6 +254,9 @@ func (c *checker) owners() {
 // provisioning checks that the quiet cluster answers, and has kept each phone whose import it confirmed.
 func (c *checker) provisioning() {
 	for _, command := range c.Commands {
+		if command.Wrong && command.Error == "" {
+			c.broken("secret: a retired one is refused", command.From, "%v worked", command.Args)
+		}
 		if command.Final && command.Error != "" {
 			c.broken("commands: a whole cluster answers", command.From, "%v through %s: %s", command.Args, command.Via, command.Error)
 		}

@@ -29,7 +29,7 @@ func sip(at history.Time, party, callID, cseq string, status int, sdp string, he
 func sdp(version int) string { return fmt.Sprintf("v=0\r\no=- 1 %d IN IP4 x\r\n", version) }
 
 func callRecord(id, callID, tenant string, ms, legMS int) string {
-	return fmt.Sprintf(`{"id":%q,"sip_call_id":%q,"tenant":%q,"answered_at":"1970-01-01T00:00:10Z","billable_ms":%d,"legs":[{"sip_call_id":"out","billable_ms":%d}]}`,
+	return fmt.Sprintf(`{"id":%q,"sip_call_id":%q,"tenant":%q,"status":200,"answered_at":"1970-01-01T00:00:10Z","billable_ms":%d,"legs":[{"sip_call_id":"out","billable_ms":%d}]}`,
 		id, callID, tenant, ms, legMS)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"stayline/audit/history"
 	"stayline/audit/message"
@@ -155,8 +156,18 @@ type status struct {
 		Name               string
 		Incarnation, Calls int
 		Addresses          []string
+		Lease              int `json:"lease_ms"`
 	}
+	Troubles []trouble
 }
+
+type trouble struct {
+	Kind     string
+	LastSeen time.Time `json:"last_seen"`
+}
+
+// statusEvery is how often the recorder asks for the status.
+const statusEvery history.Time = 1
 
 // rebirth is a span in which a server became a new incarnation, whether or not the audit caused that.
 type rebirth struct {
@@ -170,7 +181,8 @@ func (c *checker) readRebirths() {
 		at          history.Time
 	}
 	last := map[string]sighting{}
-	for _, r := range replies[status](c, "status") {
+	c.statuses = replies[status](c, "status")
+	for _, r := range c.statuses {
 		for _, status := range r.items {
 			for _, n := range status.Nodes {
 				old := last[n.Name]

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// longestLease is how far slow renewals may stretch a lease.
-	longestLease = 4
+	// longestLease is how far slow renewals may stretch a lease, unless four times its setting is more.
+	longestLease history.Time = 0.64
 	// longestOverlap is how long the last holder of an address may go on relaying audio in a planned move.
 	longestOverlap history.Time = 1
 )
@@ -20,7 +20,7 @@ func (c *checker) senders() {
 	for _, burst := range slices.SortedStableFunc(slices.Values(c.Bursts), func(a, b history.Burst) int { return cmp.Compare(a.From, b.From) }) {
 		byAddress[burst.Address] = append(byAddress[burst.Address], burst)
 		for _, f := range c.Faults {
-			forbidden := history.Span{From: f.From + longestLease*c.Setup.Lease, To: f.To}
+			forbidden := history.Span{From: f.From + max(longestLease, 4*c.Setup.Lease), To: f.To}
 			if f.Kind == history.Cut && slices.Contains(f.Nodes, burst.Node) && burst.Overlap(forbidden) >= 0 {
 				c.broken("P4: a server that is cut off stops within its lease", burst.To, "%s sent from %s", burst.Node, burst.Address)
 			}
@@ -55,6 +55,21 @@ func (c *checker) turns(bursts []history.Burst) (longest history.Time) {
 		}
 	}
 	return longest
+}
+
+// leaseAt is the lease that the status last showed for a server before that time.
+func (c *checker) leaseAt(node string, at history.Time) history.Time {
+	lease := c.Setup.Lease
+	for _, r := range c.statuses {
+		for _, s := range r.items {
+			for _, n := range s.Nodes {
+				if n.Name == node && r.To < at {
+					lease = max(c.Setup.Lease, history.Time(n.Lease)/1000)
+				}
+			}
+		}
+	}
+	return lease
 }
 
 func (c *checker) reborn(node string, span history.Span) bool {
@@ -95,7 +110,7 @@ func (c *checker) planned(burst history.Burst, began history.Time) bool {
 	}
 	outlived := slices.ContainsFunc(faults(burst.Span), func(f history.Fault) bool {
 		return slices.Contains([]string{history.Freeze, history.Cut, history.Blip, history.NoPhones}, f.Kind) &&
-			(began > f.From || burst.To > f.From+c.Setup.Lease) &&
+			(began > f.From || burst.To > f.From+c.leaseAt(burst.Node, f.From)) &&
 			c.reborn(burst.Node, history.Span{From: f.From, To: f.To + crashSilence})
 	})
 	return !outlived && !slices.ContainsFunc(c.rebirths, func(r rebirth) bool {

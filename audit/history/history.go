@@ -42,6 +42,8 @@ type History struct {
 	Legs          []Leg          `json:"legs,omitempty"`
 	Calls         []Call         `json:"calls,omitempty"`
 	Registrations []Registration `json:"registrations,omitempty"`
+	Surges        []Span         `json:"surges,omitempty"` // one tenant asked for more calls than a server can set up
+	Attempts      []Attempt      `json:"attempts,omitempty"`
 	Commands      []Command      `json:"commands,omitempty"`
 	Finished      Time           `json:"finished,omitempty"`
 }
@@ -64,11 +66,23 @@ const (
 	NoPhones = "no-phones" // cut off from the phones, but not from the other nodes
 )
 
+// Kinds of fault that leave the nodes running. The status must name them.
+const (
+	PairCut      = "pair-cut"
+	LossyLink    = "lossy-link"
+	BlockedPort  = "blocked-port"
+	NoAddresses  = "no-addresses"
+	FlushedRules = "flushed-rules"
+	DeadWarden   = "dead-warden"
+)
+
 // Fault lasts from its cause until the node is started, woken or connected again; a drain until its command returns.
 type Fault struct {
 	Span
 	Kind   string   `json:"kind"`
 	Nodes  []string `json:"nodes"`
+	Detail string   `json:"detail,omitempty"`
+	Back   Time     `json:"back,omitempty"`   // when a server that was set aside had work again
 	Outage bool     `json:"outage,omitempty"` // no majority; it lasts until the cluster reports one again
 	Error  string   `json:"error,omitempty"`  // the drain failed, or the cluster did not recover
 }
@@ -111,6 +125,7 @@ type Connection struct {
 	Address string `json:"address"`
 	Suite   string `json:"suite,omitempty"` // of TLS
 	Error   string `json:"error"`
+	Halting bool   `json:"halting,omitempty"` // the party writes 20 times a second
 	Garbled bool   `json:"garbled,omitempty"` // one side could not read the other's TLS
 }
 
@@ -184,6 +199,15 @@ type Talk struct {
 	Legs [2]LegID `json:"legs"`
 }
 
+// Attempt is one call of a surge, to a party that is busy, from its first INVITE to its final response.
+type Attempt struct {
+	Span
+	CallID     string `json:"call_id"`
+	Emergency  bool   `json:"emergency,omitempty"`
+	Status     int    `json:"status"` // 0 for none
+	RetryAfter string `json:"retry_after,omitempty"`
+}
+
 // Registration is one REGISTER with its challenge, from sending to the final response.
 type Registration struct {
 	Span
@@ -199,6 +223,8 @@ type Command struct {
 	Span
 	Args   []string          `json:"args"`
 	Input  string            `json:"input,omitempty"` // the file that it was given
+	Stdin  string            `json:"-"`
+	Wrong  bool              `json:"wrong,omitempty"` // with a secret that has been retired
 	Via    string            `json:"via,omitempty"`
 	Final  bool              `json:"final,omitempty"` // run once all calls had ended
 	Error  string            `json:"error,omitempty"`

@@ -80,6 +80,8 @@ func (h *History) read(path string) error {
 		h.Legs = append(h.Legs, line.Legs...)
 		h.Calls = append(h.Calls, line.Calls...)
 		h.Registrations = append(h.Registrations, line.Registrations...)
+		h.Surges = append(h.Surges, line.Surges...)
+		h.Attempts = append(h.Attempts, line.Attempts...)
 		h.Commands = append(h.Commands, line.Commands...)
 	}
 	return nil

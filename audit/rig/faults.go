@@ -7,9 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,38 +19,55 @@ import (
 // warning is how long before a fault the parties are told of it.
 const warning = 4 * time.Second
 
+// youngLease is that of a server which has just started, or has been replaced by mistake.
+const youngLease = 160 * time.Millisecond
+
 // strike is one fault in the making.
 type strike struct {
 	*Rig
 	ctx    context.Context
 	random *rand.Rand
 	lease  time.Duration
+	surge  func(context.Context, int)
 	victim *node
 	fault  history.Fault
 }
 
 // faults cause a fault and undo it.
 var faults = map[string]func(*strike) error{
-	"kill":         func(s *strike) error { s.victim.kill(); s.wait(0, 4*time.Second); return s.victim.start() },
-	"quick-kill":   func(s *strike) error { s.victim.kill(); return s.victim.start() },
-	"power-off":    (*strike).powerOff,
-	"empty-disk":   (*strike).emptyDisk,
-	"old-disk":     (*strike).oldDisk,
-	"short-freeze": func(s *strike) error { return s.freeze(s.lease/2, 2*s.lease, s.random.IntN(4) > 0) },
-	"long-freeze":  func(s *strike) error { return s.freeze(2*time.Second, 3*time.Second, s.random.IntN(4) > 0) },
-	"cut":          func(s *strike) error { return s.cut(history.Cut, fromNodes, 2*time.Second, 8*time.Second) },
-	"short-cut":    func(s *strike) error { return s.cut(history.Cut, fromNodes, s.lease/2, 2*s.lease) },
-	"deaf":         func(s *strike) error { return s.cut(history.Cut, deafToNodes, 2*time.Second, 8*time.Second) },
-	"blip":         func(s *strike) error { return s.cut(history.Blip, fromAll, 2*time.Second, 2100*time.Millisecond) },
-	"no-phones":    func(s *strike) error { return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second) },
-	"drain":        (*strike).drain,
-	"broken-drain": (*strike).brokenDrain,
-	"cascade":      (*strike).cascade,
-	"no-majority":  func(s *strike) error { return s.noMajority(2*time.Second, 8*time.Second) },
-	"long-outage":  func(s *strike) error { return s.noMajority(36*time.Second, 40*time.Second) },
-	"kill-all":     (*strike).killAll,
-	"amnesia":      (*strike).amnesia,
-	"new-member":   (*strike).newMember,
+	"kill":               func(s *strike) error { s.victim.kill(); s.wait(0, 4*time.Second); return s.victim.start() },
+	"quick-kill":         func(s *strike) error { s.victim.kill(); return s.victim.start() },
+	"power-off":          (*strike).powerOff,
+	"empty-disk":         func(s *strike) error { return s.empty(wholeDisk) },
+	"empty-root":         func(s *strike) error { return s.empty(rootLog) },
+	"empty-ledger":       func(s *strike) error { return s.empty(ledgerLog) },
+	"old-disk":           func(s *strike) error { return s.old(wholeDisk) },
+	"old-root":           func(s *strike) error { return s.old(rootLog) },
+	"old-ledger":         func(s *strike) error { return s.old(ledgerLog) },
+	"short-freeze":       func(s *strike) error { return s.freeze(s.lease/2, 2*s.lease, s.random.IntN(4) > 0) },
+	"long-freeze":        func(s *strike) error { return s.freeze(2*time.Second, 3*time.Second, s.random.IntN(4) > 0) },
+	"cut":                func(s *strike) error { return s.cut(history.Cut, fromNodes, 2*time.Second, 8*time.Second) },
+	"short-cut":          func(s *strike) error { return s.cut(history.Cut, fromNodes, s.lease/2, 2*s.lease) },
+	"deaf":               func(s *strike) error { return s.cut(history.Cut, deafToNodes, 2*time.Second, 8*time.Second) },
+	"blip":               func(s *strike) error { return s.cut(history.Blip, fromAll, 2*time.Second, 2100*time.Millisecond) },
+	"no-phones":          func(s *strike) error { return s.cut(history.NoPhones, fromPhones, 6*time.Second, 8*time.Second) },
+	"drain":              (*strike).drain,
+	"broken-drain":       (*strike).brokenDrain,
+	"cascade":            (*strike).cascade,
+	"no-majority":        func(s *strike) error { return s.noMajority(2*time.Second, 8*time.Second) },
+	"long-outage":        func(s *strike) error { return s.noMajority(36*time.Second, 40*time.Second) },
+	"kill-all":           (*strike).killAll,
+	"amnesia":            (*strike).amnesia,
+	"new-member":         (*strike).newMember,
+	"new-secret":         (*strike).newSecret,
+	"surge":              func(s *strike) error { s.fault.Kind = ""; return s.duringSurge(func() error { return nil }) },
+	"surge-and-loss":     func(s *strike) error { return s.duringSurge(s.powerOff) },
+	history.PairCut:      (*strike).pairCut,
+	history.LossyLink:    (*strike).lossyLink,
+	history.BlockedPort:  (*strike).blockedPort,
+	history.NoAddresses:  (*strike).noAddresses,
+	history.FlushedRules: (*strike).flushRules,
+	history.DeadWarden:   (*strike).killWarden,
 }
 
 // Faults are the names of all faults.
@@ -64,6 +80,7 @@ type Plan struct {
 	Length   time.Duration
 	Lease    time.Duration
 	Announce func(time.Time)
+	Surge    func(ctx context.Context, address int) // overloads a service address until ctx ends
 }
 
 // Break causes one fault after another, until the plan's time is up or the cluster does not recover.
@@ -75,7 +92,8 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 			deck = slices.Clone(plan.Kinds)
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
-		s := &strike{Rig: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 4)), lease: plan.Lease}
+		s := &strike{Rig: r, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 4)), surge: plan.Surge}
+		s.lease = []time.Duration{plan.Lease, max(plan.Lease, youngLease)}[s.random.IntN(2)]
 		s.wait(0, 6*time.Second)
 		s.choose()
 		plan.Announce(time.Now().Add(warning))
@@ -89,7 +107,9 @@ func (r *Rig) Break(ctx context.Context, plan Plan) error {
 			s.fault.To = history.Now()
 		}
 		whole := s.check(r.awaitWhole(ctx))
-		s.log(s.fault)
+		if s.fault.Kind != "" || !whole { // a surge alone is no fault, and excuses nothing
+			s.log(s.fault)
+		}
 		if !whole {
 			break
 		}
@@ -130,36 +150,19 @@ func (s *strike) powerOff() error {
 	return errors.Join(err, s.victim.boot(), s.victim.start())
 }
 
-func (n *node) disk() string { return filepath.Join(n.dir, "data") }
-
-func (s *strike) emptyDisk() error {
-	s.victim.kill()
-	s.wait(0, 2*time.Second)
-	return errors.Join(os.RemoveAll(s.victim.disk()), s.victim.start())
-}
-
-// keepDisk restarts a node, and copies its disk while it is down.
-func (s *strike) keepDisk(n *node) error {
-	from := history.Now()
-	n.kill()
-	err := errors.Join(shell("cp -a '%s' '%[1]s.old'", n.disk()), n.start())
-	s.log(history.Fault{Span: history.Span{From: from, To: history.Now()}, Kind: "kill", Nodes: []string{n.name}})
-	s.check(s.awaitWhole(s.ctx))
-	s.wait(3*time.Second, 6*time.Second)
+// duringSurge overloads one address for 6 s, and causes a fault halfway through.
+func (s *strike) duringSurge(fault func() error) error {
+	ctx, stop := context.WithTimeout(s.ctx, 6*time.Second)
+	defer stop()
+	var surging sync.WaitGroup
+	defer surging.Wait()
+	address := s.random.IntN(2 * len(s.nodes))
+	surging.Go(func() { s.surge(ctx, address) })
+	agent.Sleep(ctx, 3*time.Second)
 	s.fault.From = history.Now()
+	err := fault()
+	s.fault.To = history.Now()
 	return err
-}
-
-func (n *node) restoreDisk() error {
-	return errors.Join(os.RemoveAll(n.disk()), os.Rename(n.disk()+".old", n.disk()))
-}
-
-func (s *strike) oldDisk() error {
-	if err := s.keepDisk(s.victim); err != nil {
-		return err
-	}
-	s.victim.kill()
-	return errors.Join(s.victim.restoreDisk(), s.victim.start())
 }
 
 func (s *strike) freeze(least, most time.Duration, everything bool) error {
@@ -183,9 +186,7 @@ func (s *strike) drain() error {
 	command := s.client.Run(s.ctx, history.Command{Args: []string{"drain", s.victim.name}})
 	s.fault.To, s.fault.Error = command.To, command.Error
 	s.wait(0, 2*time.Second)
-	err := s.victim.signal(syscall.SIGTERM, false)
-	_ = s.victim.process.Wait() // the log tells how it ended
-	return errors.Join(err, s.victim.start())
+	return errors.Join(s.victim.stop(), s.victim.start())
 }
 
 // brokenDrain kills a node in the middle of handing over.
@@ -236,7 +237,7 @@ func (s *strike) newMember() error {
 	change("remove", leaver)
 	s.nodes[seat], s.nodes[place], s.fault.From = joiner, leaver, history.Now()
 	leaver.kill()
-	err := errors.Join(os.RemoveAll(leaver.disk()), s.writeConfigs(), leaver.start())
+	err := errors.Join(leaver.erase(wholeDisk), s.writeConfigs(), leaver.start())
 	if joiner == leaver {
 		change("add", joiner)
 	}
@@ -267,7 +268,7 @@ func (s *strike) outage(victims []*node, restart func() error) error {
 	if err := restart(); err != nil {
 		return err
 	}
-	s.check(s.await(s.ctx, "serving", func(now status) bool { return serving(now) > 0 }))
+	s.check(s.await(s.ctx, "serving", patience, func(now status) bool { return serving(now) > 0 }))
 	return nil
 }
 
@@ -279,25 +280,3 @@ func startAll(nodes []*node) (err error) {
 }
 
 func (s *strike) killAll() error { return s.outage(s.nodes, func() error { return startAll(s.nodes) }) }
-
-// amnesia leaves the newest writes on one member only, and starts the other two first: one has missed them, and one has forgotten them.
-func (s *strike) amnesia() error {
-	order := s.random.Perm(members)
-	behind, forgetful, keeper := s.nodes[order[0]], s.nodes[order[1]], s.nodes[order[2]]
-	forget := func() error { return os.RemoveAll(forgetful.disk()) }
-	if s.random.IntN(2) == 0 {
-		if err := s.keepDisk(forgetful); err != nil {
-			return err
-		}
-		forget = forgetful.restoreDisk
-	}
-	behind.kill()
-	s.wait(3*time.Second, 4*time.Second)
-	s.log(history.Fault{Span: history.Span{From: s.fault.From, To: history.Now()}, Kind: "kill", Nodes: []string{behind.name}})
-	s.fault.From = history.Now()
-	return s.outage(s.nodes, func() error {
-		err := errors.Join(forget(), behind.start(), forgetful.start())
-		s.wait(4*time.Second, 5*time.Second)
-		return errors.Join(err, keeper.start(), startAll(s.nodes[members:]))
-	})
-}

@@ -80,10 +80,19 @@ var (
 )
 
 func (n *node) cut(rules []string) error {
+	var own []string
+	for _, rule := range rules {
+		own = append(own, rule+" "+n.name)
+	}
+	return drop(own)
+}
+
+// drop has the switch lose the frames that match any rule, until heal. A rule begins with its hook.
+func drop(rules []string) error {
 	script := []string{"add table bridge cut"}
 	for _, rule := range rules {
 		hook, _, _ := strings.Cut(rule, " ")
-		script = append(script, fmt.Sprintf("add chain bridge cut %s { type filter hook %[1]s priority 0; }; add rule bridge cut %s %s drop", hook, rule, n.name))
+		script = append(script, fmt.Sprintf("add chain bridge cut %s { type filter hook %[1]s priority 0; }; add rule bridge cut %s drop", hook, rule))
 	}
 	return shell("nft '%s'", strings.Join(script, "; "))
 }

@@ -24,7 +24,12 @@ import (
 	"stayline/audit/traffic"
 )
 
-const members = 3
+const (
+	members = 3
+	// patience is how long the cluster may take to recover. A server that is set aside for the fourth time waits 160 s.
+	patience      = 90 * time.Second
+	asidePatience = 200 * time.Second
+)
 
 // Rig is a running cluster.
 type Rig struct {
@@ -47,9 +52,12 @@ func Start(ctx context.Context, dir string, servers int, options *traffic.Option
 	for host := range 7 {
 		options.Locals = append(options.Locals, address(200+host))
 	}
+	for host := range 8 {
+		options.SurgeFrom = append(options.SurgeFrom, address(220+host))
+	}
 	secret := make([]byte, 32)
 	rand.Read(secret)
-	if err := errors.Join(makeSwitch(options.Locals), os.WriteFile(filepath.Join(dir, "secret"), []byte(hex.EncodeToString(secret)+"\n"), 0o600)); err != nil {
+	if err := makeSwitch(slices.Concat(options.Locals, options.SurgeFrom)); err != nil {
 		return nil, err
 	}
 	r := &Rig{}
@@ -61,7 +69,7 @@ func Start(ctx context.Context, dir string, servers int, options *traffic.Option
 		name := fmt.Sprint("s", i)
 		n := &node{name: name, dir: filepath.Join(dir, name), binary: options.Client.Binary, mac: net.HardwareAddr{2, 0, 0, 0, 0, byte(i)}, endpoint: address(i)}
 		r.nodes = append(r.nodes, n)
-		if err := errors.Join(n.configure(i, options), n.boot()); err != nil {
+		if err := errors.Join(n.configure(i, options), os.WriteFile(filepath.Join(n.dir, "secret"), []byte(hex.EncodeToString(secret)+"\n"), 0o600), n.boot()); err != nil {
 			return nil, err
 		}
 	}
@@ -98,8 +106,11 @@ func (n *node) configure(i int, options *traffic.Options) error {
 		list = append(list, a.String())
 		options.Servers = append(options.Servers, netip.AddrPortFrom(a, traffic.SIPPort))
 	}
-	n.settings = fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: ../secret\nendpoint: %s:7400\nserver: true\nlease: %v\naddresses: {mode: %s, own: [%s]}\nsip: {tls_cert: ../cert.pem, tls_key: ../key.pem}\n",
-		n.name, n.endpoint, options.Lease, mode, strings.Join(list, ", "))
+	n.settings = fmt.Sprintf("name: %s\ndata_dir: data\nsecret_file: secret\nendpoint: %s:7400\nserver: true\naddresses: {mode: %s, own: [%s]}\nsip: {tls_cert: ../cert.pem, tls_key: ../key.pem}\n",
+		n.name, n.endpoint, mode, strings.Join(list, ", "))
+	if options.Lease != 0 {
+		n.settings += fmt.Sprintf("lease: %v\n", options.Lease)
+	}
 	options.Client.Configs = append(options.Client.Configs, n.config())
 	return os.Mkdir(n.dir, 0o700)
 }
@@ -138,18 +149,30 @@ func (n *node) kill() {
 	_ = n.process.Wait()
 }
 
+// stop ends the node in good order, which drains it first.
+func (n *node) stop() error {
+	err := n.signal(syscall.SIGTERM, false)
+	_ = n.process.Wait() // the log tells how it ended
+	return err
+}
+
+func (n *node) children() (pids []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.process.Process.Pid))
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // a thread may have ended
+		for child := range strings.FieldsSeq(string(children)) {
+			pid, _ := strconv.Atoi(child)
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
 // signal reaches the node's process, and with everything its children too, as when the whole machine stands still.
 func (n *node) signal(signal syscall.Signal, everything bool) error {
 	pids := []int{n.process.Process.Pid}
 	if everything {
-		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[0]))
-		for _, list := range lists {
-			children, _ := os.ReadFile(list) // a thread may have ended
-			for child := range strings.FieldsSeq(string(children)) {
-				pid, _ := strconv.Atoi(child)
-				pids = append(pids, pid)
-			}
-		}
+		pids = append(pids, n.children()...)
 	}
 	var err error
 	for _, pid := range pids {
@@ -160,12 +183,15 @@ func (n *node) signal(signal syscall.Signal, everything bool) error {
 
 type status struct {
 	Majority bool
-	Nodes    []struct {
-		Name, State string
-		Alive       bool
-		Calls       int
-		Leader      bool `json:"store_leader"`
-	}
+	Nodes    []nodeStatus
+}
+
+type nodeStatus struct {
+	Name, State string
+	Alive       bool
+	Calls       int
+	Addresses   []string
+	Leader      bool `json:"store_leader"`
 }
 
 func (r *Rig) status(ctx context.Context) (s status) {
@@ -176,8 +202,7 @@ func (r *Rig) status(ctx context.Context) (s status) {
 }
 
 // await asks for the status until it is as wanted.
-func (r *Rig) await(ctx context.Context, what string, wanted func(status) bool) error {
-	const patience = 90 * time.Second
+func (r *Rig) await(ctx context.Context, what string, patience time.Duration, wanted func(status) bool) error {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && ctx.Err() == nil; agent.Sleep(ctx, 200*time.Millisecond) {
 		if s := r.status(ctx); s.Majority && wanted(s) {
 			return nil
@@ -198,7 +223,7 @@ func serving(s status) int {
 
 // awaitWhole waits until every node serves and every member votes, so that the next fault is a single one.
 func (r *Rig) awaitWhole(ctx context.Context) error {
-	return r.await(ctx, "whole", func(s status) bool {
+	return r.await(ctx, "whole", patience, func(s status) bool {
 		voters := 0
 		for _, line := range r.client.Run(ctx, history.Command{Args: []string{"members", "list", "--json"}}).Output {
 			var member struct{ Role string }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/audit/history"
@@ -63,7 +64,7 @@ func (c Client) execute(ctx context.Context, command history.Command) ([]byte, e
 	defer cancel()
 	var complaint bytes.Buffer
 	process := exec.CommandContext(ctx, c.Binary, args...)
-	process.Stderr = &complaint
+	process.Stdin, process.Stderr = strings.NewReader(command.Stdin), &complaint
 	output, err := process.Output()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s", err, bytes.TrimSpace(complaint.Bytes()))

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func (r *Recorder) newAgent(n int, config agent.Config) (*agent.Agent, error) {
 func (r *Recorder) provision(ctx context.Context) error {
 	var file strings.Builder
 	file.WriteString("tenants:\n")
-	setup := history.Setup{Seed: r.Seed, Fixed: r.Fixed, Lease: history.Time(r.Lease.Seconds()), Limits: map[string]int{}}
+	setup := history.Setup{Seed: r.Seed, Fixed: r.Fixed, Lease: history.Time(cmp.Or(r.Lease, DefaultLease).Seconds()), Limits: map[string]int{}}
 	for i := range tenantCount {
 		t := &tenant{name: fmt.Sprint("audit", i), index: i}
 		r.tenants = append(r.tenants, t)
@@ -88,6 +89,11 @@ func (r *Recorder) provision(ctx context.Context) error {
 		fmt.Fprintf(&file, "  - name: %s\n    domain: %s\n    caller_id: %q\n    max_calls: %d\n    phones:\n%s    numbers:\n%s",
 			t.name, t.domain(), t.number("1000"), setup.Limits[t.name], &phones, &numbers)
 	}
+	if len(r.SurgeFrom) > 0 {
+		if err := r.provisionSurger(&file); err != nil {
+			return err
+		}
+	}
 	var routes strings.Builder
 	file.WriteString("trunks:\n")
 	for i, prefix := range carrierPrefixes {
@@ -103,6 +109,9 @@ func (r *Recorder) provision(ctx context.Context) error {
 		}
 		fmt.Fprintf(&file, "  - {name: %s, host: %q, max_calls: 10000%s}\n", name, carrier.Address(), account)
 		fmt.Fprintf(&routes, "  - {prefix: %q, trunks: [%s]}\n", prefix, name)
+	}
+	if r.surger.emergency != nil {
+		fmt.Fprintf(&file, "  - {name: emergency, host: %q}\nemergency:\n  - {number: \"911\", trunks: [emergency]}\n", r.surger.emergency.Address())
 	}
 	fmt.Fprintf(&file, "routes:\n%s  - {prefix: \"+44\", trunks: [carrier1]}\n", &routes)
 	r.Client.Log.Add(history.History{Setup: &setup})

@@ -18,20 +18,25 @@ import (
 // SIPPort is the port of every service address.
 const SIPPort = 5060
 
+// DefaultLease is that of a node whose file names none.
+const DefaultLease = 30 * time.Millisecond
+
 // Options describe the cluster and the load.
 type Options struct {
-	Client  Client
-	Servers []netip.AddrPort
-	Locals  []netip.Addr // this machine's addresses, dealt out to the parties
-	Fixed   bool
-	NAT     bool        // most phones are behind NAT; if Fixed, a fifth are, and have two flows
-	TCP     bool        // a fifth of the phones use TCP
-	TLS     *tls.Config // unless nil, a fifth use TLS
-	Lease   time.Duration
-	Seed    uint64
-	Phones  int
-	Rate    float64       // new calls a second
-	Talk    time.Duration // the longest stretch of talking in one call
+	Client    Client
+	Servers   []netip.AddrPort
+	Locals    []netip.Addr // this machine's addresses, dealt out to the parties
+	Fixed     bool
+	NAT       bool          // most phones are behind NAT; if Fixed, a fifth are, and have two flows
+	TCP       bool          // a fifth of the phones use TCP
+	TLS       *tls.Config   // unless nil, a fifth use TLS
+	Lease     time.Duration // 0 for the default
+	SurgeFrom []netip.Addr  // the addresses of a tenant that surges; none for no such tenant
+	SurgeRate float64
+	Seed      uint64
+	Phones    int
+	Rate      float64       // new calls a second
+	Talk      time.Duration // the longest stretch of talking in one call
 }
 
 // Recorder is the parties of one run.
@@ -41,6 +46,7 @@ type Recorder struct {
 	stop     context.CancelFunc
 	tenants  []*tenant
 	carriers []*agent.Agent
+	surger   surger
 	lastCall atomic.Int64
 
 	background sync.WaitGroup // ends with life
@@ -66,6 +72,9 @@ func Start(ctx context.Context, options Options) (*Recorder, error) {
 			r.background.Go(func() { phone.StayRegistered(r.life, registerSeconds) })
 			agent.Sleep(ctx, 5*time.Millisecond)
 		}
+	}
+	if r.surger.busy != nil {
+		r.background.Go(func() { r.surger.busy.StayRegistered(r.life, registerSeconds) })
 	}
 	agent.Sleep(ctx, time.Second)
 	return r, nil

@@ -104,7 +104,7 @@ func (l *Leg) hear(conn *net.UDPConn) {
 		}
 	}
 	defer flush()
-	buffer := make([]byte, 1500)
+	buffer, port := make([]byte, 1500), conn.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	for {
 		n, from, err := conn.ReadFromUDPAddrPort(buffer)
 		if err != nil {
@@ -116,7 +116,7 @@ func (l *Leg) hear(conn *net.UDPConn) {
 		if !known || !l.agent.isServer(from) || packet.Unmarshal(data) != nil || packet.PayloadType != 0 {
 			continue
 		}
-		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1, Forged: !authentic}
+		next := history.Audio{Span: history.Span{From: now, To: now}, Leg: l.ID, Source: from.String(), Port: port, SSRC: packet.SSRC, Seq: packet.SequenceNumber, Packets: 1, Forged: !authentic}
 		if p := packet.Payload; len(p) == payloadSize && string(p[:4]) == mark {
 			next.Speaker = history.LegID(binary.BigEndian.Uint32(p[4:]))
 			next.Count = binary.BigEndian.Uint32(p[8:])

@@ -140,15 +140,30 @@ func (c *checker) related(a, b history.LegID) bool {
 	return x == y || joins(x, y) || joins(y, x)
 }
 
+// atBothPorts reports whether a carrier got the same packets at two ports while it still sent from the one that it was leaving.
+// It sends from the new one once its re-INVITE has been accepted.
+func (c *checker) atBothPorts(a, b history.Audio) bool {
+	same := a.Source == b.Source && a.SSRC == b.SSRC && a.Seq-uint16(a.Count) == b.Seq-uint16(b.Count)
+	return c.legs[a.Leg].Carrier && a.Port != b.Port && same && slices.ContainsFunc(c.packets, func(p packet) bool {
+		_, method := p.CSeq()
+		return !p.Sent && p.Status == 200 && method == "INVITE" && c.dialogOf[p.dialog()].ID == a.Leg && min(a.To, b.To) < p.At+handOver
+	})
+}
+
 // order holds a run against the leg's earlier ones. The network may swap packets, but nothing may double or renumber them.
 func (c *checker) order(run history.Audio, earlier []history.Audio) {
+	copied := false
 	for _, old := range earlier {
 		if old.Speaker == run.Speaker && run.Count < old.Count+old.Packets && old.Count < run.Count+run.Packets {
+			if c.atBothPorts(old, run) {
+				copied = true
+				continue
+			}
 			c.broken("P3: no packet is relayed twice", run.From, "%s got packet %d from %s and from %s", c.describe(run.Leg), max(run.Count, old.Count), old.Source, run.Source)
 			return
 		}
 	}
-	if len(earlier) == 0 {
+	if len(earlier) == 0 || copied {
 		return
 	}
 	last := earlier[len(earlier)-1]

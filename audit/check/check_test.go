@@ -213,10 +213,18 @@ func listening(lost string) change {
 	}
 }
 
+// copiedUntil has the carrier's re-INVITE accepted at 30 s, and some of its audio come again at that port.
+func copiedUntil(until history.Time, port uint16) change {
+	return func(h *history.History) {
+		receive(response(sip(30, "carrier", "out", "2 INVITE", 200, "")))(h)
+		h.Audio = append(h.Audio, history.Audio{Span: span(29.9, until), Leg: 2, Speaker: 1, Port: port, Seq: 995, Count: 995, Packets: 5})
+	}
+}
+
 // calm takes the fault away.
 func calm(then change) change {
 	return func(h *history.History) {
-		h.Faults, h.Commands = nil, h.Commands[:len(h.Commands)-2]
+		h.Faults, h.Commands, h.Packets = nil, h.Commands[:len(h.Commands)-2], h.Packets[:3]
 		then(h)
 	}
 }
@@ -258,7 +266,7 @@ var breaches = map[string][]change{
 		h.Faults[0].Kind = history.Drain
 		h.Faults = append(h.Faults, history.Fault{Span: span(17, 18), Kind: history.Drain, Nodes: []string{"s2"}})
 	}},
-	"P3: no packet is relayed twice": {func(h *history.History) { h.Audio[1].Count = 499 }},
+	"P3: no packet is relayed twice": {func(h *history.History) { h.Audio[1].Count = 499 }, copiedUntil(30.5, 1), copiedUntil(30, 0)},
 	"P3: a call has one owner in each epoch": {
 		endWith(lateCalls, "calls", `{"id":"r1","owner":"s2","epoch":1}`),
 		endWith(lateCalls, "calls", `{"id":"r1","owner":"s1","epoch":0}`),
@@ -397,13 +405,14 @@ func TestEachBreachIsFound(t *testing.T) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
-		"the sample":                                nothing,
-		"an answer just before an outage":           answeredBefore(10.2),
-		"reconnections":                             reconnect(15),
-		"a hang-up that an outage hid":              endedIn(35, 25000),
-		"a holder that is replaced as its cut ends": resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
-		"a call that ends as its target gives up":   targetGaveUp(28000),
-		"a hang-up whose anchors' server was down":  listening("s2"),
+		"the sample":                                  nothing,
+		"an answer just before an outage":             answeredBefore(10.2),
+		"reconnections":                               reconnect(15),
+		"a hang-up that an outage hid":                endedIn(35, 25000),
+		"a holder that is replaced as its cut ends":   resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
+		"a call that ends as its target gives up":     targetGaveUp(28000),
+		"a hang-up whose anchors' server was down":    listening("s2"),
+		"a carrier's audio at both ports as it moves": copiedUntil(30, 1),
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
 		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),

@@ -102,6 +102,7 @@ type Audio struct {
 	Leg     LegID  `json:"leg"`
 	Speaker LegID  `json:"speaker"` // 0 for audio without a mark, such as music
 	Source  string `json:"source"`
+	Port    uint16 `json:"port"` // the leg's own
 	SSRC    uint32 `json:"ssrc"`
 	Seq     uint16 `json:"seq"`   // of the first packet
 	Count   uint32 `json:"count"` // how many the speaker had sent before the first

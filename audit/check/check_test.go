@@ -221,6 +221,15 @@ func copiedUntil(until history.Time, port uint16) change {
 	}
 }
 
+// drainedSince has s3 hold the address for a moment at 30 s, in a drain that began then.
+func drainedSince(from history.Time) change {
+	return func(h *history.History) {
+		h.Bursts[1].To = 30
+		h.Faults = append(h.Faults, history.Fault{Span: span(from, 31), Kind: history.Drain, Nodes: []string{"s3"}})
+		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.01, 30.1), Address: "a", Node: "s3", SIP: true}, history.Burst{Span: span(30.11, 40), Address: "a", Node: "s2", SIP: true})
+	}
+}
+
 // calm takes the fault away.
 func calm(then change) change {
 	return func(h *history.History) {
@@ -282,7 +291,7 @@ var breaches = map[string][]change{
 		h.Commands = h.Commands[:len(h.Commands)-2]
 		rejoin(h, "s1", 20)
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(20.7, 20.7), Address: "a", Node: "s1"}, history.Burst{Span: span(20.71, 40), Address: "a", Node: "s2"})
-	}, resigns(nothing), resigns(func(h *history.History) {
+	}, drainedSince(28.9), resigns(nothing), resigns(func(h *history.History) {
 		rejoin(h, "s3", 30)
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.5, 30.5), Address: "a", Node: "s3"})
 	}), overlap(history.Burst{Span: span(30.1, 30.2), SIP: true}), overlap(history.Burst{Span: span(30.1, 31.1)}), func(h *history.History) {
@@ -413,6 +422,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a call that ends as its target gives up":     targetGaveUp(28000),
 		"a hang-up whose anchors' server was down":    listening("s2"),
 		"a carrier's audio at both ports as it moves": copiedUntil(30, 1),
+		"an address that comes home as a drain begins": drainedSince(29.99),
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
 		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),

@@ -83,10 +83,10 @@ func keeps(bursts []history.Burst) bool {
 	return slices.MaxFunc(bursts[:next], func(a, b history.Burst) int { return cmp.Compare(a.To, b.To) }).Node == bursts[0].Node
 }
 
-// struck reports whether a fault of the node began within a span.
+// struck reports whether a fault of the node began within a span, or its drain had begun while an address was on its way to it.
 func (c *checker) struck(node string, span history.Span) bool {
 	return slices.ContainsFunc(c.Faults, func(f history.Fault) bool {
-		return slices.Contains(f.Nodes, node) && span.From < f.From && f.From < span.To
+		return slices.Contains(f.Nodes, node) && f.From < span.To && (span.From < f.From || f.Kind == history.Drain && span.From < min(f.To, f.From+longestOverlap))
 	})
 }
 

@@ -414,14 +414,14 @@ func TestEachBreachIsFound(t *testing.T) {
 
 func TestWhatIsAllowedPasses(t *testing.T) {
 	for name, change := range map[string]change{
-		"the sample":                                  nothing,
-		"an answer just before an outage":             answeredBefore(10.2),
-		"reconnections":                               reconnect(15),
-		"a hang-up that an outage hid":                endedIn(35, 25000),
-		"a holder that is replaced as its cut ends":   resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
-		"a call that ends as its target gives up":     targetGaveUp(28000),
-		"a hang-up whose anchors' server was down":    listening("s2"),
-		"a carrier's audio at both ports as it moves": copiedUntil(30, 1),
+		"the sample":                                   nothing,
+		"an answer just before an outage":              answeredBefore(10.2),
+		"reconnections":                                reconnect(15),
+		"a hang-up that an outage hid":                 endedIn(35, 25000),
+		"a holder that is replaced as its cut ends":    resigns(func(h *history.History) { rejoin(h, "s3", 30) }),
+		"a call that ends as its target gives up":      targetGaveUp(28000),
+		"a hang-up whose anchors' server was down":     listening("s2"),
+		"a carrier's audio at both ports as it moves":  copiedUntil(30, 1),
 		"an address that comes home as a drain begins": drainedSince(29.99),
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),

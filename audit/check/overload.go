@@ -6,11 +6,11 @@ import (
 	"stayline/audit/history"
 )
 
-const (
-	// quickRefusal is twice the time after which a phone repeats its INVITE. A server takes 0.3 s to call itself overloaded.
-	quickRefusal history.Time = 1
-	busy                      = 486
-)
+// quickRefusal is twice the time after which a phone repeats its INVITE. A server takes 0.3 s to call itself overloaded.
+const quickRefusal history.Time = 1
+
+// busy is the answer of each party that a surge dials.
+const busy = 486
 
 // overload checks what the surging tenant got. The other tenants' calls are judged as if there were no surge.
 func (c *checker) overload() {

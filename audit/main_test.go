@@ -23,6 +23,7 @@ var timed = []string{
 	"P8: no stale audio",
 	"calls: 503 only in a takeover, or for the tenant that surges",
 	"isolation: nobody is heard after a hold or a transfer",
+	"lamps: a busy lamp follows its phone",
 	"records: status and silence are the call's",
 }
 

@@ -67,7 +67,8 @@ type Agent struct {
 	replies  map[string]*message.Message      // the last response of each transaction
 	legs     map[string]*Leg                  // by Call-ID
 	expected map[string]*expectation
-	bindings [2]binding // by flow
+	lamps    map[string]bool // the Call-IDs of its subscriptions
+	bindings [2]binding      // by flow
 }
 
 // New opens the party's socket, until ctx ends.
@@ -79,7 +80,7 @@ func New(ctx context.Context, config Config) (*Agent, error) {
 	a := &Agent{
 		Config: config, ctx: ctx, conn: conn, server: config.Servers[0],
 		waiting: map[string]chan *message.Message{}, replies: map[string]*message.Message{},
-		legs: map[string]*Leg{}, expected: map[string]*expectation{},
+		legs: map[string]*Leg{}, expected: map[string]*expectation{}, lamps: map[string]bool{},
 		bindings: [2]binding{{callID: rand.Text()}, {callID: rand.Text()}}, reconnected: make(chan struct{}, 1),
 	}
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -211,6 +212,8 @@ func (a *Agent) receive(m *message.Message, from netip.AddrPort) {
 	case leg != nil:
 		leg.request(m, from)
 	case m.Method == "ACK":
+	case a.lamps[m.Get("Call-ID")]:
+		a.reply(m.Reply(200), from)
 	case m.Method == "CANCEL" || message.Param(m.Get("To"), "tag") != "":
 		a.send(m.Reply(481), from)
 	case m.Method == "INVITE" && a.Surging:

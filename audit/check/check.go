@@ -91,7 +91,7 @@ func Check(h *history.History) Report {
 	for _, rule := range []func(){
 		c.readPackets, c.readRebirths, c.coverage, c.silence, c.streams, c.privacy, c.encryption, c.connections, c.senders, c.outcomes, c.endings, c.limits,
 		c.dialogs, c.strays, c.reinvites, c.trunk, c.registrations,
-		c.records, c.overload, c.troubles, c.owners, c.provisioning,
+		c.records, c.overload, c.troubles, c.lamps, c.owners, c.provisioning,
 	} {
 		rule()
 	}

@@ -230,6 +230,17 @@ func drainedSince(from history.Time) change {
 	}
 }
 
+// lamp has the phone's lamp lit at 9 s and put out later, by NOTIFYs with those versions after a first with 1.
+func lamp(lit int, out history.Time, dark int) change {
+	return func(h *history.History) {
+		h.Lamps = []history.Lamp{{From: 1, Watcher: "watcher", Phone: "phone", Status: 200}}
+		for i, g := range []glow{{1, nil, 1}, {lit, []string{"confirmed"}, 9}, {dark, nil, out}} {
+			body := fmt.Sprintf(`<dialog-info version="%d"><dialog><state>%s</state></dialog></dialog-info>`, g.Version, append(g.States, "terminated")[0])
+			receive(sip(g.at, "watcher", "lamp", fmt.Sprint(i+1, " NOTIFY"), 0, body, "Event: dialog"))(h)
+		}
+	}
+}
+
 // calm takes the fault away.
 func calm(then change) change {
 	return func(h *history.History) {
@@ -266,6 +277,7 @@ var breaches = map[string][]change{
 	"records: status and silence are the call's": {
 		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), calm(records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))),
 	},
+	"lamps: a busy lamp follows its phone": {lamp(1, 41, 3), lamp(2, 30, 3), lamp(2, 46, 3), lamp(2, 41, 2)},
 	"secret: a retired one is refused": {func(h *history.History) {
 		h.Commands = append(h.Commands, history.Command{Args: []string{"list"}, Wrong: true})
 	}},
@@ -423,6 +435,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a hang-up whose anchors' server was down":     listening("s2"),
 		"a carrier's audio at both ports as it moves":  copiedUntil(30, 1),
 		"an address that comes home as a drain begins": drainedSince(29.99),
+		"a lamp":                          lamp(2, 41, 3),
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
 		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),

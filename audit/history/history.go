@@ -44,6 +44,7 @@ type History struct {
 	Registrations []Registration `json:"registrations,omitempty"`
 	Surges        []Span         `json:"surges,omitempty"` // one tenant asked for more calls than a server can set up
 	Attempts      []Attempt      `json:"attempts,omitempty"`
+	Lamps         []Lamp         `json:"lamps,omitempty"`
 	Commands      []Command      `json:"commands,omitempty"`
 	Finished      Time           `json:"finished,omitempty"`
 }
@@ -207,6 +208,14 @@ type Attempt struct {
 	Emergency  bool   `json:"emergency,omitempty"`
 	Status     int    `json:"status"` // 0 for none
 	RetryAfter string `json:"retry_after,omitempty"`
+}
+
+// Lamp is a subscription to a phone's busy lamp. A party watches one phone at most.
+type Lamp struct {
+	From    Time   `json:"from"`
+	Watcher string `json:"watcher"`
+	Phone   string `json:"phone"`
+	Status  int    `json:"status"` // the response to SUBSCRIBE
 }
 
 // Registration is one REGISTER with its challenge, from sending to the final response.

@@ -82,6 +82,7 @@ func (h *History) read(path string) error {
 		h.Registrations = append(h.Registrations, line.Registrations...)
 		h.Surges = append(h.Surges, line.Surges...)
 		h.Attempts = append(h.Attempts, line.Attempts...)
+		h.Lamps = append(h.Lamps, line.Lamps...)
 		h.Commands = append(h.Commands, line.Commands...)
 	}
 	return nil

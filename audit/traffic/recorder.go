@@ -77,7 +77,24 @@ func Start(ctx context.Context, options Options) (*Recorder, error) {
 		r.background.Go(func() { r.surger.busy.StayRegistered(r.life, registerSeconds) })
 	}
 	agent.Sleep(ctx, time.Second)
+	if !r.Fixed { // at a fixed address that is lost, a lamp stands still
+		r.watchLamps()
+	}
 	return r, nil
+}
+
+// watchLamps has a quarter of the phones each watch the next, which is at another address.
+func (r *Recorder) watchLamps() {
+	var subscribing sync.WaitGroup
+	defer subscribing.Wait()
+	for _, t := range r.tenants {
+		for n := 0; n+1 < len(t.phones); n += 4 {
+			subscribing.Go(func() {
+				status := t.phones[n].Watch(t.uri(t.phones[n+1].User))
+				r.Client.Log.Add(history.History{Lamps: []history.Lamp{{From: history.Now(), Watcher: t.phones[n].Name, Phone: t.phones[n+1].Name, Status: status}}})
+			})
+		}
+	}
 }
 
 // Announce tells the parties when the next fault comes, so that many of them act just then.

@@ -180,7 +180,14 @@ func (q *Queue) change(now time.Time, event func()) {
 		call.Admit()
 	}
 	for q.tenants.waiting > maxWaiting || q.overloaded && !q.paused && q.tenants.tooMany() {
-		q.refuse(q.tenants.takeHeaviest(), now)
+		q.refuse(q.tenants.reject(q.tenants.heaviest()), now)
+	}
+	for q.overloaded && !q.paused {
+		t := q.tenants.passedOver(now)
+		if t == nil {
+			break
+		}
+		q.refuse(q.tenants.reject(t), now)
 	}
 }
 

@@ -125,6 +125,23 @@ func TestASurgeCostsOnlyItsOwnTenant(t *testing.T) {
 	}
 }
 
+func TestWhenAllTenantsAskForTooMuchEachRefusalIsQuick(t *testing.T) {
+	const lasting, capacity = time.Minute, 800
+	s := newServer(capacity, 20*time.Millisecond)
+	var tenants []*tally
+	for i := range 100 {
+		tenants = append(tenants, s.offer(fmt.Sprint(i), 0.6*capacity/float64(i+1), lasting))
+	}
+	s.loop.Advance(lasting + time.Second)
+	var all tally
+	for _, tenant := range tenants {
+		all.setups, all.refusals = append(all.setups, tenant.setups...), append(all.refusals, tenant.refusals...)
+	}
+	if rate := float64(len(all.setups)) / lasting.Seconds(); rate < 0.95*capacity || p99(all.refusals) > 60*time.Millisecond {
+		t.Errorf("it set up %.0f calls a second, and refused in %v at p99", rate, p99(all.refusals))
+	}
+}
+
 func TestAStallOrABurstRefusesNothing(t *testing.T) {
 	s := newServer(1000, 5*time.Millisecond)
 	steady := s.offer("steady", 600, 20*time.Second)

@@ -15,6 +15,8 @@ const (
 	surplus, recovery = 1.1, 1.07
 	// In overload as many calls wait as are set up in shortWait, or leastWaiting.
 	shortWait, leastWaiting = 30 * time.Millisecond, 8
+	// No call of a heavy tenant then waits for longer than heavyWait.
+	heavyWait = 50 * time.Millisecond
 	// A light tenant has had under half as many calls as the heaviest. Its calls may fill lightRoom times the queue that a heavy one's may.
 	lightRoom = 12
 )
@@ -67,8 +69,7 @@ func (ts *tenants) takeLightest() Call {
 	return ts.take(t)
 }
 
-func (ts *tenants) takeHeaviest() Call {
-	t := ts.heaviest()
+func (ts *tenants) reject(t *tenant) Call {
 	if ts.heavy(t) {
 		t.refused++
 	}
@@ -80,6 +81,16 @@ func (ts *tenants) heaviest() *tenant {
 }
 
 func (ts *tenants) heavy(t *tenant) bool { return 2*t.load() >= ts.most }
+
+// passedOver returns a heavy tenant whose oldest call has waited too long for a quick refusal to come later, or nil.
+func (ts *tenants) passedOver(now time.Time) *tenant {
+	for _, t := range ts.queued {
+		if ts.heavy(t) && now.Sub(t.calls[0].At) > heavyWait {
+			return t
+		}
+	}
+	return nil
+}
 
 // tooMany reports whether more calls wait than an overloaded server lets.
 func (ts *tenants) tooMany() bool {

@@ -62,7 +62,8 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(sync, m.health.stall())
 		silent := (!alive || stalled) && time.Since(since) > patience
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
-		vacant := alive && heard.Leader != leader.ID || !known && r.followed()
+		// A report from before its election says the same, and a busy member may be slow to give a newer one.
+		vacant := alive && heard.Leader != leader.ID && heard.at.After(since) || !known && r.followed()
 		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
 			continue
 		}

@@ -108,10 +108,13 @@ func (t *thread) freeze(d time.Duration) {
 	t.frozen++
 	t.scheduler.after(d, func() {
 		t.frozen--
-		t.urgent, t.backlog = nil, append(t.urgent, t.backlog...)
-		for t.running() && len(t.backlog) > 0 {
-			next := t.backlog[0]
-			t.backlog = t.backlog[1:]
+		for t.running() && len(t.urgent)+len(t.backlog) > 0 {
+			queue := &t.backlog
+			if len(t.urgent) > 0 {
+				queue = &t.urgent
+			}
+			next := (*queue)[0]
+			*queue = (*queue)[1:]
 			next()
 		}
 	})

@@ -15,7 +15,6 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/lab/network/networktest"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/localcluster"
 	"stayline/internal/provision/directory"
@@ -52,7 +51,7 @@ func isolated(t *testing.T, programs ...string) bool {
 		}
 	}
 	t.Parallel()
-	return networktest.Inside(t)
+	return nettest.Rerun(t, network.Isolate)
 }
 
 func newSite(t *testing.T, mode config.AddressMode) *site {

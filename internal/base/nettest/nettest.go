@@ -2,7 +2,7 @@
 package nettest
 
 import (
-	"errors"
+	"bytes"
 	"os"
 	"os/exec"
 	"regexp"
@@ -16,28 +16,42 @@ import (
 
 const insideVariable = "STAYLINE_TEST_NAMESPACE"
 
-// Isolate runs the calling top-level test again, in a process with user and network namespaces of its own
-// and loopback up. It returns true in that process, where the test should go on, and false in the first.
+// Isolate is Rerun in parallel with other tests, with user and network namespaces of its own and loopback up.
 func Isolate(t *testing.T) bool {
 	t.Helper()
-	if os.Getenv(insideVariable) == t.Name() {
+	inside := Rerun(t, func(command *exec.Cmd) {
+		t.Parallel()
+		command.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+			UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+		}
+	})
+	if inside {
 		Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
+	}
+	return inside
+}
+
+// Rerun runs the calling top-level test again, in a process that isolate gives its namespaces. It returns true in
+// that process, where the test should go on. In the first it takes over the result, and returns false.
+func Rerun(t *testing.T, isolate func(*exec.Cmd)) bool {
+	t.Helper()
+	if os.Getenv(insideVariable) == t.Name() {
 		return true
 	}
-	t.Parallel()
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	command.Env = append(os.Environ(), insideVariable+"="+t.Name())
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
-	}
+	isolate(command)
 	output, err := command.CombinedOutput()
-	if _, ran := errors.AsType[*exec.ExitError](err); err != nil && !ran {
+	if command.ProcessState == nil {
 		t.Skipf("this user may not make namespaces: %v", err)
 	}
 	t.Logf("%s", output)
 	Must(t, err)
+	if bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")) {
+		t.SkipNow()
+	}
 	return false
 }
 

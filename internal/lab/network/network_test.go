@@ -13,7 +13,6 @@ import (
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/endpoint/udp"
 	"stayline/internal/lab/network"
-	"stayline/internal/lab/network/networktest"
 )
 
 // floating is on every host's link.
@@ -76,7 +75,7 @@ func (l *lan) arrive(from, to *net.UDPConn, count int) (came int) {
 }
 
 func TestCuts(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	l := newLAN(t, network.Config{SiteRTT: 2 * time.Millisecond})
@@ -112,7 +111,7 @@ func TestCuts(t *testing.T) {
 
 // TestCutsHoldForFramesPutOnAPort also has the host start again, with a new port, while it is cut off.
 func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	l := newLAN(t, network.Config{})
@@ -155,7 +154,7 @@ func TestCutsHoldForFramesPutOnAPort(t *testing.T) {
 }
 
 func TestSitesAreApart(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	l := newLAN(t, network.Config{SiteRTT: 100 * time.Millisecond})
@@ -166,7 +165,7 @@ func TestSitesAreApart(t *testing.T) {
 }
 
 func TestAddressMovesLate(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	const move = 700 * time.Millisecond
@@ -198,7 +197,7 @@ func TestAddressMovesLate(t *testing.T) {
 }
 
 func TestCaptureSeesWhatACutDrops(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	l := newLAN(t, network.Config{})

@@ -12,13 +12,13 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/judge"
-	"stayline/internal/lab/network/networktest"
+	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
 )
 
 // The server has one address, so only the ports tell what needs a lease.
 func TestAWatchShowsTheJudgeWhatAFrozenServerSent(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	nettest.Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))

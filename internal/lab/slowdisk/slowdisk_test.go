@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"stayline/internal/lab/network/networktest"
+	"stayline/internal/base/nettest"
+	"stayline/internal/lab/network"
 	"stayline/internal/lab/slowdisk"
 )
 
 func TestSyncIsSlowAndDataArrives(t *testing.T) {
-	if !networktest.Inside(t) {
+	if !nettest.Rerun(t, network.Isolate) {
 		return
 	}
 	backing, dir := t.TempDir(), t.TempDir()

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
-	"stayline/internal/lab/network/networktest"
+	"stayline/internal/lab/network"
 	"stayline/internal/lab/slowdisk"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
@@ -23,7 +23,7 @@ import (
 // isolated reports whether the test should go on in this process, which then has its own mounts and loopback.
 func isolated(t *testing.T) bool {
 	t.Parallel()
-	inside := networktest.Inside(t)
+	inside := nettest.Rerun(t, network.Isolate)
 	if inside {
 		nettest.Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
 	}

@@ -16,7 +16,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/nettest"
-	"stayline/internal/lab/network/networktest"
+	"stayline/internal/lab/network"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/replica"
@@ -155,7 +155,7 @@ func newSite(t *testing.T) storetest.Site {
 // isolated reports whether the test should go on in this process, which then has its own mounts and loopback.
 func isolated(t *testing.T) bool {
 	t.Parallel()
-	inside := networktest.Inside(t)
+	inside := nettest.Rerun(t, network.Isolate)
 	if inside {
 		nettest.Must(t, netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stayline/audit/agent"
@@ -16,6 +17,8 @@ const (
 	busyExtension = "999"
 	// diallers is enough sockets that none overflows.
 	diallers = 64
+	// mostAttempts keeps a recorder that falls behind from drowning in its own retransmissions, which would silence its phones.
+	mostAttempts = 2500
 	// emergencyEvery is how often the surging tenant also dials the emergency number.
 	emergencyEvery = 200 * time.Millisecond
 )
@@ -58,8 +61,11 @@ func (r *Recorder) provisionSurger(file io.Writer) error {
 func (r *Recorder) Surge(ctx context.Context, address int) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
+	var open atomic.Int64
 	dial := func(n int, number string) {
+		open.Add(1)
 		attempts.Go(func() {
+			defer open.Add(-1)
 			attempt := r.surger.diallers[n%diallers].Attempt("sip:"+number+"@"+surgeDomain, r.Servers[address%len(r.Servers)])
 			attempt.Emergency = number != busyExtension
 			r.Client.Log.Add(history.History{Attempts: []history.Attempt{attempt}})
@@ -68,7 +74,9 @@ func (r *Recorder) Surge(ctx context.Context, address int) {
 	start, calls, emergencies := time.Now(), 0, 0
 	for agent.Sleep(ctx, time.Millisecond) {
 		for due := int(time.Since(start).Seconds() * r.SurgeRate); calls < due; calls++ {
-			dial(calls, busyExtension)
+			if open.Load() < mostAttempts {
+				dial(calls, busyExtension)
+			}
 		}
 		if time.Since(start) > time.Duration(emergencies)*emergencyEvery {
 			dial(emergencies, "911")

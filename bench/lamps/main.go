@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -101,6 +103,10 @@ func measure(ctx context.Context, t *town, victim *os.Process) error {
 		return err
 	}
 	fmt.Printf("%d phones registered and lit %d lamps in %.1f s\n", *phones, *phones**perPhone, time.Since(start).Seconds())
+	// The phones' own collector would otherwise stop their audio, which would count as silence.
+	runtime.GC()
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(4 << 30)
 	t.do(func() { t.calling = true; t.dial() })
 	time.Sleep(*period)
 	t.do(func() { t.report("undisturbed") })

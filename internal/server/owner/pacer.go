@@ -12,7 +12,7 @@ const (
 	// After that a turn takes leastPerTurn calls, or as many more as will end the work in mostTurns.
 	turnEvery    = 10 * time.Millisecond
 	leastPerTurn = 3
-	mostTurns    = 100
+	mostTurns    = 60
 )
 
 // pacer spreads the part of a takeover on which no audio waits: the re-INVITEs of calls whose

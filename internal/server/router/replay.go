@@ -33,6 +33,8 @@ const (
 // that did arrive comes again as a retransmission, which every call expects.
 type replaying struct {
 	kept []kept // Oldest first. When it is full, the oldest go.
+	// overdue are older still: requests from connections that have had no answer. Their senders wait for txn.Timeout.
+	overdue []kept
 	// copies has the digests of what came in the present suspension.
 	copies map[[sha256.Size]byte]bool
 	// reports has the last of each anchor from the present suspension, in which none can be sent.
@@ -123,8 +125,15 @@ func (r *Router) Detour() {
 func (r *Router) forgetKept() {
 	now := cmp.Or(r.Outages.SuspendedAt(), r.Now())
 	for len(r.kept) > 0 && (len(r.kept) > maxReplays || r.kept[0].to != 0 && r.kept[0].until.Before(now)) {
+		if k := r.kept[0]; k.to != 0 && k.message.SIP.Flow.Transport != sip.UDP && r.unanswered(k) {
+			r.overdue = append(r.overdue, k)
+		}
 		r.kept[0] = kept{}
 		r.kept = r.kept[1:]
+	}
+	for len(r.overdue) > 0 && (len(r.overdue) > maxReplays || now.Sub(r.overdue[0].at) > txn.Timeout) {
+		r.overdue[0] = kept{}
+		r.overdue = r.overdue[1:]
 	}
 }
 
@@ -156,6 +165,14 @@ func (r *Router) Gap(to ident.Incarnation) {
 
 func (r *Router) takeBack(lost func(kept) bool) {
 	r.forgetKept()
+	var again []kept
+	r.overdue = slices.DeleteFunc(r.overdue, func(k kept) bool {
+		if lost(k) && r.unanswered(k) {
+			again = append(again, k)
+		}
+		return lost(k)
+	})
+	r.kept = slices.Insert(r.kept, 0, again...)
 	for i, k := range r.kept {
 		if lost(k) {
 			r.kept[i].to = 0

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part/parttest"
+	"stayline/internal/sip"
 )
 
 const self, lost, heir ident.Incarnation = 1, 2, 3
@@ -68,5 +71,20 @@ func TestAClaimedCallGetsWhatWaitedAtOnce(t *testing.T) {
 	r.runs = true
 	if r.Arrived("call"); r.delivered != maxWaiting {
 		t.Errorf("it got %d messages", r.delivered)
+	}
+}
+
+// A phone on a connection sends its request once, however long the owner is out of reach.
+func TestAnUnansweredRequestFromAConnectionIsKeptUntilItsSenderGivesUp(t *testing.T) {
+	for after, again := range map[time.Duration]bool{8 * time.Second: true, 31 * time.Second: true, 33 * time.Second: false} {
+		r := newRig()
+		r.Routes.Learn("call", heir, 2)
+		r.loop.Advance(time.Second)
+		request := sipgo.NewRequest(sipgo.INVITE, sipgo.Uri{})
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: request, Data: []byte("INVITE"), Flow: sip.Flow{Transport: sip.TCP}, At: r.Now()}})
+		r.loop.Advance(after)
+		if r.Gap(heir); (len(r.sentTo) == 2) != again {
+			t.Errorf("after %v it had been sent to %v", after, r.sentTo)
+		}
 	}
 }

@@ -52,7 +52,14 @@ func (c *cluster) overload(ctx context.Context, lan *network.Network, town *town
 		_, err := lan.Cut(network.Cut{Hosts: []network.Host{crashedHost}, Cluster: true, Endpoints: true, Incoming: true, Outgoing: true})
 		crashed <- errors.Join(err, c.running[crashedHost].Process.Kill())
 	})
-	return errors.Join(run("one tenant and a crash", surge), <-crashed)
+	if err := errors.Join(run("one tenant and a crash", surge), <-crashed); err != nil {
+		return err
+	}
+	takeovers, err := c.client.Takeovers(ctx)
+	for _, t := range takeovers {
+		fmt.Printf("%s claimed %d calls of %s, %d ms after it had reopened their audio\n", t.SurvivorName, t.Calls, t.LostName, t.ClaimedAt.Sub(t.ListedAt).Milliseconds())
+	}
+	return err
 }
 
 // judgeOverload counts a call as lost if it was answered and anything but its caller's BYE ended it.

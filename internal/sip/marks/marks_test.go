@@ -65,7 +65,7 @@ func (s *keyValues) apply(txn store.Txn) store.Result {
 
 // world is servers 1 to n, of which the first holds the address.
 type world struct {
-	t        *testing.T
+	t        testing.TB
 	store    *keyValues
 	services map[ident.Incarnation]*Service
 	view     cluster.View
@@ -76,7 +76,7 @@ type world struct {
 }
 
 // newWorld's servers wait for a backup for as long as limit.
-func newWorld(t *testing.T, n int, limit time.Duration) *world {
+func newWorld(t testing.TB, n int, limit time.Duration) *world {
 	w := &world{t: t, store: &keyValues{entries: map[string]store.Entry{}}, services: map[ident.Incarnation]*Service{}}
 	w.view.Servers, w.view.Last = map[ident.Incarnation]cluster.Server{}, ident.Incarnation(n)
 	secret, ip := keys.NewSecret(), nettest.Loopback24(t).Addr()

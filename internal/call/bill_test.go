@@ -142,6 +142,21 @@ func TestMutedEndThatIgnoresOptionsKeepsItsCallAndItsBill(t *testing.T) {
 	}
 }
 
+func TestEndThatIgnoresOptionsNeedsNoReinviteOnceItsAudioIsBack(t *testing.T) {
+	for _, outage := range []func(*world, time.Duration){(*world).suspend, (*world).crash} {
+		scripted(t, func(w *world) {
+			a, _ := w.connect(w.phone("100"), outside, w.carrier("first"))
+			w.local = append(w.local, address(1).Addr())
+			w.lose(" OPTIONS\r\n")
+			w.wait(10 * time.Second)
+			outage(w, 3*time.Second)
+			w.wait(time.Minute)
+			expect(w, "that the call is up", a.State == calltest.Up, true)
+			expect(w, "the re-INVITEs", a.Reinvites, 0)
+		})
+	}
+}
+
 // The desk's BYE is held up between servers, and the carrier hangs up meanwhile.
 func TestRecordWaitsForAByeThatIsStillOnItsWay(t *testing.T) {
 	scripted(t, func(w *world) {

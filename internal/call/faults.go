@@ -43,6 +43,9 @@ func (s faults) adopted(e Adopted) {
 			} else {
 				s.On(l).Recovery().Interrupt(o)
 			}
+			if e.isLocal(l) && l.Life.Missing && l.State == leg.Up { // Its audio may spare it a re-INVITE.
+				s.Reports = append(s.Reports, l.Audio.Anchor)
+			}
 			l.Place.Counted = true
 			s.On(l).Recovery().TakeOver(raised)
 		}

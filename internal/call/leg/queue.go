@@ -136,8 +136,7 @@ func (q *Queue) tick(s Side) {
 	case txn.Resend:
 		if r.Method == sipgo.OPTIONS && s.State == Up { // Some ends ignore it, so a re-INVITE asks in place of a copy.
 			q.pop()
-			s.Reinvite.Wanted = true
-			s.Life.Insist()
+			s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
 			return
 		}
 		r.send(s)

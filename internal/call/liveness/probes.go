@@ -112,9 +112,12 @@ func (e *End) Probe(sparing bool) (reinvite bool) {
 	return true
 }
 
-// Insist notes that OPTIONS has gone unanswered, and that a re-INVITE follows. Only if that too goes unanswered is the
-// end Unresponsive, since some ignore OPTIONS.
-func (e *End) Insist() { e.probes.insisting = true }
+// Insist notes that OPTIONS has gone unanswered, and reports whether a re-INVITE must follow. Only if that too goes
+// unanswered is the end Unresponsive, since some ignore OPTIONS. Audio that has come meanwhile is answer enough.
+func (e *End) Insist() (reinvite bool) {
+	e.probes.insisting = e.Missing || !e.Flowing || e.probes.last.at.Sub(e.audio.lastAt) > closeEnough
+	return e.probes.insisting
+}
 
 // Trying takes a 100 Trying. It may be a proxy's and so proves nothing, but the way to the end is open.
 func (e *End) Trying() { e.probes.overdueAt = time.Time{} }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	starvedBy   = 60 * time.Millisecond
 	// A process that gets ownLoad of a core or more is late through its own work. Its heir would fare no better.
 	ownLoad = 0.5
+	// The scheduler wakes an idle process promptly however busy its core is. So a server that is set aside works for
+	// trialWork in each span, which is bad if that takes trialTime.
+	trialWork, trialTime = 10 * time.Millisecond, 100 * time.Millisecond
 )
 
 // starvation is whether other programs keep the server from a core.
@@ -40,6 +44,7 @@ type lateness struct {
 	behind    float64       // The share of the time.
 	overslept time.Duration // On average.
 	cores     float64       // Used by the whole process.
+	trial     time.Duration // How long trialWork took, if it was tried.
 }
 
 func (s *starvation) judge(l lateness) {
@@ -49,7 +54,7 @@ func (s *starvation) judge(l lateness) {
 		}
 		return *spans
 	}
-	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy))
+	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy), float64(l.trial)/float64(trialTime))
 	bad := over >= 1 && l.cores < ownLoad
 	s.late.Store(count(&s.calmSpans, over < 0.25) < starvedSpans)
 	if count(&s.badSpans, bad) >= starvedSpans {
@@ -63,20 +68,35 @@ func (s *starvation) judge(l lateness) {
 // watchCores measures on an ordinary goroutine, which is late even where there is no audio to be.
 func (r *Relay) watchCores(ctx context.Context) {
 	for ctx.Err() == nil {
-		began, used, naps := r.now(), processTime(), time.Duration(0)
+		began, used, naps := r.now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), time.Duration(0)
 		for ; r.now()-began < spanTime && ctx.Err() == nil; naps++ {
 			clock.Pause(ctx, napTime)
 		}
 		took := r.now() - began
-		r.hunger.judge(lateness{
+		measured := lateness{
 			behind:    float64(r.hunger.behind.Swap(0)) / float64(took) / float64(len(r.crew.lanes)),
-			overslept: took/max(1, naps) - napTime, cores: float64(processTime()-used) / float64(took),
-		})
+			overslept: took/max(1, naps) - napTime, cores: float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(took),
+		}
+		if routes := r.routes.Load(); routes.view.Servers[routes.self].Limping {
+			measured.trial = tryWork()
+		}
+		r.hunger.judge(measured)
 	}
 }
 
-func processTime() time.Duration {
+// tryWork returns how long a thread needs to get trialWork of a core, or about trialTime if that is less.
+func tryWork() time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began, enough := time.Now(), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)+trialWork
+	for cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < enough && time.Since(began) < trialTime {
+		continue
+	}
+	return time.Since(began)
+}
+
+func cpuTime(clockID int32) time.Duration {
 	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Every kernel has it.
+	_ = unix.ClockGettime(clockID, &used) // Every kernel has both.
 	return time.Duration(used.Nano())
 }

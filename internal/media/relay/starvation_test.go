@@ -9,16 +9,19 @@ func TestOnlyLastingLatenessThroughOtherProgramsIsStarvation(t *testing.T) {
 	calm, frozen := lateness{overslept: time.Millisecond, cores: 0.1}, lateness{behind: 1, overslept: 10 * time.Second}
 	crowded, dropping := lateness{overslept: 150 * time.Millisecond, cores: 0.01}, lateness{behind: 0.5, cores: 0.1}
 	overloaded := lateness{behind: 1, overslept: time.Second, cores: 1.9}
+	roomy, cramped := lateness{trial: trialWork, cores: 0.03}, lateness{overslept: time.Millisecond, trial: trialTime, cores: 0.01}
 	for name, test := range map[string]struct {
 		spans         []lateness
 		late, starved bool
 	}{
-		"calm":                 {[]lateness{calm, calm, calm}, false, false},
-		"a freeze":             {[]lateness{calm, frozen, calm, frozen, calm}, true, false},
-		"its own load":         {[]lateness{overloaded, overloaded, overloaded, overloaded}, true, false},
-		"idle among busy ones": {[]lateness{crowded, crowded, crowded}, true, true},
-		"audio that waits":     {[]lateness{dropping, dropping, dropping, calm}, true, true},
-		"the programs ended":   {[]lateness{dropping, dropping, dropping, calm, calm, calm}, false, false},
+		"calm":                  {[]lateness{calm, calm, calm}, false, false},
+		"a freeze":              {[]lateness{calm, frozen, calm, frozen, calm}, true, false},
+		"its own load":          {[]lateness{overloaded, overloaded, overloaded, overloaded}, true, false},
+		"idle among busy ones":  {[]lateness{crowded, crowded, crowded}, true, true},
+		"audio that waits":      {[]lateness{dropping, dropping, dropping, calm}, true, true},
+		"aside, with a core":    {[]lateness{roomy, roomy, roomy}, false, false},
+		"aside, woken promptly": {[]lateness{cramped, cramped, cramped}, true, true},
+		"the programs ended":    {[]lateness{dropping, dropping, dropping, calm, calm, calm}, false, false},
 	} {
 		var s starvation
 		for _, span := range test.spans {

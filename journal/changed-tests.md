@@ -83,3 +83,4 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The simulation blamed the cluster for a callee that timed out when a slow save ran into an outage of 30 s, or when the 200 to a caller with a late offer was lost just before one | Both are excused, since nothing may be acknowledged before it is saved. A story requires that both ends are then cleared and nothing is billed. A caller's start is excused less: only until a surviving anchor first heard it. |
 | A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/proofs.md. |
 | `TestRenumbersPayloadTypes` | Removed with `Spec.Renumber`, which nothing set. |
+| `TestMarksSkipNoHolder` and `TestMarksOfAnEarlierHolderAreNotUsed` wanted marks refused after any holder in between | The rule has changed: a holder gets nothing confirmed until the store has its own entry. The new tests want that, that the earlier marks are used if it died before, and that they are never used after it has had one mark confirmed. |

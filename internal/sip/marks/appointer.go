@@ -24,7 +24,9 @@ const (
 	// longestWait is for a failing backup that no other can replace. It outlasts the time in which the cluster
 	// replaces a server whose links are bad.
 	longestWait = 5 * time.Second
-	leasePoll   = 2 * time.Millisecond
+	// firstWait is how long after adoption phones wait for a tenure's first backup.
+	firstWait = 250 * time.Millisecond
+	leasePoll = 2 * time.Millisecond
 )
 
 // appointer decides which server is a tenure's backup, and has the store name it. It is one goroutine.
@@ -34,6 +36,8 @@ type appointer struct {
 	// named is the link whose replica the store names, and next the one that is to take its place. Either may be nil.
 	named, next  *link
 	failingSince time.Time // Zero while named works.
+	adoptedAt    time.Time // Zero until the tenure has the marks of all that it inherits.
+	entered      bool      // The store's entry is this tenure's, though it may name no backup.
 	serial       uint64
 	rests        map[ident.Incarnation]rest
 }
@@ -59,17 +63,22 @@ func (a *appointer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := a.tenure.service.latest.Load()
 		a.review(ctx, view.View)
-		var namedSlow, namedBroken, nextSlow, nextBroken, nextFilled <-chan struct{}
+		var namedSlow, namedBroken, nextSlow, nextBroken, nextFilled, adopted <-chan struct{}
 		if a.named != nil && a.failingSince.IsZero() {
 			namedSlow, namedBroken = a.named.slow, a.named.ctx.Done()
 		}
 		if a.next != nil {
 			nextSlow, nextBroken, nextFilled = a.next.slow, a.next.ctx.Done(), a.next.filled
 		}
+		if a.adoptedAt.IsZero() { // A replica named now would lack connections that the last holder's has.
+			nextFilled, adopted = nil, a.tenure.adopted
+		}
 		select {
 		case <-ctx.Done():
 		case <-review.C:
 		case <-view.outdated:
+		case <-adopted:
+			a.adoptedAt = time.Now()
 		case <-nextFilled:
 			next := a.next
 			a.next = nil
@@ -123,10 +132,13 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 		a.serial++
 		a.next = openLink(ctx, a.tenure, best, a.serial)
 	}
+	if !a.entered && !a.adoptedAt.IsZero() && (a.next == nil || time.Since(a.adoptedAt) > firstWait) {
+		a.name(ctx, nil)
+	}
 }
 
-// choose prefers a server that stays, then a steady one. Among equals it spreads the addresses by rendezvous
-// hashing, so that a server which comes or goes changes few backups.
+// choose prefers a server that stays, then one that is not the address's home and so its next holder, then a steady
+// one. Among equals it spreads the addresses by rendezvous hashing, so that a server which comes or goes changes few backups.
 func (a *appointer) choose(view *cluster.View) (best cluster.Server, found bool) {
 	var bestScore []uint64
 	for inc, server := range view.Servers {
@@ -134,7 +146,7 @@ func (a *appointer) choose(view *cluster.View) (best cluster.Server, found bool)
 			continue
 		}
 		sum := sha256.Sum256(append(a.tenure.address.IP.AsSlice(), server.Name...))
-		score := []uint64{count(!server.Draining), count(server.Steady), binary.BigEndian.Uint64(sum[:])}
+		score := []uint64{count(!server.Draining && !server.Limping), count(server.Name != a.tenure.address.Home), count(server.Steady), binary.BigEndian.Uint64(sum[:])}
 		if slices.Compare(score, bestScore) > 0 {
 			best, bestScore = server, score
 		}
@@ -175,7 +187,8 @@ func (a *appointer) name(ctx context.Context, l *link) {
 		a.named.dismiss()
 	}
 	unprotected.Add(float64(count(l == nil)) - float64(count(a.named == nil)))
-	a.named, a.failingSince = l, time.Time{}
+	a.named, a.failingSince, a.entered = l, time.Time{}, true
+	a.tenure.enter()
 	a.cfg.Log.Info("connections have a new backup", "address", a.tenure.address.IP, "epoch", a.tenure.address.Epoch, "backup", id.Backup)
 }
 
@@ -185,8 +198,8 @@ func (a *appointer) write(ctx context.Context, id replicaID) bool {
 	held := a.tenure.address
 	for {
 		stored, rev := read[cluster.Address](ctx, a.cfg.Store, held.Key())
-		// An heir that a fence names holds the address before the store shows that.
-		inherited := held.From != 0 && stored.Holder == held.From && stored.Epoch+1 == held.Epoch
+		// An heir that a fence names holds the address before the store shows that, or even the last heir.
+		inherited := held.From != 0 && rev != 0 && stored.Epoch < held.Epoch
 		if !inherited && (stored.Holder != held.Holder || stored.Epoch != held.Epoch) {
 			return false
 		}

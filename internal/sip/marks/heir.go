@@ -20,8 +20,8 @@ var ErrNoBackup = errors.New("the address had no backup, or that was lost too")
 // lookUp finds the replica that the last holder left. That holder can send nothing any more.
 func (t *Tenure) lookUp(ctx context.Context) {
 	defer close(t.lookedUp)
-	// Under an older epoch, a holder in between may have sent what these marks lack.
-	if id, _ := read[replicaID](ctx, t.service.cfg.Store, storeKey(t.address.IP)); id.Epoch+1 == t.address.Epoch {
+	// Holders in between have sent nothing, or the entry would be theirs.
+	if id, _ := read[replicaID](ctx, t.service.cfg.Store, storeKey(t.address.IP)); id.Epoch < t.address.Epoch {
 		t.inherited = id
 	}
 }

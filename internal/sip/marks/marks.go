@@ -1,10 +1,11 @@
 // Package marks keeps, in another server's memory, what the heir of an address needs to go on with its TCP and TLS
 // connections. That is one mark for each connection, whose content is the transport's affair.
 //
-// An heir may use a mark only if the holder can have sent nothing that the mark lacks. Three rules see to that:
+// An heir may use a mark only if the holder can have sent nothing that the mark lacks. Four rules see to that:
 //
-//   - The store names at most one backup for an address, with the holder's epoch. An heir asks only that backup,
-//     and only if the epoch is the one just before its own and the backup is not fenced.
+//   - The store names at most one backup for an address. An heir asks only that backup, and only if it is not fenced.
+//   - A holder confirms no mark before it has replaced the store's entry with its own. So if it dies first, the
+//     earlier holder's marks are still good for the next.
 //   - A holder confirms a mark only once every backup has it that the store names, or may come to name. It goes on
 //     without a backup only after the store has stopped naming it, or has fenced it.
 //   - A backup confirms nothing more once an heir has asked it.

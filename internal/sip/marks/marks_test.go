@@ -116,6 +116,11 @@ func (w *world) pass(to ident.Incarnation, epoch ident.Epoch) {
 
 // hold shows the address in every view, whatever the store says, and has its holder serve it.
 func (w *world) hold(address cluster.Address) {
+	w.beginAdopting(address)
+	w.tenure.Adopted()
+}
+
+func (w *world) beginAdopting(address cluster.Address) {
 	w.address = address
 	w.change(address.Holder, func(*cluster.Server) {})
 	ctx, end := context.WithCancel(w.t.Context())
@@ -282,13 +287,52 @@ func TestADrainingBackupIsReplacedWithoutAGap(t *testing.T) {
 	w.wantInherited("meanwhile", "kept")
 }
 
-func TestMarksSkipNoHolder(t *testing.T) {
+func TestMarksOutliveHoldersThatSentNothing(t *testing.T) {
+	w := newWorld(t, 4, patience)
+	w.put(1, "first")
+	w.put(2, "second")
+	w.awaitBackup(anyServer)
+	w.end()
+	// The holder of epoch 2 never ran, and that of epoch 3 dies halfway through its adoption.
+	w.beginAdopting(cluster.Address{IP: serviceIP, Holder: 3, Epoch: 3, From: 2})
+	w.wantInherited("second", "first")
+	w.wantUnconfirmed(w.put(3, "second, and more"))
+	w.end()
+	w.hold(cluster.Address{IP: serviceIP, Holder: 4, Epoch: 4, From: 3})
+	w.wantInherited("second", "first")
+	w.wantConfirmed(w.put(4, "second, and something else"))
+}
+
+func TestMarksSkipNoHolderThatHasSent(t *testing.T) {
 	w := newWorld(t, 3, patience)
 	w.put(1, "stale")
 	w.awaitBackup(anyServer)
 	w.end()
-	w.pass(2, 3)
+	// The next holder sees no other server, and so has no backup.
+	alone := cluster.View{Servers: map[ident.Incarnation]cluster.Server{2: w.view.Servers[2]}}
+	w.services[2].SetView(&alone)
+	address := cluster.Address{IP: serviceIP, Holder: 2, Epoch: 2, From: 1}
+	w.store.writable.Lock()
+	w.tenure = w.services[2].Hold(t.Context(), address)
+	w.tenure.Adopted()
+	confirmed := w.put(1, "fresh")
+	w.wantUnconfirmed(confirmed)
+	w.store.writable.Unlock()
+	w.wantConfirmed(confirmed)
+	w.services[2].Close()
+	w.pass(3, 3)
 	w.wantInherited()
+}
+
+func TestTheHomeOfAnAddressIsNotItsBackup(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	for epoch, home := range []ident.Incarnation{2, 3} {
+		w.end()
+		w.hold(cluster.Address{IP: serviceIP, Holder: 1, Epoch: ident.Epoch(epoch + 2), From: 2, Home: w.view.Servers[home].Name})
+		if got := w.awaitBackup(anyServer).id.Backup; got == home {
+			t.Errorf("the backup is %d, to which the address goes next", got)
+		}
+	}
 }
 
 func TestPhonesWaitOnlyAWhileForABackupThatNoneCanReplace(t *testing.T) {

@@ -17,10 +17,14 @@ type Tenure struct {
 	// lookedUp is closed once inherited has the last holder's entry in the store, which this one overwrites.
 	lookedUp  chan struct{}
 	inherited replicaID
+	// adopted is closed once the tenure has a mark of its own for each connection that goes on.
+	adopted chan struct{}
 
 	mu    sync.Mutex
 	marks table
 	last  uint64 // The number of the latest change.
+	// entered says that the store's entry is this tenure's. Until then nothing is confirmed.
+	entered bool
 	// links are the backups that must confirm each mark.
 	links   []*link
 	waiting []waiter // In order of number.
@@ -32,9 +36,9 @@ type waiter struct {
 	confirmed chan struct{}
 }
 
-// Hold keeps a backup for an address until ctx ends.
+// Hold keeps a backup for an address until ctx ends. Adopted must follow.
 func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
-	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), marks: table{}}
+	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), adopted: make(chan struct{}), marks: table{}}
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(s.ctx, cancel)
 	s.workers.Go(func() {
@@ -46,6 +50,9 @@ func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
 	return t
 }
 
+// Adopted is called once, when every connection that goes on from an earlier holder has been Put.
+func (t *Tenure) Adopted() { close(t.adopted) }
+
 // Put replaces a connection's mark. What the mark describes may be sent once the channel is closed, which may
 // never happen if the address is lost meanwhile.
 func (t *Tenure) Put(mark Mark) <-chan struct{} {
@@ -53,7 +60,7 @@ func (t *Tenure) Put(mark Mark) <-chan struct{} {
 	defer t.mu.Unlock()
 	t.change(mark)
 	confirmed := make(chan struct{})
-	if len(t.links) == 0 {
+	if t.entered && len(t.links) == 0 {
 		close(confirmed)
 	} else {
 		t.waiting = append(t.waiting, waiter{t.last, time.Now(), confirmed})
@@ -108,6 +115,14 @@ func (t *Tenure) leave(l *link) {
 	t.release()
 }
 
+// enter notes that no heir can get an earlier holder's marks any more.
+func (t *Tenure) enter() {
+	t.mu.Lock()
+	t.entered = true
+	t.mu.Unlock()
+	t.release()
+}
+
 // release ends the wait for the marks that every link has confirmed.
 func (t *Tenure) release() {
 	t.mu.Lock()
@@ -116,7 +131,7 @@ func (t *Tenure) release() {
 	for _, l := range t.links {
 		confirmed = min(confirmed, l.confirmed.Load())
 	}
-	for len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
+	for t.entered && len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
 		close(t.waiting[0].confirmed)
 		confirmTime.Observe(time.Since(t.waiting[0].since).Seconds())
 		t.waiting = t.waiting[1:]

@@ -85,6 +85,8 @@ func (b *memoryBackup) Inherit(_ context.Context, each func(marks.Mark)) error {
 	return nil
 }
 
+func (*memoryBackup) Adopted() {}
+
 func (b *memoryBackup) locked(f func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -562,22 +564,21 @@ func TestWithoutMarksConnectionsAreReset(t *testing.T) {
 	p.wantResetFor(noBackup)
 }
 
-func TestMarksOfAnEarlierHolderAreNotUsed(t *testing.T) {
+func TestMarksOutliveAnHeirThatGotNoneOfItsOwnConfirmed(t *testing.T) {
 	r := newCrashRig(t)
 	if r == nil {
 		return
 	}
 	p := r.newPhone("phone", &tls.Config{})
-	stale := r.crash()
-	r.takeOver(stale, func() {})
-	r.Send(p.notice("old"))
-	p.want("old")
+	left := r.crash()
+	r.takeOver(left, func() { p.setFate(lostMark) })
+	await(t, r.site(nearEnd).arrivals.settled)
+	r.Send(p.notice("never sent"))
+	p.awaitMark("the sealed message", func(mark parcel) bool { return len(mark.TCP.Unacknowledged) > 0 })
 	r.crash()
-	r.takeOver(stale, func() {})
+	r.takeOver(left, func() {})
 	r.Send(p.notice("new"))
-	await(t, r.failures)
-	p.send(ping)
-	p.wantReset()
+	p.want("new")
 }
 
 func TestAnOldCipherIsResetAndCounted(t *testing.T) {

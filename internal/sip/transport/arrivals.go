@@ -51,9 +51,15 @@ func newArrivals(s *site, inherits bool) *arrivals {
 	if r.tally.reset = map[obstacle]int{}; inherits {
 		r.awaited = map[*stream]string{}
 	} else {
-		close(r.settled)
+		r.settle()
 	}
 	return r
+}
+
+func (r *arrivals) settle() {
+	if close(r.settled); r.site.backup != nil {
+		r.site.backup.Adopted()
+	}
 }
 
 // inherit adopts every connection that has a mark.
@@ -125,7 +131,8 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 	defer r.mu.Unlock()
 	c := s.streams[a.Flow.Ports()]
 	_, awaited := r.awaited[c]
-	if a.Epoch+1 != s.epoch || r.seen[a.Flow] || c != nil && !awaited || s.packed || s.ctx.Err() != nil {
+	current := a.Epoch+1 == s.epoch || a.adopted && a.Epoch < s.epoch
+	if !current || r.seen[a.Flow] || c != nil && !awaited || s.packed || s.ctx.Err() != nil {
 		a.discard()
 		return nil
 	}
@@ -199,7 +206,7 @@ func (r *arrivals) next() (*stream, *arrival) {
 		*queue = nil
 	}
 	if r.running = false; r.awaited == nil && !r.isSettled() {
-		close(r.settled)
+		r.settle()
 		r.report()
 		if r.tally.unbacked || len(r.tally.reset) > 0 {
 			r.site.t.group.Go(r.site.letReset)

@@ -19,7 +19,8 @@ const maxParcel = 96 << 10
 // packs one when the address leaves. Against a crash it keeps one on a backup server, as the connection's mark.
 type parcel struct {
 	Flow sip.Flow `cbor:"1,keyasint"`
-	// Epoch is the address's. Only the very next holder may use the parcel: a later one cannot know what was sent since.
+	// Epoch is the address's. Only the very next holder may use a packed parcel: a later one cannot know what was sent
+	// since. For a mark, the Backup sees to that.
 	Epoch     ident.Epoch      `cbor:"2,keyasint"`
 	TCP       tcprepair.State  `cbor:"3,keyasint"`
 	TLS       *tlsrecord.State `cbor:"4,keyasint,omitempty"`

@@ -60,6 +60,7 @@ type Backup interface {
 	Put(mark marks.Mark) (confirmed <-chan struct{})
 	Forget(connection uint64)
 	Inherit(ctx context.Context, each func(marks.Mark)) error
+	Adopted()
 }
 
 // Config is what a Transport needs. The callbacks come from any goroutine, also from inside Send, and must not block.

@@ -28,6 +28,15 @@ remember which phones changed in the last 15 to 30 s. The heir tells those lamps
 
 CSeq and the document's version rise by 65,536 for each epoch of the address, as in a call. RFC 4235 allows a gap in versions when each document is the full state.
 
+## What was measured
+
+[Performance](../docs/performance.md#lamps) has the runs. Undisturbed, the p99 is a quarter of the aim. Through a loss it is about 1.3 s, because the heir waits 0.3 s and then reads
+some 67,000 subscriptions, 500 at a time, and can tell none of them before it has read it. Reading faster would compete with the calls' claims. It was not tried.
+
+The worst silence was higher with lamps than without. The first guess was the benchmark's own collector, but switching that off left 78 to 186 ms against 63. Four more runs noted when
+each gap began. The gaps at the loss stayed under 80 ms. The longer ones, of up to 127 ms, came about 4.2 s later, in three of the four runs, and hit many calls at once.
+The suspect is the heir's collector, whose heap has just grown by those subscriptions. That is not confirmed.
+
 ## Pickup
 
 The picker's INVITE could have been routed to the ringing call as one more event. But its copies and its CANCEL hash to another call id, and would each need the same search, which

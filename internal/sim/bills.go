@@ -129,10 +129,10 @@ func (j *judge) answering(e *end) span {
 	if !e.Caller {
 		start.to = cmp.Or(e.confirmedAt, e.left())
 	}
-	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found {
+	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found && e.Caller {
 		start.to = trouble.to
 		for a := range j.anchorsOf(e) {
-			if e.Caller && a.removed && a.beganAt >= at {
+			if a.removed && a.beganAt >= at {
 				start.to = min(start.to, a.beganAt)
 			}
 		}

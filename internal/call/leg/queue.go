@@ -82,9 +82,14 @@ func (q *Queue) settle(s Side) {
 	} else {
 		r.Seq = s.Next()
 	}
-	r.Client = s.wire().begin(r.Method, r.Seq)
+	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
+		r.Next = s.Now.Add(txn.T1) // On any transport.
+	}
 	r.send(s)
 }
+
+// probes reports whether it is an OPTIONS in a call. Some ends ignore that, so a re-INVITE asks in place of a copy.
+func (r *request) probes(l *Leg) bool { return r.Method == sipgo.OPTIONS && l.State == Up }
 
 func (r *request) send(s Side) {
 	d, content := cmp.Or(r.Fork, &s.Dialog), r.Content
@@ -134,7 +139,7 @@ func (q *Queue) tick(s Side) {
 	}
 	switch r.Tick(s.Now) {
 	case txn.Resend:
-		if r.Method == sipgo.OPTIONS && s.State == Up { // Some ends ignore it, so a re-INVITE asks in place of a copy.
+		if r.probes(s.Leg) {
 			q.pop()
 			s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
 			return

@@ -35,7 +35,8 @@ some 67,000 subscriptions, 500 at a time, and can tell none of them before it ha
 
 The worst silence was higher with lamps than without. The first guess was the benchmark's own collector, but switching that off left 78 to 186 ms against 63. Four more runs noted when
 each gap began. The gaps at the loss stayed under 80 ms. The longer ones, of up to 127 ms, came about 4.2 s later, in three of the four runs, and hit many calls at once.
-The suspect is the heir's collector, whose heap has just grown by those subscriptions. That is not confirmed.
+The suspect is the heirs' collector. In a fifth run, with `GODEBUG=gctrace=1`, their live heaps grew to 150 MB, and about 4 s after the loss both collected at once for 100 ms, on all the
+cores that they shared with the phones. That run had no long gap, so the cause is not confirmed. Subscriptions without pointers would be the thing to try.
 
 ## Pickup
 

@@ -29,11 +29,13 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 	settings := transport.Config{
 		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset,
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
-	}
-	if settings.Floating {
-		settings.Backups = func(ctx context.Context, address cluster.Address) transport.Backup {
+		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.
+		Backups: func(ctx context.Context, address cluster.Address) transport.Backup {
+			if address.Fixed {
+				return nil
+			}
 			return in.marks.Hold(ctx, address)
-		}
+		},
 	}
 	if in.transport, err = transport.Start(in.ctx, settings); err == nil {
 		*closers = append(*closers, in.transport.Close)

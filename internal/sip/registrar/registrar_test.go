@@ -15,6 +15,21 @@ import (
 	"stayline/internal/sip/siptest"
 )
 
+func TestARegistrationOutwaitsALedgerThatIsTooBusy(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	w.outageEnds = w.Now().Add(500 * time.Millisecond)
+	for busy := false; !busy; {
+		ledger.Submit(w.sessions[x], ledger.Usual, &ledger.Hold{Address: x}, func(_ ledger.Done, err error) { busy = busy || err != nil })
+	}
+	w.ask(p, contact)
+	if w.Advance(400 * time.Millisecond); len(w.sent) != 0 {
+		t.Fatalf("answered before the ledger had it:\n%s", w.sent[0].Data)
+	}
+	if w.Advance(time.Second); w.answer().StatusCode != sipgo.StatusOK || w.writes != 1 {
+		t.Fatalf("%d after %d writes", w.answer().StatusCode, w.writes)
+	}
+}
+
 func TestStoredOnceBeforeThe200(t *testing.T) {
 	w, p := newWorld(t), phoneAt(x, 4000)
 	w.outageEnds = w.Now().Add(1500 * time.Millisecond)

@@ -54,6 +54,7 @@ type world struct {
 	sent            []sip.Packet
 	reads, writes   int
 	outageEnds      time.Time
+	sessions        map[netip.Addr]*ledger.Session
 	sequence        sip.Sequence
 	closed, awaited sip.Flow
 	resets          map[sip.Flow]sip.Sequence
@@ -72,6 +73,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{
 		Loop: looptest.New(), t: t, store: memory.New(), Log: ledgertest.New(), dir: dir, secret: keys.NewSecret(),
 		holders: map[netip.Addr]*registrar.Registrar{}, resets: map[sip.Flow]sip.Sequence{}, keptAlive: map[string]int{},
+		sessions: map[netip.Addr]*ledger.Session{},
 	}
 	w.takeOver(x)
 	w.takeOver(y)
@@ -86,7 +88,7 @@ func (w *world) takeOver(ip netip.Addr) {
 	_, _ = w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: store.WriterKey(self)}}})
 	session := ledger.NewSession(w.t.Context(), ledger.SessionConfig{Log: w, Self: self, Run: 1, Uptime: func() time.Duration { return w.Now().Sub(began) }})
 	result, _ := w.store.Do(w.t.Context(), store.Txn{Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}})
-	address.Rev = result.Rev
+	address.Rev, w.sessions[ip] = result.Rev, session
 	w.holders[ip] = registrar.New(registrar.Config{
 		Loop: w, Ledger: session, Store: w.store.Session(w.t.Context(), self), Flows: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(w.secret, self),
 		Send: func(p sip.Packet) { w.sent = append(w.sent, p) }, Rand: rand.New(rand.NewPCG(1, 2)), Log: slog.New(slog.DiscardHandler),

@@ -68,12 +68,12 @@ shows long before TCP's 200 ms timeout.
 All packets pass through a TUN device that loses and reorders them, and that fails the test if any offset of a stream ever carries two different bytes. It was run several hundred times on a machine with a load over 100.
 
 `FuzzAgainstCryptoTLS` gives the record layer and `crypto/tls` the same records under the same keys. It found two differences under TLS 1.3: an empty handshake record was accepted,
-and `user_canceled` ended the connection. After those, 57,000 inputs found none. Neither the record layer nor the marks have had an outside review.
+and `user_canceled` ended the connection. After those, 57,000 inputs found none. [A review](review-of-adoption.md) found two faults in the marks.
 
 ## Result
 
 [Performance](../docs/performance.md#connections) has the figures. Every called phone rang and no connection was reset. Two aims were missed. In one run of three, phones in a call took 149 ms, when the whole takeover was slow.
-And a mark takes 2 to 4 ms at p99, against the aim of 1. Its median is under 0.5 ms, so the tail is probably the wait for a core at two servers on one busy machine. That was not traced, and it has not been measured on separate machines.
+And a mark takes 2 to 4 ms at p99, against the aim of 1. Its median is under 0.5 ms, so the tail is probably the wait for a core at two servers on one busy machine. [The review](review-of-adoption.md#why-a-mark-is-slow-at-p99) bears that out. It has not been measured on separate machines.
 
 ## Left as it is
 

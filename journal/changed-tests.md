@@ -5,10 +5,65 @@ was read by [the audit](audit.md), a model that had not made the change.
 
 ## Changed with format 2
 
-| Test | Change and reason |
+Another model, which had made none of these changes, read their differences and gave the verdicts.
+
+| It was | Now | Verdict |
+|---|---|---|
+| `TestLabSharesAgainstARunningCluster` | It wanted `void` for a run without one share's log. Since `fail` outranks `void`, a starved run gives `fail` there. It now wants the missing log named, and `void` whenever the whole run passed. | As strict |
+| `TestDeletingLeavesNothingBehind`, `TestANumberMovesBetweenTenants` | The behaviour changed on purpose: a deleted tenant leaves its date, and a move must be asked for. All else is still compared. | As strict |
+| Two tests wanted an encrypted end to hear one SSRC through a takeover | They want a new one from each holder, and every packet still decrypted. The test of keystreams now lets a peer repeat any number across a takeover. | Stricter on keystreams |
+| The latch's tests let one packet from the SDP's port, or after a hold, take a phone's latch | It takes five in sequence, and the SDP's port wins only in the first second. | Stricter |
+| `TestHolderThatCannotBeReachedDoesNotCostTheCall` required a hold to be confirmed within 5 s although the audio still passed | It requires that the hold is not confirmed until the holder has cut the audio, that it then is, and that the call lives. | Stricter. The old test required the leak. |
+| `TestListOfAnOfferedCallReopensNothing` waited for the record, which came with the save of the call's end | It waits for that save. The record now waits for the frozen holder. | As strict |
+| Simulated bills were excused 1.5 s for a lost ACK, and any excess up to a second fault | Neither is excused. | Stricter |
+| `TestPhoneThatLosesItsAnchorWaitsOutNoRetryAfter` had the phone refuse one re-INVITE | It refuses two, since a first 500 that may have overtaken an ACK is now tried again at once. A simulated cascade had passed only when the two datagrams kept their order. | As strict |
+| `TestRecordsOutliveACrashOfTheForcedMember` closed the forced member's client | It runs that member without its archive. The ledger needs the client, and has its fork before any record. | As strict |
+| `TestStoredOnceBeforeThe200` had the store answer that it was busy | The ledger answers late. A session is busy only when 65,536 requests wait. | **Weaker**: nothing tested the retry. A test with a full session now does. |
+| A list of many reads from a distant store was tested on bindings by address | On calls. A page of bindings is now one read. | As strict |
+| The lease's tests ran at the default, and wanted a suspicion no sooner than a third of a lease | They run at 160 ms as before, the first also at 10 and 30, and want it no sooner than half a lease less one renewal. A stretched lease may take ten minutes to return, not five seconds. | **Weaker**: only the first ran at the shipped 30 ms. Seven more now run at both lengths. The ten minutes are the new rule. |
+| Two tests of the gate covered its background refresh, and one of the warden its excuses for a slow server | That code is gone. Tests of the extender, of a hung audio thread and of the server's excuses take their place. | As strict |
+| The tests on real clusters used the default lease | They name the same 160 ms. | **Weaker**, and right: a busy machine would fail them by chance. The scenarios run at 30 ms. |
+| The test of an end that leaves a lost fixed address answered whichever of two flows rang first | It answers the one that its story needs. | As strict |
+| A server with 64 ends could send 20 probes in its first second | 50, since it now notices a cut in a third of a second. | **Weaker**, and right: it is the price of the new rule. |
+| `TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss` and the measurement `TestReconnectTimes` waited for a phone to reconnect after a loss | `TestConnectionsOutliveTheirServer` requires that baresip and linphone ring and hang up without reconnecting. `TestWithoutMarksConnectionsAreReset` covers the reset. | Stricter |
+| `FuzzStream` compared a framed message and its rest with the input | The framer now returns a size. It must lie within the input and the limit, and be the same for the message alone. | As strict |
+| An heir had to draw its address during its own write, and to leave the fence to others | That write is off the audio's path. It must hold the address before the store shows it, and not before the holder is quiet. A fence must name no suspected heir. | As strict |
+| The simulation's judge wanted each answered caller's own record to be answered | A pickup's own record has no legs, so its leg must be in exactly one other record, where its bill is checked as any other's. | As strict |
+| The digest test called `auth.Answer`; the CSV test took `from_name` for the last column | The same example runs through `auth.Challenges` beside two more. The column is named by its place. | As strict |
+| The simulation blamed the cluster for a callee that timed out when a slow save ran into an outage of 30 s, or when the 200 to a caller with a late offer was lost just before one | Both are excused, since nothing may be acknowledged before it is saved. A story requires that both ends are then cleared and nothing is billed. A caller's start is excused less: only until a surviving anchor first heard it. | **Slightly weaker**, and right for the time-outs. Stricter for the start. |
+| A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/proofs.md. | **Weaker**. See the allowances below. |
+| `TestRenumbersPayloadTypes` | Removed with `Spec.Renumber`, which nothing set. | Right |
+| `TestMarksSkipNoHolder` and `TestMarksOfAnEarlierHolderAreNotUsed` wanted marks refused after any holder in between | The rule has changed: a holder gets nothing confirmed until the store has its own entry. The new tests want that, that the earlier marks are used if it died before, and that they are never used after it has had one mark confirmed. | As strict: marks are still refused after a holder that has sent. |
+| The simulation's seeds drew the default lease, among others | They draw 160 ms in its place. | **Weaker**: no seed ran at the shipped 30 ms. `TestSeedsAtTheDefaultLease` now does, and 2,000 seeds passed. |
+| `TestTakeoverOverSockets` had three grantors, and wanted no verdict of quiet before the victim's deadline | The warden's tests have real processes and one grantor, and want the gate shut by then. | **Slightly weaker**: a majority is tested only on the virtual clock and in whole clusters. |
+| Two tests of congestion at the store | That rule is gone. `server/admission` tests the queue that took its place, and `server/edge` the 503. | As strict |
+| The tests of claims, of a loss in a large cluster and of a dead server's warden | They have moved to `server/owner`, `server/takeover` and `cluster/warden`. | Still there. Their new assertions were not compared line by line. |
+| The mutant whose root takes a fenced writer was caught at every step of one story | The seeds catch it, since calls no longer write to the root. | As strict |
+| The simulation wanted no key of a limit left over | It wants no call left. The counts are an index of the calls. | **Slightly weaker**: a count that leaks is left to the ledger's own tests. |
+| Lab: a false takeover was only listed, a ringing call could be dropped in any fault, and a fault excused every later reconnection | A false takeover fails the run. The fault must have touched the call, and excuses a phone only until it has registered again. | Stricter |
+| Lab: `void` outranked `fail` | The other way round. Without a share's log, a record of an unknown call is not counted. | Stricter. Such a run cannot pass. |
+| Lab and audit: a lease could stretch to four times its setting | Or to 640 ms, if that is more. The lab still holds a server to the lease that it was granted. | As strict at the default. **Weaker** in the audit for a shorter setting. |
+| Scenarios | Their phones have up to seven more quirks, and no limit has changed. `connections` freezes a server first, since after two losses that took the majority. | Stricter |
+| The audit's own short run failed on any finding | It ignores the rules that have a time limit. | **Weaker**, and right for a test that shares its machine. But stale audio and two senders at one address are among them, so only a full audit judges those. |
+| Audit: a carrier that moves its audio may get a packet at both ports | Only from one source, and until its re-INVITE has been accepted. | **Slightly weaker**, and right |
+| Waits of 10 and 20 s in the relay's and the transport's tests | 30 and 40 s | As strict. They bound no latency. |
+
+### The allowances for bills
+
+Each was held against [the rule](../docs/call-records.md#the-billed-length). Five were also taken out, alone and together, to see whether any seed needs them.
+
+| A bill may | Follows from the rule? |
 |---|---|
-| `TestLabSharesAgainstARunningCluster` | It wanted `void` for a run without one share's log. Since `fail` outranks `void`, a starved run gives `fail` there. It now wants the missing log named, and `void` whenever the whole run passed. |
-| `TestDeletingLeavesNothingBehind`, `TestANumberMovesBetweenTenants` | The behaviour changed on purpose: a deleted tenant leaves its date, and a move must be asked for. All else is still compared. |
+| leave out what no surviving anchor heard in a fault, start at the caller's first surviving packet, or end at a mute | Yes: that time is in doubt. |
+| be 0.5 s off for a lost BYE | Shorter, yes. Longer, no: time in doubt is then billed. The manual lists it as an error. |
+| start, for a callee, as late as our ACK | Yes, but the manual said that a callee's leg starts with its 200. Without any allowance for callees, about one seed in 75 is short, by up to 3.5 s in those read. The manual now lists that error. |
+| start, for a callee, as late as the end of any fault | **No**: by our ACK we had its sign. None of 10,000 seeds needed it, and it is **gone**. |
+| be short for 4.5 s after an address has moved | Yes, since a BYE may be a late copy. But it applies to planned moves too, where the manual promises 1 s. None of the usual 2,600 seeds needs it. It stays, as the server does doubt such a BYE. |
+| end when a fault began, for an end that we cleared during it | Only loosely: it ignores what that end's anchor heard. Seed 5324 needs it. It was not listed, and now is. |
+| last while a transferee waits for the transferor to be rung back | Yes. It was not listed, and now is. |
+
+The manual's known errors include two more bills that are too long: an end that goes just before its owner is lost, and a BYE that is lost twice. They contradict "time in doubt is not billed". The judge excuses
+neither, so it is stricter than the manual, and a new seed may fail on one.
 
 ## In force
 
@@ -61,26 +116,3 @@ was read by [the audit](audit.md), a model that had not made the change.
 | The store's tests tried a removal and a read until they worked | Once |
 | `TestTheStoreShrinksAgain` wrote while it waited | It is idle again |
 | The test of compaction allowed 1,900 and 1,400 MiB, and did not check how much history is kept | 1,300 and 800 again, with that check. A large store may again compact 60 times an hour, not 45. |
-| Two tests wanted an encrypted end to hear one SSRC through a takeover | They want a new one from each holder, and every packet still decrypted. The test of keystreams now lets a peer repeat any number across a takeover. |
-| The latch's tests let one packet from the SDP's port, or after a hold, take a phone's latch | It takes five in sequence, and the SDP's port wins only in the first second. |
-| `TestHolderThatCannotBeReachedDoesNotCostTheCall` required a hold to be confirmed within 5 s although the audio still passed | It requires that the hold is not confirmed until the holder has cut the audio, that it then is, and that the call lives. |
-| `TestListOfAnOfferedCallReopensNothing` waited for the record, which came with the save of the call's end | It waits for that save. The record now waits for the frozen holder. |
-| Simulated bills were excused 1.5 s for a lost ACK, and any excess up to a second fault | Neither is excused. |
-| `TestPhoneThatLosesItsAnchorWaitsOutNoRetryAfter` had the phone refuse one re-INVITE | It refuses two, since a first 500 that may have overtaken an ACK is now tried again at once. A simulated cascade had passed only when the two datagrams kept their order. |
-| `TestRecordsOutliveACrashOfTheForcedMember` closed the forced member's client | It runs that member without its archive. The ledger needs the client, and has its fork before any record. |
-| `TestStoredOnceBeforeThe200` had the store answer that it was busy | The ledger answers late. A session is busy only when 65,536 requests wait. |
-| A list of many reads from a distant store was tested on bindings by address | On calls. A page of bindings is now one read. |
-| The lease's tests ran at the default, and wanted a suspicion no sooner than a third of a lease | They run at 160 ms as before, the first also at 10 and 30, and want it no sooner than half a lease less one renewal. A stretched lease may take ten minutes to return, not five seconds. |
-| Two tests of the gate covered its background refresh, and one of the warden its excuses for a slow server | That code is gone. Tests of the extender, of a hung audio thread and of the server's excuses take their place. |
-| The tests on real clusters used the default lease | They name the same 160 ms. |
-| The test of an end that leaves a lost fixed address answered whichever of two flows rang first | It answers the one that its story needs. |
-| A server with 64 ends could send 20 probes in its first second | 50, since it now notices a cut in a third of a second. |
-| `TestAnIdlePhoneBehindNATReconnectsAfterAMachineLoss` and the measurement `TestReconnectTimes` waited for a phone to reconnect after a loss | `TestConnectionsOutliveTheirServer` requires that baresip and linphone ring and hang up without reconnecting. `TestWithoutMarksConnectionsAreReset` covers the reset. |
-| `FuzzStream` compared a framed message and its rest with the input | The framer now returns a size. It must lie within the input and the limit, and be the same for the message alone. |
-| An heir had to draw its address during its own write, and to leave the fence to others | That write is off the audio's path. It must hold the address before the store shows it, and not before the holder is quiet. A fence must name no suspected heir. |
-| The simulation's judge wanted each answered caller's own record to be answered | A pickup's own record has no legs, so its leg must be in exactly one other record, where its bill is checked as any other's. |
-| The digest test called `auth.Answer`; the CSV test took `from_name` for the last column | The same example runs through `auth.Challenges` beside two more. The column is named by its place. |
-| The simulation blamed the cluster for a callee that timed out when a slow save ran into an outage of 30 s, or when the 200 to a caller with a late offer was lost just before one | Both are excused, since nothing may be acknowledged before it is saved. A story requires that both ends are then cleared and nothing is billed. A caller's start is excused less: only until a surviving anchor first heard it. |
-| A simulated consultation call was held to the arrival of our BYE, and no allowance was made for an address that had just moved or for an end that had just muted | It ends with its transfer, as the transferor's other leg always did. The two allowances follow from the billing rule, and are listed in docs/proofs.md. |
-| `TestRenumbersPayloadTypes` | Removed with `Spec.Renumber`, which nothing set. |
-| `TestMarksSkipNoHolder` and `TestMarksOfAnEarlierHolderAreNotUsed` wanted marks refused after any holder in between | The rule has changed: a holder gets nothing confirmed until the store has its own entry. The new tests want that, that the earlier marks are used if it died before, and that they are never used after it has had one mark confirmed. |

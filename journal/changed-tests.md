@@ -37,7 +37,7 @@ Another model, which had made none of these changes, read their differences and 
 | The simulation's seeds drew the default lease, among others | They draw 160 ms in its place. | **Weaker**: no seed ran at the shipped 30 ms. `TestSeedsAtTheDefaultLease` now does, and 2,000 seeds passed. |
 | `TestTakeoverOverSockets` had three grantors, and wanted no verdict of quiet before the victim's deadline | The warden's tests have real processes and one grantor, and want the gate shut by then. | **Slightly weaker**: a majority is tested only on the virtual clock and in whole clusters. |
 | Two tests of congestion at the store | That rule is gone. `server/admission` tests the queue that took its place, and `server/edge` the 503. | As strict |
-| The tests of claims, of a loss in a large cluster and of a dead server's warden | They have moved to `server/owner`, `server/takeover` and `cluster/warden`. | Still there. Their new assertions were not compared line by line. |
+| The tests of claims, of a loss in a large cluster and of a dead server's warden | They have moved to `server/owner`, `server/takeover` and `cluster/warden`. | As strict |
 | The mutant whose root takes a fenced writer was caught at every step of one story | The seeds catch it, since calls no longer write to the root. | As strict |
 | The simulation wanted no key of a limit left over | It wants no call left. The counts are an index of the calls. | **Slightly weaker**: a count that leaks is left to the ledger's own tests. |
 | Lab: a false takeover was only listed, a ringing call could be dropped in any fault, and a fault excused every later reconnection | A false takeover fails the run. The fault must have touched the call, and excuses a phone only until it has registered again. | Stricter |

@@ -1,8 +1,8 @@
 # A review of the fence and the ledger's log
 
-A model that had written none of it read `ledger`, `server/takeover`, `server/callstore`, the heirs that a fence names, `cluster/lease` but for the rule for its length, `cluster/warden`, the move
+A model that had written none of it read `ledger`, `server/takeover`, `server/callstore`, the heirs that a fence names, `cluster/lease`, `cluster/warden`, the move
 from format 1, and the voter and disk of `store/replica`. It held the last two against `doc.go` and `raft.go` of go.etcd.io/raft 3.7.0, and `wal.go` of etcd 3.7.4.
-It did not read the rules for a starting member, which both logs share, nor the wire format.
+It also read the rules for a starting member, which both logs share, but not the early elections or the wire format.
 
 ## One fault
 

@@ -6,11 +6,11 @@ on virtual machines whose speeds differ and change, so small differences mean no
 ## The busy trunk's server
 
 A trunk's signalling left from one address, so one server passed on 28% of all calls: seven messages each, on its one loop. In a profile at about 6,000 calls a second that loop was 74% busy, and about 270 µs of it
-went on each such call. The roofline is then about 13,000 calls a second for a loop that does nothing else. With an 8-core server in that place, 7,000 a second already drew 503s.
+went on each such call. The roofline is then about 13,000 calls a second for a loop that does nothing else. With an 8-core server in that place, 7,000 a second already drew 503s, though the 2-core servers were near their own limit then.
 
 Nothing in a carrier that lists all our addresses needs that hop. `address: any` lets a call leave from its owner. It is not the default, since a carrier that lists one address would refuse the others.
 
-| Calls a second | Pinned | `any` |
+| Calls a second, with builds some minutes apart | Pinned | `any` |
 |---|---|---|
 | 3 servers of 2 cores, highest sustained | 600; 800 failed | 800; 900 failed |
 | 24 servers at 4,000, set-up p50; p99 in ms | 76; 253, with a 25th of 8 cores for the trunk and five members | 59; 279, with three members |
@@ -41,14 +41,20 @@ journal copy, 15 MB a second. So **a record still costs more as the archive grow
 | An index of ids that is merged in large sorted runs | The right cure, and not built. The old index can be dropped only by rewriting every archive. |
 | **Insert in order of id, and let a transaction grow with the backlog** | Chosen. Each page is written once for all the records that share it, so an archive that falls behind gets quicker. |
 
-With up to 65,000 rows in a transaction, three of five archives had all 7.7 million records a minute after the long run. The two others had fallen behind, and copied from their peers 4,096 rows to a transaction, which is
-slower than the records came. Both limits are now 262,000, with a larger cache. We measured those three changes only together, and only to 1.3 million rows. 20,000 records a second is not shown.
+With up to 65,000 rows in a transaction, three of five archives had all 7.7 million records a minute after the long run. The two others had fallen behind the log. Copying from their peers, 4,096 rows to a transaction,
+they did not catch up. Both limits are now 262,000, with a larger cache. We measured those three changes only together, and only to 1.3 million rows. 20,000 records a second is not shown.
 
 ## What is left
 
 At 13,000 a second the leader used 2.9 cores and its tunnel 1.5, and a follower 1.4 to 1.8. No member was full. But a batch took 28 ms to commit, where two round trips and a sync are 5.5, and a set-up waits for
 two commits and a read. That is most of the p99, and since a server bounds the set-ups that it has under way, it is also where the 503s come from. We did not find where the time goes. We suspect the leader's tunnel, which carries
 80 MB a second to the followers.
+
+The rate follows the leader's machine. While its host took at most 0.3 of a core from it, 13,000 a second drew no 503. In four later runs it took 0.9 to 1.6, and 13 to 27% were refused. Those runs also had a later build,
+and we could not run the two side by side.
+
+We tried fewer batches, by letting a server wait 8 ms and not 2 before a second one follows the first. On separate machines 23 and 25% were refused at 13,000, against 27. On one machine the members used 2,543, 2,314
+and 2,362 µs a call, against 2,423, 2,564 and 2,508 in alternate runs. That is within the noise, so the wait stays at 2.
 
 A server used 1.3 cores for 400 calls a second, and its tunnel 0.9. A 2-core server is full at about 270 a second there.
 

@@ -128,3 +128,28 @@ few in an epoch's share are free, and an allocation can make 256 probes before i
 - **Fewer saves.** A call has four: admitted, answered, ended and cleared. The first three each precede a message that promises something. The last two cannot be one, because an heir must
   still send the BYE if the owner dies between them.
 - **Several loops in a server.** It would lift the first limit, but transfers, takeovers and the simulation all rely on one order of events. More servers do the same for the cluster.
+
+## One server's loop
+
+A profile of servers that are not members was flat. The call loop had 43% of their CPU, reading and parsing 12%, sending 8%, the collector 8% and links between servers 8%.
+So one loop kept a server to about two cores.
+
+| Option | Result |
+|---|---|
+| Challenge and authenticate on the readers | Built, as part of [admission](overload.md). |
+| Several owners, sharded by call id | It is the only way to use eight cores fully. Routes, orders, outages and attended transfers all cross shards, and the simulation would need their interleavings. Not built. |
+| Hand each step to a worker, and go on | The loop reads a call's value while it is busy, so every such read would have to change. Not built. |
+| Gather the steps of a loop that is behind, and run them side by side while the loop waits | Built. It needs no lock on a call, and costs nothing at low load. |
+
+With etcd still holding the calls, one server on 8 cores sustained 1,500 calls a second in three runs before the last change, and 1,500, 2,000 and 2,000 after it.
+At 2,000 a second it refused 410 to 2,039 of 8,000 calls before, and 0 to 85 after.
+
+With the ledger and a provider's traffic, in three runs of 2 s at each rate on a quiet machine:
+
+| One server | Sustained, calls a second | Its CPU for each call there, ms |
+|---|---|---|
+| 2 cores | 1,400; 1,400; 1,400 | 1.35; 1.39; 1.41 |
+| 8 cores | 2,000; 2,800; 2,800 | 1.80; 1.53; 1.46 |
+
+**The aims of 1 ms, and of a rate that grows up to 8 cores, are missed.** Four times the cores give twice the rate, because about half of the loop's work is still serial:
+carrying out effects, opening anchors, tracing what is sent, and building the ledger's commands. No single part of a call's cost is large. Encoding the call for its saves is about 5%, and so is parsing.

@@ -88,6 +88,8 @@ etcd does not show when Raft has been told, so the window is made harmless. A ne
 That left a follower that is handed over 5,000 entries in one megabyte. Raft hands over more only once it has been told of the last, so the member notes where each handout ends, and starts no campaign
 while the last was longer than that. It still votes, and Raft's own timeout still runs.
 
+The snapshot of a new disk opened the same window at the founding, as "[1, 4)". On a crowded machine two of about 60 test clusters never started. Founders now leave their first election to Raft's own timeout.
+
 We could not provoke this case: nine catch-ups of 5,000 lease grants, with campaigns in a tight loop, broke nothing without the rule. Applying that many entries takes longer than saving them, so Raft is told first unless the disk is slow
 and its goroutine then loses a race too. It could not have lost a write either. A member that fails keeps its files until a majority has committed its removal, and counts as having no disk meanwhile.
 

@@ -28,9 +28,10 @@ func (s *strides) note(handed uint64) uint64 {
 }
 
 // campaign starts a pre-vote, unless Raft might then look for compacted entries (see catchUpEntries). The member
-// still votes, and Raft's own timeout is safe.
+// still votes, and Raft's own timeout is safe. A founder's first entries are compacted at once, and only a later
+// handout shows that Raft has been told of them.
 func (r *raftServer) campaign(ctx context.Context) {
-	if r.strides.note(r.CommittedIndex()) <= catchUpEntries {
+	if handed := r.CommittedIndex(); r.strides.note(handed) <= catchUpEntries && (r.seating == 0 || handed > r.seating) {
 		r.step(ctx, raftpb.MsgHup)
 	}
 }

@@ -38,6 +38,8 @@ type raftServer struct {
 	forced   atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
 	strides  strides
+	// seating counts the entries that a founder's new log begins with.
+	seating  uint64
 	failure  *failure
 	log      *rootLog
 	clients  *grpc.Server
@@ -49,7 +51,7 @@ type raftServer struct {
 
 func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	r := &raftServer{
-		founding: plan.founding, fresh: plan.fresh, strides: strides{from: plan.logStart, to: plan.logStart},
+		founding: plan.founding, fresh: plan.fresh, strides: strides{from: plan.logStart, to: plan.logStart}, seating: uint64(len(plan.founders)),
 		failure: newFailure(), log: m,
 	}
 	defer func() {

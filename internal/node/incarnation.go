@@ -70,6 +70,7 @@ type incarnation struct {
 	// What each source has waiting on the three loops.
 	registering, calling, watching transport.Backlog
 
+	received atomic.Uint64 // SIP messages.
 	serving  atomic.Bool
 	draining atomic.Bool
 }
@@ -193,6 +194,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)
 		},
+		Received: in.received.Load,
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
 		},

@@ -136,6 +136,7 @@ func (in *incarnation) onGateReopen(shutAt clock.Boot) {
 }
 
 func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
+	in.received.Add(1)
 	request, _ := message.(*sipgo.Request)
 	switch at := in.loop.Now(); { // The loop may be seconds behind, and a BYE ends its bill.
 	case request != nil && request.Method == sipgo.REGISTER:

@@ -55,6 +55,8 @@ type Config struct {
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
+	// Received counts the messages from phones and carriers, REGISTERs included. It may be nil.
+	Received func() uint64
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
 	SamplePhones func(n int, done func([]sip.Flow))
 	Resolve      func(host string, done func([]netip.AddrPort))

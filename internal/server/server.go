@@ -103,9 +103,12 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: cfg.Addresses, Takeover: s.takeover})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
+	if cfg.Received == nil {
+		cfg.Received = func() uint64 { return 0 }
+	}
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
-		SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
+		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },

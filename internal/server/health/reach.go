@@ -47,6 +47,8 @@ type ReachConfig struct {
 	Drawn func(ip netip.Addr) bool
 	// Bridging reports whether any call's audio depends on this server.
 	Bridging func() bool
+	// Received counts the messages from phones and carriers.
+	Received func() uint64
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
 	SamplePhones func(n int, done func([]sip.Flow))
 	SendSIP      func(sip.Packet)

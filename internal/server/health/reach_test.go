@@ -26,6 +26,7 @@ type prober struct {
 	connected, bridging, drawn bool
 	probes                     int
 	saidCutOff, saidFew        bool
+	received                   uint64
 	registered                 []sip.Flow
 }
 
@@ -35,6 +36,7 @@ func newProber(t *testing.T, ends int) *prober {
 	outages := NewOutages(env, nil)
 	p.Reach = NewReach(ReachConfig{
 		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
+		Received:     func() uint64 { return p.received },
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(p.registered[:min(n, len(p.registered))]) },
 		SendSIP: func(probe sip.Packet) {
 			if p.probes++; p.connected {
@@ -115,6 +117,16 @@ func TestABusyServerNoticesACutWithinAThirdOfASecond(t *testing.T) {
 		if p.loop.Advance(330 * time.Millisecond); !p.saidCutOff || p.saidFew {
 			t.Fatalf("at %v: cut off: %t; with few ends: %t", phase, p.saidCutOff, p.saidFew)
 		}
+	}
+}
+
+func TestACrowdOfPhonesThatDelaysTheAnswersIsNoCut(t *testing.T) {
+	p := newProber(t, maxTargets)
+	p.loop.Advance(10 * time.Second)
+	p.connected = false
+	loop.Every(p.loop, time.Millisecond, func() { p.received++ })
+	if p.loop.Advance(time.Second); p.saidCutOff {
+		t.Error("it asked to be replaced")
 	}
 }
 

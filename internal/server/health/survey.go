@@ -17,13 +17,16 @@ const (
 	graceRounds = 3
 	// A server that has had no answer for sharedRounds may have been cut off along with the others.
 	sharedRounds = 4
+	// A survey proves nothing if over crowded messages came in a round: its answers may wait behind them, or be dropped.
+	crowded = 20
 )
 
 // survey is the quick way to notice a cut, for a server with many ends that answer.
 type survey struct {
-	running bool
-	rounds  int // Since the first probe that no answer of any end has followed.
-	limit   int // The rounds after which the survey has failed; zero until it has been sent.
+	running  bool
+	rounds   int    // Since the first probe that no answer of any end has followed.
+	received uint64 // As of the last round.
+	limit    int    // The rounds after which the survey has failed; zero until it has been sent.
 }
 
 func (s survey) failed() bool { return s.limit != 0 && s.rounds > s.limit }
@@ -48,6 +51,10 @@ func (r *Reach) surveyRound() {
 	}
 	s.running = true
 	r.Loop.After(surveyEvery, r.surveyRound)
+	before := s.received
+	if s.received = r.Received(); s.received-before > crowded && !s.failed() {
+		s.rounds, s.limit = 0, 0
+	}
 	if r.askNext(func(t *target) bool { return t.answers }, probeRest) == nil && s.rounds == 0 {
 		return
 	}

@@ -132,7 +132,7 @@ func (l *Leg) hear(conn *net.UDPConn) {
 }
 
 // open decrypts a packet if the leg has SRTP. Nothing is known of an encrypted one that comes before the description
-// of its anchor, since a new anchor brings a new key (RFC 4568 §7.1.4).
+// of its anchor, since a new anchor brings a new key (RFC 4568 §7.1.4), nor of one under the key of an offer that was refused.
 func (l *Leg) open(packet []byte, from netip.AddrPort) (plain []byte, authentic, known bool) {
 	if l.agent.Suite == "" {
 		return packet, true, true
@@ -140,6 +140,9 @@ func (l *Leg) open(packet []byte, from netip.AddrPort) (plain []byte, authentic,
 	l.agent.mu.Lock()
 	defer l.agent.mu.Unlock()
 	plain, authentic = l.keys.open(packet)
+	if !authentic && l.keys.underRefused(packet) {
+		return packet, false, false
+	}
 	return plain, authentic, authentic || slices.Contains(l.anchors, from) || bytes.Contains(packet, []byte(mark))
 }
 

@@ -116,6 +116,7 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		status = 500
 	case m.Method == "INVITE" && (l.offering || l.renewing() || l.unacked != 0 || l.seen.Caller && l.seen.Answered == 0): // RFC 3261 §14.2
 		status = 491
+		l.keys.refuse(m.Body)
 	case m.Method == "INVITE":
 		if l.theirs = cseq; l.agent.TwoFlows {
 			l.peer = from

@@ -54,6 +54,7 @@ type keys struct {
 	offered *key   // ours, as the next description gives it
 	sending *key   // ours, as last agreed
 	theirs  []*key // the newest first; packets under the one before may still be on their way
+	refused *key   // of their last offer that we refused
 }
 
 // agree takes the peer's key from an offer or an answer: the one for our suite, or else the first.
@@ -75,6 +76,22 @@ func (k *keys) agree(sdp, preferred string) {
 		k.offered, _ = newKey(line.Tag, line.Suite) // the suite has just been read
 	}
 	k.offered.Tag, k.sending = line.Tag, k.offered
+}
+
+// refuse notes the key of an offer that the party does not take. A new anchor sends under it until it has made the next.
+func (k *keys) refuse(sdp string) {
+	if lines := message.Cryptos(sdp); len(lines) > 0 {
+		k.refused, _ = readKey(lines[0]) // without one, its packets count as forged
+	}
+}
+
+// underRefused reports whether a packet is authentic by that key.
+func (k *keys) underRefused(packet []byte) bool {
+	if k.refused == nil {
+		return false
+	}
+	_, err := k.refused.DecryptRTP(nil, packet, nil)
+	return err == nil
 }
 
 // open decrypts a packet, and reports whether it was authentic.

@@ -69,6 +69,30 @@ A made-up history shows that a rule can fail, but not that the recorder would se
 | addresses.md | ARP and fixed addresses protect the phones that its table says | Runs |
 | Not checked | Silence targets under 5 s; RTCP; trunks on TLS; new certificates; `hook`; upgrades; the web page; HEP; the package | |
 
+### Promises that came after 5ba84b4
+
+These were listed from the README, the changelog and `docs/`, again before any code was read.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| leases.md | The lease is 30 ms and lengthens itself, to 640 ms at most; a server that is replaced by mistake loses no call | Runs at the default. P4 is held to 640 ms, since the status shows a lease only once a second. |
+| phones.md | A TCP or TLS connection outlives the crash of one server: its phone rings, is told of a hang-up and has its next request answered; no record number is used twice; only the listed reasons reset one | Runs |
+| overload.md | Excess calls get 503 at once, with `Retry-After`, and no record; calls that are up notice nothing; only the tenant that surges is refused; emergency calls never are | Runs, with one phone tenant that surges |
+| overload.md | A trunk's 503 says `Retry-After: 0`; 503 within 4 s when the store cannot write | Not checked |
+| bad-links.md | A server with a cut, lossy or blocked link is replaced within 5 s, named, and given its addresses back afterwards | Runs |
+| monitoring.md | Removed addresses, flushed rules, a dead warden or grantor and a cut from the phones are mended and named | Runs |
+| monitoring.md | The same for starvation, a blocked log and a frozen disk | Not checked |
+| store.md | P10 holds for the root and for the ledger by itself | Runs: each log old or empty, also while the member that has every write is down |
+| store.md | A learner gets half of the link; snapshots; full disks | Not checked |
+| phones.md | No binding runs out in an outage | Runs. The excuse for one that did is gone. |
+| call-records.md | A bill is right within 1 s but for the listed errors; an anchor goes on listening in an outage | Runs. An outage no longer excuses a hang-up that a running anchor witnessed. |
+| call-records.md | A record has the final status, and no silence without a fault | Runs. `codec` and `hung_up_by` are not checked. |
+| P6 | A new call gets 503 only in a takeover or an overload | Runs. Any 503 used to pass. |
+| runbook.md | The secret changes while calls go on, and the old one is then refused | Runs, against the API. Not against the ports between nodes. |
+| desk-phones.md | A busy lamp follows its phone, and moves with its address without a new subscription | Runs |
+| audio.md | A carrier that sends from another port than its SDP's hears at both | Runs, while it changes its port |
+| Not checked | BGP; pickup, message lamps, feature servers and opening hours; `Identity` and locations; a requirement of TLS and SRTP; the migration of format 1; carriers on TCP | |
+
 The reading covered calls, dialogs, transactions, SDP, SRTP, the parser, authentication, the registrar, trunks, the server's core, the link between servers, the gate,
 the store's client, the TLS record layer, the archive and both sinks. It did not cover the store's members, leases, the relay's engines or the rest of the transports.
 

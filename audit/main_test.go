@@ -10,17 +10,24 @@ import (
 	"stayline/audit/history"
 )
 
-// timed are the rules that a correct cluster breaks on a machine without processor time to spare: they have limits of 2 s or less,
-// or rest on no server's being late. The test reports them, and a run of the audit by itself fails on them.
-var timed = []string{
+// unlessStarved are the rules that a correct cluster can break on a machine without processor time to spare.
+// The test applies them unless the recorder itself once stood still for starvation.
+var unlessStarved = []string{
 	"P1: audio flows without a fault",
 	"P2, P9: a connection breaks only with its server",
 	"P3, P8: one node at a time sends from an address",
+	"P8: no stale audio",
+}
+
+const starvation history.Time = 0.1
+
+// timed are the rules that one slow write to the disk, or one late server, can break without the recorder's noticing.
+// The test only prints their findings. A run of the audit by itself fails on them.
+var timed = []string{
 	"P5: a connection outlives the loss of one server",
 	"P6: a carrier's leg is billed once, for its length",
 	"P6: a record has the call's length",
 	"P7: one re-INVITE for each takeover",
-	"P8: no stale audio",
 	"calls: 503 only in a takeover, or for the tenant that surges",
 	"isolation: nobody is heard after a hold or a transfer",
 	"lamps: a busy lamp follows its phone",
@@ -48,8 +55,13 @@ func TestShortRun(t *testing.T) {
 	if len(h.Faults) != 1 {
 		t.Errorf("the run had %d faults", len(h.Faults))
 	}
+	excused := timed
+	if slices.ContainsFunc(h.Stalls, func(stall history.Span) bool { return stall.To-stall.From >= starvation }) {
+		t.Log("the machine was starved")
+		excused = slices.Concat(timed, unlessStarved)
+	}
 	for _, finding := range check.Check(h).Findings {
-		if !slices.Contains(timed, finding.Rule) {
+		if !slices.Contains(excused, finding.Rule) {
 			t.Errorf("%s: %s", finding.Rule, finding.Text)
 		}
 	}

@@ -6,8 +6,11 @@ import (
 	"stayline/audit/history"
 )
 
-// mostLoss is the share of audio that may be missing once a bad link has been dealt with.
-const mostLoss = 0.02
+const (
+	// mostLoss is the share of audio that may be missing once a bad link has been dealt with, beside what fell in the recorder's stalls.
+	mostLoss   = 0.02
+	packetRate = 50
+)
 
 // troubleOf gives the names in docs/monitoring.md by which the status may tell of each kind of fault.
 var troubleOf = map[string][]string{
@@ -57,7 +60,7 @@ func (c *checker) wholeAudio(span history.Span) {
 						got, last = got+run.Packets, max(last, run.Count+run.Packets)
 					}
 				}
-				if missing := int(last-first) - int(got); float64(missing) > max(5, mostLoss*50*float64(span.To-span.From)) && !c.replacedIn(span) {
+				if missing := int(last-first) - int(got); float64(missing) > max(5, mostLoss*packetRate*float64(span.To-span.From))+packetRate*float64(c.stalled(span)) && !c.replacedIn(span) {
 					c.broken("troubles: audio is whole again within 5 s", span.From, "%s missed %d packets until %v", c.describe(listener), missing, span.To)
 				}
 			}

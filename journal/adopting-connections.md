@@ -38,7 +38,7 @@ server dies in between, those bytes are lost. The heir sees that the phone is ah
 **Resets.** Three things would reset a phone around a crash: the kernel closing a killed process's sockets, a segment that meets no socket, and the heir's listener.
 The gate drops the first two. The listener is deaf until every connection has its socket.
 
-**Which marks may be used.** The store names one replica for each address and epoch. The rules are at the top of `internal/sip/marks`. The backup is chosen by rendezvous
+**Which marks may be used.** The store names one replica for each address. The rules are at the top of `internal/sip/marks`, and [one came later](merged-lab-runs.md#a-new-holder-that-died-at-once-took-its-connections-with-it). The backup is chosen by rendezvous
 hashing and need not be the heir. The takeover's plan gives any single lost address to the oldest server, which would have been everyone's backup. Fetching costs one read
 of the store and one TLS handshake, and works whichever way addresses move.
 

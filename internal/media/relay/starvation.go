@@ -3,12 +3,15 @@ package relay
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 )
 
 const (
@@ -25,9 +28,9 @@ const (
 	starvedBy   = 60 * time.Millisecond
 	// A process that gets ownLoad of a core or more is late through its own work. Its heir would fare no better.
 	ownLoad = 0.5
-	// The scheduler wakes an idle process promptly however busy its core is. So a server that is set aside works for
-	// trialWork in each span, which is bad if that takes trialTime.
-	trialWork, trialTime = 10 * time.Millisecond, 100 * time.Millisecond
+	// The scheduler wakes an idle process promptly however busy its core is. So a server that waits for work does
+	// trialWork in each span. It is starved if that takes trialTime, or asideTrialTime once it has been set aside.
+	trialWork, trialTime, asideTrialTime = 10 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
 )
 
 // starvation is whether other programs keep the server from a core.
@@ -41,10 +44,10 @@ type starvation struct {
 
 // lateness is what was measured over one span.
 type lateness struct {
-	behind    float64       // The share of the time.
-	overslept time.Duration // On average.
-	cores     float64       // Used by the whole process.
-	trial     time.Duration // How long trialWork took, if it was tried.
+	behind      float64       // The share of the time.
+	overslept   time.Duration // On average.
+	cores       float64       // Used by the whole process.
+	failedTrial bool
 }
 
 func (s *starvation) judge(l lateness) {
@@ -54,10 +57,10 @@ func (s *starvation) judge(l lateness) {
 		}
 		return *spans
 	}
-	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy), float64(l.trial)/float64(trialTime))
-	bad := over >= 1 && l.cores < ownLoad
+	over := max(l.behind/behindShare, float64(l.overslept)/float64(starvedBy))
+	bad := l.failedTrial || over >= 1 && l.cores < ownLoad
 	s.late.Store(count(&s.calmSpans, over < 0.25) < starvedSpans)
-	if count(&s.badSpans, bad) >= starvedSpans {
+	if count(&s.badSpans, bad) >= starvedSpans || l.failedTrial {
 		s.starved.Store(true)
 	}
 	if count(&s.goodSpans, !bad) >= fedSpans {
@@ -77,22 +80,35 @@ func (r *Relay) watchCores(ctx context.Context) {
 			behind:    float64(r.hunger.behind.Swap(0)) / float64(took) / float64(len(r.crew.lanes)),
 			overslept: took/max(1, naps) - napTime, cores: float64(cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(took),
 		}
-		if routes := r.routes.Load(); routes.view.Servers[routes.self].Limping {
-			measured.trial = tryWork()
+		routes := r.routes.Load()
+		if limit, due := trialLimit(routes.view, routes.self); due {
+			measured.failedTrial = !tryWork(limit)
 		}
 		r.hunger.judge(measured)
 	}
 }
 
-// tryWork returns how long a thread needs to get trialWork of a core, or about trialTime if that is less.
-func tryWork() time.Duration {
+// trialLimit reports whether a server waits for work, and how long its trial may then take.
+func trialLimit(view *cluster.View, inc ident.Incarnation) (limit time.Duration, due bool) {
+	server := view.Servers[inc]
+	if server.Limping {
+		return asideTrialTime, true
+	}
+	if !view.Live(inc) || server.Steady {
+		return 0, false
+	}
+	return trialTime, !slices.ContainsFunc(view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc })
+}
+
+// tryWork reports whether a thread gets trialWork of a core within the limit.
+func tryWork(limit time.Duration) bool {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began, enough := time.Now(), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)+trialWork
-	for cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < enough && time.Since(began) < trialTime {
+	for cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < enough && time.Since(began) < limit {
 		continue
 	}
-	return time.Since(began)
+	return time.Since(began) < limit
 }
 
 func cpuTime(clockID int32) time.Duration {

@@ -24,7 +24,7 @@ const (
 	// longestWait is for a failing backup that no other can replace. It outlasts the time in which the cluster
 	// replaces a server whose links are bad.
 	longestWait = 5 * time.Second
-	// firstWait is how long after adoption phones wait for a tenure's first backup.
+	// firstWait is how long after adoption phones wait for a tenure's first backup, if that keeps no earlier marks good.
 	firstWait = 250 * time.Millisecond
 	leasePoll = 2 * time.Millisecond
 )
@@ -132,9 +132,18 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 		a.serial++
 		a.next = openLink(ctx, a.tenure, best, a.serial)
 	}
-	if !a.entered && !a.adoptedAt.IsZero() && (a.next == nil || time.Since(a.adoptedAt) > firstWait) {
+	if !a.entered && !a.adoptedAt.IsZero() && !a.awaitsFirst(view) {
 		a.name(ctx, nil)
 	}
+}
+
+// awaitsFirst reports whether phones should wait on for the tenure's first backup. A server that is slow to get one
+// may be about to be replaced, and its heir will then need the marks that the store still names.
+func (a *appointer) awaitsFirst(view *cluster.View) bool {
+	if last := a.tenure.inherited.Backup; view.Live(last) && last != a.cfg.Self.Incarnation {
+		return time.Since(a.adoptedAt) < longestWait
+	}
+	return a.next != nil && time.Since(a.adoptedAt) < firstWait
 }
 
 // choose prefers a server that stays, then one that is not the address's home and so its next holder, then a steady

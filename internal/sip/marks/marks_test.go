@@ -303,6 +303,27 @@ func TestMarksOutliveHoldersThatSentNothing(t *testing.T) {
 	w.wantConfirmed(w.put(4, "second, and something else"))
 }
 
+func TestAHolderThatCannotGetABackupKeepsTheEarlierMarksGood(t *testing.T) {
+	w := newWorld(t, 3, patience)
+	w.put(1, "kept")
+	last := w.awaitBackup(anyServer).id.Backup
+	w.end()
+	heir := 2 + 3 - last
+	unreachable := w.view
+	unreachable.Servers = maps.Clone(w.view.Servers)
+	for inc, server := range unreachable.Servers {
+		server.Endpoint = w.view.Servers[heir].Endpoint // Which keeps no marks in another server's name.
+		unreachable.Servers[inc] = server
+	}
+	w.services[heir].SetView(&unreachable)
+	began := time.Now()
+	w.tenure = w.services[heir].Hold(t.Context(), cluster.Address{IP: serviceIP, Holder: heir, Epoch: 2, From: 1})
+	w.tenure.Adopted()
+	if w.wantConfirmed(w.put(1, "fresh")); time.Since(began) < longestWait {
+		t.Errorf("the earlier marks were given up after %v", time.Since(began))
+	}
+}
+
 func TestMarksSkipNoHolderThatHasSent(t *testing.T) {
 	w := newWorld(t, 3, patience)
 	w.put(1, "stale")

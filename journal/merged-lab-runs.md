@@ -1,0 +1,64 @@
+# What the lab found when the new parts met
+
+## The problem
+
+The ledger, the 30 ms lease, the adoption of connections, the rules for bad links and the billing rule had each passed their own tests. Most scenarios had not run on all of
+them together. Each was run with a fresh seed, whole inside one 8-core virtual machine. Scenarios for 32 cores ran with a fifth of their phones and calls, on 5 servers.
+[Performance](../docs/performance.md#the-other-scenarios) has the results. Every cause below is two rules that were each right alone.
+
+## A server that is cut off from its phones came back after 2 s
+
+`false-death`, seed 213065: 233 of 500 called phones got 503, and the worst silence was 2,750 ms, although the server had been replaced 215 ms after the cut.
+
+The wait of a fenced server had been shortened to 2 s, to make a mistaken takeover cheap. But a server without addresses cannot test its way to the phones. It took all four addresses
+back in the middle of the 8 s cut, and needed 2.5 s to find out again, since a new holder's silence counts only after a second.
+
+It now waits 20 s if it was fenced for that reason. On seed 44777 all phones rang, and the worst silence was 334 ms. A cut that lasts longer still costs one such try, and then one each time
+the wait has grown fourfold. Giving back a single address first would quarter the harm. That was not built: an address with few phones may never get an answer, and so the rest would never follow.
+
+## A starved server looked healthy once it was idle
+
+`busy-programs`, seed 88974: the server was replaced three times in 34 s, with 2.2 s of silence the last time.
+
+A server that is set aside must be without trouble for a while, and it judged its cores by how late a sleeping thread wakes. Beside 100 busy programs that stayed under the 60 ms that count as starved. The likely reason is that the scheduler prefers
+a thread that has used little. A server that waits for work now computes for 10 ms in each half second, and must get that done within 100 ms. A server with work does not pay for that.
+
+At first only a server that had been set aside did so. On seed 200322 the starved one lost its lease before it was blamed, and came back untried. Now any fenced server is tried, with 300 ms, since it has not been blamed.
+
+## A new holder that died at once took its connections with it
+
+The same run lost 2 calls and left 20 ends stuck. Two addresses had gone home to the starved server 80 ms before it was fenced. It had not even opened them, and their marks were whole on the old backup. But marks were good only
+for the very next epoch, since a later heir could not know what had been sent in between. All their phones were reset, and 80% of the lab's phones then stay away for 30 to 90 s. The same window, about 100 ms on busy cores, followed every takeover.
+
+| Option | |
+|---|---|
+| The heir goes on with the old backup, which notes the epoch | No write and no refill. But marks of two epochs then mix in one replica, and the window stays open until the heir has reached the backup. |
+| **A holder confirms nothing until the store's entry is its own** | Chosen. Whatever the store names is then good for any later heir, with no rule about epochs. The cost is that messages to an address's TCP phones wait for the whole adoption and one write. Audio does not. |
+
+The holder names its backup only once it has marked every adopted connection, or the new entry would hide marks that the old one still had. It first gave up on that after 250 ms, and on seed 200322 a starved holder
+so threw away good marks half a second before it was replaced. It now waits as long as for any failing backup, 5 s.
+The home of an address is no longer chosen as its backup, since it is the next holder.
+
+## Phones that ignore OPTIONS got a re-INVITE after a long outage
+
+`majority-loss`, seed 148898, had 3 needless re-INVITEs. After an outage of over 1.5 s a local phone is asked with OPTIONS, and a re-INVITE followed if it ignored that, whatever its anchor had heard meanwhile.
+The new owner now asks the anchor too, and audio counts as the answer. A phone that sends nothing and ignores OPTIONS still gets the re-INVITE, because nothing else can show that it is there.
+
+## What is left
+
+**A connection has one backup.** When a holder and its backup go together, its phones are reset. `random-faults` does that in two ways: it freezes three servers at once, and it kills an heir about 200 ms after the first loss.
+Of three such pairs of losses since the change above, one reset nothing, one the phones of one address and one those of two. Phones that are slow to reconnect are then unreachable for up to 90 s, and one that has a request or a session timer running gives its call up.
+
+The promise to phones covers one crash, so `random-faults` now runs without that quirk, like the other scenarios that lose several servers at once.
+
+Two backups would cover the pairs. They were designed and not built, because of one hazard: two replicas may hold different unconfirmed marks. An heir that resends the newer one's bytes and dies
+would let the next heir seal another text under the same record number, so an heir would have to hold back what it resends too. The freeze of three would also need replicas that outlive their server's fence.
+
+**The judge dates a takeover at most 2 s before its fence.** In `majority-loss`, seed 173563, an address went home 71 ms before the majority lost power for 15 s. Its phones got a re-INVITE afterwards, as the rule for a fresh address allows.
+The judge took the address for 14 s old, and counted them as needless.
+
+## Wrong guesses
+
+- The first lost calls of `random-faults` looked like the window above. Most came from a plainer fault: an heir that held its address before the store showed it never named a backup at all.
+- A stuck call in `bursts`, and phones that seemed not to be reset in `majority-loss`, were taken for faults of the NAT's rebinding and of the resets. The phone in `bursts` had registered again and got no answer, because
+  an heir's registrar could not write for its address. Neither came back once that was mended.

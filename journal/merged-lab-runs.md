@@ -44,6 +44,11 @@ The home of an address is no longer chosen as its backup, since it is the next h
 `majority-loss`, seed 148898, had 3 needless re-INVITEs. After an outage of over 1.5 s a local phone is asked with OPTIONS, and a re-INVITE followed if it ignored that, whatever its anchor had heard meanwhile.
 The new owner now asks the anchor too, and audio counts as the answer. A phone that sends nothing and ignores OPTIONS still gets the re-INVITE, because nothing else can show that it is there.
 
+## An address that had just gone home made its phones strangers
+
+In `majority-loss`, seed 173563, an address went home 71 ms before the majority lost power, and its phones got needless re-INVITEs 15 s later. Seed 103857 failed on that figure too. An end was local only if its call had been saved since its address
+last moved, because an unsaved move may be one that was never repaired. But a planned move of a floating address needs no repair. The address now keeps the revision of its last unplanned move, and only that counts.
+
 ## What is left
 
 **A connection has one backup.** When a holder and its backup go together, its phones are reset. `random-faults` does that in two ways: it freezes three servers at once, and it kills an heir about 200 ms after the first loss.
@@ -53,9 +58,6 @@ The promise to phones covers one crash, so `random-faults` now runs without that
 
 Two backups would cover the pairs. They were designed and not built, because of one hazard: two replicas may hold different unconfirmed marks. An heir that resends the newer one's bytes and dies
 would let the next heir seal another text under the same record number, so an heir would have to hold back what it resends too. The freeze of three would also need replicas that outlive their server's fence.
-
-**The judge dates a takeover at most 2 s before its fence.** In `majority-loss`, seed 173563, an address went home 71 ms before the majority lost power for 15 s. Its phones got a re-INVITE afterwards, as the rule for a fresh address allows.
-The judge took the address for 14 s old, and counted them as needless.
 
 ## Wrong guesses
 

@@ -74,6 +74,8 @@ type Address struct {
 	Public netip.Addr `cbor:"6,keyasint"`
 	// Planned says that the last holder gave the address up while alive.
 	Planned bool `cbor:"7,keyasint,omitempty"`
+	// SettledRev, with Planned, is the revision of its last move that was not planned; zero if that is not known.
+	SettledRev store.Revision `cbor:"8,keyasint,omitempty"`
 	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
 	From ident.Incarnation `cbor:"-"`
 	// FenceRev, with From, is the revision of that server's fence.

@@ -131,6 +131,12 @@ func (a *Addresses) retired(address cluster.Address) bool {
 func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned bool) {
 	heir := a.View.Servers[to]
 	conditions := []store.Cond{{Key: address.Key(), Rev: address.Rev}, {Key: heir.Key(), Rev: heir.Rev}}
+	switch {
+	case !planned || address.From != 0:
+		address.SettledRev = 0
+	case !address.Planned:
+		address.SettledRev = address.Rev
+	}
 	address.Holder, address.Planned = to, planned
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
 	a.Root.Write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})

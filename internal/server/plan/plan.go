@@ -183,9 +183,14 @@ func (p *Plan) Local(call cluster.Owned, server ident.Incarnation) []netip.Addr 
 
 // heldBefore compares revisions, not times. An owner saves a call after one of its addresses has moved,
 // so an address that changed hands after the view of the last save was inherited in this fault or never repaired.
+// A floating address that was handed over before the owner's fence needed no repair, so that move does not count.
 func (p *Plan) heldBefore(call cluster.Owned, ip netip.Addr, server ident.Incarnation) bool {
 	address, known := p.view.Addresses[ip]
-	return known && address.Holder == server && address.From == 0 && address.Rev <= call.Seen && p.view.Reachable(ip)
+	since := address.Rev
+	if owner := p.view.Servers[call.Owner]; address.Planned && !address.Fixed && address.SettledRev != 0 && owner.Fenced && since < owner.Rev {
+		since = address.SettledRev
+	}
+	return known && address.Holder == server && address.From == 0 && since <= call.Seen && p.view.Reachable(ip)
 }
 
 // Any spreads calls evenly over the servers that may be given work. It returns 0 if none is live.

@@ -135,6 +135,28 @@ func TestACallGoesWhereOneEndIsLocal(t *testing.T) {
 	}
 }
 
+func TestAnEndIsLocalWhereItsAddressWentHomeJustBeforeTheFault(t *testing.T) {
+	const fencedAt = savedAt + 10
+	for name, test := range map[string]struct {
+		address cluster.Address
+		local   bool
+	}{
+		"handed over":                 {cluster.Address{SettledRev: 1, Rev: fencedAt - 1}, true},
+		"after the fence":             {cluster.Address{SettledRev: 1, Rev: fencedAt + 1}, false},
+		"after a move never repaired": {cluster.Address{SettledRev: savedAt + 1, Rev: fencedAt - 1}, false},
+		"after a move of no date":     {cluster.Address{Rev: fencedAt - 1}, false},
+		"fixed":                       {cluster.Address{SettledRev: 1, Rev: fencedAt - 1, Fixed: true}, false},
+	} {
+		view, address := steadyCluster(5), test.address
+		change(view, 1, func(s *cluster.Server) { s.Fenced, s.Rev = true, fencedAt })
+		address.IP, address.Home, address.Holder, address.Epoch, address.Planned = ip(5, 1), "s5", 5, 3, true
+		view.Addresses[address.IP] = address
+		if local := plan.New(view).Local(callOf(end(address.IP, address.IP)), 5); (len(local) > 0) != test.local {
+			t.Errorf("%s: local are %v", name, local)
+		}
+	}
+}
+
 func TestEveryCallIsInItsAdoptersShare(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		view, fixed := steadyCluster(5), rapid.Bool().Draw(t, "fixed")

@@ -1,5 +1,7 @@
 # Taking the address write off the audio's path
 
+The fence now [names the heirs](heirs-in-the-fence.md), and this way remains for a fence that names none.
+
 ## Problem
 
 After the lease came two writes, the fence and the address, then the announcement, and only then the wait for each end's next packet. With `lease: 50ms` and all audio that made 133 ms against an aim of 120.

@@ -1,5 +1,7 @@
 # The length of the lease, fixed or lengthening
 
+The lease is now [30 ms, in processes of its own](short-lease.md). This is why it was 160 before that.
+
 ## Problem
 
 The lease is most of the silence after a loss, so it should be short. A short one lapses on a busy machine, which mutes a healthy server, and may get it

@@ -1,5 +1,7 @@
 # A warden, for a process that dies on a machine that lives
 
+The warden now [renews the lease itself](short-lease.md), and the server excuses it. This is how it began.
+
 ## Problem
 
 A killed or frozen process cost as much silence as a lost machine, about 190 ms, though the machine could say at once that the process is gone.

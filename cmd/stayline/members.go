@@ -65,6 +65,9 @@ func memberCommand(parent *cobra.Command, use, short, method string, done func(m
 			now := fmt.Sprintf("%s is %s", name, cmp.Or(role, "not a member"))
 			switch {
 			case err == nil && done(role):
+				if role == "" {
+					now = name + " is removed"
+				}
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), now)
 				return err
 			case err == nil && now != shown:

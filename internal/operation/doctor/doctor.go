@@ -125,7 +125,7 @@ func (e *exam) cluster() {
 	case !e.status.Majority:
 		e.note(Failure, check, "the store has no majority; start %v", down)
 	case len(down) > 0:
-		e.note(Warning, check, "%v are down; start them", down)
+		e.note(Warning, check, "%v are down; start them, or replace them under the same names", down)
 	case len(notVoting) > 0:
 		e.note(Warning, check, "%s", strings.Join(notVoting, "; "))
 	case members < 3:

@@ -81,7 +81,7 @@ func (t *Takeover) NoteFences() {
 			}
 			t.fenceLedger(server.Incarnation)
 			t.do.Fenced(server.Incarnation)
-			t.Log.Warn("server fenced", "server", server.Name, "incarnation", server.Incarnation)
+			t.Log.Warn("server fenced", "server", server.Name, "fenced_incarnation", server.Incarnation)
 		}
 	}
 	maps.DeleteFunc(t.reported, func(inc ident.Incarnation, _ report) bool { return t.View.Fenced(inc) })

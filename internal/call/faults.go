@@ -93,6 +93,9 @@ func (s faults) resumed(e Resumed) {
 func (s faults) moved(e Moved) {
 	o := s.Outage(e.LastAlive, e.Back)
 	for _, l := range s.Legs {
+		if e.Planned && l.Path.Flow.Local.Addr() == e.IP && s.anyCutOff() { // It may be drained because ends cannot reach it.
+			s.On(l).Recovery().Interrupt(s.Outage(s.Now.Add(-cutOffNoticed), s.Now))
+		}
 		anchored := l.Audio.Anchor.Addr() == e.IP
 		if anchored && !e.Planned && l.State == leg.Up {
 			s.noteSilence(o)
@@ -101,6 +104,18 @@ func (s faults) moved(e Moved) {
 			s.On(l).Recovery().Moved(e.IP, e.Planned, o)
 		}
 	}
+}
+
+// cutOffNoticed is about how long a server has been cut off from its ends by the time that it is drained for that.
+const cutOffNoticed = 2 * time.Second
+
+func (s faults) anyCutOff() bool {
+	for _, server := range s.View.Servers {
+		if server.CutOff && !server.Fenced {
+			return true
+		}
+	}
+	return false
 }
 
 func (s faults) flowFailed(e FlowFailed) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 )
 
@@ -135,4 +136,21 @@ func (w *world) callerNeverHasThe200(reachable bool, takeovers int) {
 	desk.Calls = append(desk.Calls, a)
 	expect(w, "the carrier's call is over", b.State == calltest.Down, true)
 	near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+}
+
+func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.wait(8 * time.Second)
+		a.State = calltest.Down // Its BYE is lost.
+		went := w.now
+		w.wait(1700 * time.Millisecond)
+		holder := w.view.Servers[1]
+		holder.CutOff = true
+		w.view.Servers[1] = holder
+		w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
+		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+	})
 }

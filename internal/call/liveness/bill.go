@@ -74,7 +74,8 @@ func (e *End) HungUp(a Arrival) {
 	if b.Until = txn.Earliest(b.Until, a.At); e.dates(a) && b.Stage != Denied {
 		e.prove(a.At)
 	} else {
-		e.loseTouch(Interrupted, b.Until, !e.Rerouted && !e.talking()) // Its audio tells more than a BYE that may be late.
+		// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
+		e.loseTouch(Interrupted, b.Until, !e.Rerouted && !e.talking() && (!a.Late || b.Stage != Denied))
 	}
 	b.advance(Gone)
 }

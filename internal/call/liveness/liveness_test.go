@@ -80,6 +80,14 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},
 		{"its own BYE, which ours crossed", 57, func(s *story) { s.clear(60); s.HungUp(Arrival{At: at(57)}) }},
 		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(); s.HungUp(Arrival{At: at(60.4)}) }},
+		{"a late copy after its 481, for one that is known to pause", 58, func(s *story) {
+			s.audio(5, 6)
+			s.answers(6)
+			s.audio(58, 58.5)
+			s.clear(60)
+			s.Disowned()
+			s.HungUp(Arrival{At: at(61.5), Late: true})
+		}},
 		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned() }},
 		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},

@@ -180,7 +180,7 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	output, err := newLabOperator(t).command("demo").CombinedOutput()
+	output, err := newLabOperator(t).command("demo --lease 160ms").CombinedOutput()
 	starved := strings.Contains(string(output), " late,")
 	for _, want := range []string{"http://127.0.0.1:", "Freezing s", "calls went through it", "0 too many"} {
 		if !strings.Contains(string(output), want) || err != nil && !starved {

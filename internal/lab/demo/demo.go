@@ -25,7 +25,7 @@ import (
 var script []byte
 
 // Run plays the demo in an empty folder, with the stayline at self.
-func Run(ctx context.Context, self, dir string, progress io.Writer) (*judge.Report, error) {
+func Run(ctx context.Context, self, dir string, lease time.Duration, progress io.Writer) (*judge.Report, error) {
 	path := filepath.Join(dir, "demo.yaml")
 	if err := os.WriteFile(path, script, 0o600); err != nil {
 		return nil, err
@@ -34,6 +34,7 @@ func Run(ctx context.Context, self, dir string, progress io.Writer) (*judge.Repo
 	if err != nil {
 		return nil, err
 	}
+	s.Lease = scenario.Millis(lease.Seconds() * 1000)
 	fmt.Fprintf(progress, "Starting %d servers on this machine...\n", s.Servers)
 	// A network of its own, clear of `cluster up` and most likely of another demo.
 	loopback := netip.PrefixFrom(netip.AddrFrom4([4]byte{127, byte(128 + 2*rand.IntN(63))}), 15)

@@ -1,0 +1,70 @@
+# The exceptions that can lose a call, a record or privacy
+
+Every exception and "do not" in the manual was reread. This entry lists those that can do such harm under the settings that `stayline init --addresses` gives: ARP, the kernel's gate and the default lease.
+Each is either *unavoidable*, with the reason, or *open*, with what would close it. A costly remedy does not make a fault unavoidable. This is a model's reading of the manual; none of the remedies was built or measured.
+
+## Calls
+
+| Exception | Verdict |
+|---|---|
+| Without a majority of the root no audio flows, and calls whose ends give up are lost. | **Unavoidable while P3 and P4 stand.** A server cannot tell a dead majority from one that has replaced it. A system that allowed two senders could keep the audio. |
+| A call that rings on a lost server gets 503. | **Open.** Both INVITEs are saved at admission, and a transfer's target already rings on through a takeover. The heir would repeat the INVITE, and take the callee's repeated response. |
+| An emergency call that rings on a lost server is dropped in the same way. | **Open**, and the worst case of the last row. The caller must dial again. |
+| A ringing call gets 503 after an outage of over 28 s. | **Unavoidable** if it had no response, since its INVITE times out at 32 s. **Open** for one that had, whose caller may still wait; asking the caller would close it. |
+| New calls get 503 in overload, past `max_calls`, or while the store cannot write. | **Unavoidable** past the machines' capacity. A call that the store has not admitted could only be carried without its record and its limits. |
+| An emergency call waits while the store cannot write, though its server has a lease. | **Open.** It could be sent on unsaved and recorded later. That would be a stated exception to P1 and P6. |
+| A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
+| A TCP or TLS connection is reset if its server and its backup die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Open** for two losses, which a second backup would close. Backups are also chosen without regard to racks, so one power cut can do this. Losing every copy is unavoidable. |
+| The same for TLS 1.2 with CBC. | **Open.** Either carry that cipher's state, or refuse it. |
+| The same for bytes that were acknowledged but in no mark (`gap`), for a phone 96 KB behind, and at the heir's limit on connections. | **Open** for the first two: hold back every acknowledgement until its mark is confirmed, and mark more. The last is capacity. |
+| A drain resets a connection in its handshake, and after 20 s or 30 s drops calls that still ring on one that cannot move. | **Open.** It closes with the rows on ringing calls and on CBC. |
+| A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
+| Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
+| A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
+| A digit sent by INFO can be lost in a crash. | **Open.** Saving the digit with its outgoing CSeq before the 200 would let an heir repeat it as a copy. Without that, a repeat could play it twice, which is worse. |
+| A carrier with a limit on re-INVITEs is paced only if the trunk says so. | No call is lost, since a refusal leaves the call up where addresses move. |
+| A call through a trunk whose host has never answered is tried, and `status` shows that trunk as `up`. | Trying is right. The display is **open**, and hides a wrong host for emergency calls too. |
+| A tenant with no number sends its extension to the emergency service. | **Unavoidable**, since there is no number to give. Provisioning and `doctor` warn. |
+| A cluster of 100 servers does not pass, and some seeds of the simulation fail. | **Open.** [Performance](../docs/performance.md) and [the bills' entry](billed-length.md#still-open) have the cases. |
+
+## Records and bills
+
+| Exception | Verdict |
+|---|---|
+| A call that is refused before it is admitted has no record. | **Unavoidable** while the store cannot write. **Open** in overload, where a count for each tenant would be cheap. No billable time is lost. |
+| An end hangs up in a fault, and no surviving anchor heard it. The bill is short by up to the fault's length. | **Unavoidable** where no running server got any packet of that end. **Open** where a frozen server's socket holds the BYE with its time. |
+| The owner and the caller's anchor are lost within 250 ms of the answer. | **Open.** Saving each ACK at once narrows it to one write, for one more write in every call. That rest is unavoidable. |
+| A lost 200 or BYE shifts a bill by its repeat. | **Unavoidable.** A copy carries no time of first sending. |
+| A silent end that goes without a BYE is billed up to 30 s short, or up to 32 s long if its owner is lost too. | Some error is **unavoidable**, since only a probe finds it. Its size is **open**: it is the probes' interval. The long bill also bends the rule that time in doubt is not billed. |
+| An end hangs up as its owner is lost within 3 s of an outage, or just after it first muted. | **Open.** The owner knew more than it had saved; an earlier save narrows both. |
+| A caller that sends no audio and withholds its ACK listens for 32 s unbilled. | **Open.** It cannot be told from a caller whose 200s were lost, but it could be sent no audio until it gives a sign. |
+| A call is billed for an outage that it lived through in silence. | A choice. `silent_ms` lets the operator take it off. |
+| Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
+| `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |
+| Two old disks at once, or a disk that drops what it synced, can lose writes. | **Unavoidable** with three members, since no copy is left. |
+| A sole founder that starts with an empty disk while the members that joined it are down founds a new cluster. | **Open.** Only `init` should allow founding, once, by a note that it leaves in the data directory. |
+| Past 10,000 refused records, or three million unarchived ones, records wait or calls are refused. | No record is lost. |
+
+## Privacy
+
+| Exception | Verdict |
+|---|---|
+| SIP and audio are in clear text unless TLS and SRTP are set up. A digest does not sign its request. | **Open by default.** `require_encryption` closes it. TLS cannot be the default without a certificate, and many carriers take neither. |
+| Without SRTP, a neighbour behind the same NAT can win a call's audio in a short window. | **Unavoidable** without a key: both send from one address. [The odds](../docs/audio.md#whose-packets-an-anchor-takes) are calculated. |
+| A stream left from an earlier call can be latched when a quarter of the ports is nearly full, or four epochs later. | **Open.** It needs the same IP address, so chiefly one carrier. Storing which ports were last in use would close it. |
+| After a move, up to 5 minutes of an end's SRTP can be replayed once from its own IP address, until it next sends. | **Open.** Storing the position more often narrows it, and a new key from the end closes it. Nothing is decrypted. |
+| Two holders draw overlapping SSRCs, and so may repeat a keystream. | **Open**, by a remote chance. A stored counter of holders would make them distinct. |
+| A BYE is sent after 32 s although no holder has confirmed that the audio is cut. | **Open.** The BYE could wait until that holder is fenced, while the end's carrier goes on billing. |
+| After a planned move the old holder relays as last ordered, for up to 1 s. | No leak. A hold is confirmed only once the new holder has its order, which ends that. |
+| A virtual machine that is paused with its clock sends for the rest of its lease. A packet in a shaper's queue leaves late. | **Unavoidable** on that machine, which has no sign that time has passed. The packets go to the call's own ends. |
+| The archive, and the ledger's calls without SRTP keys, are not sealed: a member's disk shows who called whom. | **Open.** Seal them as the provisioning is. That helps only while the secret is on another disk, so encrypt the disk. |
+| A backup holds digest hashes and trunks' passwords unencrypted, in a file that only its owner can read. | **Open.** It should take a passphrase. |
+| What is stored stays sealed under the first secret after a change of secret. | **Open.** Step 3 should seal it anew. |
+| A phone's own realm is visible in its challenge. | **Unavoidable.** Digest needs the realm, and the imported hash fixes it. |
+| A hidden caller's number is only in the trace, which is in one server's memory. | No leak, but a loss: a malicious caller cannot be named later without HEP. **Open.** A field for operators alone would close it. |
+| The emergency webhook is not signed, and its URL is shown to the tenant. | **Open.** Sign it as the records' webhook is. |
+
+## Not under default settings
+
+These need a choice by the operator, so they are not judged here: `fixed` addresses, which lose the calls of phones behind NAT; a hook's delay and its late requests; `kernel_gate: optional`; HEP, which is not encrypted; and `sslmode=disable`.
+`stayline cluster up` sets the gate to `optional`, and is for one machine only.

@@ -32,9 +32,25 @@ Each tenant therefore has a fraction of its INVITEs challenged, and only signed 
 | The fraction followed admitted over offered calls, tick by tick | It swung with each resizing of the window. A model with a 150 ms store set up 806 of a possible 1,000 calls a second. It now follows the smoothed rate served. |
 | The quickest set-up of the last 10 minutes as the baseline, and a least window of 8 | On a machine that others kept busy, 9,100 of 56,000 calls were set up while the cores were mostly not ours. A store that became slow would have done the same. The baseline is now 5 to 10 s old, and the least window 64. |
 | Light tenants were refused at four times the short queue, and then thinned | In a surge, other tenants had 80 to 94% of their calls served. With room for twelve times and no thinning it was 99.8% or more, though on a quieter machine. |
-| The queue was bounded only by its length | With all tenants over their share, a call of the lowest priority sat until it was pushed out. 93.5 to 96.1% of refusals were quick, and set-up p99 was 657 to 709 ms. Heavy tenants' calls now wait 50 ms at most. |
+| The queue was bounded only by its length | With all tenants over their share, a call of the lowest priority sat until it was pushed out. 93.5 to 96.1% of refusals were quick, and set-up p99 was 657 to 709 ms. Heavy tenants' calls now wait 50 ms at most, which cured it in the model and hardly changed the real figures. |
 | A call whose first write came too late was deleted without a record | The simulation holds that every stored call has a record. It now gets one. |
-| A later copy of an INVITE counted as new | After an outage in the lab, two callers had 503 while their callees rang. We did not trace those calls. All copies now share the first one's deadline, and it has not been seen since. |
+| A later copy of an INVITE counted as new | After an outage in the lab, two callers had 503 while their callees rang. We did not trace those calls. All copies now share the first one's deadline, but it has happened again since, so that was not the cause or not the only one. |
 
 ## Results
 
+The current figures are in [Performance](../docs/performance.md#overload). Three earlier runs of 15 s, alone on the machine and before the bound of 50 ms, offered three times 1,800 to 2,200 calls a second:
+
+| Excess from | Set up, of the best rate | Set-up p99, ms | Refused within 100 ms |
+|---|---|---|---|
+| All tenants | 128; 116; 99% | 709; 657; 695 | 93.5; 96.1; 94.9% |
+| One tenant | 130; 113; 95% | 454; 441; 453 | 97.9; 99.1; 99.1% |
+| One tenant, with a crash | 108; 93; 85% | 635; 434; 490 | 98.3; 98.4; 98.9% |
+
+Each crash there billed 27 to 30 calls over 1 s short. The benchmark sends no audio, and we take it that they hung up before their paced re-INVITE could show that they had
+outlived the fault. With the re-INVITEs paced over 0.6 s in place of 1 s, none was.
+
+With a full disk under every member, all 109 calls that were not set up got 503.
+
+`busy-tenant` passed on one fresh seed. `outage-at-peak` refused no call wrongly on one, but **failed**: two servers were fenced as the majority returned, and two outbound
+calls had 503 while a trunk rang. Our guess, not checked, is that their phones gave up a connection during the outage, and its INVITE was delivered afterwards as new.
+A second run of each was void, since the host starved the machine, and both failed.

@@ -4,7 +4,7 @@ Each of these left calls silent, or two machines answering, while every lease he
 
 | Fault | Cause | Rule now | Worst gap in ms |
 |---|---|---|---|
-| Addresses deleted | They were added once. | Each is renewed twice a second, and added again if it is missing. | 20 |
+| Addresses deleted | They were added once. | Each is added again as soon as the kernel tells of its removal. Looking twice a second was too slow once a cut was noticed in a third of one, and got servers fenced. | 20 |
 | A dead server's firewall flushed | Only nftables kept its kernel from answering. | An address has a lifetime of 3 s in the kernel, and the warden removes it at once. | |
 | A live server's rules flushed | Only a missing table was noticed, not missing rules or guards. | All are checked each second. | 119 |
 | Standard error unread | Every goroutine that logged waited, the loop among them. | The log is a bounded queue. Libraries' logs go through it too. | 78, with a kill in it |

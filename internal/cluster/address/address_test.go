@@ -176,7 +176,7 @@ func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
 	l := newLAN(t)
 	var restored atomic.Int32
 	mover, err := New(Config{
-		Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: gate.New(gate.Config{Interface: "near", Log: slog.Default()}),
+		Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{gate.New(gate.Config{Interface: "near", Log: slog.Default()})},
 		OnRestored: func(netip.Addr) { restored.Add(1) }, Log: slog.Default(),
 	})
 	nettest.Must(t, err)
@@ -211,9 +211,9 @@ func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
 		return
 	}
 	l := newLAN(t)
-	_, dead := l.incarnation()
-	nettest.Must(t, dead.Hold(service, 1))
-	eventually(t, "address added", func() bool { return l.has(service.String()) })
+	stale := hostAddress(service)
+	stale.ValidLft, stale.PreferedLft = 0, 0 // It must not go by itself.
+	nettest.Must(t, netlink.AddrAdd(l.near, stale))
 	l.incarnation()
 	if l.has(service.String()) || !l.has("192.0.2.1") {
 		t.Fatalf("stale address kept: %v; own address kept: %v", l.has(service.String()), l.has("192.0.2.1"))

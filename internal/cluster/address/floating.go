@@ -3,6 +3,7 @@ package address
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/vishvananda/netlink"
 )
 
 const (
@@ -46,6 +48,7 @@ type floating struct {
 	mu      sync.Mutex
 	tenures map[netip.Addr]*tenure // The latest of each address.
 	stopped bool
+	done    chan struct{} // Closed by Close.
 }
 
 // tenure is one stretch of holding an address.
@@ -56,16 +59,36 @@ type tenure struct {
 	done       chan struct{}
 	epoch      ident.Epoch
 	drawn      atomic.Bool
+	removed    chan struct{} // Says that the address may have left the interface.
 }
 
 func newFloating(c Config) (*floating, error) {
-	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, tenures: map[netip.Addr]*tenure{}}
+	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
 	if c.Interface == "" {
 		return f, nil
 	}
 	var err error
-	f.device, err = openDevice(c.Interface, c.Gate)
-	return f, err
+	if f.device, err = openDevice(c.Interface, c.Gate); err != nil {
+		return nil, err
+	}
+	updates := make(chan netlink.AddrUpdate)
+	if err := netlink.AddrSubscribe(updates, f.done); err != nil {
+		return nil, fmt.Errorf("watch the addresses of %s: %w", c.Interface, err)
+	}
+	go f.noteRemovals(updates)
+	return f, nil
+}
+
+// noteRemovals has an address put back before the server finds itself cut off from its phones.
+func (f *floating) noteRemovals(updates <-chan netlink.AddrUpdate) {
+	for update := range updates {
+		ip, _ := netip.AddrFromSlice(update.LinkAddress.IP)
+		f.mu.Lock()
+		if t := f.tenures[ip.Unmap()]; t != nil && !update.NewAddr && len(t.removed) == 0 {
+			t.removed <- struct{}{}
+		}
+		f.mu.Unlock()
+	}
 }
 
 func (f *floating) Expect(ip netip.Addr, epoch ident.Epoch) {
@@ -87,7 +110,7 @@ func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 	if before != nil && before.ctx.Err() == nil {
 		return nil
 	}
-	t := &tenure{epoch: epoch, done: make(chan struct{})}
+	t := &tenure{epoch: epoch, done: make(chan struct{}), removed: make(chan struct{}, 1)}
 	t.stay, t.leave = context.WithCancel(context.Background())
 	t.ctx, t.end = context.WithCancel(t.stay)
 	f.tenures[ip] = t
@@ -125,6 +148,9 @@ func (f *floating) Close() {
 	}
 	f.mu.Unlock()
 	f.running.Wait()
+	if first {
+		close(f.done)
+	}
 	if first && f.closed != nil {
 		f.closed()
 	}
@@ -135,7 +161,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	if f.device != nil {
 		var ours bool
 		f.retry(t.ctx, "add", ip, func() (err error) { ours, err = f.device.add(ip); return err })
-		keeping.Go(func() { f.keep(t.ctx, ip, ours) })
+		keeping.Go(func() { f.keep(t, ip, ours) })
 	}
 	f.attract(t.ctx, ip, t.epoch, func() { t.drawn.Store(true) })
 	keeping.Wait()
@@ -154,10 +180,21 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 }
 
 // keep renews the address, unless it is the operator's own, and puts it back when something else has removed it.
-func (f *floating) keep(ctx context.Context, ip netip.Addr, ours bool) {
-	for clock.Pause(ctx, renewEvery) {
+func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.removed:
+			if !f.gate.Open() { // The warden removes the addresses of an incarnation that has ended.
+				continue
+			}
+		case <-time.After(renewEvery):
+		}
 		added, err := f.device.restore(ip)
 		switch {
+		case added && !f.gate.Open():
+			ours = true
 		case added:
 			ours = true
 			f.log.Warn("a service address was missing from its interface, and has been put back", "address", ip)

@@ -23,7 +23,7 @@ func TestNewCallsAreRefusedWhileTheStoreTakesNoWrite(t *testing.T) {
 			s.broken("the second call got %d", second.Status)
 		}
 		s.pause(stall)
-		if len(w.judge.heads) != 1 || s.record().Cause != "overloaded" || len(w.street.ends) != 2 {
+		if len(w.judge.heads) != 1 || s.record().Cause != "overloaded" || s.record().Legs[0].Status != 503 || len(w.street.ends) != 2 {
 			s.broken("%d calls were admitted, and there are %d ends", len(w.judge.heads), len(w.street.ends))
 		}
 		third := s.dial(s.alice, bob)

@@ -84,6 +84,10 @@ func (o *Owner) discard(c *hosted) {
 		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c, c.machine.Summary()), Done: true}
 		if write.Record != nil { // Else it ended in its first step.
 			write.Record.Cause = "overloaded"
+			write.Record.Status = sipgo.StatusServiceUnavailable
+			if legs := write.Record.Legs; len(legs) > 0 {
+				legs[0].Status = sipgo.StatusServiceUnavailable // The caller's.
+			}
 			callsEnded.WithLabelValues(write.Record.Cause).Inc()
 		}
 		o.Store.Save([]callstore.Write{write}, func([]callstore.Saved, error) { o.drop(c) })

@@ -53,11 +53,31 @@ I did not see either on real processes, so I cannot show which it was.
 
 ## Results
 
+Seeds that fail, in ranges that no fix had seen when they were run. The judge is stricter than the first design's: it excuses no lost ACK and no bill that is too long, so its figures do not compare with those below.
+
+| Commit | First seed | Usual | Harsh | Drains |
+|---|---|---|---|---|
+| b2ee4bd | 1,000,000 | 4 of 50,000 | 2 of 10,000 | 2 of 5,000 |
+| d816ef2 | 2,000,000 | 1 of 50,000 | 2 of 10,000 | 2 of 5,000 |
+| 54406e9 | 3,000,000 | 2 of 50,000 | 3 of 10,000 | 3 of 5,000 |
+| df53ca3 | 4,000,000 | 1 of 60,000 | 1 of 12,000 | 4 of 6,000 |
+
 In the lab, a machine loss under 150 calls, with ends that suppress silence, ignore OPTIONS and send RTCP, billed all 374 calls within 10 ms (one run, at 4441b3b).
 
 ## Still open
 
-- Seed 330265: a re-INVITE that was 600 ms on its way to a holder followed a newer one, which had left from another address. The end refuses it.
+The seeds that fail at df53ca3 are 4055577 (usual); 4050164 (harsh); 4010777, 4040841, 4050042, 4050726 (drains). I have not traced those. All but one are bills, off by 1 to 2 s or, once, 30 s short; 4050726 loses a call to a timeout.
+These kinds were traced in the earlier ranges, and are not mended:
+
+- The presumption is wrong when an end leaves unheard and its owner is lost before it has saved its doubt. The bill is then too long (1011875, by 1.4 s). Only dropping the presumption would mend that, and every silent end that hangs up in an outage would then be billed up to 30 s short.
+- Proof that two owners in a row fail to save is lost, so a bill can leave out a whole outage (harsh 3001975, 30 s; 2041248, 22 s).
+- For 2 s after an outage a server's heartbeat gives that outage's start. If the server then dies, its heir dates the loss too early (harsh 404551 and 1020615, 1.2 s short). The heartbeat would need both times.
+- Harsh 2041288 is billed 8 s too much after every machine was frozen for 40 s. I did not find why.
+- An heir that is lost before it has saved the anchors to which it moved the ends leaves them bridged until their next report. An end can get its BYE in those 5 s (1020119).
+- A re-INVITE that is 600 ms on its way to a holder can follow a newer one, which left from another address (330265).
+
+Apart from the seeds:
+
 - A frozen server's socket holds a BYE with the kernel's time of arrival. Reading that would date a hang-up over UDP while a majority is frozen. Not built.
 - A silent end on a lost fixed address is probed 1.4 times a second for the rest of its call, or until it sends a request. I did not measure that load at full size.
 - A caller that sends no audio, and keeps its ACK back for up to 32 s, listens for that long without being billed. Nothing tells it from one whose 200s were lost.

@@ -134,7 +134,6 @@ func endedIn(heard history.Time, ms int) change {
 func resigns(then change) change {
 	return func(h *history.History) {
 		h.Bursts[1].To = 29
-		named("cut_off", 28)(h)
 		h.Faults = append(h.Faults, history.Fault{Span: span(27, 30), Kind: history.NoPhones, Nodes: []string{"s3"}})
 		h.Bursts = append(h.Bursts, history.Burst{Span: span(30.01, 30.3), Address: "a", Node: "s3"}, history.Burst{Span: span(30.4, 40), Address: "a", Node: "s2", SIP: true})
 		then(h)
@@ -241,6 +240,14 @@ func lamp(lit int, out history.Time, dark int) change {
 	}
 }
 
+// cutOff makes the fault a cut from the phones, of a server with those addresses.
+func cutOff(addresses string) change {
+	return func(h *history.History) {
+		h.Faults[0].Kind = history.NoPhones
+		h.Commands = append(h.Commands, command("status", 20, false, `{"nodes":[{"name":"s1","addresses":`+addresses+`}]}`))
+	}
+}
+
 // calm takes the fault away.
 func calm(then change) change {
 	return func(h *history.History) {
@@ -272,7 +279,7 @@ var breaches = map[string][]change{
 	"overload: a refusal is quick":                                 {surge(history.Attempt{Span: span(0, 1.1), Status: 503, RetryAfter: "1"})},
 	"overload: calls that are up notice nothing":                   {func(h *history.History) { h.Surges, h.Audio[1].To = []history.Span{span(35, 41)}, 39.7 }},
 	"calls: 503 only in a takeover, or for the tenant that surges": {shed(9), func(h *history.History) { shed(32)(h); h.Faults[0].To = 35 }},
-	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10))},
+	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10)), cutOff(`["a"]`)},
 	"troubles: audio is whole again within 5 s":                    {lossy(10, named("audio_link", 28))},
 	"records: status and silence are the call's": {
 		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), calm(records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))),
@@ -435,7 +442,8 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"a hang-up whose anchors' server was down":     listening("s2"),
 		"a carrier's audio at both ports as it moves":  copiedUntil(30, 1),
 		"an address that comes home as a drain begins": drainedSince(29.99),
-		"a lamp":                          lamp(2, 41, 3),
+		"a lamp": lamp(2, 41, 3),
+		"a server without an address that is cut off unnoticed": cutOff("[]"),
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
 		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),

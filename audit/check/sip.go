@@ -152,13 +152,15 @@ func (c *checker) reinvites() {
 }
 
 type status struct {
-	Nodes []struct {
-		Name               string
-		Incarnation, Calls int
-		Addresses          []string
-		Lease              int `json:"lease_ms"`
-	}
+	Nodes    []nodeStatus
 	Troubles []trouble
+}
+
+type nodeStatus struct {
+	Name               string
+	Incarnation, Calls int
+	Addresses          []string
+	Lease              int `json:"lease_ms"`
 }
 
 type trouble struct {

@@ -27,7 +27,7 @@ var troubleOf = map[string][]string{
 func (c *checker) troubles() {
 	for _, f := range c.Faults {
 		kinds, partial := troubleOf[f.Kind]
-		if !partial {
+		if !partial || f.Kind == history.NoPhones && !c.hadAddress(f) { // nothing can test a server that holds none
 			continue
 		}
 		if !slices.ContainsFunc(c.statuses, func(r reply[status]) bool {
@@ -41,6 +41,16 @@ func (c *checker) troubles() {
 			c.wholeAudio(rest)
 		}
 	}
+}
+
+// hadAddress reports whether the status showed an address at a fault's server early enough for the fault to be noticed.
+func (c *checker) hadAddress(f history.Fault) bool {
+	const noticing = 4 // docs/addresses.md gives about 3 s
+	return slices.ContainsFunc(c.statuses, func(r reply[status]) bool {
+		return f.From-statusEvery < r.From && r.To < f.To-noticing && len(r.items) > 0 && slices.ContainsFunc(r.items[0].Nodes, func(n nodeStatus) bool {
+			return n.Name == f.Nodes[0] && len(n.Addresses) > 0
+		})
+	})
 }
 
 // wholeAudio counts, for each direction of each talk that covers the span, the packets that were sent in it and never came.

@@ -1,6 +1,7 @@
 # The audit's runs
 
 Every run of [the audit](audit.md), the failed ones too. A number such as A12 is one of its [findings](audit.md#findings).
+The runs after 5ba84b4 are in [the audit of format 2](audit-format-2.md#the-runs).
 
 ## Without TLS and SRTP
 

@@ -4,7 +4,8 @@
 
 The lab was written together with the server, so the two could share a misreading of SIP or of a promise. `audit/` is a second recorder and checker.
 It was written from the ten promises, `docs/` and `--help`, before any of the server's or the lab's code was read. Like the rest, it is a model's work.
-[audit/README.md](../audit/README.md) says how to run it. [The runs](audit-runs.md) and [the review of changed tests](changed-tests.md) have files of their own.
+[audit/README.md](../audit/README.md) says how to run it. [The runs](audit-runs.md) and [the review of changed tests](changed-tests.md) have files of their own,
+and so has [the audit of format 2](audit-format-2.md), with the findings from A64 on.
 
 Three choices did most of the finding:
 

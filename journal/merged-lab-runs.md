@@ -4,7 +4,7 @@
 
 The ledger, the 30 ms lease, the adoption of connections, the rules for bad links and the billing rule had each passed their own tests. Most scenarios had not run on all of
 them together. Each was run with a fresh seed, whole inside one 8-core virtual machine. Scenarios for 32 cores ran with a fifth of their phones and calls, on 5 servers.
-[Performance](../docs/performance.md#the-other-scenarios) has the results. Every cause below is two rules that were each right alone.
+[Performance](../docs/performance.md#the-other-scenarios) has the results.
 
 ## A server that is cut off from its phones came back after 2 s
 
@@ -58,6 +58,17 @@ The promise to phones covers one crash, so `random-faults` now runs without that
 
 Two backups would cover the pairs. They were designed and not built, because of one hazard: two replicas may hold different unconfirmed marks. An heir that resends the newer one's bytes and dies
 would let the next heir seal another text under the same record number, so an heir would have to hold back what it resends too. The freeze of three would also need replicas that outlive their server's fence.
+
+**An heir can deliver the old owner's last request after the claim.** In `busy-programs`, seed 138556, five OPTIONS of the old owner reached TLS phones 38 ms after their calls had a new owner, and the judge counts those as stale.
+The heir must send what a mark holds, since the phone may have had part of it. Adopting that address took 120 ms, and the claim 70. Such a request still comes before all of the new owner's on its connection. The claim would have to wait for the adoption.
+
+**A half-second burst can count as overload.** In `random-faults`, seed 137763, two servers held most addresses when the lab called 500 phones. After about 650 ms they refused the 61 calls that had waited 150 to 330 ms, all at once.
+That fits the rule that a queue which has grown for three ticks is an overload. The run's other bursts were served.
+
+**Some local phones still get a re-INVITE:** six in those 200 faults, and one in `busy-programs`. The last was a probe after an ignored OPTIONS. The six were not traced, and that run was without the change for addresses that go home.
+
+**A starved server can go unnamed for a while.** On seed 92756 it lost its lease twice before any other server had heard that it was starved, and `peer_starved` was not named within 10 s.
+Such a server also reports `address_removed` for addresses that it has just lost, although no other program touched them.
 
 ## Wrong guesses
 

@@ -21,6 +21,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
 | A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
+| A request that the old owner had begun to write on a connection can arrive after the takeover. | **Unavoidable** if the connection is kept, since the phone may have part of those bytes. It comes ahead of the new owner's requests. The lab counts it as a failure, and that disagreement is **open**. |
 | A digit sent by INFO can be lost in a crash. | **Open.** Saving the digit with its outgoing CSeq before the 200 would let an heir repeat it as a copy. Without that, a repeat could play it twice, which is worse. |
 | A carrier with a limit on re-INVITEs is paced only if the trunk says so. | No call is lost, since a refusal leaves the call up where addresses move. |
 | A call through a trunk whose host has never answered is tried, and `status` shows that trunk as `up`. | Trying is right. The display is **open**, and hides a wrong host for emergency calls too. |
@@ -38,6 +39,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A silent end that goes without a BYE is billed up to 30 s short, or up to 32 s long if its owner is lost too. | Some error is **unavoidable**, since only a probe finds it. Its size is **open**: it is the probes' interval. The long bill also bends the rule that time in doubt is not billed. |
 | An end hangs up as its owner is lost within 3 s of an outage, or just after it first muted. | **Open.** The owner knew more than it had saved; an earlier save narrows both. |
 | A caller that sends no audio and withholds its ACK listens for 32 s unbilled. | **Open.** It cannot be told from a caller whose 200s were lost, but it could be sent no audio until it gives a sign. |
+| Several faults within seconds have rarely given other errors in a bill. | **Open.** [The bills' entry](billed-length.md#still-open) lists the seeds. |
 | A call is billed for an outage that it lived through in silence. | A choice. `silent_ms` lets the operator take it off. |
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |

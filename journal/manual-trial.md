@@ -10,6 +10,7 @@ There was no systemd, so the nodes ran as root with `--no-start`, `--config` and
 | Step | Result |
 |---|---|
 | `init`, two `join`s, `import phones` | Worked as written. All three served 2 s after they started. |
+| The README's `cluster up`, `import` and `records` | Worked as written. |
 | A trunk, then a call out and a call in | Worked at the second attempt. |
 | Link down and SIGKILL on the owner of a call | The call went on and gave one record of 13.89 s with one takeover. The phone had stayed for 14 s from dialling. Nobody listened to the audio. |
 | Replace that member at another address | The documented way gave a working cluster that was left with a dead node. A way that no page described gave a clean one. |
@@ -39,4 +40,4 @@ and the audio reopened 8 ms after that. The claim followed 53 ms later. So the s
 
 A script checked every link and anchor, and every test, path and metric that a page names. It found two dead anchors, one metric without a row and one test that exists only in the first release.
 Reading found P3's limit of 4 s, which the code no longer has, the mutants' table from before the ledger, the judge's bound on a lengthened lease, and three scenarios without a row.
-Most figures in the pages, such as time-outs and limits, were **not** held against the code. Only those in doubt were.
+The main time limits of leases, takeovers, admission, the store and the backups of connections were held against their constants. Most other figures in the pages were **not**.

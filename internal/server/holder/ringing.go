@@ -42,8 +42,12 @@ func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Messa
 }
 
 // Lull reports whether a held address should move now. A busy address is never free of INVITEs, so the longer
-// it has waited, the more it may cut.
+// it has waited, the more it may cut. A server that is drained for being cut off waits for none: no answer could
+// reach it, and its saved calls are silent meanwhile.
 func (m *Mover) Lull(ip netip.Addr) bool {
+	if m.View.Servers[m.Self].Aside {
+		return true
+	}
 	held := m.addresses.held[ip]
 	held.wantedSince = cmp.Or(held.wantedSince, m.Now())
 	m.addresses.held[ip] = held

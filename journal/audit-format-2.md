@@ -6,7 +6,7 @@ After 5ba84b4 the product gained the ledger, a lease of 30 ms, adopted connectio
 and still excused what the documents no longer did: any 503, any connection that broke with its server, and a binding that ran out in an outage.
 It was extended from the documents alone, by a model that had written none of the code. [The new promises](audit.md#promises-that-came-after-5ba84b4) are listed with the old.
 
-The machine was shared, and its load average was between 50 and 360 for all but the last runs. A starved cluster breaks every rule that has a time in it, so those runs
+The machine was shared, and its load average was between 50 and 360. A starved cluster breaks every rule that has a time in it, so those runs
 show only faults of logic. It found most of them by two old choices: faults that follow one another on one cluster, and phones that write in pieces.
 
 ## Findings
@@ -22,10 +22,14 @@ show only faults of logic. It found most of them by two old choices: faults that
 | A70 | Busy lamps stayed dark for 10 to 13 s after an outage | Not the lamps: a TLS callee's responses did not reach the owner, as in A65 | As A65 |
 | A71 | **P6**: a call of 6.1 s was billed 7.8 s | Its server was drained for being cut off from the phones, so its ends were not in doubt and a 481 dated the end | Fixed |
 | A72 | A call that got 503 from a slow store had the status 603 in its record | Not traced by the audit | Fixed |
-| A73 | **P1**: 18 ends heard nothing for 6.6 s, until the fault was undone; two calls were billed that time | A server that was cut off from its phones was drained, and one of its four addresses did not move | **Open** |
+| A73 | **P1**: 18 ends heard nothing for 6.6 s, until the fault was undone; two calls were billed that time | A server that was cut off from its phones was drained, and one of its four addresses did not move, since it waited for calls that ring | Fixed. The same seed then gave 3.4 s. |
 | A74 | Three ends got audio that was 1.03 s old as a cut from the phones ended | An address had gone home to the server during the cut. Probably its kernel queued the packets for ARP. | **Open** |
 | A75 | On idle virtual machines, a server was replaced without a fault 70 s after its start | It was late for its lease of 30 ms | By design. The gap was 167 ms, and no call was lost. |
 | A76 | A new INVITE to a fixed address whose server had just been replaced got 481, once | Not traced | **Open** |
+| A77 | One end was heard for 2.2 s after its hold had been confirmed, with fixed addresses | Not traced. A server's port 7404 had just been blocked. | **Open** |
+| A78 | A server that was set aside for a cut link got no work for 200 s after the link was mended | It named the trouble `starved`, on a machine that all servers shared | **Open**. Its fixed address was out of use meanwhile. |
+| A79 | A call of 33.1 s was billed 22.0 s | It was answered 0.47 s before an outage, on a starved machine, and billed from the outage's end | A50, for a slower save than the check excuses |
+| A80 | An end was not cleared for 75 s after its transfer, through two outages | Not traced. Its peer's connection was one of A65's. | **Open** |
 
 ## Checks that were wrong
 
@@ -75,3 +79,24 @@ a loss of power; the same behind a partition; a partition alone; losses of power
 
 **Of 6,694 calls none broke a promise**, and the worst silence outside outages was 341 ms. The first verdict failed four bills. Its list of faults dated an outage from the first of three losses of power, and the majority went only with the second, 0.45 s later.
 The times were corrected from the nodes' logs, and the four calls are then A50. This run also showed A75. It was not repeated on a later commit.
+
+### The last runs
+
+All are on e95ccf3, side by side. The first six lasted 5 minutes, and the last two 45 s. The machine's load average was 230 to 350 throughout, partly from these runs and partly from other programs.
+"All faults" leaves out the surges and the new secret, which have runs of their own.
+
+| Seed and aim | Faults | Calls | Failed on |
+|---|---|---|---|
+| 501, all faults | 15 | 3,445 | 43 connections (as A65 and A66); 31 bills and 9 carriers' legs; 27 extra re-INVITEs; 5 lamps; two calls that got 480 in a cut from the phones; 0.17 s of audio after a hold |
+| 502, all faults | 17 | 3,562 | 17 connections; 19 bills and 3 legs; 4 extra re-INVITEs; 1 lamp |
+| 503, the same with `--fixed` | 4 | 3,655 | A78, which ended the run's faults; A77; 1 bill |
+| 504, the same | 22 | 3,936 | 5 bills; 1 end with extra re-INVITEs; audio after a hold or a transfer 4 times |
+| 505, a new secret, cuts from the phones and power | 27 | 3,728 | **P2**, 1,082 gaps of 200 ms or more; 3 bills |
+| 320, outages and cuts from the phones | 12 | 3,422 | 34 connections (as A65); 8 bills, one of them A79; 33 extra re-INVITEs; 4 lamps; A80 |
+| 506, surges of 8,000 a second | 2 | 1,050 | 25 gaps of 200 ms or more; 7 bills and 1 leg; 60 extra re-INVITEs |
+| 507, the same with `--fixed` | 2 | 1,060 | 20 gaps of 200 ms or more |
+
+**None of the eight was clean.** In 23,858 calls and 101 faults no saved call was lost or silent for 5 s (the worst was 4.0 s, in a cut from the phones), none had two owners or two records or none,
+and no record or import was lost. Most of the rest has the look of starvation: an extra re-INVITE is the probe that follows a late answer to OPTIONS, and the same surges were clean on cores of their own (seed 321).
+That is a judgement from samples. The resets after an outage (A65) also came in a run that was not starved, and a bill can be wrong by 2.5 to 3 s when its call ends as a cut from the phones begins, which was not traced.
+**The audit has not been run with every fault on an idle machine since 5ba84b4.**

@@ -99,4 +99,13 @@ All are on e95ccf3, side by side. The first six lasted 5 minutes, and the last t
 **None of the eight was clean.** In 23,858 calls and 101 faults no saved call was lost or silent for 5 s (the worst was 4.0 s, in a cut from the phones), none had two owners or two records or none,
 and no record or import was lost. Most of the rest has the look of starvation: an extra re-INVITE is the probe that follows a late answer to OPTIONS, and the same surges were clean on cores of their own (seed 321).
 That is a judgement from samples. The resets after an outage (A65) also came in a run that was not starved, and a bill can be wrong by 2.5 to 3 s when its call ends as a cut from the phones begins, which was not traced.
-**The audit has not been run with every fault on an idle machine since 5ba84b4.**
+
+Three more runs of 4 minutes followed on the same code, with all faults in the draw and a load average that fell from about 70. The machine was less busy, but not idle.
+
+| Seed | Faults | Calls | Result |
+|---|---|---|---|
+| 901 | 20 | 3,273 | Clean. The worst silence was 2.2 s, with a blocked port. |
+| 902 | 27 | 3,269 | **Fails.** 23 connections at two addresses of a healthy server were reset 4.4 s after another server's blip. The lost server had been their backup, and a new one was named within 12 ms. Not traced. The secret was changed earlier in this run. |
+| 903, `--fixed` | 16 | 3,082 | Clean. The worst silence was 2.3 s, in a pair cut. |
+
+So most of what the crowded runs showed did not come back, but the audit is not clean.

@@ -66,6 +66,10 @@ In the lab, a machine loss under 150 calls, with ends that suppress silence, ign
 
 ## Still open
 
+At e95ccf3, 6 of 200,000 usual seeds from 7000000 fail, and 3 of 40,000 harsh ones. No fix had seen them, and none is traced.
+Five usual ones are billed 1.0 to 3.5 s too long (7026235, 7027426, 7037808, 7088144, 7150917), and in 7118416 audio reaches an end that was told that it would not.
+The harsh ones are billed 1.2, 1.6 and 31 s short (7004694, 7011377, 7004974).
+
 The seeds that fail at df53ca3 are 4055577 (usual); 4050164 (harsh); 4010777, 4040841, 4050042, 4050726 (drains). I have not traced those. All but one are bills, off by 1 to 2 s or, once, 30 s short; 4050726 loses a call to a timeout.
 These kinds were traced in the earlier ranges, and are not mended:
 

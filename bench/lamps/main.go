@@ -18,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/bench/loopback"
 	"stayline/internal/operation/localcluster"
 )
 
@@ -44,9 +45,9 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	network, err := netip.ParsePrefix(*subnet)
-	if err != nil || !network.Addr().IsLoopback() {
-		return fmt.Errorf("-net %s is not a loopback network", *subnet)
+	network, err := loopback.Network(*subnet)
+	if err != nil {
+		return err
 	}
 	nodes, err := localcluster.Plan(localcluster.Options{Servers: *servers, Separate: true, Net: network})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/bench/loopback"
 	"stayline/internal/base/loop"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
@@ -69,12 +70,7 @@ func newTown(ctx context.Context, network netip.Prefix, addresses []netip.AddrPo
 	}
 	var conns []*net.UDPConn
 	for n := range offices {
-		ip := network.Addr().As4()
-		ip[2], ip[3] = 255, byte(n+1)
-		conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: ip[:]})
-		if err == nil {
-			err = conn.SetReadBuffer(1 << 20)
-		}
+		conn, err := loopback.ListenOffice(network, n)
 		if err != nil {
 			return nil, err
 		}

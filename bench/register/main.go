@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"time"
 
+	"stayline/bench/loopback"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
 )
@@ -47,9 +48,9 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	network, err := netip.ParsePrefix(*subnet)
-	if err != nil || !network.Addr().IsLoopback() {
-		return fmt.Errorf("-net %s is not a loopback network", *subnet)
+	network, err := loopback.Network(*subnet)
+	if err != nil {
+		return err
 	}
 	var cluster cluster
 	defer cluster.stop()

@@ -10,6 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/bench/loopback"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
 	"stayline/internal/sip/txn"
@@ -39,12 +40,7 @@ type tally struct{ granted, refused, resent int }
 func openOffices(network netip.Prefix, addresses []netip.AddrPort) ([]*office, error) {
 	offices := make([]*office, officeCount)
 	for n := range offices {
-		ip := network.Addr().As4()
-		ip[2], ip[3] = 255, byte(n+1)
-		conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: ip[:]})
-		if err == nil {
-			err = conn.SetReadBuffer(1 << 20)
-		}
+		conn, err := loopback.ListenOffice(network, n)
 		if err != nil {
 			return nil, err
 		}

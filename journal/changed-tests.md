@@ -117,7 +117,7 @@ neither, so it is stricter than the manual, and a new seed may fail on one.
 | The store's tests tried a removal and a read until they worked | Once |
 | `TestTheStoreShrinksAgain` wrote while it waited | It is idle again |
 | The test of compaction allowed 1,900 and 1,400 MiB, and did not check how much history is kept | 1,300 and 800 again, with that check. A large store may again compact 60 times an hour, not 45. |
-| `random-faults` had `slow_reconnect: 0.8` | **Weakened after a failure.** The quirk is removed, as the scenario was at 5ba84b4. It loses several servers at once, which resets the connections whose holder and backup both go, and P5 covers one crash. With the quirk, seeds 108538 and 20920 fail on unreachable phones and missing re-INVITEs ([the runs](merged-lab-runs.md#what-is-left)). |
+| `random-faults` had `slow_reconnect: 0.8` | **Weakened after a failure, and undone.** The quirk was removed, as the scenario was at 5ba84b4, and is back. It loses several servers at once, which resets the connections whose holder and backup both go, and P5 covers one crash. With the quirk, seeds 108538 and 20920 fail on unreachable phones and missing re-INVITEs ([the runs](merged-lab-runs.md#what-is-left)). |
 | The doctor's test forced a failing round trip with a negative lease | It gives a round trip of 400 ms, and one of 80 ms must pass. |
 | No address could be drawn before its holder was quiet | None may be drawn while its holder has a lease, nor held before it is quiet. |
 | The test of stale addresses left one by a mover that still ran, and would now put it back | It adds the address itself, with no lifetime. |

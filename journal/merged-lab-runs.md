@@ -54,7 +54,7 @@ last moved, because an unsaved move may be one that was never repaired. But a pl
 **A connection has one backup.** When a holder and its backup go together, its phones are reset. `random-faults` does that in two ways: it freezes three servers at once, and it kills an heir about 200 ms after the first loss.
 Of three such pairs of losses since the change above, one reset nothing, one the phones of one address and one those of two. Phones that are slow to reconnect are then unreachable for up to 90 s, and one that has a request or a session timer running gives its call up.
 
-The promise to phones covers one crash, so `random-faults` now runs without that quirk, like the other scenarios that lose several servers at once.
+The promise to phones covers one crash, so the quirk was taken out of `random-faults` for a while. That hid a failure instead of mending it, so the quirk is back and the scenario fails on it.
 
 Two backups would cover the pairs. They were designed and not built, because of one hazard: two replicas may hold different unconfirmed marks. An heir that resends the newer one's bytes and dies
 would let the next heir seal another text under the same record number, so an heir would have to hold back what it resends too. The freeze of three would also need replicas that outlive their server's fence.

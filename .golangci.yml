@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [mutants]
+  build-tags: [mutants, open]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, intrange, misspell, nilerr, revive, rowserrcheck, unconvert, unparam, usestdlibvars, wastedassign]

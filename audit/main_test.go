@@ -8,6 +8,7 @@ import (
 
 	"stayline/audit/check"
 	"stayline/audit/history"
+	"stayline/internal/base/nettest"
 )
 
 // unlessStarved are the rules that a correct cluster can break on a machine without processor time to spare.
@@ -39,7 +40,7 @@ func TestShortRun(t *testing.T) {
 	probe := exec.Command("unshare", "--net", "--pid", "--fork", "--mount-proc", "--map-root-user",
 		"sh", "-ec", "ip link add type veth; ip link add type bridge; nft add table bridge probe; nsenter --version")
 	if output, err := probe.CombinedOutput(); err != nil {
-		t.Skipf("needs namespaces, ip, nft and nsenter: %v: %s", err, output)
+		nettest.Lacks(t, "needs namespaces, ip, nft and nsenter: %v: %s", err, output)
 	}
 	dir := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", dir, ".", "../cmd/stayline").CombinedOutput(); err != nil {

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"stayline/internal/base/nettest"
 )
 
 // search explores every state of the model, or stops at the first in which a claim fails.
@@ -17,7 +19,7 @@ func search(t *testing.T, model string, defines ...string) string {
 	}
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
+			nettest.Lacks(t, "%v", err)
 		}
 	}
 	dir := t.TempDir()

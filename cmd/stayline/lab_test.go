@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/judge"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/operation/localcluster"
@@ -61,7 +62,7 @@ func (o *operator) judged(line string) *judge.Report {
 		o.Fatalf("the command ended with %v, and its report (%v) says %q", runErr, err, report.Verdict)
 	}
 	if report.Lab.Shares == 0 && slices.ContainsFunc(report.NotRun, func(why string) bool { return strings.Contains(why, "namespaces") || strings.Contains(why, "network") }) {
-		o.Skip(report.NotRun)
+		nettest.Lacks(o, "%v", report.NotRun)
 	}
 	return report
 }

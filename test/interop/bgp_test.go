@@ -81,7 +81,7 @@ func TestCallsOutliveAHolderAndARouterWithBIRD(t *testing.T) { testRoutedCalls(t
 
 func TestCallsOutliveAHolderAndARouterWithFRR(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("FRR needs root")
+		nettest.Lacks(t, "FRR needs root")
 	}
 	testRoutedCalls(t, router.FRR, "/usr/lib/frr/bgpd")
 }

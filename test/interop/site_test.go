@@ -47,7 +47,7 @@ func isolated(t *testing.T, programs ...string) bool {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed", program)
+			nettest.Lacks(t, "%s is not installed", program)
 		}
 	}
 	t.Parallel()

@@ -45,7 +45,7 @@ func Rerun(t *testing.T, isolate func(*exec.Cmd)) bool {
 	isolate(command)
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil {
-		t.Skipf("this user may not make namespaces: %v", err)
+		Lacks(t, "this user may not make namespaces: %v", err)
 	}
 	t.Logf("%s", output)
 	Must(t, err)

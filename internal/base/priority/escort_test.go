@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/nettest"
 )
 
 // newThread returns a thread's id, and a way to run functions on it.
@@ -31,7 +33,7 @@ func TestEscortMovesFromThreadToThread(t *testing.T) {
 	onFirst(e.Follow)
 	ahead := niceOf(first)
 	if ahead == usualNice {
-		t.Skip("this process may not raise a thread")
+		nettest.Lacks(t, "this process may not raise a thread")
 	}
 	want := func(when string, ofFirst, ofSecond int) {
 		t.Helper()

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/lab/endpoint"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/lab/trace"
@@ -34,7 +35,7 @@ type rival struct {
 func startProgram(t *testing.T, name string, args ...string) *os.Process {
 	t.Helper()
 	if _, err := exec.LookPath(name); err != nil {
-		t.Skip(name, "is not installed")
+		nettest.Lacks(t, "%s is not installed", name)
 	}
 	command := exec.Command(name, args...)
 	command.Stderr = t.Output()

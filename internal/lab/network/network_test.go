@@ -30,7 +30,7 @@ func newLAN(t *testing.T, config network.Config) *lan {
 	config.Sites = []int{0, 0, 1}
 	n, err := network.New(t.Context(), config)
 	if err != nil {
-		t.Skipf("no lab network on this machine: %v", err)
+		nettest.Lacks(t, "no lab network on this machine: %v", err)
 	}
 	t.Cleanup(n.Close)
 	l := &lan{Network: n, t: t}

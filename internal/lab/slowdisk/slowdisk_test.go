@@ -19,7 +19,7 @@ func TestSyncIsSlowAndDataArrives(t *testing.T) {
 	backing, dir := t.TempDir(), t.TempDir()
 	disk, err := slowdisk.Mount(backing, dir)
 	if err != nil {
-		t.Skipf("no FUSE on this machine: %v", err)
+		nettest.Lacks(t, "no FUSE on this machine: %v", err)
 	}
 	defer func() { _ = disk.Unmount() }()
 	const delay = 300 * time.Millisecond

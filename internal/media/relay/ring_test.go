@@ -51,7 +51,7 @@ func newWired(t *testing.T, g gate.Gate) *wired {
 	if g == nil {
 		keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
 		if err := keeper.Unavailable(); err != nil {
-			t.Skip(err)
+			nettest.Lacks(t, "%v", err)
 		}
 		t.Cleanup(func() { keeper.Close() })
 		g = carelessGate{keeper}

@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/admin/console"
@@ -23,7 +24,7 @@ import (
 func browser(t *testing.T) context.Context {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not installed")
+		nettest.Lacks(t, "chromium is not installed")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)

@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/nettest"
 )
 
 func TestAFileThatOnlyRootCanReadFails(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can give a folder to another user")
+		nettest.Lacks(t, "only root can give a folder to another user")
 	}
 	const nobody = 65534
 	dir := t.TempDir()

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+
+	"stayline/internal/base/nettest"
 )
 
 // postgres is a real server that listens only on a socket in its own folder.
@@ -24,7 +26,7 @@ func newPostgres(t *testing.T) *postgres {
 		found = append([]string{onPath}, found...)
 	}
 	if len(found) == 0 {
-		t.Skip("PostgreSQL's server is not installed")
+		nettest.Lacks(t, "PostgreSQL's server is not installed")
 	}
 	dir, err := os.MkdirTemp("", "postgres") // The test's own folder is closed to other users.
 	if err != nil {
@@ -42,7 +44,7 @@ func newPostgres(t *testing.T) *postgres {
 		}
 		id, err := strconv.Atoi(nobody.Uid)
 		if err != nil || os.Chown(dir, id, id) != nil {
-			t.Skip("there is no ordinary user to run PostgreSQL as")
+			nettest.Lacks(t, "there is no ordinary user to run PostgreSQL as")
 		}
 		p.as = &syscall.Credential{Uid: uint32(id), Gid: uint32(id)}
 	}

@@ -65,7 +65,7 @@ func TestAPeerThatDoesNotScaleSeesTheWholeWindow(t *testing.T) {
 	}
 	const setting = "/proc/sys/net/ipv4/tcp_window_scaling"
 	if err := os.WriteFile(setting, []byte("0"), 0); err != nil {
-		t.Skip(err)
+		nettest.Lacks(t, "%v", err)
 	}
 	server, peer := pair(t)
 	nettest.Must(t, os.WriteFile(setting, []byte("1"), 0))

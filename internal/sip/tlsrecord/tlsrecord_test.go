@@ -143,7 +143,7 @@ func TestKeysAreChangedBeforeTheirLimit(t *testing.T) {
 // TestOpenSSL covers what crypto/tls never does as a peer: other TLS 1.3 ciphers, padding, and asking for new keys.
 func TestOpenSSL(t *testing.T) {
 	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("openssl is not installed")
+		nettest.Lacks(t, "openssl is not installed")
 	}
 	server := serverConfig(t)
 	for _, suite := range []string{"TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"} {

@@ -401,7 +401,7 @@ func TestConnectionsGoOnAfterACrashAtEveryStep(t *testing.T) {
 
 func TestOpenSSLGoesOnAfterACrash(t *testing.T) {
 	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("openssl is not installed")
+		nettest.Lacks(t, "openssl is not installed")
 	}
 	r := newCrashRig(t)
 	if r == nil {

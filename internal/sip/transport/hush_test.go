@@ -34,7 +34,7 @@ func kernelGate(t *testing.T) *gate.Keeper {
 		_ = keeper.Close()
 	})
 	if err := keeper.Unavailable(); err != nil {
-		t.Skip(err)
+		nettest.Lacks(t, "%v", err)
 	}
 	renew := func() { keeper.Extend(clock.BootNow().Add(3 * time.Second)) }
 	renew()

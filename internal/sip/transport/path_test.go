@@ -44,7 +44,7 @@ type path struct {
 func newPath(t *testing.T) *path {
 	tun := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: "path"}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
 	if err := netlink.LinkAdd(tun); err != nil {
-		t.Skipf("no TUN device: %v", err)
+		nettest.Lacks(t, "no TUN device: %v", err)
 	}
 	nettest.Must(t, netlink.AddrAdd(tun, &netlink.Addr{IPNet: netlink.NewIPNet(nearEnd.AsSlice()), Peer: netlink.NewIPNet(farEnd.AsSlice())}))
 	nettest.Must(t, netlink.LinkSetTxQLen(tun, 10000))

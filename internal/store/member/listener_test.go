@@ -6,13 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/store/storetest"
 )
 
 // TCP tries again 6 to 8 s into a partition, and then after as long again.
 func TestAMemberVotesSoonAfterAPartition(t *testing.T) {
 	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip(err)
+		nettest.Lacks(t, "%v", err)
 	}
 	if !isolated(t) {
 		return

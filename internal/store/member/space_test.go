@@ -35,7 +35,7 @@ func smallDisk(t *testing.T) *site {
 	s := &site{Cluster: storetest.New(t, 3), t: t}
 	nettest.Must(t, os.MkdirAll(s.DataDir(1), 0o700))
 	if err := unix.Mount("tmpfs", s.DataDir(1), "tmpfs", 0, "size=400m"); err != nil {
-		t.Skipf("this user may not mount a file system: %v", err)
+		nettest.Lacks(t, "this user may not mount a file system: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(s.DataDir(1), unix.MNT_DETACH) })
 	s.Up(1, 2, 3)
@@ -98,7 +98,7 @@ func TestALeaderWithASlowDiskResigns(t *testing.T) {
 		nettest.Must(t, os.MkdirAll(site.DataDir(i), 0o700))
 		disk, err := slowdisk.Mount(t.TempDir(), site.DataDir(i))
 		if err != nil {
-			t.Skipf("this user may not mount FUSE: %v", err)
+			nettest.Lacks(t, "this user may not mount FUSE: %v", err)
 		}
 		disks[i] = disk
 		t.Cleanup(func() { _ = disk.Unmount() })

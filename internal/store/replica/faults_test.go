@@ -226,7 +226,7 @@ func TestLinearizableWhileEveryMemberIsReplaced(t *testing.T) {
 func nft(t *testing.T, script string) {
 	t.Helper()
 	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip("nft is not installed")
+		nettest.Lacks(t, "nft is not installed")
 	}
 	if output, err := exec.Command("nft", script).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
@@ -290,7 +290,7 @@ func TestADeposedLeaderAnswersNoReadOfTheClientsThatItKept(t *testing.T) {
 // It takes longer to send than a client bears with silence.
 func TestALargeBatchCrossesANarrowLink(t *testing.T) {
 	if _, err := exec.LookPath("tc"); err != nil {
-		t.Skip("tc is not installed")
+		nettest.Lacks(t, "tc is not installed")
 	}
 	if !isolated(t) {
 		return
@@ -298,7 +298,7 @@ func TestALargeBatchCrossesANarrowLink(t *testing.T) {
 	c := storetest.New(t, 1)
 	c.Up(1)
 	if output, err := exec.Command("sh", "-c", "ip link set lo mtu 1500 && tc qdisc add dev lo root tbf rate 16mbit burst 32k latency 50ms").CombinedOutput(); err != nil {
-		t.Skipf("this kernel cannot narrow a link: %v: %s", err, output)
+		nettest.Lacks(t, "this kernel cannot narrow a link: %v: %s", err, output)
 	}
 	storetest.Append(t, c.LedgerClient(t), noise(4<<20))
 }

@@ -83,7 +83,7 @@ func TestAFullDiskStopsItsMemberInBothLogs(t *testing.T) {
 	c := storetest.New(t, 3)
 	nettest.Must(t, os.MkdirAll(c.DataDir(1), 0o700))
 	if err := unix.Mount("tmpfs", c.DataDir(1), "tmpfs", 0, "size=400m"); err != nil {
-		t.Skipf("this user may not mount a file system: %v", err)
+		nettest.Lacks(t, "this user may not mount a file system: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(c.DataDir(1), unix.MNT_DETACH) })
 	c.Up(1, 2, 3)

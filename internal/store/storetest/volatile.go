@@ -43,7 +43,7 @@ func MountVolatile(t *testing.T, dir string) *Volatile {
 	top := &volatileNode{LoopbackNode: &fs.LoopbackNode{RootData: root}, disk: v}
 	root.RootNode = top
 	if _, err := fs.Mount(dir, top, &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true}}); err != nil {
-		t.Skipf("this user may not mount FUSE: %v", err)
+		nettest.Lacks(t, "this user may not mount FUSE: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 	return v

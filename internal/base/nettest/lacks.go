@@ -1,0 +1,16 @@
+package nettest
+
+import (
+	"os"
+	"testing"
+)
+
+// Lacks ends a test that needs a tool or a privilege which is not there. It is skipped, but in CI it fails,
+// so that a green run has run everything.
+func Lacks(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
+}

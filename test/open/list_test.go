@@ -1,0 +1,66 @@
+// Package open_test keeps the list of open bugs, and runs their tests, which are expected to fail.
+package open_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"stayline/internal/base/nettest"
+)
+
+const root = "../.."
+
+type bug struct {
+	name    string
+	always  bool
+	command []string
+}
+
+func (b bug) journal() string { return "journal/bug-" + b.name + ".md" }
+
+func openBugs(t *testing.T) (bugs []bug) {
+	text, err := os.ReadFile("bugs.txt")
+	nettest.Must(t, err)
+	for line := range strings.Lines(string(text)) {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		if len(words) < 2 || words[1] != "always" && words[1] != "sometimes" {
+			t.Fatalf("bugs.txt: the line %q must give a name and then always or sometimes", line)
+		}
+		if len(words) == 2 {
+			words = append(words, "test/repro/"+words[0])
+		}
+		bugs = append(bugs, bug{words[0], words[1] == "always", words[2:]})
+	}
+	return bugs
+}
+
+func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
+	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	nettest.Must(t, err)
+	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
+	if !found {
+		t.Fatal("the README has no section Known issues")
+	}
+	section, _, _ = strings.Cut(section, "\n## ")
+	described := regexp.MustCompile(`journal/bug-[\w-]+\.md`).FindAllString(section, -1)
+	for _, b := range openBugs(t) {
+		if _, err := os.Stat(filepath.Join(root, b.journal())); err != nil {
+			t.Error(err)
+		}
+		if i := slices.Index(described, b.journal()); i >= 0 {
+			described = slices.Delete(described, i, i+1)
+		} else {
+			t.Errorf("the README's known issues do not link to %s", b.journal())
+		}
+	}
+	for _, extra := range described {
+		t.Errorf("the README's known issues link to %s, which bugs.txt does not list", extra)
+	}
+}

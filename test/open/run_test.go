@@ -1,0 +1,92 @@
+//go:build open
+
+package open_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/nettest"
+)
+
+const (
+	coresEach = 4
+	limitEach = 5 * time.Minute
+)
+
+// shown matches what a script or a Go test prints when its bug shows.
+var shown = regexp.MustCompile(`(?m)^(BUG: |\s*--- FAIL: ).*`)
+
+func TestOpenBugsStillShow(t *testing.T) {
+	if os.Geteuid() != 0 {
+		nettest.Lacks(t, "the scripts need root")
+	}
+	environment, shares := builtOnce(t), sharesOfCores(t)
+	for _, b := range openBugs(t) {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			cores := <-shares
+			defer func() { shares <- cores }()
+			ctx, cancel := context.WithTimeout(t.Context(), limitEach)
+			defer cancel()
+			command := exec.CommandContext(ctx, "taskset", append([]string{"-c", cores}, b.command...)...)
+			command.Dir, command.Env, command.WaitDelay = root, environment, 30*time.Second
+			command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // A script then removes its namespaces and mounts.
+			output, err := command.CombinedOutput()
+			switch {
+			case err == nil && b.always:
+				t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the README:\n%s", b.journal(), output)
+			case err == nil:
+				t.Log("did not show this time")
+			case command.ProcessState == nil:
+				t.Error(err)
+			case shown.Match(output):
+				t.Logf("failed as expected: %.300s", shown.Find(output))
+			default:
+				t.Logf("failed before it could show the bug (%v):\n%s", err, output)
+			}
+		})
+	}
+}
+
+// builtOnce returns an environment that names the programs which each script would otherwise build anew.
+func builtOnce(t *testing.T) []string {
+	const build = `from lib import harness as h; print(f"STAYLINE={h.product()}\nSTAYLINE_OLD={h.released()}\nWITNESS={h.witness()}")`
+	scripts, err := filepath.Abs(filepath.Join(root, "test/repro"))
+	nettest.Must(t, err)
+	command := exec.CommandContext(t.Context(), "python3", "-c", build)
+	command.Dir, command.Env, command.Stderr = root, append(os.Environ(), "PYTHONPATH="+scripts), os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return slices.AppendSeq(os.Environ(), strings.SplitSeq(strings.TrimSpace(string(output)), "\n"))
+}
+
+func sharesOfCores(t *testing.T) chan string {
+	var allowed unix.CPUSet
+	nettest.Must(t, unix.SchedGetaffinity(0, &allowed))
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	shares := make(chan string, len(cores))
+	for share := range slices.Chunk(cores, coresEach) {
+		if len(share) == coresEach || len(shares) == 0 {
+			shares <- strings.Join(share, ",")
+		}
+	}
+	return shares
+}

@@ -1751,6 +1751,12 @@ paths:
           schema:
             description: Send 102 responses with a Stayline-Progress header meanwhile.
             type: boolean
+        - description: A random text, the same in each copy of this request. Only one copy is carried out.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: A random text, the same in each copy of this request. Only one copy is carried out.
+            type: string
       requestBody:
         content:
           application/json:

@@ -2,11 +2,13 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/provision/directory"
 	"stayline/internal/provision/directory/table"
@@ -21,7 +23,9 @@ type Outcome struct {
 
 // Options adjust Apply.
 type Options struct {
-	DryRun bool
+	// Request, if set, keeps a copy of the change that was given up at one node from following the copy that another took.
+	Request RequestID
+	DryRun  bool
 	// Allow, if set, may refuse the change, given the version to which it would apply.
 	Allow func(*directory.Snapshot) error
 	// Progress, if set, is told how many of the change's chunks are stored.
@@ -37,35 +41,66 @@ func (p *Provisioning) Apply(ctx context.Context, change directory.Change, optio
 		return Outcome{}, ctx.Err()
 	}
 	for {
-		base, err := p.refresh(ctx)
-		if err != nil {
-			return Outcome{}, err
-		}
-		if options.Allow != nil {
-			if err := options.Allow(base.snapshot); err != nil {
-				return Outcome{}, err
-			}
-		}
-		next, diff, err := base.snapshot.With(change)
-		if err != nil || options.DryRun || slices.Equal(next.Table(), base.snapshot.Table()) {
-			return Outcome{base.Version, diff}, err
-		}
-		switched, err := p.write(ctx, base, next, options.Progress)
-		if err != nil {
-			return Outcome{}, err
-		}
-		if switched {
-			if err := p.sweep(ctx); err != nil {
-				p.config.Log.Warn("old provisioning stays in the store until the next change", "error", err)
-			}
-			return Outcome{base.Version + 1, diff}, nil
+		if outcome, err := p.attempt(ctx, change, options); !errors.Is(err, errOvertaken) {
+			return outcome, err
 		}
 	}
 }
 
-// write reports false if another change came first. Each of its writes is conditional on the base's manifest,
+var errOvertaken = errors.New("another change, or another copy of this one, came first")
+
+func (p *Provisioning) attempt(ctx context.Context, change directory.Change, options Options) (Outcome, error) {
+	decided, err := p.receiptOf(ctx, options.Request)
+	if err != nil {
+		return Outcome{}, err
+	}
+	base, err := p.refresh(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if decided != nil && !decided.Refused {
+		return decided.outcome(), nil
+	}
+	if options.Allow != nil {
+		if err := options.Allow(base.snapshot); err != nil {
+			return Outcome{}, err
+		}
+	}
+	next, diff, refusal := base.snapshot.With(change)
+	outcome := Outcome{base.Version, diff}
+	switch {
+	case decided != nil && refusal == nil:
+		return Outcome{}, errRefusedBefore
+	case decided != nil || options.DryRun:
+		return outcome, refusal
+	case refusal == nil && !slices.Equal(next.Table(), base.snapshot.Table()):
+		outcome.Version++
+		err = p.write(ctx, base, next, receiptFor(outcome, nil), options)
+	case options.Request != "":
+		err = p.commit(ctx, options.Request.deciding(store.Txn{}, receiptFor(outcome, refusal)))
+	default:
+		return outcome, refusal
+	}
+	if err != nil {
+		return Outcome{}, err
+	}
+	if err := p.sweep(ctx); err != nil {
+		p.config.Log.Warn("old provisioning stays in the store until the next change", "error", err)
+	}
+	return outcome, refusal
+}
+
+func (p *Provisioning) commit(ctx context.Context, txn store.Txn) error {
+	result, err := p.config.Store.Do(ctx, txn)
+	if err == nil && !result.OK {
+		return errOvertaken
+	}
+	return err
+}
+
+// write stores a new version. Each of its writes is conditional on the base's manifest,
 // so a copy that arrives late cannot bring back a chunk that has been swept.
-func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.Snapshot, progress func(done, total int)) (bool, error) {
+func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.Snapshot, r receipt, options Options) error {
 	change := rand.Uint64()
 	m := manifest{Version: base.Version + 1, Recent: append([]uint64{change}, base.Recent[:min(len(base.Recent), recentChanges-1)]...)}
 	replaced, fresh := map[*table.Chunk]chunkID{}, map[chunkID]*table.Chunk{}
@@ -94,31 +129,36 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 		for _, id := range batch {
 			txn.Then = append(txn.Then, store.Op{Key: id.key(), Value: p.sealer.seal(id, fresh[id])})
 		}
-		if result, err := p.config.Store.Do(ctx, txn); err != nil || !result.OK {
-			return false, err
+		if err := p.commit(ctx, txn); err != nil {
+			return err
 		}
-		if done += len(batch); progress != nil {
-			progress(done, len(ids))
+		if done += len(batch); options.Progress != nil {
+			options.Progress(done, len(ids))
 		}
 	}
 	txn.Then = []store.Op{{Key: manifestKey, Value: codec.Encode(m)}, noteLitter(slices.Collect(maps.Values(replaced)))}
 	txn.Reads = []store.Query{{Key: manifestKey}}
-	result, err := p.config.Store.Do(ctx, txn)
+	result, err := p.config.Store.Do(ctx, options.Request.deciding(txn, r))
 	if err != nil {
-		return false, err
+		return err
 	}
 	stored, err := decodeManifest(result.Pages[0].Entries)
 	if err == nil && len(stored.Recent) > 0 && stored.Recent[0] == change {
 		p.install(stored, next)
 	}
-	return slices.Contains(stored.Recent, change), err
+	if err == nil && !result.OK && !slices.Contains(stored.Recent, change) {
+		return errOvertaken
+	}
+	return err
 }
 
 const deletesPerRequest = 1000
 
-// sweep deletes the chunks that no version, present or to come, can name.
+// sweep deletes the chunks that no version, present or to come, can name, and old receipts.
 func (p *Provisioning) sweep(ctx context.Context) error {
-	result, err := p.config.Store.Do(ctx, store.Txn{Reads: []store.Query{{Key: manifestKey}, {Key: litterPrefix, Prefix: true}}})
+	result, err := p.config.Store.Do(ctx, store.Txn{Reads: []store.Query{
+		{Key: manifestKey}, {Key: litterPrefix, Prefix: true}, {Key: expiryPrefix, Prefix: true, Limit: expiriesPerSweep},
+	}})
 	if err != nil {
 		return err
 	}
@@ -126,7 +166,7 @@ func (p *Provisioning) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var deletes []store.Op
+	deletes := expired(result.Pages[2].Entries, clock.Now())
 	for _, entry := range result.Pages[1].Entries {
 		old, err := codec.Decode[litter](entry.Value)
 		if err != nil {

@@ -70,6 +70,9 @@ func Load(path string, target any) (*Source, error) {
 	return source, nil
 }
 
+// Reread decodes the document again into another target, which may leave fields out.
+func (s *Source) Reread(target any) error { return s.root().Decode(target) }
+
 // Marshal writes a value in the form that Load reads.
 func Marshal(value any) ([]byte, error) {
 	var text bytes.Buffer

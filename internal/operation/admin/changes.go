@@ -2,6 +2,9 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,9 +28,39 @@ const (
 )
 
 type changeInput struct {
-	DryRun   bool `query:"dry_run" doc:"Check the change and show the difference, but change nothing."`
-	Progress bool `query:"progress" doc:"Send 102 responses with a Stayline-Progress header meanwhile."`
+	DryRun   bool   `query:"dry_run" doc:"Check the change and show the difference, but change nothing."`
+	Progress bool   `query:"progress" doc:"Send 102 responses with a Stayline-Progress header meanwhile."`
+	Key      string `header:"Idempotency-Key" doc:"A random text, the same in each copy of this request. Only one copy is carried out."`
 	Body     directory.Change
+}
+
+// request tells the copies of a request from all others, even from one that has the same key by mistake.
+func (in *changeInput) request(grant api.Grant) (provision.RequestID, error) {
+	if in.Key == "" || in.DryRun {
+		return "", nil
+	}
+	sum := sha256.New()
+	err := json.NewEncoder(sum).Encode([]any{grant.Name, in.Key, in.Body})
+	return provision.RequestID(hex.EncodeToString(sum.Sum(nil))), err
+}
+
+// decodeBody also notes the settings that a body gives a tenant as their defaults.
+func decodeBody(data []byte, into any) error {
+	if err := decodeStrictly(data, into); err != nil {
+		return err
+	}
+	switch body := into.(type) {
+	case *directory.Change:
+		return body.File.NoteGiven(func(given *directory.GivenFile) error {
+			return json.Unmarshal(data, &struct{ File *directory.GivenFile }{given})
+		})
+	case *directory.Tenant:
+		var given directory.GivenFields
+		err := json.Unmarshal(data, &given)
+		body.Note(given)
+		return err
+	}
+	return nil
 }
 
 // provisioningAPI reads and changes the provisioning.
@@ -53,7 +86,11 @@ func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Chan
 	if _, err := s.latest(ctx); err != nil {
 		return api.Changed{}, err
 	}
-	return s.apply(ctx, in.Body, provision.Options{DryRun: in.DryRun, Progress: progress})
+	request, err := in.request(grantOf(ctx))
+	if err != nil {
+		return api.Changed{}, err
+	}
+	return s.apply(ctx, in.Body, provision.Options{Request: request, DryRun: in.DryRun, Progress: progress})
 }
 
 // apply returns once every live server uses the change.

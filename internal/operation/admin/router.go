@@ -70,7 +70,7 @@ func newRouter(issued *tokens, log *slog.Logger) router {
 	config := huma.DefaultConfig("Stayline", "1")
 	config.OpenAPIPath, config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", "", nil
 	config.RejectUnknownQueryParameters = true
-	config.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeStrictly}}
+	config.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeBody}}
 	config.Formats["json"] = config.Formats["application/json"]
 	config.Formats["application/x-www-form-urlencoded"] = config.Formats["json"] // What curl calls any body.
 	config.Formats["application/merge-patch+json"] = config.Formats["json"]

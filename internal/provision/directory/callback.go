@@ -64,8 +64,9 @@ func (s *Snapshot) emergencyWarnings(concerns func(tenant string) bool) (warning
 	return warnings
 }
 
-// warnings returns the EmergencyWarnings that concern a change which led to this snapshot.
-func (s *Snapshot) warnings(change Change) []string {
+// warnings returns the EmergencyWarnings that concern a change which led from base to this snapshot. They name only
+// tenants that the change touches, since a tenant may have made it.
+func (s *Snapshot) warnings(change Change, base *Snapshot) []string {
 	named := map[string]bool{}
 	for _, tenant := range change.File.Tenants {
 		named[tenant.Name] = true
@@ -76,6 +77,9 @@ func (s *Snapshot) warnings(change Change) []string {
 	for _, row := range change.Numbers {
 		named[row.Tenant] = true
 	}
-	all := len(change.File.Emergency)+len(change.Delete) > 0 || change.Prune
+	for _, ref := range change.Delete {
+		named[base.Owner(ref)] = true
+	}
+	all := len(change.File.Emergency) > 0 || change.Prune
 	return s.emergencyWarnings(func(tenant string) bool { return all || named[tenant] })
 }

@@ -99,7 +99,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	for i, row := range change.Numbers {
 		e.numberRow(place{list: "numbers", index: i}, row)
 	}
-	e.checkLostZeros(change.Phones)
+	e.checkExtensionStarts(change.Phones)
 	for i, ref := range change.Delete {
 		e.delete(place{list: "delete", index: i}, ref)
 	}
@@ -121,7 +121,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		return nil, Diff{}, e.problems
 	}
 	diff := e.diff(next)
-	diff.Warnings = next.warnings(change)
+	diff.Warnings = next.warnings(change, s)
 	return next, diff, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -20,8 +19,11 @@ func (e *edit) file(file File, prune bool) {
 		at := place{"file.tenants", i}
 		settings := tenant.settings()
 		old, exists := e.base.Tenant(tenant.Name)
-		if exists && !prune && reflect.DeepEqual(settings, Tenant{Name: tenant.Name}) {
+		if exists && !prune && tenant.hasNoSettings() {
 			settings = old
+		}
+		if len(settings.Allow) == 0 {
+			settings.Allow = nil
 		}
 		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), old.Domain)
 		e.tenant(at, settings)
@@ -88,11 +90,8 @@ func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	e.checkPhone(at, tenant, phone)
 	switch {
 	case phone.Password != "":
-		// RFC 7616 §3.4.2.
-		a1 := []byte(cmp.Or(phone.AuthUser, phone.Extension) + ":" + cmp.Or(phone.Realm, tenant.Domain) + ":" + phone.Password)
-		weak, strong := md5.Sum(a1), sha256.Sum256(a1)
 		given := phone.HA1
-		phone.HA1, phone.HA1SHA256 = hex.EncodeToString(weak[:]), hex.EncodeToString(strong[:])
+		phone.HA1, phone.HA1SHA256 = phone.hashes(tenant)
 		if given != "" && !strings.EqualFold(given, phone.HA1) {
 			e.fail(at, "ha1", "ha1 is not the hash of this user, realm and password; give only one of password and ha1")
 		}
@@ -100,6 +99,13 @@ func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 		phone = e.keepCredentials(at, tenant, phone)
 	}
 	e.put(at, Ref{KindPhone, tenant.Name, phone.Extension}, encodePhone(phone))
+}
+
+// hashes returns those of the phone's password (RFC 7616 §3.4.2).
+func (p Phone) hashes(tenant Tenant) (ha1, ha1SHA256 string) {
+	a1 := []byte(cmp.Or(p.AuthUser, p.Extension) + ":" + cmp.Or(p.Realm, tenant.Domain) + ":" + p.Password)
+	weak, strong := md5.Sum(a1), sha256.Sum256(a1)
+	return hex.EncodeToString(weak[:]), hex.EncodeToString(strong[:])
 }
 
 // keepCredentials keeps the user name and realm along with the hashes, which depend on them.

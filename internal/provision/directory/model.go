@@ -33,7 +33,7 @@ type Tenant struct {
 	// AreaCode goes before a local number, which is refused without it.
 	AreaCode string `yaml:"area_code,omitempty" json:"area_code,omitempty"`
 	// Allow lifts the bar on international and premium numbers for these E.164 prefixes; "+" allows all.
-	Allow []string `yaml:"allow,omitempty" json:"allow,omitempty"`
+	Allow []string `yaml:"allow,omitempty" json:"allow,omitzero"`
 	// MaxCalls bounds the tenant's concurrent carrier calls in the whole cluster. 0 takes the default.
 	MaxCalls       int    `yaml:"max_calls,omitempty" json:"max_calls,omitempty"`
 	MaxCallSeconds int    `yaml:"max_call_s,omitempty" json:"max_call_s,omitempty"`

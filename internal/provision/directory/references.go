@@ -105,7 +105,7 @@ func (e *edit) checkReferences(next *Snapshot) {
 		affected = map[string]bool{"": true}
 	}
 	for tenant := range affected {
-		for user, target := range next.references(tenant) {
+		for user, target := range next.references(tenant, e.base) {
 			if !next.leads(target) && len(e.problems) < maxProblems {
 				e.problems = append(e.problems, Problem{"delete", fmt.Sprintf("%s still needs %s; change it first", user, target)})
 			} else if misuse := next.misuse(user.Kind, next.Owner(user), target); misuse != "" && len(e.problems) < maxProblems {
@@ -115,15 +115,16 @@ func (e *edit) checkReferences(next *Snapshot) {
 	}
 }
 
-// references yields each thing of a tenant, or of all, with what it needs.
-func (s *Snapshot) references(tenant string) iter.Seq2[Ref, Ref] {
+// references yields each thing of a tenant, or of all, with what it needs. A destination that could be an outside number needs
+// the extension that it led to before.
+func (s *Snapshot) references(tenant string, before *Snapshot) iter.Seq2[Ref, Ref] {
 	return func(yield func(Ref, Ref) bool) {
 		for _, things := range []iter.Seq2[Ref, any]{
 			s.things(KindTenant, tenant), s.phonesWithSettings(tenant),
 			s.things(KindGroup, tenant), s.things(KindNumber, tenant), s.things(KindRoute, tenant), s.things(KindEmergency, tenant),
 		} {
 			for ref, thing := range things {
-				for _, target := range needsOf(ref.Tenant, thing) {
+				for _, target := range before.needsOf(ref.Tenant, thing) {
 					if !yield(ref, target) {
 						return
 					}
@@ -147,7 +148,7 @@ func (s *Snapshot) phonesWithSettings(tenant string) iter.Seq2[Ref, any] {
 	}
 }
 
-func needsOf(tenant string, thing any) (targets []Ref) {
+func (s *Snapshot) needsOf(tenant string, thing any) (targets []Ref) {
 	var destinations map[string]Destination
 	var trunks []string
 	switch thing := thing.(type) {
@@ -167,7 +168,7 @@ func needsOf(tenant string, thing any) (targets []Ref) {
 		trunks = thing.Trunks
 	}
 	for _, to := range destinations {
-		if target, provisioned := to.target(tenant); provisioned {
+		if target, provisioned := to.target(tenant); provisioned || s.leads(target) {
 			targets = append(targets, target)
 		}
 	}

@@ -48,6 +48,9 @@ func YAML(path string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := file.NoteGiven(func(given *directory.GivenFile) error { return text.Reread(given) }); err != nil {
+		return nil, err
+	}
 	names := map[string]string{} // By WAV file.
 	for i := range file.Tenants {
 		music := &file.Tenants[i].Music

@@ -156,6 +156,8 @@ type Request struct {
 	Path   string
 	Query  url.Values
 	Body   any
+	// Key goes with each copy of the request, so that a node can tell that another has carried it out.
+	Key string
 }
 
 // Do decodes the answer into out, unless that is nil. A refusal is an *Error.
@@ -204,6 +206,9 @@ func (c *Client) send(ctx context.Context, address string, request Request, body
 	}
 	outgoing.Header.Set("Authorization", "Bearer "+string(c.token))
 	outgoing.Header.Set("Content-Type", "application/json")
+	if request.Key != "" {
+		outgoing.Header.Set("Idempotency-Key", request.Key)
+	}
 	response, err := c.transport.RoundTrip(outgoing)
 	if err != nil {
 		return fmt.Errorf("%s: %w", address, err)

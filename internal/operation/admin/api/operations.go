@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
@@ -108,7 +109,7 @@ func (c *Client) ChangeWith(ctx context.Context, change directory.Change, dryRun
 		return nil
 	}})
 	query := url.Values{"dry_run": {strconv.FormatBool(dryRun)}, "progress": {"true"}}
-	return Fetch[Changed](ctx, c, Request{Method: http.MethodPost, Path: "/v1/changes", Query: query, Body: change})
+	return Fetch[Changed](ctx, c, Request{Method: http.MethodPost, Path: "/v1/changes", Query: query, Body: change, Key: rand.Text()})
 }
 
 // Calls returns the live calls at one moment.

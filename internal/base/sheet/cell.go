@@ -1,0 +1,57 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+const month = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+
+var (
+	// keptAsText is how users stop a spreadsheet from changing a value: ="0100" or '0100.
+	keptAsText = regexp.MustCompile(`^(?:="([^"]*)"|'([+\d][\d ()-]*))$`)
+	// bareFormula is that as programs write it for Excel, without the quoting that CSV asks for.
+	bareFormula = regexp.MustCompile(`(?m)(^|[,;\t|])="([^",;\t|\n]+)"`)
+	// quantity and date are what a spreadsheet makes of a value that it takes for one.
+	quantity = regexp.MustCompile(`^\+?(?:\d(?:[.,]\d+)?[Ee]\+\d+|\d+[.,]0+|\d{1,3}(?:[,'’]\d{3})+)$`)
+	date     = regexp.MustCompile(`^(?:\d\d?-` + month + `(?:-\d\d)?|` + month + `-\d\d|\d\d?/\d\d?/(?:\d\d)?\d\d)$`)
+	// errorValue is the shape of a formula's error in any language: #NAME?, #¡DIV/0!, #NV, or LibreOffice's Err:509.
+	errorValue = regexp.MustCompile(`^(?:#[¡¿]?\p{Lu}[\p{Lu}_/. ]+(?:/0)?[!?]?|#+|\p{Lu}\p{Ll}+\.? ?:5\d\d)$`)
+)
+
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return trim(cell) != "" })
+}
+
+func trim(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+}
+
+// tidy returns a cell's value, or refuses one that a spreadsheet has changed. No refusal quotes the cell, which may be a password.
+func tidy(cell string, column Column) (string, error) {
+	const fix = `format the column as text and enter it again, or write ="…" around it if it is right`
+	tidied := trim(cell)
+	kept := keptAsText.FindStringSubmatch(tidied)
+	switch {
+	case errorValue.MatchString(tidied):
+		return "", fmt.Errorf("%s holds a spreadsheet's error in place of its value; %s", column.Name, fix)
+	case quantity.MatchString(tidied):
+		return "", fmt.Errorf("a spreadsheet has turned %s into a quantity; %s", column.Name, fix)
+	case date.MatchString(tidied):
+		return "", fmt.Errorf("a spreadsheet has turned %s into a date; %s", column.Name, fix)
+	case column.Exact && tidied != cell && tidied != "":
+		return "", fmt.Errorf("%s starts or ends with a space, which may or may not belong to it; remove the space", column.Name)
+	case column.Exact && kept != nil && kept[2] != "":
+		return "", fmt.Errorf(`%s is digits behind an apostrophe, which may or may not belong to it; write ="…" around exactly what it is`, column.Name)
+	case kept != nil:
+		return kept[1] + kept[2], nil
+	case column.Exact:
+		return tidied, nil
+	}
+	return norm.NFC.String(tidied), nil // Some systems save é as e and an accent.
+}

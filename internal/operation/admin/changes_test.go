@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"testing"
+
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
+)
+
+func TestASettingThatIsGivenAsItsDefaultIsSet(t *testing.T) {
+	h := newHarness(t)
+	for _, setting := range []string{`"allow":[]`, `"max_calls":0`, `"require_encryption":false`, `"caller_id":null`} {
+		for request, body := range map[string]string{"PUT /v1/tenants/acme": `{` + setting + `}`, "POST /v1/changes": `{"file":{"tenants":[{"name":"acme",` + setting + `}]}}`} {
+			h.expect(h.client, "!", []exchange{
+				{"PUT /v1/tenants/acme", `{"allow":["+44"],"max_calls":2,"require_encryption":true,"caller_id":"+12025550100"}`, 200, ""},
+				{"POST /v1/changes", `{"file":{"tenants":[{"name":"acme","phones":[]}]}}`, 200, `"updated":0`},
+				{request, body, 200, `"updated":1`},
+				{"GET /v1/tenants/acme", "", 200, `{"name":"acme","domain":"acme.example"}`},
+			})
+		}
+	}
+}
+
+func TestACopyOfAChangeIsNotCarriedOutAtAnotherNode(t *testing.T) {
+	h := newHarness(t)
+	rows := directory.Change{Phones: []directory.PhoneRow{{Tenant: "acme", Extension: "101", Password: "x"}}}
+	request := api.Request{Method: "POST", Path: "/v1/changes", Body: rows, Key: "import"}
+	first := must(api.Fetch[api.Changed](t.Context(), h.client.At(h.nodes[0].admin()), request))
+	h.expect(h.client, "!", []exchange{{"DELETE /v1/tenants/acme/phones/101", "", 200, ""}})
+	if second := must(api.Fetch[api.Changed](t.Context(), h.client.At(h.nodes[1].admin()), request)); second.Version != first.Version || second.Added != 1 {
+		t.Errorf("the copy gives %+v after %+v", second, first)
+	}
+	h.expect(h.client, "!", []exchange{{"GET /v1/tenants/acme/phones/101", "", 404, ""}})
+	rows.Phones[0].Extension = "102"
+	must(api.Fetch[api.Changed](t.Context(), h.client, request))
+	h.expect(h.client, "!", []exchange{{"GET /v1/tenants/acme/phones/102", "", 200, ""}})
+}
+
+func TestNoAnswerToATenantNamesAnother(t *testing.T) {
+	const mark = "7391" // In each name, extension and number of the other tenant.
+	h := newHarness(t)
+	must(h.client.Change(t.Context(), directory.Change{File: directory.File{
+		Emergency: []directory.Emergency{{Number: "911", Trunks: []string{"main"}}},
+		Tenants: []directory.Tenant{{
+			Name: "clinic" + mark, Domain: mark + ".example", Phones: []directory.Phone{{Extension: mark, Name: mark, Password: "x"}},
+			Groups:  []directory.Group{{Extension: "2" + mark, Members: []directory.Destination{mark}}},
+			Numbers: []directory.Number{{Number: "+1202555" + mark, Destination: mark}},
+		}},
+	}}))
+	h.addCall("c", "clinic"+mark, h.nodes[0])
+	tenant, _ := h.issue(api.Grant{Name: "acme", Tenant: "acme"})
+	const phone, group = " /v1/tenants/acme/phones/101", " /v1/tenants/acme/groups/200"
+	exchanges := []exchange{
+		{"PUT" + phone, `{"password":"x"}`, 200, ""}, {"PATCH" + phone, `{"name":"Ann"}`, 200, ""}, {"PUT" + group, `{"members":["101"]}`, 200, ""},
+		{"DELETE" + phone, "", 422, "still needs"}, {"DELETE" + group, "", 200, ""}, {"DELETE" + phone, "", 200, "100 of acme"},
+		{"PATCH /v1/numbers/+12025550100", `{"name":"Desk"}`, 200, ""}, {"GET /v1/warnings", "", 403, ""},
+	}
+	for _, list := range []string{"tenants", "phones", "groups", "numbers", "calls", "registrations", "records", "records.csv", "token"} {
+		exchanges = append(exchanges, exchange{"GET /v1/" + list, "", 200, ""})
+	}
+	h.expect(tenant, mark, exchanges)
+}

@@ -1,0 +1,64 @@
+package source
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"stayline/internal/provision/directory"
+)
+
+func TestJoinedSheetsAreEachReadByTheirOwnHeader(t *testing.T) {
+	const first = heading + "a,a.example,100,one\n"
+	want := []directory.PhoneRow{{Tenant: "a", Domain: "a.example", Extension: "100", Password: "one"}, {Tenant: "b", Domain: "b.example", Extension: "200", Password: "two"}}
+	for name, second := range map[string]string{
+		"another case":    "Tenant,Domain,Extension,Password\nb,b.example,200,two\n",
+		"another order":   "password,extension,tenant,domain\ntwo,200,b,b.example\n",
+		"a column more":   "tenant,domain,extension,password,name\nb,b.example,200,two,\n",
+		"an unknown one":  "room,tenant,domain,extension,password\n12,b,b.example,200,two\n",
+		"its own mark":    "\uFEFF\"tenant\",\"domain\",\"extension\",\"password\"\nb,b.example,200,two\n",
+		"spaces after it": "tenant, domain, extension, password\nb, b.example, 200, two\n",
+	} {
+		if source, err := Phones(saved(t, "p.csv", first+second)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		} else if !reflect.DeepEqual(source.Change.Phones, want) {
+			t.Errorf("%s: %+v", name, source.Change.Phones)
+		}
+	}
+}
+
+func TestNoRowIsPassedOverInSilence(t *testing.T) {
+	const row = "a,a.example,100,hush\n"
+	for want, text := range map[string]string{
+		":1: this row stands above":            row + heading + row,
+		":3: this row stands above":            "Title\n\n" + row + heading,
+		`:1: the column "tenant" is missing`:   "extension,password\n100,hush\n" + heading + row,
+		`:3: the column "tenant" is missing`:   heading + row + "Customer,Domain,Ext,Secret\n" + row,
+		`:3: unknown column "Passwort"; did y`: heading + row + "Tenant,Domain,Extension,Passwort\n" + row,
+	} {
+		if _, err := Phones(saved(t, "p.csv", text)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hush") {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+	if source, err := Phones(saved(t, "p.csv", heading+"tenant,a.example,100,password\n")); err != nil || len(source.Change.Phones) != 1 {
+		t.Errorf("a row whose values are words of the header: %v", err)
+	}
+}
+
+func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
+	for _, damage := range []string{
+		"#ERROR!", "Err:509", "Fehler:502", "#NUM!", "#NULL!", "#SPILL!", "#NOM?", "#WERT!", "#¿NOMBRE?", "#¡DIV/0!", "#ИМЯ?", "#NV", "#N/D", "#GETTING_DATA", "####",
+		"1.23457e+11", "123456.0", `"1,234"`, "2-Jan", "Mar-25", "1/2/2027",
+	} {
+		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
+			if _, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,auth_user\n"+row)); err == nil || !strings.Contains(err.Error(), column) {
+				t.Errorf("%s as %s: %v", damage, column, err)
+			}
+		}
+	}
+	for cell, want := range map[string]string{`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!"} {
+		if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,100,"+cell)); err != nil || source.Change.Phones[0].Password != want {
+			t.Errorf("the password %s: %v", cell, err)
+		}
+	}
+}

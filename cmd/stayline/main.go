@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -43,9 +44,17 @@ func badInput(err error) error {
 }
 
 func main() {
+	crashBySignal()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 	os.Exit(execute(ctx))
+}
+
+// crashBySignal makes a panic or a fatal error end the process with SIGABRT. Go would exit with 2, which a supervisor
+// takes for bad input and does not restart. No core is dumped, since it would hold the secret and the keys of calls.
+func crashBySignal() {
+	_ = syscall.Setrlimit(syscall.RLIMIT_CORE, &syscall.Rlimit{}) // Lowering a limit cannot fail.
+	debug.SetTraceback("crash")
 }
 
 func execute(ctx context.Context) int {

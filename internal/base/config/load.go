@@ -3,11 +3,11 @@ package config
 import (
 	"cmp"
 	"errors"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/base/yamlfile"
 )
 
@@ -71,5 +71,5 @@ func (n Node) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, text, 0o640)
+	return durable.WriteFile(path, text, 0o640)
 }

@@ -18,6 +18,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"stayline/internal/base/durable"
 )
 
 // Secret is shared by all nodes of one cluster. It prints as a placeholder.
@@ -70,7 +72,9 @@ func Load(path string) (Secret, error) {
 }
 
 // Save writes the secret to a file that only its owner can read.
-func (s Secret) Save(path string) error { return os.WriteFile(path, []byte(s.Reveal()+"\n"), 0o600) }
+func (s Secret) Save(path string) error {
+	return durable.WriteFile(path, []byte(s.Reveal()+"\n"), 0o600)
+}
 
 // Reveal returns the secret as text: the one in use, and then a labelled line for each other.
 func (s Secret) Reveal() string {

@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/yamlfile"
@@ -38,7 +39,7 @@ var ErrNoCluster = errors.New("no cluster lives there; `stayline cluster up --di
 
 // Create writes a new cluster's files.
 func Create(dir string, nodes []config.Node) (*Cluster, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(filepath.Join(dir, secretFile)); err == nil {
@@ -48,7 +49,7 @@ func Create(dir string, nodes []config.Node) (*Cluster, error) {
 	var names []ident.NodeName
 	for _, node := range nodes {
 		node.DataDir, node.SecretFile = "data", filepath.Join("..", secretFile)
-		if err := os.MkdirAll(c.DataDir(node.Name), 0o700); err != nil {
+		if err := durable.MkdirAll(c.DataDir(node.Name), 0o700); err != nil {
 			return nil, err
 		}
 		if err := node.Save(c.ConfigFile(node.Name)); err != nil {
@@ -60,7 +61,7 @@ func Create(dir string, nodes []config.Node) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(keys.NewSecret().Save(filepath.Join(dir, secretFile)), os.WriteFile(filepath.Join(dir, rosterFile), roster, 0o644)); err != nil {
+	if err := errors.Join(keys.NewSecret().Save(filepath.Join(dir, secretFile)), durable.WriteFile(filepath.Join(dir, rosterFile), roster, 0o644)); err != nil {
 		return nil, err
 	}
 	return Open(dir)

@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/durable"
 )
 
 // Where the Debian package's service looks, and who it runs as.
@@ -80,7 +81,7 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 	if err := requireUnused(data); err != nil {
 		return node, err
 	}
-	if err := os.MkdirAll(folder, 0o755); err != nil {
+	if err := durable.MkdirAll(folder, 0o755); err != nil {
 		return node, err
 	}
 	if err := node.Save(path); err != nil {
@@ -150,7 +151,7 @@ func shareWithService(files ...string) error {
 	id, err := strconv.Atoi(group.Gid)
 	for _, file := range files {
 		if err == nil {
-			err = errors.Join(os.Chown(file, -1, id), os.Chmod(file, 0o640))
+			err = errors.Join(os.Chown(file, -1, id), os.Chmod(file, 0o640), durable.Sync(file))
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/base/keys"
 	"stayline/internal/operation/admin"
 )
@@ -21,7 +22,11 @@ func writeAuthorities(secretPath string, secret keys.Secret) error {
 		}
 		roots = append(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Raw})...)
 	}
-	return os.WriteFile(filepath.Join(filepath.Dir(secretPath), authorityFile), roots, 0o644)
+	// They are public, whatever the umask of whoever changes the secret.
+	return durable.Write(filepath.Join(filepath.Dir(secretPath), authorityFile), 0o644, func(file *os.File) error {
+		_, err := file.Write(roots)
+		return errors.Join(err, file.Chmod(0o644))
+	})
 }
 
 // ReplaceSecret changes a secret's file all at once, and keeps who may read it.
@@ -30,17 +35,12 @@ func ReplaceSecret(path string, secret keys.Secret) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), secretFile)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
 	owner := old.Sys().(*syscall.Stat_t)
-	_, err = file.WriteString(secret.Reveal() + "\n")
-	if err := errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(old.Mode()), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	err = durable.Write(path, 0o600, func(file *os.File) error {
+		_, err := file.WriteString(secret.Reveal() + "\n")
+		return errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)), file.Chmod(old.Mode()))
+	})
+	if err != nil {
 		return err
 	}
 	return writeAuthorities(path, secret)

@@ -9,9 +9,9 @@ import (
 	"io"
 	"iter"
 	"os"
-	"path/filepath"
 	"time"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
@@ -34,17 +34,19 @@ type FileError struct{ error }
 func (FileError) BadInput() bool { return true }
 
 // write replaces the file only once all of it is on disk. Only its owner can read it.
-func write(path string, head header, all iter.Seq2[records.Record, error]) (err error) {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial*")
-	if err != nil {
+func write(path string, head header, all iter.Seq2[records.Record, error]) error {
+	opened := false
+	err := durable.Write(path, 0o600, func(file *os.File) error {
+		opened = true
+		return pack(file, head, all)
+	})
+	if err != nil && !opened {
 		return FileError{err}
 	}
-	defer func() {
-		if err != nil {
-			_ = file.Close()
-			_ = os.Remove(file.Name())
-		}
-	}()
+	return err
+}
+
+func pack(file io.Writer, head header, all iter.Seq2[records.Record, error]) error {
 	packed, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
 	if err != nil {
 		return err
@@ -61,10 +63,7 @@ func write(path string, head header, all iter.Seq2[records.Record, error]) (err 
 			return err
 		}
 	}
-	if err := errors.Join(packed.Close(), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return packed.Close()
 }
 
 // read passes a file's records to each, and returns its header.

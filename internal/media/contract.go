@@ -52,8 +52,11 @@ func (s *Spec) Bridges() bool { return s.Remote.IsValid() && s.Peer.IsValid() }
 type Music struct {
 	On          bool   `cbor:"1,keyasint,omitempty"`
 	Name        string `cbor:"2,keyasint,omitempty"` // Empty for the built-in music.
-	PayloadType uint8  `cbor:"3,keyasint,omitempty"` // 0 (PCMU) or 8 (PCMA).
+	PayloadType uint8  `cbor:"3,keyasint,omitempty"` // 0 (PCMU), 8 (PCMA) or Silence.
 }
+
+// Silence is the Music.PayloadType of an end that has neither PCMU nor PCMA.
+const Silence = 127
 
 // SRTP holds an end's SDES keys (RFC 4568): master key and salt, in base64. An empty Suite means plain RTP.
 type SRTP struct {

@@ -17,3 +17,10 @@ func (c *Call) AnswerAsBefore() {
 	c.respondFirst(sipgo.StatusOK, "", "")
 	c.State = Up
 }
+
+// RespondWith sends an unreliable 18x or a 200 with the given description.
+func (c *Call) RespondWith(status int, description string) {
+	if c.respondFirst(status, "", description); status == sipgo.StatusOK {
+		c.State = Up
+	}
+}

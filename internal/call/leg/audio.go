@@ -168,9 +168,10 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	if peer != nil && peer.mayCarry() {
 		spec.Peer = peer.Audio.Anchor
 	}
-	if waits := peer == nil || peer.Session.Holding; waits && l.State == Up && !spec.Mute {
+	if waits := peer == nil && l.State == Up || peer != nil && peer.Session.Holding; waits && !spec.Mute {
+		spec.Music = media.Music{On: true, Name: music, PayloadType: media.Silence}
 		if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
-			spec.Music = media.Music{On: true, Name: music, PayloadType: codecs[i].Type}
+			spec.Music.PayloadType = codecs[i].Type
 		}
 	}
 	return spec

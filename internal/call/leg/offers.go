@@ -65,6 +65,12 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 		return false
 	}
 	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
+	if s.Out.first() {
+		s.Out.Early.noteOffer(s.Leg, offer)
+	}
+	if in := s.In; in != nil && in.Exchange == session.OfferSent && s.Session.Remote.Known() {
+		in.Exchange, s.Save = session.AnswerSent, true // The answer in its ACK is older than this offer.
+	}
 	s.setRemote(offer)
 	s.Session.SetLocal(answer, s.Rand)
 	s.Session.Holding, s.Session.RefusesChange = s.State == Up && !offer.Direction.Receives(), false

@@ -61,6 +61,8 @@ type Outgoing struct {
 	Location *Document `cbor:"31,keyasint,omitempty"`
 	// Forks are its early dialogs other than the leg's own.
 	Forks []fork `cbor:"30,keyasint,omitempty"`
+	// Early is what has been negotiated in its early dialogs, beyond their present sessions.
+	Early early `cbor:"40,keyasint,omitzero"`
 }
 
 func (o *Outgoing) first() bool     { return o != nil && o.URI != "" }
@@ -191,7 +193,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 	case s.State != Clearing && !res.IsSuccess() &&
 		(o.Credentials.answer(res, s.TrunkOf(s.Leg), o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
 		s.Queue.withdraw()
-		o.Seq, o.RSeq, o.Forks, s.Save = s.Next(), 0, nil, s.Save || o.first() || o.replacing()
+		o.Seq, o.RSeq, o.Forks, o.Early, s.Save = s.Next(), 0, nil, early{}, s.Save || o.first() || o.replacing()
 		o.start(s)
 	case o.replacing():
 		s.Out = nil
@@ -235,7 +237,7 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 		s.Queue.Add(sipgo.PRACK, txn.Content{Fields: txn.Fields("").With("RAck", rack)})
 	}
 	answer, _ := readDescription(&res.MessageData)
-	s.Call.Progressed(s.Leg, Progress{Status: res.StatusCode, EarlyMedia: s.offers().takeAnswer(o.Offer, o.Version, answer), Reliable: reliable})
+	s.Call.Progressed(s.Leg, Progress{Status: res.StatusCode, EarlyMedia: o.takeAnswer(s, answer), Reliable: reliable})
 }
 
 // accepted takes the 200 to a first INVITE.
@@ -249,7 +251,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 	d, _ := readDescription(&res.MessageData)
 	switch {
 	case o.Offer.Known():
-		if d.Known() && !s.offers().takeAnswer(o.Offer, o.Version, d) {
+		if d.Known() && !o.takeAnswer(s, d) {
 			s.Session.Remote = sdp.Description{}
 		}
 	case d.Known():

@@ -107,9 +107,10 @@ func (s *Session) SetLocal(d sdp.Description, random *rand.Rand) {
 	s.Local, s.Origin.Version = d, version
 }
 
-// TakeAnswer completes an offer of ours, and reports whether the answer fits it.
+// TakeAnswer completes an offer of ours, and reports whether the answer fits it. We offer a key only where we want
+// nothing but SRTP, even under the RTP/AVP of an end that began with optional SRTP (RFC 8643).
 func (s *Session) TakeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {
-	if answer.Codecs.Shared(offer.Codecs) == nil || offer.Profile == sdp.Secure && answer.Crypto.Suite != offer.Crypto.Suite {
+	if answer.Codecs.Shared(offer.Codecs) == nil || offer.Crypto.Suite != "" && answer.Crypto.Suite != offer.Crypto.Suite {
 		return false
 	}
 	if answer.Crypto.Suite != offer.Crypto.Suite {
@@ -164,7 +165,8 @@ func (s *Session) Outdated(rtp netip.AddrPort) bool {
 
 // Downgrades reports whether an offer would take the encryption from the session, which keeps it for life.
 func (s *Session) Downgrades(offer sdp.Description) bool {
-	return offer.Known() && s.Remote.Crypto.Suite != "" && offer.Crypto.Suite == ""
+	encrypted := s.Remote.Crypto.Suite != "" || !s.Remote.Known() && s.Local.Crypto.Suite != ""
+	return encrypted && offer.Known() && offer.Crypto.Suite == ""
 }
 
 // RenewKey is for a new address (RFC 4568 §7.1.4), and for a new dialog, in which the end starts its counters afresh.

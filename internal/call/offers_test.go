@@ -126,3 +126,17 @@ func TestLateAckDoesNotUndoAnUpdate(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestEachResumeIsSavedForTheAnchorsHeir(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), "101", w.phone("101"))
+		before := [2]uint32{w.specOf(a).Resumes, w.specOf(b).Resumes}
+		a.Hold(true)
+		w.holds(a, b)
+		a.Hold(false)
+		w.await("the resume", func() bool { return !a.Held })
+		w.crash(gap)
+		w.wait(gap + latency)
+		expect(w, "the resumes", [2]uint32{w.specOf(a).Resumes - 1, w.specOf(b).Resumes - 1}, before)
+	})
+}

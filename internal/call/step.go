@@ -131,6 +131,7 @@ func (s *step) settle() Effects {
 	for _, l := range s.Legs {
 		s.On(l).SettleRequests(s.findLeg(func(next *leg.Leg) bool { return next.CallsBackFrom(l) }) != nil)
 	}
+	s.eachLeg(leg.Side.SettleAudio)
 	s.Legs = slices.DeleteFunc(s.Legs, (*leg.Leg).Cleared)
 	return s.effects()
 }

@@ -38,7 +38,38 @@ type Spec struct {
 	Unclaimed bool `cbor:"16,keyasint,omitempty"`
 	// Carrier says that the end is on a trunk, and so shares its addresses with no stranger.
 	Carrier bool `cbor:"17,keyasint,omitempty"`
+	// Resumes counts the times that one of the end's Breaks has ended. After each it may start a new stream.
+	Resumes uint32 `cbor:"18,keyasint,omitempty"`
 }
+
+// Breaks is a set of reasons for which audio does not pass both ways between an end and a peer.
+type Breaks uint8
+
+// The reasons. The values are stored.
+const (
+	Muted Breaks = 1 << iota
+	Waiting
+	Alone
+	// NotSending is what the end's own description says, of which a Spec has nothing.
+	NotSending
+)
+
+// Breaks returns those that the Spec shows.
+func (s *Spec) Breaks() (b Breaks) {
+	if s.Mute {
+		b |= Muted
+	}
+	if s.Music.On {
+		b |= Waiting
+	}
+	if !s.Peer.IsValid() {
+		b |= Alone
+	}
+	return b
+}
+
+// EndIn reports whether any of the breaks is missing from the later ones.
+func (b Breaks) EndIn(later Breaks) bool { return b&^later != 0 }
 
 // Outranks reports whether the Spec must stay when another of the same call comes after it.
 func (s *Spec) Outranks(later *Spec) bool {
@@ -73,6 +104,19 @@ type Learnt struct {
 	Remote netip.AddrPort `cbor:"3,keyasint"`
 	// Received holds the rollover counter of the end's SRTP. Stored calls may still have a field 5.
 	Received Position `cbor:"4,keyasint,omitzero"`
+	Claim    Claim    `cbor:"6,keyasint,omitzero"`
+}
+
+// Claim says how firmly a phone's source holds the latch. The zero Claim is that of one that has settled.
+type Claim struct {
+	// Resumes is that of the Spec for which the rest holds.
+	Resumes uint32 `cbor:"1,keyasint,omitempty"`
+	// Loose says that it has yet to go on for a second, and Doubted that it began long before the call connected.
+	Loose   bool `cbor:"2,keyasint,omitempty"`
+	Doubted bool `cbor:"3,keyasint,omitempty"`
+	// Former is an SSRC, and Displaced a source, that may win the latch back.
+	Former    uint32         `cbor:"4,keyasint,omitempty"`
+	Displaced netip.AddrPort `cbor:"5,keyasint,omitzero"`
 }
 
 // Position is a recent packet of an SRTP stream. Its Index is the rollover counter and the sequence

@@ -23,6 +23,10 @@ type Audio struct {
 	// Forbidden says that no audio may be sent to the address in the end's description.
 	Forbidden bool    `cbor:"4,keyasint,omitempty"`
 	Quality   Quality `cbor:"5,keyasint,omitzero"`
+	// Breaks are those of the last step, and Resumes counts their ends. The count is saved with the resume itself, and
+	// so tells an heir that Learnt is from before it.
+	Breaks  media.Breaks `cbor:"6,keyasint,omitempty"`
+	Resumes uint32       `cbor:"7,keyasint,omitempty"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 }
@@ -72,6 +76,19 @@ func (a *Audio) settle(s Side) {
 		allocation.Near = s.Path.Flow.Local.Addr()
 	}
 	s.Allocations, a.allocateAt = append(s.Allocations, allocation), s.Now.Add(askAgain)
+}
+
+// countResumes follows everything else in a step that can change what the anchor does.
+func (a *Audio) countResumes(s Side) {
+	spec := s.Spec(s.Call.Peer(s.Leg), "")
+	breaks := spec.Breaks()
+	if !s.Session.Remote.Direction.Mirror().Receives() {
+		breaks |= media.NotSending
+	}
+	if a.Breaks.EndIn(breaks) {
+		a.Resumes++
+	}
+	a.Breaks = breaks
 }
 
 // Allocated takes the answer to an Allocation.
@@ -149,7 +166,7 @@ func (l *Leg) mayCarry() bool {
 func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	remote := &l.Session.Remote
 	spec := media.Spec{
-		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "",
+		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
 		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives(),
 	}
 	if remote.RTP.IsValid() && !l.Audio.Forbidden {

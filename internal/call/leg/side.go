@@ -69,6 +69,9 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 	s.Queue.settle(s)
 }
 
+// SettleAudio notes what the step has changed for the end's anchor.
+func (s Side) SettleAudio() { s.Audio.countResumes(s) }
+
 // Invited begins a caller's leg. Unless its INVITE is refused, TakeInvite follows.
 func (s Side) Invited(req *sipgo.Request) {
 	seq := s.Seq

@@ -38,9 +38,13 @@ type Latch struct {
 	asymmetric bool // The source is a carrier's, and is not where its SDP asks for audio.
 
 	changed time.Duration // When the source last stopped being final.
+	began   time.Duration // When its stream won the latch.
+	resumes uint32        // The Spec's.
+	guarded bool          // The end may have neighbours, and no key to tell it from them.
 	former  stream        // That of the last final source, which may always come back.
 	// displaced lost the latch by being silent, and may come back. outgoing was the source before the SDP changed.
-	displaced, outgoing            netip.AddrPort
+	// ousted was the source before this one.
+	displaced, outgoing, ousted    netip.AddrPort
 	shunned                        Speaker
 	vetting                        vetting
 	signal                         netip.Addr
@@ -83,19 +87,12 @@ func (l *Latch) Expect(spec *media.Spec) {
 			signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
 		}
 	}
+	l.resumes, l.guarded = spec.Resumes, !spec.Carrier && spec.SRTP.Suite == ""
 	l.latch(l.source, l.stream)
 }
 
 func (l *Latch) latch(source netip.AddrPort, s stream) {
 	l.source, l.stream, l.asymmetric = source, s, l.carrier && source != l.remote
-}
-
-// Inherit takes the source that an earlier holder found, unless one is known or the SDP has changed since.
-func (l *Latch) Inherit(learnt media.Learnt) {
-	if !l.source.IsValid() && l.Considers(learnt.Source) && (learnt.Remote == l.remote || !learnt.Remote.IsValid()) {
-		l.latch(learnt.Source, stream{known: true, ssrc: learnt.SSRC})
-		l.final = true
-	}
 }
 
 // Speaker is a stream by its IP address and SSRC. The zero Speaker is nobody.
@@ -118,6 +115,7 @@ func (l *Latch) Loosen(now time.Duration) {
 		l.former = l.stream
 	}
 	l.final, l.changed = false, now
+	l.vetting.forgetSilent(now)
 }
 
 // Considers reports whether the address could be the end's.
@@ -172,7 +170,7 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 	case l.former.continuedBy(p):
 		l.final, l.displaced = true, netip.AddrPort{}
 	default:
-		c := v.note(from, p, l.source.IsValid() && now-l.changed < yieldTime, now)
+		c := v.note(from, p, l.source.IsValid() && now-l.began < yieldTime, now)
 		if !l.yieldsTo(c, now) {
 			return false
 		}
@@ -181,8 +179,8 @@ func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Du
 		if l.displaced = (netip.AddrPort{}); !returns && !doubted && !l.carrier && now-l.heard >= yieldTime {
 			l.displaced = l.source
 		}
-		l.final, l.changed, v.doubted = returns || doubted, now, false
-		next, *c = c.stream, challenger{}
+		l.final, l.changed, l.began, v.doubted = returns || doubted, now, now, false
+		next, l.ousted, *c = c.stream, l.source, challenger{}
 	}
 	if l.former.ssrc == p.SSRC() {
 		l.former = stream{}
@@ -205,12 +203,15 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 		return better >= 0
 	case c.from == l.displaced:
 		return true
-	case l.carrier && silent && !c.rival:
-		return true
+	case l.carrier:
+		leftOver := c.rival && better < 0 && (c.from == l.ousted || l.heard-l.began >= settleTime)
+		return silent && !leftOver
 	case l.final:
 		return false
 	}
-	return better > 0 || silent && (better == 0 || !l.stream.steady() && !l.carrier)
+	// A stream from before a hold can come back, so it loses nothing by giving way.
+	held := l.former.known && l.former.ssrc == l.stream.ssrc
+	return better > 0 || silent && (better == 0 || !l.stream.steady() || held)
 }
 
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.

@@ -186,7 +186,7 @@ func TestHeirKeepsASilentPhonesSource(t *testing.T) {
 	source, ssrc := old.Source()
 	b := &bench{t: t, now: time.Hour}
 	b.Expect(&natSpec)
-	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: natSpec.Remote})
+	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: natSpec.Remote}, b.now)
 	if target := b.Target(packet.IsRTP); target != phone.from {
 		t.Fatalf("audio goes to %s", target)
 	}
@@ -196,7 +196,7 @@ func TestHeirKeepsASilentPhonesSource(t *testing.T) {
 
 	b = &bench{t: t}
 	b.Expect(&natSpec)
-	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: at("192.168.1.9:3998")})
+	b.Inherit(media.Learnt{Source: source, SSRC: ssrc, Remote: at("192.168.1.9:3998")}, b.now)
 	if source, _ := b.Source(); source.IsValid() {
 		t.Errorf("inherited %s, which was learnt for an earlier SDP", source)
 	}
@@ -327,4 +327,108 @@ func TestPhoneThatRunsAheadOfItsAnswerKeepsTheLatch(t *testing.T) {
 	b.hears(colleague(), 1, false)
 	b.hears(phone, int(doubtTime/(20*time.Millisecond)), true)
 	b.hears(colleague(), 100, false)
+}
+
+// heir returns the latch of a holder that has the spec and what b has learnt.
+func (b *bench) heir(spec media.Spec, resumes uint32) *bench {
+	learnt := b.Learnt(b.now)
+	heir := &bench{t: b.t, now: b.now + time.Second}
+	spec.Resumes = resumes
+	heir.Expect(&spec)
+	heir.Inherit(learnt, heir.now)
+	heir.Connect(heir.now)
+	return heir
+}
+
+func TestHeirFollowsAsTheOldHolderWould(t *testing.T) {
+	t.Run("after a resume that the old holder never reported", func(t *testing.T) {
+		old, phone := settled(t)
+		b := old.heir(natSpec, 1)
+		b.takes(colleague())
+		b.hears(phone, 1, true)
+	})
+	t.Run("after a resume, while the phone is silent", func(t *testing.T) {
+		old, phone := settled(t)
+		old.Loosen(old.now)
+		b := old.heir(natSpec, 0).heir(natSpec, 0)
+		b.takes(colleague())
+		b.hears(phone, 1, true)
+	})
+	t.Run("in the call's first second", func(t *testing.T) {
+		old, first := ringing(t)
+		old.connects()
+		old.hears(first, 10, true)
+		old.heir(natSpec, 0).takes(colleague())
+	})
+	t.Run("when a neighbour has filled the phone's silence", func(t *testing.T) {
+		old, phone := settled(t)
+		old.Loosen(old.now)
+		old.now += time.Minute
+		neighbour := colleague()
+		old.takes(neighbour)
+		old.hears(neighbour, 100, true)
+		b := old.heir(natSpec, 0)
+		b.hears(neighbour, 100, true)
+		phone.ssrc = 9
+		b.takes(phone)
+		b.hears(neighbour, 100, false)
+	})
+	t.Run("when a stream came early", func(t *testing.T) {
+		old, phone := ringing(t)
+		early := colleague()
+		old.hears(early, 200, true)
+		old.connects()
+		old.hears(early, 100, true)
+		b := old.heir(natSpec, 0)
+		b.hears(early, 100, true)
+		b.takes(phone)
+	})
+	t.Run("but not once the phone has talked again", func(t *testing.T) {
+		old, phone := settled(t)
+		resumed := natSpec
+		resumed.Resumes = 1
+		old.Expect(&resumed)
+		old.Loosen(old.now)
+		old.hears(phone, 100, true)
+		old.heir(natSpec, 1).hears(colleague(), 500, false)
+	})
+}
+
+func TestPhoneResumesOnAPortThatFitsWorse(t *testing.T) {
+	b, _ := ringing(t)
+	b.hears(atSDPPort(), 100, true)
+	b.now += time.Minute
+	b.Loosen(b.now)
+	b.takes(colleague())
+}
+
+func TestCarrierIsFollowedToAStreamThatBeginsAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		old             netip.AddrPort
+		talked, overlap int
+		resumes         bool
+	}{
+		{"with a resume", carrierSpec.Remote, 100, 0, true},
+		{"with a resume, while the old one goes on", carrierSpec.Remote, 100, 100, true},
+		{"after a last packet of the old one", carrierSpec.Remote, 1, 0, false},
+		{"beside one that fits no better", at("198.51.100.2:6000"), 1, 100, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			b, old, next := &bench{t: t, now: time.Hour}, &sender{from: test.old, ssrc: 1}, &sender{from: at("198.51.100.2:5000"), ssrc: 2}
+			b.Expect(&carrierSpec)
+			if b.hears(old, test.talked, true); test.resumes {
+				b.now += time.Minute
+				b.Loosen(b.now)
+			}
+			for range test.overlap {
+				b.hears(old, 1, true)
+				b.hears(next, 1, false)
+				b.now -= 20 * time.Millisecond
+			}
+			b.now += 20 * time.Millisecond * time.Duration(min(test.overlap, 1))
+			b.hears(next, steadyRun-1-min(test.overlap, 1), false)
+			b.hears(next, 100, true)
+		})
+	}
 }

@@ -70,3 +70,12 @@ func (v *vetting) note(from netip.AddrPort, p packet.RTP, rival bool, now time.D
 	c.stream, c.heard = c.stream.after(p), now
 	return c
 }
+
+// forgetSilent forgets the challengers that have stopped. One that starts again is nobody's rival.
+func (v *vetting) forgetSilent(now time.Duration) {
+	for i, c := range v.challengers {
+		if now-c.heard >= settleTime {
+			v.challengers[i] = challenger{}
+		}
+	}
+}

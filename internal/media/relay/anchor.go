@@ -92,12 +92,12 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	old, first := &a.spec, !a.spec.Anchor.IsValid()
 	a.latch.Expect(spec)
 	if first {
-		a.inherit(spec.Learnt)
+		a.inherit(spec.Learnt, now)
 		a.reopened = !a.allocated
 	} else if a.heard == 0 && !a.allocated {
-		a.latch.Inherit(spec.Learnt) // The last holder may have found the source in its last moments.
+		a.latch.Inherit(spec.Learnt, now) // The last holder may have found the source in its last moments.
 	}
-	resumes := old.Mute && !spec.Mute || old.Music.On && !spec.Music.On || !old.Peer.IsValid() && spec.Peer.IsValid()
+	resumes := old.Breaks().EndIn(spec.Breaks()) || old.Resumes != spec.Resumes
 	if first && a.allocated || !first && resumes {
 		a.latch.Loosen(now)
 	}
@@ -110,7 +110,7 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) err
 	a.announce = a.announce || a.state != installed || spec.Epoch != old.Epoch || spec.Owner != old.Owner
 	a.state, a.spec, a.orders = installed, *spec, ordersOf(spec)
 	a.expires = now + reserveTime
-	a.learn()
+	a.learn(now)
 	return nil
 }
 
@@ -149,25 +149,21 @@ func (a *anchor) setKeys(keys media.SRTP) error {
 	return nil
 }
 
-func (a *anchor) inherit(learnt media.Learnt) {
+func (a *anchor) inherit(learnt media.Learnt, now time.Duration) {
 	a.learnt = learnt
-	a.latch.Inherit(learnt)
+	a.latch.Inherit(learnt, now)
 	if a.srtp != nil {
 		a.srtp.in.Inherit(learnt.Received)
 	}
 }
 
 // learn brings Learnt up to date, and notes a change as news.
-func (a *anchor) learn() {
-	if source, ssrc := a.latch.Source(); source != a.learnt.Source || ssrc != a.learnt.SSRC {
-		a.learnt.Source, a.learnt.SSRC, a.learnt.Remote = source, ssrc, a.spec.Remote
-		a.hasNews = true
+func (a *anchor) learn(now time.Duration) {
+	learnt := a.latch.Learnt(now)
+	if learnt.Received = a.learnt.Received; a.srtp != nil {
+		learnt.Received = a.srtp.in.Position()
 	}
-	if a.srtp == nil {
-		return
-	}
-	if received := a.srtp.in.Position(); received != a.learnt.Received {
-		a.learnt.Received = received
-		a.hasNews = true
+	if learnt != a.learnt {
+		a.learnt, a.hasNews = learnt, true
 	}
 }

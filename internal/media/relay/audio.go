@@ -42,12 +42,13 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 		}
 	}
 	source, ssrc := a.latch.Source()
+	final := a.latch.Final()
 	if !a.latch.AdmitRTP(from, p, proven, w.now) {
 		strangers.Inc()
 		return nil
 	}
-	if from != source || p.SSRC() != ssrc || a.srtp != nil {
-		a.learn()
+	if from != source || p.SSRC() != ssrc || final != a.latch.Final() || a.srtp != nil && a.srtp.in.Position() != a.learnt.Received {
+		a.learn(w.now)
 	}
 	a.quality.Add(p, w.now, a.orders.clockRate)
 	return p

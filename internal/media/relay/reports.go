@@ -41,6 +41,7 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	if a.state != installed || !a.hasNews && !stopped && now < a.reportAt {
 		return report, false
 	}
+	a.learn(now) // A doubt ends without a packet.
 	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
 	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, At: date, Heard: a.heard > 0}
 	if report.Heard {

@@ -20,6 +20,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/liveness"
 	"stayline/internal/cluster"
 	"stayline/internal/media"
 	"stayline/internal/provision/directory"
@@ -55,6 +56,8 @@ type (
 	Phone = leg.Phone
 	// Allocation asks for an anchor.
 	Allocation = leg.Allocation
+	// Outage is a time in which a fault kept ends from the cluster.
+	Outage = liveness.Outage
 	// Message is a packet for an end.
 	Message = leg.Message
 )
@@ -90,7 +93,7 @@ type (
 		Anchor netip.AddrPort
 		Err    error
 	}
-	// Counted follows each save that added to the call's Uses, with the number of uses of those scopes in the
+	// Counted follows each save that asked for it, with the number of uses of the call's scopes in the
 	// whole cluster, its own included.
 	Counted struct{ Uses map[Scope]int }
 	// Reported is an anchor's report.
@@ -122,6 +125,13 @@ type (
 	AnchorLost struct{ Anchor netip.AddrPort }
 	// Resumed says that the server could send nothing from Since until Until, or else until now. It comes before any event of that time.
 	Resumed struct{ Since, Until time.Time }
+	// Unreached says that the holder of some addresses reached no end from Since until Until, and was not replaced.
+	Unreached struct {
+		IPs          []netip.Addr
+		Since, Until time.Time
+	}
+	// Refused says that the caller has had 503, because the call was not admitted in time.
+	Refused struct{}
 	// HangUp is an operator's order.
 	HangUp struct{}
 	// FoundRinging answers Effects.FindRinging. Call is empty if none rings.
@@ -145,6 +155,8 @@ func (Adopted) isEvent()    {}
 func (Moved) isEvent()      {}
 func (AnchorLost) isEvent() {}
 func (Resumed) isEvent()    {}
+func (Unreached) isEvent()  {}
+func (Refused) isEvent()    {}
 func (HangUp) isEvent()     {}
 func (JoinFailed) isEvent() {}
 func (Alerted) isEvent()    {}
@@ -161,6 +173,8 @@ type Effects struct {
 	Save bool
 	// SaveSoon stores it within a second, and nothing waits for that.
 	SaveSoon bool
+	// Count asks for a Counted after the save.
+	Count bool
 	// Record is written in the same transaction, and implies Save. A call gives one, once.
 	Record *records.Record
 	// Done removes the call. A call that was never saved may be done without a record.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
@@ -55,8 +56,14 @@ type Server struct {
 	// Heirs, if the fence names any, hold the server's addresses as soon as it is quiet.
 	Heirs []Heir `cbor:"42,keyasint,omitempty"`
 	// HeardAt, in a fence, is when it last renewed its lease, for a survivor that sees the fence before any report.
-	HeardAt time.Time      `cbor:"50,keyasint,omitzero"`
-	Rev     store.Revision `cbor:"-"`
+	HeardAt time.Time `cbor:"50,keyasint,omitzero"`
+	// Unfit says that the server could not serve an address now. It is given work only when no other is left.
+	Unfit bool `cbor:"60,keyasint,omitempty"`
+	// Mode is how it draws addresses. Without one it is taken to draw any.
+	Mode config.AddressMode `cbor:"61,keyasint,omitempty"`
+	// ProbesWork says that an end has answered a probe, of this server or of one that it has seen in the view.
+	ProbesWork bool           `cbor:"62,keyasint,omitempty"`
+	Rev        store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.
@@ -76,6 +83,8 @@ type Address struct {
 	Planned bool `cbor:"7,keyasint,omitempty"`
 	// SettledRev, with Planned, is the revision of its last move that was not planned; zero if that is not known.
 	SettledRev store.Revision `cbor:"8,keyasint,omitempty"`
+	// Refusals counts the holders in a row that have given the address up because they did not serve it.
+	Refusals int `cbor:"9,keyasint,omitempty"`
 	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
 	From ident.Incarnation `cbor:"-"`
 	// FenceRev, with From, is the revision of that server's fence.
@@ -127,7 +136,10 @@ func (v *View) Live(inc ident.Incarnation) bool {
 // Reachable reports whether packets can use the service address, or will once its heir has it.
 func (v *View) Reachable(ip netip.Addr) bool {
 	address, known := v.Addresses[ip]
-	return known && (!address.Fixed || v.Live(address.Holder) && v.Servers[address.Holder].Name == address.Home)
+	if !known || !v.Live(address.Holder) {
+		return known && !address.Fixed
+	}
+	return !address.Fixed && v.Servers[address.Holder].Mode != config.ModeFixed || v.Servers[address.Holder].Name == address.Home
 }
 
 // Leaving reports whether the address is fixed and its server is draining: it still works, but its ends must move.

@@ -1,11 +1,18 @@
 package node
 
 import (
-	"errors"
+	"cmp"
+	"context"
+	"net"
 	"net/netip"
 
+	"stayline/internal/base/clock"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/address"
+	"stayline/internal/server/health"
 )
 
 // Expect implements holder.Service.
@@ -23,10 +30,70 @@ func (in *incarnation) Hold(held cluster.Address) {
 		in.mover.Expect(held.IP, held.Epoch)
 	}
 	if in.view.Reachable(held.IP) {
-		if err := errors.Join(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.transport.Hold(held)); err != nil {
-			in.log.Error("an address cannot be served", "address", held.IP, "error", err)
+		if err := in.openAddress(held); err != nil {
+			in.log.Error("an address cannot be served yet", "address", held.IP, "error", err)
 		}
 	}
+}
+
+// openAddress is safe to repeat.
+func (in *incarnation) openAddress(held cluster.Address) error {
+	err := cmp.Or(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.transport.Hold(held))
+	if in.unopened[held.IP] = held; err == nil {
+		delete(in.unopened, held.IP)
+	}
+	return err
+}
+
+// Mend implements health.Service.
+func (in *incarnation) Mend(ip netip.Addr) error {
+	if held, failed := in.unopened[ip]; failed {
+		if err := in.openAddress(held); err != nil {
+			return err
+		}
+	}
+	if in.node.cfg.Addresses.Mode == config.ModeLoopback { // A last holder that is frozen keeps the TCP port from every heir.
+		return nil
+	}
+	return cmp.Or(in.mover.Fault(ip), in.transport.Deaf(ip))
+}
+
+// Unfit implements health.Service.
+func (in *incarnation) Unfit() error { return in.mover.Unfit() }
+
+// openMover ends the incarnation when its interface is deleted, since its sockets and filters are bound to that.
+func (in *incarnation) openMover() (err error) {
+	n := in.node
+	settings := address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, Leash: n.page.Leash, OnRestored: onAddressRestored, Log: n.log}
+	if settings.Interface != "" {
+		settings.Link, err = address.WatchLink(in.ctx, settings.Interface, func() {
+			n.log.Warn("the interface of the service addresses has been deleted; giving up the lease", "interface", settings.Interface)
+			trouble.Node.Raise(health.Unserved, "the interface "+settings.Interface+" was deleted, so the server began afresh")
+			in.linkGone.Store(true)
+			in.end()
+		})
+	}
+	if err == nil {
+		in.mover, err = address.New(settings)
+	}
+	return err
+}
+
+// awaitNetwork returns once an address could be served here, or false when ctx ends. An interface that the node has
+// never had is a mistake in its file, and is not waited for.
+func (n *node) awaitNetwork(ctx context.Context, again bool) bool {
+	for name := n.cfg.Addresses.Interface; ctx.Err() == nil; clock.Pause(ctx, pollEvery) {
+		if again && name != "" {
+			if _, err := net.InterfaceByName(name); err != nil {
+				trouble.Node.Raise(health.Unserved, "the interface "+name+" is missing")
+				continue
+			}
+		}
+		if n.routers == nil || n.routers.Up() {
+			return true
+		}
+	}
+	return false
 }
 
 // Confirm implements holder.Service.
@@ -34,11 +101,12 @@ func (in *incarnation) Confirm(held cluster.Address) {
 	in.trunks.Hold(held)
 }
 
-// Drawn implements holder.Service.
+// Drawn implements health.Service.
 func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
 
 // Release implements holder.Service.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
+	delete(in.unopened, ip)
 	in.trunks.Release(ip)
 	in.transport.Release(ip)
 	in.relay.Release(ip, heir)

@@ -58,9 +58,10 @@ type incarnation struct {
 	loop       *loop.Real // Runs server and trunks.
 	server     *server.Server
 	trunks     *trunk.Manager
-	view       *cluster.View                // The server's.
-	unseen     atomic.Pointer[cluster.View] // The newest that the server has not had.
-	succession cluster.Succession           // Under the node's lock.
+	view       *cluster.View                  // The server's.
+	unseen     atomic.Pointer[cluster.View]   // The newest that the server has not had.
+	unopened   map[netip.Addr]cluster.Address // The held addresses for which a socket could not be opened.
+	succession cluster.Succession             // Under the node's lock.
 	// The registrar has a loop of its own, so that a crowd of phones delays no call.
 	registrarLoop *loop.Real
 	registrar     *registrar.Registrar
@@ -73,12 +74,15 @@ type incarnation struct {
 	received atomic.Uint64 // SIP messages.
 	serving  atomic.Bool
 	draining atomic.Bool
+	linkGone atomic.Bool // Its interface has been deleted.
+	stalled  atomic.Bool // It has asked to be replaced because its writes hung.
 }
 
 // incarnate runs one incarnation until it is fenced or ctx ends, and returns when nothing of it is left.
-func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, draining bool) (*incarnation, error) {
-	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New()}
-	in.draining.Store(draining)
+// Its entry begins as the given one.
+func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry cluster.Server) (*incarnation, error) {
+	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New(), unopened: map[netip.Addr]cluster.Address{}}
+	in.draining.Store(entry.Draining)
 	in.ctx, in.end = context.WithCancel(ctx)
 	var closers []func()
 	defer func() {
@@ -91,8 +95,8 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 	}()
 
 	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Until: &n.page.Until, OnMended: onGateMended, Log: n.log})
-	var err error
-	if in.mover, err = address.New(address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, OnRestored: onAddressRestored, Log: n.log}); err != nil {
+	err := in.openMover()
+	if err != nil {
 		return nil, err
 	}
 	closers = append(closers, in.mover.Close)
@@ -102,20 +106,19 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		OnVerdict: in.onVerdict, OnReopen: in.onGateReopen, OnRemade: in.onGateRemade, OnUnanswered: n.watchGrantors(), Log: n.log,
 	})
 	if err != nil {
-		return nil, err
+		return in.unlessLinkGone(err)
 	}
 	closers = append(closers, in.warden.Wait)
 	n.catchUp(ctx) // The bulk of it, while nobody waits for a renewal.
-	in.self, err = n.join(ctx, cluster.Server{
-		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Lease: n.cfg.Lease, Draining: draining, KernelGate: in.gate.Unavailable() == nil,
-	})
-	if err != nil {
+	entry.Name, entry.Endpoint, entry.Lease = n.cfg.Name, n.cfg.Endpoint, n.cfg.Lease
+	entry.Mode, entry.KernelGate = n.cfg.Addresses.Mode, in.gate.Unavailable() == nil
+	if in.self, err = n.join(ctx, entry); err != nil {
 		return nil, err
 	}
 	n.catchUp(ctx)
 	in.log = n.log.With("incarnation", in.self.Incarnation)
 	if err := in.open(&closers); err != nil {
-		return nil, err
+		return in.unlessLinkGone(err)
 	}
 
 	n.mu.Lock()
@@ -129,6 +132,14 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, drainin
 		return nil, err
 	}
 	return in, nil
+}
+
+// unlessLinkGone forgives a start that failed because the interface went meanwhile.
+func (in *incarnation) unlessLinkGone(err error) (*incarnation, error) {
+	if in.linkGone.Load() {
+		return in, nil
+	}
+	return nil, err
 }
 
 // open starts the parts that have sockets. None of them sends before the first lease.
@@ -183,7 +194,11 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Self: in.self, Own: own, SIPPort: cfg.SIP.Port, MaxCalls: cfg.MaxCalls, Lease: max(cfg.Lease, lease.Cautious), SteadyAfter: steadyAfter,
 		CallKey: in.node.secret.Founding().Derive("call id"), Loop: in.loop, Rand: newRand(), Log: in.log, Store: root, Ledger: session,
 		Directory: in.directory, Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, Connections: in.transport,
-		SendSIP: in.transport.Send, SendPeer: in.link.Send, AskReplacement: in.node.page.AskReplacement, Raise: trouble.Node.Raise,
+		SendSIP: in.transport.Send, SendPeer: in.link.Send, Raise: trouble.Node.Raise, Hearing: in.relay.Hearing,
+		AskReplacement: func() {
+			in.stalled.Store(true)
+			in.node.page.AskReplacement()
+		},
 		Vitals: func() health.Vitals {
 			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
 		},

@@ -48,22 +48,18 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	var waits probation
 	steadyAfter, draining := firstSteady, false
-	for {
-		for n.routers != nil && !n.routers.Up() { // No address could be served here.
-			if !clock.Pause(ctx, pollEvery) {
-				return nil
-			}
-		}
+	for again, stalled := false, false; n.awaitNetwork(ctx, again); again = true {
 		began := time.Now()
-		ended, err := n.incarnate(ctx, steadyAfter, draining)
+		ended, err := n.incarnate(ctx, steadyAfter, cluster.Server{Draining: draining, Unfit: stalled})
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		draining = ended.draining.Load()
+		draining, stalled = ended.draining.Load(), ended.stalled.Load()
 		steadyAfter = waits.next(time.Since(began), n.cutOff.Load())
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
 		clock.Pause(ctx, rejoinPause)
 	}
+	return nil
 }
 
 // catchUp loads the latest provisioning. A change waits only for live servers, so it may have been confirmed

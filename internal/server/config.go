@@ -49,7 +49,7 @@ type Config struct {
 	Directory   func() directory.Directory
 	Guard       edge.Guard
 	Relay       media.Relay
-	Addresses   holder.Service
+	Addresses   Addresses
 	Trunks      Trunks
 	Connections holder.Connections // Nil where there are no sockets.
 	SendSIP     func(sip.Packet)
@@ -57,6 +57,8 @@ type Config struct {
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))
 	// Received counts the messages from phones and carriers, REGISTERs included. It may be nil.
 	Received func() uint64
+	// Hearing reports whether audio has come from any end in the last second.
+	Hearing func() bool
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
 	SamplePhones func(n int, done func([]sip.Flow))
 	Resolve      func(host string, done func([]netip.AddrPort))
@@ -68,6 +70,12 @@ type Config struct {
 	Office owner.Office
 	// Trace sees each message of a call that this server owns. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
+}
+
+// Addresses serves the service addresses, and tells how that goes.
+type Addresses interface {
+	holder.Service
+	health.Service
 }
 
 // Trunks is the trunk manager.

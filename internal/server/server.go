@@ -6,7 +6,7 @@
 //	callstore  is the one door to what is stored for each call
 //	holder     holds service addresses, and carries out owners' orders on them
 //	takeover   replaces a lost server, and drain empties this one; plan says who gets what
-//	health     knows whether this server can send, write and reach its ends
+//	health     knows whether this server can send, write, serve its addresses and reach its ends
 //
 // All of it runs on one loop and reaches the world only through the ports in Config.
 //
@@ -43,6 +43,7 @@ type Server struct {
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
 	links     *health.Links
+	serving   *health.Serving
 	takeover  *takeover.Takeover
 	addresses *holder.Addresses
 	mover     *holder.Mover
@@ -83,6 +84,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, health.ProbeEvery, func() {
 		s.heartbeat.AskIfStalled()
 		s.links.Check()
+		s.serving.Check()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
@@ -106,19 +108,30 @@ func (s *Server) wire(cfg Config) {
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }
 	}
+	s.serving = health.NewServing(health.ServingConfig{
+		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
+		Stored: func() bool { return s.heartbeat.Stored() },
+	})
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
+		Hearing: cfg.Hearing, Unproven: s.serving.Unproven,
 	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
 		Env: env, SteadyAfter: cfg.SteadyAfter, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
-		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Sound: s.links.Sound, Raise: cfg.Raise,
+		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Raise: cfg.Raise,
+		Sound:   func() bool { return s.links.Sound() && s.serving.Sound() },
+		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
 	s.orders = holder.NewOrders(holder.OrdersConfig{
-		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnInvite: s.reach.NoteInvite,
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnFarInvite: s.reach.NoteFarEnd,
+		OnInvite: func(id ident.CallID, flow sip.Flow) {
+			s.reach.NoteInvite(id, flow)
+			s.serving.NoteInvite(flow.Local.Addr())
+		},
 		SendSIP: func(packet sip.Packet) {
 			cfg.SendSIP(packet)
 			s.edge.NoteSent(packet)

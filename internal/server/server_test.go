@@ -11,7 +11,6 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/media"
-	"stayline/internal/server/holder"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/server/router"
 )
@@ -24,7 +23,9 @@ type unused struct {
 
 func (unused) Bridging() bool { return false }
 
-type noAddresses struct{ holder.Service }
+type noAddresses struct{ Addresses }
+
+func (noAddresses) Unfit() error { return nil }
 
 // A phone on TCP sends its BYE once, so what the holder may have failed to pass on must go again.
 func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {

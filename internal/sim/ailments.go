@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"errors"
+	"net/netip"
+	"slices"
 	"time"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
@@ -17,8 +21,26 @@ const noticeTime = 2800 * time.Millisecond
 type ailments struct {
 	noAudioTo, noSignallingTo map[*node]time.Duration
 	starvedAt                 time.Duration
+	drawing                   drawing
 	limping                   bool
 	troubles                  map[trouble.Kind]bool
+}
+
+// drawing is what becomes of a node's attempts to draw an address.
+type drawing int
+
+const (
+	drawsWell   drawing = iota
+	cannotDraw          // It knows beforehand, as with an interface that is down.
+	drawFails           // As when the cloud refuses its hook.
+	drawHangs           // As when its hook gets no answer.
+	drawsInVain         // As when the switch ignores its announcements.
+)
+
+var errDraw = errors.New("the address cannot be drawn")
+
+func (n *node) draws(ip netip.Addr) bool {
+	return n.drawing == drawsWell && (n.mode != config.ModeFixed || slices.ContainsFunc(n.own, func(own cluster.Address) bool { return own.IP == ip }))
 }
 
 func (n *node) noteLimping(view *cluster.View) {

@@ -63,7 +63,8 @@ type incarnation struct {
 	links       map[ident.Incarnation]*link
 	connections map[sip.Flow]*connection
 	succession  cluster.Succession
-	lookups     int // Of phones.
+	lookups     int  // Of phones.
+	stalled     bool // It has asked to be replaced.
 }
 
 func (in *incarnation) String() string {
@@ -94,7 +95,8 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: w.directory,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
-		AskReplacement: func() { in.holder.AskReplacement(n.boot()) },
+		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
+		Hearing:        in.relay.hearing,
 		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			in.lookups++
@@ -197,7 +199,7 @@ func (in *incarnation) act(forCall bool, f func()) {
 func (in *incarnation) Expect(ip netip.Addr) {
 	w := in.world
 	in.renewer.later(w.delay(20*time.Millisecond), func() {
-		if !in.open() || in.held[ip] {
+		if !in.open() || in.held[ip] || !in.node.draws(ip) {
 			return
 		}
 		if last := w.routes[ip]; last != nil && last.held[ip] && last.open() {
@@ -223,8 +225,32 @@ func (in *incarnation) Confirm(address cluster.Address) {
 	in.trunks.Hold(address)
 }
 
-// Drawn implements holder.Service.
-func (in *incarnation) Drawn(ip netip.Addr) bool { return in.world.routes[ip] == in }
+// Drawn implements health.Service.
+func (in *incarnation) Drawn(ip netip.Addr) bool {
+	return in.world.routes[ip] == in || in.node.drawing == drawsInVain
+}
+
+// Mend implements health.Service.
+func (in *incarnation) Mend(ip netip.Addr) error {
+	if in.node.drawing == drawFails && !in.Drawn(ip) {
+		return errDraw
+	}
+	return in.Unfit()
+}
+
+// Unfit implements health.Service.
+func (in *incarnation) Unfit() error {
+	if in.node.drawing == cannotDraw {
+		return errDraw
+	}
+	return nil
+}
+
+func (r *relay) hearing() bool {
+	w := r.in.world
+	return !slices.Contains(w.faults.unhearing, r.in.node) &&
+		slices.ContainsFunc(slices.Collect(maps.Values(r.anchors)), func(a *anchor) bool { return a.heard && w.now-a.heardAt < time.Second })
+}
 
 func (r *relay) Bridging() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(r.anchors)), func(a *anchor) bool { return a.Bridges() })
@@ -243,7 +269,7 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 
 func (in *incarnation) announce(ip netip.Addr) {
 	in.renewer.later(in.world.delay(20*time.Millisecond), func() {
-		if in.held[ip] && in.open() {
+		if in.held[ip] && in.open() && in.node.draws(ip) {
 			in.world.routes[ip] = in
 			in.resetInherited(ip)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
@@ -27,7 +28,8 @@ type node struct {
 	name     ident.NodeName
 	endpoint ident.Endpoint
 	// own are its service addresses. It is a server if it has any.
-	own []cluster.Address
+	own  []cluster.Address
+	mode config.AddressMode // Only stories set one.
 	// grants says that it runs a grantor, whether or not it is in the member list.
 	grants bool
 	rate   float64
@@ -128,7 +130,9 @@ func (n *node) join() {
 	w, main := n.world, n.main
 	main.later(w.delay(lateCommit), func() {
 		w.store.when(n, main, func() {
-			self, txn := w.store.view.Join(cluster.Server{Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Limping: n.limping})
+			self, txn := w.store.view.Join(cluster.Server{
+				Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Mode: n.mode, Limping: n.limping, Unfit: n.current != nil && n.current.stalled,
+			})
 			w.store.apply(txn)
 			view := w.store.view
 			main.later(w.delay(lateCommit), func() { n.current = n.incarnate(self, view) })

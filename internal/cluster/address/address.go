@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os/exec"
 	"time"
 
 	"stayline/internal/base/config"
@@ -24,6 +25,10 @@ type Mover interface {
 	Hold(ip netip.Addr, epoch ident.Epoch) error
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn(ip netip.Addr) bool
+	// Fault says why a held address is not served. It is nil while the first attempt at each step is under way.
+	Fault(ip netip.Addr) error
+	// Unfit says why no further address could be drawn here.
+	Unfit() error
 	// Release stops speaking for the address at once. Packets for it are still received for a moment.
 	Release(ip netip.Addr)
 	// Close releases every address, and returns when they are off the machine.
@@ -43,7 +48,10 @@ type Gate interface {
 type Config struct {
 	config.Addresses
 	Gate    Gate
+	Link    *Link   // Of the Interface, if there is one.
 	Routers Routers // For the bgp mode.
+	// Leash, if set, changes a run of the hook so that it ends with the lease even if this process cannot see to that.
+	Leash func(*exec.Cmd)
 	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
 	OnRestored func(ip netip.Addr)
 	// HookTimeout ends one run of the hook: 10 s, if zero.
@@ -55,7 +63,7 @@ type Config struct {
 func New(c Config) (Mover, error) {
 	switch c.Mode {
 	case config.ModeFixed:
-		return bound{}, nil
+		return bound{link: c.Link}, nil
 	case config.ModeLoopback:
 		return bound{loopback: true}, nil
 	case config.ModeARP:
@@ -69,7 +77,10 @@ func New(c Config) (Mover, error) {
 }
 
 // bound serves the modes in which binding a socket is all that it takes.
-type bound struct{ loopback bool }
+type bound struct {
+	loopback bool
+	link     *Link
+}
 
 func (b bound) Hold(ip netip.Addr, _ ident.Epoch) error {
 	if b.loopback && !ip.IsLoopback() {
@@ -78,6 +89,8 @@ func (b bound) Hold(ip netip.Addr, _ ident.Epoch) error {
 	return checkIPv4(ip)
 }
 
+func (b bound) Unfit() error                 { return b.link.Fault() }
+func (bound) Fault(netip.Addr) error         { return nil }
 func (bound) Drawn(netip.Addr) bool          { return true }
 func (bound) Expect(netip.Addr, ident.Epoch) {}
 func (bound) Release(netip.Addr)             {}

@@ -1,6 +1,7 @@
 package address
 
 import (
+	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -19,6 +20,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
+	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/gate"
 )
 
@@ -40,6 +42,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 type lan struct {
 	*testing.T
 	near   netlink.Link
+	link   *Link
 	client *arp.Client
 }
 
@@ -55,13 +58,15 @@ func newLAN(t *testing.T) lan {
 	nettest.Must(t, err)
 	client, err := arp.Dial(link)
 	nettest.Must(t, err)
-	return lan{t, near, client}
+	watched, err := WatchLink(t.Context(), "near", func() {})
+	nettest.Must(t, err)
+	return lan{t, near, watched, client}
 }
 
 func (l lan) incarnation() (*gate.Keeper, Mover) {
 	keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
 	nettest.Must(l, keeper.Unavailable())
-	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: keeper, Log: slog.Default()})
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Link: l.link, Gate: keeper, Log: slog.Default()})
 	nettest.Must(l, err)
 	return keeper, mover
 }
@@ -136,7 +141,7 @@ func TestAnExpectedAddressIsAnnouncedOnceUnderTheLeaseAndNotServed(t *testing.T)
 	l := newLAN(t)
 	keeper := gate.New(gate.Config{Interface: "near", Log: slog.Default()})
 	nettest.Must(t, keeper.Unavailable())
-	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{keeper}, Log: slog.Default()})
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Link: l.link, Gate: carelessGate{keeper}, Log: slog.Default()})
 	nettest.Must(t, err)
 	for want := range 2 {
 		mover.Expect(service, 1)
@@ -177,7 +182,7 @@ func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
 	var restored atomic.Int32
 	mover, err := New(Config{
 		Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Gate: carelessGate{gate.New(gate.Config{Interface: "near", Log: slog.Default()})},
-		OnRestored: func(netip.Addr) { restored.Add(1) }, Log: slog.Default(),
+		Link: l.link, OnRestored: func(netip.Addr) { restored.Add(1) }, Log: slog.Default(),
 	})
 	nettest.Must(t, err)
 	nettest.Must(t, mover.Hold(service, 1))
@@ -286,5 +291,75 @@ func TestRefusals(t *testing.T) {
 	nettest.Must(t, loopback.Hold(netip.MustParseAddr("127.1.2.3"), 1))
 	if loopback.Hold(service, 1) == nil {
 		t.Error("the loopback mode took another address")
+	}
+}
+
+func TestAFailingHookIsAFaultUntilItSucceeds(t *testing.T) {
+	mover, _ := startHook(t, openGate(), time.Minute, `[ $n -lt 5 ] && echo refused && exit 1; exit 0`)
+	nettest.Must(t, mover.Hold(service, 1))
+	eventually(t, "fault", func() bool {
+		return strings.Contains(fmt.Sprint(mover.Fault(service)), "refused") && mover.Unfit() != nil
+	})
+	eventually(t, "no fault", func() bool { return mover.Drawn(service) && mover.Fault(service) == nil && mover.Unfit() == nil })
+}
+
+func TestTheInterfaceIsFollowed(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l := newLAN(t)
+	var gone atomic.Bool
+	_, err := WatchLink(t.Context(), "near", func() { gone.Store(true) })
+	nettest.Must(t, err)
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeARP, Interface: "near"}, Link: l.link, Gate: openGate(), Log: slog.Default()})
+	nettest.Must(t, err)
+	nettest.Must(t, mover.Hold(service, 1))
+	served := func() bool { return mover.Drawn(service) && mover.Fault(service) == nil && mover.Unfit() == nil }
+	eventually(t, "served", served)
+
+	nettest.Must(t, netlink.LinkSetDown(l.near))
+	eventually(t, "fault", func() bool { return mover.Fault(service) != nil && mover.Unfit() != nil })
+	other := net.HardwareAddr{2, 0, 0, 0, 0, 7}
+	nettest.Must(t, netlink.LinkSetHardwareAddr(l.near, other))
+	nettest.Must(t, netlink.LinkSetUp(l.near))
+	eventually(t, "served again", served)
+	nettest.Must(t, l.client.SetDeadline(time.Now().Add(20*time.Second)))
+	eventually(t, "the new hardware address announced", func() bool {
+		heard, _, err := l.client.Read()
+		return err == nil && heard.TargetIP == service && slices.Equal(heard.SenderHardwareAddr, other)
+	})
+
+	if gone.Load() {
+		t.Fatal("it was taken for deleted")
+	}
+	nettest.Must(t, netlink.LinkDel(l.near))
+	nettest.Wire(t, "near", "far")
+	eventually(t, "deletion noticed", gone.Load)
+}
+
+func openGate() *switchGate {
+	g := &switchGate{}
+	g.open.Store(true)
+	return g
+}
+
+// sessions are routers that take any route.
+type sessions struct{ down atomic.Bool }
+
+func (s *sessions) Up() bool                          { return !s.down.Load() }
+func (*sessions) Announce(netip.Addr, bgp.Rank) error { return nil }
+func (*sessions) Withdraw(netip.Addr, bgp.Rank) error { return nil }
+
+func TestAServerWithoutABGPSessionServesNoAddress(t *testing.T) {
+	routers := &sessions{}
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeBGP}, Gate: openGate(), Routers: routers, Log: slog.Default()})
+	nettest.Must(t, err)
+	defer mover.Close()
+	nettest.Must(t, mover.Hold(service, 1))
+	eventually(t, "drawn", func() bool { return mover.Drawn(service) })
+	for _, down := range []bool{true, false} {
+		if routers.down.Store(down); (mover.Fault(service) != nil) != down || (mover.Unfit() != nil) != down {
+			t.Errorf("down: %t; fault: %v; unfit: %v", down, mover.Fault(service), mover.Unfit())
+		}
 	}
 }

@@ -1,7 +1,7 @@
 package address
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -27,7 +27,7 @@ const (
 var broadcast = net.HardwareAddr{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 
 func newARP(c Config) (Mover, error) {
-	if c.Interface == "" {
+	if c.Link == nil {
 		return nil, errors.New("the arp mode needs an interface")
 	}
 	f, err := newFloating(c)
@@ -54,24 +54,41 @@ func newARP(c Config) (Mover, error) {
 		return nil, errors.Join(fmt.Errorf("mark the ARP socket: %w", err), conn.Close())
 	}
 	f.closed = func() { _ = conn.Close() }
-	f.expected = func(ip netip.Addr, _ ident.Epoch) { _ = announce(conn, link.HardwareAddr, ip) } // Hold announces it again.
-	f.attract = func(ctx context.Context, ip netip.Addr, _ ident.Epoch, drawn func()) {
-		for pause := firstRepeat; ctx.Err() == nil; pause = min(2*pause, lastRepeat) {
-			if !f.gate.Open() {
+	f.expected = func(ip netip.Addr, _ ident.Epoch) { _ = announce(conn, c.Link.hardwareAddr(), ip) } // Hold announces it again.
+	f.attract = announcer{f, conn, c.Link}.hold
+	return f, nil
+}
+
+// announcer draws addresses by gratuitous ARP.
+type announcer struct {
+	*floating
+	conn *packet.Conn
+	link *Link
+}
+
+func (a announcer) hold(t *tenure) {
+	for pause := firstRepeat; ; pause = min(2*pause, lastRepeat) {
+		if !a.gate.Open() {
+			pause = firstRepeat
+		}
+		if !a.awaitGate(t.ctx) {
+			return
+		}
+		own, fault := a.link.hardwareAddr(), a.link.Fault()
+		if err := announce(a.conn, own, t.ip); err == nil || a.gate.Open() {
+			t.drawn.Store(err == nil)
+			if t.drawing.set(describe("announce", t.ip, err)); err != nil {
+				a.failed("announce", t.ip, err)
+			}
+		}
+		// The neighbours must hear at once of an interface that is back, or that has another hardware address.
+		for left := pause; left > 0 && clock.Pause(t.ctx, min(left, lookEvery)); left -= lookEvery {
+			if !bytes.Equal(own, a.link.hardwareAddr()) || fault != nil && a.link.Fault() == nil {
 				pause = firstRepeat
+				break
 			}
-			if !f.awaitGate(ctx) {
-				return
-			}
-			if err := announce(conn, link.HardwareAddr, ip); err == nil {
-				drawn()
-			} else if f.gate.Open() {
-				f.failed("announce", ip, err)
-			}
-			clock.Pause(ctx, pause)
 		}
 	}
-	return f, nil
 }
 
 // announce sends an ARP request for the address from the address itself (RFC 5227 §2.3).

@@ -1,6 +1,7 @@
 package address
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,8 +38,10 @@ type floating struct {
 	log      *slog.Logger
 	restored func(ip netip.Addr)
 	device   *device // Nil if the addresses are not put on an interface.
-	// attract draws the address's traffic to this machine. It calls drawn after each success, and runs until ctx ends.
-	attract func(ctx context.Context, ip netip.Addr, epoch ident.Epoch, drawn func())
+	// attract draws the address's traffic to this machine. It runs until the tenure's ctx ends.
+	attract func(t *tenure)
+	// unfit says why nothing can be drawn here, whatever was drawn before.
+	unfit func() error
 	// expected, released and closed may be nil.
 	expected func(ip netip.Addr, epoch ident.Epoch)
 	released func(ip netip.Addr, epoch ident.Epoch)
@@ -57,13 +60,22 @@ type tenure struct {
 	ctx, stay  context.Context
 	end, leave context.CancelFunc
 	done       chan struct{}
+	ip         netip.Addr
 	epoch      ident.Epoch
 	drawn      atomic.Bool
-	removed    chan struct{} // Says that the address may have left the interface.
+	// The outcome of the last attempt to have the address on the interface, and of that to draw it.
+	adding, drawing outcome
+	removed         chan struct{} // Says that the address may have left the interface.
 }
 
+type outcome struct{ last atomic.Pointer[error] }
+
+func (o *outcome) set(err error) { o.last.Store(&err) }
+
+func (o *outcome) failure() error { return *cmp.Or(o.last.Load(), new(error)) }
+
 func newFloating(c Config) (*floating, error) {
-	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
+	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, unfit: c.Link.Fault, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
 	if c.Interface == "" {
 		return f, nil
 	}
@@ -110,7 +122,7 @@ func (f *floating) Hold(ip netip.Addr, epoch ident.Epoch) error {
 	if before != nil && before.ctx.Err() == nil {
 		return nil
 	}
-	t := &tenure{epoch: epoch, done: make(chan struct{}), removed: make(chan struct{}, 1)}
+	t := &tenure{ip: ip, epoch: epoch, done: make(chan struct{}), removed: make(chan struct{}, 1)}
 	t.stay, t.leave = context.WithCancel(context.Background())
 	t.ctx, t.end = context.WithCancel(t.stay)
 	f.tenures[ip] = t
@@ -129,6 +141,32 @@ func (f *floating) Drawn(ip netip.Addr) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.tenures[ip] != nil && f.tenures[ip].drawn.Load()
+}
+
+func (f *floating) Fault(ip netip.Addr) error {
+	f.mu.Lock()
+	t := f.tenures[ip]
+	f.mu.Unlock()
+	switch {
+	case t == nil:
+		return nil
+	case t.drawn.Load():
+		return cmp.Or(f.unfit(), t.adding.failure())
+	}
+	return cmp.Or(f.unfit(), t.adding.failure(), t.drawing.failure())
+}
+
+// Unfit counts a repeat of the hook that fails: its address stays here, but another would not come.
+func (f *floating) Unfit() error {
+	fault := f.unfit()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, t := range f.tenures {
+		if t.ctx.Err() == nil {
+			fault = cmp.Or(fault, t.drawing.failure())
+		}
+	}
+	return fault
 }
 
 func (f *floating) Release(ip netip.Addr) {
@@ -160,10 +198,10 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	var keeping sync.WaitGroup
 	if f.device != nil {
 		var ours bool
-		f.retry(t.ctx, "add", ip, func() (err error) { ours, err = f.device.add(ip); return err })
+		f.retry(t.ctx, "add", ip, &t.adding, func() (err error) { ours, err = f.device.add(ip); return err })
 		keeping.Go(func() { f.keep(t, ip, ours) })
 	}
-	f.attract(t.ctx, ip, t.epoch, func() { t.drawn.Store(true) })
+	f.attract(t)
 	keeping.Wait()
 	if f.device != nil {
 		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
@@ -172,7 +210,7 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 		// The address stays guarded if this fails, and the next incarnation clears it.
 		limit, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		f.retry(limit, "remove", ip, func() error { return f.device.remove(ip) })
+		f.retry(limit, "remove", ip, &t.adding, func() error { return f.device.remove(ip) })
 	}
 	if f.released != nil {
 		f.released(ip, t.epoch)
@@ -204,22 +242,33 @@ func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) {
 		case err == nil && ours:
 			err = f.device.renew(ip)
 		}
-		if err != nil {
+		if t.adding.set(describe("renew", ip, err)); err != nil {
 			f.failed("renew", ip, err)
 		}
 	}
 }
 
 // retry runs step until it succeeds or ctx ends.
-func (f *floating) retry(ctx context.Context, what string, ip netip.Addr, step func() error) {
+func (f *floating) retry(ctx context.Context, what string, ip netip.Addr, last *outcome, step func() error) {
 	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		err := step()
+		if !errors.Is(err, errLeaseLost) {
+			last.set(describe(what, ip, err))
+		}
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		f.failed(what, ip, err)
 		clock.Pause(ctx, pause)
 	}
+}
+
+// describe keeps nil.
+func describe(what string, ip netip.Addr, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("cannot %s %s: %w", what, ip, err)
 }
 
 func (f *floating) failed(what string, ip netip.Addr, err error) {

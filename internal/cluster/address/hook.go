@@ -32,6 +32,7 @@ type hook struct {
 	*floating
 	command []string
 	timeout time.Duration
+	leash   func(*exec.Cmd)
 }
 
 func newHook(c Config) (Mover, error) {
@@ -45,18 +46,18 @@ func newHook(c Config) (Mover, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := hook{floating: f, command: c.Hook, timeout: cmp.Or(c.HookTimeout, defaultHookTimeout)}
+	h := hook{floating: f, command: c.Hook, leash: c.Leash, timeout: cmp.Or(c.HookTimeout, defaultHookTimeout)}
 	f.attract, f.released = h.hold, h.release
 	return f, nil
 }
 
-func (h hook) hold(ctx context.Context, ip netip.Addr, _ ident.Epoch, drawn func()) {
-	for pause := reassertAfter; ctx.Err() == nil; pause = reassertEvery {
-		h.retry(ctx, "move", ip, func() error { return h.runUnderLease(ctx, ip) })
-		if ctx.Err() == nil {
-			drawn()
+func (h hook) hold(t *tenure) {
+	for pause := reassertAfter; t.ctx.Err() == nil; pause = reassertEvery {
+		h.retry(t.ctx, "move", t.ip, &t.drawing, func() error { return h.runUnderLease(t.ctx, t.ip) })
+		if t.ctx.Err() == nil {
+			t.drawn.Store(true)
 		}
-		clock.Pause(ctx, pause)
+		clock.Pause(t.ctx, pause)
 	}
 }
 
@@ -73,17 +74,21 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 		}
 		cancel(errLeaseLost)
 	})
-	return h.run(ctx, "hold", ip)
+	err := h.run(ctx, "hold", ip, h.leash)
+	if err != nil && !h.gate.Open() { // The leash may have seen that first.
+		return errLeaseLost
+	}
+	return err
 }
 
 // release is tried once: the next holder's hook is what moves the address.
 func (h hook) release(ip netip.Addr, _ ident.Epoch) {
-	if err := h.run(context.Background(), "release", ip); err != nil {
+	if err := h.run(context.Background(), "release", ip, nil); err != nil {
 		h.failed("release", ip, err)
 	}
 }
 
-func (h hook) run(ctx context.Context, verb string, ip netip.Addr) error {
+func (h hook) run(ctx context.Context, verb string, ip netip.Addr, leash func(*exec.Cmd)) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, h.timeout, fmt.Errorf("no answer in %v", h.timeout))
 	defer cancel()
 	command := exec.CommandContext(ctx, h.command[0], slices.Concat(h.command[1:], []string{verb, ip.String()})...)
@@ -91,6 +96,9 @@ func (h hook) run(ctx context.Context, verb string, ip netip.Addr) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = 100 * time.Millisecond
+	if leash != nil {
+		leash(command)
+	}
 	var output tail
 	command.Stdout, command.Stderr = &output, &output
 	if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {

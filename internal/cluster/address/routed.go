@@ -1,7 +1,6 @@
 package address
 
 import (
-	"context"
 	"errors"
 	"net/netip"
 	"time"
@@ -13,6 +12,8 @@ import (
 
 // expectFor is how long the route to an address that was expected stays, if the address does not come.
 const expectFor = time.Second
+
+var errNoSession = errors.New("it has no BGP session with any router")
 
 // Routers are a node's BGP sessions.
 type Routers interface {
@@ -42,24 +43,29 @@ func newRouted(c Config) (Mover, error) {
 	}
 	r := routes{f, c.Routers}
 	f.attract, f.expected = r.hold, r.expect
+	f.unfit = func() error {
+		if !c.Routers.Up() {
+			return errNoSession
+		}
+		return c.Link.Fault()
+	}
 	// The route goes only after the address has lingered, so a planned move never leaves the routers without one.
 	f.released = func(ip netip.Addr, epoch ident.Epoch) { r.withdraw(ip, heldRank(epoch)) }
 	return f, nil
 }
 
-func (r routes) hold(ctx context.Context, ip netip.Addr, epoch ident.Epoch, drawn func()) {
-	r.retry(ctx, "announce", ip, func() error {
+func (r routes) hold(t *tenure) {
+	ctx := t.ctx
+	r.retry(ctx, "announce", t.ip, &t.drawing, func() error {
 		if !r.awaitGate(ctx) {
 			return ctx.Err()
 		}
-		return r.routers.Announce(ip, heldRank(epoch))
+		return r.routers.Announce(t.ip, heldRank(t.epoch))
 	})
 	for ctx.Err() == nil && !r.routers.Up() {
 		clock.Pause(ctx, gatePoll)
 	}
-	if ctx.Err() == nil {
-		drawn()
-	}
+	t.drawn.Store(ctx.Err() == nil)
 	<-ctx.Done()
 }
 

@@ -326,3 +326,16 @@ func TestAGrantorSaysWhenALengthChanges(t *testing.T) {
 		t.Errorf("lengths %v, want %v", got, want)
 	}
 }
+
+func TestANodeThatAsksAgainIsNotTakenForASecondAsker(t *testing.T) {
+	b := newBench(t, 5, 3, Cautious)
+	b.machines[3].holder.AskReplacement(b.now)
+	b.expectQuiet(2*Cautious, 0, 3)
+	b.change(func(v *cluster.View) { // The last machine stands for its next incarnation.
+		next := v.Servers[5]
+		next.Name = v.Servers[4].Name
+		v.Servers[5] = next
+	})
+	b.machines[4].holder.AskReplacement(b.now)
+	b.expectQuiet(2*Cautious, 0, 4)
+}

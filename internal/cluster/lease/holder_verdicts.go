@@ -25,14 +25,14 @@ const (
 type others struct {
 	suspectedAt map[ident.Incarnation]clock.Boot
 	reportedAt  map[ident.Incarnation]clock.Boot
-	askers      map[ident.Incarnation]clock.Boot // When each was last said to ask, within aloneFor.
+	askers      map[ident.NodeName]clock.Boot // When each node was last said to ask, within aloneFor.
 	quiet       map[ident.Incarnation]bool
 }
 
 func newOthers() others {
 	return others{
 		suspectedAt: map[ident.Incarnation]clock.Boot{}, reportedAt: map[ident.Incarnation]clock.Boot{},
-		askers: map[ident.Incarnation]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
+		askers: map[ident.NodeName]clock.Boot{}, quiet: map[ident.Incarnation]bool{},
 	}
 }
 
@@ -59,9 +59,11 @@ func (c *HolderCore) judge(now clock.Boot, effects *HolderEffects) {
 		}
 	}
 	for _, inc := range asking {
-		c.askers[inc] = now
+		if c.view.Live(inc) {
+			c.askers[c.view.Servers[inc].Name] = now
+		}
 	}
-	maps.DeleteFunc(c.askers, func(_ ident.Incarnation, at clock.Boot) bool { return now.Sub(at) > aloneFor })
+	maps.DeleteFunc(c.askers, func(_ ident.NodeName, at clock.Boot) bool { return now.Sub(at) > aloneFor })
 	lapsed := c.agreed(reported)
 	if len(c.askers) == 1 && !c.askedWithin(now, sympathyFor) {
 		reported = append(reported, asking...)

@@ -29,6 +29,9 @@ func init() {
 	if len(os.Args) == 0 {
 		return
 	}
+	if os.Args[0] == leashProgram {
+		os.Exit(runLeash())
+	}
 	if run := map[string]func(*program) error{wardenProgram: renew, grantorProgram: grant}[os.Args[0]]; run != nil {
 		go func() { os.Exit(runProgram(run)) }() // This goroutine is locked to its thread, which makes every switch dear.
 		select {}

@@ -53,6 +53,9 @@ func TestMain(m *testing.M) {
 		}
 		panic(err)
 	}
+	if file := os.Getenv(leashVariable); file != "" {
+		panic(runLeashed(context.Background(), file, time.Hour))
+	}
 	m.Run()
 }
 

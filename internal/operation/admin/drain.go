@@ -53,7 +53,9 @@ func (s *drainAPI) markDraining(ctx context.Context, name ident.NodeName) (*clus
 			return view, nil
 		}
 		servers := view.SortedServers()
-		heir := slices.IndexFunc(servers, func(other cluster.Server) bool { return other.Name != name && !other.Fenced && !other.Draining })
+		heir := slices.IndexFunc(servers, func(other cluster.Server) bool {
+			return other.Name != name && !other.Fenced && !other.Draining && !other.Unfit
+		})
 		if heir < 0 {
 			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
 		}

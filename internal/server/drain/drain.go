@@ -57,10 +57,10 @@ func (d *Drain) Begin() bool {
 	return d.alone() || !holds && d.calls.Empty()
 }
 
-// alone reports whether every live server is draining.
+// alone reports whether every live server is draining or unfit.
 func (d *Drain) alone() bool {
 	for _, server := range d.View.Servers {
-		if !server.Fenced && !server.Draining {
+		if !server.Fenced && !server.Draining && !server.Unfit {
 			return false
 		}
 	}

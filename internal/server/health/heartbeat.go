@@ -26,9 +26,9 @@ type HeartbeatConfig struct {
 	SteadyAfter time.Duration
 	Outages     *Outages
 	Reach       *Reach
-	// Sound reports whether the server's links allow it to ask for work.
-	Sound func() bool
-	Raise func(trouble.Kind, string)
+	// Sound reports whether the server's links and addresses allow it to ask for work, and Working whether it has any.
+	Sound, Working func() bool
+	Raise          func(trouble.Kind, string)
 	// Store stores when the server was last known to work.
 	Store func(alive time.Time, done func())
 	// AskReplacement asks the grantors to report this server, for the next second.
@@ -41,6 +41,7 @@ type HeartbeatConfig struct {
 type Heartbeat struct {
 	HeartbeatConfig
 
+	stored     bool      // A heartbeat has been done.
 	beatSent   time.Time // Zero unless a heartbeat is in flight.
 	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
 	sluggishAt time.Time // When a sluggish heartbeat was last done.
@@ -64,7 +65,7 @@ func (h *Heartbeat) Beat() {
 		if took > sharedAfter {
 			h.slowBeatAt = h.Now()
 		}
-		if h.beatSent = (time.Time{}); took < part.QuickWrite {
+		if h.beatSent, h.stored = (time.Time{}), true; took < part.QuickWrite {
 			h.OnQuick()
 		}
 	})
@@ -74,6 +75,9 @@ func (h *Heartbeat) Beat() {
 	}
 	h.Reconcile()
 }
+
+// Stored reports whether the store has taken a heartbeat of this incarnation.
+func (h *Heartbeat) Stored() bool { return h.stored }
 
 // lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.
 func (h *Heartbeat) lastAlive() time.Time {
@@ -95,13 +99,17 @@ func (h *Heartbeat) SlowStore() bool {
 }
 
 // AskIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
+// A server that neither has work nor would be given any gains nothing by asking, and would keep others from being heard.
 func (h *Heartbeat) AskIfStalled() {
 	if !h.beatSent.IsZero() && h.Outages.Leased() && min(h.Now().Sub(h.beatSent), h.Now().Sub(h.Outages.leaseSince)) > stallAfter && !h.Outages.thawing() {
+		h.Raise(StoreLink, "the store has taken no write from it for 3 s; check its way to the members' TCP ports")
+		if !h.Working() && !h.View.Servers[h.Self].Steady {
+			return
+		}
 		if h.askedFor != h.beatSent {
 			h.askedFor = h.beatSent
 			h.Log.Warn("the store takes no writes from this server; asking to be replaced")
 		}
-		h.Raise(StoreLink, "the store has taken no write from it for 3 s; check its way to the members' TCP ports")
 		h.AskReplacement()
 	}
 }

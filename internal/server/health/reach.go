@@ -3,6 +3,7 @@ package health
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -47,6 +48,10 @@ type ReachConfig struct {
 	Drawn func(ip netip.Addr) bool
 	// Bridging reports whether any call's audio depends on this server.
 	Bridging func() bool
+	// Hearing reports whether audio has come from any end in the last second.
+	Hearing func() bool
+	// Unproven reports whether an inherited address waits for its first message.
+	Unproven func(ip netip.Addr) bool
 	// Received counts the messages from phones and carriers.
 	Received func() uint64
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
@@ -67,7 +72,7 @@ type Reach struct {
 
 	// tested says that a round trip has shown the way to work. Until then, the silence of any target counts.
 	tested     bool
-	probesWork bool             // Some end has answered a probe.
+	probesWork bool             // Some end has answered a probe, here or at another server.
 	unanswered []netip.AddrPort // The ends of the probes that count, since touchedAt.
 	touchedAt  time.Time        // Of the last round trip or, until it is tested, of the first probe that counts.
 	doubtedAt  time.Time
@@ -107,6 +112,17 @@ func (r *Reach) NoteInvite(id ident.CallID, flow sip.Flow) {
 	r.awaited[connectedCall{id, flow}] = true
 }
 
+// NoteFarEnd is called for an end that a drain moves to this server's anchors while its signalling stays on the old
+// address. Nothing else would show that its audio cannot follow.
+func (r *Reach) NoteFarEnd(flow sip.Flow) {
+	if own := r.Addresses.Usable(netip.Addr{}); len(own) > 0 && flow.Transport == sip.UDP {
+		flow.Local = netip.AddrPortFrom(own[0], flow.Local.Port())
+		if t := r.addTarget(flow, maxTargets); t != nil {
+			t.far = true
+		}
+	}
+}
+
 // NoteReply is called for each message of a call. Most may be repeats from an end that hears nothing.
 func (r *Reach) NoteReply(id ident.CallID, flow sip.Flow, message sipgo.Message) {
 	if request, _ := message.(*sipgo.Request); (request == nil || request.IsAck()) && r.awaited[connectedCall{id, flow}] {
@@ -135,21 +151,26 @@ func (r *Reach) Probe() {
 		return
 	}
 	r.stayAside()
+	r.shareProbesWork()
 	answering := len(r.answering(manyHosts))
 	if answering == manyHosts && !r.survey.running {
 		r.surveyRound()
 	}
 	// The relay is asked only when the answer matters.
 	bridging := (answering == 0 || len(r.unanswered) >= cutOffProbes) && r.Bridging()
+	hearing := sync.OnceValue(r.Hearing)
 	mustAnswer := func(w *target) bool {
 		// A connection dies in a takeover, and its phone may be slow to come back. The idle phones of an inherited
 		// address may be why it was handed on.
 		address := r.View.Addresses[w.flow.Local.Addr()]
-		return w.answers || !r.tested && (bridging || address.Home == r.Name) && (w.flow.Transport == sip.UDP || address.Planned || address.Epoch == 1)
+		// A NAT lets no probe through from a fixed address to which only its phone's audio has moved.
+		return w.answers || !r.tested && (bridging || address.Home == r.Name) && (w.flow.Transport == sip.UDP || address.Planned || address.Epoch == 1) &&
+			(!w.far || !hearing())
 	}
 	// While others answer, an end that stays silent has gone away.
 	r.targets = slices.DeleteFunc(r.targets, func(w *target) bool {
-		return !r.Addresses.Holds(w.flow.Local.Addr()) || w.missed > 1 && (!mustAnswer(w) || w.askedAt.Before(r.touchedAt) && r.tested)
+		ip := w.flow.Local.Addr()
+		return !r.sendsFrom(ip) || w.missed > 1 && !r.Unproven(ip) && (!mustAnswer(w) || w.askedAt.Before(r.touchedAt) && r.tested)
 	})
 	r.judgeReach(bridging)
 	asked := r.heedRequesters(slices.ContainsFunc(r.targets, mustAnswer))
@@ -174,6 +195,9 @@ func (r *Reach) Probe() {
 	}
 	r.askNext(func(w *target) bool { return !mustAnswer(w) }, probeRest)
 }
+
+// sendsFrom is false for an address that the server only keeps in the store, as it does another's fixed one.
+func (r *Reach) sendsFrom(ip netip.Addr) bool { return r.Addresses.Holds(ip) && r.View.Reachable(ip) }
 
 // arrived reports whether answers to the address can be expected here.
 func (r *Reach) arrived(ip netip.Addr) bool {

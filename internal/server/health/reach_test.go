@@ -33,9 +33,12 @@ type prober struct {
 func newProber(t *testing.T, ends int) *prober {
 	p, ip := &prober{loop: looptest.New(), connected: true, drawn: true}, netip.MustParseAddr("192.0.2.1")
 	env := parttest.Env(p.loop, parttest.View(1), 1, p)
+	env.View.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip}}
+	env.View.Servers[1] = cluster.Server{Incarnation: 1, Steady: true, ProbesWork: true}
 	outages := NewOutages(env, nil)
 	p.Reach = NewReach(ReachConfig{
 		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
+		Hearing: func() bool { return false }, Unproven: func(netip.Addr) bool { return false },
 		Received:     func() uint64 { return p.received },
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(p.registered[:min(n, len(p.registered))]) },
 		SendSIP: func(probe sip.Packet) {
@@ -55,8 +58,10 @@ func newProber(t *testing.T, ends int) *prober {
 	return p
 }
 
-func (p *prober) Holds(netip.Addr) bool            { return true }
-func (p *prober) Usable(netip.Addr) []netip.Addr   { return []netip.Addr{{}} }
+func (p *prober) Holds(netip.Addr) bool { return true }
+func (p *prober) Usable(netip.Addr) []netip.Addr {
+	return []netip.Addr{netip.MustParseAddr("192.0.2.1")}
+}
 func (p *prober) InheritedAt(netip.Addr) time.Time { return p.inheritedAt }
 
 func (p *prober) Submit(txn store.Txn, _ func(store.Result)) {
@@ -144,6 +149,44 @@ func TestAServerWithoutCallsNoticesACutFromItsPhones(t *testing.T) {
 		p.connected = false
 		if p.loop.Advance(3 * time.Second); !p.saidCutOff || p.saidFew != (phones < manyHosts) {
 			t.Errorf("with %d phones: cut off: %t; with few ends: %t", phones, p.saidCutOff, p.saidFew)
+		}
+	}
+}
+
+func TestAnAddressThatCannotBeSentFromIsNotProbedFrom(t *testing.T) {
+	p, ip := newProber(t, 0), netip.MustParseAddr("192.0.2.1")
+	p.View.Addresses[ip] = cluster.Address{IP: ip, Fixed: true, Home: "drained", Holder: 1, Planned: true}
+	p.registered = []sip.Flow{{Local: netip.AddrPortFrom(ip, 5060), Remote: netip.MustParseAddrPort("198.51.100.1:5060")}}
+	p.connected, p.bridging = false, true
+	if p.loop.Advance(10 * time.Second); p.saidCutOff || p.probes > 0 {
+		t.Errorf("cut off: %t, after %d probes", p.saidCutOff, p.probes)
+	}
+}
+
+func TestTheHeirOfAFixedDrainIsCutOffIfNeitherAnswersNorAudioCome(t *testing.T) {
+	for _, c := range []struct{ answers, audio, cutOff bool }{{true, false, false}, {false, true, false}, {false, false, true}} {
+		p := newProber(t, 0)
+		p.connected, p.bridging, p.Hearing = c.answers, true, func() bool { return c.audio }
+		p.loop.Advance(5 * time.Second)
+		p.NoteFarEnd(sip.Flow{Local: netip.MustParseAddrPort("192.0.2.2:5060"), Remote: netip.MustParseAddrPort("198.51.100.1:5060")})
+		if p.loop.Advance(2 * time.Second); p.saidCutOff != c.cutOff {
+			t.Errorf("%+v, but it said %t", c, p.saidCutOff)
+		}
+	}
+}
+
+func TestAStandbyKnowsFromALostServerThatEndsAnswerProbes(t *testing.T) {
+	for _, known := range []bool{false, true} {
+		p, fenced := newProber(t, 0), false
+		p.Fence = func(cluster.Server) { fenced = true }
+		p.View.Servers[1] = cluster.Server{Incarnation: 1}
+		p.View.Servers[2] = cluster.Server{Incarnation: 2, ProbesWork: known}
+		p.NoteView()
+		delete(p.View.Servers, 2)
+		p.View.Servers[3] = cluster.Server{Incarnation: 3, CutOff: true, Untested: true}
+		p.NoteView()
+		if p.loop.Advance(2 * tryAfter); fenced != known {
+			t.Errorf("known: %t; fenced: %t", known, fenced)
 		}
 	}
 }

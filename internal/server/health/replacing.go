@@ -37,10 +37,19 @@ func (r *Reach) announce(want request) {
 	}
 }
 
+// shareProbesWork lets a standby that has never had a phone know that silence means something.
+func (r *Reach) shareProbesWork() {
+	if self := r.View.Servers[r.Self]; r.probesWork && !self.ProbesWork && r.View.Live(r.Self) {
+		self.ProbesWork = true
+		r.Root.Write(cluster.Update(self))
+	}
+}
+
 // NoteView notes the other servers that say they are cut off.
 func (r *Reach) NoteView() {
 	r.requesters = nil
 	for _, server := range r.View.SortedServers() {
+		r.probesWork = r.probesWork || server.ProbesWork
 		if server.CutOff && !server.Fenced && !server.Aside && server.Incarnation != r.Self {
 			r.requesters = append(r.requesters, server)
 		}

@@ -28,14 +28,17 @@ type target struct {
 	askedAt   time.Time
 	missed    int
 	roundTrip time.Duration
+	far       bool // It has never signalled with the address from which it is asked.
 	answers   bool // It has answered a probe. Some ends ignore them.
 }
 
-// addTarget does nothing if there are limit already.
-func (r *Reach) addTarget(flow sip.Flow, limit int) {
-	if len(r.targets) < limit && !slices.ContainsFunc(r.targets, func(t *target) bool { return t.flow.Remote == flow.Remote }) {
+// addTarget returns nil if the end is one already, or if there are limit.
+func (r *Reach) addTarget(flow sip.Flow, limit int) *target {
+	if len(r.targets) < limit && r.sendsFrom(flow.Local.Addr()) && !slices.ContainsFunc(r.targets, func(t *target) bool { return t.flow.Remote == flow.Remote }) {
 		r.targets = slices.Insert(r.targets, 0, &target{flow: flow, callID: fmt.Sprintf("reach-%016x", r.Rand.Uint64())})
+		return r.targets[0]
 	}
+	return nil
 }
 
 // sampleTargets has room beyond maxTargets, since all of those may be the ones that have gone.
@@ -64,7 +67,7 @@ func (r *Reach) carriers(from netip.Addr) (flows []sip.Flow) {
 		if len(ways) == 0 {
 			continue
 		}
-		if flow := ways[0]; r.Addresses.Holds(flow.Local.Addr()) {
+		if flow := ways[0]; r.sendsFrom(flow.Local.Addr()) {
 			flows = append(flows, flow)
 		} else if flow.Transport == sip.UDP {
 			flow.Local = netip.AddrPortFrom(from, flow.Local.Port())

@@ -26,8 +26,6 @@ type Service interface {
 	// Whatever writes to the ledger takes the address from Hold. A write under the later revision of Confirm would shut the others out.
 	Hold(address cluster.Address)
 	Confirm(address cluster.Address)
-	// Drawn reports whether the network has been told to deliver a held address here.
-	Drawn(ip netip.Addr) bool
 	// Release has no heir for an address that is retired.
 	Release(ip netip.Addr, heir ident.Incarnation)
 }
@@ -55,6 +53,8 @@ type Addresses struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given map[netip.Addr]ident.Epoch
+	// refused has the addresses that are being given up, or last were, because they were not served.
+	refused map[netip.Addr]bool
 	// home is the result of Home under homeView, which is nil once the held addresses have changed.
 	home     netip.Addr
 	homeView *cluster.View
@@ -71,7 +71,7 @@ type heldAddress struct {
 
 // NewAddresses returns Addresses that hold nothing yet.
 func NewAddresses(cfg AddressesConfig) *Addresses {
-	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}}
+	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]bool{}}
 }
 
 // Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
@@ -137,6 +137,9 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	case !address.Planned:
 		address.SettledRev = address.Rev
 	}
+	if address.Refusals++; !planned || !a.refused[address.IP] {
+		address.Refusals = 0
+	}
 	address.Holder, address.Planned = to, planned
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
 	a.Root.Write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
@@ -181,6 +184,7 @@ func (a *Addresses) hold(address cluster.Address) {
 		held.inherited = a.Now()
 	}
 	a.held[address.IP], a.homeView = held, nil
+	delete(a.refused, address.IP)
 	a.Service.Hold(address)
 	a.Takeover.Inherited(address.IP)
 	a.Log.Info("address held", "address", address.IP, "epoch", address.Epoch)
@@ -199,6 +203,9 @@ func (a *Addresses) Holds(ip netip.Addr) bool {
 	_, holds := a.held[ip]
 	return holds
 }
+
+// HoldsAny reports whether this server serves any address.
+func (a *Addresses) HoldsAny() bool { return len(a.held) > 0 }
 
 // InheritedAt returns when a held address came from another holder, or zero.
 func (a *Addresses) InheritedAt(ip netip.Addr) time.Time { return a.held[ip].inherited }

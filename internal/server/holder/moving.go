@@ -28,14 +28,14 @@ type Connections interface {
 }
 
 // Mover is the planned passing of an address with its connections. They go ahead of it, so that no segment
-// reaches the heir before its socket, and the audio waits for none of this. One address moves at a time.
+// reaches the heir before its socket, and the audio waits for none of this. Addresses that work move one at a time.
 type Mover struct {
 	*part.Env
 	addresses   *Addresses
 	connections Connections
 
 	tickets    uint64
-	departure  *departure
+	departures map[netip.Addr]*departure
 	sentHomeAt time.Time
 	// invites are those that are unanswered on flows that a move would cut: those of a fixed address, and connections
 	// that cannot move. Many phones give such an INVITE up, so the move waits for a lull.
@@ -51,7 +51,7 @@ type departure struct {
 
 // NewMover returns the Mover of the given addresses. Where there are no sockets, connections is nil.
 func NewMover(addresses *Addresses, connections Connections) *Mover {
-	return &Mover{Env: addresses.Env, addresses: addresses, connections: connections, invites: map[connectedCall]time.Time{}}
+	return &Mover{Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]time.Time{}}
 }
 
 // SendHome gives inherited addresses back to the servers that brought them.
@@ -75,16 +75,23 @@ func (m *Mover) MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready fu
 		case !m.View.Reachable(ip):
 			m.addresses.give(address, heir)
 		case !moved && ready(ip):
-			m.handAddress(address, heir)
-			moved = true
+			if moved = true; len(m.departures) == 0 {
+				m.handAddress(address, heir)
+			}
 		}
 	}
 	return moved
 }
 
-// handAddress gives an address to a live server, unless another is on its way.
+// GiveUp hands over a held address that is not served here. Its calls are silent, so it waits for no other.
+func (m *Mover) GiveUp(ip netip.Addr, heir ident.Incarnation) {
+	m.addresses.refused[ip] = true
+	m.handAddress(m.View.Addresses[ip], heir)
+}
+
+// handAddress gives an address to a live server, unless it is on its way already.
 func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
-	if m.departure != nil {
+	if m.departures[address.IP] != nil {
 		return
 	}
 	if m.connections == nil || address.Fixed {
@@ -93,7 +100,7 @@ func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
 	}
 	m.tickets++
 	d := &departure{ip: address.IP, heir: heir, ticket: m.tickets}
-	m.departure = d
+	m.departures[d.ip] = d
 	m.connections.Pack(d.ip, func(parcels [][]byte) {
 		m.Loop.Post(func() { m.ship(d, parcels) })
 	})
@@ -121,19 +128,23 @@ func (m *Mover) Shipped(from ident.Incarnation, shipment peer.Shipment) {
 		m.connections.Unpack(shipment.Parcels, func() {
 			m.Loop.Post(func() { m.SendPeer(from, peer.Message{Shipment: &peer.Shipment{Ticket: shipment.Ticket}}) })
 		})
-	} else if d := m.departure; d != nil && d.ticket == shipment.Ticket {
-		if d.unconfirmed--; d.unconfirmed == 0 {
-			m.depart(d)
+		return
+	}
+	for _, d := range m.departures {
+		if d.ticket == shipment.Ticket {
+			if d.unconfirmed--; d.unconfirmed == 0 {
+				m.depart(d)
+			}
 		}
 	}
 }
 
 // depart gives the address away whatever has become of its heir, since its connections are gone from here.
 func (m *Mover) depart(d *departure) {
-	if m.departure != d {
+	if m.departures[d.ip] != d {
 		return
 	}
-	if m.departure = nil; !m.View.Live(d.heir) {
+	if delete(m.departures, d.ip); !m.View.Live(d.heir) {
 		d.heir = m.Plan.Holder(d.ip)
 	}
 	if m.addresses.Holds(d.ip) {
@@ -143,7 +154,7 @@ func (m *Mover) depart(d *departure) {
 
 // awaitsHeir reports whether an order is for a connection that has been packed.
 func (m *Mover) awaitsHeir(order peer.ToHolder) bool {
-	return m.departure != nil && m.departure.ip == order.IP && order.Send != nil && order.Send.Flow.Transport != sip.UDP
+	return m.departures[order.IP] != nil && order.Send != nil && order.Send.Flow.Transport != sip.UDP
 }
 
 // cutByMove reports whether a flow would break if its address were handed over now.

@@ -53,7 +53,6 @@ func (m *mover) Expect(netip.Addr)                      {}
 func (m *mover) Hold(cluster.Address)                   {}
 func (m *mover) Confirm(cluster.Address)                {}
 func (m *mover) Release(netip.Addr, ident.Incarnation)  {}
-func (m *mover) Drawn(netip.Addr) bool                  { return true }
 func (m *mover) Movable(sip.Flow) bool                  { return true }
 func (m *mover) Pack(_ netip.Addr, done func([][]byte)) { done(m.parcels) }
 func (m *mover) Unpack(_ [][]byte, done func())         { done() }

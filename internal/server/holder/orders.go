@@ -36,6 +36,8 @@ type OrdersConfig struct {
 	Tell func(owner ident.Incarnation, message peer.ToOwner)
 	// OnInvite is called for each INVITE that is sent.
 	OnInvite func(id ident.CallID, flow sip.Flow)
+	// OnFarInvite is called for each INVITE of this server's calls that is passed to the holder of a fixed address in a drain.
+	OnFarInvite func(flow sip.Flow)
 }
 
 // Orders is the work that a holder does for owners, itself included.
@@ -112,6 +114,9 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 		// Another owner's Install or Remove is not passed on: it could overtake a newer one.
 		order.AddressEpoch = address.Epoch
 		o.SendPeer(address.Holder, peer.Message{ToHolder: &order})
+		if address.Fixed && order.Owner == o.Self && order.Send != nil && isInvite(*order.Send) && o.View.Leaving(order.IP) {
+			o.OnFarInvite(order.Send.Flow)
+		}
 	}
 	return true
 }
@@ -177,10 +182,12 @@ func (o *Orders) answer(order peer.ToHolder, anchor netip.AddrPort, err error) {
 
 // noteSent reads only the start line, so any final response counts. That at worst ends a wait early.
 func (o *Orders) noteSent(packet sip.Packet) {
-	if bytes.HasPrefix(packet.Data, []byte("INVITE ")) {
+	if isInvite(packet) {
 		o.OnInvite(packet.Call, packet.Flow)
 		o.Mover.NoteInvite(packet.Call, packet.Flow, true)
 	} else if status, ok := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); ok && !bytes.HasPrefix(status, []byte("1")) {
 		o.Mover.NoteInvite(packet.Call, packet.Flow, false)
 	}
 }
+
+func isInvite(packet sip.Packet) bool { return bytes.HasPrefix(packet.Data, []byte("INVITE ")) }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
@@ -18,19 +19,20 @@ type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
 	candidates []cluster.Server
-	byName     map[ident.NodeName]cluster.Server // The servers that are neither fenced nor draining.
-	spare      []cluster.Address                 // The candidates' own addresses.
+	byName     map[ident.NodeName]cluster.Server       // The servers that are neither fenced nor draining.
+	drawers    map[config.AddressMode][]cluster.Server // The results of canDraw.
+	spare      []cluster.Address                       // The candidates' own addresses.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
 }
 
 // New plans for every fenced and draining server in the view.
 func New(view *cluster.View) *Plan {
-	plan := &Plan{view: view, candidates: candidates(view), heirs: map[netip.Addr]ident.Incarnation{}}
+	plan := &Plan{view: view, candidates: candidates(view.SortedServers()), heirs: map[netip.Addr]ident.Incarnation{}}
 	if len(plan.candidates) == 0 {
 		return plan
 	}
-	plan.byName = map[ident.NodeName]cluster.Server{}
+	plan.byName, plan.drawers = map[ident.NodeName]cluster.Server{}, map[config.AddressMode][]cluster.Server{}
 	for inc, server := range view.Servers {
 		if plan.staying(inc) {
 			plan.byName[server.Name] = server
@@ -42,7 +44,8 @@ func New(view *cluster.View) *Plan {
 	for _, address := range view.SortedAddresses() {
 		heir, goesHome := plan.Home(address)
 		if !goesHome {
-			heir = plan.candidates[dealt%len(plan.candidates)].Incarnation
+			able := plan.able(address)
+			heir = able[dealt%len(able)].Incarnation
 			dealt++
 		}
 		if !plan.staying(address.Holder) {
@@ -62,12 +65,53 @@ func (p *Plan) Without(inc ident.Incarnation) *Plan {
 	return New(&view)
 }
 
-// candidates prefers steady servers, then any that stay; a draining server is better than none.
-func candidates(view *cluster.View) []cluster.Server {
-	var tiers [4][]cluster.Server
-	for _, server := range view.SortedServers() {
+// Relief returns a server that can serve a floating address in its holder's place, or 0.
+func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
+	if address.Fixed {
+		return 0
+	}
+	heir := p.view.Servers[p.Without(address.Holder).heirs[address.IP]]
+	// A draining server would hand the address straight back to a holder that is fit.
+	if heir.Unfit || heir.CutOff || heir.Mode == config.ModeFixed && heir.Name != address.Home || heir.Draining && !p.view.Servers[address.Holder].Unfit {
+		return 0
+	}
+	return heir.Incarnation
+}
+
+// able returns the servers among which an address is dealt: those of its own mode, else those of any mode that moves
+// addresses. If there are none, whoever holds it only moves its calls away.
+func (p *Plan) able(address cluster.Address) []cluster.Server {
+	if address.Fixed {
+		return p.candidates
+	}
+	mode := cmp.Or(p.byName[address.Home].Mode, p.view.Servers[address.Holder].Mode)
+	if p.drawers[mode] == nil {
+		p.drawers[mode] = p.canDraw(mode)
+	}
+	return p.drawers[mode]
+}
+
+func (p *Plan) canDraw(mode config.AddressMode) []cluster.Server {
+	servers := slices.DeleteFunc(p.view.SortedServers(), func(s cluster.Server) bool {
+		return s.Fenced || s.Mode == config.ModeFixed || s.Draining || s.Limping || s.Unfit
+	})
+	if len(servers) == 0 {
+		return p.candidates
+	}
+	if alike := slices.DeleteFunc(slices.Clone(servers), func(s cluster.Server) bool { return s.Mode != mode && s.Mode != "" }); len(alike) > 0 && mode != "" {
+		return candidates(alike)
+	}
+	return candidates(servers)
+}
+
+// candidates prefers steady servers, then any that stay; a draining server is better than one with a fault.
+func candidates(servers []cluster.Server) []cluster.Server {
+	var tiers [5][]cluster.Server
+	for _, server := range servers {
 		switch {
 		case server.Fenced:
+		case server.Unfit && !server.Limping:
+			tiers[4] = append(tiers[4], server)
 		case server.Limping: // They may not reach each other, so one takes all.
 			if len(tiers[3]) == 0 {
 				tiers[3] = append(tiers[3], server)
@@ -96,10 +140,13 @@ func (p *Plan) staying(inc ident.Incarnation) bool {
 // home without waiting for a steady server, since no other can use it.
 func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
 	home, staying := p.byName[address.Home]
-	if !staying || home.Limping && home.Incarnation != p.candidates[0].Incarnation || !address.Fixed && home.Steady != p.candidates[0].Steady {
-		return 0, false
+	switch {
+	case !staying, home.Limping && home.Incarnation != p.candidates[0].Incarnation:
+	case home.Unfit && (!address.Fixed || !p.candidates[0].Unfit):
+	case address.Fixed, home.Steady == p.candidates[0].Steady:
+		return home.Incarnation, true
 	}
-	return home.Incarnation, true
+	return 0, false
 }
 
 // Holder returns who holds the address once the plan is carried out.

@@ -39,6 +39,8 @@ var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Int
 
 // site is one held address: its UDP socket, its listeners and its connections.
 type site struct {
+	unbound sync.Map // The error of each sip.Transport whose listener is still being tried.
+
 	t        *Transport
 	local    netip.AddrPort // For UDP and TCP.
 	epoch    ident.Epoch
@@ -181,6 +183,7 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 	listener, err := s.bind(local)
 	s.t.group.Go(func() {
 		for try := 1; err != nil; try++ {
+			s.unbound.Store(transport, err)
 			if try == warnAfterTries {
 				s.t.cfg.Log.Warn("cannot listen for SIP connections yet; trying on", "address", local, "error", err)
 			}
@@ -189,6 +192,7 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 			}
 			listener, err = s.bind(local)
 		}
+		s.unbound.Delete(transport)
 		s.t.group.Go(func() {
 			<-s.ctx.Done()
 			s.awaitDeparture()
@@ -196,6 +200,16 @@ func (s *site) listen(transport sip.Transport, local netip.AddrPort) {
 		})
 		s.accept(listener, transport, local)
 	})
+}
+
+// Deaf says why a held address takes no connections, or is nil.
+func (t *Transport) Deaf(ip netip.Addr) (fault error) {
+	if s := t.site(ip); s != nil {
+		for _, err := range s.unbound.Range {
+			fault = err.(error)
+		}
+	}
+	return fault
 }
 
 func (s *site) bind(local netip.AddrPort) (*net.TCPListener, error) {

@@ -3,21 +3,27 @@
 package ring
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/media/engine"
 )
+
+const hardwareEvery = 250 * time.Millisecond
 
 // Config configures an Engine.
 type Config struct {
@@ -32,6 +38,7 @@ type Config struct {
 type Engine struct {
 	config  Config
 	link    *netlink.LinkAttrs
+	own     atomic.Pointer[net.HardwareAddr] // The interface's, which changes when a bond fails over or is rebuilt.
 	lanes   []*lane
 	raw     int // Sends through the kernel's routing, where no next hop is known.
 	hops    *hops
@@ -65,6 +72,7 @@ func New(c Config) (_ *Engine, err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	e := &Engine{config: c, link: link.Attrs(), stop: stop}
 	e.held.Store(&addressSet{})
+	e.own.Store(&e.link.HardwareAddr)
 	defer func() {
 		if err != nil {
 			e.Close()
@@ -87,7 +95,16 @@ func New(c Config) (_ *Engine, err error) {
 	}
 	e.tasks.Go(func() { e.shield.follow(ctx, &e.held) })
 	e.tasks.Go(func() { e.hops.run(ctx) })
+	e.tasks.Go(func() { e.followHardwareAddr(ctx) })
 	return e, nil
+}
+
+func (e *Engine) followHardwareAddr(ctx context.Context) {
+	for clock.Pause(ctx, hardwareEvery) {
+		if link, err := netlink.LinkByIndex(e.link.Index); err == nil && !bytes.Equal(link.Attrs().HardwareAddr, *e.own.Load()) {
+			e.own.Store(&link.Attrs().HardwareAddr)
+		}
+	}
 }
 
 // openRings gives the lanes their rings only once they share the arrivals, since until then each gets a copy

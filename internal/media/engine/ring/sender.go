@@ -2,6 +2,7 @@ package ring
 
 import (
 	"encoding/binary"
+	"net"
 
 	"golang.org/x/sys/unix"
 
@@ -14,6 +15,7 @@ type sender struct {
 	outlet  *outlet
 	allowed func() bool
 
+	source  *net.HardwareAddr // The one that the buffers have.
 	count   int
 	flows   [engine.BatchSize]flow
 	next    [engine.BatchSize]*hop
@@ -25,7 +27,6 @@ func newSender(e *Engine, o *outlet, allowed func() bool) *sender {
 	s := &sender{engine: e, outlet: o, allowed: allowed}
 	for i := range s.buffers {
 		s.frames[i] = s.buffers[i][:]
-		copy(s.frames[i][6:], e.link.HardwareAddr)
 		binary.BigEndian.PutUint16(s.frames[i][12:], unix.ETH_P_IP)
 	}
 	return s
@@ -46,6 +47,12 @@ func (s *sender) Send(p engine.Packet) {
 func (s *sender) Flush() {
 	if s.count == 0 {
 		return
+	}
+	if own := s.engine.own.Load(); own != s.source {
+		s.source = own
+		for i := range s.buffers {
+			copy(s.buffers[i][6:12], *own)
+		}
 	}
 	s.engine.hops.find(s.flows[:s.count], s.next[:])
 	first := 0

@@ -1,0 +1,104 @@
+package warden
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/clock"
+)
+
+// leashProgram does not have the node's name in its own, so that it outlasts a signal to every process of that name.
+const leashProgram = "hook-leash"
+
+// Leash makes a command that has not been started run under a process which kills it, and all that it has started,
+// when the lease lapses, when this process dies or is stopped, or when the command is cancelled.
+func (p *Page) Leash(command *exec.Cmd) {
+	command.Args = append([]string{leashProgram, strconv.Itoa(os.Getpid()), command.Path}, command.Args[1:]...)
+	command.Path, command.ExtraFiles = "/proc/self/exe", []*os.File{p.file}
+	command.Cancel = func() error { return command.Process.Signal(unix.SIGTERM) }
+	command.WaitDelay = max(command.WaitDelay, time.Second)
+}
+
+// leash is that process. Its arguments are the node's process id and the command.
+func leash(args []string) error {
+	_ = os.WriteFile("/proc/self/comm", []byte(leashProgram), 0) // Only for ps, which would show "exe".
+	cancelled := make(chan os.Signal, 1)
+	signal.Notify(cancelled, unix.SIGTERM, unix.SIGINT, unix.SIGHUP)
+	pid, _ := strconv.Atoi(args[0])
+	node, watchErr := watch(pid)
+	page, pageErr := mapShared(pageFD)
+	// Orphans come to this process, whatever group or session they have made.
+	if err := errors.Join(watchErr, pageErr, unix.Close(pageFD), unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)); err != nil {
+		return err
+	}
+	leased := func() bool {
+		now := clock.BootNow()
+		return int64(now) < page.Until.Load() && os.Getppid() == pid && node.look(now) < stopped
+	}
+	if !leased() {
+		return errLapsed
+	}
+	command := exec.Command(args[1], args[2:]...) //nolint:noctx // It is killed below.
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
+	ended := make(chan error, 1)
+	if err := command.Start(); err != nil {
+		return err
+	}
+	go func() { ended <- command.Wait() }()
+	for looks := time.Tick(lookEvery); leased(); {
+		select {
+		case err := <-ended:
+			if err != nil {
+				killDescendants()
+			}
+			return err
+		case <-cancelled:
+			killDescendants()
+			return errors.New("cancelled")
+		case <-looks:
+		}
+	}
+	killDescendants()
+	return errLapsed
+}
+
+var errLapsed = errors.New("the lease ran out")
+
+// killDescendants goes from the top down, so that no script takes the death of a child as its cue to go on.
+func killDescendants() {
+	for {
+		killed := 0
+		lists, _ := filepath.Glob("/proc/self/task/*/children") // The pattern is well formed.
+		for _, list := range lists {
+			children, _ := os.ReadFile(list) // Its thread may have ended.
+			for child := range strings.FieldsSeq(string(children)) {
+				if pid, err := strconv.Atoi(child); err == nil && unix.Kill(pid, unix.SIGKILL) == nil {
+					_, _ = unix.Wait4(pid, nil, 0, nil) // By then its children are ours.
+					killed++
+				}
+			}
+		}
+		if killed == 0 {
+			return
+		}
+	}
+}
+
+func runLeash() (status int) {
+	if err := leash(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,213 @@
+package health
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/trouble"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+)
+
+// Unserved says that the server cannot serve an address, or could not if it had one.
+const Unserved trouble.Kind = "address_unserved"
+
+const (
+	// A fault is published after unfitAfter and acted on after giveUpAfter. So one that all servers share moves nothing.
+	unfitAfter, giveUpAfter = 500 * time.Millisecond, time.Second
+	// drawTime is how long an address whose calls are silent may take to be drawn, unless it has taken as long before.
+	drawTime = 2500 * time.Millisecond
+	// An address that was inherited within proofSpan, and has been drawn for answerTime, must have had a message if it has
+	// sent INVITEs for as long. The ends may be what has gone, so only silentTries servers in a row give it up for that.
+	proofSpan, answerTime = 15 * time.Second, 1500 * time.Millisecond
+	silentTries           = 2
+	// A server that has given an address up asks for work again after firstRest, and four times as late each further
+	// time within forgiveAfter. Nothing shows that a hook is mended, so for the first quarter of that it stays unfit.
+	firstRest, lastRest, forgiveAfter = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
+)
+
+var (
+	errSlow   = errors.New("the network was not told in time to deliver it here")
+	errSilent = errors.New("nothing arrives at it, though it has been announced")
+)
+
+// Service is what serves the addresses.
+type Service interface {
+	// Drawn reports whether the network has been told to deliver a held address here.
+	Drawn(ip netip.Addr) bool
+	// Mend tries again what has failed for a held address, and says why it is still not served.
+	Mend(ip netip.Addr) error
+	// Unfit says why no further address could be served here.
+	Unfit() error
+}
+
+// ServingConfig is what a Serving needs.
+type ServingConfig struct {
+	*part.Env
+	Outages   *Outages
+	Addresses Addresses
+	Service   Service
+	// Stored reports whether the store has taken a write of this incarnation.
+	Stored func() bool
+	// GiveUp passes a held address to another server.
+	GiveUp func(ip netip.Addr, heir ident.Incarnation)
+	Raise  func(trouble.Kind, string)
+}
+
+// Serving holds the rule that holding an address is a result: a server that does not serve one gives it up to a server
+// that can, and keeps those that work. With no such server it goes on trying.
+type Serving struct {
+	ServingConfig
+
+	tenures     map[netip.Addr]*tenure
+	slowestDraw time.Duration
+	faultSince  time.Time // Zero while there is no fault.
+	gaveUpAt    time.Time
+	rest        time.Duration
+}
+
+// tenure is what is known of one held address. Each time is zero until it has come.
+type tenure struct {
+	epoch                  ident.Epoch
+	since, drawnAt         time.Time
+	invitedAt, drawnInvite time.Time // The first INVITE from it, and the first since it was drawn.
+	heard                  bool
+	failedAt               time.Time
+}
+
+// NewServing returns a Serving that does nothing until Check.
+func NewServing(cfg ServingConfig) *Serving {
+	return &Serving{ServingConfig: cfg, tenures: map[netip.Addr]*tenure{}}
+}
+
+// Sound reports whether the server has no reason to refuse addresses.
+func (s *Serving) Sound() bool {
+	return !s.View.Servers[s.Self].Unfit && s.faultSince.IsZero() && s.Now().Sub(s.gaveUpAt) >= s.rest
+}
+
+// NoteInvite is called for each INVITE that is sent from an address.
+func (s *Serving) NoteInvite(ip netip.Addr) {
+	if t := s.tenureOf(ip); !t.heard && s.Now().Sub(s.Addresses.InheritedAt(ip)) < proofSpan {
+		if t.invitedAt = cmp.Or(t.invitedAt, s.Now()); t.drawnInvite.IsZero() && s.Service.Drawn(ip) {
+			t.drawnInvite = s.Now()
+		}
+	}
+}
+
+// NoteMessage is called for each message that arrives at an address.
+func (s *Serving) NoteMessage(ip netip.Addr) { s.tenureOf(ip).heard = true }
+
+// Unproven reports whether an inherited address waits for its first message, so that its ends are worth asking again.
+func (s *Serving) Unproven(ip netip.Addr) bool {
+	t := s.tenures[ip]
+	return t != nil && !t.heard && !t.invitedAt.IsZero() && s.Now().Sub(t.invitedAt) < proofSpan
+}
+
+func (s *Serving) tenureOf(ip netip.Addr) *tenure {
+	t, epoch := s.tenures[ip], s.View.Addresses[ip].Epoch
+	if t == nil || t.epoch != epoch {
+		t = &tenure{epoch: epoch, since: s.Now()}
+		s.tenures[ip] = t
+	}
+	return t
+}
+
+// Check is called every ProbeEvery.
+func (s *Serving) Check() {
+	if !s.Outages.Leased() || !s.View.Live(s.Self) { // Nothing could be sent, so the waits begin again.
+		for _, t := range s.tenures {
+			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard}
+		}
+		return
+	}
+	maps.DeleteFunc(s.tenures, func(ip netip.Addr, _ *tenure) bool { return !s.Addresses.Holds(ip) })
+	fault := s.Service.Unfit()
+	for _, address := range s.View.SortedAddresses() {
+		if s.Addresses.Holds(address.IP) {
+			if err := s.check(address); fault == nil && err != nil {
+				fault = fmt.Errorf("%s is not served: %w", address.IP, err)
+			}
+		}
+	}
+	s.publish(fault)
+}
+
+// check gives an address up if that is due, and returns its fault.
+func (s *Serving) check(address cluster.Address) error {
+	if !s.View.Reachable(address.IP) { // That is no fault of this server, whose mode cannot draw the address.
+		if heir := s.Plan.Relief(address); heir != 0 {
+			s.GiveUp(address.IP, heir)
+		}
+		return nil
+	}
+	t, fault := s.tenureOf(address.IP), s.Service.Mend(address.IP)
+	if t.failedAt = cmp.Or(t.failedAt, s.Now()); fault == nil {
+		t.failedAt = time.Time{}
+		if fault = s.overdue(address, t); fault == nil {
+			return nil
+		}
+	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
+		return fault
+	}
+	if heir := s.Plan.Relief(address); heir != 0 {
+		s.giveUp(address.IP, heir, fault)
+	} else if errors.Is(fault, errSlow) || errors.Is(fault, errSilent) {
+		return nil // It is only a guess, and not worth being unfit for.
+	}
+	return fault
+}
+
+// overdue finds the faults that no step reports.
+func (s *Serving) overdue(address cluster.Address, t *tenure) error {
+	if t.drawnAt.IsZero() && s.Service.Drawn(address.IP) {
+		t.drawnAt = s.Now()
+		s.slowestDraw = max(s.slowestDraw, s.Now().Sub(t.since))
+	}
+	switch {
+	case t.drawnAt.IsZero():
+		// Every hook may be as slow, so the next server waits for its own. So does one whose last holder lives.
+		if !address.Planned && address.Epoch > 1 && s.Now().Sub(t.since) > max(drawTime, 2*s.slowestDraw) {
+			return errSlow
+		}
+	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && address.Refusals < silentTries:
+		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > answerTime && s.Now().Sub(t.drawnInvite) > unfitAfter {
+			return errSilent
+		}
+	}
+	return nil
+}
+
+func (s *Serving) giveUp(ip netip.Addr, heir ident.Incarnation, fault error) {
+	switch since := s.Now().Sub(s.gaveUpAt); {
+	case since > forgiveAfter:
+		s.rest = firstRest
+	case since > s.rest/4: // Addresses that go together count once.
+		s.rest = min(4*s.rest, lastRest)
+	}
+	s.gaveUpAt = s.Now()
+	s.Log.Warn("giving up an address that is not served", "address", ip, "to", s.View.Servers[heir].Name, "error", fault)
+	s.GiveUp(ip, heir)
+}
+
+// publish names the fault, and keeps the server's entry in line with it.
+func (s *Serving) publish(fault error) {
+	if s.faultSince = cmp.Or(s.faultSince, s.Now()); fault == nil {
+		s.faultSince = time.Time{}
+	}
+	self := s.View.Servers[s.Self]
+	// One that joins as unfit follows an incarnation whose writes hung.
+	unfit := fault != nil && s.Now().Sub(s.faultSince) >= unfitAfter || s.Now().Sub(s.gaveUpAt) < s.rest/4 ||
+		self.Unfit && (fault != nil || !s.Stored())
+	if unfit && fault != nil {
+		s.Raise(Unserved, fault.Error())
+	}
+	if unfit != self.Unfit {
+		self.Unfit, self.Steady = unfit, false
+		s.Root.Write(cluster.Update(self))
+	}
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/base/config"
+	"stayline/internal/server/health"
+	"stayline/internal/server/plan"
+)
+
+// heirOf returns the node that would get the address of an end's anchor.
+func (s *stage) heirOf(e *end) *node {
+	view := s.world.store.view
+	ip := e.anchor.Addr()
+	return s.world.incarnations[plan.New(view).Without(view.Addresses[ip].Holder).Holder(ip)].node
+}
+
+func (s *stage) holdsItsOwn(n *node) {
+	for _, own := range n.own {
+		if holder := s.world.store.view.Addresses[own.IP].Holder; holder != n.current.self.Incarnation {
+			s.broken("%v has gone from %s to incarnation %d", own.IP, n.name, holder)
+		}
+	}
+}
+
+var badDrawing = map[string]drawing{"known": cannotDraw, "fails": drawFails, "hangs": drawHangs, "in vain": drawsInVain}
+
+func TestAnHeirThatDoesNotServeAnAddressGivesItUp(t *testing.T) {
+	for name, fault := range badDrawing {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *stage) {
+				a, b := s.call(s.alice, bob, s.bob)
+				s.pause(2 * steadyAfter)
+				heir := s.heirOf(a)
+				heir.drawing = fault
+				s.world.faults.strike(Fault{Kind: Crash, For: 20 * time.Second}, s.nodeOf(a))
+				s.talkFor(15*time.Second, 3500*time.Millisecond, a, b)
+				if !heir.troubles[health.Unserved] {
+					s.broken("its troubles are %v", heir.troubles)
+				}
+				if fault != cannotDraw {
+					s.holdsItsOwn(heir)
+				}
+				heir.drawing = drawsWell
+				s.pause(30 * time.Second)
+				s.holdsItsOwn(heir)
+				s.hangUp(b, a)
+			})
+		})
+	}
+}
+
+func TestAServerThatKnowsThatItCannotDrawIsGivenNoAddress(t *testing.T) {
+	tell(t, func(s *stage) {
+		a, b := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		heir := s.heirOf(a)
+		heir.drawing = cannotDraw
+		s.talkFor(3*time.Second, 1500*time.Millisecond, a, b)
+		s.world.faults.strike(Fault{Kind: Crash, For: 20 * time.Second}, s.nodeOf(a))
+		s.talkFor(time.Minute, 900*time.Millisecond, a, b)
+		heir.drawing = drawsWell
+		s.pause(20 * time.Second)
+		s.holdsItsOwn(heir)
+		s.hangUp(b, a)
+	})
+}
+
+func TestAFaultOfAllServersMovesNoAddress(t *testing.T) {
+	tell(t, func(s *stage) {
+		a, b := s.call(s.alice, bob, s.bob)
+		for _, fault := range []drawing{cannotDraw, drawsWell} {
+			for _, n := range s.world.nodes {
+				n.drawing = fault
+			}
+			s.talkFor(10*time.Second, time.Second, a, b)
+		}
+		if s.nobodyWasReplaced(); len(s.world.moves) > 0 {
+			s.broken("addresses moved: %v", s.world.moves)
+		}
+		s.hangUp(b, a)
+	})
+}
+
+func TestAnAddressGoesToAServerThatCanDrawIt(t *testing.T) {
+	for _, floatingLeft := range []bool{true, false} {
+		t.Run(fmt.Sprint("floating left=", floatingLeft), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				victim := w.routes[s.alice.server.Addr()].node
+				others := slices.DeleteFunc(slices.Clone(w.nodes[:w.plan.Servers]), func(n *node) bool { return n == victim })
+				for i, n := range append(others, victim) { // One at a time, as in a change of mode.
+					if n.mode = config.ModeARP; n != victim && (i < 2 || !floatingLeft) {
+						n.mode = config.ModeFixed
+						for k := range n.own {
+							n.own[k].Fixed = true
+						}
+					}
+					w.faults.strike(Fault{Kind: Crash, For: time.Second}, n)
+					s.pause(12 * time.Second)
+				}
+				a, b := s.call(s.alice, bob, s.bob)
+				w.faults.strike(Fault{Kind: Crash, For: 20 * time.Second}, victim)
+				s.talkFor(30*time.Second, 1500*time.Millisecond, a, b)
+				s.holdsItsOwn(victim)
+				s.hangUp(b, a)
+			})
+		})
+	}
+}

@@ -87,3 +87,25 @@ Random SSRCs had a second hole. A peer that changes its SSRC with every packet d
 What remains is the chance that two holders' ranges overlap. We looked for SSRCs that are distinct by construction, from the address's epoch. But an anchor can be reopened under one epoch, and that would repeat them with certainty.
 
 The receiver kept four streams, so a fifth SSRC made the first one's packets new again. The same held for SRTCP after 64, and for a key that was replaced and came back. It now forgets nothing, and refuses a 4,098th stream.
+
+## Real clients
+
+A new SSRC at every holder was safe, and failed with both real clients that have SRTP. Their needs pull against each other:
+
+| Client | What it does | So it needs |
+|---|---|---|
+| baresip 1.0 | Keeps a call's first key, and eight SSRCs | One key, and few SSRCs |
+| linphone 5.1 | Forgets all rollover counters at a hold or a new address | A new SSRC or key whenever ours is past 0 |
+
+With one key and few SSRCs, a holder must go on with an earlier one's SSRC. That brings back the reservation that was rejected above, but only for the few calls that have had four SSRCs.
+
+| Option | Verdict |
+|---|---|
+| Ranges that follow from the address's epoch | Needs no round trip. But an anchor can be reopened under one epoch, and an old order can reach a new holder. |
+| One SSRC, with timestamps rewritten | The offset would have to be stored at each change of stream. |
+| Telling the clients apart by `User-Agent` | Other phones share their libraries. |
+| **Ranges granted to one named sender, and saved first** | Chosen. It is safe in any order of reports and orders. A sender that gets none uses an SSRC of its own, which is always safe. |
+
+Indexes that are granted and not used add to the jump that the end sees, and a jump past 32,767 loses its rollover. So a lane gets indexes only when it has RTP to send.
+
+An end shows that it forgets by going back in its own RTP or SRTCP indexes, or by changing its key. linphone does so within 3 s of its first hold. From then on it gets new SSRCs without limit.

@@ -9,6 +9,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
 )
@@ -138,5 +139,40 @@ func TestEachResumeIsSavedForTheAnchorsHeir(t *testing.T) {
 		w.crash(gap)
 		w.wait(gap + latency)
 		expect(w, "the resumes", [2]uint32{w.specOf(a).Resumes - 1, w.specOf(b).Resumes - 1}, before)
+	})
+}
+
+func TestGrantOfIndexesIsSavedBeforeAnAnchorHasIt(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk := w.phone("100")
+		desk.SRTP = true
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		ask := func(sender uint32) media.Grant {
+			sent := media.Sent{Key: 1, Sender: sender, Wants: [media.Lanes]media.Want{{Lane: true, RTP: true}}}
+			w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Sent: sent}})
+			return w.specOf(a).Sending.Lanes[0]
+		}
+		first := ask(1)
+		w.strike(crashFixed)
+		w.talks(a, b)
+		second := ask(2)
+		expect(w, "the second grant", second, media.Grant{Turn: 2, Sender: 2, SSRC: first.SSRC, From: first.To, To: 2 * first.To})
+		round := w.specOf(a).Sending.Round
+		a.Hold(true)
+		w.holds(a, b)
+		expect(w, "the round", w.specOf(a).Sending.Round, round+1)
+	})
+}
+
+func TestKeyStaysWhenAFixedAnchorIsLost(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk := w.phone("100")
+		desk.SRTP = true
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		before := a.Server
+		w.strike(crashFixed)
+		w.talks(a, b)
+		expect(w, "a new anchor", a.Server.Anchor != before.Anchor, true)
+		expect(w, "the key", a.Server.Key, before.Key)
 	})
 }

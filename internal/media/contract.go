@@ -40,6 +40,8 @@ type Spec struct {
 	Carrier bool `cbor:"17,keyasint,omitempty"`
 	// Resumes counts the times that one of the end's Breaks has ended. After each it may start a new stream.
 	Resumes uint32 `cbor:"18,keyasint,omitempty"`
+	// Sending goes with SRTP. Every grant in it has been saved.
+	Sending Sending `cbor:"19,keyasint,omitzero"`
 }
 
 // Breaks is a set of reasons for which audio does not pass both ways between an end and a peer.
@@ -125,10 +127,24 @@ type Position struct {
 	SSRC  uint32 `cbor:"1,keyasint,omitempty"`
 	Index uint64 `cbor:"2,keyasint,omitempty"`
 	// Key is a digest of the key under which it was received; 0 where that is not known.
-	Key uint32 `cbor:"3,keyasint,omitempty"`
+	Key    uint32 `cbor:"3,keyasint,omitempty"`
+	Stamps Stamps `cbor:"4,keyasint,omitzero"`
+	// RTCP is the stream's highest SRTCP index.
+	RTCP uint32 `cbor:"5,keyasint,omitempty"`
 }
 
-// Report tells a call's owner about an anchor: when Learnt changes, when the first packet arrives after
+// Stamps is what the RTP timestamps of an SRTP stream have shown, by which one that uses its indexes anew is told from a replay.
+type Stamps struct {
+	Known  bool   `cbor:"1,keyasint,omitempty"`
+	Newest uint32 `cbor:"2,keyasint,omitempty"`
+	// Erratic says that they have jumped, and so prove nothing.
+	Erratic bool `cbor:"3,keyasint,omitempty"`
+	// The indexes below Spent were used before the last restart, with timestamps up to Floor.
+	Spent uint64 `cbor:"4,keyasint,omitempty"`
+	Floor uint32 `cbor:"5,keyasint,omitempty"`
+}
+
+// Report tells a call's owner about an anchor: when Learnt changes, when its SRTP sender has news, when the first packet arrives after
 // an Install with a new epoch, owner or holder, when it is asked, and every ReportEvery. After one that is
 // Flowing, the next comes as soon as the audio has stopped.
 type Report struct {
@@ -136,6 +152,7 @@ type Report struct {
 	Call   ident.CallID      `cbor:"2,keyasint"`
 	Owner  ident.Incarnation `cbor:"3,keyasint"`
 	Learnt Learnt            `cbor:"4,keyasint"`
+	Sent   Sent              `cbor:"20,keyasint,omitzero"`
 	// At is when the report was made.
 	At time.Time `cbor:"10,keyasint,omitzero"`
 	// Heard is false if this holder has had no RTP or RTCP from the end. Otherwise the last came Quiet before At.

@@ -59,8 +59,8 @@ func (c *Call) read(m sipgo.Message) Session {
 		c.e.fault("the origin changed from %q to %q", last.origin, s.origin)
 	case s.version < last.version || s.version == last.version && s.Text != last.Text:
 		c.e.fault("SDP version %d after %d:\n%s", s.version, last.version, s.Text)
-	case s.Key != "" && s.Key == last.Key && s.Anchor != last.Anchor:
-		c.e.fault("the key of %s is used again at %s", last.Anchor, s.Anchor)
+	case s.Key != "" && last.Key != "" && s.Key != last.Key:
+		c.e.fault("the key changed within a dialog, which baresip does not follow")
 	}
 	c.seen = s
 	return s

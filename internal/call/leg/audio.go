@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
 	"stayline/internal/sip/sdp"
@@ -27,6 +28,8 @@ type Audio struct {
 	// so tells an heir that Learnt is from before it.
 	Breaks  media.Breaks `cbor:"6,keyasint,omitempty"`
 	Resumes uint32       `cbor:"7,keyasint,omitempty"`
+	// Sending spans all the end's anchors, since our key does.
+	Sending media.Sending `cbor:"8,keyasint,omitzero"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 }
@@ -49,12 +52,30 @@ func (a *Audio) Uses(anchor netip.AddrPort) bool { return a.Anchor == anchor || 
 func (a *Audio) AskAgain() { a.allocateAt = time.Time{} }
 
 // Drop forgets an anchor that is gone.
-func (a *Audio) Drop() { *a = Audio{Forbidden: a.Forbidden, Quality: a.Quality} }
+func (a *Audio) Drop() {
+	a.moveTo(netip.AddrPort{})
+	a.AskAgain()
+}
+
+// moveTo keeps the position of the end's SRTP, whose key may stay, if that allows for an end that now counts afresh.
+//
+// Our key stays too, against RFC 4568 §7.1.4, because baresip keeps to a call's first. The reason for that rule does not
+// hold here, since no two anchors use one index of one SSRC.
+func (a *Audio) moveTo(anchor netip.AddrPort) {
+	received := a.Learnt.Received
+	if a.Anchor, a.Onward, a.Learnt = anchor, (netip.AddrPort{}), (media.Learnt{}); received.Stamps.Known && !received.Stamps.Erratic {
+		a.Learnt.Received = received
+	}
+}
 
 // Report takes a report of the anchor.
 func (a *Audio) Report(s Side, r media.Report) {
 	if r.Learnt != a.Learnt {
 		a.Learnt, s.SaveSoon = r.Learnt, true
+	}
+	if before := a.Sending; s.State != Clearing {
+		s.Save = a.Sending.Take(r.Sent, ident.Epoch(s.Seq>>16)) || s.Save
+		s.SaveSoon = s.SaveSoon || a.Sending != before
 	}
 	a.Quality.Packets += uint64(r.Packets)
 	a.Quality.Lost += uint64(r.Lost)
@@ -100,7 +121,6 @@ func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 		}
 	case err == nil:
 		a.Anchor, a.allocateAt = anchor, time.Time{}
-		s.Session.RenewKey(s.Rand)
 		s.noteChange()
 	case s.State == Up || s.Call.Status().Answered:
 		a.allocateAt = s.Now.Add(askAgain / 10)
@@ -117,11 +137,8 @@ func (a *Audio) needsOnward(s Side) bool {
 
 // offerOnward turns an offer into one of the onward anchor, if there is one.
 func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
-	if !a.Onward.IsValid() {
-		return
-	}
-	if offer.RTP = s.Advertised(a.Onward); offer.Crypto.Suite != "" {
-		offer.Crypto.Key = sdp.NewKey(offer.Crypto.Suite, s.Rand)
+	if a.Onward.IsValid() {
+		offer.RTP = s.Advertised(a.Onward)
 	}
 }
 
@@ -129,22 +146,15 @@ func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
 func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
 	if moved {
-		a.Anchor, a.Onward, a.Learnt, s.Session.Key = a.Onward, netip.AddrPort{}, media.Learnt{}, offer.Crypto.Key
+		a.moveTo(a.Onward)
 	}
 	return moved
 }
 
 // hurryOnward replaces an anchor that is gone by the onward one, if there is one, since the end may be sending there already.
-func (a *Audio) hurryOnward(s Side) {
-	onward := a.Onward
-	a.Drop()
-	switch a.Anchor = onward; {
-	case !onward.IsValid():
-	case s.Out != nil && s.Out.Offer.RTP == s.Advertised(onward):
-		s.Session.Key = s.Out.Offer.Crypto.Key
-	default:
-		s.Session.RenewKey(s.Rand)
-	}
+func (a *Audio) hurryOnward() {
+	a.moveTo(a.Onward)
+	a.AskAgain()
 }
 
 // AwaitsAnswer reports whether audio passes ahead of the caller's answer to the offer in our 200, to where its own
@@ -177,6 +187,7 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	}
 	if crypto := remote.Crypto; crypto.Suite != "" {
 		spec.SRTP = media.SRTP{Suite: crypto.Suite, RemoteKey: crypto.Key, LocalKey: l.Session.Key}
+		spec.Sending = l.Audio.Sending
 	}
 	codecs := l.Session.Codecs()
 	if len(codecs) > 0 {

@@ -43,11 +43,20 @@ func (s offers) setRemote(d sdp.Description) {
 }
 
 func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {
+	before := s.Session
 	fits := s.Session.TakeAnswer(offer, version, answer)
 	if fits {
 		s.setRemote(s.Session.Remote)
+		s.noteRound(&before)
 	}
 	return fits
+}
+
+// noteRound tells the anchor of a change of the session, at which the end may start its SRTP afresh.
+func (s offers) noteRound(before *session.Session) {
+	if before.Remote.Crypto.Suite != "" && (!before.Local.Equal(&s.Session.Local) || !before.Remote.Equal(&s.Session.Remote)) {
+		s.Audio.Sending.Renegotiated()
+	}
 }
 
 func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
@@ -71,8 +80,10 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 	if in := s.In; in != nil && in.Exchange == session.OfferSent && s.Session.Remote.Known() {
 		in.Exchange, s.Save = session.AnswerSent, true // The answer in its ACK is older than this offer.
 	}
+	before := s.Session
 	s.setRemote(offer)
 	s.Session.SetLocal(answer, s.Rand)
+	s.noteRound(&before)
 	s.Session.Holding, s.Session.RefusesChange = s.State == Up && !offer.Direction.Receives(), false
 	return true
 }

@@ -136,7 +136,7 @@ func (s Recovery) Repair(reinvite bool) {
 	}
 	if audio.Anchor.IsValid() && !s.View.Reachable(audio.Anchor.Addr()) {
 		s.Life.InterruptReports(s.Outage(time.Time{}, s.Now))
-		audio.hurryOnward(s.Side)
+		audio.hurryOnward()
 		reinvite = true
 	}
 	var wait time.Duration

@@ -83,10 +83,10 @@ type keying struct {
 	out secure.Sender
 }
 
-func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64) error {
+func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, names *secure.Names) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err := a.setKeys(spec.SRTP); err != nil {
+	if err := a.setKeys(spec, names); err != nil {
 		return err
 	}
 	old, first := &a.spec, !a.spec.Anchor.IsValid()
@@ -130,7 +130,8 @@ func (a *anchor) gathers(w *worker) bool {
 }
 
 // setKeys changes nothing if it fails.
-func (a *anchor) setKeys(keys media.SRTP) error {
+func (a *anchor) setKeys(spec *media.Spec, names *secure.Names) error {
+	keys := spec.SRTP
 	if keys.Suite == "" {
 		a.srtp = nil
 		return nil
@@ -145,9 +146,22 @@ func (a *anchor) setKeys(keys media.SRTP) error {
 	}
 	a.srtp = a.keying
 	a.srtp.in.SetKey(remote)
-	a.srtp.out.SetKey(local)
+	a.srtp.out.SetKey(local, names)
+	a.srtp.out.Follow(spec.Sending)
+	a.heedRestart()
+	a.heedSender()
 	return nil
 }
+
+// heedRestart follows each key or packet that the receiver is given.
+func (a *anchor) heedRestart() {
+	if a.srtp.in.StartedAfresh() {
+		a.srtp.out.Forgotten()
+		a.heedSender()
+	}
+}
+
+func (a *anchor) heedSender() { a.hasNews = a.srtp.out.HasNews() || a.hasNews }
 
 func (a *anchor) inherit(learnt media.Learnt, now time.Duration) {
 	a.learnt = learnt

@@ -120,7 +120,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		return err
 	}
 	opens, music := a.state != installed, a.spec.Music.Name
-	if err := a.install(&spec, r.now(), r.changes.Load()+1); err != nil {
+	if err := a.install(&spec, r.now(), r.changes.Load()+1, r.names); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
 	if opens {

@@ -40,6 +40,7 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 			forged.Inc()
 			return nil
 		}
+		a.heedRestart()
 	}
 	source, ssrc := a.latch.Source()
 	final := a.latch.Final()
@@ -56,7 +57,8 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 
 func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packet.RTCP {
 	if a.srtp != nil {
-		if p = a.srtp.in.RTCP(w.plain[:], p); p == nil {
+		p = a.srtp.in.RTCP(w.plain[:], p)
+		if a.heedRestart(); p == nil {
 			forged.Inc()
 			return nil
 		}
@@ -105,10 +107,11 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	}
 	if a.srtp != nil {
 		if kind == packet.IsRTP {
-			data = a.srtp.out.RTP(w.sealed[:], data, peer)
+			data = a.srtp.out.RTP(w.sealed[:], data, peer, w.now)
 		} else {
-			data = a.srtp.out.RTCP(w.sealed[:], data, peer)
+			data = a.srtp.out.RTCP(w.sealed[:], data, peer, w.now)
 		}
+		a.heedSender()
 	}
 	if w.copyTo = a.latch.SecondTarget(kind); w.copyTo.IsValid() && w.routes.own.has(w.copyTo) {
 		toOwnPort.Inc()

@@ -23,6 +23,7 @@ import (
 	"stayline/internal/media/engine"
 	"stayline/internal/media/latch"
 	"stayline/internal/media/link"
+	"stayline/internal/media/secure"
 )
 
 // Config is what one incarnation's relay needs.
@@ -56,6 +57,7 @@ type Relay struct {
 	link       *link.Link
 	crew       *crew
 	musician   *worker
+	names      *secure.Names
 	prober     prober
 	hunger     starvation
 	stop       context.CancelFunc
@@ -98,7 +100,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 		return nil, fmt.Errorf("audio ports %d to %d include the SIP port", c.Media.FirstPort, c.Media.LastPort)
 	}
 	r := &Relay{
-		config: c, started: time.Now(), stopped: make(chan struct{}),
+		config: c, started: time.Now(), stopped: make(chan struct{}), names: &secure.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
 	}

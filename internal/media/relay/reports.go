@@ -37,13 +37,19 @@ func (r *Relay) report(a *anchor) {
 func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Report, due bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	stopped := a.flowing && now-a.heard >= media.StoppedAfter
-	if a.state != installed || !a.hasNews && !stopped && now < a.reportAt {
+	if a.state != installed {
 		return report, false
 	}
-	a.learn(now) // A doubt ends without a packet.
+	if a.srtp != nil {
+		a.srtp.in.Rest(now)
+		report.Sent = a.srtp.out.Sent()
+	}
+	a.learn(now) // A rest, or the end of a doubt, comes with no packet.
+	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && now < a.reportAt {
+		return report, false
+	}
 	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
-	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, At: date, Heard: a.heard > 0}
+	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, Sent: report.Sent, At: date, Heard: a.heard > 0}
 	if report.Heard {
 		report.Quiet, report.Began = max(0, now-a.heard), max(0, now-a.began)
 	}

@@ -3,6 +3,7 @@ package secure
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -10,6 +11,9 @@ import (
 
 // searched is the number of rollovers in a call of a day.
 const searched = 67
+
+// A stream that has been silent for restAfter has its exact position stored, but only once in restEvery.
+const restAfter, restEvery = time.Second, 10 * time.Second
 
 // Receiver decrypts what an end sends. The zero Receiver has no key, and refuses everything.
 type Receiver struct {
@@ -19,6 +23,14 @@ type Receiver struct {
 	failures int64 // Packets for which no index was found.
 	current  keyed
 	streams  streams
+	afresh   bool // See StartedAfresh.
+	rest     rest
+}
+
+// rest is how Rest tells that a stream has stopped.
+type rest struct {
+	index              uint64
+	since, publishedAt time.Duration
 }
 
 type keyed struct {
@@ -33,7 +45,7 @@ func (r *Receiver) SetKey(key Key) {
 		return
 	}
 	if r.current.used {
-		r.previous = new(r.current)
+		r.previous, r.afresh = new(r.current), true
 	}
 	r.current = keyed{session: session{key: key}, digest: key.digest()}
 }
@@ -44,12 +56,41 @@ func (r *Receiver) Inherit(position media.Position) {
 	r.position = position
 	if id := (streamID{position.Key, position.SSRC}); position.Key == r.current.digest {
 		r.current.used = true
-		r.streams.keep(stream{id: id, rtp: spentUpTo(position.Index), published: position.Index})
+		s := stream{id: id, rtp: spentUpTo(position.Index), stamps: stamps(position.Stamps), published: position.Index}
+		if position.RTCP != 0 {
+			s.rtcp = spentUpTo(uint64(position.RTCP))
+		}
+		r.streams.keep(s)
 	}
 }
 
 // Position returns what a later holder should Inherit. It changes seldom.
 func (r *Receiver) Position() media.Position { return r.position }
+
+func (r *Receiver) publish(s *stream) {
+	s.published = s.rtp.highest
+	r.position = media.Position{SSRC: s.id.ssrc, Index: s.published, Key: s.id.key, Stamps: media.Stamps(s.stamps), RTCP: uint32(s.rtcp.highest)}
+}
+
+// Rest makes the Position exact if the end has fallen silent, since it would then send nothing that ends a replay at an
+// heir. It is called about twice a second.
+func (r *Receiver) Rest(now time.Duration) {
+	s, rest := &r.streams.latest, &r.rest
+	switch {
+	case s.rtp.highest != rest.index:
+		rest.index, rest.since = s.rtp.highest, now
+	case s.published != rest.index && now-rest.since >= restAfter && (rest.publishedAt == 0 || now-rest.publishedAt >= restEvery):
+		r.publish(s)
+		rest.publishedAt = now
+	}
+}
+
+// StartedAfresh reports, once, that the end has changed its key or gone back in its indexes.
+func (r *Receiver) StartedAfresh() bool {
+	afresh := r.afresh
+	r.afresh = false
+	return afresh
+}
 
 // RTP decrypts into buffer. It returns nil for a packet that is forged or repeated, and reports whether
 // the packet is the newest of its stream.
@@ -77,17 +118,22 @@ func (r *Receiver) decrypt(k *keyed, buffer []byte, p packet.RTP) (plain packet.
 	stored, lowest := nearest(r.position.Index, p.Sequence()), int64(p.Sequence())
 	guesses := [...]int64{nearest(w.highest, p.Sequence()), stored, stored + rollover, lowest, lowest + rollover, lowest + (2+r.failures%searched)*rollover}
 	for i, guess := range guesses {
-		if !w.unused(guess) || slices.Contains(guesses[:i], guess) {
+		index, spent := uint64(guess), !w.unused(guess)
+		if guess < 0 || spent && !s.stamps.newer(p.Timestamp()) || s.stamps.replays(index, p.Timestamp()) || slices.Contains(guesses[:i], guess) {
 			continue
 		}
-		index := uint64(guess)
 		if plain = k.transform.open(buffer, p, index); plain == nil {
 			continue
 		}
-		if !w.started() || index >= s.published+publishEvery {
-			s.published, r.position = index, media.Position{SSRC: s.id.ssrc, Index: index, Key: k.digest}
+		if spent {
+			s.restart(p.Timestamp())
+			r.afresh = true
 		}
 		s.rtp.use(index)
+		s.stamps.note(p.Timestamp())
+		if spent || !w.started() || index >= s.published+publishEvery {
+			r.publish(&s)
+		}
 		r.streams.keep(s)
 		k.used = true
 		return plain, index == s.rtp.highest
@@ -117,14 +163,19 @@ func (r *Receiver) decryptRTCP(k *keyed, buffer []byte, p packet.RTCP) packet.RT
 		return nil
 	}
 	index := binary.BigEndian.Uint32(p[at:]) % maxRTCP
-	if !s.rtcp.unused(int64(index)) {
-		return nil
+	spent := !s.rtcp.unused(int64(index))
+	if spent && uint64(index) == s.rtcp.highest {
+		return nil // Most likely a copy.
 	}
 	if _, known := k.control.Index(p.SSRC()); !known {
 		k.streams++
 	}
 	plain, err := k.control.DecryptRTCP(buffer[:0], p, nil)
 	if err != nil {
+		return nil
+	}
+	if spent { // Nothing tells it from a replay, but to take it for a sign of a restart does no harm.
+		r.afresh = true
 		return nil
 	}
 	s.rtcp.use(uint64(index))

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/pion/srtp/v3"
-	"pgregory.net/rapid"
 
 	"stayline/internal/media"
 	"stayline/internal/media/packet"
@@ -30,6 +29,7 @@ func keyOf(suite string, fill byte) Key {
 var (
 	usual  = keyOf("AES_CM_128_HMAC_SHA1_80", 1)
 	origin = netip.MustParseAddrPort("192.0.2.1:10002")
+	names  = &Names{Holder: 1}
 )
 
 // phone is an end's own SRTP, which counts rollovers and refuses replays by itself.
@@ -170,14 +170,14 @@ func TestAnHeirFindsARolloverThatWasNotStored(t *testing.T) {
 func TestAnEndDecryptsEveryPacketThroughTakeoverAndWrap(t *testing.T) {
 	for _, start := range []int{32_767, 65_000, 65_535} {
 		end, s, holders := phone(usual), new(Sender), 1
-		s.SetKey(usual)
+		s.SetKey(usual, names)
 		heard, latest := map[uint32]bool{}, uint32(0)
 		for n := start; n < 200_000; n++ {
 			if takeovers[n] {
 				s, holders = new(Sender), holders+1
-				s.SetKey(usual)
+				s.SetKey(usual, names)
 			}
-			sealed := s.RTP(nil, audio(7, n), origin)
+			sealed := s.RTP(nil, audio(7, n), origin, 0)
 			if n == start {
 				continue // The first packet is lost.
 			}
@@ -188,7 +188,7 @@ func TestAnEndDecryptsEveryPacketThroughTakeoverAndWrap(t *testing.T) {
 			latest = packet.RTP(plain).SSRC()
 			heard[latest] = true
 			if n%250 == 0 {
-				heard[packet.RTCP(must(end.DecryptRTCP(nil, s.RTCP(nil, report(7, 9), origin), nil))).SSRC()] = true
+				heard[packet.RTCP(must(end.DecryptRTCP(nil, s.RTCP(nil, report(7, 9), origin, 0), nil))).SSRC()] = true
 			}
 		}
 		if len(heard) != holders {
@@ -203,18 +203,18 @@ func TestAnEndDecryptsEveryPacketThroughTakeoverAndWrap(t *testing.T) {
 
 func TestAPeerThatKeepsChangingItsStreamIsHeardUnderFewSSRCs(t *testing.T) {
 	end, s, heard := phone(usual), new(Sender), map[uint32]bool{}
-	s.SetKey(usual)
+	s.SetKey(usual, names)
 	for n := range 100_000 {
-		plain, err := end.DecryptRTP(nil, s.RTP(nil, audio(uint32(n/2), n%2), origin), nil) // The end refuses an index twice.
+		plain, err := end.DecryptRTP(nil, s.RTP(nil, audio(uint32(n/2), n%2), origin, 0), nil) // The end refuses an index twice.
 		if err != nil {
 			t.Fatalf("packet %d: %v", n, err)
 		}
 		heard[packet.RTP(plain).SSRC()] = true
-		if _, err := end.DecryptRTCP(nil, s.RTCP(nil, report(uint32(n/2), 9), origin), nil); err != nil {
+		if _, err := end.DecryptRTCP(nil, s.RTCP(nil, report(uint32(n/2), 9), origin, 0), nil); err != nil {
 			t.Fatalf("report %d: %v", n, err)
 		}
 	}
-	if len(heard) != maxSSRCs {
+	if len(heard) != media.Lanes {
 		t.Errorf("the end heard %d SSRCs", len(heard))
 	}
 }
@@ -243,72 +243,18 @@ func TestNothingIsAcceptedTwiceHoweverManyStreamsAndKeysFollow(t *testing.T) {
 	}
 }
 
-func TestAnEndThatMissesMinutesOfANewRunCanJoinIt(t *testing.T) {
+func TestAnEndThatMissesMinutesOfANewStreamCanJoinIt(t *testing.T) {
 	for _, start := range []int{0, 32_767, 32_768, 60_000, 65_535} {
 		s := new(Sender)
-		s.SetKey(usual)
+		s.SetKey(usual, names)
 		var sealed []byte
-		for n := range rollover / 2 {
-			sealed = s.RTP(nil, audio(7, start+n), origin)
+		for n := range rollover - firstIndexes {
+			sealed = s.RTP(nil, audio(7, start+n), origin, 0)
 		}
 		if _, err := phone(usual).DecryptRTP(nil, sealed, nil); err != nil {
 			t.Errorf("a run from %d: %v", start, err)
 		}
 	}
-}
-
-// Every plaintext is zeros, so each ciphertext is its keystream.
-func TestNoKeystreamIsUsedTwice(t *testing.T) {
-	peers := []netip.AddrPort{{}, origin, netip.MustParseAddrPort("192.0.2.2:10000")}
-	keys := []Key{usual, keyOf("AES_CM_128_HMAC_SHA1_80", 2), keyOf("AEAD_AES_128_GCM", 1)}
-	rapid.Check(t, func(t *rapid.T) {
-		s, peer, key, ssrc, sequence := new(Sender), origin, usual, uint32(0), uint16(0)
-		senders := uint32(0)
-		setKey := func() {
-			if s.key != key {
-				s.SetKey(key)
-				s.firstSSRC, senders = senders<<16, senders+1 // No test may hang on the chance that two meet.
-			}
-		}
-		setKey()
-		used := map[string]bool{}
-		note := func(sealed []byte) {
-			if sealed != nil && used[string(sealed[12:28])] {
-				t.Fatalf("keystream %x was used twice", sealed[12:28])
-			} else if sealed != nil {
-				used[string(sealed[12:28])] = true
-			}
-		}
-		send := func() {
-			sequence++
-			note(s.RTP(nil, append(audio(ssrc, int(sequence))[:12], make([]byte, 16)...), peer))
-		}
-		t.Repeat(map[string]func(*rapid.T){
-			"talk": func(t *rapid.T) {
-				for range rapid.IntRange(1, 80).Draw(t, "packets") {
-					send()
-				}
-			},
-			"use up the SSRCs": func(*rapid.T) {
-				for ssrc = range uint32(maxSSRCs + 1) {
-					send()
-				}
-			},
-			"rtcp":      func(*rapid.T) { note(s.RTCP(nil, report(ssrc, 0), peer)) },
-			"new ssrc":  func(t *rapid.T) { ssrc = rapid.Uint32Range(0, 5).Draw(t, "ssrc") },
-			"transfer":  func(t *rapid.T) { peer = rapid.SampledFrom(peers).Draw(t, "peer") },
-			"step back": func(t *rapid.T) { sequence -= rapid.Uint16Range(0, 200).Draw(t, "by") },
-			"jump":      func(t *rapid.T) { sequence = rapid.Uint16().Draw(t, "to") },
-			"rekey": func(t *rapid.T) {
-				key = rapid.SampledFrom(keys).Draw(t, "key")
-				setKey()
-			},
-			"takeover": func(*rapid.T) {
-				s = new(Sender)
-				setKey()
-			},
-		})
-	})
 }
 
 func TestParseKey(t *testing.T) {
@@ -329,18 +275,18 @@ func FuzzPackets(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, key := range []Key{usual, keyOf("AEAD_AES_128_GCM", 1)} {
 			s, r := new(Sender), new(Receiver)
-			s.SetKey(key)
+			s.SetKey(key, names)
 			r.SetKey(key)
 			var forged, sealed, opened []byte
 			switch packet.Classify(data) {
 			case packet.IsRTP:
 				forged, _ = r.RTP(nil, data)
-				if sealed = s.RTP(nil, bytes.Clone(data), origin); sealed != nil {
+				if sealed = s.RTP(nil, bytes.Clone(data), origin, 0); sealed != nil {
 					opened, _ = r.RTP(nil, sealed)
 				}
 			case packet.IsRTCP:
 				forged = r.RTCP(nil, data)
-				if sealed = s.RTCP(nil, bytes.Clone(data), origin); sealed != nil {
+				if sealed = s.RTCP(nil, bytes.Clone(data), origin, 0); sealed != nil {
 					opened = r.RTCP(nil, sealed)
 				}
 			}

@@ -1,122 +1,144 @@
 package secure
 
 import (
-	"math/rand/v2"
 	"net/netip"
+	"time"
 	"unsafe"
 
+	"stayline/internal/media"
 	"stayline/internal/media/packet"
 )
 
 const (
 	// The indexes that one SSRC has under a key (RFC 3711 §9.2).
 	maxRTP, maxRTCP = 1 << 48, 1 << 31
-	// maxSSRCs bounds those of a Sender, and with them the chance that two Senders of one key meet: 1 in 8 million
-	// if a peer makes both use them all, and 1 in 4,000 million in an ordinary call.
-	maxSSRCs = 256
+	// firstIndexes is the range in which an SSRC of our own starts. An end that missed all before a wrap would be a
+	// rollover behind for good (RFC 4568 §6.4).
+	firstIndexes = 1 << 10
 )
 
 // Sender encrypts for an end. The zero Sender has no key, and sends nothing.
 //
-// A keystream depends on the key, the SSRC and the index. So each stream goes out as a run: under an SSRC that this
-// Sender chose, with each index used once. It never continues another Sender's run, because it cannot know how far
-// that went. That makes it safe whatever SSRCs and sequence numbers peers choose.
+// A keystream depends on the key, the SSRC and the index. So each stream goes out on a lane: under an SSRC that is this
+// Sender's alone, or with indexes that were granted to it alone (grants.go), and with each index used once. That makes it
+// safe whatever SSRCs and sequence numbers peers choose.
 type Sender struct {
-	// The fields that every packet needs come first, and end with the newest of the runs.
+	// The fields that every packet needs come first.
 	session
-	runs recent[run]
-	// Its SSRCs count up from a random one, so they cannot meet each other.
-	firstSSRC, ssrcs uint32
+	newest int // The lane of the last RTP packet.
+	news   bool
+	lanes  [media.Lanes]lane
+
+	names   *Names
+	report  media.Sent // But for its Wants.
+	sending media.Sending
+	asking  [media.Lanes]asking
 }
 
 // SenderPerPacket is the size of the fields that every packet needs.
-const SenderPerPacket = unsafe.Offsetof(Sender{}.runs) + unsafe.Offsetof(recent[run]{}.items) + unsafe.Sizeof(run{})
+const SenderPerPacket = unsafe.Offsetof(Sender{}.names)
 
-// run is one stream of a peer, as it is encrypted for the end.
-type run struct {
-	peer       netip.AddrPort // Unset for music.
-	from, ssrc uint32         // The peer's SSRC, and ours.
-	shift      uint16         // Added to the peer's sequence numbers.
-	shifted    bool           // The stream's first packet has set shift.
-	restarts   bool           // Its last packet was far behind.
-	rtcp       uint32         // The last SRTCP index.
-	window     window
+// lane is one of our SSRCs, and the stream that it now carries.
+type lane struct {
+	source
+	shift    uint16 // Added to the source's sequence numbers.
+	shifted  bool   // A packet has set shift.
+	restarts bool   // The source's last packet was far behind.
+
+	open, granted   bool
+	ssrc            uint32
+	rtcp, rtcpLimit uint32 // The last SRTCP index, and the first that may not be used.
+	window          window
+	limit           uint64 // The first index that may not be used.
+}
+
+// source is a stream of a peer, or the music if peer is unset.
+type source struct {
+	known bool
+	from  uint32
+	peer  netip.AddrPort
 }
 
 // SetKey takes our key for the end.
-func (s *Sender) SetKey(key Key) {
-	if key != s.key {
-		*s = Sender{session: session{key: key}, firstSSRC: rand.Uint32()}
+func (s *Sender) SetKey(key Key, names *Names) {
+	if key == s.key {
+		return
+	}
+	*s = Sender{session: session{key: key}, names: names}
+	if key != (Key{}) {
+		s.report.Key = key.digest()
+		s.report.Sender = names.next(s.report.Key)
 	}
 }
 
-func (s *Sender) runOf(peer netip.AddrPort, from uint32) *run {
-	if r := s.runs.find(func(r *run) bool { return r.from == from && r.peer == peer }); r != nil {
-		return r
+// laneOf gives a new stream the lane that the end is not listening to, so that it sees a new SSRC and expects new timestamps.
+func (s *Sender) laneOf(from source) int {
+	if s.lanes[s.newest].source == from {
+		return s.newest
 	}
-	return s.runs.add(s.after(s.runs.oldest(), peer, from))
+	other := 1 - s.newest
+	if l := &s.lanes[other]; l.source != from {
+		l.source, l.shifted, l.restarts = from, false, false
+	}
+	return other
 }
 
-// after returns the run that takes an old one's place, which is nil if there is room for both. Once the SSRCs are
-// used up, it goes on with the old one's SSRC and indexes.
-func (s *Sender) after(old *run, peer netip.AddrPort, from uint32) run {
-	if s.ssrcs < maxSSRCs || old == nil {
-		s.ssrcs++
-		s.streams++
-		return run{peer: peer, from: from, ssrc: s.firstSSRC + s.ssrcs}
-	}
-	next := run{peer: peer, from: from, ssrc: old.ssrc, rtcp: old.rtcp}
-	if old.window.started() {
-		next.window = spentUpTo(old.window.highest)
-	}
-	return next
-}
-
-// RTP encrypts into buffer, and changes p. It returns nil for a packet that must not be sent.
-func (s *Sender) RTP(buffer []byte, p packet.RTP, peer netip.AddrPort) []byte {
+// RTP encrypts into buffer, and changes p. It returns nil for a packet that must not be sent. Times are monotonic.
+func (s *Sender) RTP(buffer []byte, p packet.RTP, peer netip.AddrPort, now time.Duration) []byte {
 	if !s.readyForRTP() {
 		return nil
 	}
-	r := s.runOf(peer, p.SSRC())
-	index := nearest(r.window.highest, p.Sequence()+r.shift)
-	if r.shifted && r.window.tooOld(index) {
+	from := source{true, p.SSRC(), peer}
+	i := s.laneOf(from)
+	if l := &s.lanes[i]; l.shifted && l.window.tooOld(l.indexOf(p)) {
 		// One such packet is late. Two in a row mean that the peer has started its numbers again.
-		if r.restarts = !r.restarts; r.restarts {
+		if l.restarts = !l.restarts; l.restarts {
 			return nil
 		}
-		*r = s.after(r, peer, p.SSRC())
+		l.source = source{}
+		i = s.laneOf(from)
 	}
-	if r.restarts = false; !r.shifted {
-		// A run starts in the lower half (RFC 4568 §6.4): an end that missed all before a wrap would be a rollover behind for good.
-		if index = int64(p.Sequence() % (rollover / 2)); r.window.started() {
-			index = int64(r.window.highest) + 1
-		}
-		r.shift, r.shifted = uint16(index)-p.Sequence(), true
-	}
-	if !r.window.unused(index) || index >= maxRTP {
+	l := &s.lanes[i]
+	if (!l.open || l.next() >= l.limit) && !s.obtain(i, true, now) {
 		return nil
 	}
-	r.window.use(uint64(index))
-	p.SetSSRC(r.ssrc)
+	index := l.indexOf(p)
+	if l.restarts = false; !l.shifted || l.granted && index > int64(l.next())+windowSize || index >= int64(l.limit) {
+		if index = int64(l.next()); !l.window.started() {
+			index = int64(p.Sequence() % firstIndexes)
+		}
+		l.shift, l.shifted = uint16(index)-p.Sequence(), true
+	}
+	if !l.window.unused(index) {
+		return nil
+	}
+	l.window.use(uint64(index))
+	s.newest = i
+	p.SetSSRC(l.ssrc)
 	p.SetSequence(uint16(index))
 	return s.transform.seal(buffer, p, uint64(index))
 }
 
+func (l *lane) indexOf(p packet.RTP) int64 { return nearest(l.window.highest, p.Sequence()+l.shift) }
+
+func (l *lane) next() uint64 { return l.window.highest + 1 }
+
 // RTCP is RTP for RTCP.
-func (s *Sender) RTCP(buffer []byte, p packet.RTCP, peer netip.AddrPort) []byte {
+func (s *Sender) RTCP(buffer []byte, p packet.RTCP, peer netip.AddrPort, now time.Duration) []byte {
 	if !s.readyForRTCP() {
 		return nil
 	}
-	r := s.runOf(peer, p.SSRC())
-	if r.rtcp+1 >= maxRTCP {
+	i := s.laneOf(source{true, p.SSRC(), peer})
+	l := &s.lanes[i]
+	if !l.open && !s.obtain(i, false, now) || l.rtcp+1 >= l.rtcpLimit {
 		return nil
 	}
-	p.Rename(r.from, r.ssrc)
-	if p.SSRC() != r.ssrc {
+	p.Rename(l.from, l.ssrc)
+	if p.SSRC() != l.ssrc {
 		return nil // Its first part is too short to have a sender.
 	}
-	s.control.SetIndex(r.ssrc, r.rtcp)
-	r.rtcp++
+	s.control.SetIndex(l.ssrc, l.rtcp)
+	l.rtcp++
 	sealed, err := s.control.EncryptRTCP(buffer[:0], p, nil)
 	if err != nil {
 		return nil
@@ -126,7 +148,28 @@ func (s *Sender) RTCP(buffer []byte, p packet.RTCP, peer netip.AddrPort) []byte 
 
 // Restore gives the streams in the end's own RTCP the SSRCs by which its peer knows them.
 func (s *Sender) Restore(p packet.RTCP) {
-	for _, r := range s.runs.items[:s.runs.count] {
-		p.Rename(r.ssrc, r.from)
+	for _, l := range s.lanes {
+		if l.open && l.known {
+			p.Rename(l.ssrc, l.from)
+		}
+	}
+}
+
+// Forgotten says that the end has been seen to start its SRTP afresh, and so has lost our rollover counters too.
+func (s *Sender) Forgotten() {
+	s.news = s.news || !s.forgets()
+	s.report.Forgets = true
+	s.closeLateLanes()
+}
+
+func (s *Sender) forgets() bool { return s.report.Forgets || s.sending.Forgets }
+
+// closeLateLanes has their streams go on under SSRCs that are in their first rollover, which suits an end whether or not it
+// has forgotten. Whether a thrifty end can afford that for a granted lane is for the call's owner to say.
+func (s *Sender) closeLateLanes() {
+	for i := range s.lanes {
+		if l := &s.lanes[i]; l.window.highest >= media.LateIndex && (!l.granted || s.forgets()) {
+			*l = lane{source: l.source}
+		}
 	}
 }

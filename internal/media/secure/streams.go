@@ -11,6 +11,7 @@ type streamID struct{ key, ssrc uint32 }
 type stream struct {
 	id        streamID
 	rtp, rtcp window
+	stamps    stamps
 	published uint64 // The index that was last given as the Position.
 }
 

@@ -69,7 +69,7 @@ func TestPacketsAllocateNothing(t *testing.T) {
 	for suite := range suites {
 		var s Sender
 		var r Receiver
-		s.SetKey(keyOf(suite, 1))
+		s.SetKey(keyOf(suite, 1), names)
 		r.SetKey(keyOf(suite, 1))
 		p, sealed, opened := audio(7, 0), make([]byte, 100), make([]byte, 100)
 		var sequence uint16
@@ -77,7 +77,7 @@ func TestPacketsAllocateNothing(t *testing.T) {
 			sequence++
 			p.SetSSRC(7)
 			p.SetSequence(sequence)
-			if plain, _ := r.RTP(opened, s.RTP(sealed, p, origin)); plain == nil {
+			if plain, _ := r.RTP(opened, s.RTP(sealed, p, origin, 0)); plain == nil {
 				t.Fatalf("%s: packet %d was refused", suite, sequence)
 			}
 		}); count > 0 {

@@ -37,32 +37,3 @@ func (w *window) use(index uint64) {
 	}
 	w.used |= 1 << (w.highest - index)
 }
-
-// recent keeps the few streams that an end or its peers have had lately, newest first.
-type recent[T any] struct {
-	count int
-	items [4]T
-}
-
-func (r *recent[T]) find(wanted func(*T) bool) *T {
-	for i := range r.count {
-		if wanted(&r.items[i]) {
-			return &r.items[i]
-		}
-	}
-	return nil
-}
-
-// oldest returns the item that the next add pushes out, if any.
-func (r *recent[T]) oldest() *T {
-	if r.count < len(r.items) {
-		return nil
-	}
-	return &r.items[r.count-1]
-}
-
-func (r *recent[T]) add(item T) *T {
-	copy(r.items[1:], r.items[:])
-	r.items[0], r.count = item, min(r.count+1, len(r.items))
-	return &r.items[0]
-}

@@ -169,7 +169,7 @@ func (s *Session) Downgrades(offer sdp.Description) bool {
 	return encrypted && offer.Known() && offer.Crypto.Suite == ""
 }
 
-// RenewKey is for a new address (RFC 4568 §7.1.4), and for a new dialog, in which the end starts its counters afresh.
+// RenewKey is for a new dialog, in which the end starts its counters afresh.
 func (s *Session) RenewKey(random *rand.Rand) {
 	if s.Key != "" {
 		s.Key = sdp.NewKey(cmp.Or(s.Remote.Crypto.Suite, sdp.DefaultSuite), random)

@@ -1,0 +1,108 @@
+package secure
+
+import (
+	"time"
+
+	"stayline/internal/media"
+)
+
+const (
+	// A Sender that needs a grant asks every askEvery. After maxAsks it makes do with an SSRC of its own.
+	askEvery = 125 * time.Millisecond
+	maxAsks  = 16
+	// rtcpPerTurn is the SRTCP indexes of one grant: a report every 5 s for nearly four days.
+	rtcpPerTurn = 1 << 16
+)
+
+// asking is a lane's dealings with the call's owner.
+type asking struct {
+	// turn is that of the last grant seen. None is taken up twice, however orders are repeated or reordered.
+	turn uint32
+	// asks counts those since the lane could last send, of which the last was at askedAt.
+	asks    int
+	askedAt time.Duration
+	rtp     bool
+}
+
+// Follow takes what the call has stored. It follows SetKey.
+func (s *Sender) Follow(sending media.Sending) {
+	renegotiated, first := sending.Round != s.sending.Round, s.report.Own == 0 && s.asking == [media.Lanes]asking{}
+	if sending.Key != s.report.Key {
+		sending = media.Sending{Round: sending.Round}
+	}
+	if s.sending = sending; first && sending.Lanes[1].Turn > sending.Lanes[0].Turn {
+		s.newest = 1 // The end was most likely listening to that.
+	}
+	for i, grant := range sending.Lanes {
+		s.takeGrant(i, grant)
+		s.news = s.news || s.asking[i].asks > 0 // The last ask may have gone to an owner that is gone.
+	}
+	if renegotiated {
+		s.closeLateLanes()
+		for i := range s.lanes {
+			s.lanes[i].shifted = false // What the end missed on hold must not take a lane past its rollover.
+		}
+	}
+}
+
+func (s *Sender) takeGrant(i int, grant media.Grant) {
+	l, a := &s.lanes[i], &s.asking[i]
+	switch mine := grant.Sender == s.report.Sender; {
+	case grant.Turn < a.turn || l.open && !l.granted || grant.Turn >= maxRTCP/rtcpPerTurn:
+		return
+	case mine && grant.Turn > a.turn:
+		*l = lane{
+			source: l.source, open: true, granted: true, ssrc: grant.SSRC, window: spentUpTo(grant.From), limit: grant.To,
+			rtcp: grant.Turn * rtcpPerTurn, rtcpLimit: (grant.Turn + 1) * rtcpPerTurn,
+		}
+		a.turn = grant.Turn
+	case mine && l.granted && grant.SSRC == l.ssrc:
+		l.limit = max(l.limit, grant.To)
+	case grant.Turn > a.turn && grant.SSRC != l.ssrc:
+		*l = lane{source: l.source} // The owner has given it up.
+	}
+	if l.open && (!a.rtp || l.next() < l.limit) {
+		*a = asking{turn: a.turn}
+	}
+}
+
+// obtain is for a lane that cannot take a packet. It reports whether it now can.
+func (s *Sender) obtain(i int, rtp bool, now time.Duration) bool {
+	a := &s.asking[i]
+	if !s.report.Forgets && s.sending.Thrifty(s.report.Sender, s.report.Own) {
+		if a.asks > 0 && now-a.askedAt < askEvery && (a.rtp || !rtp) {
+			return false
+		}
+		if a.asks < maxAsks {
+			a.asks, a.askedAt, a.rtp, s.news = a.asks+1, now, a.rtp || rtp, true
+			return false
+		}
+	}
+	s.lanes[i] = lane{source: s.lanes[i].source, open: true, ssrc: s.names.next(s.report.Key), limit: maxRTP, rtcpLimit: maxRTCP}
+	*a, s.news = asking{turn: a.turn}, true
+	s.report.Own++
+	s.streams++
+	return true
+}
+
+// HasNews reports, once, that the call's owner should have Sent at once.
+func (s *Sender) HasNews() bool {
+	news := s.news
+	s.news = false
+	return news
+}
+
+// Sent returns what the call's owner should know, and what it is asked for.
+func (s *Sender) Sent() media.Sent {
+	sent := s.report
+	for i, l := range s.lanes {
+		a := s.asking[i]
+		if low := l.granted && l.shifted && l.limit < l.next()+media.GrantAhead; low || a.asks > 0 {
+			sent.Wants[i] = media.Want{Lane: true, RTP: low || a.rtp}
+			if l.granted {
+				sent.Wants[i].Turn, sent.Wants[i].Next = a.turn, l.next()
+			}
+		}
+	}
+	return sent
+}

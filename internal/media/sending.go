@@ -1,0 +1,144 @@
+package media
+
+import "stayline/internal/base/ident"
+
+// An end with SRTP must never get one index twice under one SSRC, and some ends take only eight SSRCs in a call. A new
+// holder cannot know how far the last one went. So the first few holders use SSRCs of their own, which needs no save.
+// Later ones share two lanes, and use only the indexes that the call's owner has granted them, and saved first.
+
+const (
+	// Lanes is the number of SSRCs that a sender has at one time. With two, each change of stream is one of SSRC.
+	Lanes = 2
+	// ownSSRCs is how many an end gets before its senders share lanes, and mostSSRCs how many before a late lane is no
+	// longer replaced. One of the eight is left for a count that a crash has cut short.
+	ownSSRCs, mostSSRCs = 4, 7
+	// GrantAhead is how few indexes a sender has left when it is granted more: 41 s of speech. It then has twice as many,
+	// and so the end sees a jump of 4,096 at most, where 32,767 would still tell it the rollover (RFC 3711 §3.3.1).
+	GrantAhead = 2048
+	// LateIndex is where a stream is too near its first rollover, or past it, for an end that starts to count afresh.
+	LateIndex = 3 << 14
+)
+
+// Sending is what a call stores of the SRTP that its anchors have sent to one end.
+type Sending struct {
+	// Key is a digest of our key, for which all but Round and Turns hold.
+	Key uint32 `cbor:"1,keyasint,omitempty"`
+	// Round counts the offers and answers that changed the session. At each the end may forget our rollover counters.
+	Round uint32 `cbor:"2,keyasint,omitempty"`
+	// Forgets says that the end has been seen to start its SRTP afresh. It then needs no thrift.
+	Forgets bool `cbor:"3,keyasint,omitempty"`
+	// Sender is the last that reported, and has used Own SSRCs. Others counts the rest, and the lanes.
+	Sender uint32 `cbor:"4,keyasint,omitempty"`
+	Own    int    `cbor:"5,keyasint,omitempty"`
+	Others int    `cbor:"6,keyasint,omitempty"`
+	// Turns counts the changes of the lanes' Turn.
+	Turns uint32       `cbor:"7,keyasint,omitempty"`
+	Lanes [Lanes]Grant `cbor:"8,keyasint,omitzero"`
+}
+
+// Grant gives the indexes from From up to To to one sender. No other has had any from From on.
+type Grant struct {
+	// Turn rises whenever the lane passes to another sender, or is given up. It also numbers that sender's SRTCP.
+	Turn   uint32 `cbor:"1,keyasint,omitempty"`
+	Sender uint32 `cbor:"2,keyasint,omitempty"` // 0 if the lane is not in use.
+	SSRC   uint32 `cbor:"3,keyasint,omitempty"`
+	From   uint64 `cbor:"4,keyasint,omitempty"`
+	To     uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// Sent is what an anchor reports of its SRTP sender. The zero Sent says nothing.
+type Sent struct {
+	Key uint32 `cbor:"1,keyasint,omitempty"`
+	// Sender is a name that no other sender under the key has.
+	Sender  uint32      `cbor:"2,keyasint,omitempty"`
+	Own     int         `cbor:"3,keyasint,omitempty"`
+	Forgets bool        `cbor:"4,keyasint,omitempty"`
+	Wants   [Lanes]Want `cbor:"5,keyasint,omitzero"`
+}
+
+// Want asks for a lane. Indexes for RTP are given only to a sender that has RTP to send, since all that are given
+// and not used add to the jump that the end sees.
+type Want struct {
+	Lane bool `cbor:"1,keyasint,omitempty"`
+	RTP  bool `cbor:"2,keyasint,omitempty"`
+	// Next is the sender's next index under the grant of that Turn, if it has one.
+	Turn uint32 `cbor:"3,keyasint,omitempty"`
+	Next uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Thrifty reports whether a sender that has used so many SSRCs of its own should ask for a lane instead of another.
+func (s *Sending) Thrifty(sender uint32, own int) bool {
+	if sender != s.Sender {
+		own += s.Own
+	}
+	return !s.Forgets && s.Others+own >= ownSSRCs
+}
+
+// Take answers a report, and reports whether it has granted anything. The Sending must then be saved before an anchor
+// sees it. The epoch is the leg's.
+func (s *Sending) Take(sent Sent, epoch ident.Epoch) (granted bool) {
+	if sent.Sender == 0 {
+		return false
+	}
+	if sent.Key != s.Key {
+		*s = Sending{Key: sent.Key, Round: s.Round, Turns: s.Turns}
+	}
+	if sent.Sender != s.Sender {
+		s.Sender, s.Own, s.Others = sent.Sender, 0, s.Others+s.Own
+	}
+	s.Own, s.Forgets = max(s.Own, sent.Own), s.Forgets || sent.Forgets
+	before := s.Lanes
+	for i, want := range sent.Wants {
+		if want.Lane {
+			s.grant(&s.Lanes[i], want, epoch)
+		}
+	}
+	return s.Lanes != before
+}
+
+func (s *Sending) grant(lane *Grant, want Want, epoch ident.Epoch) {
+	if lane.Sender != s.Sender {
+		if s.Turns++; lane.Sender == 0 {
+			lane.SSRC = LaneSSRC(s.Key, epoch, s.Turns)
+			s.Others++
+		}
+		lane.Turn, lane.Sender, lane.From = s.Turns, s.Sender, lane.To
+	}
+	next := lane.From
+	if want.Turn == lane.Turn {
+		next = min(want.Next, lane.To)
+	}
+	if want.RTP && lane.To < next+GrantAhead {
+		lane.To = next + 2*GrantAhead
+	}
+}
+
+// Renegotiated notes an offer and answer that changed the session.
+func (s *Sending) Renegotiated() {
+	s.Round++
+	room := mostSSRCs - s.Others - s.Own
+	for _, lane := range s.Lanes {
+		if lane.Sender == 0 {
+			room-- // It may be wanted at any time.
+		}
+	}
+	for i, lane := range s.Lanes {
+		if lane.To > LateIndex && room > 0 {
+			s.Turns++
+			s.Lanes[i], room = Grant{Turn: s.Turns}, room-1
+		}
+	}
+}
+
+// The SSRCs under one key differ by construction: each is a bit for its kind, the low 15 bits of a number that belongs
+// to its maker alone, and 16 bits of that maker's count. The key's digest makes those of different calls unlike.
+
+// LaneSSRC is an SSRC that a call's owner makes.
+func LaneSSRC(key uint32, epoch ident.Epoch, count uint32) uint32 {
+	return key ^ (1<<31 | uint32(epoch)<<16 | count&0xffff)
+}
+
+// OwnSSRC is an SSRC that a holder makes.
+func OwnSSRC(key uint32, holder ident.Incarnation, count uint32) uint32 {
+	return key ^ (uint32(holder)&0x7fff<<16 | count&0xffff)
+}

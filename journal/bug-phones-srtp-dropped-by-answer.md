@@ -1,0 +1,13 @@
+# An answer without a key ended encryption
+
+**Found by** a model that tested the server with scripted and real phones and had written none of it.
+
+**How it showed.** A phone with `require_encryption` answered a re-INVITE without a key, and its audio went on in clear both ways.
+
+**Cause.** `Session.TakeAnswer` insisted on a key only if our offer's profile was exactly RTP/SAVP. Our offers repeat the end's profile, which may be RTP/AVP with a key, or RTP/SAVPF.
+
+**Fix.** An answer must have the suite of any offer that has a key. One that does not is ignored, and the session stays encrypted. `Downgrades` now also covers a caller whose answer to our encrypted offer has yet to come.
+
+**Test.** `TestAnswerWithoutAKeyDoesNotEndEncryption`. The script is `test/repro/phones-srtp-dropped-by-answer`.
+
+**Cost.** An end that really does drop its key has no audio from then on.

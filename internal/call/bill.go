@@ -135,32 +135,17 @@ func (b *billing) giveRecord() *records.Record {
 	if b.answered() {
 		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
-		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(r.EndedAt).Milliseconds(), r.BillableMS)
+		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(*r.AnsweredAt, r.EndedAt).Milliseconds(), r.BillableMS)
 	}
 	b.Recorded, b.Record.Legs, b.Record.Owners, b.Record.Transfers = true, nil, nil, nil
 	return &r
 }
 
-// silence adds up the outages of an answered call's audio.
-type silence struct {
-	Total time.Duration `cbor:"1,keyasint,omitempty"`
-	Until time.Time     `cbor:"2,keyasint,omitzero"`
-}
-
-// noteSilence may be told of one fault several times.
+// noteSilence may be told of one fault several times, and of faults in any order.
 func (b *billing) noteSilence(o liveness.Outage) {
-	if !b.answered() {
-		return
+	if b.answered() && !b.Recorded {
+		b.Silence.add(o)
 	}
-	s := &b.Silence
-	if from := latest(o.From, latest(s.Until, *b.Record.AnsweredAt)); o.To.After(from) {
-		s.Total, s.Until = s.Total+o.To.Sub(from), o.To
-	}
-}
-
-// within leaves out what came after the call's end, as when an end hung up in the silence.
-func (s silence) within(end time.Time) time.Duration {
-	return max(0, s.Total-max(0, s.Until.Sub(end)))
 }
 
 func latest(a, b time.Time) time.Time {

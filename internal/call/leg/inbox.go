@@ -19,7 +19,12 @@ type Received struct {
 	At      time.Time // When it reached the cluster, which may be long before the step.
 	// Late says that earlier copies may have been lost, or that it lay unread, in an outage that was just over.
 	Late bool
+	// After is that outage, if it was one of the server that took the message.
+	After liveness.Outage
 }
+
+// givenUp reports whether a request's sender has stopped waiting for it (RFC 3261 §17.1).
+func (e Received) givenUp(now time.Time) bool { return now.Sub(e.At) >= txn.Timeout }
 
 // Inbox passes each of the end's messages to the part of the leg that it concerns.
 type Inbox struct{ Side }
@@ -39,7 +44,7 @@ func (s Inbox) Take(e Received) bool {
 		s.returnToFork(tag)
 	}
 	switch elsewhere := s.CallID != req.CallID().Value(); {
-	case elsewhere && req.IsInvite() && CallbackIn(req) != "":
+	case elsewhere && req.IsInvite() && CallbackIn(req) != "" && !e.givenUp(s.Now):
 		s.Replacement.calledBack(s.Side, req, e)
 	case elsewhere: // It has overtaken the new dialog's 200, and comes again.
 	case tag != s.RemoteTag:
@@ -56,8 +61,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Life.Trying()
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
-		// Many answer a BYE with 200 whatever its dialog, and an end that hangs up ends our requests with 487.
-		if method != sipgo.BYE && res.StatusCode != sipgo.StatusRequestTerminated {
+		if showsEnd(res) {
 			s.Life.Responded(res.CSeq().SeqNo)
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {
@@ -101,11 +105,11 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.In.send(s.Side)
 	case repeated:
 		earlier.send(s.Side, server)
-	case req.IsInvite() && (server.Seq+1 == s.NextRemote || !req.To().Params.Has("tag")):
+	case req.IsInvite() && (server.Seq+1 == s.NextRemote || s.Replies.finished(server.Seq) || !req.To().Params.Has("tag")):
 		// A copy that its own ACK overtook.
 	case !s.Call.Status().Admitted:
 	case server.Seq < s.NextRemote:
-		Reply{Status: sipgo.StatusInternalServerError}.send(s.Side, server)
+		s.Replies.give(s.Side, server, Reply{Status: sipgo.StatusInternalServerError})
 	default:
 		s.NextRemote, s.Path.Proxy = server.Seq+1, path.Proxy{}
 		if req.Method != sipgo.PRACK {
@@ -120,7 +124,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 }
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
-	return liveness.Arrival{At: e.At, Late: e.Late || s.Path.StaleContact, Stream: e.Flow.Transport != sip.UDP}
+	return liveness.Arrival{At: e.At, Late: e.Late || s.Path.StaleContact, After: e.After, Stream: e.Flow.Transport != sip.UDP}
 }
 
 func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
@@ -133,6 +137,8 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 		give(s.In.pracked(s.Side, req))
 	case s.State == Clearing:
 		give(Reply{Status: sipgo.StatusRequestTerminated})
+	case e.givenUp(s.Now): // Its later copies, which look fresh, meet this refusal too.
+		give(Reply{Status: sipgo.StatusInternalServerError})
 	case req.Method == sipgo.INVITE:
 		s.offers().reinvited(req, server)
 	case req.Method == sipgo.UPDATE:
@@ -144,7 +150,7 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 		}
 		give(reply)
 	case req.Method == sipgo.INFO:
-		give(informed(req, s.Call.Peer(s.Leg)))
+		give(s.informed(req))
 	case req.Method == sipgo.OPTIONS || sip.IsKeepAlive(req) || req.Method == sipgo.NOTIFY && sip.Event(req) == "refer":
 		give(Reply{Status: sipgo.StatusOK})
 	case req.Method == sipgo.NOTIFY:

@@ -133,6 +133,9 @@ func (in *Incoming) Finish(s Side, status int) {
 		s.Target, s.Timer = in.Before.Target, in.Before.Timer
 		s.Route().followDialog()
 	}
+	if !in.first() {
+		s.Replies.finish(s, in.Seq, status)
+	}
 	in.Status, in.Offer, in.Provisional, in.Before = status, sdp.Description{}, min(in.Provisional, Reliable), nil
 	in.Lapses, in.remindAt, in.crossed = time.Time{}, time.Time{}, time.Time{}
 	in.AwaitAck(s.Now)
@@ -226,7 +229,6 @@ func (in *Incoming) settleReinvite(s Side) {
 		s.Save = true
 	case s.offers().takeOffer(in.Offer):
 	case peer.Session.RefusesChange || peer.State != Up:
-		s.Save = true
 		in.Finish(s, sipgo.StatusNotAcceptableHere)
 		return
 	default:
@@ -301,7 +303,6 @@ func (in *Incoming) tick(s Side) {
 		s.Call.End(routing.Cancelled, s.Now)
 	}
 	if txn.Expired(&in.crossed, s.Now) {
-		s.Save = true
 		in.Finish(s, sipgo.StatusRequestPending)
 	}
 	switch in.Tick(s.Now) {

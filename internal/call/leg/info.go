@@ -15,9 +15,11 @@ const (
 	statusBadInfoPackage = 469 // RFC 6086 §11.6.
 )
 
-// informed passes DTMF on to the peer. It is not saved: a digit sent twice is worse than one lost. An INFO that
-// asks for anything else is refused, so that its sender does not believe it done.
-func informed(req *sipgo.Request, peer *Leg) Reply {
+// informed passes DTMF on to the peer, once the call has saved that it took the request: an heir may be given that
+// again, and a digit sent twice is worse than one lost. An INFO that asks for anything else is refused, so that its
+// sender does not believe it done.
+func (s Inbox) informed(req *sipgo.Request) Reply {
+	peer := s.Call.Peer(s.Leg)
 	kind, _ := ContentType(&req.MessageData)
 	digits := (kind == "application/dtmf-relay" || kind == "application/dtmf") && len(req.Body()) <= maxInfo
 	switch {
@@ -35,6 +37,7 @@ func informed(req *sipgo.Request, peer *Leg) Reply {
 		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
 	default:
 		peer.Queue.Add(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
+		s.Save = true
 	}
 	return Reply{Status: sipgo.StatusOK}
 }

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -31,12 +32,45 @@ func (s Presence) settleProbe() {
 		s.offers().settle()
 	default:
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+		if anchor := s.Audio.Anchor; s.Life.Touch != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {
+			s.Reports = append(s.Reports, anchor) // Its audio may spare it a re-INVITE.
+		}
 	}
 }
 
 // mayProbe lets a probe go ahead of a re-INVITE that waits for its carrier's turn.
 func (s Presence) mayProbe() bool {
 	return s.Out == nil && len(s.Queue) == 0 && (!s.Reinvite.Wanted || s.Reinvite.Waiting() && !s.offers().outdated())
+}
+
+// probed takes the final response to OPTIONS.
+func (s Presence) probed(res *sipgo.Response) {
+	echo := liveness.Declined
+	switch {
+	case res.IsSuccess():
+		echo = liveness.Accepted
+	case res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
+		echo = liveness.Unknown
+	case dialogFailed(res.StatusCode):
+		echo = liveness.Unreached
+	}
+	if s.Life.Probed(res.CSeq().SeqNo, echo) && s.State != Clearing && !s.Reinvite.Wanted {
+		s.offers().want(0)
+	}
+}
+
+// showsEnd reports whether only the end's dialog can have given a response. A proxy may give most refusals for an end
+// that is gone, many accept BYE or OPTIONS whatever their dialog, and an end that hangs up ends our requests with 487.
+func showsEnd(res *sipgo.Response) bool {
+	switch res.CSeq().MethodName {
+	case sipgo.BYE, sipgo.OPTIONS:
+		return false
+	}
+	switch res.StatusCode {
+	case sipgo.StatusRequestPending, sipgo.StatusNotAcceptableHere, sipgo.StatusGlobalNotAcceptable:
+		return true
+	}
+	return res.StatusCode > sipgo.StatusTrying && res.StatusCode < 300
 }
 
 // settleNews acts on what has been learnt of the end in this step.
@@ -54,9 +88,9 @@ func (s Presence) Inquire() (settled bool) {
 	if next.AskAnchor {
 		s.Reports = append(s.Reports, s.Audio.Anchor)
 	}
-	if next.Settled || !s.Life.HoldsBye() {
+	if next.Settled || !s.Life.HoldsBye() && !next.TestStack {
 		s.Queue.drop(sipgo.OPTIONS)
-	} else if next.AskEnd && len(s.Queue) == 0 {
+	} else if (next.AskEnd || next.TestStack) && len(s.Queue) == 0 {
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 	}
 	return next.Settled

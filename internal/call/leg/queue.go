@@ -116,19 +116,19 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		return
 	}
 	q.pop()
-	switch failed := dialogFailed(res.StatusCode); {
+	switch {
 	case r.Method == sipgo.CANCEL:
 		s.Out.cancelAnswered(s, res)
 	case r.Method == sipgo.NOTIFY:
 		s.SaveSoon = true
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		s.Call.End(routing.ServerLost, s.Now)
-	case r.Method == sipgo.BYE && !failed:
+	case r.Method == sipgo.OPTIONS:
+		s.Presence().probed(res)
+	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
-	case s.State == Clearing && (r.Method == sipgo.BYE || r.Method == sipgo.OPTIONS) && failed:
+	case r.Method == sipgo.BYE:
 		s.Life.Disowned()
-	case r.Method == sipgo.OPTIONS && failed:
-		s.Reinvite.Wanted = true // Some ends refuse OPTIONS in a live dialog, so a re-INVITE decides.
 	}
 }
 

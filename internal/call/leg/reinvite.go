@@ -81,7 +81,9 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.accepted(out, res)
 		return
 	}
-	s.Reinvite.Refusals++
+	if s.Reinvite.Refusals++; res.StatusCode != sipgo.StatusCallTransactionDoesNotExists {
+		s.Life.Refused(s.Now)
+	}
 	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
 	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:

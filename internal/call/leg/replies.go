@@ -8,7 +8,8 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-const keptReplies = 4
+// keptReplies covers the requests that an heir may be given again, even from a dialler that sends ten digits a second.
+const keptReplies = 64
 
 // Reply is our final response to a request that was answered at once.
 type Reply struct {
@@ -32,9 +33,12 @@ func (r Reply) send(s Side, server txn.Server) {
 	s.wire().respond(&server, content)
 }
 
-// Replies holds our answers to the end's last few requests, for their retransmissions.
+// Replies holds our answers to the end's last requests, for their copies. A request is decided once, so an answer leaves
+// only after a save, unless an heir would give the same one and do nothing more.
 type Replies struct {
 	Kept []Reply `cbor:"1,keyasint,omitempty"`
+	// Finished has the CSeqs of its last re-INVITEs that have had their final response.
+	Finished []uint32 `cbor:"2,keyasint,omitempty"`
 
 	// overStream is the last that went over a connection, on which the end will not repeat its request.
 	overStream *sentReply
@@ -48,11 +52,24 @@ type sentReply struct {
 
 func (r *Replies) give(s Side, server txn.Server, reply Reply) {
 	reply.Seq = server.Seq
-	r.Kept = append(r.Kept[max(0, len(r.Kept)-keptReplies+1):], reply)
+	r.Kept = keepLast(r.Kept, reply)
+	s.Save = s.Save || reply.Status >= 300 && s.State != Clearing
 	if reply.send(s, server); server.Flow.Transport != sip.UDP {
 		r.overStream = &sentReply{server, reply, s.Now}
 	}
 }
+
+func keepLast[T any](kept []T, next T) []T {
+	return append(kept[max(0, len(kept)-keptReplies+1):], next)
+}
+
+// finish notes the final response to a re-INVITE, which its Incoming gives.
+func (r *Replies) finish(s Side, seq uint32, status int) {
+	r.Finished = keepLast(r.Finished, seq)
+	s.Save = s.Save || status >= 300
+}
+
+func (r *Replies) finished(seq uint32) bool { return slices.Contains(r.Finished, seq) }
 
 func (r *Replies) find(seq uint32) (Reply, bool) {
 	if i := slices.IndexFunc(r.Kept, func(reply Reply) bool { return reply.Seq == seq }); i >= 0 {

@@ -93,7 +93,8 @@ func (w wire) contact() txn.Fields {
 }
 
 // Stray returns what to send for a message of a dialog that is over: for a response to an INVITE, whatever
-// ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests.
+// ends the dialog at the other side too (RFC 3261 §13.2.2.4); 200 for a repeated BYE; 481 for other requests. A first
+// INVITE gets 503, since it may be a proxy's second try, which 481 would make its last.
 func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
 	t := Turn{View: view}
 	switch m := m.(type) {
@@ -101,6 +102,9 @@ func Stray(view *cluster.View, m sipgo.Message, flow sip.Flow) []Message {
 		server := txn.Accept(m, flow, "gone")
 		if server.Status = sipgo.StatusCallTransactionDoesNotExists; m.Method == sipgo.BYE {
 			server.Status = sipgo.StatusOK
+		}
+		if m.IsInvite() && !m.To().Params.Has("tag") && CallbackIn(m) == "" {
+			server.Status = sipgo.StatusServiceUnavailable
 		}
 		if !m.IsAck() {
 			t.On(&Leg{}).wire().respond(&server, txn.Content{})

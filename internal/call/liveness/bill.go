@@ -27,7 +27,7 @@ const (
 	Asking Stage = iota
 	// Clearing waits for the answer to our BYE. That comes the same way as the end's own BYE would, so it shows that
 	// none is still on its way. It is the weakest proof, since an end may accept a BYE for a dialog that it is ending
-	// itself, and so stands in for a probe only if that goes unanswered.
+	// itself, and so stands in for a probe only if the end does not take that.
 	Clearing
 	// Denied waits for a copy of the end's BYE, since it was in touch and yet knows no dialog.
 	Denied
@@ -41,9 +41,12 @@ type Bill struct {
 	Until time.Time `cbor:"1,keyasint"`
 	Stage Stage     `cbor:"2,keyasint,omitempty"`
 	Due   time.Time `cbor:"3,keyasint"` // When all waiting stops.
+	// Over says that the dialog is over at the end's side, so that OPTIONS can test its stack.
+	Over bool `cbor:"4,keyasint,omitempty"`
 
-	endDue time.Time // When the stage ends.
-	askAt  time.Time // When to ask the anchor again.
+	testDue time.Time // When that test is given up.
+	endDue  time.Time // When the stage ends.
+	askAt   time.Time // When to ask the anchor again.
 }
 
 func (b *Bill) gone() bool { return b != nil && b.Stage >= Denied }
@@ -71,29 +74,46 @@ func (e *End) HungUp(a Arrival) {
 	if b == nil {
 		return
 	}
-	if b.Until = txn.Earliest(b.Until, a.At); e.dates(a) && b.Stage != Denied {
+	b.Until, b.Over = txn.Earliest(b.Until, a.At), true
+	denied := b.Stage == Denied
+	if b.advance(Gone); e.dates(a) && !denied {
 		e.prove(a.At)
-	} else {
-		// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
-		e.loseTouch(Interrupted, b.Until, !e.Rerouted && !e.talking() && (!a.Late || b.Stage != Denied))
+		return
 	}
+	if e.Touch != InTouch && !e.Echoed.Before(e.Back) && !e.Rerouted {
+		e.Echoed = time.Time{} // A stack may keep the dialog until its BYE is answered.
+	}
+	lostAt := b.Until
+	if e.Seen.Before(a.After.To) {
+		lostAt = txn.Earliest(lostAt, a.After.From)
+	}
+	// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
+	e.loseTouch(Interrupted, lostAt, !e.Rerouted && !e.talking() && (!a.Late || !denied))
+}
+
+// Cleared takes the 200 to our BYE.
+func (e *End) Cleared() {
+	b := e.Bill
+	if b == nil || b.Stage != Clearing {
+		return
+	}
+	if e.Touch == InTouch && !e.Rerouted || e.Echoed.Before(b.Until) {
+		e.prove(b.Until)
+	}
+	b.Over = true
 	b.advance(Gone)
 }
 
-// Cleared takes the answer to our BYE, unless that says that there is no such dialog.
-func (e *End) Cleared() {
-	if b := e.Bill; b != nil && b.Stage == Clearing {
-		e.prove(b.Until)
-		b.advance(Gone)
-	}
-}
-
-// Disowned notes, after Leave, that the end knows no such dialog.
+// Disowned notes, after Leave, that the end knows no such dialog, or that a proxy has refused our BYE in its place.
 func (e *End) Disowned() {
-	if b := e.Bill; b != nil && e.Touch == InTouch && !e.Rerouted {
+	b := e.Bill
+	if b == nil {
+		return
+	}
+	if b.Over = true; e.Touch == InTouch && !e.Rerouted {
 		b.advance(Denied)
 	} else {
-		e.Vanished()
+		b.advance(Gone)
 	}
 }
 
@@ -115,6 +135,8 @@ type Inquiry struct {
 	AskAnchor bool
 	// AskEnd says that some request should be in flight to the end.
 	AskEnd bool
+	// TestStack says that OPTIONS should be, although the dialog is over.
+	TestStack bool
 	// Settled says that nothing more can be learnt, and that Close should follow.
 	Settled bool
 }
@@ -126,7 +148,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
-	if txn.Due(b.Due, now) || !wantsAnchor && b.Stage == Gone {
+	if next.TestStack = e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && b.Stage == Gone {
 		return Inquiry{Settled: true}
 	}
 	anchorLate := txn.Due(b.askAt, now)

@@ -4,11 +4,12 @@
 // known to have been in the call. Three things show that an end was there at a given time:
 //
 //   - its anchor had a packet from it;
-//   - it sent a request, or answered one that was made at that time;
+//   - it sent a request, or gave one that was made at that time an answer that only its dialog can give;
 //   - nothing said that it had gone, while something would have. That is its BYE while it is in touch, and its anchor's
 //     report of a stop while its audio flows.
 //
 // The first two are proof. The third is a presumption, which a fault ends as of the moment at which the fault began.
+// A 200 to OPTIONS is less than proof, since some stacks give one for any dialog: see echo.go.
 // The package has no clock and sends nothing: its user reports what happened, and asks what to do.
 package liveness
 
@@ -32,7 +33,7 @@ const (
 // Touch says whether a BYE from the end would reach the call's owner at once.
 type Touch uint8
 
-// An end that is out of touch is back in touch when it sends a request, or answers one made since the last outage.
+// An end that is out of touch is back in touch when it is known to be there, and a request has crossed since the last outage.
 const (
 	InTouch      Touch = iota
 	Interrupted        // A fault has come between the end and the owner.
@@ -40,13 +41,18 @@ const (
 )
 
 // Outage is a time in which a fault kept an end from the call's owner.
-type Outage struct{ From, To time.Time }
+type Outage struct {
+	From time.Time `cbor:"1,keyasint,omitzero"`
+	To   time.Time `cbor:"2,keyasint,omitzero"`
+}
 
 // End is what is known of one end. Its exported fields are stored with the call; a new owner can do without the rest.
 type End struct {
 	// Seen is the time of the last proof that the end was in the call. It never goes back.
 	Seen  time.Time `cbor:"1,keyasint,omitzero"`
 	Touch Touch     `cbor:"2,keyasint,omitempty"`
+	// Echoed is when the last OPTIONS was made that got a 200.
+	Echoed time.Time `cbor:"14,keyasint,omitzero"`
 	// LostAt is when it first fell out of touch. If a fault did that, the end is Presumed to have been there until then.
 	LostAt   time.Time `cbor:"3,keyasint,omitzero"`
 	Presumed bool      `cbor:"4,keyasint,omitempty"`
@@ -79,6 +85,7 @@ type audio struct {
 	expected bool      // The end's description says that it sends.
 	lastAt   time.Time // Of its last packet.
 	reportAt time.Time // The date of the last report.
+	brokeAt  time.Time // Of the last packet before its latest stop, even if the audio is back.
 	unheard  bool      // It has sent audio, and its anchor's new holder has had none.
 }
 
@@ -99,7 +106,9 @@ func (e *End) TakeNews() News {
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that
 // still holds while it is in touch.
-func (e *End) Known() time.Time {
+func (e *End) Known() time.Time { return latest(e.knownWithoutEcho(), e.Echoed) }
+
+func (e *End) knownWithoutEcho() time.Time {
 	known := latest(e.Seen, e.FlowedUntil)
 	if e.Presumed && !e.stoppedBefore(e.LostAt) {
 		known = latest(known, e.LostAt)
@@ -139,9 +148,14 @@ func (e *End) loseTouch(touch Touch, at time.Time, presumed bool) {
 	}
 }
 
-// regainTouch takes a sign, from the given time, that the way from the end to the owner works.
-func (e *End) regainTouch(at time.Time) {
+// showed takes a message, from the given time, that only the end's dialog can have sent.
+func (e *End) showed(at time.Time) {
 	e.prove(at)
+	e.regainTouch(at)
+}
+
+// regainTouch takes a sign, from the given time, that the way works from an end which is taken to be there.
+func (e *End) regainTouch(at time.Time) {
 	if at.Before(e.Back) {
 		return
 	}
@@ -152,7 +166,7 @@ func (e *End) regainTouch(at time.Time) {
 		e.FlowedUntil = time.Time{}
 	}
 	e.Pauses = e.Pauses || e.quiet() && at.After(e.StoppedAt)
-	e.probes.insisting, e.probes.overdueAt = false, time.Time{}
+	e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, false, time.Time{}
 }
 
 // Interrupt notes an outage of the end's signalling, of which the call hears at the given time.
@@ -213,7 +227,14 @@ func (e *End) Report(r media.Report) {
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}
 	if a.lastAt, a.unheard, e.StoppedAt = latest(a.lastAt, last), false, last; r.Flowing() {
 		e.StoppedAt = time.Time{}
+	} else {
+		a.brokeAt = last
 	}
+}
+
+// BrokeOffIn reports whether the end's audio stopped in the given time.
+func (e *End) BrokeOffIn(o Outage) bool {
+	return o.From.Sub(e.audio.brokeAt) < closeEnough && e.audio.brokeAt.Before(o.To)
 }
 
 // Audible reports whether the end's audio has come within AudibleFor.
@@ -224,6 +245,8 @@ type Arrival struct {
 	At time.Time
 	// Late says that the server which took it may have missed earlier copies, or have left it unread.
 	Late bool
+	// After is the outage of that server which makes it Late, if it had one. The call may have heard of no other.
+	After Outage
 	// Stream says that it came over a connection, which may have been backing off for any length of time.
 	Stream bool
 }
@@ -240,7 +263,7 @@ func (e *End) dates(a Arrival) bool {
 func (e *End) Requested(a Arrival) {
 	e.Rerouted = e.Rerouted && a.Late
 	if e.dates(a) && !e.Bill.gone() {
-		e.regainTouch(a.At)
+		e.showed(a.At)
 	}
 }
 

@@ -30,6 +30,7 @@ type probes struct {
 	// The answer to one may come after the next has been made.
 	last, previous question
 	insisting      bool // The next request is a probe that the end must answer.
+	deciding       bool // Such a probe has been made, and the end has given no sign since.
 	overdueAt      time.Time
 	sinceFlowing   bool // One has been made since FlowedUntil was set.
 	restUntil      time.Time
@@ -47,18 +48,27 @@ func (e *End) Asked(seq uint32, now time.Time) {
 	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
 	e.probes.sinceFlowing = true
 	if e.probes.insisting && e.Bill == nil {
-		e.probes.insisting, e.probes.overdueAt = false, now.Add(probePatience)
+		e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, true, now.Add(probePatience)
 	}
 }
 
-// Responded takes a response that comes from within the dialog. The end repeats it for each copy of our request, even
+// Responded takes a response that only the dialog can give. The end repeats it for each copy of our request, even
 // after it has hung up, so it shows only that the end was there when the request was made.
 func (e *End) Responded(seq uint32) {
 	for _, q := range []*question{&e.probes.last, &e.probes.previous} {
 		if q.seq == seq && !q.answered && !q.at.IsZero() && !e.Bill.gone() {
 			q.answered = true
-			e.regainTouch(q.at)
+			e.showed(q.at)
 		}
+	}
+}
+
+// Refused takes any other final response to a re-INVITE. A proxy may have given it for an end that is gone, so it
+// counts as none.
+func (e *End) Refused(now time.Time) {
+	if e.probes.deciding {
+		e.probes.deciding, e.probes.overdueAt = false, time.Time{}
+		e.loseTouch(Unresponsive, now, false)
 	}
 }
 
@@ -76,7 +86,7 @@ func (e *End) NextProbe(sparing bool) time.Time {
 func (e *End) probeDue(sparing bool) time.Time {
 	asked := e.probes.last.at
 	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back) || e.probes.last.answered); {
-	case e.Missing || untried && !e.Flowing && (e.quiet() || !e.audio.expected):
+	case untried && (e.Missing || !e.Flowing && (e.quiet() || !e.audio.expected)):
 		return latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
 		return latest(e.Back, e.Seen).Add(reportGrace)
@@ -136,14 +146,14 @@ func (e *End) Postpone(now time.Time) {
 		e.probes.overdueAt = now.Add(probePatience)
 	}
 	if b := e.Bill; b != nil {
-		b.Due, b.endDue, b.askAt = now.Add(billPatience), time.Time{}, time.Time{}
+		b.Due, b.endDue, b.askAt, b.testDue = now.Add(billPatience), time.Time{}, time.Time{}, time.Time{}
 	}
 }
 
 // Deadline is when Tick or Inquire should next be called; zero for never.
 func (e *End) Deadline() time.Time {
 	if b := e.Bill; b != nil {
-		return txn.Earliest(b.Due, b.endDue, b.askAt)
+		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue)
 	}
 	return e.probes.overdueAt
 }

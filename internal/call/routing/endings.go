@@ -11,5 +11,6 @@ var (
 	Vanished    = Failure{Status: sipgo.StatusTemporarilyUnavailable, Cause: "vanished"}
 	AudioLost   = Failure{Status: sipgo.StatusServiceUnavailable, Cause: "audio_lost"}
 	ServerLost  = Failure{Status: sipgo.StatusServiceUnavailable, Cause: "server_lost"}
+	Overloaded  = Failure{Status: sipgo.StatusServiceUnavailable, Cause: "overloaded"}
 	ByOperator  = Failure{Status: sipgo.StatusGlobalDecline, Cause: "operator"}
 )

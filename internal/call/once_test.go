@@ -1,0 +1,109 @@
+package call_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/sip"
+)
+
+// intercept returns the request that an end makes, of which no copy then reaches the cluster.
+func (w *world) intercept(e *end, act func()) (request call.Received) {
+	send, text := e.Send, ""
+	e.Send = func(flow sip.Flow, data []byte) {
+		if text == "" {
+			text, request = string(data), call.Received{Message: parse(w.t, string(data)), Flow: flow, At: w.now}
+		} else if text != string(data) {
+			send(flow, data)
+		}
+	}
+	act()
+	return request
+}
+
+// statuses returns the final responses that the call gives to a request.
+func (w *world) statuses(request call.Received) (statuses []int) {
+	h := w.calls()[0]
+	effects := h.machine.Step(w.env(), request)
+	for _, m := range effects.Send {
+		if res, ok := parse(w.t, string(m.Data)).(*sipgo.Response); ok && !res.IsProvisional() {
+			statuses = append(statuses, res.StatusCode)
+		}
+	}
+	w.apply([]*hosted{h}, effects)
+	return statuses
+}
+
+func TestDigitsThatAreReplayedToAnHeirArriveOnce(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier, desk := w.carrier("first"), w.phone("100")
+		a, _ := w.connect(carrier, reception, desk)
+		w.wait(6 * time.Second)
+		var digits []call.Received
+		for digit := range 10 {
+			digits = append(digits, w.intercept(carrier, func() {
+				a.Request(sipgo.INFO, "Content-Type: application/dtmf-relay\r\n", fmt.Sprintf("Signal=%d\r\n", digit))
+			}))
+			w.statuses(digits[digit])
+			w.wait(100 * time.Millisecond)
+		}
+		w.crash(gap)
+		w.wait(gap)
+		for _, digit := range digits {
+			expect(w, "the responses to the replay", fmt.Sprint(w.statuses(digit)), "[200]")
+		}
+		w.wait(time.Second)
+		expect(w, "the digits", len(desk.Requests(sipgo.INFO)), len(digits))
+	})
+}
+
+func TestRefusedOfferIsRefusedByAnHeirToo(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.wait(6 * time.Second)
+		w.lose(" INVITE\r\n") // Our re-INVITE stays open.
+		w.move(desk.Flow.Local.Addr())
+		w.wait(400 * time.Millisecond)
+		update := w.intercept(desk, a.Update)
+		expect(w, "the responses", fmt.Sprint(w.statuses(update)), "[491]")
+		w.garble = nil
+		w.crash(gap)
+		w.wait(2 * time.Second)
+		expect(w, "the heir's responses", fmt.Sprint(w.statuses(update)), "[491]")
+	})
+}
+
+func TestReplayedReinviteGetsNoSecondAnswer(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		hold := w.intercept(desk, func() { a.Hold(true) })
+		expect(w, "the responses", fmt.Sprint(w.statuses(hold)), "[200]")
+		w.wait(time.Second)
+		a.Hold(false)
+		w.wait(time.Second)
+		w.crash(gap)
+		w.wait(time.Second)
+		expect(w, "the heir's responses", len(w.statuses(hold)), 0)
+	})
+}
+
+// The copies lay in a frozen server's socket, and the last of them is not yet 32 s old.
+func TestNoCopyOfARequestThatWasGivenUpIsCarriedOut(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, target := w.phone("100"), w.phone("101")
+		_, b := w.connect(w.carrier("first"), reception, desk)
+		refer := w.intercept(desk, func() { b.Transfer("101") })
+		w.wait(40 * time.Second)
+		w.statuses(refer)
+		refer.At = refer.At.Add(31500 * time.Millisecond)
+		w.statuses(refer)
+		w.wait(5 * time.Second)
+		expect(w, "the target's calls", len(target.Calls), 0)
+	})
+}

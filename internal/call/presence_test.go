@@ -1,0 +1,150 @@
+package call_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+)
+
+// answersAll has an end's stack, or a proxy before it, give one status to the methods whatever their dialog.
+func (e *end) answersAll(status int, methods ...sipgo.RequestMethod) {
+	e.OnRequest = func(req *sipgo.Request) (int, string) {
+		if slices.Contains(methods, req.Method) {
+			return status, ""
+		}
+		return 0, ""
+	}
+}
+
+func (w *world) endsAt(a *calltest.Call, want time.Time) {
+	w.t.Helper()
+	near(w, "the end's distance from when it left", w.recordOf(a).EndedAt.Sub(want).Milliseconds(), 0)
+}
+
+func TestProxysRefusalDoesNotShowThatAnEndIsThere(t *testing.T) {
+	for _, status := range []int{401, 403, 405, 407, 480, 486, 500, 501, 503, 603} {
+		for _, outage := range []time.Duration{0, 17 * time.Second} {
+			scripted(t, func(w *world) {
+				carrier := w.carrier("first")
+				a, b := w.connect(w.phone("100"), outside, carrier)
+				w.wait(3 * time.Second)
+				went := w.now
+				b.State = calltest.Down // Its BYE is lost.
+				if carrier.answersAll(status, sipgo.OPTIONS, sipgo.INVITE, sipgo.BYE); outage > 0 {
+					w.suspend(outage)
+				}
+				w.wait(outage + 70*time.Second)
+				expect(w, "that it is not flooded with probes", len(carrier.Got) < 100, true)
+				w.crash(gap)
+				w.wait(5 * time.Second)
+				a.HangUp()
+				w.endsAt(a, went)
+			})
+		}
+	}
+}
+
+func TestSilentEndThatRefusesOptionsIsBilledInFull(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		a, _ := w.connect(w.phone("100"), outside, carrier)
+		carrier.answersAll(405, sipgo.OPTIONS)
+		w.suspend(5 * time.Second)
+		w.wait(100 * time.Second)
+		a.HangUp()
+		w.endsAt(a, w.now)
+	})
+}
+
+// The end leaves unheard, and its stack goes on accepting OPTIONS, or BYE too.
+func TestA200ForAnyDialogDoesNotShowThatAnEndIsThere(t *testing.T) {
+	lenient := []sipgo.RequestMethod{sipgo.OPTIONS, sipgo.BYE}
+	for _, c := range []struct {
+		name            string
+		methods         []sipgo.RequestMethod
+		outage, talksOn time.Duration
+	}{
+		{"in an outage", lenient, 9 * time.Second, 20 * time.Second},
+		{"in an outage in which the other end hangs up too", lenient, 9 * time.Second, 8 * time.Second},
+		{"with no fault", lenient[:1], 0, 50 * time.Second},
+		{"with no fault, until a re-INVITE finds out", lenient, 0, 10 * time.Minute},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				carrier := w.carrier("first")
+				a, b := w.connect(w.phone("100"), outside, carrier)
+				w.wait(3 * time.Second)
+				went := w.now
+				b.State = calltest.Down
+				if carrier.answersAll(200, c.methods...); c.outage > 0 {
+					w.suspend(c.outage)
+				}
+				if w.after(c.talksOn, a.HangUp); c.talksOn < c.outage {
+					w.after(c.outage, func() { w.feed(w.calls()[0], call.HangUp{}) })
+				}
+				w.wait(c.talksOn)
+				w.endsAt(a, went)
+			})
+		})
+	}
+}
+
+func TestOptionsCountIfTheStackTellsDialogsApart(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		w.until(time.Hour, func() bool { return len(carrier.Requests(sipgo.OPTIONS)) == 3 })
+		probed := w.now
+		w.wait(5 * time.Second)
+		b.State = calltest.Down
+		a.HangUp()
+		w.endsAt(a, probed)
+	})
+}
+
+func TestByeAfterItsHoldersAbsenceIsBilledToTheStartOfThat(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		w.wait(5 * time.Second)
+		went := w.now
+		bye := w.intercept(carrier, b.HangUp)
+		w.wait(18 * time.Second)
+		bye.At, bye.Late, bye.After = w.now, true, call.Outage{From: went, To: w.now.Add(-time.Second)}
+		w.feed(w.calls()[0], bye)
+		w.endsAt(a, went)
+	})
+}
+
+func TestSilenceCountsOnlyWithinTheBill(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		desk.Off = true
+		b.Answer()
+		w.wait(100 * time.Millisecond)
+		w.suspend(10 * time.Second)
+		w.wait(10 * time.Second)
+		desk.Off = false
+		w.talks(a, b)
+		w.wait(5 * time.Second)
+		w.suspend(3 * time.Second)
+		w.wait(8 * time.Second)
+		a.State, desk.Off = calltest.Down, true
+		for range 2 {
+			w.suspend(4 * time.Second)
+			w.wait(6 * time.Second)
+		}
+		desk.Off = false
+		near(w, "the silence", w.recordOf(a).SilentMS, 3*time.Second)
+	})
+}

@@ -85,6 +85,8 @@ type Address struct {
 	SettledRev store.Revision `cbor:"8,keyasint,omitempty"`
 	// Refusals counts the holders in a row that have given the address up because they did not serve it.
 	Refusals int `cbor:"9,keyasint,omitempty"`
+	// Giver has handed the address over by way of a hook, and passes its audio on. The holder unsets it once it has drawn the address.
+	Giver ident.Incarnation `cbor:"10,keyasint,omitempty"`
 	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
 	From ident.Incarnation `cbor:"-"`
 	// FenceRev, with From, is the revision of that server's fence.

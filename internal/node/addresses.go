@@ -65,6 +65,10 @@ func (in *incarnation) Unfit() error { return in.mover.Unfit() }
 func (in *incarnation) openMover() (err error) {
 	n := in.node
 	settings := address.Config{Addresses: n.cfg.Addresses, Gate: in.gate, Routers: n.routers, Leash: n.page.Leash, OnRestored: onAddressRestored, Log: n.log}
+	settings.Giving = func(ip netip.Addr) bool { // Its first call follows a Hold, and so the join.
+		stored := n.view.Load().Addresses[ip]
+		return stored.Holder == in.self.Incarnation || stored.Giver == in.self.Incarnation
+	}
 	if settings.Interface != "" {
 		settings.Link, err = address.WatchLink(in.ctx, settings.Interface, func() {
 			n.log.Warn("the interface of the service addresses has been deleted; giving up the lease", "interface", settings.Interface)

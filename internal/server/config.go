@@ -59,6 +59,8 @@ type Config struct {
 	Received func() uint64
 	// Hearing reports whether audio has come from any end in the last second.
 	Hearing func() bool
+	// Silence says for how long no audio has come to a held address, and how many ends stopped at the start of that.
+	Silence func(ip netip.Addr) (length time.Duration, ends int)
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
 	SamplePhones func(n int, done func([]sip.Flow))
 	Resolve      func(host string, done func([]netip.AddrPort))

@@ -110,7 +110,8 @@ func (s *Server) wire(cfg Config) {
 	}
 	s.serving = health.NewServing(health.ServingConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
-		Stored: func() bool { return s.heartbeat.Stored() },
+		Arrived: s.addresses.Arrived, Silence: cfg.Silence,
+		Stored: func() bool { return s.heartbeat.Stored() }, TouchedAt: func() time.Time { return s.reach.TouchedAt() },
 	})
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
@@ -127,7 +128,7 @@ func (s *Server) wire(cfg Config) {
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
 	s.orders = holder.NewOrders(holder.OrdersConfig{
-		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnFarInvite: s.reach.NoteFarEnd,
+		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
 		OnInvite: func(id ident.CallID, flow sip.Flow) {
 			s.reach.NoteInvite(id, flow)
 			s.serving.NoteInvite(flow.Local.Addr())

@@ -20,7 +20,7 @@ const noticeTime = 2800 * time.Millisecond
 // ailments are a node's faults that leave its lease alone, each with the time at which it began. Only stories set them.
 type ailments struct {
 	noAudioTo, noSignallingTo map[*node]time.Duration
-	starvedAt                 time.Duration
+	starvedAt, audioBlockedAt time.Duration
 	drawing                   drawing
 	limping                   bool
 	troubles                  map[trouble.Kind]bool

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/lab/scenario"
@@ -40,8 +41,10 @@ type connection struct {
 	// unacknowledged are the phone's messages, of which the holder has read the first few.
 	unacknowledged [][]byte
 	read           int
-	heardAt        time.Duration
-	arrivesAt      time.Duration // Of the holder's last message, which no later one overtakes.
+	// unanswered are the requests that a holder has read and sent no response to. They move with the connection.
+	unanswered [][]byte
+	heardAt    time.Duration
+	arrivesAt  time.Duration // Of the holder's last message, which no later one overtakes.
 }
 
 func (*stream) Transport() scenario.Transport { return scenario.TCP }
@@ -119,7 +122,11 @@ func (c *connection) flush() {
 		arriving = 1
 	}
 	for ; c.read < arriving; c.read++ {
-		in.receive(c.unacknowledged[c.read], c.flow)
+		data := c.unacknowledged[c.read]
+		if !bytes.HasPrefix(data, []byte("SIP/")) && !bytes.HasPrefix(data, []byte("ACK ")) {
+			c.unanswered = append(c.unanswered, data)
+		}
+		in.receive(data, c.flow)
 	}
 	if answering == in && in != c.packedBy {
 		c.unacknowledged, c.read = nil, 0
@@ -129,6 +136,9 @@ func (c *connection) flush() {
 func (c *connection) deliver(data []byte) {
 	w := c.party.stage.world
 	w.street.trace(c.party, data, "<=", c.flow.Local, c.current != c)
+	if bytes.HasPrefix(data, []byte("SIP/")) {
+		c.unanswered = slices.DeleteFunc(c.unanswered, func(request []byte) bool { return sameTransaction(request, data) })
+	}
 	c.arrivesAt = max(c.arrivesAt, w.now+c.party.rtt/2)
 	w.after(c.arrivesAt-w.now, func() {
 		if c.current != c {

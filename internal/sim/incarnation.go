@@ -96,8 +96,8 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),
 		AskReplacement: func() { in.stalled = true; in.holder.AskReplacement(n.boot()) },
-		Hearing:        in.relay.hearing,
-		SamplePhones:   func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
+		Hearing:        in.relay.hearing, Silence: in.relay.silence,
+		SamplePhones: func(n int, done func([]sip.Flow)) { done(in.registrar.Sample(n)) },
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			in.lookups++
 			registrar.Lookup(book, w.directory(), phone.Tenant, phone.Extension, done)
@@ -218,6 +218,7 @@ func (in *incarnation) Hold(address cluster.Address) {
 	}
 	in.loop.Post(func() { in.registrar.Hold(address) })
 	in.toLamps(func(s *lamps.Service) { s.Hold(address) })
+	in.renewer.later(0, func() { in.repeatUnanswered(address.IP) })
 }
 
 // Confirm implements holder.Service.
@@ -244,6 +245,16 @@ func (in *incarnation) Unfit() error {
 		return errDraw
 	}
 	return nil
+}
+
+// silence is known only where a story has blocked the audio ports.
+func (r *relay) silence(ip netip.Addr) (length time.Duration, ends int) {
+	for at := range r.anchors {
+		if at.Addr() == ip && r.in.node.audioBlockedAt != 0 {
+			length, ends = r.in.world.now-r.in.node.audioBlockedAt, ends+3 // Each stands for a few.
+		}
+	}
+	return length, ends
 }
 
 func (r *relay) hearing() bool {

@@ -42,3 +42,20 @@ func (m mover) Unpack(parcels [][]byte, done func()) {
 	}
 	done()
 }
+
+// repeatUnanswered does what the transport does when it begins to serve the connections that came with an address.
+func (in *incarnation) repeatUnanswered(ip netip.Addr) {
+	for _, s := range in.world.street.streams {
+		if c := s.current; c != nil && c.flow.Local.Addr() == ip && c.packedBy != nil && in.connections[c.flow] == c {
+			for _, request := range slices.Clone(c.unanswered) {
+				in.receive(request, c.flow)
+			}
+		}
+	}
+}
+
+func sameTransaction(a, b []byte) bool {
+	x, xErr := sip.Parse(a)
+	y, yErr := sip.Parse(b)
+	return xErr == nil && yErr == nil && *x.CallID() == *y.CallID() && *x.CSeq() == *y.CSeq()
+}

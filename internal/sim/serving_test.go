@@ -37,7 +37,7 @@ func TestAnHeirThatDoesNotServeAnAddressGivesItUp(t *testing.T) {
 				heir := s.heirOf(a)
 				heir.drawing = fault
 				s.world.faults.strike(Fault{Kind: Crash, For: 20 * time.Second}, s.nodeOf(a))
-				s.talkFor(15*time.Second, 3500*time.Millisecond, a, b)
+				s.talkFor(15*time.Second, 4500*time.Millisecond, a, b)
 				if !heir.troubles[health.Unserved] {
 					s.broken("its troubles are %v", heir.troubles)
 				}
@@ -109,5 +109,90 @@ func TestAnAddressGoesToAServerThatCanDrawIt(t *testing.T) {
 				s.hangUp(b, a)
 			})
 		})
+	}
+}
+
+func TestAServerWhoseAudioPortsAreBlockedGivesItsAddressUp(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		a, b := s.call(s.alice, bob, s.bob)
+		s.pause(2 * steadyAfter)
+		blocked := s.nodeOf(a)
+		blocked.audioBlockedAt = w.now
+		if s.pause(3 * time.Second); s.nodeOf(a) == blocked || !blocked.troubles[health.Unserved] {
+			s.broken("the address is at %s, and the troubles are %v", s.nodeOf(a).name, blocked.troubles)
+		}
+		s.nobodyWasReplaced()
+		s.hangUp(b, a)
+	})
+}
+
+func TestADrainByWayOfAHookLastsUntilTheHeirHasDrawnTheAddress(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		for _, n := range w.nodes[:w.plan.Servers] {
+			n.mode = config.ModeHook
+			w.faults.strike(Fault{Kind: Crash, For: time.Second}, n)
+			s.pause(12 * time.Second)
+		}
+		leaver := w.nodes[0].current
+		for _, n := range w.nodes[1:] {
+			n.drawing = drawHangs
+		}
+		if s.await(5*time.Second, leaver.server.Drain) || len(leaver.held) > 0 {
+			s.broken("the drain is over, or it still holds %v", leaver.held)
+		}
+		for _, n := range w.nodes[1:w.plan.Servers] {
+			n.drawing = drawsWell
+			for _, own := range leaver.node.own {
+				n.current.announce(own.IP)
+			}
+		}
+		if !s.await(time.Second, leaver.server.Drain) {
+			s.broken("the drain goes on")
+		}
+	})
+}
+
+func TestAServerThatIsSetAsideTakesTheWorkOfTheLastOther(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		a, b := s.call(s.alice, bob, s.bob)
+		aside := s.nodeOf(a)
+		w.faults.unhearing = []*node{aside}
+		s.talkFor(6*time.Second, 4*time.Second, a, b)
+		w.faults.unhearing = nil
+		for _, n := range w.nodes[:w.plan.Servers] {
+			if n != aside && !s.await(5*time.Second, n.current.server.Drain) {
+				s.broken("%s does not drain", n.name)
+			}
+		}
+		if s.owner().node != aside || s.nodeOf(a) != aside {
+			s.broken("the call is left on %s", s.owner())
+		}
+		s.hangUp(b, a)
+	})
+}
+
+// Nobody repeats a request on a connection, and its only other copy dies with the last holder.
+func TestARequestThatItsOwnerNeverGotMovesWithItsConnection(t *testing.T) {
+	told := 0
+	for seed := range uint64(6) { // The seed says which phones use TCP.
+		tellIn(t, Plan{Seed: seed, Connected: true, Moving: true}, func(s *stage) {
+			w := s.world
+			a, b := s.call(s.alice, bob, s.bob)
+			if holder := s.nodeOf(b); b.party.stream != nil && holder != s.owner().node {
+				told++
+				s.pause(2 * time.Second)
+				w.faults.block(holder, s.owner().node, 2*time.Second)
+				w.after(20*time.Millisecond, func() { w.faults.strike(Fault{Kind: Drain, For: time.Second}, holder) })
+				w.after(350*time.Millisecond, func() { w.faults.strike(Fault{Kind: Crash, For: time.Second}, holder) })
+				s.hold(b, a, true)
+			}
+			s.hangUp(b, a)
+		})
+	}
+	if told == 0 {
+		t.Error("no callee was on a connection to another server")
 	}
 }

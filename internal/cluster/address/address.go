@@ -29,7 +29,7 @@ type Mover interface {
 	Fault(ip netip.Addr) error
 	// Unfit says why no further address could be drawn here.
 	Unfit() error
-	// Release stops speaking for the address at once. Packets for it are still received for a moment.
+	// Release stops speaking for the address at once. Packets for it are still received until a moment after its heir has drawn it.
 	Release(ip netip.Addr)
 	// Close releases every address, and returns when they are off the machine.
 	Close()
@@ -54,6 +54,8 @@ type Config struct {
 	Leash func(*exec.Cmd)
 	// OnRestored, if set, is called, from any goroutine, when a held address was missing from the interface and has been put back.
 	OnRestored func(ip netip.Addr)
+	// Giving, if set, reports whether a released address has yet to be drawn by its heir. It lingers for as long.
+	Giving func(ip netip.Addr) bool
 	// HookTimeout ends one run of the hook: 10 s, if zero.
 	HookTimeout time.Duration
 	Log         *slog.Logger

@@ -363,3 +363,26 @@ func TestAServerWithoutABGPSessionServesNoAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressIsLetGoOnlyOnceItsHeirHasIt(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l, released := newLAN(t), filepath.Join(t.TempDir(), "release")
+	var drawnAway atomic.Bool
+	mover, err := New(Config{
+		Addresses: config.Addresses{Mode: config.ModeHook, Interface: "near", Hook: []string{"sh", "-c", `touch "$0/$1"`, filepath.Dir(released)}},
+		Link:      l.link, Gate: openGate(), Giving: func(netip.Addr) bool { return !drawnAway.Load() }, Log: slog.Default(),
+	})
+	nettest.Must(t, err)
+	defer mover.Close()
+	hookRan := func() bool { _, err := os.Stat(released); return err == nil }
+	nettest.Must(t, mover.Hold(service, 1))
+	eventually(t, "drawn", func() bool { return mover.Drawn(service) })
+	mover.Release(service)
+	if time.Sleep((lifetime + 1) * time.Second); !l.has(service.String()) || hookRan() {
+		t.Fatalf("on the interface: %t; release has run: %t", l.has(service.String()), hookRan())
+	}
+	drawnAway.Store(true)
+	eventually(t, "let go", func() bool { return !l.has(service.String()) && hookRan() })
+}

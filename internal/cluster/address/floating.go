@@ -37,6 +37,7 @@ type floating struct {
 	gate     Gate
 	log      *slog.Logger
 	restored func(ip netip.Addr)
+	giving   func(ip netip.Addr) bool
 	device   *device // Nil if the addresses are not put on an interface.
 	// attract draws the address's traffic to this machine. It runs until the tenure's ctx ends.
 	attract func(t *tenure)
@@ -75,7 +76,7 @@ func (o *outcome) set(err error) { o.last.Store(&err) }
 func (o *outcome) failure() error { return *cmp.Or(o.last.Load(), new(error)) }
 
 func newFloating(c Config) (*floating, error) {
-	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, unfit: c.Link.Fault, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
+	f := &floating{gate: c.Gate, log: c.Log, restored: c.OnRestored, giving: c.Giving, unfit: c.Link.Fault, tenures: map[netip.Addr]*tenure{}, done: make(chan struct{})}
 	if c.Interface == "" {
 		return f, nil
 	}
@@ -196,17 +197,17 @@ func (f *floating) Close() {
 
 func (f *floating) serve(t *tenure, ip netip.Addr) {
 	var keeping sync.WaitGroup
+	var ours bool
 	if f.device != nil {
-		var ours bool
 		f.retry(t.ctx, "add", ip, &t.adding, func() (err error) { ours, err = f.device.add(ip); return err })
-		keeping.Go(func() { f.keep(t, ip, ours) })
+		keeping.Go(func() { ours = f.keep(t, ip, ours) })
 	}
 	f.attract(t)
 	keeping.Wait()
+	if t.stay.Err() == nil && (f.device == nil || f.gate.Mute(ip) == nil) {
+		f.linger(t, ours)
+	}
 	if f.device != nil {
-		if t.stay.Err() == nil && f.gate.Mute(ip) == nil {
-			clock.Pause(t.stay, linger)
-		}
 		// The address stays guarded if this fails, and the next incarnation clears it.
 		limit, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
@@ -217,12 +218,23 @@ func (f *floating) serve(t *tenure, ip netip.Addr) {
 	}
 }
 
+// linger returns a moment after the heir has drawn the address.
+func (f *floating) linger(t *tenure, renew bool) {
+	for f.giving != nil && f.giving(t.ip) && clock.Pause(t.stay, lookEvery) {
+		if renew && f.gate.Open() {
+			_ = f.device.renew(t.ip) // The next turn tries again.
+		}
+	}
+	clock.Pause(t.stay, linger)
+}
+
 // keep renews the address, unless it is the operator's own, and puts it back when something else has removed it.
-func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) {
+// It returns whether the address is this package's.
+func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) bool {
 	for {
 		select {
 		case <-t.ctx.Done():
-			return
+			return ours
 		case <-t.removed:
 			if !f.gate.Open() { // The warden removes the addresses of an incarnation that has ended.
 				continue

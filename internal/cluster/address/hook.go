@@ -81,8 +81,14 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 	return err
 }
 
-// release is tried once: the next holder's hook is what moves the address.
-func (h hook) release(ip netip.Addr, _ ident.Epoch) {
+// release is tried once: the next holder's hook is what moves the address. One that is back already must stay.
+func (h hook) release(ip netip.Addr, epoch ident.Epoch) {
+	h.mu.Lock()
+	back := h.tenures[ip].epoch != epoch && !h.stopped
+	h.mu.Unlock()
+	if back {
+		return
+	}
 	if err := h.run(context.Background(), "release", ip, nil); err != nil {
 		h.failed("release", ip, err)
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"stayline/internal/media"
@@ -45,12 +46,17 @@ func (r *Relay) sweep() {
 			continue
 		}
 		r.endYield(ip)
-		if r.now()-t.since > lingerTime {
+		if r.now()-t.since > lingerTime && !r.gives(ip) {
 			r.engine.Forget(ip)
 			delete(r.tenures, ip)
 			r.publishRoutes()
 		}
 	}
+}
+
+// gives reports whether the heir of a released address has yet to draw it away.
+func (r *Relay) gives(ip netip.Addr) bool {
+	return r.view.Addresses[ip].Giver == r.config.Incarnation && !r.tenures[ip].held
 }
 
 func (r *Relay) expire(a *anchor) {
@@ -59,7 +65,7 @@ func (r *Relay) expire(a *anchor) {
 	switch now := r.now(); {
 	case r.anchors.Get(a.at) != a:
 	case a.state != installed:
-		if now > a.expires {
+		if now > a.expires && (a.state != released || !r.gives(a.at.Addr())) {
 			r.discard(a)
 		}
 	case !r.view.Fenced(a.spec.Owner):

@@ -28,7 +28,12 @@ func (r *Relay) Ask(at netip.AddrPort) {
 
 func (r *Relay) report(a *anchor) {
 	date := clock.Now() // First, so that a freeze in between cannot date the last packet too late.
-	if report, due := a.takeReport(r.now(), date); due && r.config.OnReport != nil {
+	report, due := a.takeReport(r.now(), date)
+	if !due || r.config.OnReport == nil {
+		return
+	}
+	// The packets of an address that has left go to its heir, so their absence here says nothing of the end.
+	if p := r.routes.Load().place(a.at.Addr()); p == nil || p.released == 0 || report.Flowing() {
 		r.config.OnReport(report)
 	}
 }

@@ -28,6 +28,7 @@ import (
 	"stayline/internal/records"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/store"
 )
 
 func (h *harness) text(client *api.Client, method, target, body string) (string, error) {
@@ -290,6 +291,13 @@ func TestDrainWaitsUntilNothingIsHeld(t *testing.T) {
 		{"GET /readyz", "", 503, "draining"}, {"POST /v1/nodes/s9/drain", "", 404, "s9"},
 		{"POST /v1/nodes/s2/drain", "", 200, `"addresses":2`}, {"POST /v1/nodes/s3/drain", "", 409, "last server"},
 	})
+}
+
+func TestDrainFailsForAServerThatCannotBeTold(t *testing.T) {
+	h := newHarness(t)
+	first := h.nodes[0]
+	h.write(holding(first.address, first, h.nodes[1]), store.Op{Key: first.Key(), Delete: true})
+	h.expect(h.client.At(h.nodes[1].admin()), "!", []exchange{{"POST /v1/nodes/s1/drain", "", 409, "cannot be reached"}})
 }
 
 func TestTheClientPassesOverDeadAndFrozenNodes(t *testing.T) {

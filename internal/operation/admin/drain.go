@@ -32,6 +32,15 @@ func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err
 		return left, refuse(http.StatusNotFound, "no node is called %q; `stayline status` lists them", name)
 	}
 	left.Addresses = len(nodes[index].Addresses)
+	server, live := liveServer(view, name)
+	for _, address := range view.Addresses {
+		switch {
+		case !live && address.Home == name:
+			return left, refuse(http.StatusConflict, "%s is down or cannot be reached, so it cannot be told to drain, and takes work again when it returns; stop it, or drain it then", name)
+		case live && address.Giver == server.Incarnation && address.Holder != address.Giver:
+			left.Addresses++
+		}
+	}
 	census, err := ledger.Get(ctx, s.Ledger, &ledger.Count{})
 	for _, server := range view.Servers {
 		if server.Name == name {

@@ -53,8 +53,10 @@ func (d *Drain) Begin() bool {
 		d.Root.Write(cluster.Update(self))
 		return false
 	}
-	holds := slices.ContainsFunc(d.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == d.Self })
-	return d.alone() || !holds && d.calls.Empty()
+	holds := slices.ContainsFunc(d.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == d.Self || a.Giver == d.Self })
+	// A server that is only set aside takes work again when it finds no other left.
+	awaitsOne := slices.ContainsFunc(d.View.SortedServers(), func(s cluster.Server) bool { return s.Aside && !s.Fenced && !s.Unfit })
+	return d.alone() && !awaitsOne || !holds && d.calls.Empty()
 }
 
 // alone reports whether every live server is draining or unfit.
@@ -74,8 +76,10 @@ func (d *Drain) Step() {
 	}
 	if !d.calls.Empty() || d.emptySince.IsZero() {
 		d.calls.HandOver(batch)
-		d.emptySince = d.Now()
-		return
+		// The calls of a server that is cut off are silent until its addresses have gone, so those wait for nothing.
+		if d.emptySince = d.Now(); !d.View.Servers[d.Self].Aside {
+			return
+		}
 	}
 	d.addresses.MoveOne(func(address cluster.Address) ident.Incarnation { return d.Plan.Holder(address.IP) }, func(ip netip.Addr) bool {
 		return d.addresses.Lull(ip) && (!d.View.Leaving(ip) || d.Now().Sub(d.emptySince) > leaveTime)

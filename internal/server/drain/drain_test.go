@@ -52,3 +52,12 @@ func TestTheLastServerKeepsItsCalls(t *testing.T) {
 		t.Errorf("it has %d calls, or waits for an heir", l.calls)
 	}
 }
+
+func TestTheAddressesOfAServerThatIsCutOffWaitForNoCall(t *testing.T) {
+	l := &load{calls: 100 * batch}
+	d := draining(2, l)
+	d.View.Servers[1] = cluster.Server{Incarnation: 1, Draining: true, Aside: true}
+	if d.Step(); l.moves != 1 {
+		t.Errorf("%d addresses have moved", l.moves)
+	}
+}

@@ -103,6 +103,14 @@ func NewReach(cfg ReachConfig) *Reach {
 // DoubtedAt returns when the server was last in doubt that it reaches the ends.
 func (r *Reach) DoubtedAt() time.Time { return r.doubtedAt }
 
+// TouchedAt returns when an end last answered, or zero.
+func (r *Reach) TouchedAt() time.Time {
+	if !r.tested {
+		return time.Time{}
+	}
+	return r.touchedAt
+}
+
 // NoteInvite is called for each INVITE that is sent or admitted on one of the server's addresses.
 func (r *Reach) NoteInvite(id ident.CallID, flow sip.Flow) {
 	r.addTarget(flow, maxTargets)

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stayline/internal/base/trouble"
@@ -89,7 +90,8 @@ func (r *Reach) replace() {
 	}
 }
 
-// stayAside ends the drain for which another server has marked this one, once it has lasted long enough.
+// stayAside ends the drain for which another server has marked this one, once it has lasted long enough or no
+// other server takes work.
 func (r *Reach) stayAside() {
 	self := r.View.Servers[r.Self]
 	if !self.Aside {
@@ -101,7 +103,8 @@ func (r *Reach) stayAside() {
 		r.asideFor = min(max(2*r.asideFor, firstAside), lastAside)
 		r.asideUntil = r.Now().Add(r.asideFor)
 	}
-	if r.Now().After(r.asideUntil) {
+	better := slices.ContainsFunc(r.View.SortedServers(), func(other cluster.Server) bool { return !other.Fenced && !other.Draining && !other.Unfit })
+	if r.Now().After(r.asideUntil) || !better {
 		self.Draining, self.Aside = false, false
 		r.Root.Write(cluster.Update(self))
 	}

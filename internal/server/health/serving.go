@@ -21,11 +21,13 @@ const (
 	// A fault is published after unfitAfter and acted on after giveUpAfter. So one that all servers share moves nothing.
 	unfitAfter, giveUpAfter = 500 * time.Millisecond, time.Second
 	// drawTime is how long an address whose calls are silent may take to be drawn, unless it has taken as long before.
-	drawTime = 2500 * time.Millisecond
+	drawTime = 3500 * time.Millisecond
 	// An address that was inherited within proofSpan, and has been drawn for answerTime, must have had a message if it has
 	// sent INVITEs for as long. The ends may be what has gone, so only silentTries servers in a row give it up for that.
 	proofSpan, answerTime = 15 * time.Second, 1500 * time.Millisecond
 	silentTries           = 2
+	// The audio ports are taken for blocked when deafEnds have stopped together, and no other has been heard for deafTime.
+	deafEnds, deafTime = 3, 1500 * time.Millisecond
 	// A server that has given an address up asks for work again after firstRest, and four times as late each further
 	// time within forgiveAfter. Nothing shows that a hook is mended, so for the first quarter of that it stays unfit.
 	firstRest, lastRest, forgiveAfter = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
@@ -34,6 +36,7 @@ const (
 var (
 	errSlow   = errors.New("the network was not told in time to deliver it here")
 	errSilent = errors.New("nothing arrives at it, though it has been announced")
+	errDeaf   = errors.New("the audio of all its ends has stopped, though SIP gets through; check that the firewall passes the audio ports")
 )
 
 // Service is what serves the addresses.
@@ -54,6 +57,12 @@ type ServingConfig struct {
 	Service   Service
 	// Stored reports whether the store has taken a write of this incarnation.
 	Stored func() bool
+	// Silence says for how long no audio has come to a held address, and how many ends stopped at the start of that.
+	Silence func(ip netip.Addr) (length time.Duration, ends int)
+	// TouchedAt returns when an end last answered this server.
+	TouchedAt func() time.Time
+	// Arrived tells an address's giver that it has been drawn.
+	Arrived func(cluster.Address)
 	// GiveUp passes a held address to another server.
 	GiveUp func(ip netip.Addr, heir ident.Incarnation)
 	Raise  func(trouble.Kind, string)
@@ -78,6 +87,9 @@ type tenure struct {
 	invitedAt, drawnInvite time.Time // The first INVITE from it, and the first since it was drawn.
 	heard                  bool
 	failedAt               time.Time
+	// noted is the last failure that an order met, or that a look at its audio found.
+	noted               error
+	notedAt, listenedAt time.Time
 }
 
 // NewServing returns a Serving that does nothing until Check.
@@ -101,6 +113,12 @@ func (s *Serving) NoteInvite(ip netip.Addr) {
 
 // NoteMessage is called for each message that arrives at an address.
 func (s *Serving) NoteMessage(ip netip.Addr) { s.tenureOf(ip).heard = true }
+
+// NoteFailure says that an anchor on the address could not be opened. That is tried again more often than unfitAfter.
+func (s *Serving) NoteFailure(ip netip.Addr, err error) {
+	t := s.tenureOf(ip)
+	t.noted, t.notedAt = err, s.Now()
+}
 
 // Unproven reports whether an inherited address waits for its first message, so that its ends are worth asking again.
 func (s *Serving) Unproven(ip netip.Addr) bool {
@@ -146,9 +164,15 @@ func (s *Serving) check(address cluster.Address) error {
 		return nil
 	}
 	t, fault := s.tenureOf(address.IP), s.Service.Mend(address.IP)
+	if s.listen(address, t); fault == nil && s.Now().Sub(t.notedAt) < unfitAfter {
+		fault = t.noted
+	}
 	if t.failedAt = cmp.Or(t.failedAt, s.Now()); fault == nil {
 		t.failedAt = time.Time{}
 		if fault = s.overdue(address, t); fault == nil {
+			if address.Giver != 0 && !t.drawnAt.IsZero() {
+				s.Arrived(address)
+			}
 			return nil
 		}
 	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
@@ -162,6 +186,22 @@ func (s *Serving) check(address cluster.Address) error {
 	return fault
 }
 
+// listen finds a firewall that passes SIP and no audio. Where SIP has stopped too, Reach judges.
+func (s *Serving) listen(address cluster.Address, t *tenure) {
+	if t.drawnAt.IsZero() || s.Now().Sub(t.listenedAt) < unfitAfter/2 {
+		return
+	}
+	t.listenedAt = s.Now()
+	length, ends := s.Silence(address.IP)
+	switch length = min(length, s.Now().Sub(t.drawnAt)); {
+	case ends < deafEnds || length < deafTime || s.Now().Sub(s.TouchedAt()) > min(length-unfitAfter, 2*probeRest):
+	case address.Refusals < silentTries && !address.Fixed:
+		s.NoteFailure(address.IP, errDeaf)
+	default:
+		s.Raise(Unserved, fmt.Sprintf("%s is not served: %v", address.IP, errDeaf))
+	}
+}
+
 // overdue finds the faults that no step reports.
 func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 	if t.drawnAt.IsZero() && s.Service.Drawn(address.IP) {
@@ -170,8 +210,9 @@ func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 	}
 	switch {
 	case t.drawnAt.IsZero():
-		// Every hook may be as slow, so the next server waits for its own. So does one whose last holder lives.
-		if !address.Planned && address.Epoch > 1 && s.Now().Sub(t.since) > max(drawTime, 2*s.slowestDraw) {
+		// Every hook may be as slow, so the next server waits for its own. So does one whose giver passes the audio on.
+		orphaned := !address.Planned && address.Epoch > 1 || address.Giver != 0 && !s.View.Live(address.Giver)
+		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(drawTime, 2*s.slowestDraw) {
 			return errSlow
 		}
 	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && address.Refusals < silentTries:

@@ -3,12 +3,14 @@
 package holder
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -102,9 +104,19 @@ func (a *Addresses) Claim() {
 			// Either the write that gave it away is on its way, or its heir died first.
 			a.pass(address, a.Plan.Holder(address.IP), true)
 		case address.From != 0:
-			a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
+			a.rewrite(address)
 		}
 	}
+}
+
+// Arrived tells the giver of a held address that the network now delivers it here.
+func (a *Addresses) Arrived(address cluster.Address) {
+	address.Giver = 0
+	a.rewrite(address)
+}
+
+func (a *Addresses) rewrite(address cluster.Address) {
+	a.Root.Write(store.Txn{If: []store.Cond{{Key: address.Key(), Rev: address.Rev}}, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
 }
 
 // inherit writes this server in for a holder that is quiet, and whose fence named no heir that is left.
@@ -140,6 +152,12 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	if address.Refusals++; !planned || !a.refused[address.IP] {
 		address.Refusals = 0
 	}
+	switch {
+	case address.Fixed || heir.Mode != config.ModeHook:
+		address.Giver = 0
+	case planned && to != a.Self:
+		address.Giver = cmp.Or(address.Giver, a.Self) // If there is one, the network never left it.
+	}
 	address.Holder, address.Planned = to, planned
 	address.Epoch = max(address.Epoch, a.given[address.IP]) + 1
 	a.Root.Write(store.Txn{If: conditions, Then: []store.Op{{Key: address.Key(), Value: codec.Encode(address)}}, Urgent: true})
@@ -170,7 +188,7 @@ func (a *Addresses) Hold() {
 		if !a.Holds(address.IP) {
 			a.hold(address)
 		}
-		if held := a.held[address.IP]; !held.confirmed && address.From == 0 {
+		if held := a.held[address.IP]; !held.confirmed && address.From == 0 && address.Giver == 0 {
 			held.confirmed = true
 			a.held[address.IP] = held
 			a.Service.Confirm(address)

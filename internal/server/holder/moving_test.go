@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
 	"stayline/internal/sip"
 	"stayline/internal/store"
 )
@@ -107,5 +108,20 @@ func TestOnlyAServerThatReachesItsPhonesWaitsForThoseThatRing(t *testing.T) {
 		if m.Lull(m.ip) != cutOff {
 			t.Errorf("cut off: %t, and the address may move: %t", cutOff, !cutOff)
 		}
+	}
+}
+
+// fullRelay has no socket left.
+type fullRelay struct{ media.Relay }
+
+func (fullRelay) Install(media.Spec) error { return media.ErrFull }
+
+func TestAnAnchorThatFindsNoSocketIsAskedForAgain(t *testing.T) {
+	m := newMover(1)
+	var refused, noted bool
+	m.orders.Relay, m.orders.OnFull = fullRelay{}, func(netip.Addr, error) { noted = true }
+	m.orders.Tell = func(ident.Incarnation, peer.ToOwner) { refused = true }
+	if m.orders.Submit(peer.ToHolder{Owner: leaver, IP: m.ip, Install: &media.Spec{}, Ticket: 1}); refused || !noted {
+		t.Errorf("its owner was told that the anchor is lost: %t; the fault was noted: %t", refused, noted)
 	}
 }

@@ -36,6 +36,8 @@ type OrdersConfig struct {
 	Tell func(owner ident.Incarnation, message peer.ToOwner)
 	// OnInvite is called for each INVITE that is sent.
 	OnInvite func(id ident.CallID, flow sip.Flow)
+	// OnFull is called when an anchor cannot be opened for want of sockets.
+	OnFull func(ip netip.Addr, err error)
 	// OnFarInvite is called for each INVITE of this server's calls that is passed to the holder of a fixed address in a drain.
 	OnFarInvite func(flow sip.Flow)
 }
@@ -135,7 +137,9 @@ func (o *Orders) obey(order peer.ToHolder) {
 		o.Relay.Ask(*order.Ask)
 	case order.Install != nil:
 		err := o.Relay.Install(*order.Install)
-		if order.Ticket != 0 && !errors.Is(err, media.ErrStale) {
+		if errors.Is(err, media.ErrFull) { // The owner asks again, and the end keeps its anchor.
+			o.OnFull(order.IP, err)
+		} else if order.Ticket != 0 && !errors.Is(err, media.ErrStale) {
 			o.answer(order, order.Install.Anchor, err)
 		}
 	case order.Allocate != nil:

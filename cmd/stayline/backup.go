@@ -23,7 +23,7 @@ func init() {
 			cmd.PrintErrln("checking", args[0])
 			summary, err := backup.Restore(cmd.Context(), client, args[0], recordsOnly, recordProgress(cmd))
 			return printSummary(cmd, "restored", summary, err)
-		}).Flags().BoolVar(&recordsOnly, "records-only", false, "add only the call records that are missing, to any cluster")
+		}).Flags().BoolVar(&recordsOnly, "records-only", false, "add only the call records that are missing, to any cluster; FILE may be a stopped member's records.db")
 }
 
 func recordProgress(cmd *cobra.Command) func(int) {
@@ -31,7 +31,11 @@ func recordProgress(cmd *cobra.Command) func(int) {
 }
 
 func printSummary(cmd *cobra.Command, verb string, summary backup.Summary, err error) error {
-	if err == nil {
+	switch {
+	case err != nil:
+	case summary.CompleteUntil.IsZero(): // An archive does not say.
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d records\n", verb, summary.Records)
+	default:
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %d tenants and %d records, complete for calls that ended before %s\n",
 			verb, summary.Tenants, summary.Records, summary.CompleteUntil.Format(time.RFC3339))
 	}

@@ -15,6 +15,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/setup"
+	"stayline/internal/records/archive"
 	"stayline/internal/store/member"
 )
 
@@ -38,18 +39,27 @@ func init() {
 			if asJSON {
 				return printLines(cmd.OutOrStdout(), each(page.Items))
 			}
-			return printTable(cmd.OutOrStdout(), "NAME ENDPOINT ROLE", each(page.Items), func(m api.Member) []any { return []any{m.Name, m.Endpoint, m.Role} })
+			return printTable(cmd.OutOrStdout(), "NAME ENDPOINT ROLE", each(page.Items), func(m api.Member) []any { return []any{m.Name, m.Endpoint, standing(m)} })
 		}).Flags().BoolVar(&asJSON, "json", false, "print one JSON object a line")
 
-	memberCommand(members, "add NAME", "Wait until a node started with `member: true` votes, even if it was once removed", http.MethodPut,
-		func(role member.Role) bool { return role == member.Leader || role == member.Follower })
+	memberCommand(members, "add NAME", "Wait until a node started with `member: true` votes and holds the call records, even if it was once removed", http.MethodPut,
+		func(m api.Member) bool {
+			return m.LacksRecords == "" && (member.Role(m.Role) == member.Leader || member.Role(m.Role) == member.Follower)
+		})
 	memberCommand(members, "remove NAME", "Remove a member, dead or alive, once the others hold its call records", http.MethodDelete,
-		func(role member.Role) bool { return role == "" })
-	members.AddCommand(forceCommand())
+		func(m api.Member) bool { return m.Role == "" })
+	members.AddCommand(forceCommand(), giveUpCommand())
+}
+
+func standing(m api.Member) string {
+	if m.LacksRecords != "" {
+		return fmt.Sprintf("%s (lacks call records: %s)", m.Role, m.LacksRecords)
+	}
+	return m.Role
 }
 
 // memberCommand starts a change, and waits until the member has the role that ends it.
-func memberCommand(parent *cobra.Command, use, short, method string, done func(member.Role) bool) {
+func memberCommand(parent *cobra.Command, use, short, method string, done func(api.Member) bool) {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1)}
 	timeout := cmd.Flags().Duration("timeout", memberChange, "how long to wait; the change goes on regardless")
 	clusterCommand(parent, cmd, func(cmd *cobra.Command, client *api.Client, args []string) error {
@@ -61,11 +71,11 @@ func memberCommand(parent *cobra.Command, use, short, method string, done func(m
 		}
 		var shown string
 		for {
-			role, err := memberRole(ctx, client, name)
-			now := fmt.Sprintf("%s is %s", name, cmp.Or(role, "not a member"))
+			found, err := findMember(ctx, client, name)
+			now := fmt.Sprintf("%s is %s", name, cmp.Or(standing(found), "not a member"))
 			switch {
-			case err == nil && done(role):
-				if role == "" {
+			case err == nil && done(found):
+				if found.Role == "" {
 					now = name + " is removed"
 				}
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), now)
@@ -81,24 +91,47 @@ func memberCommand(parent *cobra.Command, use, short, method string, done func(m
 	})
 }
 
-func memberRole(ctx context.Context, client *api.Client, name string) (member.Role, error) {
+func findMember(ctx context.Context, client *api.Client, name string) (api.Member, error) {
 	page, err := api.Fetch[api.Page[api.Member]](ctx, client, api.Request{Path: membersPath})
 	for _, m := range page.Items {
 		if string(m.Name) == name {
-			return member.Role(m.Role), nil
+			return m, nil
 		}
 	}
-	return "", err
+	return api.Member{}, err
 }
 
 func forceCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "force", Short: "Make this machine's member the only one, when the others are lost for good", Args: cobra.NoArgs,
+		Use: "force", Short: "Make this machine's member the only one, when the others are lost for good",
 		Long: "Make this machine's member the only one, when it waits for others that are lost for good.\n" +
 			"Stop every other node first. Writes that this member does not hold are lost.",
 	}
+	return lossCommand(cmd, "writes that only the other members held will be lost; stop every other node, then add --accept-loss",
+		"becomes the only member if it finds no leader when it next runs; start it, and then the other nodes",
+		func(dataDir string) error {
+			if err := archive.AcceptLoss(dataDir); err != nil {
+				return err
+			}
+			return member.Force(dataDir)
+		})
+}
+
+func giveUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "give-up-records", Short: "Let this machine's member go on without the call records that no member holds",
+		Long: "Let this machine's member go on without the call records that no member which answers holds.\n" +
+			"A damaged archive is set aside. Add what it or a backup has with `stayline restore --records-only`.",
+	}
+	return lossCommand(cmd, "call records that no running member holds will not be listed; start every member that may have them, then add --accept-loss",
+		"goes on without the call records that no member holds; `stayline status` shows when it has", archive.AcceptLoss)
+}
+
+// lossCommand leaves an order, which may lose data, in the data directory of this machine's member.
+func lossCommand(cmd *cobra.Command, warning, outcome string, order func(dataDir string) error) *cobra.Command {
 	path := cmd.Flags().String("config", setup.InstalledConfig, "the member's configuration")
-	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that writes which only other members held may be lost")
+	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that what only other members held may be lost")
+	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		node, err := config.Load(*path)
 		switch {
@@ -107,12 +140,12 @@ func forceCommand() *cobra.Command {
 		case !node.Member:
 			return badInput(fmt.Errorf("%s is not a member", node.Name))
 		case !*accepted:
-			return badInput(errors.New("writes that only the other members held will be lost; stop every other node, then add --accept-loss"))
+			return badInput(errors.New(warning))
 		}
-		if err := member.Force(node.DataDir); err != nil {
+		if err := order(node.DataDir); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s becomes the only member if it finds no leader when it next runs; start it, and then the other nodes\n", node.Name)
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), node.Name, outcome)
 		return err
 	}
 	return cmd

@@ -26,7 +26,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	local := voter.NewState(state)
 	records, err := archive.Start(ctx, archive.Config{
 		Store: n.store, Ledger: n.ledger, State: state, Local: local,
-		DataDir: n.cfg.DataDir, Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
+		DataDir: n.cfg.DataDir, Cluster: n.secret.ClusterID(), Retention: n.cfg.Records.Retention(), Sinks: sinks, KnowsDate: n.time.Agreed, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
@@ -42,6 +42,7 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		records.Close()
 		return nil, err
 	}
+	n.archive = records
 	n.member.Store(voter)
 	group.Go(func() error {
 		opening.Run(ctx, n.store, n.ledger, n.log)

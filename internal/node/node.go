@@ -43,6 +43,7 @@ type node struct {
 	store        *etcd.Client
 	ledger       *replicaclient.Client
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
+	archive      *archive.Archive              // Likewise.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
 	time         *agree.Keeper
@@ -131,7 +132,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		Records: archive.NewReader(n.store, n.ledger), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
 	}
 	if voter := n.member.Load(); voter != nil {
-		api.Waiting = voter.Waiting
+		api.Waiting, api.LacksRecords = voter.Waiting, n.archive.Lacks
 	}
 	if n.cfg.Server {
 		api.Local, api.Lease = n, n.page.Lease

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 )
 
@@ -49,7 +48,7 @@ func Unpack(bodies [][]byte) ([]Record, error) {
 	all := make([]Record, len(bodies))
 	for i, body := range bodies {
 		var err error
-		if all[i], err = codec.Decode[Record](body); err != nil {
+		if all[i], err = Decode(body); err != nil {
 			return nil, fmt.Errorf("a stored call record: %w", err)
 		}
 	}

@@ -3,6 +3,7 @@ package records
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,10 @@ import (
 // maxRecordBytes bounds a record from outside.
 const maxRecordBytes = 4 << 20
 
-// Record is one call, answered or not.
+// latest is the last time that JSON can hold in every time zone, with a wide margin.
+var latest = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Record is one call, answered or not. The CBOR field 99 is the archive's checksum.
 type Record struct {
 	ID         ident.CallID `json:"id" cbor:"1,keyasint"`
 	SIPCallID  string       `json:"sip_call_id" cbor:"2,keyasint"`
@@ -83,8 +87,39 @@ func (r *Record) Check() error {
 		return errors.New("its id is not 24 hexadecimal digits")
 	case r.StartedAt.IsZero() || r.EndedAt.IsZero():
 		return errors.New("it lacks started_at or ended_at")
+	case slices.ContainsFunc(r.times(), func(t *time.Time) bool { return t.After(latest) }):
+		return errors.New("it has a time after the year 9998")
 	case len(codec.Encode(r)) > maxRecordBytes:
 		return errors.New("it is larger than 4 MiB")
 	}
 	return nil
+}
+
+func (r *Record) times() []*time.Time {
+	all := []*time.Time{&r.StartedAt, &r.EndedAt}
+	if r.AnsweredAt != nil {
+		all = append(all, r.AnsweredAt)
+	}
+	for i := range r.Owners {
+		all = append(all, &r.Owners[i].Since)
+	}
+	for i := range r.Transfers {
+		all = append(all, &r.Transfers[i].At)
+	}
+	for i := range r.Reached {
+		all = append(all, &r.Reached[i].At)
+	}
+	return all
+}
+
+// Decode reads a stored record for output. Earlier releases took in times that JSON cannot hold, and one such record
+// would stop every listing and delivery.
+func Decode(body []byte) (Record, error) {
+	r, err := codec.Decode[Record](body)
+	for _, t := range r.times() {
+		if t.After(latest) {
+			*t = latest
+		}
+	}
+	return r, err
 }

@@ -28,6 +28,9 @@ func (s Secret) Founding() Secret {
 	return Secret{key: s.founding}
 }
 
+// ClusterID tells clusters apart. It outlasts changes of the secret, and gives nothing away.
+func (s Secret) ClusterID() string { return hex.EncodeToString(s.Founding().Derive("cluster id")[:8]) }
+
 // Fingerprint names the secret in use without giving it away.
 func (s Secret) Fingerprint() string { return hex.EncodeToString(s.Derive("fingerprint")[:6]) }
 

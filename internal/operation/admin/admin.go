@@ -51,8 +51,10 @@ type Config struct {
 	// Leader names the store's leader, or nobody.
 	Leader func(context.Context) ident.NodeName
 	// Waiting, if set, says why the node's member does not vote; "" while it does.
-	Waiting  func() string
-	Troubles *trouble.Board
+	Waiting func() string
+	// LacksRecords, if set, says why the node's member does not hold every call record; "" while it does.
+	LacksRecords func() string
+	Troubles     *trouble.Board
 	// Local is nil on a node that is not a server.
 	Local Local
 	// Lease, if set, gives the length of lease that the server asks for now.
@@ -87,7 +89,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	others := &peers{Store: cfg.Store, View: cfg.View, nodes: nodes}
 	s.self = &selfAPI{
 		Node: cfg.Node, Secret: cfg.Secret, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning,
-		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, Local: cfg.Local, Lease: cfg.Lease, startedAt: clock.Now(),
+		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, LacksRecords: cfg.LacksRecords, Local: cfg.Local, Lease: cfg.Lease, startedAt: clock.Now(),
 	}
 	s.status = &statusAPI{
 		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader,

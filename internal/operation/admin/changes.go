@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
@@ -138,14 +140,26 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 	return changed, nil
 }
 
-func (s *provisioningAPI) export(complete bool) func(context.Context, *none) (directory.File, error) {
-	return func(ctx context.Context, _ *none) (directory.File, error) {
-		snapshot, err := s.latest(ctx)
-		if err != nil {
-			return directory.File{}, err
-		}
-		return snapshot.Export(complete), nil
+func (s *provisioningAPI) export(ctx context.Context, _ *none) (directory.File, error) {
+	snapshot, err := s.latest(ctx)
+	if err != nil {
+		return directory.File{}, err
 	}
+	return snapshot.Export(false), nil
+}
+
+// exportComplete is a stream, since the music may be more than the node could hold a second time.
+func (s *provisioningAPI) exportComplete(ctx context.Context, _ *none) (*huma.StreamResponse, error) {
+	snapshot, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(call huma.Context) {
+		call.SetHeader("Content-Type", "application/json")
+		if snapshot.WriteComplete(call.BodyWriter()) != nil {
+			panic(http.ErrAbortHandler) // The client has gone.
+		}
+	}}, nil
 }
 
 func (s *provisioningAPI) latest(ctx context.Context) (*directory.Snapshot, error) {

@@ -35,6 +35,7 @@ type selfAPI struct {
 	Capture      *capture.Recorder
 	Troubles     *trouble.Board
 	Waiting      func() string
+	LacksRecords func() string
 	Local        Local
 	Lease        func() time.Duration
 	startedAt    time.Time
@@ -61,8 +62,11 @@ func (s *selfAPI) ready(ctx context.Context, _ *none) (none, error) {
 		}
 	}
 	// Whoever restarts nodes in turn goes on when this one is ready, and the next stop must leave a majority.
-	if s.waiting() != "" {
+	if reasonOf(s.Waiting) != "" {
 		return none{}, refuse(http.StatusServiceUnavailable, "the member does not vote; `stayline status` says why")
+	}
+	if reasonOf(s.LacksRecords) != "" {
+		return none{}, refuse(http.StatusServiceUnavailable, "the member does not hold every call record; `stayline status` says why")
 	}
 	return s.health(ctx, &healthInput{Store: true})
 }
@@ -75,11 +79,12 @@ func (s *selfAPI) lease() time.Duration {
 	return max(s.Node.Lease, s.Lease())
 }
 
-func (s *selfAPI) waiting() string {
-	if s.Waiting == nil {
+// reasonOf asks the node's member, if it has one.
+func reasonOf(ask func() string) string {
+	if ask == nil {
 		return ""
 	}
-	return s.Waiting()
+	return ask()
 }
 
 func liveServer(view *cluster.View, name ident.NodeName) (cluster.Server, bool) {
@@ -106,6 +111,7 @@ func (s *selfAPI) self(ctx context.Context, in *selfInput) (api.Self, error) {
 	return api.Self{
 		Build: version.String(), OpenFiles: files.Cur, Secrets: secrets,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
-		LeaseMS: s.lease().Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Waiting: s.waiting(), Troubles: s.troubles(),
+		LeaseMS: s.lease().Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Troubles: s.troubles(),
+		Waiting: reasonOf(s.Waiting), LacksRecords: reasonOf(s.LacksRecords),
 	}, err
 }

@@ -26,7 +26,7 @@ func (s *membersAPI) listMembers(ctx context.Context, _ *none) (api.Page[api.Mem
 	states, err := s.Members.List(ctx)
 	page := api.Page[api.Member]{Items: make([]api.Member, len(states))}
 	for i, state := range states {
-		page.Items[i] = api.Member{Name: state.Name, Endpoint: state.Endpoint.String(), Role: string(state.Role), LeadsLedger: state.LeadsLedger}
+		page.Items[i] = api.Member{Name: state.Name, Endpoint: state.Endpoint.String(), Role: string(state.Role), LeadsLedger: state.LeadsLedger, LacksRecords: state.LacksRecords}
 	}
 	return page, err
 }

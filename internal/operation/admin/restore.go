@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"encoding/hex"
 	"net/http"
 
 	"stayline/internal/operation/admin/api"
@@ -13,7 +12,7 @@ import (
 const maxRestoreBytes = 64 << 20
 
 func (s *selfAPI) identity(context.Context, *none) (api.Identity, error) {
-	return api.Identity{ID: hex.EncodeToString(s.Secret.Founding().Derive("cluster id")[:8])}, nil
+	return api.Identity{ID: s.Secret.ClusterID()}, nil
 }
 
 func (s *recordsAPI) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {

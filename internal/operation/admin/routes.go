@@ -47,8 +47,10 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	register(r, route{pattern: "DELETE /v1/members/{name}", summary: "Start to remove a member; it has gone once it is not listed"}, s.members.retireMember)
 
 	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.provisioning.change)
-	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.provisioning.export(false))
-	handle(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.provisioning.export(true))
+	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.provisioning.export)
+	register(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.provisioning.exportComplete)
+	paths := r.api.OpenAPI().Paths
+	paths["/v1/export/complete"].Get.Responses = paths["/v1/export"].Get.Responses
 	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioning.provisioningWarnings)
 	provisioningRoutes(r, s.provisioning)
 

@@ -153,6 +153,9 @@ func warningsOf(s api.Status) (warnings []string) {
 		if node.Self != nil && node.Self.Waiting != "" {
 			warnings = append(warnings, fmt.Sprintf("%s does not vote: %s.", node.Name, node.Self.Waiting))
 		}
+		if s.Majority && node.Self != nil && node.Self.LacksRecords != "" {
+			warnings = append(warnings, fmt.Sprintf("%s does not hold every call record: %s.", node.Name, node.Self.LacksRecords))
+		}
 	}
 	if len(ungated) > 0 {
 		warnings = append(warnings, "No kernel gate on "+strings.Join(ungated, ", ")+": a frozen process could send a last batch of packets after its lease.")

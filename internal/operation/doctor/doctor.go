@@ -118,6 +118,9 @@ func (e *exam) cluster() {
 		if node.Self != nil && node.Self.Waiting != "" {
 			notVoting = append(notVoting, fmt.Sprintf("%s does not vote: %s", node.Name, node.Self.Waiting))
 		}
+		if e.status.Majority && node.Self != nil && node.Self.LacksRecords != "" {
+			e.note(Warning, check, "%s does not hold every call record: %s", node.Name, node.Self.LacksRecords)
+		}
 	}
 	switch {
 	case !e.status.Majority && len(notVoting) > 0:

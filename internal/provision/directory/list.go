@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"iter"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -111,6 +112,28 @@ func collect[T any](s *Snapshot, kind Kind, tenant string) (all []T) {
 // Export returns a file that changes nothing when applied. Only a complete one, which has the phones' hashes,
 // the trunks' passwords and the music, can fill an empty cluster.
 func (s *Snapshot) Export(complete bool) File {
+	file := s.exportThings(complete)
+	if complete {
+		for _, name := range file.MusicNames() {
+			file.Audio[name] = base64.StdEncoding.EncodeToString(s.audio(name))
+		}
+	}
+	return file
+}
+
+// MusicNames lists the music that the file's tenants name, each once.
+func (f File) MusicNames() (names []string) {
+	for _, tenant := range f.Tenants {
+		if tenant.Music != "" {
+			names = append(names, tenant.Music)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// exportThings is Export without the audio.
+func (s *Snapshot) exportThings(complete bool) File {
 	file := File{
 		Tenants:   collect[Tenant](s, KindTenant, ""),
 		Trunks:    collect[Trunk](s, KindTrunk, ""),
@@ -128,8 +151,6 @@ func (s *Snapshot) Export(complete bool) File {
 			for j, phone := range tenant.Phones {
 				tenant.Phones[j] = phone.withoutSecrets()
 			}
-		} else if tenant.Music != "" && file.Audio[tenant.Music] == "" {
-			file.Audio[tenant.Music] = base64.StdEncoding.EncodeToString(s.audio(tenant.Music))
 		}
 	}
 	if !complete {

@@ -2,13 +2,14 @@
 //
 // Records are ordered by their serials in the ledger. An archive is described by one number, stored with
 // its rows: it holds every record up to that serial. A record leaves the ledger once a majority say so, and an
-// archive that finds itself behind what has left copies the difference from another.
+// archive that finds itself behind what has left copies the difference from another. A file that is damaged, or
+// another cluster's, counts as no copy, and is set aside.
 package archive
 
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"os"
@@ -18,8 +19,8 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
-	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/store/etcd"
@@ -42,6 +43,8 @@ type Config struct {
 	State   *ledger.State
 	Local   replica.Local
 	DataDir string
+	// Cluster tells this cluster's archives from those of others.
+	Cluster string
 	// Retention, if set, deletes the records that ended longer ago and that every sink has taken.
 	Retention time.Duration
 	// KnowsDate, if set, says whether the node's time is the cluster's yet. Until then no record expires.
@@ -54,14 +57,18 @@ type Config struct {
 type Archive struct {
 	config Config
 	client *etcd.Client
-	db     *database
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
 	// turn is held by the one goroutine that adds rows.
 	turn chan struct{}
-	// held is nil until the database has been read. It may be ahead of the stored one by serials that wrote no record.
-	held atomic.Pointer[holding]
+	// db is replaced, by the goroutine that has the turn, when its file is set aside.
+	db       atomic.Pointer[database]
+	standing standing
+	checks   checks
+	consent  consent
+	// bare says that the data directory had no store when the archive started.
+	bare bool
 }
 
 // holding says that an archive has, on disk, every record up to a serial of one of the ledger's histories.
@@ -71,24 +78,27 @@ type holding struct {
 }
 
 const (
-	askHolding probe.Method[struct{}, holding]             = "/records/holding"
+	askHolding probe.Method[inquiry, offer]                = "/records/holding"
 	askCopy    probe.Method[place, copied]                 = "/records/copy"
 	askList    probe.Method[records.Query, records.Packed] = "/records/list"
 )
 
 // Start runs the archive until ctx ends or Close is called. A disk that fails is logged and tried again.
 func Start(ctx context.Context, config Config) (*Archive, error) {
-	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+	if err := durable.MkdirAll(config.DataDir, 0o700); err != nil {
 		return nil, err
 	}
-	db, err := openDatabase(filepath.Join(config.DataDir, "records.db"))
+	db, err := openDatabase(filepath.Join(config.DataDir, fileName))
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{config: config, client: config.Store, db: db, turn: make(chan struct{}, 1)}
+	_, err = os.Stat(filepath.Join(config.DataDir, "store"))
+	a := &Archive{config: config, client: config.Store, turn: make(chan struct{}, 1), consent: consentIn(config.DataDir), bare: errors.Is(err, fs.ErrNotExist)}
+	a.db.Store(db)
 	ctx, a.cancel = context.WithCancel(ctx)
 	a.repeat(ctx, "archive", collectEvery, (&trimmer{Archive: a}).collectAndTrim)
 	a.repeat(ctx, "orphans", adoptEvery, a.adoptOrphans)
+	a.repeat(ctx, "check", checkPoll, func(ctx context.Context) error { return a.checks.run(ctx, a.db.Load()) })
 	for _, sink := range config.Sinks {
 		a.repeat(ctx, sink.Name(), exportEvery, (&exporter{Archive: a, sink: sink}).export)
 	}
@@ -102,10 +112,11 @@ func Start(ctx context.Context, config Config) (*Archive, error) {
 func (a *Archive) Close() {
 	a.cancel()
 	a.tasks.Wait()
+	a.turn <- struct{}{} // A query may still be collecting.
 	for _, sink := range a.config.Sinks {
 		sink.Close()
 	}
-	if err := a.db.close(); err != nil {
+	if err := a.db.Load().close(); err != nil {
 		a.config.Log.Warn("closing the archive of call records", "err", err)
 	}
 }
@@ -134,36 +145,13 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 
 // Serve implements member.Archive.
 func (a *Archive) Serve(mux *http.ServeMux) {
-	askHolding.Serve(mux, func(context.Context, struct{}) (holding, error) { return a.holding() })
+	askHolding.Serve(mux, a.offer)
 	askCopy.Serve(mux, a.copyAfter)
 	askList.Serve(mux, func(ctx context.Context, query records.Query) (records.Packed, error) {
-		if _, err := a.collect(ctx); err != nil {
+		db, _, err := a.collect(ctx)
+		if err != nil {
 			return records.Packed{}, err
 		}
-		return a.db.list(ctx, query)
+		return db.list(ctx, query)
 	})
-}
-
-func (a *Archive) holding() (holding, error) {
-	if held := a.held.Load(); held != nil {
-		return *held, nil
-	}
-	return holding{}, errors.New("the archive is not open")
-}
-
-// HeldBy implements member.Archive.
-func (a *Archive) HeldBy(ctx context.Context, members []cluster.Member) error {
-	status, err := ledger.Get(ctx, a.config.Ledger, &ledger.GetStatus{})
-	if err != nil {
-		return err
-	}
-	root, err := readOverview(ctx, a.client)
-	if err != nil {
-		return err
-	}
-	needed := max(status.Trimmed, root.releasedIn(status.Fork()))
-	if held := a.heldByMajority(ctx, status.Fork(), members, members); held < needed {
-		return fmt.Errorf("a majority of the remaining members hold call records up to serial %d of %d", held, needed)
-	}
-	return nil
 }

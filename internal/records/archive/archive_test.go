@@ -49,6 +49,10 @@ type site struct {
 // newSite starts three members. adjust, if not nil, changes each archive's configuration.
 func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 	t.Parallel()
+	return startSite(t, adjust)
+}
+
+func startSite(t *testing.T, adjust func(*archive.Config)) *site {
 	s := &site{Cluster: storetest.New(t, 3), t: t}
 	var config archive.Config
 	s.Ledger = func(int) *voter.State {
@@ -60,6 +64,7 @@ func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 	s.Archive = func(i int, root *etcd.Client, log *slog.Logger) (member.Archive, func()) {
 		config, own := config, client.Dial(context.Background(), root)
 		config.Store, config.Ledger, config.DataDir, config.Log = root, own, s.DataDir(i), log
+		config.Cluster = s.Secret
 		if adjust != nil {
 			adjust(&config)
 		}
@@ -320,15 +325,19 @@ func TestEveryMemberIsReplaced(t *testing.T) {
 	s.expectAll()
 }
 
+// force does what `stayline members force` does, and starts the node.
+func (s *site) force(i int) {
+	s.t.Helper()
+	nettest.Must(s.t, errors.Join(archive.AcceptLoss(s.DataDir(i)), member.Force(s.DataDir(i))))
+	s.Up(i)
+	s.client.Close()
+	s.connect()
+}
+
 // forceAndExpectAll has node 1 go on alone and take new records, and then brings node 2 back with the old ones.
 func (s *site) forceAndExpectAll() {
 	s.t.Helper()
-	if err := member.Force(s.DataDir(1)); err != nil {
-		s.t.Fatal(err)
-	}
-	s.Up(1)
-	s.client.Close()
-	s.connect()
+	s.force(1)
 	s.write(10)
 	s.awaitTrim()
 	s.Up(2)

@@ -48,7 +48,7 @@ func BenchmarkArchive(b *testing.B) {
 		PRAGMA journal_mode = WAL; PRAGMA cache_size = -32768`,
 		*benchRows, start.UnixMicro(), month.Microseconds()/int64(*benchRows), codec.Encode(typical(start)))
 	must(err)
-	middle, err := db.after(b.Context(), endOf(ident.Serial(*benchRows/2)), ident.Serial(*benchRows), 1)
+	middle, _, err := db.after(b.Context(), endOf(ident.Serial(*benchRows/2)), ident.Serial(*benchRows), 1)
 	must(err)
 	deep := fmt.Sprintf("%d_", start.Add(month*9/10).UnixMicro())
 	for name, query := range map[string]records.Query{

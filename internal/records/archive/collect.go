@@ -3,26 +3,14 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
 	"time"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
-	"stayline/internal/cluster"
 	"stayline/internal/ledger"
-	"stayline/internal/store"
 	"stayline/internal/store/replica"
-)
-
-const (
-	// minFree is well above what the store's member needs, so that records never fill its disk.
-	minFree  = 192 << 20
-	copyPage = 4096
-	// mostAdded bounds one transaction. A larger one costs less for each record, since more of them share a page of the
-	// index of ids. So an archive that falls behind gets quicker.
-	mostAdded    = 1 << 18
-	copyPatience = 10 * time.Second
 )
 
 // local is what the member's own copy of the ledger says about records at one moment.
@@ -60,139 +48,83 @@ func (a *Archive) readLocal(ctx context.Context) (now local, _ error) {
 	return now, err
 }
 
-// collect returns once the archive holds every record written before it was called.
-func (a *Archive) collect(ctx context.Context) (local, error) {
+// collect returns, with the file to read, once that holds every record written before it was called.
+func (a *Archive) collect(ctx context.Context) (*database, local, error) {
 	select {
 	case a.turn <- struct{}{}:
 		defer func() { <-a.turn }()
 	case <-ctx.Done():
-		return local{}, ctx.Err()
+		return nil, local{}, ctx.Err()
 	}
-	if a.held.Load() == nil {
-		held, err := a.db.prepare(ctx)
-		if err != nil {
-			return local{}, err
-		}
-		a.held.Store(&held)
-	}
+	consented := a.consent.given()
 	for {
+		db := a.db.Load()
 		now, err := a.readLocal(ctx)
-		switch held := *a.held.Load(); {
-		case err != nil:
-		case held.Fork != now.Fork():
-			err = a.rewind(ctx, now)
-		case held.Serial < now.Trimmed:
-			err = a.catchUp(ctx, now)
-		default:
-			return now, a.takePending(ctx, now)
-		}
 		if err != nil {
-			return now, err
+			return nil, now, err
 		}
-	}
-}
-
-func (a *Archive) takePending(ctx context.Context, now local) error {
-	pendingRecords.Set(float64(len(now.pending)))
-	held := *a.held.Load()
-	for taken := len(now.upTo(held.Serial)); taken < len(now.pending); {
-		held.Serial = now.pending[min(taken+mostAdded, len(now.pending))-1].Serial
-		var rows []row
-		for _, record := range now.upTo(held.Serial)[taken:] {
-			rows = append(rows, row{place{Serial: record.Serial}, record.Body})
+		done, err := a.mend(ctx, db, now)
+		if err != nil {
+			if ctx.Err() == nil {
+				a.standing.lacks(err.Error())
+			}
+			return nil, now, err
 		}
-		if err := a.add(ctx, rows, held); err != nil {
-			return err
+		if !done {
+			continue
 		}
-		taken += len(rows)
-	}
-	a.held.Store(&holding{held.Fork, now.Serial})
-	return nil
-}
-
-func (a *Archive) add(ctx context.Context, rows []row, held holding) error {
-	if store.FreeSpace(a.config.DataDir) < minFree {
-		return fmt.Errorf("the disk is full: the archive needs %d MiB free", minFree>>20)
-	}
-	if err := a.db.add(ctx, rows, held); err != nil {
-		return err
-	}
-	a.held.Store(&held)
-	return nil
-}
-
-// copied is one page of another member's archive. With it and the pages before, the asker has Held.
-type copied struct {
-	Rows []row   `cbor:"1,keyasint"`
-	Held holding `cbor:"2,keyasint"`
-}
-
-func (a *Archive) copyAfter(ctx context.Context, from place) (page copied, err error) {
-	if page.Held, err = a.holding(); err != nil {
-		return page, err
-	}
-	page.Rows, err = a.db.after(ctx, from, page.Held.Serial, copyPage)
-	if len(page.Rows) == copyPage {
-		page.Held.Serial = page.Rows[copyPage-1].Place.Serial - 1
-	}
-	return page, err
-}
-
-// catchUp copies from the member that holds most.
-func (a *Archive) catchUp(ctx context.Context, now local) error {
-	root, err := readOverview(ctx, a.client)
-	if err != nil {
-		return err
-	}
-	holdings := askHolding.Each(ctx, a.client.Probe(), a.alive(root.members), peerPatience, struct{}{})
-	best, source, answered := *a.held.Load(), cluster.Member{}, 0
-	for member, held := range holdings {
-		if held.Fork == best.Fork {
-			answered++
-			if held.Serial > best.Serial {
-				best, source = held, member
+		if consented { // It must not apply to some later loss.
+			if err := durable.Remove(string(a.consent)); err != nil {
+				return nil, now, err
 			}
 		}
+		return db, now, db.takePending(ctx, now)
 	}
+}
+
+// mend takes one step towards a sound file with every record that has left the ledger, or reports that it is one.
+func (a *Archive) mend(ctx context.Context, db *database, now local) (done bool, _ error) {
+	held, damage := db.held.Load(), db.damaged()
 	switch {
-	case source.Name != "":
-		return a.copyFrom(ctx, source)
-	case answered < len(root.members):
-		return fmt.Errorf("no member that answers holds the records of serials %d to %d", best.Serial+1, now.Trimmed)
-	}
-	return a.goOnWithout(ctx, now, best.Serial)
-}
-
-func (a *Archive) copyFrom(ctx context.Context, source cluster.Member) error {
-	var rows []row
-	for from := endOf(a.held.Load().Serial); ; {
-		asking, cancel := context.WithTimeout(ctx, copyPatience)
-		page, err := askCopy.Call(asking, a.client.Probe(), source.Endpoint, from)
-		cancel()
+	case damage != nil:
+		return false, a.replaceDamaged(ctx, db, now, damage)
+	case held == nil:
+		file, err := db.prepare(ctx)
 		if err != nil {
-			return err
+			return false, err
 		}
-		if held := a.held.Load(); page.Held.Fork != held.Fork || page.Held.Serial < held.Serial {
-			return fmt.Errorf("%s no longer holds the records that it offered", source.Name)
+		if !a.ours(file, now) {
+			return false, a.setAside(db, fileName+" is not known to be this cluster's")
 		}
-		last := len(page.Rows) < copyPage
-		if rows = append(rows, page.Rows...); last || len(rows) >= mostAdded {
-			if err := a.add(ctx, rows, page.Held); err != nil || last {
-				return err
-			}
-			rows = nil
+		if err := db.claim(ctx, a.config.Cluster); err != nil {
+			return false, err
 		}
-		from = page.Rows[copyPage-1].Place
+		return false, db.rewind(ctx, file.held, now)
+	case held.Fork != now.Fork() || held.Serial > now.Serial:
+		a.standing.lost("the ledger's history has begun anew")
+		return false, db.rewind(ctx, *held, now)
+	case held.Serial < now.Trimmed:
+		return false, a.catchUp(ctx, db, now)
 	}
+	orphans, err := db.hasOrphans(ctx)
+	if orphans {
+		a.standing.lost("it is merging back records from before the ledger's history began anew")
+	} else if err == nil {
+		a.standing.whole()
+	}
+	return true, err
 }
 
-// alive leaves out the members that are known to be down, so that nothing waits for them.
-func (a *Archive) alive(members []cluster.Member) []cluster.Member {
-	members = slices.Clone(members)
-	for _, status := range a.client.Status() {
-		if !status.Alive && status.Member != a.client.Self() {
-			members = slices.DeleteFunc(members, func(m cluster.Member) bool { return m == status.Member })
-		}
+func (d *database) takePending(ctx context.Context, now local) error {
+	pendingRecords.Set(float64(len(now.pending)))
+	held := holding{now.Fork(), now.Serial}
+	var rows []row
+	for _, record := range now.pending[len(now.upTo(d.held.Load().Serial)):] {
+		rows = append(rows, row{place{Serial: record.Serial}, record.Body})
 	}
-	return members
+	if len(rows) > 0 {
+		return d.append(ctx, rows, held)
+	}
+	d.held.Store(&held)
+	return nil
 }

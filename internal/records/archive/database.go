@@ -3,25 +3,29 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"database/sql"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	_ "modernc.org/sqlite" // The driver.
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
 )
 
-const schemaVersion = 1
+const (
+	fileName      = "records.db"
+	schemaVersion = 1
+	// mostRead bounds the bytes of a page of records, for whatever purpose it is read. It is twice the largest record.
+	mostRead = 8 << 20
+)
 
 const schema = `
 CREATE TABLE IF NOT EXISTS records (
@@ -40,6 +44,7 @@ CREATE INDEX IF NOT EXISTS reached_by_tenant ON reached (tenant, ended, id);
 CREATE TRIGGER IF NOT EXISTS unreach AFTER DELETE ON records BEGIN DELETE FROM reached WHERE ended = old.ended AND id = old.id; END;
 CREATE TABLE IF NOT EXISTS holding (only INTEGER PRIMARY KEY, fork TEXT NOT NULL, rev INTEGER NOT NULL) STRICT;
 INSERT OR IGNORE INTO holding VALUES (1, '', 0);
+CREATE TABLE IF NOT EXISTS cluster (only INTEGER PRIMARY KEY, id TEXT NOT NULL) STRICT;
 PRAGMA user_version = 1`
 
 // place is a position in the order in which the ledger took records.
@@ -57,10 +62,31 @@ type row struct {
 	Body  []byte `cbor:"2,keyasint"`
 }
 
+func (r row) damaged(err error) error {
+	return fmt.Errorf("%w: the record %q: %w", errDamaged, r.Place.ID, err)
+}
+
+// decode is for a row that was read from a file.
+func (r row) decode() (record records.Record, err error) {
+	if _, err = checkSeal(r.Body); err == nil {
+		record, err = codec.Decode[records.Record](r.Body)
+	}
+	if err != nil {
+		return record, r.damaged(err)
+	}
+	return record, nil
+}
+
 // database is the SQLite file. Readers see the last commit, and do not wait for the writer.
 type database struct {
 	path           string
 	writer, reader *sql.DB
+	// checker keeps no connection, and so no page in a cache.
+	checker *sql.DB
+
+	// held is nil until the file is known to be this cluster's. It may be ahead of the stored one by serials that wrote no record.
+	held   atomic.Pointer[holding]
+	damage atomic.Pointer[error]
 }
 
 func openDatabase(path string) (*database, error) {
@@ -89,110 +115,106 @@ func openDatabase(path string) (*database, error) {
 		return nil, err
 	}
 	reader, err := open(4, "query_only(true)")
-	return &database{path, writer, reader}, err
+	if err != nil {
+		return nil, err
+	}
+	checker, err := open(1, "query_only(true)")
+	if err == nil {
+		checker.SetMaxIdleConns(0)
+	}
+	return &database{path: path, writer: writer, reader: reader, checker: checker}, err
 }
 
-func (d *database) close() error { return errors.Join(d.reader.Close(), d.writer.Close()) }
+// close returns once nothing has the file open.
+func (d *database) close() (err error) {
+	d.held.Store(nil)
+	for _, pool := range []*sql.DB{d.checker, d.reader, d.writer} {
+		for err = errors.Join(err, pool.Close()); pool.Stats().OpenConnections > 0; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return err
+}
+
+// holding returns what the file may be counted on for.
+func (d *database) holding() (holding, error) {
+	if held := d.held.Load(); held != nil {
+		return *held, d.damaged()
+	}
+	return holding{}, errors.New("the archive is not open")
+}
 
 // prepare creates what is missing, and returns what the file holds.
-func (d *database) prepare(ctx context.Context) (held holding, err error) {
+func (d *database) prepare(ctx context.Context) (file label, err error) {
+	defer d.noteDamage(&err)
 	var version int
 	if err := d.writer.QueryRowContext(ctx, `PRAGMA user_version`).Scan(&version); err != nil {
-		return held, fmt.Errorf("%s: %w (move a damaged file away and restart: the member copies the records from the others)", d.path, err)
+		return file, fmt.Errorf("%s: %w", d.path, err)
 	}
 	if version > schemaVersion {
-		return held, fmt.Errorf("%s has format %d, but this build reads %d", d.path, version, schemaVersion)
+		return file, fmt.Errorf("%s has format %d, but this build reads %d", d.path, version, schemaVersion)
 	}
 	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
-		return held, err
+		return file, err
 	}
-	return held, d.writer.QueryRowContext(ctx, `SELECT fork, rev FROM holding`).Scan(&held.Fork, &held.Serial)
+	err = d.writer.QueryRowContext(ctx, `SELECT fork, rev, (SELECT id FROM cluster) FROM holding`).Scan(&file.held.Fork, &file.held.Serial, &file.cluster)
+	return file, errors.Join(err, durable.Sync(filepath.Dir(d.path)))
 }
 
-// add stores rows and the new holding together. A record that is there already is skipped.
-func (d *database) add(ctx context.Context, rows []row, held holding) error {
-	tx, err := d.writer.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = tx.Rollback() }()
-	insert, err := tx.PrepareContext(ctx, `INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?, ?)`)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = insert.Close() }()
-	decoded, order := make([]records.Record, len(rows)), make([]int, len(rows))
-	for i, r := range rows {
-		if decoded[i], err = codec.Decode[records.Record](r.Body); err != nil {
-			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
-		}
-		order[i] = i
-	}
-	// Ids are random, and their index outgrows the cache. In this order each of its pages is read and written once.
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(decoded[a].ID, decoded[b].ID) })
-	for _, i := range order {
-		r := rows[i]
-		if err := addRow(tx, insert, r, decoded[i]); err != nil {
-			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
-		}
-	}
-	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Serial); err != nil {
-		return err
-	}
-	return tx.Commit()
+// claim writes a cluster's name into the file.
+func (d *database) claim(ctx context.Context, cluster string) error {
+	_, err := d.change(ctx, `INSERT INTO cluster VALUES (1, ?) ON CONFLICT DO UPDATE SET id = excluded.id WHERE id != excluded.id`, cluster)
+	return err
 }
 
-func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) error {
-	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
-	ctx := context.Background()
-	for {
-		result, err := insert.ExecContext(ctx, record.ID, r.Place.Serial, record.Tenant, record.EndedAt.UnixMicro(), r.Body)
-		if err != nil {
-			return err
-		}
-		if added, err := result.RowsAffected(); added == 1 || err != nil {
-			return errors.Join(err, addReached(ctx, tx, &record))
-		}
-		var body []byte
-		if err := tx.QueryRowContext(ctx, `SELECT body FROM records WHERE id = ?`, record.ID).Scan(&body); err != nil {
-			return err
-		}
-		earlier, err := codec.Decode[records.Record](body)
-		if err != nil {
-			return err
-		}
-		if earlier.StartedAt.Equal(record.StartedAt) {
-			_, err := tx.ExecContext(ctx, `UPDATE records SET rev = ? WHERE id = ? AND rev = ?`, r.Place.Serial, record.ID, orphanSerial)
-			return err
-		}
-		// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
-		// same id. That call is billed too, under an id that every member derives alike.
-		sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
-		record.ID = ident.CallID(hex.EncodeToString(sum[:12]))
-		r.Body = codec.Encode(record)
+// checkpoint moves what it can from the journal into the file.
+func (d *database) checkpoint(ctx context.Context) error {
+	_, err := d.change(ctx, `PRAGMA wal_checkpoint(PASSIVE)`)
+	return err
+}
+
+// after returns a page of rows in the ledger's order, up to the end of a serial, and whether there are more.
+func (d *database) after(ctx context.Context, from place, upTo ident.Serial, limit int) ([]row, bool, error) {
+	rows, err := d.query(ctx, `SELECT rev, id, body FROM records WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Serial, from.ID, upTo, limit+1)
+	n := pageOf(rows, limit)
+	return rows[:n], n < len(rows), err
+}
+
+// pageOf says how many of the first rows make a page.
+func pageOf(rows []row, limit int) (n int) {
+	for bytes := 0; n < min(limit, len(rows)) && bytes < mostRead; n++ {
+		bytes += len(rows[n].Body)
 	}
+	return n
 }
 
-// after returns rows in the ledger's order, up to the end of a serial.
-func (d *database) after(ctx context.Context, from place, upTo ident.Serial, limit int) ([]row, error) {
-	return d.query(ctx, `WHERE (rev, id) > (?, ?) AND rev <= ? ORDER BY rev, id LIMIT ?`, from.Serial, from.ID, upTo, limit)
-}
-
-func (d *database) query(ctx context.Context, clauses string, args ...any) ([]row, error) {
-	found, err := d.reader.QueryContext(ctx, `SELECT rev, id, body FROM records `+clauses, args...)
+// query stops one row after the bytes of a page.
+func (d *database) query(ctx context.Context, statement string, args ...any) (rows []row, err error) {
+	defer d.noteDamage(&err)
+	found, err := d.reader.QueryContext(ctx, statement, args...)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = found.Close() }()
-	var rows []row
-	for found.Next() {
+	for bytes := 0; found.Next(); {
 		var r row
 		if err := found.Scan(&r.Place.Serial, &r.Place.ID, &r.Body); err != nil {
-			return nil, err
+			return nil, scanFailure(ctx, err)
 		}
-		rows = append(rows, r)
+		if _, err := checkSeal(r.Body); err != nil {
+			return nil, r.damaged(err)
+		}
+		if rows = append(rows, r); bytes >= mostRead {
+			break
+		}
+		bytes += len(r.Body)
 	}
 	return rows, found.Err()
+}
+
+// scanFailure tells a value of the wrong type, which only damage can make, from a reader that has given up.
+func scanFailure(ctx context.Context, err error) error {
+	return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errDamaged, err))
 }
 
 func bodies(rows []row) [][]byte {
@@ -214,7 +236,14 @@ func (d *database) orphan(ctx context.Context, after ident.Serial, limit int) (i
 	return d.change(ctx, `UPDATE records SET rev = ? WHERE rowid IN (SELECT rowid FROM records WHERE rev > ? LIMIT ?)`, orphanSerial, after, limit)
 }
 
-func (d *database) change(ctx context.Context, statement string, args ...any) (int64, error) {
+func (d *database) hasOrphans(ctx context.Context) (found bool, err error) {
+	defer d.noteDamage(&err)
+	err = d.reader.QueryRowContext(ctx, `SELECT EXISTS (SELECT 1 FROM records WHERE rev = ?)`, orphanSerial).Scan(&found)
+	return found, err
+}
+
+func (d *database) change(ctx context.Context, statement string, args ...any) (_ int64, err error) {
+	defer d.noteDamage(&err)
 	result, err := d.writer.ExecContext(ctx, statement, args...)
 	if err != nil {
 		return 0, err

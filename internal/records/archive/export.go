@@ -1,13 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )
@@ -36,16 +39,38 @@ type Sink interface {
 type progress struct {
 	Delivered place          `cbor:"1,keyasint"`
 	By        ident.NodeName `cbor:"2,keyasint"`
+	// Fork is the history in which Delivered is a place. Earlier releases leave it out.
+	Fork string `cbor:"3,keyasint,omitempty"`
 }
 
 func progressKey(sink Sink) string { return "archive/export/" + sink.Name() }
 
-func (a *Archive) readProgress(ctx context.Context, sink Sink) (progress, store.Revision, error) {
+// errOtherHistory passes: the archive is about to join the ledger's present history.
+var errOtherHistory = errors.New("the archive is of an earlier history than the ledger")
+
+// readProgress returns a sink's progress as a place in a history. Where that is in doubt, records are sent again.
+func (a *Archive) readProgress(ctx context.Context, sink Sink, fork string) (progress, store.Revision, error) {
 	result, err := a.client.Do(ctx, store.Txn{Reads: []store.Query{{Key: progressKey(sink)}}})
 	if err != nil {
 		return progress{}, 0, err
 	}
-	return value[progress](result.Pages[0])
+	current, rev, err := value[progress](result.Pages[0])
+	if err != nil || current.Fork == fork {
+		return current, rev, err
+	}
+	status, err := ledger.Get(ctx, a.config.Ledger, &ledger.GetStatus{})
+	switch last := shared(status.Forks, cmp.Or(current.Fork, fork)); {
+	case err != nil:
+		return current, rev, err
+	case status.Fork() != fork:
+		return current, rev, errOtherHistory
+	case current.Delivered.Serial > last:
+		current.Delivered = endOf(last)
+	case current.Delivered.Serial > status.Serial: // No record of this cluster's ever had that place.
+		current.Delivered = place{}
+	}
+	current.Fork = fork
+	return current, rev, nil
 }
 
 // exporter feeds one sink. Every archive has the same records in the same order, so any member can go on
@@ -55,15 +80,18 @@ type exporter struct {
 	sink   Sink
 	rev    store.Revision // Of the sink's entry.
 	tended time.Time      // When rev last changed, or nothing waited.
+	// yielded says that this member was the last to give the sink up.
+	yielded bool
 }
 
 func (e *exporter) export(ctx context.Context) error {
 	for {
-		held := e.held.Load()
-		if held == nil {
+		db := e.db.Load()
+		held := db.held.Load()
+		if held == nil || db.damage.Load() != nil {
 			return nil
 		}
-		current, rev, err := e.readProgress(ctx, e.sink)
+		current, rev, err := e.readProgress(ctx, e.sink, held.Fork)
 		if err != nil {
 			return err
 		}
@@ -71,21 +99,28 @@ func (e *exporter) export(ctx context.Context) error {
 		if mine {
 			limit = exportBatch
 		}
-		rows, err := e.db.after(ctx, current.Delivered, held.Serial, limit)
+		rows, more, err := db.after(ctx, current.Delivered, held.Serial, limit)
 		if rev != e.rev || len(rows) == 0 {
 			e.rev, e.tended = rev, time.Now()
 		}
-		if len(rows) == 0 || !mine && rev != 0 && time.Since(e.tended) < exportNeglect {
+		e.yielded = e.yielded && current.By == ""
+		free := current.By == "" && !e.yielded
+		if len(rows) == 0 || !mine && !free && time.Since(e.tended) < exportNeglect {
 			return err
 		}
 		if mine {
+			began := time.Now()
 			if rev, err = e.deliver(ctx, rows, current, rev); err != nil {
+				if time.Since(began) > exportNeglect { // The way from here may be what is broken.
+					current.By, e.yielded = "", true
+					_, _ = e.record(ctx, current, rev) // Failing that, the next delivery yields.
+				}
 				return err
 			}
 			current.Delivered = rows[len(rows)-1].Place
 		}
 		current.By = e.client.Self().Name
-		if result, err := e.record(ctx, current, rev); err != nil || !result.OK || mine && len(rows) < limit {
+		if result, err := e.record(ctx, current, rev); err != nil || !result.OK || mine && !more {
 			return err
 		}
 	}
@@ -121,19 +156,21 @@ func (e *exporter) deliver(ctx context.Context, rows []row, current progress, re
 }
 
 func (a *Archive) expire(ctx context.Context) error {
-	if a.held.Load() == nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
+	db := a.db.Load()
+	held := db.held.Load()
+	if held == nil || db.damage.Load() != nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
 		return nil
 	}
 	below := ident.Serial(math.MaxInt64)
 	for _, sink := range a.config.Sinks {
-		current, _, err := a.readProgress(ctx, sink)
+		current, _, err := a.readProgress(ctx, sink, held.Fork)
 		if err != nil {
 			return err
 		}
 		below = min(below, current.Delivered.Serial)
 	}
 	for {
-		deleted, err := a.db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)
+		deleted, err := db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)
 		if deleted < expireBatch || !clock.Pause(ctx, briefPause) {
 			return err
 		}

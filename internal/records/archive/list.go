@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
 )
@@ -30,7 +29,7 @@ func parseCursor(cursor string) (bound, error) {
 
 // selection turns a query into one range of one index, whatever its filters and however deep its page. With reached,
 // it selects the calls of other tenants that came to the query's.
-func selection(query records.Query, reached bool) (clauses string, args []any, err error) {
+func selection(query records.Query, reached bool) (statement string, args []any, err error) {
 	low, high, order := bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}, "ended, id"
 	if !query.Since.IsZero() {
 		low.ended = query.Since.UnixMicro()
@@ -60,11 +59,11 @@ func selection(query records.Query, reached bool) (clauses string, args []any, e
 	if query.ID != "" {
 		index, filters, args = "", filters+" AND id = ?", append(args, query.ID)
 	}
-	clauses, args = " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)"+filters+" ORDER BY "+order+" LIMIT ?", append(args, pageSize(query)+1)
+	clauses, args := " WHERE (ended, id) > (?, ?) AND (ended, id) < (?, ?)"+filters+" ORDER BY "+order+" LIMIT ?", append(args, pageSize(query)+1)
 	if reached {
-		return "WHERE id IN (SELECT id FROM reached" + clauses + ")", args, nil
+		return "SELECT rev, id, body FROM reached CROSS JOIN (SELECT rev, id, body FROM records) USING (id)" + clauses, args, nil
 	}
-	return index + clauses, args, nil
+	return "SELECT rev, id, body FROM records " + index + clauses, args, nil
 }
 
 func pageSize(query records.Query) int {
@@ -72,26 +71,33 @@ func pageSize(query records.Query) int {
 }
 
 func (d *database) selected(ctx context.Context, query records.Query, reached bool) ([]row, error) {
-	clauses, args, err := selection(query, reached)
+	statement, args, err := selection(query, reached)
 	if err != nil {
 		return nil, err
 	}
-	return d.query(ctx, clauses, args...)
+	return d.query(ctx, statement, args...)
 }
 
 func (d *database) list(ctx context.Context, query records.Query) (page records.Packed, err error) {
-	limit := pageSize(query)
+	defer d.noteDamage(&err)
 	rows, err := d.selected(ctx, query, false)
 	if err == nil && query.Tenant != "" {
-		rows, err = d.tenantsView(ctx, query, rows)
+		rows, err = d.withReached(ctx, query, rows)
 	}
 	if err != nil {
 		return page, err
 	}
-	if page.Records = bodies(rows[:min(limit, len(rows))]); len(rows) <= limit {
-		return page, nil
+	n := pageOf(rows, pageSize(query))
+	if n < len(rows) {
+		last, err := rows[n-1].decode()
+		if err != nil {
+			return page, err
+		}
+		page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
 	}
-	last, err := codec.Decode[records.Record](rows[limit-1].Body)
-	page.Next = fmt.Sprintf("%d_%s", last.EndedAt.UnixMicro(), last.ID)
+	page.Records = bodies(rows[:n])
+	if query.Tenant != "" {
+		err = narrow(page.Records, query.Tenant)
+	}
 	return page, err
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"database/sql"
 	"slices"
+	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 )
 
@@ -21,40 +23,43 @@ func addReached(ctx context.Context, tx *sql.Tx, record *records.Record) error {
 	return nil
 }
 
-// tenantsView merges the calls that reached a tenant into a page of its own, and leaves in each only that tenant's part.
-func (d *database) tenantsView(ctx context.Context, query records.Query, own []row) ([]row, error) {
+// withReached merges the calls that reached a tenant into those of its own.
+func (d *database) withReached(ctx context.Context, query records.Query, own []row) ([]row, error) {
 	reached, err := d.selected(ctx, query, true)
-	if err != nil {
-		return nil, err
+	if err != nil || len(reached) == 0 {
+		return own, err
 	}
-	type viewed struct {
-		row
-		records.Heading
-	}
-	all := make([]viewed, 0, len(own)+len(reached))
-	for _, r := range append(own, reached...) {
+	rows, ended := slices.Concat(own, reached), map[ident.CallID]time.Time{}
+	for _, r := range rows {
 		heading, err := codec.Decode[records.Heading](r.Body)
 		if err != nil {
-			return nil, err
+			return nil, r.damaged(err)
 		}
-		if len(heading.Reached) > 0 {
-			record, err := codec.Decode[records.Record](r.Body)
-			if err != nil {
-				return nil, err
-			}
-			r.Body = codec.Encode(record.For(query.Tenant))
-		}
-		all = append(all, viewed{r, heading})
+		ended[r.Place.ID] = heading.EndedAt
 	}
-	slices.SortFunc(all, func(a, b viewed) int {
+	slices.SortFunc(rows, func(a, b row) int {
 		if query.NewestFirst {
 			a, b = b, a
 		}
-		return cmp.Or(a.EndedAt.Compare(b.EndedAt), cmp.Compare(a.Place.ID, b.Place.ID))
+		return cmp.Or(ended[a.Place.ID].Compare(ended[b.Place.ID]), cmp.Compare(a.Place.ID, b.Place.ID))
 	})
-	rows := make([]row, len(all))
-	for i, v := range all {
-		rows[i] = v.row
-	}
 	return rows, nil
+}
+
+// narrow leaves in each record only one tenant's part.
+func narrow(stored [][]byte, tenant string) error {
+	for i, body := range stored {
+		heading, err := codec.Decode[records.Heading](body)
+		if err != nil {
+			return err
+		}
+		if len(heading.Reached) > 0 {
+			record, err := codec.Decode[records.Record](body)
+			if err != nil {
+				return err
+			}
+			stored[i] = codec.Encode(record.For(tenant))
+		}
+	}
+	return nil
 }

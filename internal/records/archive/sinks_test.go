@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
@@ -109,6 +111,31 @@ func TestWebhookThroughRefusalsAndCrashes(t *testing.T) {
 		r.await(t, s.written)
 		s.Up(i)
 	}
+}
+
+// cutOff is a sink that hangs, and then fails, at the first member that tries it.
+type cutOff struct {
+	first     *atomic.Pointer[cutOff]
+	delivered *atomic.Int32
+}
+
+func (*cutOff) Name() string { return "cut off" }
+func (*cutOff) Close()       {}
+
+func (c *cutOff) Deliver(ctx context.Context, batch []records.Record) error {
+	if c.first.CompareAndSwap(nil, c); c.first.Load() == c {
+		clock.Pause(ctx, 8*time.Second)
+		return os.ErrDeadlineExceeded
+	}
+	c.delivered.Add(int32(len(batch)))
+	return nil
+}
+
+func TestASenderWhoseDeliveryHangsLeavesTheSinkToAnother(t *testing.T) {
+	shared := cutOff{new(atomic.Pointer[cutOff]), new(atomic.Int32)}
+	s := newSite(t, func(config *archive.Config) { config.Sinks = []archive.Sink{new(shared)} })
+	s.write(1)
+	storetest.Eventually(t, "another member has delivered", func() bool { return shared.delivered.Load() > 0 })
 }
 
 func TestRetentionWaitsForEverySink(t *testing.T) {

@@ -23,15 +23,18 @@ type trimmer struct {
 }
 
 func (t *trimmer) collectAndTrim(ctx context.Context) error {
-	now, err := t.collect(ctx)
+	db, now, err := t.collect(ctx)
 	if err != nil {
 		return err
 	}
 	if now.Trimmed != t.trimmed || len(now.pending) == 0 {
 		t.trimmed, t.tended = now.Trimmed, time.Now()
 	}
+	if len(now.pending) == 0 { // While it is quiet, so that a crash leaves little in the journal alone.
+		return db.checkpoint(ctx)
+	}
 	leads := t.client.Members()[0] == t.client.Self()
-	if len(now.pending) == 0 || !leads && time.Since(t.tended) < trimNeglect {
+	if !leads && time.Since(t.tended) < trimNeglect {
 		return nil
 	}
 	return t.trim(ctx, now)
@@ -42,7 +45,7 @@ func (t *trimmer) trim(ctx context.Context, now local) error {
 	if err != nil {
 		return err
 	}
-	safe := now.upTo(t.heldByMajority(ctx, now.Fork(), root.members, t.alive(root.members)))
+	safe := now.upTo(t.heldByMajority(ctx, now.Fork(), root.members, t.alive(root.members), inquiry{}))
 	if len(safe) == 0 {
 		return nil
 	}
@@ -58,9 +61,9 @@ func (t *trimmer) trim(ctx context.Context, now local) error {
 
 // heldByMajority returns the serial up to which a majority of members hold every record, by the word of
 // those asked. It is never taken from a log, where it would outlive a member's disk.
-func (a *Archive) heldByMajority(ctx context.Context, fork string, members, asked []cluster.Member) ident.Serial {
+func (a *Archive) heldByMajority(ctx context.Context, fork string, members, asked []cluster.Member, question inquiry) ident.Serial {
 	var serials []ident.Serial
-	for _, held := range askHolding.Each(ctx, a.client.Probe(), asked, peerPatience, struct{}{}) {
+	for _, held := range askHolding.Each(ctx, a.client.Probe(), asked, peerPatience, question) {
 		if held.Fork == fork {
 			serials = append(serials, held.Serial)
 		}

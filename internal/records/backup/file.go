@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os"
+	"slices"
 	"time"
 
 	"stayline/internal/base/durable"
@@ -16,15 +16,19 @@ import (
 	"stayline/internal/records"
 )
 
-const format = 1
+const (
+	format            = 1
+	provisioningField = "provisioning"
+)
 
 // header is the first line of a file, which is JSON lines under gzip. Each further line is a record.
 // The gzip trailer is what tells a whole file from one that was cut short.
 type header struct {
-	Format        int            `json:"stayline_backup"`
-	Cluster       string         `json:"cluster"`
-	CompleteUntil time.Time      `json:"complete_until"`
-	Provisioning  directory.File `json:"provisioning"`
+	Format        int       `json:"stayline_backup"`
+	Cluster       string    `json:"cluster"`
+	CompleteUntil time.Time `json:"complete_until"`
+	// Provisioning is in the field provisioningField. Its audio is never in memory all at once, and so not here.
+	Provisioning directory.File `json:"-"`
 }
 
 // FileError says that a file is not a sound backup.
@@ -33,12 +37,25 @@ type FileError struct{ error }
 // BadInput marks the error as the user's to mend.
 func (FileError) BadInput() bool { return true }
 
+// writer fills a file.
+type writer struct {
+	file   *os.File
+	packed *gzip.Writer
+}
+
 // write replaces the file only once all of it is on disk. Only its owner can read it.
-func write(path string, head header, all iter.Seq2[records.Record, error]) error {
+func write(path string, fill func(*writer) error) error {
 	opened := false
 	err := durable.Write(path, 0o600, func(file *os.File) error {
 		opened = true
-		return pack(file, head, all)
+		packed, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+		if err != nil {
+			return err
+		}
+		if err := fill(&writer{file, packed}); err != nil {
+			return err
+		}
+		return packed.Close()
 	})
 	if err != nil && !opened {
 		return FileError{err}
@@ -46,28 +63,33 @@ func write(path string, head header, all iter.Seq2[records.Record, error]) error
 	return err
 }
 
-func pack(file io.Writer, head header, all iter.Seq2[records.Record, error]) error {
-	packed, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	if err != nil {
-		return err
+// begin writes the header, with the provisioning that it reads as JSON, in place of whatever the file holds. It returns
+// the number of tenants.
+func (w *writer) begin(head header, provisioning io.Reader) (int, error) {
+	_, sought := w.file.Seek(0, io.SeekStart)
+	text, err := json.Marshal(head)
+	if err := errors.Join(sought, err, w.file.Truncate(0)); err != nil {
+		return 0, err
 	}
-	lines := json.NewEncoder(packed)
-	if err := lines.Encode(head); err != nil {
-		return err
+	w.packed.Reset(w.file)
+	if _, err := fmt.Fprintf(w.packed, "%s,%q:", text[:len(text)-1], provisioningField); err != nil {
+		return 0, err
 	}
-	for record, err := range all {
-		if err == nil {
-			err = lines.Encode(record)
-		}
-		if err != nil {
-			return err
-		}
+	out := directory.FileWriter{To: w.packed}
+	file, err := directory.ReadFile(json.NewDecoder(provisioning), out.Audio)
+	if err == nil {
+		err = out.Finish(file)
 	}
-	return packed.Close()
+	if err == nil {
+		_, err = io.WriteString(w.packed, "}\n")
+	}
+	return len(file.Tenants), err
 }
 
-// read passes a file's records to each, and returns its header.
-func read(path string, each func(records.Record) error) (head header, err error) {
+func (w *writer) add(record records.Record) error { return json.NewEncoder(w.packed).Encode(record) }
+
+// read passes a file's music to audio and then its records to each, and returns its header.
+func read(path string, audio func(name, encoded string) error, each func(records.Record) error) (head header, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return head, FileError{err}
@@ -80,12 +102,25 @@ func read(path string, each func(records.Record) error) (head header, err error)
 	damaged := func(line int, err error) error {
 		return FileError{fmt.Errorf("%s is damaged or cut short, at line %d: %w", path, line, err)}
 	}
-	lines := json.NewDecoder(unpacked)
-	if err := lines.Decode(&head); err != nil {
+	lines, pieces := json.NewDecoder(unpacked), map[string]bool{}
+	var stopped error
+	err = directory.DecodeAround(lines, &head, provisioningField, func() (err error) {
+		head.Provisioning, err = directory.ReadFile(lines, func(name, encoded string) error {
+			pieces[name], stopped = true, audio(name, encoded)
+			return stopped
+		})
+		return err
+	})
+	names := head.Provisioning.MusicNames()
+	switch missing := slices.IndexFunc(names, func(name string) bool { return !pieces[name] }); {
+	case stopped != nil:
+		return head, stopped
+	case err != nil:
 		return head, damaged(1, err)
-	}
-	if head.Format != format {
+	case head.Format != format:
 		return head, FileError{fmt.Errorf("%s has backup format %d, but this build reads %d", path, head.Format, format)}
+	case missing >= 0:
+		return head, damaged(1, fmt.Errorf("it lacks the music %q", names[missing]))
 	}
 	for line := 2; ; line++ {
 		var record records.Record

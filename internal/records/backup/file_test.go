@@ -14,6 +14,6 @@ func TestABackupIsOnDiskOnceWritten(t *testing.T) {
 	if disk == nil {
 		return
 	}
-	nettest.Must(t, write(filepath.Join(disk.Path, "saved"), header{Format: format}, func(func(records.Record, error) bool) {}))
+	nettest.Must(t, write(filepath.Join(disk.Path, "saved"), func(w *writer) error { return w.add(records.Record{}) }))
 	disk.ExpectSynced(t, "a backup")
 }

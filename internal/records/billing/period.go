@@ -8,7 +8,6 @@ import (
 	"time"
 	_ "time/tzdata" // A time zone means the same on every machine.
 
-	"stayline/internal/base/codec"
 	"stayline/internal/records"
 )
 
@@ -110,7 +109,7 @@ func (p Period) Unpack(bodies iter.Seq2[[]byte, error]) iter.Seq2[records.Record
 		for body, err := range bodies {
 			var record records.Record
 			if err == nil {
-				record, err = codec.Decode[records.Record](body)
+				record, err = records.Decode(body)
 			}
 			if !yield(p.Localize(record), err) || err != nil {
 				return

@@ -43,8 +43,11 @@ func replace(entry store.Entry, refused records.Refused) store.Txn {
 	return store.Txn{If: []store.Cond{{Key: entry.Key, Rev: entry.Rev}}, Then: []store.Op{{Key: entry.Key, Value: codec.Encode(refused)}}}
 }
 
-// maxRefused keeps a receiver that refuses everything from filling the store. Past it, records wait as in an outage.
-const maxRefused = 10_000
+// These keep a receiver that refuses everything from filling the store. Past either, records wait as in an outage.
+const (
+	maxRefused      = 10_000
+	maxRefusedBytes = 64 << 20
+)
 
 // setAside keeps a whole copy, so retention cannot take the record from under it.
 func (w *Webhook) setAside(ctx context.Context, record records.Record, reason error) error {
@@ -52,8 +55,8 @@ func (w *Webhook) setAside(ctx context.Context, record records.Record, reason er
 	if err != nil {
 		return err
 	}
-	if counted.Pages[0].Count >= maxRefused {
-		return fmt.Errorf("%d records are set aside already: %w", maxRefused, reason)
+	if counted.Pages[0].Count >= maxRefused || w.refusedBytes.Load() >= maxRefusedBytes {
+		return fmt.Errorf("%d records are set aside already: %w", counted.Pages[0].Count, reason)
 	}
 	refused := records.Refused{Record: record, Reason: reason.Error(), At: clock.Now().UTC()}
 	_, err = w.store.Do(ctx, store.Txn{Then: []store.Op{{Key: records.RefusedKey(record.ID), Value: codec.Encode(refused)}}})
@@ -63,10 +66,11 @@ func (w *Webhook) setAside(ctx context.Context, record records.Record, reason er
 // tendRefused counts the records that are set aside, and sends those that an operator asks for, until ctx ends.
 // Several members may send the same one, which the receiver knows by its id.
 func (w *Webhook) tendRefused(ctx context.Context) {
-	known := map[string]struct{}{}
+	known := map[string]int{} // The size of each.
 	w.store.Mirror(ctx, records.RefusedPrefix, func(_ store.Revision, changes []store.Entry) {
 		for _, entry := range changes {
-			if known[entry.Key] = struct{}{}; entry.Deleted {
+			w.refusedBytes.Add(int64(len(entry.Value) - known[entry.Key]))
+			if known[entry.Key] = len(entry.Value); entry.Deleted {
 				delete(known, entry.Key)
 			} else if refused, err := codec.Decode[records.Refused](entry.Value); err == nil && refused.Resending {
 				w.resend(ctx, entry, refused)

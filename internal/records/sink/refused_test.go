@@ -53,6 +53,25 @@ func TestARecordThatIsRefusedForGoodIsSetAside(t *testing.T) {
 	}
 }
 
+func TestAnOutageSetsNothingAsideWhateverWasTakenBeforeIt(t *testing.T) {
+	first, second, later := records.Record{ID: "first"}, records.Record{ID: "second"}, records.Record{ID: "later"}
+	for name, inOutage := range map[string][]records.Record{"the same batch": {first, second}, "after another member finished it": {later}} {
+		var requests atomic.Int32
+		receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if requests.Add(1) > 1 {
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+		}))
+		t.Cleanup(receiver.Close)
+		webhook := must(sink.NewWebhook(t.Context(), receiver.URL, "a secret that is long enough", memory.New()))
+		for batch, attempt := []records.Record{first, second}, 1; attempt <= 6; batch, attempt = inOutage, attempt+1 {
+			if webhook.Deliver(t.Context(), batch) == nil {
+				t.Errorf("%s: attempt %d passed for a delivery", name, attempt)
+			}
+		}
+	}
+}
+
 func TestPostgresSendsNothingInClearTextUnlessAsked(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

@@ -10,9 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +39,8 @@ type Webhook struct {
 	secret []byte
 	client http.Client
 	store  store.Client
+	// refusedBytes is the size of the records that are set aside.
+	refusedBytes atomic.Int64
 
 	mu sync.Mutex
 	// taken holds the records of an unfinished batch that the receiver has confirmed.
@@ -80,8 +85,55 @@ func (r refusal) ofRecord() bool {
 }
 
 // Deliver implements archive.Sink. A record that the receiver keeps refusing is set aside, if the answer finds fault
-// with it or the receiver has taken others meanwhile.
+// with it or the receiver takes another record just before and after.
 func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
+	w.keepOnly(batch)
+	refused, err := w.postAll(ctx, batch)
+	if err != nil {
+		return err
+	}
+	witness := slices.IndexFunc(batch, func(record records.Record) bool { return w.taken[record.ID] })
+	var waiting error
+	for i, answer := range refused {
+		if answer == 0 {
+			continue
+		}
+		record := batch[i]
+		w.refusals[record.ID]++
+		forGood := w.refusals[record.ID] >= refusalsForGood && (answer.ofRecord() || witness >= 0)
+		if forGood && !answer.ofRecord() {
+			if answer, err = w.postBetween(ctx, record, batch[witness]); err != nil {
+				return err
+			}
+		}
+		switch {
+		case answer == 0:
+		case !forGood:
+			waiting = fmt.Errorf("record %s: %w", record.ID, answer)
+		default:
+			if err := w.setAside(ctx, record, answer); err != nil {
+				return err
+			}
+		}
+	}
+	if waiting == nil {
+		w.keepOnly(nil)
+	}
+	return waiting
+}
+
+// keepOnly forgets all other records, which another member may have delivered meanwhile.
+func (w *Webhook) keepOnly(batch []records.Record) {
+	kept := make(map[ident.CallID]bool, len(batch))
+	for _, record := range batch {
+		kept[record.ID] = true
+	}
+	maps.DeleteFunc(w.taken, func(id ident.CallID, _ bool) bool { return !kept[id] })
+	maps.DeleteFunc(w.refusals, func(id ident.CallID, _ int) bool { return !kept[id] })
+}
+
+// postAll is postOnce for each record, several at a time.
+func (w *Webhook) postAll(ctx context.Context, batch []records.Record) ([]refusal, error) {
 	posts, failed := errgroup.WithContext(ctx)
 	posts.SetLimit(webhookParallel)
 	refused := make([]refusal, len(batch))
@@ -95,26 +147,19 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 			return err
 		})
 	}
-	if err := posts.Wait(); err != nil {
-		return err
+	return refused, posts.Wait()
+}
+
+// postBetween tells a refusal of one record from an outage, which may have begun just after the receiver took another.
+// It is postOnce, but returns a refusal only if the receiver takes that other again both before and after.
+func (w *Webhook) postBetween(ctx context.Context, record, taken records.Record) (answer refusal, err error) {
+	if err = w.post(ctx, taken); err == nil {
+		answer, err = w.postOnce(ctx, record)
 	}
-	var waiting error
-	for i, answer := range refused {
-		if answer == 0 {
-			continue
-		}
-		id := batch[i].ID
-		if w.refusals[id]++; w.refusals[id] < refusalsForGood || !answer.ofRecord() && len(w.taken) == 0 {
-			waiting = fmt.Errorf("record %s: %w", id, answer)
-		} else if err := w.setAside(ctx, batch[i], answer); err != nil {
-			return err
-		}
+	if answer != 0 {
+		err = w.post(ctx, taken)
 	}
-	if waiting == nil {
-		clear(w.taken)
-		clear(w.refusals)
-	}
-	return waiting
+	return answer, err
 }
 
 // postOnce returns an error if the receiver takes no records, and a refusal if it may be this one alone.

@@ -51,7 +51,7 @@ func (m *supervisor) tendLearner(ctx context.Context, r server, s seat, mayVote 
 		return m.unseat(ctx, r, s)
 	// Its own word is needed too: Raft knows what a learner has stored, but not what it has applied.
 	case alive && mayVote && heard.Last.Index+maxLag > heard.ownIndex:
-		return r.promote(ctx, s)
+		return m.promoteIfWhole(ctx, r, s)
 	}
 	return nil
 }

@@ -45,14 +45,6 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// Archive is the member's copy of the call records.
-type Archive interface {
-	// Serve adds the archive's methods to the member's probe port.
-	Serve(mux *http.ServeMux)
-	// HeldBy returns an error unless a majority of these members hold every record that has left the store.
-	HeldBy(ctx context.Context, members []cluster.Member) error
-}
-
 // Member is a running member.
 type Member struct {
 	site         *site
@@ -94,7 +86,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	s.tasks.Go(func() { m.greeter.run(ctx) })
 	describe.Serve(mux, m.describe)
 	if config.Archive != nil {
-		config.Archive.Serve(mux)
+		serveArchive(mux, config.Archive)
 	}
 	if config.Serve != nil {
 		config.Serve(mux)

@@ -69,6 +69,8 @@ type State struct {
 	Role Role
 	// LeadsLedger is true of the root's leader, but for two seconds after an election.
 	LeadsLedger bool
+	// LacksRecords says why a member that is up does not hold every call record.
+	LacksRecords string
 }
 
 // Role is what a member does now.
@@ -136,7 +138,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 		}
 	}
 	for member, role := range roles {
-		state := State{member.Name, member.Endpoint, role, ledger[member] == Leader}
+		state := State{Name: member.Name, Endpoint: member.Endpoint, Role: role, LeadsLedger: ledger[member] == Leader}
 		if current.retired[member.Name] {
 			state.Role = Leaving
 		} else if ledger[member] == Joining || ledger[member] == Down {
@@ -145,6 +147,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 		states = append(states, state)
 	}
 	slices.SortFunc(states, func(a, b State) int { return cmp.Compare(a.Name, b.Name) })
+	o.noteArchives(ctx, states)
 	return states, nil
 }
 

@@ -53,6 +53,7 @@ type Self struct {
 	StartedAt    time.Time      `json:"started_at"`
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
 	Waiting      string         `json:"waiting,omitempty" doc:"Why its member does not vote."`
+	LacksRecords string         `json:"lacks_records,omitempty" hidden:"true" doc:"Why its member does not hold every call record."`
 	LeaseMS      int64          `json:"lease_ms"`
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`

@@ -1,0 +1,99 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/records"
+)
+
+// add stores rows and the new holding together.
+func (d *database) add(ctx context.Context, rows []row, held holding) (err error) {
+	defer d.noteDamage(&err)
+	tx, err := d.writer.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = tx.Rollback() }()
+	insert, err := tx.PrepareContext(ctx, `INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?, ?)`)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = insert.Close() }()
+	decoded, order := make([]records.Record, len(rows)), make([]int, len(rows))
+	for i, r := range rows {
+		if decoded[i], err = codec.Decode[records.Record](r.Body); err != nil {
+			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
+		}
+		order[i] = i
+	}
+	// Ids are random, and their index outgrows the cache. In this order each of its pages is read and written once.
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(decoded[a].ID, decoded[b].ID) })
+	for _, i := range order {
+		r := rows[i]
+		if err := addRow(tx, insert, r, decoded[i]); err != nil {
+			return fmt.Errorf("a record of serial %d: %w", r.Place.Serial, err)
+		}
+	}
+	if _, err := tx.ExecContext(ctx, `UPDATE holding SET fork = ?, rev = ?`, held.Fork, held.Serial); err != nil {
+		return err
+	}
+	if err := tx.Commit(); err != nil {
+		return err
+	}
+	d.held.Store(&held)
+	return nil
+}
+
+func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err error) {
+	// The transaction has the context. One for each statement would cost the driver a goroutine a row.
+	ctx := context.Background()
+	for {
+		if r.Body, err = sealed(r.Body); err != nil {
+			return err
+		}
+		result, err := insert.ExecContext(ctx, record.ID, r.Place.Serial, record.Tenant, record.EndedAt.UnixMicro(), r.Body)
+		if err != nil {
+			return err
+		}
+		if added, err := result.RowsAffected(); added == 1 || err != nil {
+			return errors.Join(err, addReached(ctx, tx, &record))
+		}
+		var stored row
+		if err := tx.QueryRowContext(ctx, `SELECT rev, body FROM records WHERE id = ?`, record.ID).Scan(&stored.Place.Serial, &stored.Body); err != nil {
+			return err
+		}
+		earlier, err := stored.decode()
+		switch {
+		case err != nil:
+			return err
+		case !earlier.StartedAt.Equal(record.StartedAt):
+			// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
+			// same id. That call is billed too, under an id that every member derives alike.
+			sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
+			record.ID = ident.CallID(hex.EncodeToString(sum[:12]))
+			r.Body = codec.Encode(record)
+		case supersedes(&record, &earlier) || stored.Place.Serial == orphanSerial && !supersedes(&earlier, &record):
+			if _, err := tx.ExecContext(ctx, `DELETE FROM records WHERE id = ?`, record.ID); err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+	}
+}
+
+// supersedes chooses between two records of one call. A member that is forced to go on alone may take over a call that had
+// ended without its knowledge, and end it again. The true record is then the one from before that takeover.
+// Where neither supersedes the other, the first in the ledger's order stays. So every archive keeps the same one.
+func supersedes(a, b *records.Record) bool {
+	return len(a.Owners) > 0 && len(b.Owners) > 0 && a.Owners[len(a.Owners)-1].Since.Before(b.Owners[len(b.Owners)-1].Since)
+}

@@ -48,7 +48,11 @@ func TestCallsStoredInFormat1GetTheirAnchorsAndTheirRecords(t *testing.T) {
 			}
 			anchors := machine.Anchors()
 			for i := range anchors {
-				anchors[i].Carrier = false // Format 1 did not say.
+				holds := anchors[i].Mute && anchors[len(anchors)-1-i].Music.On && anchors[i].Peer.IsValid()
+				if anchors[i].Holds != holds {
+					t.Errorf("anchor %d holds: %t", i, anchors[i].Holds)
+				}
+				anchors[i].Carrier, anchors[i].Holds = false, false // Format 1 did not say.
 			}
 			if !slices.Equal(anchors, sample.Anchors) {
 				t.Errorf("the anchors are\n%+v, not\n%+v", anchors, sample.Anchors)

@@ -12,6 +12,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
+	"stayline/internal/provision/directory"
 )
 
 // audioAt returns a description of the end's present address. Formats and lines follow the port.
@@ -174,5 +175,49 @@ func TestKeyStaysWhenAFixedAnchorIsLost(t *testing.T) {
 		w.talks(a, b)
 		expect(w, "a new anchor", a.Server.Anchor != before.Anchor, true)
 		expect(w, "the key", a.Server.Key, before.Key)
+	})
+}
+
+func TestForkWithoutAudioDoesNotSilenceEarlyMedia(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.Method == sipgo.PRACK {
+				return 200, ""
+			}
+			return 0, ""
+		}
+		a := desk.Dial(outside)
+		b := w.rings(carrier)
+		b.Progress(false)
+		for _, respond := range []func(){
+			func() { b.RespondFromFork("second", 180) },
+			func() { b.RespondFromFork("second", 199) },
+			func() {
+				b.ProgressFromFork("third", 1, offer("198.51.100.77", "m=audio 4000 RTP/AVP 0\r\n"))
+				b.RespondFromFork("third", 199)
+			},
+		} {
+			respond()
+			w.wait(100 * time.Millisecond)
+			expect(w, "early media", w.hears(a, b), true)
+		}
+		b.Answer()
+		w.talks(a, b)
+	})
+}
+
+func TestHeldEndHearsTheMusicOfTheTenantThatHolds(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			withNeighbour(f)
+			f.Tenants[0].Music, f.Audio = "waltz", map[string]string{"waltz": "AAAAAA=="}
+		})
+		neighbour := w.phone("700")
+		neighbour.caller.Tenant = "next"
+		a, b := w.connect(w.phone("100"), "+13125550700", neighbour)
+		b.Hold(true)
+		w.holds(b, a)
+		expect(w, "the music", w.specOf(a).Music.Name, "")
 	})
 }

@@ -40,6 +40,8 @@ type Spec struct {
 	Carrier bool `cbor:"17,keyasint,omitempty"`
 	// Resumes counts the times that one of the end's Breaks has ended. After each it may start a new stream.
 	Resumes uint32 `cbor:"18,keyasint,omitempty"`
+	// Holds passes on none of the end's RTP. The peer's music shuts it out as well, but that order may come later.
+	Holds bool `cbor:"20,keyasint,omitempty"`
 	// Sending goes with SRTP. Every grant in it has been saved.
 	Sending Sending `cbor:"19,keyasint,omitzero"`
 }

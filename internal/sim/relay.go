@@ -171,7 +171,7 @@ func (in *incarnation) forwarding(at netip.AddrPort) *anchor {
 func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	entry := w.routes[at.Addr()]
 	near := entry.forwarding(at)
-	if near == nil || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
+	if near == nil || near.Holds || near.Remote.Addr() != source.Addr() && (near.Remote.IsValid() || near.SignalIP != source.Addr()) {
 		return netip.AddrPort{}
 	}
 	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]

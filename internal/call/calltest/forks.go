@@ -24,3 +24,8 @@ func (c *Call) RespondWith(status int, description string) {
 		c.State = Up
 	}
 }
+
+// RespondFromFork sends a provisional response without a description in another early dialog.
+func (c *Call) RespondFromFork(tag string, status int) {
+	c.e.respond(c.in, status, tag, fmt.Sprintf("Contact: <sip:%s@%s>\r\n", tag, c.e.Flow.Remote), "", nil)
+}

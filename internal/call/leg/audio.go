@@ -30,6 +30,8 @@ type Audio struct {
 	Resumes uint32       `cbor:"7,keyasint,omitempty"`
 	// Sending spans all the end's anchors, since our key does.
 	Sending media.Sending `cbor:"8,keyasint,omitzero"`
+	// Music is what a phone's peer hears while the phone holds: that of the phone's tenant, which need not be the call's.
+	Music *string `cbor:"9,keyasint,omitempty"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 }
@@ -112,6 +114,16 @@ func (a *Audio) countResumes(s Side) {
 	a.Breaks = breaks
 }
 
+func (a *Audio) chooseMusic(s Side) {
+	switch {
+	case !s.Session.Holding || !s.IsPhone():
+		a.Music = nil
+	case a.Music == nil:
+		tenant, _ := s.Directory.Tenant(s.Party.Tenant)
+		a.Music = new(tenant.Music)
+	}
+}
+
 // Allocated takes the answer to an Allocation.
 func (a *Audio) Allocated(s Side, anchor netip.AddrPort, err error) {
 	switch {
@@ -177,7 +189,7 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	remote := &l.Session.Remote
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
-		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives(),
+		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives(), Holds: l.Session.Holding,
 	}
 	if remote.RTP.IsValid() && !l.Audio.Forbidden {
 		spec.Remote, spec.RemoteRTCP = remote.RTP, remote.RTCP()
@@ -197,6 +209,9 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 		spec.Peer = peer.Audio.Anchor
 	}
 	if waits := peer == nil && l.State == Up || peer != nil && peer.Session.Holding; waits && !spec.Mute {
+		if peer != nil && peer.Audio.Music != nil {
+			music = *peer.Audio.Music
+		}
 		spec.Music = media.Music{On: true, Name: music, PayloadType: media.Silence}
 		if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
 			spec.Music.PayloadType = codecs[i].Type

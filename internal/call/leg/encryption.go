@@ -26,6 +26,25 @@ func (t *Turn) EncryptionOf(l *Leg) Encryption {
 	return Encryption{phone.SRTP || required, required}
 }
 
+// keepsToTLS reports whether the leg's descriptions have keys, or may come to, that have travelled only over TLS.
+func (s Side) keepsToTLS() bool {
+	session := &s.Session
+	return s.Path.Flow.Transport == sip.TLS && (session.Key != "" || session.Remote.Crypto.Suite != "" || s.EncryptionOf(s.Leg).offered)
+}
+
+// refuseExposing refuses a request whose response could have our key and would not go over TLS, and reports whether it
+// has. Nothing is noted of it, so the end may send the same request again over TLS.
+func (s Side) refuseExposing(req *sipgo.Request, flow sip.Flow) bool {
+	described := req.IsInvite() || req.Method == sipgo.UPDATE || req.Method == sipgo.PRACK
+	if !described || flow.Transport == sip.TLS || !s.keepsToTLS() {
+		return false
+	}
+	if s.Call.Status().Admitted {
+		Reply{Status: withoutTLS.Status}.send(s, s.wire().accept(req, flow))
+	}
+	return true
+}
+
 // Refusal returns why a first INVITE falls short, if it does. One without an offer is offered only SRTP.
 func (e Encryption) Refusal(transport sip.Transport, offer sdp.Description) routing.Failure {
 	switch {

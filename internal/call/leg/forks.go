@@ -10,8 +10,8 @@ import (
 )
 
 // A proxy beyond a leg may fork our first INVITE. Each fork is an early dialog with its own answer and its own
-// reliable responses (RFC 3261 §12.1.2, RFC 3262 §4). The leg follows the one that spoke last, and keeps the others
-// aside, since any of them may give the 200 and need not repeat its answer there.
+// reliable responses (RFC 3261 §12.1.2, RFC 3262 §4). The leg follows the last that gave an answer, and keeps the
+// others aside, since any of them may give the 200 and need not repeat its answer there.
 
 // maxForks bounds those kept aside. The oldest is forgotten.
 const maxForks = 16
@@ -52,6 +52,24 @@ func (l *Leg) returnToFork(tag string) bool {
 		l.Session.Local, l.Session.Origin.Version = f.Local, f.Version
 	}
 	return true
+}
+
+// keepEarlyMedia follows a provisional response. A fork that has no audio, or has ended (RFC 6228), gives way to the
+// latest that has some.
+func (l *Leg) keepEarlyMedia(res *sipgo.Response) {
+	const earlyDialogTerminated = 199
+	if l.State != Ringing || l.Out == nil {
+		return
+	}
+	if res.StatusCode == earlyDialogTerminated {
+		l.Session.Remote = sdp.Description{}
+	}
+	for _, f := range slices.Backward(l.Out.Forks) {
+		if !l.Session.Remote.Known() && f.Remote.Known() {
+			l.returnToFork(f.Dialog.RemoteTag)
+			return
+		}
+	}
 }
 
 func (l *Leg) setForkAside() {

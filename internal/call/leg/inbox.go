@@ -39,6 +39,9 @@ func (s Inbox) Take(e Received) bool {
 		s.response(e.Message.(*sipgo.Response), e)
 		return true
 	}
+	if s.refuseExposing(req, e.Flow) {
+		return true
+	}
 	tag := req.From().Params.GetOr("tag", "")
 	if req.Method != sipgo.BYE {
 		s.returnToFork(tag)

@@ -17,6 +17,8 @@ import (
 const (
 	// severedPatience is how long a callee is left with a caller who may be gone.
 	severedPatience = 5 * time.Second
+	// changePatience is how long a re-INVITE waits for the peer to take one of its codecs. Many ends give up after 32 s.
+	changePatience = 25 * time.Second
 	// ringingEvery repeats a provisional response, without which a proxy may cancel the call (RFC 3261 §13.3.1.1).
 	ringingEvery = time.Minute
 )
@@ -76,6 +78,7 @@ type Incoming struct {
 	remindAt time.Time
 	grace    time.Time
 	crossed  time.Time // Until when it waits for our own re-INVITE.
+	giveUp   time.Time // Until when a re-INVITE waits for its peer or its anchor.
 }
 
 // Refreshable is what a re-INVITE changes beside the session.
@@ -86,6 +89,9 @@ type Refreshable struct {
 
 func (in *Incoming) first() bool { return in != nil && in.Kind == Initial }
 
+// waits reports whether it is a re-INVITE with an offer that has no answer yet.
+func (in *Incoming) waits() bool { return in != nil && in.Offer.Known() }
+
 // Unanswered reports whether it is a first INVITE that has no final response.
 func (in *Incoming) Unanswered() bool { return in.first() && !in.Final() }
 
@@ -93,7 +99,7 @@ func (in *Incoming) deadline() time.Time {
 	if in == nil {
 		return time.Time{}
 	}
-	return txn.Earliest(in.Deadline(), in.grace, in.crossed, in.remindAt, in.Lapses)
+	return txn.Earliest(in.Deadline(), in.grace, in.crossed, in.giveUp, in.remindAt, in.Lapses)
 }
 
 // TakeFirst takes the offer and the session timer of a first INVITE that is not refused.
@@ -137,7 +143,7 @@ func (in *Incoming) Finish(s Side, status int) {
 		s.Replies.finish(s, in.Seq, status)
 	}
 	in.Status, in.Offer, in.Provisional, in.Before = status, sdp.Description{}, min(in.Provisional, Reliable), nil
-	in.Lapses, in.remindAt, in.crossed = time.Time{}, time.Time{}, time.Time{}
+	in.Lapses, in.remindAt, in.crossed, in.giveUp = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	in.AwaitAck(s.Now)
 	in.send(s)
 }
@@ -145,6 +151,9 @@ func (in *Incoming) Finish(s Side, status int) {
 func (in *Incoming) settle(s Side) {
 	if in == nil || in.Final() {
 		return
+	}
+	if !in.first() && in.giveUp.IsZero() {
+		in.giveUp = s.Now.Add(changePatience)
 	}
 	switch {
 	case !s.Audio.Anchor.IsValid():
@@ -228,6 +237,13 @@ func (in *Incoming) settleReinvite(s Side) {
 		s.Session.SetLocal(offer, s.Rand)
 		s.Save = true
 	case s.offers().takeOffer(in.Offer):
+	case peer.In.waits():
+		// Each would wait for the other to be asked, which no end can be while its own re-INVITE is pending.
+		if !s.offers().takeAhead(in.Offer, peer, peer.In.Offer.Codecs) {
+			s.Save = true
+			in.Finish(s, sipgo.StatusRequestPending)
+			return
+		}
 	case peer.Session.RefusesChange || peer.State != Up:
 		in.Finish(s, sipgo.StatusNotAcceptableHere)
 		return
@@ -253,7 +269,7 @@ func (in *Incoming) acked(s Side, req *sipgo.Request, at time.Time) {
 	answer, _ := readDescription(&req.MessageData)
 	switch {
 	case s.offers().takeAnswer(s.Session.Local, s.Session.Origin.Version, answer):
-		s.Session.Holding, s.Save = !in.first() && !answer.Direction.Receives(), true
+		s.Save = true
 	case !s.Session.Remote.Known():
 		s.Call.End(routing.Incompatible, s.Now)
 	}
@@ -270,7 +286,7 @@ func (in *Incoming) pracked(s Side, req *sipgo.Request) Reply {
 	// A PRACK cannot refuse its offer (RFC 3262 §5), so one that we cannot take gets the last answer again.
 	offer, _ := readDescription(&req.MessageData)
 	if offer.Known() && in.Exchange.Described() && s.offers().refusal(offer, false).Status == 0 {
-		s.offers().takeOffer(offer)
+		s.offers().takeAtOnce(offer)
 	}
 	return Reply{Status: sipgo.StatusOK, Described: offer.Known()}
 }
@@ -304,6 +320,10 @@ func (in *Incoming) tick(s Side) {
 	}
 	if txn.Expired(&in.crossed, s.Now) {
 		in.Finish(s, sipgo.StatusRequestPending)
+	}
+	if txn.Expired(&in.giveUp, s.Now) {
+		s.Save = true
+		in.Finish(s, sipgo.StatusNotAcceptableHere)
 	}
 	switch in.Tick(s.Now) {
 	case txn.Resend:

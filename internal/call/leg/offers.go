@@ -47,32 +47,70 @@ func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Des
 	fits := s.Session.TakeAnswer(offer, version, answer)
 	if fits {
 		s.setRemote(s.Session.Remote)
-		s.noteRound(&before)
+		s.exchanged(&before)
 	}
 	return fits
 }
 
-// noteRound tells the anchor of a change of the session, at which the end may start its SRTP afresh.
-func (s offers) noteRound(before *session.Session) {
+// exchanged follows each offer and answer. At one that changes the session, the end may start its SRTP afresh.
+func (s offers) exchanged(before *session.Session) {
+	if s.State == Up {
+		s.Session.NoteHold(before.Remote)
+	}
 	if before.Remote.Crypto.Suite != "" && (!before.Local.Equal(&s.Session.Local) || !before.Remote.Equal(&s.Session.Remote)) {
 		s.Audio.Sending.Renegotiated()
 	}
 }
 
 func (s offers) answerTo(offer sdp.Description) (sdp.Description, bool) {
-	var theirs *session.Session
+	var theirs session.Peer
 	if peer := s.Call.Peer(s.Leg); peer != nil {
-		theirs = &peer.Session
+		theirs = session.Peer{Codecs: peer.Session.Wants(), Ptime: peer.Session.Remote.Ptime}
 	}
 	return s.Session.Answer(s.site(), offer, theirs)
+}
+
+// takeAhead answers an offer that fits none of the peer's codecs in use, with those of the given ones that it has.
+// The peer then has to follow.
+func (s offers) takeAhead(offer sdp.Description, peer *Leg, codecs sdp.Codecs) bool {
+	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: codecs, Ptime: peer.Session.Remote.Ptime})
+	if ok {
+		s.agree(offer, answer)
+		s.Session.Leads, peer.Session.Leads, peer.Session.RefusesChange = true, false, false
+	}
+	return ok
+}
+
+// takeAtOnce is takeOffer for a request that cannot wait for the peer to be asked. A codec that the peer has named will do.
+func (s offers) takeAtOnce(offer sdp.Description) bool {
+	if s.takeOffer(offer) {
+		return true
+	}
+	peer := s.Call.Peer(s.Leg)
+	return s.takeAhead(offer, peer, peer.Session.Named())
+}
+
+// mustChange reports whether the end is to be asked for other codecs now. They change at one end at a time, or the two
+// could swap for ever.
+func (s offers) mustChange() bool {
+	if !s.Session.Mismatches(s.wanted()) {
+		return false
+	}
+	peer := s.Call.Peer(s.Leg)
+	follows := s.Session.Leads && !peer.Session.Leads && peer.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
+	return peer.Out == nil && !follows
 }
 
 // takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.
 func (s offers) takeOffer(offer sdp.Description) bool {
 	answer, ok := s.answerTo(offer)
-	if !ok {
-		return false
+	if ok {
+		s.agree(offer, answer)
 	}
+	return ok
+}
+
+func (s offers) agree(offer, answer sdp.Description) {
 	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
 	if s.Out.first() {
 		s.Out.Early.noteOffer(s.Leg, offer)
@@ -83,9 +121,8 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 	before := s.Session
 	s.setRemote(offer)
 	s.Session.SetLocal(answer, s.Rand)
-	s.noteRound(&before)
-	s.Session.Holding, s.Session.RefusesChange = s.State == Up && !offer.Direction.Receives(), false
-	return true
+	s.Session.RefusesChange, s.Session.Leads, s.Session.Unoffered = false, false, nil
+	s.exchanged(&before)
 }
 
 // refusal returns that of a re-INVITE or UPDATE which comes at a bad time (RFC 3261 §14.2, RFC 3311 §5.2), if it does.
@@ -142,7 +179,7 @@ func (s offers) updated(req *sipgo.Request) Reply {
 	if refusal.Status != 0 {
 		return refusal
 	}
-	if offer.Known() && !s.takeOffer(offer) {
+	if offer.Known() && !s.takeAtOnce(offer) {
 		return Reply{Status: sipgo.StatusNotAcceptableHere}
 	}
 	s.refreshed(req)

@@ -86,7 +86,7 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 	codecs := waiting.Session.Remote.Codecs
 	if waiting.State == Up {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
-		codecs = waiting.Session.Codecs().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
+		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
 	}
 	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams()) {
 		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
@@ -216,6 +216,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 	if o.first() && res.StatusCode != sipgo.StatusTrying {
 		s.establish(res)
+		defer s.keepEarlyMedia(res)
 	}
 	expires := o.Expires
 	if o.Provisional(); !o.first() || o.Phase >= Cancelled {

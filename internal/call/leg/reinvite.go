@@ -30,7 +30,7 @@ func (s offers) wanted() sdp.Codecs {
 	case peer.In != nil && peer.In.Offer.Known():
 		return peer.In.Offer.Codecs
 	default:
-		return peer.Session.Codecs()
+		return peer.Session.Wants()
 	}
 }
 
@@ -58,9 +58,8 @@ func (s offers) settle() {
 	if in != nil && (!in.Final() || in.Accepted() && (!in.AckInDoubt || !in.grace.IsZero() && !outdated)) {
 		return
 	}
-	// Codecs change at one end at a time, or the two could swap for ever.
 	answerLost := !s.Session.Remote.Known() && (in == nil || in.Interval > txn.T1) // A copy of our 200 has drawn no ACK.
-	if !s.Reinvite.Wanted && !answerLost && !outdated && (!s.Session.Mismatches(s.wanted()) || s.Call.Peer(s.Leg).Out != nil) {
+	if !s.Reinvite.Wanted && !answerLost && !outdated && !s.mustChange() {
 		return
 	}
 	s.Queue.drop(sipgo.OPTIONS) // The re-INVITE asks the same.

@@ -73,7 +73,16 @@ func (s Route) use(flow sip.Flow) {
 	s.Path.Use(flow)
 }
 
+// safe drops the flows that would expose the leg's keys.
+func (s Route) safe(flows []sip.Flow) []sip.Flow {
+	if !s.keepsToTLS() {
+		return flows
+	}
+	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return f.Transport != sip.TLS })
+}
+
 func (s Route) takeSpare() bool {
+	s.Path.Spare = s.safe(s.Path.Spare)
 	flow, found := s.Path.TakeSpare(s.View)
 	if found {
 		s.use(flow)
@@ -82,7 +91,7 @@ func (s Route) takeSpare() bool {
 }
 
 func (s Route) takeTrunkFlow() bool {
-	flow, found := s.Path.Among(path.Reachable(s.View, s.Trunks.Flows(s.Trunk)))
+	flow, found := s.Path.Among(s.safe(path.Reachable(s.View, s.Trunks.Flows(s.Trunk))))
 	if !found {
 		return false
 	}

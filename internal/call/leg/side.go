@@ -70,7 +70,10 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 }
 
 // SettleAudio notes what the step has changed for the end's anchor.
-func (s Side) SettleAudio() { s.Audio.countResumes(s) }
+func (s Side) SettleAudio() {
+	s.Audio.chooseMusic(s)
+	s.Audio.countResumes(s)
+}
 
 // Invited begins a caller's leg. Unless its INVITE is refused, TakeInvite follows.
 func (s Side) Invited(req *sipgo.Request) {

@@ -144,7 +144,7 @@ func (t *Turn) declining(res *sipgo.Response, flow sip.Flow) txn.Content {
 	}
 	var s session.Session
 	site := session.Site{RTP: t.Advertised(flow.Local), Rand: rand.New(rand.NewPCG(0, 0))}
-	if answer, ok := s.Answer(site, offer, nil); ok {
+	if answer, ok := s.Answer(site, offer, session.Peer{}); ok {
 		answer.Direction = sdp.Inactive
 		s.SetLocal(answer, site.Rand)
 	}

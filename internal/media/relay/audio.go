@@ -30,7 +30,7 @@ func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	}
 	a.heard, a.hasNews, a.announce = w.now, a.hasNews || a.announce, false
 	e.Kind, e.From, e.To, e.Call, e.Epoch, e.Data = link.Audio, a.at, a.orders.peer, a.orders.call, a.orders.epoch, plain
-	return e.To.IsValid()
+	return e.To.IsValid() && (!a.orders.holds || packet.Classify(plain) == packet.IsRTCP)
 }
 
 func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {

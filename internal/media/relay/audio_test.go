@@ -275,3 +275,14 @@ func TestACarrierThatListensOnlyOnItsSDPsPortHears(t *testing.T) {
 	phone.reaches(carrier)
 	mouth.carry(carrier.spec.Anchor, phone.speak) // Behind a NAT, it would hear only there.
 }
+
+func TestAnEndThatHoldsIsCutAtItsOwnAnchor(t *testing.T) {
+	s := newSite(t)
+	a, b := s.call(s.server(), s.server(), func(a, _ *media.Spec) { a.Holds = true })
+	a.misses(b)
+	b.control.carry(above(b.spec.Anchor), func() []byte {
+		report := receiverReport(a.ssrc, b.ssrc)
+		a.control.send(report, above(a.spec.Anchor))
+		return report
+	})
+}

@@ -59,9 +59,11 @@ func (c Codec) Is(other Codec) bool {
 }
 
 // voice is false for the payloads that only accompany speech: DTMF (RFC 4733) and comfort noise.
-func (c Codec) voice() bool {
-	name, _, _ := strings.Cut(c.Format(), "/")
-	return !strings.EqualFold(name, "telephone-event") && !strings.EqualFold(name, "CN")
+func (c Codec) voice() bool { return !c.named("telephone-event") && !c.named("CN") }
+
+func (c Codec) named(name string) bool {
+	own, _, _ := strings.Cut(c.Format(), "/")
+	return strings.EqualFold(own, name)
 }
 
 // Codecs are in order of preference.
@@ -69,6 +71,16 @@ type Codecs []Codec
 
 // Has reports whether the codec is listed, under any number.
 func (list Codecs) Has(codec Codec) bool { return slices.ContainsFunc(list, codec.Is) }
+
+// Keypad returns those of the codecs that carry DTMF.
+func (list Codecs) Keypad() Codecs {
+	return slices.DeleteFunc(slices.Clone(list), func(c Codec) bool { return !c.named("telephone-event") })
+}
+
+// Without returns those of the codecs that other lacks.
+func (list Codecs) Without(other Codecs) Codecs {
+	return slices.DeleteFunc(slices.Clone(list), other.Has)
+}
 
 // Shared returns those of the codecs that other has too, or nil if none of them carries speech.
 func (list Codecs) Shared(other Codecs) Codecs {

@@ -70,6 +70,9 @@ func split(text string) ([]section, error) {
 		switch line = strings.TrimSpace(line); {
 		case strings.HasPrefix(line, "m="):
 			media := strings.Fields(line[2:])
+			if len(media) == 3 && media[1] == "0" { // Some ends leave the formats out of a stream that they decline.
+				media = append(media, "0")
+			}
 			if len(media) < 4 || len(line) > 2*maxValue || len(sections) > maxStreams {
 				return nil, fmt.Errorf("%w: a bad m= line, or more than %d", ErrMalformed, maxStreams)
 			}

@@ -27,6 +27,9 @@ func TestParse(t *testing.T) {
 				"a=ptime:30\na=rtcp:4005 IN IP4 198.51.100.1\na=candidate:1 1 UDP 1 10.0.0.1 4000 typ host\na=sendonly",
 			Description{RTP: at, RTCPPort: 4005, Ptime: 30, Direction: SendOnly, Codecs: Codecs{{Type: 111, Name: "opus/48000/2", Params: "stereo=1; x=2"}, {Type: 101}}},
 		},
+		"a declined stream without formats": {
+			"m=audio 4000 RTP/AVP 0\r\nm=video 0 RTP/AVP\r\n", Description{RTP: at, Codecs: Codecs{PCMU}, Declined: []string{"video 0 RTP/AVP 0"}},
+		},
 		"hold by address": {"m=audio 4000 RTP/AVP 0\r\nc=IN IP4 0.0.0.0\r\n", Description{Codecs: Codecs{PCMU}, Direction: SendOnly}},
 		"the first usable key": {
 			"m=audio 4000 RTP/SAVP 0\r\na=crypto:1 F8_128_HMAC_SHA1_80 inline:" + key + "\r\na=crypto:2 " + DefaultSuite + " inline:" + key + "|2^20|1:4\r\n" +

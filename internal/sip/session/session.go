@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
@@ -62,6 +63,10 @@ type Session struct {
 	Holding bool `cbor:"6,keyasint,omitempty"`
 	// RefusesChange says that the end has refused an offer, and is not asked again until something else changes.
 	RefusesChange bool `cbor:"7,keyasint,omitempty"`
+	// Unoffered are the codecs of the end's last offer that its answers have left out only because our offers did.
+	Unoffered sdp.Codecs `cbor:"8,keyasint,omitempty"`
+	// Leads says that the end has changed to codecs that its peer does not use yet, so the peer is asked to follow.
+	Leads bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Site is where our descriptions tell the end to send, and the source of their keys and identifiers.
@@ -76,6 +81,18 @@ func (s *Session) Codecs() sdp.Codecs {
 		return s.Remote.Codecs
 	}
 	return s.Remote.Codecs.Shared(s.Local.Codecs)
+}
+
+// Named returns all the codecs that the end is known to have.
+func (s *Session) Named() sdp.Codecs { return s.Remote.Codecs.With(s.Unoffered) }
+
+// Wants returns the codecs that the end's peer should use: those agreed, and DTMF if the end has that at all.
+func (s *Session) Wants() sdp.Codecs {
+	codecs := s.Codecs()
+	if codecs == nil || len(codecs.Keypad()) > 0 {
+		return codecs
+	}
+	return codecs.With(s.Named().Keypad())
 }
 
 // Describe fills a frame, which says how the audio is carried, with our address, our key and the codecs.
@@ -117,16 +134,29 @@ func (s *Session) TakeAnswer(offer sdp.Description, version uint32, answer sdp.D
 		answer.Crypto = sdp.Crypto{}
 	}
 	answer.Direction |= offer.Direction.Mirror()
-	s.Local, s.Origin.Version, s.Remote, s.Holding = offer, version, answer, s.Holding && !answer.Direction.Receives()
+	s.Unoffered, s.Leads = s.Named().Without(offer.Codecs).Without(answer.Codecs), false
+	s.Local, s.Origin.Version, s.Remote = offer, version, answer
 	return true
 }
 
+// NoteHold follows an exchange in an answered call, before which the end had the given description. An end holds from
+// when it stops receiving. One that has never received is a one-way service, and goes on being heard.
+func (s *Session) NoteHold(before sdp.Description) {
+	s.Holding = !s.Remote.Direction.Receives() && (s.Holding || before.Known() && before.Direction.Receives())
+}
+
+// Peer is what a session knows of the other end of the call. The zero Peer is none, or one that has described nothing.
+type Peer struct {
+	Codecs sdp.Codecs
+	Ptime  int
+}
+
 // Answer returns our answer to an offer, if the peer can take one of its codecs. Audio passes unchanged, so each end
-// is given the other's payload numbers. The peer is nil while there is none.
-func (s *Session) Answer(at Site, offer sdp.Description, peer *Session) (sdp.Description, bool) {
+// is given the other's payload numbers.
+func (s *Session) Answer(at Site, offer sdp.Description, peer Peer) (sdp.Description, bool) {
 	codecs, ptime := offer.Codecs, offer.Ptime
-	if peer != nil && peer.Remote.Known() {
-		codecs, ptime = peer.Codecs().Shared(offer.Codecs), peer.Remote.Ptime
+	if peer.Codecs != nil {
+		codecs, ptime = peer.Codecs.Shared(offer.Codecs), peer.Ptime
 	} else if inUse := s.Local.Codecs.Shared(offer.Codecs); inUse != nil {
 		codecs = inUse
 	}
@@ -137,9 +167,14 @@ func (s *Session) Answer(at Site, offer sdp.Description, peer *Session) (sdp.Des
 	return s.Describe(at, offer, codecs, ptime), true
 }
 
-// Mismatches reports whether the end may send a codec that is not among those wanted, and could be asked to change.
+// Mismatches reports whether the end could be asked to change, and should be: it may send a codec that is not among
+// those wanted, or may not send DTMF although both ends have it.
 func (s *Session) Mismatches(wanted sdp.Codecs) bool {
-	return wanted != nil && !s.RefusesChange && !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
+	if wanted == nil || s.RefusesChange {
+		return false
+	}
+	lacksKeypad := len(s.Local.Codecs.Keypad()) == 0 && slices.ContainsFunc(wanted.Keypad(), s.Named().Has)
+	return lacksKeypad || !wanted.Understands(s.Local.Codecs.Shared(s.Remote.Codecs))
 }
 
 // Reoffer returns the last accepted description, at the present site and with codecs that suit those wanted, if any are.
@@ -150,7 +185,7 @@ func (s *Session) Reoffer(at Site, wanted sdp.Codecs) sdp.Description {
 	}
 	if s.Mismatches(wanted) {
 		codecs = wanted
-		if shared := codecs.Shared(s.Codecs()); shared != nil {
+		if shared := codecs.Shared(s.Wants()); shared != nil {
 			codecs = shared
 		}
 	}

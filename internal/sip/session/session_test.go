@@ -19,7 +19,7 @@ func described(codecs ...sdp.Codec) sdp.Description {
 }
 
 // agreed returns a session in which we have answered an offer.
-func agreed(t *testing.T, offer sdp.Description, peer *Session) *Session {
+func agreed(t *testing.T, offer sdp.Description, peer Peer) *Session {
 	t.Helper()
 	s := &Session{Remote: offer}
 	answer, ok := s.Answer(site, offer, peer)
@@ -38,7 +38,7 @@ func TestExchangeEndsWithOurDescription(t *testing.T) {
 }
 
 func TestAnswerHasOnlyWhatThePeerTakes(t *testing.T) {
-	peer := &Session{Remote: described(sdp.PCMA)}
+	peer := Peer{Codecs: sdp.Codecs{sdp.PCMA}}
 	if s := agreed(t, described(sdp.PCMU, sdp.PCMA), peer); len(s.Local.Codecs) != 1 || s.Local.Codecs[0].Type != sdp.PCMA.Type || s.Local.RTP != site.RTP {
 		t.Errorf("%+v", s.Local)
 	}
@@ -48,7 +48,7 @@ func TestAnswerHasOnlyWhatThePeerTakes(t *testing.T) {
 }
 
 func TestVersionRisesOnlyWithAChangeAndIsNeverUsedTwice(t *testing.T) {
-	s := agreed(t, described(sdp.PCMU), nil)
+	s := agreed(t, described(sdp.PCMU), Peer{})
 	first, same := s.Origin.Version, s.Reoffer(site, nil)
 	moved := s.Reoffer(Site{RTP: netip.MustParseAddrPort("192.0.2.2:20000")}, nil)
 	if s.Number(&same, site.Rand) != first || s.Number(&moved, site.Rand) != first+1 || s.Number(&same, site.Rand) != first+2 {
@@ -57,7 +57,7 @@ func TestVersionRisesOnlyWithAChangeAndIsNeverUsedTwice(t *testing.T) {
 }
 
 func TestReofferFollowsThePeerUntilTheEndRefuses(t *testing.T) {
-	s, wanted := agreed(t, described(sdp.PCMU), nil), sdp.Codecs{sdp.PCMA}
+	s, wanted := agreed(t, described(sdp.PCMU), Peer{}), sdp.Codecs{sdp.PCMA}
 	if !s.Mismatches(wanted) || s.Reoffer(site, wanted).Codecs[0].Type != sdp.PCMA.Type {
 		t.Error("the end is not asked to change")
 	}
@@ -69,7 +69,7 @@ func TestReofferFollowsThePeerUntilTheEndRefuses(t *testing.T) {
 func TestEncryptionCannotBeDroppedAndANewKeyNeedsAnOffer(t *testing.T) {
 	offer := described(sdp.PCMU)
 	offer.Profile, offer.Crypto = sdp.Secure, sdp.Crypto{Tag: 1, Suite: sdp.DefaultSuite, Key: "theirs"}
-	s := agreed(t, offer, nil)
+	s := agreed(t, offer, Peer{})
 	if !s.Downgrades(described(sdp.PCMU)) || s.TakeAnswer(s.Local, 2, described(sdp.PCMU)) || s.Outdated(site.RTP) || s.Local.Crypto.Key == "theirs" {
 		t.Errorf("%+v", s)
 	}

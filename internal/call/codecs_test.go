@@ -1,0 +1,152 @@
+package call_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/calltest"
+)
+
+const pcmu, pcma, g729, keypad = "0 PCMU/8000", "8 PCMA/8000", "18 G729/8000", "101 telephone-event/8000"
+
+func TestCrossedChangesOfCodecAreBothAnswered(t *testing.T) {
+	for _, theirs := range []string{pcmu, pcma} {
+		scripted(t, func(w *world) {
+			desk, carrier := w.phone("100"), w.carrier("first")
+			desk.Codecs, carrier.Codecs = []string{g729}, []string{g729}
+			a, b := w.connect(desk, outside, carrier)
+			desk.Codecs, carrier.Codecs = []string{pcmu}, []string{theirs}
+			a.Reinvite()
+			b.Reinvite()
+			w.wait(latency)
+			desk.Codecs, carrier.Codecs = []string{pcmu, pcma}, []string{pcmu, pcma}
+			w.await("both responses", func() bool { return a.Last == 200 && b.Last == 200 })
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestChangeOfCodecThatThePeerPutsOffIsRefusedInTime(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a, b := w.connect(desk, outside, carrier)
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() {
+				return 503, "Retry-After: 10\r\n"
+			}
+			return 0, ""
+		}
+		a.ReinviteWith(audioAt(a, "RTP/AVP 8"))
+		w.wait(30 * time.Second)
+		expect(w, "the response", a.Last, 488)
+		carrier.OnRequest = nil
+		w.talks(a, b)
+	})
+}
+
+func TestUpdateToACodecThatThePeerHasNamed(t *testing.T) {
+	for name, before := range map[string]func(*world, *calltest.Call){
+		"while it rings":   func(_ *world, b *calltest.Call) { b.Progress(true) },
+		"in the call":      func(_ *world, b *calltest.Call) { b.Answer() },
+		"after a takeover": func(w *world, b *calltest.Call) { b.Answer(); w.wait(time.Second); w.takeOver() },
+	} {
+		scripted(t, func(w *world) {
+			desk, carrier := w.phone("100"), w.carrier("first")
+			desk.Codecs, carrier.Codecs = []string{pcmu, pcma}, []string{pcma}
+			a := desk.Dial(outside)
+			b := w.rings(carrier)
+			before(w, b)
+			w.wait(time.Second)
+			carrier.Codecs = []string{g729}
+			b.Update()
+			w.wait(time.Second)
+			expect(w, "the response to a codec that the phone lacks, "+name, b.Last, 488)
+			carrier.Codecs = []string{pcmu}
+			b.Update()
+			carrier.Codecs = []string{pcmu, pcma}
+			w.wait(time.Second)
+			expect(w, "the response "+name, b.Last, 200)
+			if b.State == calltest.Early {
+				b.AnswerAsBefore()
+			}
+			w.talks(a, b)
+			expect(w, "the codec "+name, b.Server.Codecs[0], pcmu)
+		})
+	}
+}
+
+func (w *world) passesDigits(calls ...*calltest.Call) {
+	w.t.Helper()
+	w.steadily("telephone-event", func() bool {
+		return !slices.ContainsFunc(calls, func(c *calltest.Call) bool { return !slices.Contains(c.Server.Codecs, keypad) })
+	})
+}
+
+func TestKeypadWorksOnceBothEndsHaveIt(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a := desk.Dial(outside)
+		b := w.rings(carrier)
+		b.RespondWith(183, audioAt(b, "RTP/AVP 0"))
+		w.wait(time.Second)
+		b.Answer()
+		w.passesDigits(a, b)
+		w.takeOver()
+		expect(w, "the phone's re-INVITEs", a.Reinvites, 2)
+	})
+	for _, change := range []func(w *world, a, b *calltest.Call) *calltest.Call{
+		func(w *world, _, b *calltest.Call) *calltest.Call {
+			w.ends[1].Codecs = nil
+			b.Reinvite()
+			return b
+		},
+		func(w *world, _, b *calltest.Call) *calltest.Call {
+			target := w.phone("102")
+			b.Transfer("102")
+			c := w.rings(target)
+			c.Answer()
+			return c
+		},
+	} {
+		scripted(t, func(w *world) {
+			desk, other := w.phone("100"), w.phone("101")
+			other.Codecs = []string{pcmu}
+			a, b := w.connect(desk, "101", other)
+			w.takeOver()
+			w.passesDigits(a, change(w, a, b))
+		})
+	}
+}
+
+func TestRefreshOfAOneWaySessionIsNoHold(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a := desk.Dial(outside)
+		b := w.rings(carrier)
+		b.Holding = true
+		b.Answer()
+		for _, refresh := range []func(){b.Reinvite, b.Update, func() { b.ReinviteWith("") }, w.takeOver} {
+			w.wait(time.Second)
+			refresh()
+			w.wait(time.Second)
+			expect(w, "music", w.specOf(a).Music.On, false)
+		}
+	})
+}
+
+func TestHoldThatFirstShowsInAnAnswerIsAHold(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), "101", w.phone("101"))
+		a.Holding = true
+		w.takeOver()
+		a.Reinvite()
+		w.holds(a, b)
+		expect(w, "the order to the holder's own anchor", w.specOf(a).Holds, true)
+		a.Hold(false)
+		w.talks(a, b)
+		expect(w, "the order after the resume", w.specOf(a).Holds, false)
+	})
+}

@@ -11,3 +11,5 @@
 **Test.** `TestAStandbyKnowsFromALostServerThatEndsAnswerProbes` and `TestAnHeirThatDoesNotServeAnAddressGivesItUp`. The script's worst silence was 1,905 ms.
 
 **Cost.** One more write for each incarnation, of the new field 62.
+
+**What failed, or is left.** Once all standbys believe each other, they could replace each other in turn for as long as the way is cut for all. So a server that was itself replaced for a cut makes no such try until it is steady (`TestAServerThatCannotDoBetterReplacesNobodyUntested`).

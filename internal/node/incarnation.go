@@ -39,10 +39,11 @@ import (
 
 // incarnation is everything that lives and dies with one lease. Nothing of it is reused by the next.
 type incarnation struct {
-	node *node
-	self cluster.Server
-	log  *slog.Logger
-	ctx  context.Context
+	node      *node
+	self      cluster.Server
+	wasCutOff bool // The last one was.
+	log       *slog.Logger
+	ctx       context.Context
 	// end drops everything in silence: no BYE, no unREGISTER and no record.
 	end context.CancelFunc
 
@@ -83,6 +84,7 @@ type incarnation struct {
 func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry cluster.Server) (*incarnation, error) {
 	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New(), unopened: map[netip.Addr]cluster.Address{}}
 	in.draining.Store(entry.Draining)
+	in.wasCutOff = n.cutOff.Load()
 	in.ctx, in.end = context.WithCancel(ctx)
 	var closers []func()
 	defer func() {
@@ -202,7 +204,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Vitals: func() health.Vitals {
 			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
 		},
-		Secret: in.node.secret, Office: office{in},
+		WasCutOff: in.wasCutOff, Secret: in.node.secret, Office: office{in},
 		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
 			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
 		},

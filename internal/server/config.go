@@ -37,6 +37,8 @@ type Config struct {
 	Lease    time.Duration
 	// SteadyAfter is how long the lease must have held before the server asks for work back.
 	SteadyAfter time.Duration
+	// WasCutOff says that the node's last incarnation was replaced for being cut off from its phones.
+	WasCutOff bool
 	// Secret seals the SRTP keys of stored calls.
 	Secret  keys.Secret
 	CallKey []byte

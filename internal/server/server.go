@@ -111,12 +111,12 @@ func (s *Server) wire(cfg Config) {
 	s.serving = health.NewServing(health.ServingConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
 		Arrived: s.addresses.Arrived, Silence: cfg.Silence,
-		Stored: func() bool { return s.heartbeat.Stored() }, TouchedAt: func() time.Time { return s.reach.TouchedAt() },
+		Stored: func() bool { return s.heartbeat.Stored() }, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) },
 	})
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
-		Hearing: cfg.Hearing, Unproven: s.serving.Unproven,
+		WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven,
 	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -385,4 +386,18 @@ func TestAnAddressIsLetGoOnlyOnceItsHeirHasIt(t *testing.T) {
 	}
 	drawnAway.Store(true)
 	eventually(t, "let go", func() bool { return !l.has(service.String()) && hookRan() })
+}
+
+func TestAHookThatItsLeashEndsForALapseHasNotFailed(t *testing.T) {
+	var runs atomic.Int32
+	mover, err := New(Config{
+		Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"sh", "-c", "exit 0"}}, Gate: openGate(), Log: slog.New(slog.DiscardHandler),
+		Leash: func(command *exec.Cmd) { runs.Add(1); command.Args[2] = fmt.Sprint("exit ", LeashLapsed) },
+	})
+	nettest.Must(t, err)
+	defer mover.Close()
+	nettest.Must(t, mover.Hold(service, 1))
+	if eventually(t, "second run", func() bool { return runs.Load() > 1 }); mover.Fault(service) != nil || mover.Drawn(service) {
+		t.Errorf("fault: %v; drawn: %t", mover.Fault(service), mover.Drawn(service))
+	}
 }

@@ -76,10 +76,14 @@ func (a announcer) hold(t *tenure) {
 		}
 		own, fault := a.link.hardwareAddr(), a.link.Fault()
 		if err := announce(a.conn, own, t.ip); err == nil || a.gate.Open() {
-			t.drawn.Store(err == nil)
-			if t.drawing.set(describe("announce", t.ip, err)); err != nil {
+			if err != nil && t.drawing.failure() == nil {
 				a.failed("announce", t.ip, err)
 			}
+			t.drawn.Store(err == nil)
+			t.drawing.set(describe("announce", t.ip, err))
+		}
+		if t.drawing.failure() != nil { // One packet that met a shut gate or a full queue must not pass for a lasting fault.
+			pause = min(pause, firstRetry)
 		}
 		// The neighbours must hear at once of an interface that is back, or that has another hardware address.
 		for left := pause; left > 0 && clock.Pause(t.ctx, min(left, lookEvery)); left -= lookEvery {

@@ -25,6 +25,9 @@ const (
 	keptOutput    = 1024
 )
 
+// LeashLapsed is the exit status of a leashed command that was killed because the lease ran out. No other has it.
+const LeashLapsed = 75
+
 var errLeaseLost = errors.New("the lease ran out")
 
 // hook runs the operator's program as `PROGRAM ARGS... hold|release IP`.
@@ -75,7 +78,7 @@ func (h hook) runUnderLease(ctx context.Context, ip netip.Addr) error {
 		cancel(errLeaseLost)
 	})
 	err := h.run(ctx, "hold", ip, h.leash)
-	if err != nil && !h.gate.Open() { // The leash may have seen that first.
+	if exit := new(exec.ExitError); h.leash != nil && errors.As(err, &exit) && exit.ExitCode() == LeashLapsed {
 		return errLeaseLost
 	}
 	return err

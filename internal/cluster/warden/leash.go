@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/cluster/address"
 )
 
 // leashProgram does not have the node's name in its own, so that it outlasts a signal to every process of that name.
@@ -96,7 +97,10 @@ func killDescendants() {
 }
 
 func runLeash() (status int) {
-	if err := leash(os.Args[1:]); err != nil {
+	switch err := leash(os.Args[1:]); {
+	case errors.Is(err, errLapsed):
+		return address.LeashLapsed
+	case err != nil:
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}

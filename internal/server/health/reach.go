@@ -44,6 +44,8 @@ type ReachConfig struct {
 	Outages   *Outages
 	Addresses Addresses
 	Trunks    call.Trunks
+	// WasCutOff says that the node's last incarnation was replaced for being cut off.
+	WasCutOff bool
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn func(ip netip.Addr) bool
 	// Bridging reports whether any call's audio depends on this server.
@@ -103,12 +105,10 @@ func NewReach(cfg ReachConfig) *Reach {
 // DoubtedAt returns when the server was last in doubt that it reaches the ends.
 func (r *Reach) DoubtedAt() time.Time { return r.doubtedAt }
 
-// TouchedAt returns when an end last answered, or zero.
-func (r *Reach) TouchedAt() time.Time {
-	if !r.tested {
-		return time.Time{}
-	}
-	return r.touchedAt
+// Judges reports whether a silence that has lasted so long is for Reach to judge: SIP has stopped too, and there are
+// ends that would answer a probe.
+func (r *Reach) Judges(silence time.Duration) bool {
+	return r.probesWork && (!r.tested || r.Now().Sub(r.touchedAt) > min(silence-unfitAfter, 2*probeRest))
 }
 
 // NoteInvite is called for each INVITE that is sent or admitted on one of the server's addresses.

@@ -190,3 +190,28 @@ func TestAStandbyKnowsFromALostServerThatEndsAnswerProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatCannotDoBetterReplacesNobodyUntested(t *testing.T) {
+	for _, c := range []struct{ unfit, wasCutOff, steady, fences bool }{{fences: true}, {unfit: true}, {wasCutOff: true}, {wasCutOff: true, steady: true, fences: true}} {
+		p, fenced := newProber(t, 0), false
+		p.Fence, p.WasCutOff = func(cluster.Server) { fenced = true }, c.wasCutOff
+		p.View.Servers[1] = cluster.Server{Incarnation: 1, Unfit: c.unfit, Steady: c.steady}
+		p.View.Servers[2] = cluster.Server{Incarnation: 2, CutOff: true}
+		p.NoteView()
+		if p.loop.Advance(2 * tryAfter); fenced != c.fences {
+			t.Errorf("%+v, but fenced: %t", c, fenced)
+		}
+	}
+}
+
+func TestProbesJudgeASilenceOnlyWhereSomeAreAnsweredAndTheyStopToo(t *testing.T) {
+	for _, c := range []struct{ answered, goOn, judges bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
+		p := newProber(t, cutOffEnds)
+		p.connected = c.answered
+		p.loop.Advance(2 * time.Second)
+		p.connected = c.goOn
+		if p.loop.Advance(deafTime); p.Judges(deafTime) != c.judges {
+			t.Errorf("%+v", c)
+		}
+	}
+}

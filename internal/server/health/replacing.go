@@ -61,12 +61,14 @@ func (r *Reach) NoteView() {
 }
 
 // heedRequesters reports whether there are any. A server with no target cannot show that it would do better, but is
-// worth a try if only one asks: when several do, the fault is more likely beyond them all.
+// worth a try if only one asks: when several do, the fault is more likely beyond them all. One that has
+// only just failed that try itself waits, or standbys would replace each other for as long as the way is cut for all.
 func (r *Reach) heedRequesters(hasTarget bool) bool {
 	if len(r.requesters) > 1 {
 		r.severalAskedAt = r.Now()
 	}
-	if !hasTarget && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
+	self := r.View.Servers[r.Self]
+	if !hasTarget && !self.Unfit && (self.Steady || !r.WasCutOff) && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
 		r.replace()
 	}
 	return len(r.requesters) > 0

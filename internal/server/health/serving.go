@@ -36,7 +36,7 @@ const (
 var (
 	errSlow   = errors.New("the network was not told in time to deliver it here")
 	errSilent = errors.New("nothing arrives at it, though it has been announced")
-	errDeaf   = errors.New("the audio of all its ends has stopped, though SIP gets through; check that the firewall passes the audio ports")
+	errDeaf   = errors.New("the audio of all its ends has stopped; check the way to the phones, and that the firewall passes the audio ports")
 )
 
 // Service is what serves the addresses.
@@ -59,8 +59,8 @@ type ServingConfig struct {
 	Stored func() bool
 	// Silence says for how long no audio has come to a held address, and how many ends stopped at the start of that.
 	Silence func(ip netip.Addr) (length time.Duration, ends int)
-	// TouchedAt returns when an end last answered this server.
-	TouchedAt func() time.Time
+	// ReachJudges reports whether a silence of that length is a cut that the probes will find.
+	ReachJudges func(time.Duration) bool
 	// Arrived tells an address's giver that it has been drawn.
 	Arrived func(cluster.Address)
 	// GiveUp passes a held address to another server.
@@ -186,7 +186,7 @@ func (s *Serving) check(address cluster.Address) error {
 	return fault
 }
 
-// listen finds a firewall that passes SIP and no audio. Where SIP has stopped too, Reach judges.
+// listen finds a firewall that passes SIP and no audio, and a cut from ends that ignore probes.
 func (s *Serving) listen(address cluster.Address, t *tenure) {
 	if t.drawnAt.IsZero() || s.Now().Sub(t.listenedAt) < unfitAfter/2 {
 		return
@@ -194,7 +194,7 @@ func (s *Serving) listen(address cluster.Address, t *tenure) {
 	t.listenedAt = s.Now()
 	length, ends := s.Silence(address.IP)
 	switch length = min(length, s.Now().Sub(t.drawnAt)); {
-	case ends < deafEnds || length < deafTime || s.Now().Sub(s.TouchedAt()) > min(length-unfitAfter, 2*probeRest):
+	case ends < deafEnds || length < deafTime || s.ReachJudges(length):
 	case address.Refusals < silentTries && !address.Fixed:
 		s.NoteFailure(address.IP, errDeaf)
 	default:

@@ -8,7 +8,9 @@
 
 **Fix.** Each record is stored with a CRC-32C, as a CBOR field that older builds skip. Any read that meets damage marks the file, which then counts for nothing. The whole file and its indexes are read at each start, daily, and anew for each removal. A damaged file is set aside only once another member can replace it, or on an operator's word. A removal also waits while the leaving member has records to merge back.
 
-**Test.** `TestADamagedArchiveIsCopiedAgain` (pages, the header, a bit of a record and of a column), `TestARemovalFindsDamageThatCameWhileAMemberRan` and `TestTheLastCopyStaysThoughDamagedAndCanBeSalvaged`. The script is `test/repro/store-damaged-archive-counts-as-copy`.
+**Test.** `TestADamagedArchiveIsCopiedAgain` (pages, the header, a bit of a record and of a column), `TestAnArchiveThatSaysMoreThanItHoldsIsMended`, `TestARemovalFindsDamageThatCameWhileAMemberRan` and `TestTheLastCopyStaysThoughDamagedAndCanBeSalvaged`. The script is `test/repro/store-damaged-archive-counts-as-copy`.
+
+Some 5,000 single flipped bits in a small file showed that the first check missed the index of calls between tenants, and believed a serial beyond the ledger's end.
 
 **Cost.** 7 bytes a record. The routine check takes a fifth of a core while it lasts. A removal waits for a full read. A sole member with a damaged file lists and sends nothing until an operator acts. Rows of earlier releases have no checksum until they are copied.
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +45,14 @@ func (d *database) noteDamage(result *error) {
 	}
 }
 
+// noteDamagedSchema is noteDamage for statements that take no input, and so fail only if the schema has lost a name.
+func (d *database) noteDamagedSchema(result *error) {
+	if failure, is := errors.AsType[*sqlite.Error](*result); is && failure.Code() == sqlitelib.SQLITE_ERROR {
+		*result = fmt.Errorf("%w: %w", errDamaged, *result)
+	}
+	d.noteDamage(result)
+}
+
 func (d *database) damaged() error {
 	if damage := d.damage.Load(); damage != nil {
 		return *damage
@@ -53,7 +63,7 @@ func (d *database) damaged() error {
 // verify reads the whole file. It calls between after each part, with the time that the part took. SQLite's own check
 // of the indexes would hold one transaction for hours, in which the journal could only grow.
 func (d *database) verify(ctx context.Context, between func(time.Duration) error) (err error) {
-	defer d.noteDamage(&err)
+	defer d.noteDamagedSchema(&err)
 	var verdict string
 	if err := d.checker.QueryRowContext(ctx, `PRAGMA quick_check(1)`).Scan(&verdict); err != nil {
 		return err
@@ -79,7 +89,9 @@ func (d *database) verifyAfter(ctx context.Context, from int64) (int64, error) {
 		    rowid IS (SELECT rowid FROM records INDEXED BY sqlite_autoindex_records_1 WHERE id = r.id)
 		AND rowid IS (SELECT rowid FROM records INDEXED BY by_rev WHERE rev = r.rev AND id = r.id)
 		AND rowid IS (SELECT rowid FROM records INDEXED BY by_end WHERE ended = r.ended AND id = r.id)
-		AND rowid IS (SELECT rowid FROM records INDEXED BY by_tenant WHERE tenant = r.tenant AND ended = r.ended AND id = r.id)
+		AND rowid IS (SELECT rowid FROM records INDEXED BY by_tenant WHERE tenant = r.tenant AND ended = r.ended AND id = r.id),
+		(SELECT coalesce(group_concat(hex(tenant), '' ORDER BY tenant), '') FROM reached x WHERE ended = r.ended AND id = r.id AND EXISTS
+			(SELECT 1 FROM reached INDEXED BY reached_by_tenant WHERE tenant = x.tenant AND ended = x.ended AND id = x.id))
 		FROM records r WHERE rowid > ? ORDER BY rowid LIMIT ?`, from, checkPage)
 	if err != nil {
 		return from, err
@@ -88,14 +100,17 @@ func (d *database) verifyAfter(ctx context.Context, from int64) (int64, error) {
 	for bytes := 0; bytes < mostRead && found.Next(); {
 		var r row
 		var indexed bool
-		if err := found.Scan(&from, &r.Place.ID, &r.Body, &indexed); err != nil {
+		var reached string
+		if err := found.Scan(&from, &r.Place.ID, &r.Body, &indexed, &reached); err != nil {
 			return from, scanFailure(ctx, err)
 		}
-		has, err := checkSeal(r.Body)
-		if !has || err != nil {
-			_, err = r.decode()
+		record, err := r.decode()
+		var tenants []string
+		for _, other := range record.Reached {
+			tenants = append(tenants, other.Tenant)
 		}
-		if err == nil && !indexed {
+		slices.Sort(tenants)
+		if err == nil && (!indexed || reached != fmt.Sprintf("%X", strings.Join(slices.Compact(tenants), ""))) {
 			err = r.damaged(errors.New("an index lacks it"))
 		}
 		if bytes += len(r.Body); err != nil {

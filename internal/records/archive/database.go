@@ -146,7 +146,7 @@ func (d *database) holding() (holding, error) {
 
 // prepare creates what is missing, and returns what the file holds.
 func (d *database) prepare(ctx context.Context) (file label, err error) {
-	defer d.noteDamage(&err)
+	defer d.noteDamagedSchema(&err)
 	var version int
 	if err := d.writer.QueryRowContext(ctx, `PRAGMA user_version`).Scan(&version); err != nil {
 		return file, fmt.Errorf("%s: %w", d.path, err)
@@ -157,8 +157,14 @@ func (d *database) prepare(ctx context.Context) (file label, err error) {
 	if _, err := d.writer.ExecContext(ctx, schema); err != nil {
 		return file, err
 	}
-	err = d.writer.QueryRowContext(ctx, `SELECT fork, rev, (SELECT id FROM cluster) FROM holding`).Scan(&file.held.Fork, &file.held.Serial, &file.cluster)
-	return file, errors.Join(err, durable.Sync(filepath.Dir(d.path)))
+	found := d.writer.QueryRowContext(ctx, `SELECT fork, rev, (SELECT id FROM cluster) FROM holding`)
+	if err := found.Err(); err != nil {
+		return file, err
+	}
+	if err := found.Scan(&file.held.Fork, &file.held.Serial, &file.cluster); err != nil {
+		return file, scanFailure(ctx, err)
+	}
+	return file, durable.Sync(filepath.Dir(d.path))
 }
 
 // claim writes a cluster's name into the file.

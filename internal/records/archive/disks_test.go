@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -115,6 +116,40 @@ func overwrite(t *testing.T, path string, where func(content []byte) (offset int
 	nettest.Must(t, err)
 }
 
+// edit runs a statement on a stopped node's file.
+func (s *site) edit(i int, statement string) {
+	db, err := sql.Open("sqlite", s.file(i))
+	nettest.Must(s.t, err)
+	_, err = db.Exec(statement)
+	nettest.Must(s.t, errors.Join(err, db.Close()))
+}
+
+func TestAnArchiveThatSaysMoreThanItHoldsIsMended(t *testing.T) {
+	for name, statement := range map[string]string{
+		"its serial":             `UPDATE holding SET rev = rev | 1 << 60`,
+		"an index of the tenant": `UPDATE reached SET tenant = 'tenant9'`,
+		"a name in its schema":   `ALTER TABLE records RENAME ended TO endee`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, nil)
+			shared := record(0)
+			shared.Reach(records.Reached{Tenant: "tenant1"})
+			s.end(shared)
+			s.written++
+			s.awaitAllAt(3)
+			s.Stop(3)
+			s.write(1)
+			s.awaitTrim()
+			s.edit(3, statement)
+			s.Up(3)
+			storetest.Eventually(t, "node 3 lists both of a tenant's records", func() bool {
+				page, _ := archive.AskList.Call(t.Context(), s.client.Probe(), s.Member(3).Endpoint, records.Query{Tenant: "tenant1"})
+				return len(page.Records) == 2
+			})
+		})
+	}
+}
+
 func zeroSomePages(content []byte) (int, []byte) {
 	return len(content) / 8192 * 4096, make([]byte, 16<<10)
 }
@@ -194,11 +229,7 @@ func TestAnotherClustersArchiveIsSetAside(t *testing.T) {
 			})
 			theirs.Stop(1, 2, 3)
 			if release == "earlier" {
-				db, err := sql.Open("sqlite", theirs.file(holder))
-				nettest.Must(t, err)
-				_, err = db.Exec(`DROP TABLE cluster`)
-				nettest.Must(t, err)
-				nettest.Must(t, db.Close())
+				theirs.edit(holder, `DROP TABLE cluster`)
 			}
 			foreign, err := os.ReadFile(theirs.file(holder))
 			nettest.Must(t, err)

@@ -51,6 +51,12 @@ func (d *database) rewind(ctx context.Context, held holding, now local) (err err
 		d.held.Store(&held)
 		return nil
 	}
+	if held.Fork == now.Fork() { // It is ahead of the ledger, so one of the two is wrong. Only its rows can be believed.
+		err := d.reader.QueryRowContext(ctx, `SELECT coalesce(max(rev), 0) FROM records WHERE rev BETWEEN 0 AND ?`, last).Scan(&last)
+		if d.noteDamage(&err); err != nil {
+			return err
+		}
+	}
 	for changed := int64(orphanBatch); changed == orphanBatch; {
 		if changed, err = d.orphan(ctx, last, orphanBatch); err != nil {
 			return err

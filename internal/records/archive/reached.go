@@ -43,7 +43,7 @@ func (d *database) withReached(ctx context.Context, query records.Query, own []r
 		}
 		return cmp.Or(ended[a.Place.ID].Compare(ended[b.Place.ID]), cmp.Compare(a.Place.ID, b.Place.ID))
 	})
-	return rows, nil
+	return slices.CompactFunc(rows, func(a, b row) bool { return a.Place == b.Place }), nil // A restored record may name its own tenant.
 }
 
 // narrow leaves in each record only one tenant's part.

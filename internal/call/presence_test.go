@@ -9,6 +9,8 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/media"
+	"stayline/internal/sip"
 )
 
 // answersAll has an end's stack, or a proxy before it, give one status to the methods whatever their dialog.
@@ -146,5 +148,78 @@ func TestSilenceCountsOnlyWithinTheBill(t *testing.T) {
 		}
 		desk.Off = false
 		near(w, "the silence", w.recordOf(a).SilentMS, 3*time.Second)
+	})
+}
+
+func TestSilentEndWhoseConnectionIsLostInADrainIsBilledUntilThen(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent, desk.Flow.Transport, desk.flows[0].Transport = true, sip.TCP, sip.TCP
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.wait(10 * time.Second)
+		moved := w.now
+		a.State, desk.Off = calltest.Down, true
+		w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
+		w.wait(2 * time.Second)
+		w.feed(w.calls()[0], call.FlowFailed{Flow: desk.Flow})
+		b.HangUp()
+		w.wait(40 * time.Second)
+		w.endsAt(a, moved)
+		desk.Off = false
+	})
+}
+
+// The first heir gave the end a new Contact, and was lost before it saved the 200.
+func TestByeToTheContactOfAnUnsavedReinviteIsDatedByItsArrival(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.wait(2 * time.Second)
+		var kept []call.Event
+		send := desk.Send
+		desk.Send = func(flow sip.Flow, data []byte) {
+			kept = append(kept, call.Received{Message: parse(w.t, string(data)), Flow: flow, At: w.now})
+		}
+		for ip, address := range w.view.Addresses {
+			address.Fixed = true
+			w.view.Addresses[ip] = address
+		}
+		w.strike(crashFixed)
+		w.wait(gap + 100*time.Millisecond)
+		w.crash(20 * time.Second)
+		w.wait(10 * time.Second)
+		went := w.now
+		a.HangUp()
+		w.wait(10*time.Second + time.Millisecond)
+		desk.Send = send
+		for _, event := range kept {
+			w.feed(w.calls()[0], event)
+		}
+		w.endsAt(a, went)
+	})
+}
+
+// A drain gives the end the owner's address in a 200, and that address is then lost for a while.
+func TestEndThatWasGivenAnotherContactIsNotBilledUntilALateBye(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent, carrier.Flow.Local = true, address(2)
+		a := carrier.Dial(reception)
+		b := w.rings(w.phone("100"))
+		server, leaving := w.view.Servers[2], w.view.Addresses[address(2).Addr()]
+		server.Draining, leaving.Fixed = true, true
+		w.view.Servers[2], w.view.Addresses[leaving.IP] = server, leaving
+		w.lose(" ACK\r\n")
+		b.Answer()
+		w.wait(100 * time.Millisecond)
+		went := w.now
+		bye := w.intercept(carrier, a.HangUp)
+		w.wait(time.Second)
+		w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Heard: true, Began: 1050 * time.Millisecond, Quiet: time.Second}})
+		w.wait(6500 * time.Millisecond)
+		bye.At, bye.Late = w.now, true
+		w.feed(w.calls()[0], bye)
+		w.endsAt(a, went)
 	})
 }

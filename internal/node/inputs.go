@@ -135,10 +135,10 @@ func (in *incarnation) onGateReopen(shutAt clock.Boot) {
 	})
 }
 
-func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow) {
+func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow, at time.Time) {
 	in.received.Add(1)
 	request, _ := message.(*sipgo.Request)
-	switch at := in.loop.Now(); { // The loop may be seconds behind, and a BYE ends its bill.
+	switch {
 	case request != nil && request.Method == sipgo.REGISTER:
 		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
 	case lamps.Takes(message) && request != nil:

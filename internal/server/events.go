@@ -30,7 +30,7 @@ func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (ta
 	return s.edge.Screen(request, flow, at)
 }
 
-// Receive handles a message that was read from one of the server's addresses at the given time. REGISTER goes to the registrar instead.
+// Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	s.serving.NoteMessage(flow.Local.Addr())
 	s.edge.Receive(message, flow, at)
@@ -45,6 +45,8 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.orders.Submit(*message.ToHolder)
 	case message.ToOwner != nil:
 		s.router.Forwarded(*message.ToOwner)
+	case message.Unreached != nil:
+		s.owner.Unreached(from, *message.Unreached)
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
 	case message.Shipment != nil:

@@ -19,6 +19,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/admission"
@@ -42,6 +43,7 @@ type Server struct {
 	outages   *health.Outages
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
+	absence   *health.Absence
 	links     *health.Links
 	serving   *health.Serving
 	takeover  *takeover.Takeover
@@ -84,6 +86,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	loop.Every(cfg.Loop, health.ProbeEvery, func() {
 		s.heartbeat.AskIfStalled()
 		s.links.Check()
+		s.absence.Check()
 		s.serving.Check()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
@@ -118,6 +121,7 @@ func (s *Server) wire(cfg Config) {
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 		WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven,
 	})
+	s.absence = health.NewAbsence(env, s.outages, s.reach, func(outage call.Outage) { s.owner.Unreached(env.Self, outage) })
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
@@ -147,12 +151,12 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.owner = owner.New(owner.Config{
 		Env: env, SIPPort: cfg.SIPPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
-		Routes: s.routes, Router: s.router, Takeover: s.takeover,
+		Routes: s.routes, Router: s.router, Takeover: s.takeover, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Office: cfg.Office, Trace: cfg.Trace,
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
-		Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
+		Absence: s.absence, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)

@@ -39,7 +39,12 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 	})
 	l.act(forCall, func() {
 		l.enqueue(l.lane(0, urgent), func() func() {
-			result := l.commit(batch, commands)
+			var result []byte
+			if spoil := l.world.store.spoil; spoil != nil {
+				result = spoil(commands, func() []byte { return l.commit(batch, commands) })
+			} else {
+				result = l.commit(batch, commands)
+			}
 			return func() { done(result, nil) }
 		})
 	})

@@ -69,6 +69,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		}
 		if res.IsSuccess() && method == sipgo.INVITE {
 			s.Life.Acknowledged(e.At)
+			s.Path.LastContact = e.Flow.Local
 		}
 	}
 	if method != sipgo.INVITE {
@@ -127,7 +128,8 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 }
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
-	return liveness.Arrival{At: e.At, Late: e.Late || s.Path.StaleContact, After: e.After, Stream: e.Flow.Transport != sip.UDP}
+	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact // It may have tried a lost address first.
+	return liveness.Arrival{At: e.At, Late: e.Late || detoured, After: e.After, Stream: e.Flow.Transport != sip.UDP}
 }
 
 func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {

@@ -104,6 +104,8 @@ func opensEpoch(seq uint32) bool { return seq>>16 > 1 && uint16(seq) == 1 }
 func (s Recovery) Moved(ip netip.Addr, planned bool, o liveness.Outage) {
 	if s.Path.Flow.Local.Addr() == ip && !planned {
 		s.Interrupt(o)
+	} else if s.Path.Flow.Local.Addr() == ip && !s.datagrams() {
+		s.Life.MoveConnection(o.From)
 	}
 	if s.Audio.Anchor.Addr() == ip {
 		s.Life.InterruptReports(o)

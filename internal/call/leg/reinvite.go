@@ -80,8 +80,8 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.accepted(out, res)
 		return
 	}
-	if s.Reinvite.Refusals++; res.StatusCode != sipgo.StatusCallTransactionDoesNotExists {
-		s.Life.Refused(s.Now)
+	if s.Reinvite.Refusals++; res.StatusCode != sipgo.StatusCallTransactionDoesNotExists && res.StatusCode != sipgo.StatusRequestTerminated {
+		s.Life.Refused(s.Now) // With those two the end itself says that it is hanging up, and its BYE may be on the way.
 	}
 	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {

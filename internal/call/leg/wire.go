@@ -88,6 +88,7 @@ func (w wire) contact() txn.Fields {
 	flow := w.Path.Flow
 	if w.Route().redirected() {
 		flow.Local = w.Home
+		w.Life.Reroute() // Its requests may go there from now on, and nothing watches that address for it.
 	}
 	return txn.Fields("").With("Contact", w.Contact(w.origin(flow)))
 }

@@ -74,10 +74,12 @@ type End struct {
 	// Bill is set from when an answered end leaves the call until its length is final.
 	Bill *Bill `cbor:"11,keyasint,omitempty"`
 
-	lostHere bool // This owner set LostAt.
-	audio    audio
-	probes   probes
-	news     News
+	lostHere       bool      // This owner set LostAt.
+	unresponsiveAt time.Time // When this owner last found it Unresponsive.
+	movedAt        time.Time // When its connection last changed servers.
+	audio          audio
+	probes         probes
+	news           News
 }
 
 // audio is what this owner has had from the end's anchor.
@@ -140,6 +142,9 @@ func (e *End) prove(at time.Time) {
 // loseTouch keeps the first loss, since a call may hear of its faults in any order. An earlier owner dated its own
 // faults better than its heir can.
 func (e *End) loseTouch(touch Touch, at time.Time, presumed bool) {
+	if touch == Unresponsive && e.Touch != Unresponsive {
+		e.unresponsiveAt = at
+	}
 	if e.Touch == InTouch || !at.After(e.LostAt) && (e.lostHere || !e.Presumed) {
 		e.Touch, e.LostAt, e.Presumed, e.lostHere, e.news.Save = touch, at, presumed, true, true
 	}
@@ -193,8 +198,16 @@ func (e *End) InterruptReports(o Outage) {
 	}
 }
 
-// Disconnect notes that a message found no connection to the end. Nothing says when that was lost.
-func (e *End) Disconnect(now time.Time) { e.loseTouch(Unresponsive, now, false) }
+// MoveConnection notes that the end's address has been handed on, which its connection may not have outlived.
+func (e *End) MoveConnection(at time.Time) { e.movedAt = at }
+
+// Disconnect notes that a message found no connection to the end. Unless a move explains that, nothing says when it was lost.
+func (e *End) Disconnect(now time.Time) {
+	if e.Touch == InTouch && e.movedAt.After(e.Known()) {
+		e.loseTouch(Unresponsive, e.movedAt, true)
+	}
+	e.loseTouch(Unresponsive, now, false)
+}
 
 // Reroute notes that the end's service address is gone, or is about to go.
 func (e *End) Reroute() { e.Rerouted = true }
@@ -255,7 +268,8 @@ type Arrival struct {
 func (e *End) dates(a Arrival) bool {
 	// A datagram that came well before an outage ended was taken by a server that was running.
 	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && e.Back.Sub(a.At) < LongOutage
-	return !a.Late && (e.Touch == InTouch || e.Touch == Interrupted && !a.Stream && !afterOutage)
+	interrupted := e.Touch == Interrupted || a.At.Before(e.unresponsiveAt)
+	return !a.Late && (e.Touch == InTouch || interrupted && !a.Stream && !afterOutage)
 }
 
 // Requested takes a new request of the end's, other than ACK and BYE. An end sends an ACK, or the copy of a request,

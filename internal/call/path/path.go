@@ -32,8 +32,10 @@ type Path struct {
 	// Guessed says that the phone never used Flow, and has answered nothing on it. A NAT would not admit it.
 	Guessed bool `cbor:"5,keyasint,omitempty"`
 	// StaleContact says that the end still sends its requests to an address of ours that is gone.
-	StaleContact bool  `cbor:"6,keyasint,omitempty"`
-	Proxy        Proxy `cbor:"7,keyasint,omitzero"`
+	StaleContact bool `cbor:"6,keyasint,omitempty"`
+	// LastContact is where its last 200 to an INVITE came, which that INVITE's Contact named too.
+	LastContact netip.AddrPort `cbor:"-"`
+	Proxy       Proxy          `cbor:"7,keyasint,omitzero"`
 	// Retries counts the BYEs or CANCELs that have timed out for want of a connection.
 	Retries int `cbor:"8,keyasint,omitempty"`
 

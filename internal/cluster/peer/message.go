@@ -25,6 +25,8 @@ type Message struct {
 	Offer    *Offer         `cbor:"3,keyasint,omitempty"`
 	Shipment *Shipment      `cbor:"4,keyasint,omitempty"`
 	Lamps    *lamps.Message `cbor:"15,keyasint,omitempty"`
+	// Unreached is a time in which the sender reached no end, and which is now over.
+	Unreached *call.Outage `cbor:"16,keyasint,omitempty"`
 }
 
 // ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove,
@@ -61,6 +63,8 @@ type ToOwner struct {
 	// YieldTo asks that the call be handed to that server, for an attended transfer.
 	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
 	HangUp  bool              `cbor:"8,keyasint,omitempty"`
+	// Refused says that the caller has had 503 from a server that did not know of the call's admission.
+	Refused bool `cbor:"9,keyasint,omitempty"`
 }
 
 // SIP is a message from an end. Between servers it travels as Data.
@@ -74,6 +78,8 @@ type SIP struct {
 	Near netip.Addr `cbor:"5,keyasint"`
 	// Located, with Caller, is the look-up by which a carrier's call was placed, so that its owner need not repeat it.
 	Located *Lookup `cbor:"21,keyasint,omitempty"`
+	// Passed, with Caller, counts the servers that have left the decision on the call to another.
+	Passed uint8 `cbor:"22,keyasint,omitempty"`
 	// Rerouted says that the message names a call whose leg this call may have taken in a transfer.
 	Rerouted bool `cbor:"4,keyasint,omitempty"`
 	// Challenge answers a first INVITE with a stale nonce, unless that repeats one which was admitted.
@@ -83,6 +89,13 @@ type SIP struct {
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
 	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
 	Late bool `cbor:"7,keyasint,omitempty"`
+	// After is that outage, if it was the holder's.
+	After call.Outage `cbor:"23,keyasint,omitzero"`
+}
+
+// Received returns the message as its call takes it.
+func (s *SIP) Received() call.Received {
+	return call.Received{Message: s.Message, Flow: s.Flow, At: s.At, Late: s.Late, After: s.After}
 }
 
 // Lookup is where a phone was found.

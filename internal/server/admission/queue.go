@@ -114,8 +114,8 @@ func (q *Queue) Sheds(id ident.CallID, tenant string) bool {
 }
 
 // Offer admits a call now or in its turn, or refuses it.
-func (q *Queue) Offer(call Call) {
-	q.change(call.At, func() {
+func (q *Queue) Offer(call Call, now time.Time) {
+	q.change(now, func() {
 		if call.Emergency {
 			q.memos.Put(call.ID, memo{Admitted, call.At.UnixNano()})
 			call.Admit()
@@ -140,10 +140,12 @@ func (q *Queue) Withdraw(id ident.CallID, now time.Time) Fate {
 }
 
 // Responded is called for each response to a caller or callee. A call's first ends its set-up, and may be a refusal.
-func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) {
+// It returns the call's fate until then.
+func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) (was Fate) {
 	q.change(now, func() {
 		q.window.leave(id, now)
-		switch m, _ := q.memos.Get(id); {
+		m, _ := q.memos.Get(id)
+		switch was = m.fate; {
 		case m.unansweredSince == 0:
 		case refusal:
 			q.memos.Put(id, memo{fate: Refused})
@@ -151,6 +153,7 @@ func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) {
 			q.memos.Put(id, memo{fate: Admitted})
 		}
 	})
+	return was
 }
 
 // SetPaused says whether the server is unable to send. Calls then wait, for it could not even refuse them.

@@ -71,7 +71,7 @@ func (s *server) call(tenant string, t *tally) {
 					s.Responded(id, false, s.loop.Now())
 				})
 			},
-		})
+		}, at)
 	})
 }
 
@@ -175,7 +175,7 @@ func TestAfterAnOutageTheRecentCallsGoInAtAPace(t *testing.T) {
 		q.Offer(Call{
 			ID: ident.CallID(fmt.Sprint(i)), At: start.Add(time.Duration(i) * apart),
 			Admit: func() { admitted = append(admitted, i) }, Refuse: func() { refused = append(refused, i) },
-		})
+		}, start.Add(time.Duration(i)*apart))
 	}
 	end := start.Add(calls * apart)
 	if q.Tick(end); len(admitted)+len(refused) > 0 {
@@ -190,7 +190,7 @@ func TestAfterAnOutageTheRecentCallsGoInAtAPace(t *testing.T) {
 func TestACallKeepsItsFate(t *testing.T) {
 	q, now, refused := New(), time.Unix(1000, 0), 0
 	for i := range calmSize + 2 {
-		q.Offer(Call{ID: ident.CallID(fmt.Sprint(i)), At: now, Admit: func() {}, Refuse: func() { refused++ }})
+		q.Offer(Call{ID: ident.CallID(fmt.Sprint(i)), At: now, Admit: func() {}, Refuse: func() { refused++ }}, now)
 	}
 	cancelled, next := ident.CallID(fmt.Sprint(calmSize)), ident.CallID(fmt.Sprint(calmSize+1))
 	if q.Withdraw("0", now) != Admitted || q.Withdraw(cancelled, now) != Refused || q.Fate(next) != Waiting || refused != 1 {

@@ -8,7 +8,6 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/provision/directory"
@@ -25,9 +24,6 @@ import (
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY, SUBSCRIBE"
 
-// locateTime is how long a carrier's call waits to learn where its phone is, before it starts here.
-const locateTime = time.Second
-
 // Guard authenticates a first INVITE, or returns its challenge or refusal.
 type Guard interface {
 	Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (auth.Caller, *sip.Packet)
@@ -42,6 +38,7 @@ type Config struct {
 	Queue     *admission.Queue
 	Outages   *health.Outages
 	Reach     *health.Reach
+	Absence   *health.Absence
 	Addresses *holder.Addresses
 	Mover     *holder.Mover
 	Orders    *holder.Orders
@@ -63,7 +60,7 @@ type Edge struct{ Config }
 // New returns an Edge.
 func New(cfg Config) *Edge { return &Edge{cfg} }
 
-// Receive handles a message that was read from one of the server's addresses at the given time. REGISTER goes to the registrar instead.
+// Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	request, _ := message.(*sipgo.Request)
 	if response, ok := message.(*sipgo.Response); ok && (e.Reach.Answered(response) || e.ForTrunk(response)) {
@@ -92,7 +89,8 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.InheritedAt(flow.Local.Addr()))
-	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late}}
+	after := e.Absence.Before(at)
+	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after}}
 }
 
 // repeated takes a first INVITE that Screen has left, since it repeats an admitted one or may do so.
@@ -114,90 +112,4 @@ func (e *Edge) repeated(request *sipgo.Request, invite peer.ToOwner) {
 	}
 	invite.SIP.At = e.Queue.Arrived(invite.Call, invite.SIP.At)
 	e.start(request, invite, caller)
-}
-
-// start places a call where its ends are. A carrier's call goes to the server of the phone that it rings, so that a
-// busy trunk's holder does not carry all its audio.
-func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Caller) {
-	invite.SIP.Caller = &caller
-	e.Reach.NoteInvite(invite.Call, invite.SIP.Flow)
-	e.Mover.NoteInvite(invite.Call, invite.SIP.Flow, true)
-	if caller.Trunk == "" {
-		invite.SIP.Near = invite.SIP.Flow.Local.Addr()
-		e.place(invite, e.Self)
-		return
-	}
-	phone, ringsPhone := call.Place(e.Directory(), caller, request)
-	if !ringsPhone {
-		e.place(invite, e.Plan.Any(invite.Call))
-		return
-	}
-	var wait loop.Timer
-	wait.Start(e.Loop, locateTime, func() { e.place(invite, e.Self) })
-	e.Locate(phone, func(contacts []registrar.Contact, err error) {
-		e.Loop.Post(func() {
-			if !wait.Running() {
-				return
-			}
-			wait.Stop()
-			near := e.Self
-			if err == nil && len(contacts) > 0 && len(contacts[0].Flows) > 0 {
-				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
-				invite.SIP.Located = &peer.Lookup{Phone: phone, Contacts: contacts}
-				near = e.View.Addresses[invite.SIP.Near].Holder
-			}
-			e.place(invite, near)
-		})
-	})
-}
-
-// place sends a retransmission where the first copy went.
-func (e *Edge) place(invite peer.ToOwner, near ident.Incarnation) {
-	if owner, placed := e.Routes.Owner(invite.Call); placed {
-		near = owner
-	} else if e.Owner.Runs(invite.Call) || !e.View.Live(near) {
-		near = e.Self
-	}
-	if near != e.Self && e.Routes.Epoch(invite.Call) == 0 {
-		e.Routes.Place(invite.Call, near)
-	}
-	e.Router.Tell(near, invite)
-}
-
-// Admit starts a call here, or elsewhere if this server is full or draining.
-func (e *Edge) Admit(invite peer.ToOwner) {
-	request, ok := invite.SIP.Message.(*sipgo.Request)
-	if !ok {
-		return
-	}
-	if e.Routes.Epoch(invite.Call) > 0 { // A retransmission: the call has an owner, or had one.
-		invite.SIP.Caller = nil
-		e.Router.Route(invite)
-		return
-	}
-	emergency := call.IsEmergency(e.Directory(), request)
-	switch {
-	case emergency:
-	case e.Now().Sub(invite.SIP.At) >= admission.Patience: // It has waited out an outage, unless another server has admitted it.
-		refusal := admission.Refusal(request, invite.SIP.Flow, invite.SIP.Caller.Trunk != "")
-		refusal.Call = invite.Call
-		invite.SIP.Caller, invite.SIP.Challenge = nil, &refusal
-		e.Router.LookUp(invite)
-		return
-	case e.Queue.Fate(invite.Call) == admission.Refused, // An earlier copy was.
-		e.Owner.Stalled(): // Every server has the same store.
-		e.Owner.Refuse(invite.Call, invite.SIP)
-		return
-	}
-	full := e.Owner.Calls() >= e.MaxCalls && !emergency
-	if other := e.Plan.Any(invite.Call); (full || e.Draining()) && other != e.Self && other != 0 && invite.Hops < 2 {
-		e.Routes.Place(invite.Call, other)
-		e.Router.Tell(other, invite)
-		return
-	}
-	if full {
-		e.Owner.Refuse(invite.Call, invite.SIP)
-		return
-	}
-	e.Owner.Start(invite.Call, request, invite.SIP, emergency)
 }

@@ -9,6 +9,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/admission"
 	"stayline/internal/sip"
@@ -25,7 +26,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 	switch {
 	case request.IsAck():
 		return !known
-	case request.IsCancel() && e.Queue.Withdraw(id, at) == admission.Refused:
+	case request.IsCancel() && e.Queue.Withdraw(id, e.Now()) == admission.Refused:
 		e.SendSIP(sip.Reply(request, flow, sipgo.StatusOK, "OK"))
 		return true
 	case !call.Opens(request):
@@ -51,7 +52,7 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		e.SendSIP(admission.Refusal(request, flow, false))
 		return true
 	}
-	caller, refusal := e.Guard.Check(at, dir, request, flow)
+	caller, refusal := e.Guard.Check(e.Now(), dir, request, flow)
 	if refusal != nil {
 		if auth.StaleRefusal(refusal) {
 			return false
@@ -69,7 +70,7 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 			})
 		},
 		Refuse: func() { e.SendSIP(admission.Refusal(request, flow, caller.Trunk != "")) },
-	})
+	}, e.Now())
 	return true
 }
 
@@ -86,6 +87,9 @@ func signed(request *sipgo.Request) bool {
 // NoteSent is called for each message that leaves from the server's addresses. It reads only the start line.
 func (e *Edge) NoteSent(packet sip.Packet) {
 	if status, responds := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); responds && packet.Call != "" {
-		e.Queue.Responded(packet.Call, bytes.HasPrefix(status, []byte("503")), e.Now())
+		fate := e.Queue.Responded(packet.Call, bytes.HasPrefix(status, []byte("503")), e.Now())
+		if fate == admission.Refused && bytes.HasPrefix(status, []byte("1")) {
+			e.Loop.Post(func() { e.Router.Route(peer.ToOwner{Call: packet.Call, Refused: true}) })
+		}
 	}
 }

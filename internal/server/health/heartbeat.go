@@ -79,10 +79,10 @@ func (h *Heartbeat) Beat() {
 // Stored reports whether the store has taken a heartbeat of this incarnation.
 func (h *Heartbeat) Stored() bool { return h.stored }
 
-// lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls may not have saved yet.
+// lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls have not saved yet.
 func (h *Heartbeat) lastAlive() time.Time {
-	if h.Outages.NoticeStall(); h.Now().Sub(h.Outages.backAt) < saveTime {
-		return h.Outages.awaySince
+	if h.Outages.NoticeStall(); !h.Outages.unsavedSince.IsZero() {
+		return h.Outages.unsavedSince
 	}
 	return h.Reach.lastInTouch()
 }

@@ -16,8 +16,8 @@ const (
 	WakeEvery = 100 * time.Millisecond
 	// A loop that has not run for stallTime was frozen or starved, whatever became of the lease.
 	stallTime = time.Second
-	// saveTime is how long the calls may take to save that there was an outage.
-	saveTime = 2 * time.Second
+	// Outages that are no further apart than runOn count as one.
+	runOn = 2 * time.Second
 )
 
 // Outages follows the times in which the server can send nothing. Its calls then take no steps and the ends'
@@ -33,6 +33,10 @@ type Outages struct {
 	thawedAt    time.Time // The end of its last stall.
 	// awaySince and backAt bound the last outage, with those that ran into it.
 	awaySince, backAt time.Time
+	// missedFrom and missedTo bound the last time in which the loop missed a turn.
+	missedFrom, missedTo time.Time
+	// unsavedSince is the start of the first outage that some call has yet to save; zero if there is none.
+	unsavedSince time.Time
 }
 
 // NewOutages calls onResume at the end of each outage, with its beginning.
@@ -56,8 +60,12 @@ func (o *Outages) Suspended() bool { return !o.suspendedAt.IsZero() }
 // SuspendedAt returns when the present outage began, or zero.
 func (o *Outages) SuspendedAt() time.Time { return o.suspendedAt }
 
-// Suspend says that the server has been unable to send since the given time.
+// Suspend says that the server has been unable to send since the given time. If it stood still then, the outage began
+// when it stopped, and not when its lease ran out.
 func (o *Outages) Suspend(at time.Time) {
+	if o.noteMissedTurn(); at.After(o.missedFrom) && !at.After(o.missedTo) {
+		at = o.missedFrom
+	}
 	if !o.Suspended() || at.Before(o.suspendedAt) {
 		o.suspendedAt = at
 	}
@@ -70,8 +78,21 @@ func (o *Outages) Resume() {
 	o.resumed(since)
 }
 
+// Unsaved says that a call has yet to save what it knows of the outage that began at the given time.
+func (o *Outages) Unsaved(since time.Time) { o.unsavedSince = txn.Earliest(o.unsavedSince, since) }
+
+// Saved says that no call has.
+func (o *Outages) Saved() { o.unsavedSince = time.Time{} }
+
+func (o *Outages) noteMissedTurn() {
+	if !o.awakeAt.IsZero() && o.Now().Sub(o.awakeAt) > 2*WakeEvery {
+		o.missedFrom, o.missedTo = o.awakeAt, o.Now()
+	}
+}
+
 // NoticeStall comes before every step, since after a freeze messages are read before the lease's verdict.
 func (o *Outages) NoticeStall() {
+	o.noteMissedTurn()
 	since := o.awakeAt
 	if o.awakeAt = o.Now(); !since.IsZero() && o.awakeAt.Sub(since) > txn.T1 {
 		o.pausedAt = o.awakeAt
@@ -98,7 +119,7 @@ func (o *Outages) JustBack(others ...time.Time) bool {
 
 func (o *Outages) resumed(since time.Time) {
 	if o.Now().Sub(since) > stallTime {
-		if since.Sub(o.backAt) > saveTime {
+		if since.Sub(o.backAt) > runOn {
 			o.awaySince = since
 		}
 		o.backAt = o.Now()

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/admission"
 	"stayline/internal/server/callstore"
+	"stayline/internal/sip/txn"
 )
 
 // refusalRetry is how often a refusal that waits for the end of an outage looks whether it can leave.
@@ -20,18 +21,20 @@ const refusalRetry = 50 * time.Millisecond
 type admitting struct {
 	invite   *peer.SIP // Nil once it is admitted.
 	patience loop.Timer
+	due      time.Time // When that ends.
 	// An overdue call takes no more steps. It is refused as soon as the server can send, and forgotten once it is
 	// both refused and has no write under way.
 	overdue, refused, writing bool
 }
 
-// Start begins a call with its authenticated first INVITE. Unless it is an emergency call, it is refused if the store
-// has not admitted it within admission.Patience.
+// Start begins a call with its authenticated first INVITE. It is refused if the store has not admitted it within
+// admission.Patience or, for an emergency call, for as long as its caller waits.
 func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) {
 	c := o.host(&hosted{id: id, machine: call.New(id), admitting: admitting{invite: invite}, near: invite.Near})
-	if !emergency {
-		c.patience.Start(o.Loop, invite.At.Add(admission.Patience).Sub(o.Now()), func() { o.giveUp(c) })
+	if c.due = invite.At.Add(admission.Patience); emergency {
+		c.due = invite.At.Add(txn.Timeout)
 	}
+	c.patience.Start(o.Loop, c.due.Sub(o.Now()), func() { o.giveUp(c) })
 	o.trace(c, invite)
 	o.feed(c, call.Invited{Request: request, Flow: invite.Flow, Caller: *invite.Caller})
 	o.Router.Arrived(id)
@@ -43,10 +46,12 @@ func (o *Owner) Stalled() bool { return o.overdue > 0 }
 
 // Refuse answers an authenticated first INVITE with 503.
 func (o *Owner) Refuse(id ident.CallID, invite *peer.SIP) {
+	o.Routes.Refuse(id)
 	if request, ok := invite.Message.(*sipgo.Request); ok {
 		refusal := admission.Refusal(request, invite.Flow, invite.Caller.Trunk != "")
 		refusal.Call = id
-		o.Orders.Reply(refusal)
+		// Under epoch 0, the holder drops it if another server has admitted the call.
+		o.Orders.Submit(peer.ToHolder{Call: id, Owner: o.Self, IP: refusal.Flow.Local.Addr(), Send: &refusal})
 	}
 }
 

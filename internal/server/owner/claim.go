@@ -57,7 +57,9 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 // prepareClaim completes a bid's event, and returns the call as it will be hosted and as it will be stored.
 func (o *Owner) prepareClaim(b *takeover.Bid) (*hosted, callstore.Claim) {
 	was, owned := b.Was, b.Was
-	owned.Offered = false
+	if owned.Offered = false; !b.Adopted.Planned {
+		b.Adopted.LastAlive = o.lastWorked(b.Adopted.LastAlive)
+	}
 	owned.Owner, owned.Epoch, owned.LastAlive = o.Self, was.Epoch+1, b.Adopted.LastAlive
 	b.Adopted.Epoch, b.Adopted.Local = owned.Epoch, o.local(was)
 	owned.Via = o.Plan.Via(owned)
@@ -87,6 +89,11 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
 	}
 	c.machine, c.stored = claimed.Machine, claimed.Version
 	c.busy, c.queue = true, []call.Event{b.Adopted}
+	for _, outage := range o.outages {
+		if !b.Adopted.Back.IsZero() && outage.Until.After(b.Adopted.Back) { // The claim has waited through it.
+			c.queue = append(c.queue, outage)
+		}
+	}
 	if c.epoch >= ident.MaxEpoch {
 		c.queue = append(c.queue, call.HangUp{})
 	}

@@ -2,7 +2,6 @@ package owner
 
 import (
 	"slices"
-	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -38,6 +37,8 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed})
 	case message.HangUp:
 		o.feed(c, call.HangUp{})
+	case message.Refused:
+		o.feed(c, call.Refused{})
 	case message.YieldTo != 0:
 		o.yield(c, message.YieldTo)
 	}
@@ -52,7 +53,7 @@ func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 		if tellsOfHangUp(received.Message) {
 			o.tellMoves(c)
 		}
-		o.feed(c, call.Received{Message: received.Message, Flow: received.Flow, At: received.At, Late: received.Late})
+		o.feed(c, received.Received())
 	}
 	switch {
 	case c.machine.Claims(received.Message):
@@ -99,25 +100,4 @@ func (o *Owner) feed(c *hosted, event call.Event) {
 		}
 		o.run(c)
 	}
-}
-
-// Resume tells each call of an outage that has just ended, before anything that happened in it.
-func (o *Owner) Resume(since time.Time) {
-	for _, c := range o.sortedCalls() {
-		first := 0
-		for first < len(c.queue) && precedesOutage(c.queue[first]) {
-			first++
-		}
-		c.queue = slices.Insert(c.queue, first, call.Event(call.Resumed{Since: since, Until: o.Now()}))
-		o.Loop.Post(func() { o.run(c) })
-	}
-}
-
-// precedesOutage reports whether an event opens its call, or tells of an earlier outage.
-func precedesOutage(event call.Event) bool {
-	switch event.(type) {
-	case call.Invited, call.Adopted, call.Resumed:
-		return true
-	}
-	return false
 }

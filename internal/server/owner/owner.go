@@ -12,6 +12,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
@@ -29,6 +30,7 @@ import (
 type Store interface {
 	Save(writes []callstore.Write, done func([]callstore.Saved, error))
 	Claim(claims []callstore.Claim, done func([]callstore.Claimed))
+	Find(id ident.CallID, done func(cluster.Head, error))
 }
 
 // Config is what an Owner needs.
@@ -49,6 +51,8 @@ type Config struct {
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
 	Resolve   func(host string, done func([]netip.AddrPort))
 	Office    Office
+	// AskReplacement asks the grantors to report this server, for the next second.
+	AskReplacement func()
 	// Trace sees each message of a call, on any goroutine. It may be nil.
 	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
 }
@@ -66,11 +70,17 @@ type Owner struct {
 	offers  int    // Calls that are offered and not known to be claimed.
 	overdue int    // Calls that are past their patience while their first write is under way.
 	tickets uint64 // Numbers the orders that holders must answer.
+	// outages are the server's last ones, oldest first, for the calls whose claims were waiting in them.
+	outages []call.Resumed
+	unsaved map[*hosted]bool // The calls that have not saved since the last.
 }
 
 // New returns an Owner without calls.
 func New(cfg Config) *Owner {
-	return &Owner{Config: cfg, pacer: pacer{loop: cfg.Loop}, calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}}
+	return &Owner{
+		Config: cfg, pacer: pacer{loop: cfg.Loop},
+		calls: map[ident.CallID]*hosted{}, claiming: map[ident.CallID]bool{}, joins: map[ident.CallID]*hosted{}, unsaved: map[*hosted]bool{},
+	}
 }
 
 // hosted is a call that this server runs.
@@ -134,12 +144,15 @@ func (o *Owner) drop(c *hosted) {
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:
-			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late}})
+			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, After: event.After}})
 		case call.HangUp:
 			o.Router.LookUp(peer.ToOwner{Call: c.id, HangUp: true})
+		case call.Refused:
+			o.Router.LookUp(peer.ToOwner{Call: c.id, Refused: true})
 		}
 	}
 	c.queue = nil
+	o.noteSaved(c)
 }
 
 func (o *Owner) runs(c *hosted) bool { return o.calls[c.id] == c }

@@ -106,7 +106,9 @@ func (o *Owner) carryOut(st step) {
 	if effects.Done || c.admitted() {
 		o.syncAnchors(c, st.anchors)
 	}
-	c.sentAt = o.Now()
+	if c.sentAt = o.Now(); st.saves {
+		o.noteSaved(c)
+	}
 	for _, message := range effects.Send {
 		o.sendToEnd(c, message)
 	}

@@ -11,6 +11,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
@@ -24,6 +25,8 @@ const (
 	maxReplays = 1 << 15
 	// DetourAfter is how long a request may have no answer before it is also sent by way of another server.
 	DetourAfter = 500 * time.Millisecond
+	// earlyCopies lies between the 1.5 s after which a request's third copy follows its first, and the 2 s that follow that.
+	earlyCopies = 1750 * time.Millisecond
 	// fenceTime is how long past its lease a lost server may take to be fenced.
 	fenceTime = 500 * time.Millisecond
 )
@@ -35,12 +38,26 @@ type replaying struct {
 	kept []kept // Oldest first. When it is full, the oldest go.
 	// overdue are older still: requests from connections that have had no answer. Their senders wait for txn.Timeout.
 	overdue []kept
-	// copies has the digests of what came in the present suspension.
-	copies map[[sha256.Size]byte]bool
+	// copies has what came in the present suspension, by its digest.
+	copies map[[sha256.Size]byte]*firstCopy
 	// reports has the last of each anchor from the present suspension, in which none can be sent.
 	reports map[netip.AddrPort]media.Report
 	// soleAt is when the server last passed on a message of which no other server has a copy.
 	soleAt time.Time
+}
+
+// firstCopy is the first that a suspended server has had of a message. The ends may have been cut off from it as well,
+// which it cannot find out by asking. But only the earliest copies of a request follow one another closely.
+type firstCopy struct {
+	*peer.SIP
+	direct   bool // It came from the end, as its copies would.
+	followed bool // Another came within earlyCopies.
+}
+
+// late reports whether it is a BYE whose earlier copies must have been lost.
+func (c *firstCopy) late(now time.Time) bool {
+	request, _ := c.Message.(*sipgo.Request)
+	return request != nil && request.Method == sipgo.BYE && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
 }
 
 type kept struct {
@@ -54,13 +71,17 @@ type kept struct {
 func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 	if r.Outages.Suspended() {
 		digest := sha256.Sum256(message.SIP.Text())
-		if r.copies[digest] || len(r.copies) >= maxReplays {
+		if first := r.copies[digest]; first != nil {
+			first.followed = first.followed || message.SIP.At.Sub(first.At) < earlyCopies
+			return
+		}
+		if len(r.copies) >= maxReplays {
 			return
 		}
 		if r.copies == nil {
-			r.copies = map[[sha256.Size]byte]bool{}
+			r.copies = map[[sha256.Size]byte]*firstCopy{}
 		}
-		r.copies[digest], to = true, 0
+		r.copies[digest], to = &firstCopy{SIP: message.SIP, direct: message.Hops == 0 && message.SIP.At.After(r.Outages.SuspendedAt())}, 0
 	}
 	sole := message.Hops == 0
 	if sole {
@@ -145,6 +166,11 @@ func (r *Router) Suspend(at time.Time) {
 // Resume passes on what waited through an outage. It keeps the rest for that much longer, since a link that broke
 // before the outage is found out only afterwards.
 func (r *Router) Resume(since time.Time) {
+	for _, first := range r.copies {
+		if first.late(r.Now()) {
+			first.Late, first.After = true, call.Outage{From: txn.Earliest(first.After.From, since), To: first.At}
+		}
+	}
 	r.copies = nil
 	for i := range r.kept {
 		r.kept[i].until = r.kept[i].until.Add(r.Now().Sub(since))
@@ -180,14 +206,15 @@ func (r *Router) takeBack(lost func(kept) bool) {
 	}
 }
 
-// replay passes what waits to whoever owns its call now, unless the server is suspended.
+// replay passes what waits to whoever owns its call now, unless the server is suspended. That includes a request which
+// its sender has given up, since the call must know its age in order to refuse its later copies.
 func (r *Router) replay() {
 	if r.Outages.Suspended() {
 		return
 	}
 	var waiting []peer.ToOwner
 	r.kept = slices.DeleteFunc(r.kept, func(k kept) bool {
-		if k.to == 0 && !abandoned(k.message.SIP, r.Now()) {
+		if k.to == 0 {
 			waiting = append(waiting, k.message)
 		}
 		return k.to == 0
@@ -195,10 +222,4 @@ func (r *Router) replay() {
 	for _, message := range waiting {
 		r.Route(message)
 	}
-}
-
-// abandoned reports whether an end has given up a request that would start something.
-func abandoned(received *peer.SIP, now time.Time) bool {
-	request, ok := received.Message.(*sipgo.Request)
-	return ok && !request.IsAck() && !request.IsCancel() && request.Method != sipgo.BYE && now.Sub(received.At) >= txn.Timeout
 }

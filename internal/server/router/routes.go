@@ -21,6 +21,9 @@ type route struct {
 	owner ident.Incarnation
 	epoch ident.Epoch // 0 for a call that was placed there and may not be admitted yet.
 	used  bool
+	// passed is the count with which such a call was sent there. refused says that this server has given it 503.
+	passed  uint8
+	refused bool
 	// heardAt is when an order for the call last came from its owner.
 	heardAt time.Time
 }
@@ -60,10 +63,30 @@ func (r *Routes) heardSince(id ident.CallID, at time.Time) bool {
 	return known != nil && known.heardAt.After(at)
 }
 
-// Place notes where a call that is not yet admitted has been sent.
-func (r *Routes) Place(id ident.CallID, at ident.Incarnation) {
-	r.routes[id] = &route{owner: at, used: true}
+// Place notes which server is to decide on a call that is not yet admitted, and how often the call has been passed on.
+func (r *Routes) Place(id ident.CallID, at ident.Incarnation, passed uint8) {
+	if r.Epoch(id) == 0 && !r.Refused(id) {
+		r.routes[id] = &route{owner: at, used: true, passed: passed}
+	}
 }
+
+// Placement returns what Place has noted, or 0 if there is nothing or the call has been admitted since.
+func (r *Routes) Placement(id ident.CallID) (at ident.Incarnation, passed uint8) {
+	if known := r.routes[id]; known != nil && known.epoch == 0 {
+		return known.owner, known.passed
+	}
+	return 0, 0
+}
+
+// Refuse notes that this server has decided against a call.
+func (r *Routes) Refuse(id ident.CallID) {
+	if r.Epoch(id) == 0 {
+		r.routes[id] = &route{owner: r.Self, used: true, refused: true}
+	}
+}
+
+// Refused reports whether it has.
+func (r *Routes) Refused(id ident.CallID) bool { return r.routes[id] != nil && r.routes[id].refused }
 
 // ForgetIdle forgets the routes that were not used since it was last called.
 func (r *Routes) ForgetIdle() {

@@ -148,6 +148,9 @@ func (c *Conn) Receive(text []byte) ([]byte, error) {
 	return text, err
 }
 
+// Buffered reports whether bytes have been read from the socket that Receive has yet to give. A nil Conn has none.
+func (c *Conn) Buffered() bool { return c != nil && len(c.partial)+len(c.content) > 0 }
+
 func (c *Conn) Read(p []byte) (int, error) {
 	for len(c.content) == 0 {
 		c.content = nil

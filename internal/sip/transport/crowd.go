@@ -77,13 +77,13 @@ func (t *Transport) admitConnection(c *stream) {
 }
 
 // admitDatagram does not keep data.
-func (t *Transport) admitDatagram(data []byte, flow sip.Flow) {
+func (t *Transport) admitDatagram(data []byte, flow sip.Flow, at time.Time) {
 	if !bytes.HasPrefix(data, registerLine) || t.registering.Pass(entryCost[sip.UDP]) {
-		t.receive(data, flow)
+		t.receive(data, flow, at)
 		return
 	}
 	data = slices.Clone(data)
-	t.registering.join(flow, maphash.Bytes(backlogSeed, data)^maphash.Comparable(backlogSeed, flow), func() { t.receive(data, flow) })
+	t.registering.join(flow, maphash.Bytes(backlogSeed, data)^maphash.Comparable(backlogSeed, flow), func() { t.receive(data, flow, at) })
 }
 
 // MakeWay leaves the processors to a takeover for a moment.

@@ -95,7 +95,7 @@ func (r *reader) receive(data []byte) {
 	}
 	if message := c.site.t.parse(data, c.flow); message != nil {
 		c.marker.delivering(message, data, r.unread)
-		c.site.t.cfg.OnMessage(message, c.flow)
+		c.site.t.cfg.OnMessage(message, c.flow, c.wire.receipt.arrival(len(r.unread) > 0 || c.secure().Buffered()))
 	}
 }
 

@@ -35,6 +35,7 @@ const sipPort, tlsPort = 15060, 15061
 type input struct {
 	message sipgo.Message
 	flow    sip.Flow
+	at      time.Time
 }
 
 // rig is a transport that holds one loopback address. It is its own gate, unless it is given one.
@@ -77,7 +78,7 @@ func idleRig(t *testing.T, cfg Config) *rig {
 	if cfg.Gate == nil {
 		cfg.Gate = r
 	}
-	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow) { r.arrivals <- input{message, flow} }
+	cfg.OnMessage = func(message sipgo.Message, flow sip.Flow, at time.Time) { r.arrivals <- input{message, flow, at} }
 	cfg.OnFlowFailed = func(packet sip.Packet) { r.failures <- packet }
 	var err error
 	r.Transport, err = Start(t.Context(), cfg)

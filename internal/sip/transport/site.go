@@ -105,6 +105,9 @@ func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
 			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
 				_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
 			}
+			if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1); err != nil {
+				return err
+			}
 		}
 		return errors.Join(
 			t.cfg.Gate.Mark(uintptr(fd)),
@@ -160,17 +163,18 @@ func (s *site) stopAccepting() []*stream {
 func (s *site) open() bool { return s.ctx.Err() == nil && s.t.cfg.Gate.Open() }
 
 func (s *site) readDatagrams() {
-	buffer := make([]byte, 1<<16)
+	buffer, control, stamps := make([]byte, 1<<16), make([]byte, stampSize), stamps{wallAhead(time.Now(), clock.BootNow())}
 	for s.ctx.Err() == nil {
-		n, from, err := s.udp.ReadFromUDPAddrPort(buffer)
+		n, controlSize, _, from, err := s.udp.ReadMsgUDPAddrPort(buffer, control)
 		if err != nil {
 			continue
 		}
+		at := clock.Now().Add(-stamps.age(stampIn(control[:controlSize]), time.Now(), clock.BootNow()))
 		s.mu.Lock()
 		s.heard.Put(from, clock.Now())
 		s.mu.Unlock()
 		if answer, is := answerKeepAlive(buffer[:n], from); !is {
-			s.t.admitDatagram(buffer[:n], sip.Flow{Local: s.local, Remote: from})
+			s.t.admitDatagram(buffer[:n], sip.Flow{Local: s.local, Remote: from}, at)
 		} else if answer != nil {
 			s.sendDatagram(from, answer)
 		}

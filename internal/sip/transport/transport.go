@@ -77,7 +77,8 @@ type Config struct {
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
-	OnMessage      func(sipgo.Message, sip.Flow)
+	// OnMessage gets each message with the time of its arrival at the machine.
+	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
 	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was written.
 	OnFlowFailed func(sip.Packet)
 	Log          *slog.Logger
@@ -95,6 +96,7 @@ type Transport struct {
 	outbox *outbox
 
 	registering, connecting *crowd
+	pauses                  pauses
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site
@@ -119,6 +121,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	t.group.Go(func() { t.registering.Run(t.ctx) })
 	t.group.Go(func() { t.connecting.Run(t.ctx) })
 	t.group.Go(func() { t.outbox.run(t.ctx) })
+	t.group.Go(func() { t.pauses.watch(t.ctx) })
 	t.group.Go(func() {
 		defer tcprepair.Prepare()()
 		for clock.Pause(t.ctx, time.Second) {
@@ -204,9 +207,9 @@ func (t *Transport) failed(packet sip.Packet) {
 }
 
 // receive parses and delivers one message, or refuses it.
-func (t *Transport) receive(data []byte, flow sip.Flow) {
+func (t *Transport) receive(data []byte, flow sip.Flow, at time.Time) {
 	if message := t.parse(data, flow); message != nil {
-		t.cfg.OnMessage(message, flow)
+		t.cfg.OnMessage(message, flow, at)
 	}
 }
 

@@ -39,6 +39,7 @@ type wire struct {
 	written, read atomic.Uint32
 	unanswered    atomic.Bool // Something has been read since the last write.
 	frozen        atomic.Bool
+	receipt       receipt // Only the reading goroutine uses it.
 	// usable is held for each read and write, and alone while the socket is in repair mode.
 	usable sync.RWMutex
 
@@ -151,6 +152,7 @@ func (w *wire) Read(p []byte) (int, error) {
 		switch {
 		case inner == nil:
 			w.read.Add(uint32(n))
+			w.receipt.note(int(fd), n == len(p), &w.stream.site.t.pauses)
 		case !errors.Is(inner, unix.EAGAIN):
 		case frozen:
 			inner = errFrozen

@@ -1,0 +1,138 @@
+package edge
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/admission"
+	"stayline/internal/sip/auth"
+	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/txn"
+)
+
+// A new call is decided once. The store admits it only once, but a refusal is not stored, and so has rules of its own:
+//
+//   - One server at a time decides. Every copy and replay of the INVITE goes where the first went, while that server lives.
+//   - That server remembers its refusal.
+//   - Any other refuses only once admission.Patience is over, after which nobody is rung, and if the store has no such call.
+//   - All responses leave through the holder of the caller's address. It drops a refusal that follows an admission, and
+//     has a call ended whose admission follows a refusal. That is for a copy that came to a new holder.
+
+const (
+	// locateTime is how long a carrier's call waits to learn where its phone is, before it starts here.
+	locateTime = time.Second
+	// maxPassed bounds how often a call is passed on for want of room.
+	maxPassed = 2
+	// maxFollowed ends the way of a copy between two holders, each of which has left the call to the other.
+	maxFollowed = 4
+)
+
+// start places a call where its ends are. A carrier's call goes to the server of the phone that it rings, so that a
+// busy trunk's holder does not carry all its audio.
+func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Caller) {
+	invite.SIP.Caller = &caller
+	e.Reach.NoteInvite(invite.Call, invite.SIP.Flow)
+	e.Mover.NoteInvite(invite.Call, invite.SIP.Flow, true)
+	if caller.Trunk == "" {
+		invite.SIP.Near = invite.SIP.Flow.Local.Addr()
+		e.place(invite, e.Self)
+		return
+	}
+	phone, ringsPhone := call.Place(e.Directory(), caller, request)
+	if !ringsPhone {
+		e.place(invite, e.Plan.Any(invite.Call))
+		return
+	}
+	var wait loop.Timer
+	wait.Start(e.Loop, locateTime, func() { e.place(invite, e.Self) })
+	e.Locate(phone, func(contacts []registrar.Contact, err error) {
+		e.Loop.Post(func() {
+			if !wait.Running() {
+				return
+			}
+			wait.Stop()
+			near := e.Self
+			if err == nil && len(contacts) > 0 && len(contacts[0].Flows) > 0 {
+				invite.SIP.Near = contacts[0].Flows[0].Local.Addr()
+				invite.SIP.Located = &peer.Lookup{Phone: phone, Contacts: contacts}
+				near = e.View.Addresses[invite.SIP.Near].Holder
+			}
+			e.place(invite, near)
+		})
+	})
+}
+
+// place sends an INVITE to the server that has or decides its call, or else to the one that is near.
+func (e *Edge) place(invite peer.ToOwner, near ident.Incarnation) {
+	placed, _ := e.Routes.Placement(invite.Call)
+	switch owner, known := e.Routes.Owner(invite.Call); {
+	case placed != 0 || e.Owner.Runs(invite.Call):
+		e.Router.Route(invite)
+	case known:
+		e.Router.Tell(owner, invite)
+	case near != e.Self && e.View.Live(near):
+		e.pass(invite, near, 1)
+	default:
+		e.Routes.Place(invite.Call, e.Self, 0)
+		e.Router.Route(invite)
+	}
+}
+
+// pass leaves the decision on a call to another server.
+func (e *Edge) pass(invite peer.ToOwner, to ident.Incarnation, passed uint8) {
+	onward := *invite.SIP // The router may be keeping the message as it came.
+	onward.Passed, invite.SIP = passed, &onward
+	e.Routes.Place(invite.Call, to, passed)
+	e.Router.Tell(to, invite)
+}
+
+// Admit starts a call here, or elsewhere if this server is full or draining.
+func (e *Edge) Admit(invite peer.ToOwner) {
+	request, ok := invite.SIP.Message.(*sipgo.Request)
+	if !ok {
+		return
+	}
+	emergency, waited := call.IsEmergency(e.Directory(), request), e.Now().Sub(invite.SIP.At)
+	switch placed, passed := e.Routes.Placement(invite.Call); {
+	case e.Routes.Epoch(invite.Call) > 0: // A retransmission: the call has an owner, or had one.
+		invite.SIP.Caller = nil
+		e.Router.Route(invite)
+	case waited >= admission.Patience && !emergency, waited >= txn.Timeout: // It has waited out an outage, unless another server has admitted it.
+		refusal := admission.Refusal(request, invite.SIP.Flow, invite.SIP.Caller.Trunk != "")
+		refusal.Call = invite.Call
+		invite.SIP.Caller, invite.SIP.Challenge = nil, &refusal
+		e.Router.LookUp(invite)
+	case e.Routes.Refused(invite.Call), e.Queue.Fate(invite.Call) == admission.Refused:
+		e.Owner.Refuse(invite.Call, invite.SIP)
+	case emergency: // No server refuses it early, so any may try.
+		e.decide(request, invite, true)
+	case placed != e.Self && e.View.Live(placed) && invite.SIP.Passed <= passed && invite.Hops < maxFollowed: // Else it has come back.
+		e.pass(invite, placed, passed)
+	default:
+		e.decide(request, invite, false)
+	}
+}
+
+func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency bool) {
+	placed, passed := e.Routes.Placement(invite.Call)
+	// A server that is lost, or the address's last holder, may have left the call to a third, whose write is waiting too.
+	alone := !invite.SIP.Late && (placed == 0 || e.View.Live(placed))
+	passed = max(passed, invite.SIP.Passed)
+	e.Routes.Place(invite.Call, e.Self, passed)
+	full := e.Owner.Calls() >= e.MaxCalls && !emergency
+	switch other := e.Plan.Any(invite.Call); {
+	case e.Owner.Stalled() && alone && !emergency: // Every server has the same store.
+		e.Owner.Refuse(invite.Call, invite.SIP)
+	case (full || e.Draining()) && other != e.Self && other != 0 && max(passed, invite.Hops) < maxPassed:
+		e.pass(invite, other, passed+1)
+	case full:
+		e.Owner.Refuse(invite.Call, invite.SIP)
+	default:
+		e.Owner.Start(invite.Call, request, invite.SIP, emergency)
+	}
+}

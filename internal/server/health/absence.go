@@ -1,0 +1,92 @@
+package health
+
+import (
+	"time"
+
+	"stayline/internal/call"
+	"stayline/internal/call/liveness"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/part"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// A way to the ends that is lost for longer than lateCopies may outlast the time in which a BYE's copies count as late.
+	lateCopies = 2500 * time.Millisecond
+	// doubtLasts joins the doubts of a server that runs out of ends to ask, and then finds more.
+	doubtLasts = 10 * time.Second
+)
+
+// Absence is the account of when the ends could not reach this server: its own outages, and the times in which no probe
+// was answered and nothing else came. When all servers lose the ends nobody is replaced, so calls learn of that only from here.
+type Absence struct {
+	*part.Env
+	outages *Outages
+	reach   *Reach
+	// tell tells this server's own calls.
+	tell func(call.Outage)
+
+	received  uint64
+	heardAt   time.Time   // When a message last came from any end.
+	doubt     call.Outage // From then until probes were last going unanswered; zero while they are not.
+	unreached call.Outage // The last such time that was long, until the next message.
+}
+
+// NewAbsence returns the account of a server that has not been absent.
+func NewAbsence(env *part.Env, outages *Outages, reach *Reach, tell func(call.Outage)) *Absence {
+	return &Absence{Env: env, outages: outages, reach: reach, tell: tell}
+}
+
+// Check must be called every ProbeEvery. Once an end is heard again, it tells every server's calls.
+func (a *Absence) Check() {
+	r, now := a.reach, a.Now()
+	if received := r.Received(); received != a.received {
+		a.received, a.heardAt = received, now
+	}
+	if r.tested && r.touchedAt.After(a.heardAt) {
+		a.heardAt = r.touchedAt
+	}
+	switch ended := (call.Outage{From: a.doubt.From, To: a.heardAt}); {
+	case a.doubt.From.IsZero():
+	case now.Sub(a.doubt.To) > doubtLasts:
+		a.doubt = call.Outage{}
+	case ended.To.After(ended.From):
+		if a.doubt = (call.Outage{}); ended.To.Sub(ended.From) > liveness.LongOutage {
+			a.unreached = ended
+		}
+		if ended.To.Sub(ended.From) > lateCopies {
+			a.announce(ended)
+		}
+	}
+	// The silence of ends that have never answered begins no doubt, since they may ignore OPTIONS.
+	if len(r.unanswered) >= doubtProbes && (r.tested || !a.doubt.From.IsZero()) {
+		a.doubt = call.Outage{From: a.heardAt, To: now}
+	}
+}
+
+func (a *Absence) announce(outage call.Outage) {
+	for _, server := range a.View.SortedServers() {
+		if server.Incarnation != a.Self && !server.Fenced {
+			a.SendPeer(server.Incarnation, peer.Message{Unreached: &outage})
+		}
+	}
+	a.tell(outage)
+}
+
+// Before returns the absence in which earlier copies of a message may have been lost, if it arrived at the given time.
+func (a *Absence) Before(at time.Time) (absent call.Outage) {
+	a.Check()
+	absences := []call.Outage{{From: a.outages.awaySince, To: a.outages.backAt}, a.unreached}
+	if a.doubt.To.Sub(a.doubt.From) > liveness.LongOutage {
+		absences = append(absences, a.doubt)
+	}
+	for _, o := range absences {
+		// What arrived well before an outage ended was taken by a kernel that was running.
+		if since := at.Sub(o.To); since > -liveness.LongOutage && since < txn.T2+txn.T1 && o.From.Before(at) {
+			if absent.From = txn.Earliest(absent.From, o.From); o.To.After(absent.To) {
+				absent.To = o.To
+			}
+		}
+	}
+	return absent
+}

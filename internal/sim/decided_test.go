@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+	"stayline/internal/ledger"
+	"stayline/internal/server/admission"
+)
+
+// oneAnswer fails if a caller that got 503 has rung its callee.
+func (s *stage) oneAnswer(caller *end, callee *party) {
+	if s.pause(12 * time.Second); caller.Status == 503 && len(callee.offered) > 0 {
+		s.broken("the caller got 503, and its callee was rung")
+	} else if caller.Status != 503 && len(callee.offered) != 1 {
+		s.broken("the caller got %d, and its callee was rung %d times", caller.Status, len(callee.offered))
+	}
+	caller.Cancel()
+}
+
+// The carrier's server has an overdue call, so it refuses the next at once. The phone's server has none.
+func TestCopiesOfAnInviteShareOneDecision(t *testing.T) {
+	for left := 100 * time.Millisecond; left < 3*time.Second; left += 100 * time.Millisecond {
+		t.Run(fmt.Sprint(left), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				w.store.ledgerStalled = w.now + admission.Patience + left
+				s.dial(s.carrier, alice)
+				s.pause(admission.Patience + 100*time.Millisecond)
+				s.oneAnswer(s.dial(s.carrier, alice), s.alice)
+			})
+		})
+	}
+}
+
+func TestCallWhoseServerStallsAsItIsAdmittedGetsOneAnswer(t *testing.T) {
+	for after := time.Duration(0); after < 30*time.Millisecond; after += time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				near := w.routes[s.alice.server.Addr()]
+				caller := s.dial(s.carrier, alice)
+				w.after(after, func() { w.faults.strike(Fault{Kind: Stall, For: 9 * time.Second}, near.node) })
+				s.oneAnswer(caller, s.alice)
+			})
+		})
+	}
+}
+
+// cutEnds keeps all servers from all ends.
+func (s *stage) cutEnds(d time.Duration) {
+	w := s.world
+	w.faults.unheard, w.faults.unhearing = w.nodes, w.nodes
+	w.faults.spans = append(w.faults.spans, span{w.now - time.Second, w.now + d + recoveryTime}) // The last probe is that old.
+	w.after(d, func() { w.faults.unheard, w.faults.unhearing = nil, nil })
+}
+
+func (s *stage) billedToItsBye(e *end) {
+	if billed, lasted := s.billed(e), e.End.Ended.Sub(e.Answered); billed > lasted+billingError {
+		s.broken("%v were billed for %v", billed, lasted)
+	}
+}
+
+func TestSilentEndThatHangsUpWhileNoServerReachesItIsNotBilledUntilItsByeComes(t *testing.T) {
+	for _, cut := range []time.Duration{3 * time.Second, 9 * time.Second, 18 * time.Second} {
+		for _, connected := range []bool{false, true} {
+			t.Run(fmt.Sprint(cut, connected), func(t *testing.T) {
+				tellIn(t, Plan{Connected: connected}, func(s *stage) {
+					caller, callee := s.call(s.alice, bob, s.bob)
+					s.hold(callee, caller, true)
+					s.pause(6 * time.Second)
+					s.cutEnds(cut)
+					s.pause(time.Second)
+					callee.HangUp(trace.HungUp)
+					s.billedToItsBye(callee)
+				})
+			})
+		}
+	}
+}
+
+func TestByeThatWasCutOffFromASuspendedServerIsNotTakenForItsFirstCopy(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, carrier := s.call(s.alice, outside, s.carrier)
+		s.loseMajority(20 * time.Second)
+		s.cutEnds(10 * time.Second)
+		s.pause(time.Second)
+		carrier.HangUp(trace.HungUp)
+		s.billedToItsBye(carrier)
+	})
+}
+
+func TestSilenceCountsAnOutageThatAClaimWaitedThrough(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		const outage = 8 * time.Second
+		w.store.spoil = func(commands []any, apply func() []byte) []byte {
+			if _, fences := commands[0].(*ledger.Fence); fences {
+				w.store.spoil = nil
+				w.after(20*time.Millisecond, func() { s.loseMajority(outage) })
+			}
+			return apply()
+		}
+		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		s.pause(outage + 3*time.Second)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		if silent := time.Duration(s.record().SilentMS) * time.Millisecond; (silent - outage).Abs() > time.Second {
+			s.broken("the record has %v of silence", silent)
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stayline/internal/lab/trace"
+)
+
+// The judge checks the bills of these stories.
+
+// A holding end's BYE is lost just before every machine stands still, and its call's owner just after.
+func TestOwnerThatIsLostAsAShortOutageEndsDoesNotMakeABillLonger(t *testing.T) {
+	for outage := 700 * time.Millisecond; outage <= 1200*time.Millisecond; outage += 100 * time.Millisecond {
+		for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+			t.Run(fmt.Sprint(outage, phase), func(t *testing.T) {
+				tell(t, func(s *stage) {
+					w := s.world
+					caller, callee := s.call(s.alice, bob, s.bob)
+					s.hold(caller, callee, true)
+					s.pause(time.Second + phase)
+					owner := s.owner().node
+					caller.Drop(trace.HungUp)
+					s.pause(200 * time.Millisecond)
+					w.faults.strike(Fault{Kind: Blackout, For: outage}, owner)
+					w.after(outage+3*time.Millisecond, func() { w.faults.strike(Fault{Kind: Crash}, owner) })
+					s.billedToItsBye(caller)
+				})
+			})
+		}
+	}
+}
+
+// The calls have long saved the first outage when the second comes.
+func TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter(t *testing.T) {
+	for after := 1500 * time.Millisecond; after < 3*time.Second; after += 100 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.hold(callee, caller, true)
+				s.loseMajority(2 * time.Second)
+				s.pause(2*time.Second + after)
+				s.world.faults.strike(Fault{Kind: PowerCut, For: 5 * time.Second}, s.owner().node)
+				callee.Drop(trace.HungUp)
+				if billed, lasted := s.billed(callee), callee.End.Ended.Sub(callee.Answered); billed < lasted-billingError {
+					s.broken("%v were billed for %v", billed, lasted)
+				}
+			})
+		})
+	}
+}

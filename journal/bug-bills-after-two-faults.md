@@ -1,0 +1,26 @@
+# Bills were wrong after two faults in a row
+
+**Found by** seeds of the simulation that no fix had seen.
+
+**How it showed.** Five usual seeds were billed 1 to 3.5 s too long, and three harsh ones 1.2 to 31 s too short.
+
+**Cause.** There were six.
+
+| Seeds | Cause |
+|---|---|
+| 7026235, 7037808, 7150917 | An owner was lost as an outage of about 1 s ended. Neither its calls nor its heartbeat told of that, so the heir presumed the ends present until the loss. |
+| 7088144 | A freeze was dated from the end of the lease, 0.4 s late, and so seemed too short to count. |
+| 7027426 | A drain gave an end another Contact in a 200. That address was lost, and nothing watched it for this end. |
+| Harsh 7004694 | For 2 s after an outage the heartbeat gave that outage's start, although the calls had long saved it. |
+| Harsh 7011377 | A connection that was lost in a drain counted as lost at an unknown time. |
+| Harsh 7004974 | An heir doubted a BYE that had come to the Contact of its predecessor's unsaved re-INVITE. |
+
+**Fix.** - The heartbeat gives the start of an outage of 0.5 s or more for just as long as some call has not saved it. An heir that has itself just had a short outage takes it that the lost server had it too.
+- An outage in which the loop stood still begins when the loop stopped.
+- An end is rerouted from when it is given another Contact.
+- A move of its address dates the loss of an end's connection.
+- A BYE is judged by what was true when it arrived: where the end's last 200 went, and whether it had yet failed to answer.
+
+**Test.** Any change makes a seed play differently, so each cause has a story: the two in `internal/sim/twofaults_test.go`, and the last three in `internal/call/presence_test.go`. The judge has no new excuse.
+
+**Cost.** After an outage of 0.5 s or more every call is saved once, as most were before.

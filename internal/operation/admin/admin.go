@@ -97,9 +97,9 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	}
 	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
 	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
-	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others}
-	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.provisioning = &provisioningAPI{Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued}
+	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}
+	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
 	s.tokens = &tokensAPI{Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members}

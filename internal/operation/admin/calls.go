@@ -36,10 +36,11 @@ func callOf(view *cluster.View, owned cluster.Owned) api.Call {
 
 // callsAPI lists, traces and ends live calls.
 type callsAPI struct {
-	Ledger  replica.Log
-	View    func() *cluster.View
-	Records records.Reader
-	peers   *peers
+	Ledger       replica.Log
+	View         func() *cluster.View
+	Records      records.Reader
+	peers        *peers
+	provisioning *provisioningAPI
 }
 
 func (s *callsAPI) listCalls(ctx context.Context, in *callsInput) (api.Page[api.Call], error) {
@@ -51,9 +52,13 @@ func (s *callsAPI) listCalls(ctx context.Context, in *callsInput) (api.Page[api.
 	if err != nil {
 		return api.Page[api.Call]{}, err
 	}
+	since, err := s.provisioning.tenantSince(ctx)
+	if err != nil {
+		return api.Page[api.Call]{}, err
+	}
 	pick := func(owned cluster.Owned) (api.Call, bool) {
 		call := callOf(view, owned)
-		return call, !owned.Summary.Ended && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
+		return call, !owned.Summary.Ended && !call.StartedAt.Before(since) && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
 			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
 	}
 	return s.scanCalls(ctx, in, pick)
@@ -110,8 +115,12 @@ func (s *callsAPI) owned(ctx context.Context, id ident.CallID) (cluster.Owned, e
 	if len(found.Calls) == 0 {
 		return cluster.Owned{}, noSuchCall(id)
 	}
+	since, err := s.provisioning.tenantSince(ctx)
+	if err != nil {
+		return cluster.Owned{}, err
+	}
 	owned, err := found.Calls[0].Owned()
-	if bound := grantOf(ctx).Tenant; err == nil && (owned.Summary.Ended || bound != "" && bound != owned.Summary.Tenant) {
+	if bound := grantOf(ctx).Tenant; err == nil && (owned.Summary.Ended || owned.Summary.StartedAt.Before(since) || bound != "" && bound != owned.Summary.Tenant) {
 		return owned, noSuchCall(id)
 	}
 	return owned, err

@@ -12,7 +12,6 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/operation/admin/api"
-	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/records/billing"
 	"stayline/internal/store"
@@ -59,24 +58,32 @@ type recordsAPI struct {
 	provisioning *provisioningAPI
 }
 
-func (s *recordsAPI) recordQuery(ctx context.Context, f RecordRange) (records.Query, billing.Period, error) {
+// selection is what a request may see.
+type selection struct {
+	records.Query
+	period billing.Period
+	// begunSince leaves out the calls of an earlier tenant of the same name, which may have ended after its deletion.
+	begunSince time.Time
+}
+
+func (s *recordsAPI) selection(ctx context.Context, f RecordRange) (selection, error) {
 	period, err := f.Period()
 	if err != nil {
-		return records.Query{}, period, refuse(http.StatusBadRequest, "%v", err)
+		return selection{}, refuse(http.StatusBadRequest, "%v", err)
 	}
 	tenant, err := scope(ctx, f.Tenant)
-	if bound := grantOf(ctx).Tenant; bound != "" && err == nil {
-		// An earlier tenant of the same name was somebody else.
-		var snapshot *directory.Snapshot
-		if snapshot, err = s.provisioning.latest(ctx); err == nil && period.Since.Before(snapshot.DeletedAt(bound)) {
-			period.Since = snapshot.DeletedAt(bound)
-		}
+	if err != nil {
+		return selection{}, err
 	}
-	return records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, err
+	since, err := s.provisioning.tenantSince(ctx)
+	if period.Since.Before(since) {
+		period.Since = since
+	}
+	return selection{records.Query{ID: f.ID, Tenant: tenant, Since: period.Since, Until: period.Until, NewestFirst: f.NewestFirst}, period, since}, err
 }
 
 func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Page[records.Record], error) {
-	query, period, err := s.recordQuery(ctx, in.RecordRange)
+	query, err := s.selection(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[records.Record]{}, err
 	}
@@ -86,12 +93,12 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 	}
 	page := api.Page[records.Record]{Items: []records.Record{}}
 	for scanned := 0; ; {
-		found, err := s.Records.List(ctx, query)
+		found, err := s.Records.List(ctx, query.Query)
 		if err != nil {
 			return page, err
 		}
 		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
-			return !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) &&
+			return r.StartedAt.Before(query.begunSince) || !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) &&
 				!slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return in.Search.in(leg.Party, leg.SIPCallID) })
 		})
 		// Only a whole batch has a cursor, so one that does not fit is read again in halves.
@@ -100,7 +107,7 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 			continue
 		}
 		for _, record := range matches {
-			page.Items = append(page.Items, period.Localize(record))
+			page.Items = append(page.Items, query.period.Localize(record))
 		}
 		if scanned += query.Limit; found.Next == "" || len(page.Items) > 0 || scanned >= maxScanned {
 			page.Next = found.Next
@@ -111,12 +118,15 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 }
 
 func (s *recordsAPI) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {
-	query, _, err := s.recordQuery(ctx, in.RecordRange)
+	query, err := s.selection(ctx, in.RecordRange)
 	if err != nil {
 		return api.Page[[]byte]{}, err
 	}
 	query.Cursor, query.Limit = in.Cursor, in.Limit
-	packed, err := s.Records.ListPacked(ctx, query)
+	packed, err := s.Records.ListPacked(ctx, query.Query)
+	if !query.begunSince.IsZero() {
+		packed.Records = slices.DeleteFunc(packed.Records, func(body []byte) bool { return beganBefore(body, query.begunSince) })
+	}
 	return api.Page[[]byte]{Items: append([][]byte{}, packed.Records...), Next: packed.Next}, err
 }
 
@@ -128,7 +138,7 @@ func (s *recordsAPI) completeness(ctx context.Context, _ *none) (api.Completenes
 }
 
 func (s *recordsAPI) recordsCSV(ctx context.Context, in *csvInput) (*huma.StreamResponse, error) {
-	_, period, err := s.recordQuery(ctx, in.RecordRange)
+	query, err := s.selection(ctx, in.RecordRange)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +153,7 @@ func (s *recordsAPI) recordsCSV(ctx context.Context, in *csvInput) (*huma.Stream
 	})
 	return &huma.StreamResponse{Body: func(call huma.Context) {
 		call.SetHeader("Content-Type", "text/csv; charset=utf-8")
-		call.SetHeader("Stayline-Complete-Until", complete.Until.In(period.Zone).Format(time.RFC3339))
+		call.SetHeader("Stayline-Complete-Until", complete.Until.In(query.period.Zone).Format(time.RFC3339))
 		if err := billing.WriteCSV(call.BodyWriter(), all, in.Legs); err != nil {
 			s.Log.Warn("an export of records was cut short", "error", err)
 			panic(http.ErrAbortHandler) // A clean end would pass for a whole file.

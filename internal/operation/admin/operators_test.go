@@ -60,7 +60,7 @@ func TestAnImportTakesCallerIDs(t *testing.T) {
 
 func TestATenantInheritsNothingWithItsName(t *testing.T) {
 	h := newHarness(t)
-	h.records = []records.Record{{ID: "earlier", Tenant: "acme", EndedAt: time.Now().Add(-time.Second)}, {ID: "later", Tenant: "acme", StartedAt: time.Now(), EndedAt: time.Now().Add(time.Hour)}}
+	h.records = []records.Record{{ID: "earlier", Tenant: "acme", EndedAt: time.Now().Add(-time.Second)}, {ID: "later", Tenant: "acme", StartedAt: time.Now().Add(time.Hour), EndedAt: time.Now().Add(time.Hour)}}
 	old, _ := h.issue(api.Grant{Name: "old", Tenant: "acme"})
 	h.expect(h.client.At(h.nodes[2].admin()), "!", []exchange{{"DELETE /v1/tenants/acme", "", 200, ""}, {"PUT /v1/tenants/acme", `{"domain":"other.example"}`, 200, ""}})
 	fresh, _ := h.issue(api.Grant{Name: "fresh", Tenant: "acme"})

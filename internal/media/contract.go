@@ -36,6 +36,8 @@ type Spec struct {
 	ClockRate uint32 `cbor:"14,keyasint,omitempty"`
 	// Unclaimed is set by a survivor that has yet to claim the call. It never replaces a claimed Spec of its epoch.
 	Unclaimed bool `cbor:"16,keyasint,omitempty"`
+	// Unsaved says that no stored call names the anchor yet. No heir would mute it, so it sends nothing once Owner is fenced.
+	Unsaved bool `cbor:"21,keyasint,omitempty"`
 	// Carrier says that the end is on a trunk, and so shares its addresses with no stranger.
 	Carrier bool `cbor:"17,keyasint,omitempty"`
 	// Resumes counts the times that one of the end's Breaks has ended. After each it may start a new stream.

@@ -54,3 +54,22 @@ func TestEndLeavesAFixedAddressThatIsLostBeforeTheCallIsSavedOnIt(t *testing.T) 
 		s.hangUp(caller, callee)
 	})
 }
+
+func TestHolderIsToldWhileNoHeirWouldKnowOfAnAnchor(t *testing.T) {
+	tellIn(t, Plan{Fixed: true}, func(s *stage) {
+		w := s.world
+		phone, carrier := s.call(s.alice, outside, s.carrier)
+		s.pause(time.Second)
+		lost := phone.anchor
+		unsaved := func() bool { return w.routes[phone.anchor.Addr()].relay.anchors[phone.anchor].Unsaved }
+		w.faults.strike(Fault{Kind: Crash}, w.routes[lost.Addr()].node)
+		if !s.await(5*time.Second, func() bool { return phone.anchor != lost }) || !unsaved() {
+			s.broken("the new anchor %v passes for a saved one", phone.anchor)
+		}
+		if s.pause(time.Second); unsaved() {
+			s.broken("the anchor is still taken for unsaved")
+		}
+		s.talk(phone, carrier)
+		s.hangUp(phone, carrier)
+	})
+}

@@ -180,5 +180,8 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 		far.Peer != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
 		return netip.AddrPort{}
 	}
+	if far.Unsaved && exit.relay.view.Fenced(far.Owner) {
+		return netip.AddrPort{}
+	}
 	return cmp.Or(far.Remote, far.Learnt.Source)
 }

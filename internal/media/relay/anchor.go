@@ -69,13 +69,14 @@ type orders struct {
 	planned   bool
 	deaf      bool // The end gets none of its peer's RTP.
 	holds     bool // The peer gets none of the end's.
+	unsaved   bool
 	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
 }
 
 func ordersOf(spec *media.Spec) orders {
 	return orders{
 		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate,
-		planned: spec.Planned, holds: spec.Holds, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
+		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
 	}
 }
 

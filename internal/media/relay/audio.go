@@ -98,7 +98,7 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if kind == packet.IsRTCP && !a.orders.muxed {
 		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
 	}
-	if !to.IsValid() {
+	if !to.IsValid() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
 		return false
 	}
 	if w.routes.own.has(to) {

@@ -286,3 +286,18 @@ func TestAnEndThatHoldsIsCutAtItsOwnAnchor(t *testing.T) {
 		return report
 	})
 }
+
+func TestAnAnchorOfWhichNoHeirKnowsStopsWithItsOwner(t *testing.T) {
+	s := newSite(t)
+	owner, x := s.server(), s.server()
+	a, b := s.call(x, x, func(a, b *media.Spec) {
+		a.Owner, b.Owner, b.Unsaved = owner.config.Incarnation, owner.config.Incarnation, true
+	})
+	a.reaches(b)
+	s.change(fence(owner))
+	b.reaches(a)
+	for data, _ := b.receive(hush); data != nil; data, _ = b.receive(hush) { // What was on its way.
+		continue
+	}
+	a.misses(b)
+}

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 )
@@ -27,6 +28,8 @@ type anchoring struct {
 	allocations []allocation
 	// addresses are those of the call's ends, each with the newest epoch that the call has been told of.
 	addresses []watchedAddress
+	// savedEnds are those of the last save, and so all that an heir would know of.
+	savedEnds []cluster.End
 	// moves wait for their turn to be told to the call.
 	moves     []call.Moved
 	reinstall loop.Timer
@@ -58,6 +61,8 @@ func (o *Owner) syncAnchors(c *hosted, specs []media.Spec) {
 	}
 	for _, spec := range specs {
 		spec.Call, spec.Epoch, spec.Owner, spec.Planned = c.id, c.epoch, o.Self, c.planned
+		saved := slices.ContainsFunc(c.savedEnds, func(end cluster.End) bool { return end.Anchor == spec.Anchor })
+		spec.Unsaved = !saved && !spec.Mute
 		a := c.anchorAt(spec.Anchor)
 		if a == nil {
 			a = &anchor{}

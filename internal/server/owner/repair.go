@@ -30,7 +30,7 @@ func (o *Owner) watchAddresses(c *hosted, summary cluster.CallSummary, adopted b
 		}
 		watched = append(watched, entry)
 	}
-	c.addresses = watched
+	c.addresses, c.savedEnds = watched, summary.Ends
 }
 
 // Repair reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.

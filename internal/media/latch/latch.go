@@ -9,6 +9,7 @@ package latch
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -45,7 +46,7 @@ type Latch struct {
 	// displaced lost the latch by being silent, and may come back. outgoing was the source before the SDP changed.
 	// ousted was the source before this one.
 	displaced, outgoing, ousted    netip.AddrPort
-	shunned                        Speaker
+	shunned                        Speakers
 	vetting                        vetting
 	signal                         netip.Addr
 	remote, remoteRTCP, sourceRTCP netip.AddrPort
@@ -95,18 +96,29 @@ func (l *Latch) latch(source netip.AddrPort, s stream) {
 	l.source, l.stream, l.asymmetric = source, s, l.carrier && source != l.remote
 }
 
-// Speaker is a stream by its IP address and SSRC. The zero Speaker is nobody.
-type Speaker struct {
+// speaker is a stream by its IP address and SSRC. The zero speaker is nobody.
+type speaker struct {
 	ip   netip.Addr
 	ssrc uint32
 }
 
-// Speaker returns the latched stream.
-func (l *Latch) Speaker() Speaker { return Speaker{l.source.Addr(), l.stream.ssrc} }
+// Speakers are the streams of a port's last few calls, newest first.
+type Speakers [4]speaker
 
-// Shun refuses a stream of the port's last call, whose end may not know that it is over. Only the very
+func (s *Speakers) has(from netip.AddrPort, ssrc uint32) bool {
+	return slices.Contains(s[:], speaker{from.Addr(), ssrc})
+}
+
+// Speakers returns those that the port's next call should Shun.
+func (l *Latch) Speakers() (all Speakers) {
+	all[0] = speaker{l.source.Addr(), l.stream.ssrc}
+	copy(all[1:], l.shunned[:])
+	return all
+}
+
+// Shun refuses the streams of the port's last calls, whose ends may not know that those are over. Only the very
 // address in the SDP, or the SRTP key, outweighs that.
-func (l *Latch) Shun(s Speaker) { l.shunned = s }
+func (l *Latch) Shun(s Speakers) { l.shunned = s }
 
 // Loosen says that the end may now start a new stream from a new port, as after a hold that outlasted
 // its NAT's mapping.
@@ -158,7 +170,7 @@ func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now tim
 
 // move gives the latch to another source, if its packet makes a good enough claim.
 func (l *Latch) move(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
-	if !l.Considers(from) || (Speaker{from.Addr(), p.SSRC()}) == l.shunned && !proven && from != l.remote {
+	if !l.Considers(from) || l.shunned.has(from, p.SSRC()) && !proven && from != l.remote {
 		return false
 	}
 	v, next := &l.vetting, stream{}.after(p)
@@ -218,7 +230,7 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 func (l *Latch) AdmitRTCP(from netip.AddrPort, p packet.RTCP) bool {
 	direct := l.carrier || !l.source.IsValid() || l.source == l.remote // No NAT is known to change its ports.
 	sameEnd := from == l.sourceRTCP || from == l.remoteRTCP && direct || l.stream.known && p.SSRC() == l.stream.ssrc
-	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && (Speaker{from.Addr(), p.SSRC()}) != l.shunned
+	vacant := !l.vetting.wary && !l.source.IsValid() && !l.sourceRTCP.IsValid() && !l.shunned.has(from, p.SSRC())
 	if !l.Considers(from) || !sameEnd && !vacant {
 		return false
 	}

@@ -163,7 +163,7 @@ func (r *Relay) retire(a *anchor, next state, keep time.Duration) {
 	defer a.mu.Unlock()
 	a.state, a.expires = next, r.now()+keep
 	if source, _ := a.latch.Source(); source.IsValid() {
-		r.speakers.Set(a.at, new(a.latch.Speaker()))
+		r.speakers.Set(a.at, new(a.latch.Speakers()))
 	}
 }
 

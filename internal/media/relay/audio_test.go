@@ -237,11 +237,14 @@ func TestLeftoverStreamIsNoPartOfThePortsNextCall(t *testing.T) {
 	old, peer := s.call(x, y, behindNAT)
 	old.reaches(peer)
 	x.Remove(old.spec.Anchor, old.spec.Call, old.spec.Epoch)
-	a, b := s.call(x, y, behindNAT) // The same port, and the same office.
-	old.misses(b)
-	b.misses(old)
-	a.reaches(b)
-	b.reaches(a)
+	for range 3 {
+		a, b := s.call(x, y, behindNAT) // The same port, and the same office.
+		old.misses(b)
+		b.misses(old)
+		a.reaches(b)
+		b.reaches(a)
+		x.Remove(a.spec.Anchor, a.spec.Call, a.spec.Epoch)
+	}
 }
 
 func TestSuccessorAvoidsItsPredecessorsPorts(t *testing.T) {

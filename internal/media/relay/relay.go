@@ -78,8 +78,8 @@ type Relay struct {
 	lapsed  map[ident.Incarnation]bool // See Await.
 	anchors engine.Table[anchor]
 	busy    busyPorts
-	// speakers holds the stream that each port last had, long after its anchor is gone.
-	speakers engine.Table[latch.Speaker]
+	// speakers holds the streams that each port last had, long after its anchors are gone.
+	speakers engine.Table[latch.Speakers]
 	unopened []*anchor // Reserved on a held address, with the port still to be opened.
 	playing  map[*anchor]struct{}
 }

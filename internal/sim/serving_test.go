@@ -103,8 +103,11 @@ func TestAnAddressGoesToAServerThatCanDrawIt(t *testing.T) {
 					s.pause(12 * time.Second)
 				}
 				a, b := s.call(s.alice, bob, s.bob)
+				anchor, moves := a.anchor, len(w.moves[a.anchor.Addr()]) // One more takes it home.
 				w.faults.strike(Fault{Kind: Crash, For: 20 * time.Second}, victim)
-				s.talkFor(30*time.Second, 1500*time.Millisecond, a, b)
+				if s.talkFor(30*time.Second, 1500*time.Millisecond, a, b); floatingLeft && (a.anchor != anchor || len(w.moves[anchor.Addr()]) != moves+1) {
+					s.broken("the anchor is %v, and its address was released at %v", a.anchor, w.moves[anchor.Addr()])
+				}
 				s.holdsItsOwn(victim)
 				s.hangUp(b, a)
 			})

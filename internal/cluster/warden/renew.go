@@ -150,7 +150,6 @@ func (r *renewer) surrender() error {
 	}
 	// The server is told first, in case it runs again.
 	r.tell(report{Verdict: &lease.Verdict{Kind: lease.Fenced}})
-	r.page.Until.Store(0) // So that it puts back no address that is removed below.
 	if r.gate.Bar() == nil {
 		for range surrenders {
 			r.holder.Surrender()

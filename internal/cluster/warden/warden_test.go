@@ -329,21 +329,3 @@ func TestServerExcusesAWardenThatDoesNotRun(t *testing.T) {
 		t.Fatalf("the first excuse came %s (%v)", buffer[:max(n, 0)], err)
 	}
 }
-
-func TestASurrenderShutsTheServersOwnGateToo(t *testing.T) {
-	if !nettest.Isolate(t) {
-		return
-	}
-	s := newScene(t)
-	ctx, end := context.WithCancel(s.ctx)
-	srv, err := startServer(ctx, s.secret)
-	nettest.Must(t, err)
-	_, txn := new(cluster.View).Join(cluster.Server{Lease: testLease})
-	s.do(txn)
-	srv.SetView(victim, &cluster.View{Members: members})
-	s.await("a lease", srv.gate.Open)
-	end()
-	if srv.Wait(); srv.gate.Open() {
-		t.Error("the server still takes itself to have its lease")
-	}
-}

@@ -13,3 +13,5 @@
 **Cost.** One more write for each incarnation, of the new field 62.
 
 **What failed, or is left.** Once all standbys believe each other, they could replace each other in turn for as long as the way is cut for all. So a server that was itself replaced for a cut makes no such try until it is steady (`TestAServerThatCannotDoBetterReplacesNobodyUntested`).
+
+A later trial had only idle phones on the lost server, and the heir kept the address. So probes to three of them now count like an INVITE (`TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp`). At first the messages that adopted connections repeat passed for new ones, and hid the fault.

@@ -13,3 +13,5 @@
 **Cost.** A server's entry has the new field 60 and an address the field 9; the last release ignores both. Each server asks the kernel about its interface ten times a second. A hook that takes over 3.5 s on a server where it has never been as slow is given up once, which adds 3.5 s to that takeover.
 
 **What failed, or is left.** Fencing the server was rejected: when the cloud's API fails for all, that would move addresses that work to servers that cannot draw them. The limit for a running hook was 2.5 s at first. With a hook of 3 s on every server that made the silence 6.0 s, so it was raised.
+
+An heir whose interface went down just before the crash lost all ten TCP connections of a trial, since it tried to adopt them without a route. It now opens no SIP socket while the interface is down, and the next holder adopts them.

@@ -38,7 +38,11 @@ func (in *incarnation) Hold(held cluster.Address) {
 
 // openAddress is safe to repeat.
 func (in *incarnation) openAddress(held cluster.Address) error {
-	err := cmp.Or(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.transport.Hold(held))
+	// A connection cannot be adopted without a route to its phone. The attempt would end it, where the next holder can go on.
+	err := cmp.Or(in.mover.Hold(held.IP, held.Epoch), in.relay.Hold(held.IP), in.device.Fault())
+	if err == nil {
+		err = in.transport.Hold(held)
+	}
 	if in.unopened[held.IP] = held; err == nil {
 		delete(in.unopened, held.IP)
 	}
@@ -77,7 +81,7 @@ func (in *incarnation) openMover() (err error) {
 			in.end()
 		})
 	}
-	if err == nil {
+	if in.device = settings.Link; err == nil {
 		in.mover, err = address.New(settings)
 	}
 	return err

@@ -49,6 +49,7 @@ type incarnation struct {
 
 	gate      *gate.Keeper
 	warden    *warden.Warden
+	device    *address.Link
 	mover     address.Mover
 	relay     *relay.Relay
 	link      *link.Link

@@ -32,7 +32,7 @@ func (s *Server) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (ta
 
 // Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (s *Server) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
-	s.serving.NoteMessage(flow.Local.Addr())
+	s.serving.NoteMessage(flow, message)
 	s.edge.Receive(message, flow, at)
 }
 

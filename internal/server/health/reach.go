@@ -52,6 +52,8 @@ type ReachConfig struct {
 	Bridging func() bool
 	// Hearing reports whether audio has come from any end in the last second.
 	Hearing func() bool
+	// OnProbe is told of each probe, once some end is known to answer them, and OnAnswer of each answer.
+	OnProbe, OnAnswer func(sip.Flow)
 	// Unproven reports whether an inherited address waits for its first message.
 	Unproven func(ip netip.Addr) bool
 	// Received counts the messages from phones and carriers.

@@ -38,7 +38,7 @@ func newProber(t *testing.T, ends int) *prober {
 	outages := NewOutages(env, nil)
 	p.Reach = NewReach(ReachConfig{
 		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
-		Hearing: func() bool { return false }, Unproven: func(netip.Addr) bool { return false },
+		OnProbe: func(sip.Flow) {}, OnAnswer: func(sip.Flow) {}, Hearing: func() bool { return false }, Unproven: func(netip.Addr) bool { return false },
 		Received:     func() uint64 { return p.received },
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(p.registered[:min(n, len(p.registered))]) },
 		SendSIP: func(probe sip.Packet) {

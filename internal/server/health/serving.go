@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
+	"stayline/internal/sip"
 )
 
 // Unserved says that the server cannot serve an address, or could not if it had one.
@@ -22,8 +26,8 @@ const (
 	unfitAfter, giveUpAfter = 500 * time.Millisecond, time.Second
 	// drawTime is how long an address whose calls are silent may take to be drawn, unless it has taken as long before.
 	drawTime = 3500 * time.Millisecond
-	// An address that was inherited within proofSpan, and has been drawn for answerTime, must have had a message if it has
-	// sent INVITEs for as long. The ends may be what has gone, so only silentTries servers in a row give it up for that.
+	// An inherited address that has been drawn for answerTime must have had a message if it has asked for one for as
+	// long, and goes on asking for proofSpan. The ends may be what has gone, so only silentTries servers in a row give it up for that.
 	proofSpan, answerTime = 15 * time.Second, 1500 * time.Millisecond
 	silentTries           = 2
 	// The audio ports are taken for blocked when deafEnds have stopped together, and no other has been heard for deafTime.
@@ -85,6 +89,7 @@ type tenure struct {
 	epoch                  ident.Epoch
 	since, drawnAt         time.Time
 	invitedAt, drawnInvite time.Time // The first INVITE from it, and the first since it was drawn.
+	probed                 []netip.AddrPort
 	heard                  bool
 	failedAt               time.Time
 	// noted is the last failure that an order met, or that a look at its audio found.
@@ -104,15 +109,42 @@ func (s *Serving) Sound() bool {
 
 // NoteInvite is called for each INVITE that is sent from an address.
 func (s *Serving) NoteInvite(ip netip.Addr) {
-	if t := s.tenureOf(ip); !t.heard && s.Now().Sub(s.Addresses.InheritedAt(ip)) < proofSpan {
+	if t := s.tenureOf(ip); !t.heard && t.epoch > 1 {
+		if s.Now().Sub(t.invitedAt) >= proofSpan {
+			t.invitedAt, t.drawnInvite = time.Time{}, time.Time{}
+		}
 		if t.invitedAt = cmp.Or(t.invitedAt, s.Now()); t.drawnInvite.IsZero() && s.Service.Drawn(ip) {
 			t.drawnInvite = s.Now()
 		}
 	}
 }
 
-// NoteMessage is called for each message that arrives at an address.
-func (s *Serving) NoteMessage(ip netip.Addr) { s.tenureOf(ip).heard = true }
+// NoteProbe is called for each probe in a cluster whose ends answer some. Probes to several idle phones count like an
+// INVITE, unless the address's last holder passed it on while it worked: those phones may have been gone by then.
+func (s *Serving) NoteProbe(flow sip.Flow) {
+	ip := flow.Local.Addr()
+	t, address := s.tenureOf(ip), s.View.Addresses[ip]
+	if t.heard || address.Planned && address.Refusals == 0 || s.Now().Sub(t.since) > proofSpan {
+		return
+	}
+	if len(t.probed) < cutOffEnds && !slices.Contains(t.probed, flow.Remote) {
+		t.probed = append(t.probed, flow.Remote)
+	}
+	if len(t.probed) == cutOffEnds {
+		s.NoteInvite(ip)
+	}
+}
+
+// NoteMessage is called for each message from an end. An adopted connection begins with those that its last holder had
+// read, so only the answer to an INVITE counts there, and NoteAnswer.
+func (s *Serving) NoteMessage(flow sip.Flow, message sipgo.Message) {
+	if response, is := message.(*sipgo.Response); flow.Transport == sip.UDP || is && response.CSeq().MethodName == sipgo.INVITE {
+		s.NoteAnswer(flow)
+	}
+}
+
+// NoteAnswer is called when an end has answered a probe of this server.
+func (s *Serving) NoteAnswer(flow sip.Flow) { s.tenureOf(flow.Local.Addr()).heard = true }
 
 // NoteFailure says that an anchor on the address could not be opened. That is tried again more often than unfitAfter.
 func (s *Serving) NoteFailure(ip netip.Addr, err error) {

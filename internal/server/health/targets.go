@@ -93,6 +93,9 @@ func (r *Reach) askNext(chosen func(*target) bool, rest time.Duration) *target {
 func (r *Reach) ask(t *target) {
 	t.askedAt, t.cseq, t.missed = r.Now(), t.cseq+1, t.missed+1
 	r.SendSIP(sip.Packet{Flow: t.flow, Data: t.options(r.View)})
+	if r.probesWork {
+		r.OnProbe(t.flow)
+	}
 }
 
 func (t *target) options(view *cluster.View) []byte {
@@ -113,6 +116,7 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 	if i >= 0 {
 		t := r.targets[i]
 		t.missed, t.answers, t.roundTrip, r.probesWork = 0, true, r.Now().Sub(t.askedAt), true
+		r.OnAnswer(t.flow)
 		r.touched()
 	}
 	return i >= 0

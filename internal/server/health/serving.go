@@ -169,7 +169,7 @@ func (s *Serving) tenureOf(ip netip.Addr) *tenure {
 
 // Check is called every ProbeEvery.
 func (s *Serving) Check() {
-	if !s.Outages.Leased() || !s.View.Live(s.Self) { // Nothing could be sent, so the waits begin again.
+	if !s.Outages.Leased() || !s.View.Live(s.Self) || s.Outages.thawing() { // Nothing could be sent or read, so the waits begin again.
 		for _, t := range s.tenures {
 			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard}
 		}

@@ -15,9 +15,10 @@ import (
 )
 
 // Identify names the call of a message without any state: from our tag or a callback's URI, or for a first INVITE and its
-// CANCEL from a keyed hash, so that every server gives a retransmission the same id.
+// CANCEL from a keyed hash, so that every server gives a retransmission the same id. The hash covers the number that is
+// called, since a proxy that tries another keeps the Call-ID and the CSeq (RFC 3261 §16.6).
 func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
-	ours, theirs := leg.Tags(m)
+	ours, _ := leg.Tags(m)
 	req, isRequest := m.(*sipgo.Request)
 	if !isRequest || ours != "" {
 		return leg.CallOfTag(ours)
@@ -28,9 +29,18 @@ func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
 	if user := leg.CallbackIn(req); user != "" {
 		return leg.CallOfTag(user)
 	}
+	return hashOf(key, req, "\n"+sip.User(req.Recipient)), true
+}
+
+// FormerID is the id that a server of the last release gave to the call of a CANCEL. In a rolling upgrade such a call
+// may still ring.
+func FormerID(key []byte, cancel *sipgo.Request) ident.CallID { return hashOf(key, cancel, "") }
+
+func hashOf(key []byte, req *sipgo.Request, more string) ident.CallID {
+	_, theirs := leg.Tags(req)
 	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "%s\n%s\n%d", req.CallID().Value(), theirs, req.CSeq().SeqNo)
-	return ident.CallID(hex.EncodeToString(mac.Sum(nil)[:leg.CallIDLength/2])), true
+	fmt.Fprintf(mac, "%s\n%s\n%d%s", req.CallID().Value(), theirs, req.CSeq().SeqNo, more)
+	return ident.CallID(hex.EncodeToString(mac.Sum(nil)[:leg.CallIDLength/2]))
 }
 
 // Opens reports whether a request starts a call.

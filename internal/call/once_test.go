@@ -1,13 +1,17 @@
 package call_test
 
 import (
+	"bytes"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
 )
 
@@ -105,5 +109,37 @@ func TestNoCopyOfARequestThatWasGivenUpIsCarriedOut(t *testing.T) {
 		w.statuses(refer)
 		w.wait(5 * time.Second)
 		expect(w, "the target's calls", len(target.Calls), 0)
+	})
+}
+
+func TestProxysTryOfAnotherNumberIsAnotherCall(t *testing.T) {
+	identify := func(method, user string) ident.CallID {
+		id, _ := call.Identify([]byte("key"), request(t, method, user, "", "text/plain", ""))
+		return id
+	}
+	if identify("INVITE", "100") == identify("INVITE", "101") || identify("CANCEL", "101") != identify("INVITE", "101") {
+		t.Error("the two tries are one call, or a CANCEL is of neither")
+	}
+	// The value is what the last release makes of this request.
+	if id := call.FormerID([]byte("key"), request(t, "CANCEL", "100", "", "text/plain", "")); id != "a9ae27cc01ea5df17bd2e974" {
+		t.Errorf("the former id is %s", id)
+	}
+}
+
+func TestInviteOfACallThatIsOverGets503(t *testing.T) {
+	answers := call.Stray(newWorld(t, none, -1).view, request(t, "INVITE", "100", "", "text/plain", ""), sip.Flow{})
+	if len(answers) != 1 || !bytes.HasPrefix(answers[0].Data, []byte("SIP/2.0 503")) {
+		t.Errorf("it gets %v", answers)
+	}
+}
+
+func TestCalleeIsNotRungOnForACallerWhoseConnectionIsGone(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		a.State, desk.Off, desk.flows, desk.Flow.Remote = calltest.Down, true, nil, netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)
+		expect(w, "that the callee is cleared", w.until(121*time.Second, func() bool { return b.State == calltest.Down }), true)
 	})
 }

@@ -223,3 +223,46 @@ func TestEndThatWasGivenAnotherContactIsNotBilledUntilALateBye(t *testing.T) {
 		w.endsAt(a, went)
 	})
 }
+
+// The anchor was frozen too, so only the spacing of the copies tells which is the first.
+func TestByeThatLayInAFrozenServersSocketIsBilledToItsFirstCopy(t *testing.T) {
+	for apart, first := range map[time.Duration]bool{500 * time.Millisecond: true, 4 * time.Second: false} {
+		scripted(t, func(w *world) {
+			carrier := w.carrier("first")
+			carrier.silent = true
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			want := w.now
+			w.suspend(20 * time.Second)
+			w.wait(10 * time.Second)
+			bye := w.intercept(carrier, b.HangUp)
+			if bye.Late = true; first {
+				want = bye.At
+			}
+			w.wait(10*time.Second + time.Millisecond)
+			w.feed(w.calls()[0], bye)
+			bye.At = bye.At.Add(apart)
+			w.feed(w.calls()[0], bye)
+			w.endsAt(a, want)
+		})
+	}
+}
+
+func TestCallerThatGivesNoSignHearsNothingUntilItDoes(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a := desk.Dial(outside)
+		w.lose(" ACK\r\n")
+		w.rings(w.carrier("first")).Answer()
+		for _, c := range []struct {
+			after time.Duration
+			muted bool
+		}{{time.Second, false}, {time.Second, true}, {2 * time.Second, false}} {
+			w.wait(c.after)
+			anchor, _ := w.anchorOf(a)
+			if expect(w, "that it is muted", anchor.Mute, c.muted); c.muted {
+				w.garble = nil
+			}
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/call/routing"
 	"stayline/internal/media"
 	"stayline/internal/sip/sdp"
+	"stayline/internal/sip/txn"
 )
 
 // askAgain is when an allocation without an answer is taken for lost.
@@ -184,12 +185,18 @@ func (l *Leg) mayCarry() bool {
 	return remote.Known() && (remote.Crypto.Suite == "" || l.Session.Key != "") || l.AwaitsAnswer()
 }
 
+// listensUnbilled reports whether the leg is a caller's that has had three copies of its 200, and given no sign of that.
+// It is not billed until it does, so it hears nothing until then.
+func (l *Leg) listensUnbilled() bool {
+	return l.Unconfirmed() && !l.Life.Confirmed() && l.In.Interval > 2*txn.T1
+}
+
 // Spec returns what the end's anchor is to do, but for the call's id and epoch. The peer is nil if there is none.
 func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	remote := &l.Session.Remote
 	spec := media.Spec{
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
-		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives(), Holds: l.Session.Holding,
+		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
 	}
 	if remote.RTP.IsValid() && !l.Audio.Forbidden {
 		spec.Remote, spec.RemoteRTCP = remote.RTP, remote.RTCP()

@@ -108,7 +108,9 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.Route().followPhone(e.Flow)
 		s.In.send(s.Side)
 	case repeated:
-		earlier.send(s.Side, server)
+		if earlier.send(s.Side, server); req.Method == sipgo.BYE {
+			s.Life.HungUpAgain(e.At)
+		}
 	case req.IsInvite() && (server.Seq+1 == s.NextRemote || s.Replies.finished(server.Seq) || !req.To().Params.Has("tag")):
 		// A copy that its own ACK overtook.
 	case !s.Call.Status().Admitted:
@@ -128,8 +130,8 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 }
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
-	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact // It may have tried a lost address first.
-	return liveness.Arrival{At: e.At, Late: e.Late || detoured, After: e.After, Stream: e.Flow.Transport != sip.UDP}
+	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact
+	return liveness.Arrival{At: e.At, Late: e.Late || detoured, Detoured: detoured, After: e.After, Stream: e.Flow.Transport != sip.UDP}
 }
 
 func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {

@@ -117,6 +117,12 @@ func (s Presence) unanswered() bool {
 	return stays
 }
 
+// callerDue returns how long to wait for a caller whose connection failed while its call rings. One that has had its
+// time to reconnect is still given a moment, in which it may be found on a new connection.
+func (s Presence) callerDue() time.Time {
+	return s.Now.Add(min(max(s.Life.Known().Add(path.ReconnectTime).Sub(s.Now), txn.T2), txn.Timeout))
+}
+
 // vanish clears an end that went without a BYE.
 func (s Presence) vanish() {
 	s.Call.Departed(s.Leg, routing.Vanished, s.Now)

@@ -84,6 +84,8 @@ func (q *Queue) settle(s Side) {
 	}
 	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
+	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
+		r.Expires = s.Presence().callerDue()
 	}
 	r.send(s)
 }
@@ -149,7 +151,9 @@ func (q *Queue) tick(s Side) {
 	case txn.TimedOut:
 		switch q.pop(); {
 		case r.Method == sipgo.OPTIONS && s.State != Clearing:
-			s.Presence().unanswered()
+			if s.Presence().unanswered() && s.In.Unanswered() {
+				s.In.Connection = Severed // It is asked again.
+			}
 		case r.Method == sipgo.BYE && s.IsPhone() && s.Path.Retry():
 			s.NeedsBye = true
 		}

@@ -14,6 +14,8 @@ const (
 	endPatience = 4 * txn.T1
 	// byePatience outlasts a stalled holder or a broken link between servers, after which the end's own BYE may yet come.
 	byePatience = 2 * txn.T2
+	// copySlack is how far an end's timer and the network may shift a copy.
+	copySlack = 50 * time.Millisecond
 	// askAgain is when a question to an anchor is taken for lost.
 	askAgain = time.Second
 )
@@ -45,8 +47,10 @@ type Bill struct {
 	Over bool `cbor:"4,keyasint,omitempty"`
 
 	testDue time.Time // When that test is given up.
-	endDue  time.Time // When the stage ends.
-	askAt   time.Time // When to ask the anchor again.
+	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
+	lateBye, copyDue time.Time
+	endDue           time.Time // When the stage ends.
+	askAt            time.Time // When to ask the anchor again.
 }
 
 func (b *Bill) gone() bool { return b != nil && b.Stage >= Denied }
@@ -80,6 +84,9 @@ func (e *End) HungUp(a Arrival) {
 		e.prove(a.At)
 		return
 	}
+	if !a.Stream && !a.Detoured && !denied {
+		b.lateBye = a.At
+	}
 	if e.Touch != InTouch && !e.Echoed.Before(e.Back) && !e.Rerouted {
 		e.Echoed = time.Time{} // A stack may keep the dialog until its BYE is answered.
 	}
@@ -89,6 +96,23 @@ func (e *End) HungUp(a Arrival) {
 	}
 	// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
 	e.loseTouch(Interrupted, lostAt, !e.Rerouted && !e.talking() && (!a.Late || !denied))
+}
+
+// HungUpAgain takes a copy of the end's BYE. Only the second copy follows the one before it by T1, so that one was the
+// first, and dates the hang-up although it lay in a frozen server's socket.
+func (e *End) HungUpAgain(at time.Time) {
+	if b := e.Bill; b != nil && !b.lateBye.IsZero() && (at.Sub(b.lateBye)-txn.T1).Abs() < copySlack {
+		e.prove(b.lateBye)
+		b.lateBye = time.Time{}
+	}
+}
+
+// awaitsCopy reports whether such a copy may be just behind a BYE that has waited long to be read.
+func (b *Bill) awaitsCopy(now time.Time) bool {
+	if b.copyDue = cmp.Or(b.copyDue, now.Add(closeEnough)); b.lateBye.IsZero() || now.Sub(b.lateBye) < LongOutage || txn.Due(b.copyDue, now) {
+		b.lateBye, b.copyDue = time.Time{}, time.Time{}
+	}
+	return !b.copyDue.IsZero()
 }
 
 // Cleared takes the 200 to our BYE.
@@ -148,7 +172,8 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
-	if next.TestStack = e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && b.Stage == Gone {
+	awaitsCopy := b.awaitsCopy(now)
+	if next.TestStack = e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && !awaitsCopy && b.Stage == Gone {
 		return Inquiry{Settled: true}
 	}
 	anchorLate := txn.Due(b.askAt, now)

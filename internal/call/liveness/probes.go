@@ -146,14 +146,14 @@ func (e *End) Postpone(now time.Time) {
 		e.probes.overdueAt = now.Add(probePatience)
 	}
 	if b := e.Bill; b != nil {
-		b.Due, b.endDue, b.askAt, b.testDue = now.Add(billPatience), time.Time{}, time.Time{}, time.Time{}
+		b.Due, b.endDue, b.askAt, b.testDue, b.copyDue = now.Add(billPatience), time.Time{}, time.Time{}, time.Time{}, time.Time{}
 	}
 }
 
 // Deadline is when Tick or Inquire should next be called; zero for never.
 func (e *End) Deadline() time.Time {
 	if b := e.Bill; b != nil {
-		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue)
+		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue, b.copyDue)
 	}
 	return e.probes.overdueAt
 }

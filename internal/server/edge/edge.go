@@ -68,6 +68,9 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 	}
 	id, known := call.Identify(e.CallKey, message)
 	received := e.received(id, message, flow, at)
+	if request != nil && request.IsCancel() && !request.To().Params.Has("tag") {
+		received.SIP.Former = call.FormerID(e.CallKey, request)
+	}
 	switch {
 	case known && request != nil && call.Opens(request):
 		e.repeated(request, received)

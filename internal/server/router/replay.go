@@ -54,10 +54,14 @@ type firstCopy struct {
 	followed bool // Another came within earlyCopies.
 }
 
+func (c *firstCopy) isBye() bool {
+	request, _ := c.Message.(*sipgo.Request)
+	return request != nil && request.Method == sipgo.BYE
+}
+
 // late reports whether it is a BYE whose earlier copies must have been lost.
 func (c *firstCopy) late(now time.Time) bool {
-	request, _ := c.Message.(*sipgo.Request)
-	return request != nil && request.Method == sipgo.BYE && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
+	return c.isBye() && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
 }
 
 type kept struct {
@@ -70,18 +74,9 @@ type kept struct {
 
 func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 	if r.Outages.Suspended() {
-		digest := sha256.Sum256(message.SIP.Text())
-		if first := r.copies[digest]; first != nil {
-			first.followed = first.followed || message.SIP.At.Sub(first.At) < earlyCopies
+		if to = 0; !r.noteCopy(message) {
 			return
 		}
-		if len(r.copies) >= maxReplays {
-			return
-		}
-		if r.copies == nil {
-			r.copies = map[[sha256.Size]byte]*firstCopy{}
-		}
-		r.copies[digest], to = &firstCopy{SIP: message.SIP, direct: message.Hops == 0 && message.SIP.At.After(r.Outages.SuspendedAt())}, 0
 	}
 	sole := message.Hops == 0
 	if sole {
@@ -90,6 +85,23 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 	message.Hops = 0
 	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole, false})
 	r.forgetKept()
+}
+
+// noteCopy takes a message that comes in a suspension, and reports whether to keep it. Beside each first copy that is a
+// BYE's second, by which its call may date the first.
+func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
+	digest := sha256.Sum256(message.SIP.Text())
+	switch first := r.copies[digest]; {
+	case first != nil && !first.followed && message.SIP.At.After(first.At):
+		first.followed = message.SIP.At.Sub(first.At) < earlyCopies
+		return first.followed && first.isBye()
+	case first != nil || len(r.copies) >= maxReplays:
+		return false
+	case r.copies == nil:
+		r.copies = map[[sha256.Size]byte]*firstCopy{}
+	}
+	r.copies[digest] = &firstCopy{SIP: message.SIP, direct: message.Hops == 0 && message.SIP.At.After(r.Outages.SuspendedAt())}
+	return true
 }
 
 func (r *Router) keepReport(report media.Report) {

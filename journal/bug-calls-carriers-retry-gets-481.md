@@ -1,0 +1,15 @@
+# A carrier's second try got 481
+
+**Found by** a model that tested the call features and had written none of it.
+
+**How it showed.** A call rang on a server that was lost, and got 503. The carrier tried the next address, and got 481, after which it tries no other route.
+
+**Cause.** An INVITE of a call that was over got the answer for any request in an unknown dialog.
+
+**Fix.** It gets 503.
+
+**Test.** `TestInviteOfACallThatIsOverGets503`. The script is `test/repro/calls-carriers-retry-gets-481`.
+
+**Cost.** None.
+
+**What is left.** The second try does not ring. Only its branch tells it from a late copy, and the ledger keeps nothing of an ended call but its id.

@@ -6,15 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/store/etcd"
 	"stayline/internal/store/probe"
 )
 
-// formatPatience is what a member that is down or frozen adds to a node's start.
-const formatPatience = 300 * time.Millisecond
+const (
+	// formatPatience is what a member that is down or frozen adds to a node's start.
+	formatPatience = 300 * time.Millisecond
+	formatPoll     = 10 * time.Millisecond
+)
 
 // askFormat is unknown to members of format 1.
 const askFormat probe.Method[struct{}, int] = "/format"
@@ -23,7 +32,38 @@ func serveFormat(mux *http.ServeMux) {
 	askFormat.Serve(mux, func(context.Context, struct{}) (int, error) { return codec.Version, nil })
 }
 
-// refuseOldMembers comes before the node writes anything, since members of format 1 could not read it.
+// awaitOwnFormat lets the node write once a member that follows a leader has shown that it reads this format.
+// Silence shows nothing, so until then it keeps looking for members of format 1.
+func (n *node) awaitOwnFormat(ctx context.Context, writable chan<- struct{}) error {
+	group, asking := errgroup.WithContext(ctx)
+	asking, stop := context.WithCancel(asking)
+	defer stop()
+	group.Go(func() (err error) {
+		for err == nil && clock.Pause(asking, formatPatience) {
+			err = n.refuseOldMembers(asking)
+		}
+		return err
+	})
+	group.Go(func() error {
+		for asking.Err() == nil && clock.Pause(asking, formatPoll) {
+			if slices.ContainsFunc(n.store.Status(), func(s etcd.MemberStatus) bool { return s.Led && n.readsOwnFormat(asking, s.Endpoint) }) {
+				close(writable)
+				stop()
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (n *node) readsOwnFormat(ctx context.Context, member ident.Endpoint) bool {
+	ctx, cancel := context.WithTimeout(ctx, 10*formatPatience)
+	defer cancel()
+	_, err := askFormat.Call(ctx, n.store.Probe(), member, struct{}{})
+	return err == nil
+}
+
+// refuseOldMembers names a member of format 1, which could not read what this node writes.
 func (n *node) refuseOldMembers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, formatPatience)
 	defer cancel()

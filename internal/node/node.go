@@ -59,8 +59,18 @@ type node struct {
 }
 
 // Run runs the node until ctx ends, which stops it at once, or until leave is closed and it has handed over
-// what it holds.
+// what it holds. It begins again whenever the store gives up the history that the node has followed.
 func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.Logger) error {
+	for {
+		err := runOnce(ctx, cfg, leave, log)
+		if !errors.Is(err, member.ErrParted) {
+			return err
+		}
+		log.Warn("the node starts again", "because", err)
+	}
+}
+
+func runOnce(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.Logger) error {
 	secret, err := keys.Load(cfg.SecretFile)
 	if err != nil {
 		return err
@@ -97,8 +107,9 @@ func Run(ctx context.Context, cfg config.Node, leave <-chan struct{}, log *slog.
 }
 
 func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
+	writable := make(chan struct{})
 	client, err := etcd.Dial(ctx, etcd.Config{
-		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Members: n.founders(), DataDir: n.cfg.DataDir, Log: n.log,
+		Name: n.cfg.Name, Endpoint: n.cfg.Endpoint, Secret: n.secret, Members: n.founders(), DataDir: n.cfg.DataDir, Writable: writable, Log: n.log,
 	})
 	if err != nil {
 		return err
@@ -109,6 +120,8 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if err := n.refuseOldMembers(ctx); err != nil {
 		return err
 	}
+	group.Go(func() error { return n.awaitOwnFormat(ctx, writable) })
+	group.Go(func() error { return member.AwaitParting(ctx, client) })
 	n.time = &agree.Keeper{
 		Calendar: clock.Node, Wall: time.Now, Probe: client.Probe(), Log: n.log,
 		Members: func() []cluster.Member { return n.view.Load().Members.List },

@@ -19,6 +19,10 @@ type Node struct {
 	Member   bool           `yaml:"member"`
 	// Members are the store's founders; a node that is not among them joins through them.
 	Members []Member `yaml:"members"`
+	// FoundOnce makes a founder found only on the order that `init` or `join` left in DataDir, so that it cannot take a
+	// lost disk for a new cluster. They set it. It is off for a file written by hand, which comes with no such order
+	// (journal/bug-store-sole-founder-wipes-others.md): turn it on once the cluster runs.
+	FoundOnce bool `yaml:"found_once,omitempty"`
 	// Lease is the shortest time for which a server asks to act without a renewal: 30ms.
 	Lease      time.Duration `yaml:"lease,omitempty"`
 	KernelGate KernelGate    `yaml:"kernel_gate,omitempty"`

@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/durable"
+	"stayline/internal/store/member"
 )
 
 // Where the Debian package's service looks, and who it runs as.
@@ -84,8 +85,14 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 	if err := durable.MkdirAll(folder, 0o755); err != nil {
 		return node, err
 	}
+	node.FoundOnce = node.Member
 	if err := node.Save(path); err != nil {
 		return node, err
+	}
+	if slices.Contains(node.Members, config.Member{Name: node.Name, Endpoint: node.Endpoint}) {
+		if err := member.OrderFounding(data); err != nil {
+			return node, err
+		}
 	}
 	if err := errors.Join(i.Secret.Save(secret), writeAuthorities(secret, i.Secret)); err != nil || path != InstalledConfig {
 		return node, err

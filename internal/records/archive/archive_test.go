@@ -74,8 +74,9 @@ func startSite(t *testing.T, adjust func(*archive.Config)) *site {
 		}
 		return a, func() { a.Close(); own.Close() }
 	}
-	s.Up(1, 2, 3)
-	s.connect()
+	s.Launch(1, 2, 3)
+	s.connect() // A founder that was late is a learner until the ledger is open.
+	s.AwaitVoting(1, 2, 3)
 	return s
 }
 

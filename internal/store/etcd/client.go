@@ -30,7 +30,9 @@ type Config struct {
 	Members []cluster.Member
 	// DataDir, if set, is where the list of members is remembered across restarts.
 	DataDir string
-	Log     *slog.Logger
+	// Writable, if set, holds back the writes of Do until it is closed.
+	Writable <-chan struct{}
+	Log      *slog.Logger
 }
 
 // Client implements store.Client.
@@ -106,6 +108,15 @@ func (c *Client) Probe() *probe.Client { return c.probe }
 func (c *Client) Do(ctx context.Context, txn store.Txn) (store.Result, error) {
 	if err := txn.Check(); err != nil {
 		return store.Result{Err: err}, err
+	}
+	if len(txn.Then) > 0 && c.config.Writable != nil {
+		select {
+		case <-c.config.Writable:
+		case <-ctx.Done():
+			return store.Result{Err: ctx.Err()}, ctx.Err()
+		case <-c.ctx.Done():
+			return store.Result{Err: store.ErrClosed}, store.ErrClosed
+		}
 	}
 	var results []store.Result
 	if len(txn.Then) == 0 {

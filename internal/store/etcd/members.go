@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/durable"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -97,19 +98,10 @@ func (c *Client) remember(members []byte) error {
 	if c.config.DataDir == "" {
 		return nil
 	}
-	path := filepath.Join(c.config.DataDir, membersFile)
-	if err := os.MkdirAll(c.config.DataDir, 0o700); err != nil {
+	if err := durable.MkdirAll(c.config.DataDir, 0o700); err != nil {
 		return err
 	}
-	file, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(members)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return durable.WriteFile(filepath.Join(c.config.DataDir, membersFile), members, 0o644)
 }
 
 func (c *Client) recall() []cluster.Member {
@@ -134,8 +126,13 @@ func (c *Client) Seats(ctx context.Context) (*pb.MemberListResponse, error) {
 	})
 }
 
-// Raft calls etcd's membership service on the best member, once.
-func (c *Client) Raft(ctx context.Context, call func(context.Context, pb.ClusterClient) error) error {
+// At gives a call the connection to one member.
+func (c *Client) At(member cluster.Member, call func(grpc.ClientConnInterface) error) error {
+	c.Introduce(member)
 	links, _ := c.ranked()
-	return call(ctx, pb.NewClusterClient(links[0].conn))
+	i := slices.IndexFunc(links, func(l *link) bool { return l.member == member })
+	if i < 0 {
+		return store.ErrClosed
+	}
+	return call(links[i].conn)
 }

@@ -1,8 +1,10 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
+	"stayline/internal/store/quorum"
 )
 
 const (
@@ -18,6 +21,10 @@ const (
 	storePatience = 3 * time.Second
 	// soleFounderWait gives the members of a cluster that has grown from one founder the time to greet it.
 	soleFounderWait = 1500 * time.Millisecond
+	// standBack is how long a member that failed to start leaves its place in a majority to another.
+	standBack = 2 * time.Second
+	// forceLeap puts a forced history's terms above all that the members left behind can have reached.
+	forceLeap = 1 << 20
 	// quickPatience is what a dead member, or a majority that has just been lost, costs a try.
 	quickPatience = 200 * time.Millisecond
 )
@@ -25,20 +32,23 @@ const (
 // boot is one stopped member's way back to running.
 type boot struct {
 	*supervisor
-	found *disk
-	began time.Time
+	found   *disk
+	began   time.Time
+	ended   error         // What its last server stopped for, if one ran.
+	reread  time.Duration // After this long without a majority, a disk with a problem is read again.
+	wasFull bool
 	// patience is for the others' write. It grows while they stay too slow for it.
 	patience time.Duration
 	slowest  atomic.Int64 // The longest that a member has taken to answer.
 }
 
-// decide returns once the member may start, and says how.
-func (m *supervisor) decide(ctx context.Context, found *disk) (plan, error) {
-	b := &boot{supervisor: m, found: found, began: time.Now(), patience: quickPatience}
+// decide returns once the member may start, and says how, or with errReadAgain.
+func (m *supervisor) decide(ctx context.Context, found *disk, ended error, reread time.Duration) (plan, error) {
+	b := &boot{supervisor: m, found: found, began: time.Now(), ended: ended, reread: reread, wasFull: errors.Is(ended, errDiskFull), patience: quickPatience}
 	for pause := retryEvery; ; {
 		plan, err := b.try(ctx)
-		if err == nil {
-			return plan, nil
+		if err == nil || errors.Is(err, errReadAgain) {
+			return plan, err
 		}
 		if time.Since(b.began) > time.Second && ctx.Err() == nil {
 			m.wait(err.Error())
@@ -51,39 +61,68 @@ func (m *supervisor) decide(ctx context.Context, found *disk) (plan, error) {
 }
 
 func (b *boot) try(ctx context.Context) (plan, error) {
-	if store.FreeSpace(b.dir) < resumeFree {
-		return plan{}, errDiskFull
+	if b.disk.Load() != b.found { // A join has failed after the disk was given up.
+		return plan{}, errReadAgain
 	}
+	hindrance := b.hindrance()
+	if b.unable.Store(hindrance != nil); hindrance != nil {
+		return plan{}, hindrance
+	}
+	answers := b.canvass(ctx)
 	own, err := b.report()
 	if err != nil {
 		return plan{}, err
 	}
-	answers := b.canvass(ctx)
-	if leader := slices.IndexFunc(answers, report.commits); leader >= 0 {
-		return b.besideMajority(ctx, own, answers[leader].Member, answers)
+	if leader, found := leaderFor(own, answers); found {
+		return b.besideMajority(ctx, own, leader, answers)
 	}
 	b.patience = quickPatience
 	switch {
+	case b.found.ID != 0 && b.force.given():
+		b.log.Warn("store member starts as the only one, on the operator's order")
+		return b.resume(true), b.raftLog.spendVotes(b.found, b.found.state.GetTerm()+forceLeap)
+	case b.found.Problem != nil && time.Since(b.began) > b.reread:
+		return plan{}, errReadAgain
 	case own.ID == 0:
 		return b.raftLog.found(ctx, b, append(answers, own))
-	case b.force.given():
-		b.log.Warn("store member starts as the only one, on the operator's order")
-		return b.resume(true), nil
+	}
+	// What has once shown the disk to be replaced holds, even if that member is down again.
+	if reason := own.replaced(b.peers.reports()); reason != "" {
+		return plan{}, errors.New(reason + "; waiting for a majority to rejoin")
 	}
 	if reason := coldStart(own, answers); reason != "" {
 		return plan{}, errors.New(reason)
 	}
+	if own.sole() && time.Since(b.began) < recently {
+		return plan{}, errors.New("listening for members that this disk does not know")
+	}
 	return b.resume(false), nil
 }
 
-func (b *boot) resume(alone bool) plan {
-	return plan{path: b.found.Path, logStart: b.found.start.GetIndex(), alone: alone}
+// hindrance says what keeps the member from starting with any disk.
+func (b *boot) hindrance() error {
+	free := store.FreeSpace(b.dir)
+	b.wasFull = b.wasFull || free < minFree
+	switch refusal := b.health.refusal.Load(); {
+	case free < resumeFree && (b.wasFull || b.found.ID == 0):
+		return errDiskFull
+	case refusal != nil:
+		return fmt.Errorf("the disk refuses writes: %w", *refusal)
+	case errors.Is(b.ended, errCannotStart) && !errors.Is(b.ended, errBroken) && time.Since(b.began) < standBack:
+		return b.ended
+	}
+	return nil
 }
 
-// canvass greets every other member, and waits for no more once a leader and a majority have answered.
+func (b *boot) resume(alone bool) plan {
+	return plan{path: b.found.Path, logStart: b.found.start.GetIndex(), alone: alone, sole: b.found.sole()}
+}
+
+// canvass greets every other member, and waits for no more once a leader that it may follow and a majority have answered.
 // The greetings outlive it, so that a distant member is waited for the next time.
 func (b *boot) canvass(ctx context.Context) (answers []report) {
 	members, start := b.acquaintances(), time.Now()
+	own, _ := b.report() // It has read its disk.
 	arrivals := make(chan report, len(members))
 	over := time.After(quickPatience + time.Duration(b.slowest.Load()))
 	b.tasks.Go(func() {
@@ -103,7 +142,7 @@ func (b *boot) canvass(ctx context.Context) (answers []report) {
 			}
 			answers = append(answers, answer)
 		}
-		if i := slices.IndexFunc(answers, report.commits); i >= 0 && len(answers) >= store.Majority(len(voters(answers[i].Seats))) {
+		if leader, found := leaderFor(own, answers); found && !leader.sole() && len(answers) >= store.Majority(len(voters(leader.Seats))) {
 			return answers
 		}
 	}
@@ -112,7 +151,10 @@ func (b *boot) canvass(ctx context.Context) (answers []report) {
 // acquaintances lists every other member that this one has heard of, from any source.
 func (b *boot) acquaintances() []cluster.Member {
 	members := slices.Concat(b.founders, b.client.Members())
-	seats := slices.Clone(b.found.Seats)
+	var seats []seat
+	if b.found.Problem == nil {
+		seats = slices.Clone(b.found.Seats)
+	}
 	for _, heard := range b.peers.all() {
 		members, seats = append(members, heard.Member), append(seats, heard.Seats...)
 	}
@@ -130,26 +172,34 @@ func (b *boot) acquaintances() []cluster.Member {
 var errNoMajority = errors.New("waiting for a majority of the other members")
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
-func (b *boot) besideMajority(ctx context.Context, own report, leader cluster.Member, answers []report) (plan, error) {
+func (b *boot) besideMajority(ctx context.Context, own, leader report, answers []report) (plan, error) {
 	for _, answer := range answers {
-		if answer.Leader != 0 {
+		if answer.Leader == leader.ID {
 			b.client.Introduce(answer.Member)
 		}
 	}
 	proving, cancel := context.WithTimeout(ctx, b.patience)
 	defer cancel()
 	b.patience = min(2*b.patience, storePatience)
-	seats, term, err := b.raftLog.prove(proving, leader)
+	seats, term, err := b.raftLog.prove(proving, leader.Member)
 	if err != nil {
 		return plan{}, err
 	}
-	reason := b.unfit(own, seats, term, answers)
+	if _, seated := quorum.Find(seats, leader.ID); !seated {
+		return plan{}, errNoMajority // Another answered in its place.
+	}
+	if own.ID != 0 && !own.related(leader) {
+		// This comes first, since nothing would show that the member belongs here once its seat has been removed.
+		b.log.Warn("store member gives up the disk of another cluster", "leader", leader.Member.Name)
+		return plan{}, cmp.Or(b.giveUp(), errReadAgain)
+	}
+	reason := b.unfit(own, leader, seats, term, answers)
 	if reason == "" {
 		return b.resume(false), nil
 	}
 	ctx, cancel = context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	joined, err := b.raftLog.join(ctx, leader, seats)
+	joined, err := b.raftLog.join(ctx, leader.Member, seats)
 	if err == nil {
 		rejoins.Inc()
 		b.log.Warn("store member joins as a learner", "because", reason)
@@ -158,14 +208,14 @@ func (b *boot) besideMajority(ctx context.Context, own report, leader cluster.Me
 }
 
 // unfit says why the member must join anew, or readies its disk to resume.
-func (b *boot) unfit(own report, seats []seat, term uint64, answers []report) string {
+func (b *boot) unfit(own, leader report, seats []seat, term uint64, answers []report) string {
 	switch {
 	case b.found.Problem != nil:
 		return b.found.Problem.Error()
 	case own.ID == 0:
 		return "its disk is empty"
 	}
-	if reason := objection(own, seats, answers); reason != "" {
+	if reason := objection(own, leader, seats, answers); reason != "" {
 		return reason
 	}
 	if err := b.raftLog.spendVotes(b.found, term); err != nil {

@@ -30,9 +30,11 @@ func TestAResumingDiskCannotVoteAgainInATermThatIsOver(t *testing.T) {
 		nettest.Must(t, file.Save(&raftpb.HardState{Term: &before.term, Vote: &before.vote, Commit: last}, []*raftpb.Entry{{Term: new(uint64(2)), Index: last}}))
 		nettest.Must(t, file.Close())
 
-		nettest.Must(t, d.readLog(zap.NewNop()))
+		_, err = d.readLog(zap.NewNop())
+		nettest.Must(t, err)
 		nettest.Must(t, d.spendVotes(proven, slog.Default()))
-		nettest.Must(t, d.readLog(zap.NewNop()))
+		_, err = d.readLog(zap.NewNop())
+		nettest.Must(t, err)
 		if got := (ballot{d.state.GetTerm(), d.state.GetVote()}); got != want || d.state.GetCommit() != 1 || d.Last != (position{2, 1}) {
 			t.Errorf("%v became %v, with commit %d and the log at %v", before, got, d.state.GetCommit(), d.Last)
 		}

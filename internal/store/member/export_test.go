@@ -1,6 +1,12 @@
 package member
 
-import "context"
+import (
+	"context"
+
+	"stayline/internal/cluster"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/quorum"
+)
 
 // CatchUpEntries is how far a member may be behind and need no snapshot.
 const CatchUpEntries = catchUpEntries
@@ -12,4 +18,13 @@ func (m *Member) Campaign(ctx context.Context) bool {
 		r.campaign(ctx)
 	}
 	return r != nil
+}
+
+// Seats returns the root's and the ledger's seats as another member reports them, or nil if it does not answer.
+func Seats(ctx context.Context, client *etcd.Client, of cluster.Member) (logs [2][]quorum.Seat) {
+	reports, _ := describe.Call(ctx, client.Probe(), of.Endpoint, struct{}{})
+	for i, r := range reports {
+		logs[i] = r.Seats
+	}
+	return logs
 }

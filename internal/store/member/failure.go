@@ -12,9 +12,11 @@ import (
 )
 
 var (
-	errBroken  = errors.New("the store's disk cannot be used")
-	errStopped = errors.New("the member does not run")
-	errRemoved = errors.New("the other members have removed this one")
+	errBroken      = errors.New("the store's disk cannot be used")
+	errCannotStart = errors.New("the member cannot start")
+	errReadAgain   = errors.New("the disk must be read again")
+	errStopped     = errors.New("the member does not run")
+	errRemoved     = errors.New("the other members have removed this one")
 )
 
 // failure catches what etcd would end the process for: it logs each such error at the level Panic or Fatal.
@@ -49,7 +51,15 @@ func (f *failure) err() error {
 // guard runs a call into etcd, and returns early if etcd fails.
 func (f *failure) guard(call func() error) error {
 	done := make(chan error, 1)
-	go func() { done <- call() }()
+	go func() {
+		// etcd also panics without a word, at some values that it cannot decode.
+		defer func() {
+			if problem := recover(); problem != nil {
+				done <- fmt.Errorf("%w: %v", errBroken, problem)
+			}
+		}()
+		done <- call()
+	}()
 	select {
 	case err := <-done:
 		return err

@@ -35,6 +35,7 @@ type health struct {
 	sync atomic.Int64
 	// syncing is when the write under way began, and nil between writes.
 	syncing atomic.Pointer[time.Time]
+	refusal atomic.Pointer[error] // Of the last write, and nil if that succeeded.
 }
 
 // stall returns how long the disk has been busy with one write.
@@ -55,6 +56,9 @@ func (h *health) watch(ctx context.Context, dir string) {
 		h.syncing.Store(&start)
 		if err := writeSynced(filepath.Join(dir, "pulse"), make([]byte, 512)); err == nil {
 			samples[i%syncSamples] = time.Since(start)
+			h.refusal.Store(nil)
+		} else {
+			h.refusal.Store(&err)
 		}
 		h.syncing.Store(nil)
 		quickest := slices.Min(samples[:])

@@ -107,6 +107,9 @@ func (l *ledgerLog) readDisk() *disk {
 		return &disk{Problem: err}
 	}
 	open, err := ledgerdisk.Open(path)
+	if err != nil && ledgerdisk.Unbegun(path) {
+		return &disk{}
+	}
 	if err != nil {
 		return &disk{Problem: fmt.Errorf("%w: %w", errBroken, err)}
 	}
@@ -115,14 +118,20 @@ func (l *ledgerLog) readDisk() *disk {
 	if held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm {
 		return &disk{} // It never took part in an election, or is a learner that was sent nothing.
 	}
-	found := &disk{Path: path, ID: open.Self.ID, Seats: held.Roll(held.State.GetCommit()).Seats, state: held.State}
+	found := &disk{Path: path, ID: open.Self.ID, Committed: max(held.State.GetCommit(), held.Start.Index), state: held.State}
 	found.Last.Term, found.Last.Index = held.Last()
+	roll := held.Roll(found.Committed)
+	for found.Seats = roll.Seats; found.sole() && found.Committed < found.Last.Index; found.Committed++ {
+		roll, _ = roll.After(held.Entries[found.Committed-held.Start.Index])
+		found.Seats = roll.Seats
+	}
+	found.Removed = roll.Removed
 	return found
 }
 
 func (l *ledgerLog) create(self seat) (err error) {
 	l.closeDisk()
-	path, err := ledgerDirs.fresh(l.dir)
+	path, err := l.freshDir()
 	if err != nil {
 		return err
 	}
@@ -143,11 +152,16 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	if err != nil || current.rev == 0 {
 		return plan{}, errors.New("waiting for the root")
 	}
-	agreed, forced := newFounding(current.List), l.force.given() && slices.Equal(current.List, []cluster.Member{l.self})
-	if !forced {
-		if agreed, err = agreeFounding(ctx, l.client, agreed); err != nil {
-			return plan{}, err
-		}
+	agreed, err := agreeFounding(ctx, l.client, newFounding(current.List))
+	if err != nil {
+		return plan{}, err
+	}
+	roll, forced := ledgerdisk.Roll{Seats: agreed.Seats}, l.force.given() && slices.Equal(current.List, []cluster.Member{l.self})
+	if forced {
+		// It removes every disk that it has heard of, so that any that returns knows its history to be left behind.
+		roll.Removed = slices.DeleteFunc(l.peers.mention(report{Seats: agreed.Seats}), func(id raftID) bool { return id == 0 })
+		agreed = newFounding(current.List)
+		roll.Seats = agreed.Seats
 	}
 	own := slices.IndexFunc(agreed.Seats, func(s seat) bool { return s.Member == l.self })
 	switch {
@@ -161,7 +175,7 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	if err := l.create(agreed.Seats[own]); err != nil {
 		return plan{}, err
 	}
-	return plan{fresh: true, alone: forced}, l.open.Begin(agreed.Seats, agreed.Fork, l.state.Empty)
+	return plan{fresh: true, alone: forced}, l.open.Begin(roll, agreed.Fork, l.state.Empty)
 }
 
 func newFounding(members []cluster.Member) founding {
@@ -216,7 +230,7 @@ func (l *ledgerLog) join(ctx context.Context, leader cluster.Member, _ []seat) (
 }
 
 func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {
-	if l.open == nil { // A join failed after it had deleted the old disk.
+	if l.open == nil { // A join failed after it had given up the old disk.
 		return nil, errStopped
 	}
 	if plan.alone && !plan.fresh {

@@ -11,16 +11,12 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
-	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica/voter"
 )
 
 const (
 	// followRootAfter is how long the two logs may have different leaders. It outlasts a takeover's urgent writes.
 	followRootAfter = 2 * time.Second
-	// unseatedChecks is how often in a row a leader may leave this member out of its reports: a new one may not have
-	// applied the member's addition yet. It is a count and not a time, so that a pause of this process is no evidence.
-	unseatedChecks = 30
 )
 
 // ledgerServer is the ledger's voter, as a server.
@@ -28,8 +24,6 @@ type ledgerServer struct {
 	*voter.Voter
 	log  *ledgerLog
 	plan plan
-
-	unseated int // For how many checks a leader has left it out. Only stopped uses it.
 }
 
 func (r *ledgerServer) id() raftID                   { return r.ID() }
@@ -38,7 +32,8 @@ func (r *ledgerServer) position() position           { return position{r.Status(
 func (r *ledgerServer) seats() []seat                { return r.Status().Seats }
 func (r *ledgerServer) elected() <-chan struct{}     { return r.Status().Elected }
 func (r *ledgerServer) followed() bool               { return !r.plan.fresh || r.Status().Term > foundingTerm }
-func (r *ledgerServer) describe(*report)             {}
+func (r *ledgerServer) describe(own *report)         { own.Removed = r.Status().Removed }
+func (r *ledgerServer) withheld() string             { return "" }
 func (r *ledgerServer) answered(cluster.Member)      {}
 func (r *ledgerServer) alone() bool                  { return r.plan.alone }
 func (r *ledgerServer) forgetLeader(context.Context) { r.ForgetLeader() }
@@ -85,19 +80,11 @@ func (r *ledgerServer) remove(ctx context.Context, s seat) error {
 	return err
 }
 
-// stopped also finds out that the member was removed, which Raft does not tell it.
 func (r *ledgerServer) stopped() error {
 	if err := r.Err(); err != nil {
 		return fmt.Errorf("%w: %w", errBroken, err)
 	}
-	left := slices.ContainsFunc(r.log.peers.all(), func(heard hearing) bool {
-		_, seated := quorum.Find(heard.Seats, r.id())
-		return heard.commits() && !seated && time.Since(heard.at) < recently
-	})
-	if r.unseated++; !left {
-		r.unseated = 0
-	}
-	if r.Removed(r.id()) || r.unseated > unseatedChecks {
+	if r.Removed(r.id()) {
 		return errRemoved
 	}
 	return nil

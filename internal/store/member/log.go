@@ -22,7 +22,7 @@ type raftLog interface {
 	// since an old disk may have forgotten such a vote. One forgotten in a later term is harmless: that candidate's
 	// log lacks the write, and any majority has a member that holds it.
 	spendVotes(found *disk, term uint64) error
-	// join gives up the member's old seat and takes a new one as a learner. The old disk is deleted last, when a
+	// join gives up the member's old seat and takes a new one as a learner. The old disk is set aside last, when a
 	// majority has committed that it no longer counts.
 	join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error)
 	// start returns errBroken for a disk that must not be tried again.
@@ -43,6 +43,8 @@ type server interface {
 	describe(own *report)
 	// answered says that a member has just answered a greeting.
 	answered(member cluster.Member)
+	// withheld says why it answers no client yet, if that is so.
+	withheld() string
 	// settled reports whether an operator's order to go on alone has been carried out, or is not needed.
 	settled(ctx context.Context) bool
 	// alone reports whether it runs on such an order.
@@ -97,5 +99,6 @@ type plan struct {
 	founders []cluster.Member
 	founding string
 	alone    bool
+	sole     bool   // A kept disk has no other voter.
 	logStart uint64 // The index of a kept disk's last snapshot.
 }

@@ -14,11 +14,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store/etcd"
@@ -32,8 +32,10 @@ type Config struct {
 	// Founders start a new cluster together, once all of them have found their disks empty.
 	// Any other member joins through them.
 	Founders []cluster.Member
-	DataDir  string
-	Archive  Archive // Optional.
+	// FoundOnce makes a founder found only after OrderFounding, which holds for one founding.
+	FoundOnce bool
+	DataDir   string
+	Archive   Archive // Optional.
 	// Ledger is the member's copy of the ledger. Without one it votes only in the root.
 	Ledger *voter.State
 	// LedgerRetain is voter.Config's Retain.
@@ -59,7 +61,7 @@ type Member struct {
 // until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) (*Member, error) {
 	s := &site{self: config.Store.Self(), dir: storeDir(config.DataDir), client: config.Store, founders: config.Founders}
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+	if err := durable.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
 	listener, err := net.Listen("tcp", s.self.Endpoint.For(ident.MemberProbe).String())
@@ -69,12 +71,14 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	m, mux := &Member{site: s, greeter: newGreeter(s), cancel: cancel}, http.NewServeMux()
 	m.root = m.supervisor(mux, "/member/exchange", rootOrder(s.dir), config.Log)
-	root := &rootLog{supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
-	m.root.raftLog = root
+	m.root.founding = foundingOrder(config.DataDir)
+	root := &rootLog{foundOnce: config.FoundOnce, supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
+	m.root.raftLog, m.root.dirs = root, rootDirs
+	askDigest.Serve(mux, root.answerDigest)
 	if config.Ledger != nil {
 		m.ledger = m.supervisor(mux, "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
 		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain}
-		m.ledger.raftLog = ledger
+		m.ledger.raftLog, m.ledger.dirs = ledger, ledgerDirs
 		ledger.serve(mux)
 		s.tasks.Go(func() {
 			defer ledger.closeDisk()
@@ -102,7 +106,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	return m, nil
 }
 
-func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force forceOrder, log *slog.Logger) *supervisor {
+func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force order, log *slog.Logger) *supervisor {
 	s := &supervisor{
 		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, onStart: m.greeter.wake,
 		peers: newPeers(), lost: make(chan ident.NodeName, maxLost),

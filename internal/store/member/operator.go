@@ -27,19 +27,27 @@ type Operator struct{ Client *etcd.Client }
 
 // Retire starts the removal of a member, dead or alive, and keeps its name from joining again.
 func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
-	current, err := readRoster(ctx, o.Client)
-	if err != nil || current.retired[name] {
-		return err
+	for {
+		current, err := readRoster(ctx, o.Client)
+		if err != nil || current.retired[name] {
+			return err
+		}
+		if !current.lists(name) {
+			return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
+		}
+		rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
+		if alive := o.countVoters(ctx, rest); alive < store.Majority(len(rest)) {
+			return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
+		}
+		// The count holds only while the list is the same, and none of the rest has been retired as well.
+		txn := store.Txn{If: []store.Cond{{Key: cluster.MembersKey, Rev: current.rev}}, Then: []store.Op{{Key: retiredKey(name)}}}
+		for _, m := range rest {
+			txn.If = append(txn.If, store.Cond{Key: retiredKey(m.Name)})
+		}
+		if result, err := o.Client.Do(ctx, txn); err != nil || result.OK {
+			return err
+		}
 	}
-	if !current.lists(name) {
-		return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
-	}
-	rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
-	if alive := o.countVoters(ctx, rest); alive < store.Majority(len(rest)) {
-		return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
-	}
-	_, err = o.Client.Do(ctx, store.Txn{Then: []store.Op{{Key: retiredKey(name)}}})
-	return err
 }
 
 // countVoters counts those that have a vote in both logs, even in the middle of an election. It stops at a majority.
@@ -91,7 +99,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 	if err != nil {
 		return nil, err
 	}
-	seats, _, err := listSeats(ctx, o.Client)
+	list, err := o.Client.Seats(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +115,7 @@ func (o Operator) List(ctx context.Context) ([]State, error) {
 			roles[status.Member] = Leader
 		}
 	}
-	for _, s := range seats {
+	for _, s := range seatsIn(list) {
 		if s.Learner || roles[s.Member] == "" {
 			roles[s.Member] = Joining
 		}

@@ -43,6 +43,11 @@ type report struct {
 	Stall    time.Duration `cbor:"11,keyasint,omitempty"`
 	// Deserted marks a leader that hears no majority. Raft takes a second or two to notice.
 	Deserted bool `cbor:"12,keyasint,omitempty"`
+	// Removed and Seats identify the history (see lineage.go). They are as of the index Committed.
+	Removed   []raftID `cbor:"13,keyasint,omitempty"`
+	Committed uint64   `cbor:"14,keyasint,omitempty"`
+	// Unable marks a stopped member that cannot start, whatever its log holds.
+	Unable bool `cbor:"15,keyasint,omitempty"`
 }
 
 // peers is what this process has heard from other members.
@@ -52,10 +57,11 @@ type peers struct {
 	mu        sync.Mutex
 	latest    map[ident.Endpoint]hearing
 	witnessed map[raftID]uint64
+	mentioned map[raftID]bool // Every disk that a report has named.
 }
 
 func newPeers() *peers {
-	return &peers{returned: make(chan struct{}, 1), latest: map[ident.Endpoint]hearing{}, witnessed: map[raftID]uint64{}}
+	return &peers{returned: make(chan struct{}, 1), latest: map[ident.Endpoint]hearing{}, witnessed: map[raftID]uint64{}, mentioned: map[raftID]bool{}}
 }
 
 type hearing struct {
@@ -64,7 +70,18 @@ type hearing struct {
 	ownIndex uint64 // What this member had applied then.
 }
 
+// mention adds the disks that a report names to those known, and returns them all.
+func (p *peers) mention(r report) []raftID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range r.disks() {
+		p.mentioned[id] = true
+	}
+	return slices.Sorted(maps.Keys(p.mentioned))
+}
+
 func (p *peers) note(heard, own report) (witnessed uint64) {
+	p.mention(heard)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if before := p.latest[heard.Member.Endpoint]; heard.Running && (!before.Running || time.Since(before.at) > recently) {
@@ -107,13 +124,18 @@ func (m *supervisor) report() (report, error) {
 	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load())}
 	if r := m.running(); r != nil {
 		own.ID, own.Running = r.id(), true
-		r.describe(&own)
 		// A learner names its last leader for ever.
 		leader, _ := leaderOf(r)
 		if _, heard := m.peers.heardWithin(leader, recently); heard || leads(r) {
 			own.Leader = leader.ID
 		}
 		own.Last, own.Seats = r.position(), r.seats()
+		own.Committed = own.Last.Index
+		r.describe(&own)
+		// While it replays its log, it goes through lists of members that are long past.
+		if began := m.disk.Load(); began != nil && own.Committed < began.Committed {
+			own.Seats, own.Removed, own.Committed = began.Seats, began.Removed, began.Committed
+		}
 		own.Deserted = leads(r) && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))
 		return own, nil
 	}
@@ -121,11 +143,14 @@ func (m *supervisor) report() (report, error) {
 	if found == nil {
 		return own, errors.New("the member is reading its disk")
 	}
-	own.ID, own.Last, own.Seats, own.Damaged = found.ID, found.Last, found.Seats, found.Problem != nil
+	if own.Damaged, own.Unable = found.Problem != nil, m.unable.Load(); !own.Damaged {
+		own.ID, own.Last, own.Seats, own.Removed, own.Committed = found.ID, found.Last, found.Seats, found.Removed, found.Committed
+	}
 	return own, nil
 }
 
 func (m *supervisor) answer(_ context.Context, asker report) (report, error) {
+	m.peers.mention(asker)
 	own, err := m.report()
 	own.Witnessed = m.peers.note(asker, own)
 	return own, err

@@ -21,14 +21,31 @@ func mayFound(answers []report) bool {
 // go on naming one that has lost the majority, and a learner does so for ever.
 func (r report) commits() bool { return r.Leader != 0 && r.Leader == r.ID && !r.Deserted }
 
+// leaderFor returns the leader that a stopped member may follow, if one has answered.
+func leaderFor(own report, answers []report) (leader report, found bool) {
+	all := append([]report{own}, answers...)
+	for _, answer := range answers {
+		if answer.commits() && answer.replaced(all) == "" && own.mayFollow(answer) && (!found || own.related(answer)) {
+			leader, found = answer, true
+		}
+	}
+	return leader, found
+}
+
 // objection says why a disk must not resume beside a majority that has just committed a write without it,
 // or is empty if it may. That majority holds every committed entry, so a log that is merely short is harmless.
-func objection(own report, seats []seat, answers []report) string {
+func objection(own, leader report, seats []seat, answers []report) string {
+	if reason := leader.replaces(own); reason != "" {
+		return reason
+	}
 	if !slices.ContainsFunc(seats, func(s seat) bool { return s.ID == own.ID && s.Member.Endpoint == own.Member.Endpoint }) {
 		return "its disk belongs to a member that was removed"
 	}
-	if len(voters(own.Seats)) == 1 && voters(own.Seats)[0].ID == own.ID {
-		return "its disk is old: it is from when this member was the only one"
+	all := voters(own.Seats)
+	left := slices.DeleteFunc(slices.Clone(all), func(s seat) bool { return slices.Contains(leader.Removed, s.ID) })
+	if len(left) < store.Majority(len(all)) {
+		// A copy from before this member was forced may end in entries that the force replaced.
+		return "its disk is old: the majority that it knows has been removed"
 	}
 	for _, answer := range answers {
 		// The leader would never send again what this member once acknowledged.
@@ -45,45 +62,86 @@ func objection(own report, seats []seat, answers []report) string {
 // Only a bare majority starts, and that log is in it. A leader then needs the vote of every one of them, so its
 // log is at least as advanced. The others follow once there is a leader.
 func coldStart(own report, answers []report) string {
-	reports := append([]report{own}, answers...)
+	if reason := own.replaced(answers); reason != "" {
+		return reason + "; waiting for a majority to rejoin"
+	}
+	if reason := dispute(own, answers); reason != "" {
+		return reason
+	}
+	reports := append(kin(own, answers), own)
 	slices.SortFunc(reports, func(a, b report) int {
 		return cmp.Or(b.Last.compare(a.Last), cmp.Compare(a.Member.Name, b.Member.Name))
 	})
+	best := reports[slices.IndexFunc(reports, func(r report) bool { return r.ID != 0 && !r.Unable || r.ID == own.ID })]
+	newest := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.committed(), b.committed()) })
+	if reason := lacksProof(own, best, voters(newest.Seats), reports); reason != "" {
+		return reason
+	}
+	// A crash during a change of members leaves some with the old seats. A candidate needs a majority of those that it knows.
+	for _, r := range reports {
+		if (r.Running || r.ID == best.ID || r.ID == newest.ID) && needed(own, voters(r.Seats), reports) {
+			return ""
+		}
+	}
+	return "waiting for the members with the most advanced logs to elect a leader"
+}
+
+func (r report) committed() uint64 { return cmp.Or(r.Committed, r.Last.Index) }
+
+// lacksProof says why the best log that can start may not hold every committed entry.
+func lacksProof(own, best report, all []seat, reports []report) string {
 	var (
-		all     = voters(reports[0].Seats)
-		missing []string
-		unfit   int
-		running int
-		stopped []raftID
+		missing, unable []string
+		lost, ahead     int
+		proven          bool // An unable member has committed more than the best log holds.
 	)
 	for _, s := range all {
 		i := slices.IndexFunc(reports, func(r report) bool { return r.Member.Endpoint == s.Member.Endpoint })
-		if i < 0 {
+		switch {
+		case i < 0:
 			missing = append(missing, string(s.Member.Name))
-		} else if reports[i].ID != s.ID {
-			unfit++
+		case reports[i].ID != s.ID:
+			lost++
+		case reports[i].Unable:
+			unable = append(unable, string(s.Member.Name))
+			if reports[i].Last.compare(best.Last) > 0 {
+				ahead++
+			}
+			proven = proven || reports[i].Committed > best.Last.Index
 		}
 	}
+	slices.Sort(missing)
+	slices.Sort(unable)
+	// A running member reports only what it has applied, so its log may hold more.
+	proven = proven && !slices.ContainsFunc(reports, func(r report) bool { return r.Running })
+	switch spare := len(all) - store.Majority(len(all)); {
+	case len(missing) > 0 && len(missing)+lost+ahead+1 > spare:
+		return fmt.Sprintf("no majority can vouch for this disk: waiting for %s, whose log may be further on "+
+			"than this one (term %d, index %d); if it is lost for good, see `stayline members force`",
+			strings.Join(missing, " and "), own.Last.Term, own.Last.Index)
+	case lost > spare || len(all) == 0:
+		return "a majority of the members have lost their disks, or have another cluster's (see `stayline members force`)"
+	case proven || len(missing)+lost+len(unable) > spare:
+		return fmt.Sprintf("waiting for %s, whose log is needed but which cannot start", strings.Join(unable, " and "))
+	}
+	return ""
+}
+
+// needed reports whether a member is among the most advanced that a bare majority of some voters still lacks.
+func needed(own report, all []seat, reports []report) bool {
+	var (
+		running int
+		stopped []raftID
+	)
 	for _, r := range reports {
 		switch {
-		case !slices.ContainsFunc(all, func(s seat) bool { return s.ID == r.ID }):
+		case !slices.ContainsFunc(all, func(s seat) bool { return s.ID == r.ID }) || r.Unable:
 		case r.Running:
 			running++
 		default:
 			stopped = append(stopped, r.ID)
 		}
 	}
-	slices.Sort(missing)
-	spare, place := len(all)-store.Majority(len(all)), slices.Index(stopped, own.ID)
-	switch {
-	case len(missing) > 0 && len(missing)+unfit+1 > spare:
-		return fmt.Sprintf("no majority can vouch for this disk: waiting for %s, whose log may be further on "+
-			"than this one (term %d, index %d); if it is lost for good, see `stayline members force`",
-			strings.Join(missing, " and "), own.Last.Term, own.Last.Index)
-	case unfit > spare || len(all) == 0:
-		return "a majority of the members have lost their disks (see `stayline members force`)"
-	case place < 0 || running+place >= store.Majority(len(all)):
-		return "waiting for the members with the most advanced logs to elect a leader"
-	}
-	return ""
+	place := slices.Index(stopped, own.ID)
+	return place >= 0 && running+place < store.Majority(len(all))
 }

@@ -6,8 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,19 +18,20 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"stayline/internal/base/durable"
 	"stayline/internal/cluster"
-	"stayline/internal/store"
-	"stayline/internal/store/etcd"
 )
 
 // rootLog is the root, as a raftLog.
 type rootLog struct {
 	*supervisor
-	logs    []*supervisor // Both.
-	archive Archive
-	history time.Duration
+	logs      []*supervisor // Both.
+	archive   Archive
+	history   time.Duration
+	foundOnce bool
 }
 
 func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, error) {
@@ -40,6 +41,8 @@ func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, err
 		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
 	case !slices.Contains(founders, b.self) || !mayFound(l.peers.reports()):
 		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
+	case l.foundOnce && !l.founding.given():
+		return plan{}, errors.New("the disk is empty, and this member's cluster has been founded already: waiting for a majority to join")
 	case len(founders) == 1 && time.Since(b.began) < soleFounderWait:
 		return plan{}, errors.New("listening for an existing cluster")
 	}
@@ -57,35 +60,51 @@ func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, err
 	if first := slices.MinFunc(founders, byName); token == "" && first != b.self {
 		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
 	}
-	path, err := rootDirs.fresh(b.dir)
+	path, err := l.freshDir()
+	if err == nil {
+		err = durable.MkdirAll(datadir.ToSnapDir(path), 0o700)
+	}
 	return plan{path: path, fresh: true, founders: founders, founding: cmp.Or(token, rand.Text())}, err
 }
 
-func (l *rootLog) prove(ctx context.Context, _ cluster.Member) ([]seat, uint64, error) {
-	client, proof := l.client, store.Txn{If: []store.Cond{{Key: retiredKey(l.self.Name)}}}
-	if result, err := client.Do(ctx, proof); err == nil && !result.OK {
+// prove and join speak to the leader alone, since another member may be answering for another history.
+func (l *rootLog) prove(ctx context.Context, leader cluster.Member) (seats []seat, term uint64, err error) {
+	retired := false
+	if l.client.At(leader, func(conn grpc.ClientConnInterface) error {
+		proof, err := pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte(retiredKey(l.self.Name)), Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{}}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(proofKey(l.self.Name))}}}},
+		}, grpc.WaitForReady(true))
+		if err != nil {
+			return err
+		}
+		list, err := pb.NewClusterClient(conn).MemberList(ctx, &pb.MemberListRequest{Linearizable: true})
+		retired, seats, term = !proof.Succeeded, seatsIn(list), list.GetHeader().GetRaftTerm()
+		return err
+	}) != nil {
+		return nil, 0, errNoMajority
+	}
+	if retired {
 		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", l.self.Name)
 	}
-	proof.Then = []store.Op{{Key: proofKey(l.self.Name), Fleeting: true}}
-	if result, err := client.Do(ctx, proof); err == nil && result.OK {
-		if seats, term, err := listSeats(ctx, client); err == nil {
-			return seats, term, nil
-		}
-	}
-	return nil, 0, errNoMajority
+	return seats, term, nil
 }
 
-func listSeats(ctx context.Context, client *etcd.Client) (seats []seat, term uint64, err error) {
-	list, err := client.Seats(ctx)
+func isProof(txn *pb.TxnRequest) bool {
+	return len(txn.Success) == 1 && strings.HasPrefix(string(txn.Success[0].GetRequestPut().GetKey()), proofKey(""))
+}
+
+func seatsIn(list *pb.MemberListResponse) (seats []seat) {
 	for _, m := range list.GetMembers() {
 		seats = append(seats, newSeat(m.ID, m.Name, m.PeerURLs, m.IsLearner))
 	}
-	return seats, list.GetHeader().GetRaftTerm(), err
+	return seats
 }
 
-func (l *rootLog) join(ctx context.Context, _ cluster.Member, seats []seat) (plan, error) {
+func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error) {
 	var added *pb.MemberAddResponse
-	err := l.client.Raft(ctx, func(ctx context.Context, raft pb.ClusterClient) (err error) {
+	err := l.client.At(leader, func(conn grpc.ClientConnInterface) (err error) {
+		raft := pb.NewClusterClient(conn)
 		for _, s := range seats {
 			switch {
 			case s.Member.Endpoint == l.self.Endpoint:
@@ -102,7 +121,7 @@ func (l *rootLog) join(ctx context.Context, _ cluster.Member, seats []seat) (pla
 	if err != nil {
 		return plan{}, fmt.Errorf("joining the store: %w", err)
 	}
-	path, err := rootDirs.fresh(l.dir)
+	path, err := l.freshDir()
 	if err != nil {
 		return plan{}, err
 	}
@@ -113,7 +132,7 @@ func (l *rootLog) join(ctx context.Context, _ cluster.Member, seats []seat) (pla
 // seed writes a learner's first disk: its ID and the list of seats, which the leader's snapshot then replaces.
 // Given no disk, etcd would ask every member for these and for its version, and wait 10 s for a silent one.
 func seed(log *zap.Logger, path string, added *pb.MemberAddResponse) error {
-	if err := os.MkdirAll(datadir.ToSnapDir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(datadir.ToSnapDir(path), 0o700); err != nil {
 		return err
 	}
 	database := backend.NewDefaultBackend(log, datadir.ToBackendFileName(path))

@@ -1,19 +1,16 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -29,7 +26,7 @@ func peerURL(endpoint ident.Endpoint) string {
 }
 
 func newSeat(id uint64, name string, peerURLs []string, learner bool) seat {
-	peer, _ := netip.ParseAddrPort(strings.TrimPrefix(peerURLs[0], "https://")) // It came from peerURL.
+	peer, _ := netip.ParseAddrPort(strings.TrimPrefix(cmp.Or(peerURLs...), "https://")) // It came from peerURL.
 	endpoint := ident.Endpoint{AddrPort: netip.AddrPortFrom(peer.Addr(), peer.Port()-uint16(ident.StorePeer))}
 	return seat{ID: raftID(id), Member: cluster.Member{Name: ident.NodeName(name), Endpoint: endpoint}, Learner: learner}
 }
@@ -54,46 +51,38 @@ func (l *rootLog) readDisk() *disk {
 }
 
 func (d *disk) read(log *zap.Logger) error {
-	if err := d.readLog(log); err != nil {
+	entries, err := d.readLog(log)
+	if err == nil && d.Last.Term > foundingTerm {
+		err = d.readSeats(entries)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", errBroken, err)
 	}
-	if d.Last.Term <= foundingTerm {
-		return nil
-	}
-	path := datadir.ToBackendFileName(d.Path)
-	if _, err := os.Stat(path); err != nil {
-		return fmt.Errorf("%w: %w", errBroken, err)
-	}
-	database := backend.NewDefaultBackend(log, path, backend.WithTimeout(5*time.Second))
-	members, _ := schema.NewMembershipBackend(log, database).MustReadMembersFromBackend()
-	for _, m := range members {
-		d.Seats = append(d.Seats, seatOf(m))
-	}
-	return database.Close()
+	return nil
 }
 
-func (d *disk) readLog(log *zap.Logger) error {
+func (d *disk) readLog(log *zap.Logger) ([]*raftpb.Entry, error) {
 	dir := datadir.ToWALDir(d.Path)
 	snapshots, err := wal.ValidSnapshotEntries(log, dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(snapshots) == 0 {
-		return errors.New("the log has no beginning")
+		return nil, errors.New("the log has no beginning")
 	}
 	start := snapshots[len(snapshots)-1]
 	file, err := wal.OpenForRead(log, dir, start)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
 	header, state, entries, err := file.ReadAll()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var metadata pb.Metadata
 	if err := proto.Unmarshal(header, &metadata); err != nil {
-		return err
+		return nil, err
 	}
 	d.start, d.state = start, state
 	d.ID, d.Last = raftID(metadata.GetNodeID()), position{start.GetTerm(), start.GetIndex()}
@@ -101,7 +90,7 @@ func (d *disk) readLog(log *zap.Logger) error {
 		last := entries[len(entries)-1]
 		d.Last = position{last.GetTerm(), last.GetIndex()}
 	}
-	return nil
+	return entries, nil
 }
 
 func (l *rootLog) spendVotes(found *disk, term uint64) error { return found.spendVotes(term, l.log) }

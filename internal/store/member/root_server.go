@@ -8,12 +8,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
@@ -33,7 +35,9 @@ import (
 // for every stream and whose TLS needs keys on disk.
 type raftServer struct {
 	*etcdserver.EtcdServer
+	vouching
 	founding string
+	sole     bool        // It resumed as the only voter.
 	fresh    bool        // It started with a new disk.
 	forced   atomic.Bool // It was forced, and the store does not say so yet.
 	startRev store.Revision
@@ -51,6 +55,7 @@ type raftServer struct {
 
 func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	r := &raftServer{
+		vouching: vouching{vouched: make(chan struct{})}, sole: plan.sole,
 		founding: plan.founding, fresh: plan.fresh, strides: strides{from: plan.logStart, to: plan.logStart}, seating: uint64(len(plan.founders)),
 		failure: newFailure(), log: m,
 	}
@@ -87,10 +92,11 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	r.startRev = store.Revision(r.KV().Rev())
 	if r.fresh {
 		r.ForceSnapshot() // See catchUpEntries.
+		r.vouch()
 	}
 	r.Start()
-	r.peers = httpServer(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer)), m.log)
-	r.clients = v3rpc.Server(r.EtcdServer, m.client.TLS(), r.abandonAtElection,
+	r.peers = httpServer(r.shunStrangers(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))), m.log)
+	r.clients = v3rpc.Server(r.EtcdServer, m.client.TLS(), r.abandonAtElection, grpc.ChainUnaryInterceptor(r.holdRequests), grpc.ChainStreamInterceptor(r.holdStreams),
 		grpc.StaticStreamWindowSize(etcd.Window), grpc.StaticConnWindowSize(etcd.Window), grpc.NumStreamWorkers(8), grpc.WaitForHandlers(true))
 	// A member that has been removed stops by itself, and a request that then reads its closed database would crash.
 	r.GoAttach(func() {
@@ -112,13 +118,31 @@ func (m *rootLog) serveClients(ctx context.Context, r *raftServer, listener net.
 		}
 	}
 	r.forced.Store(false)
+	for r.sole && r.noteStart(ctx) != nil {
+		if !clock.Pause(ctx, retryEvery) {
+			return
+		}
+	}
 	_ = r.clients.Serve(listener)
+}
+
+// shunStrangers keeps a sole voter from hearing members that it has never seated. They would show that its disk is
+// old, and Raft would take the two logs for one.
+func (r *raftServer) shunStrangers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		from, err := types.IDFromString(request.Header.Get("X-Server-From"))
+		if own := (report{ID: r.id(), Seats: r.seats()}); err == nil && own.sole() && !own.knows(raftID(from)) && !r.IsIDRemoved(uint64(from)) {
+			http.Error(w, "this member has never seated the sender", http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, request)
+	})
 }
 
 // status answers a client's poll without etcd's own handler. That needs the database, which a snapshot may be
 // replacing, and gives up if the member has no seat.
 func (r *raftServer) status() *pb.StatusResponse {
-	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes(r)}
+	return &pb.StatusResponse{Header: &pb.ResponseHeader{MemberId: uint64(r.id())}, Leader: r.Lead(), RaftTerm: r.Term(), IsLearner: !votes(r) || r.withheld() != ""}
 }
 
 // abandonAtElection fails a request when the leader that it was passed to is replaced. Raft drops such a
@@ -194,12 +218,20 @@ func (r *raftServer) seats() []seat {
 func (r *raftServer) leaderID() raftID               { return raftID(r.Lead()) }
 func (r *raftServer) position() position             { return position{r.Term(), r.AppliedIndex()} }
 func (r *raftServer) elected() <-chan struct{}       { return r.LeaderChangedNotify() }
-func (r *raftServer) describe(own *report)           { own.Founding = r.founding }
 func (r *raftServer) answered(member cluster.Member) { r.listener.resetStuck(member.Endpoint.Addr()) }
 func (r *raftServer) alone() bool                    { return r.forced.Load() }
 func (r *raftServer) guard(watch func() error) error { return r.failure.guard(watch) }
 
+// describe can only ask etcd whether a disk was removed, and does so for each that it has heard of.
+func (r *raftServer) describe(own *report) {
+	own.Founding = r.founding
+	own.Removed = slices.DeleteFunc(r.log.peers.mention(*own), func(id raftID) bool { return !r.IsIDRemoved(uint64(id)) })
+}
+
 func (r *raftServer) stopped() error {
+	if damage := r.damage.Load(); damage != nil {
+		return *damage
+	}
 	select {
 	case <-r.StoppingNotify():
 		return errRemoved
@@ -223,7 +255,7 @@ func (r *raftServer) remove(ctx context.Context, s seat) error {
 func (r *raftServer) duties() []func(context.Context) {
 	step := func(ctx context.Context, lastHeard learners) error { return r.log.reconcileOnce(ctx, r, lastHeard) }
 	return []func(context.Context){
-		r.followStrides,
+		r.followStrides, r.keepComparing, r.vouchIfLeading,
 		func(ctx context.Context) { r.log.reconcile(ctx, r, step) },
 		func(ctx context.Context) { r.log.tidy(ctx, r) },
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/probe"
+	"stayline/internal/store/quorum"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	firstLeaderPatience = 10 * time.Second
 	// maxLost bounds the reports of dead nodes that wait. Past it, the leader's silence has to tell.
 	maxLost = 128
+	// A disk that has failed is read again if no majority takes the member back, after pauses between these.
+	firstReread, lastReread = time.Second, 8 * time.Second
 )
 
 // site is what a member's two logs share.
@@ -37,15 +41,17 @@ type site struct {
 type supervisor struct {
 	*site
 	raftLog         raftLog
+	dirs            diskDirs
 	exchange        probe.Method[report, report]
-	force           forceOrder
+	force, founding order
 	log             *slog.Logger
 	onWait, onStart func()
 
 	peers *peers
 	lost  chan ident.NodeName // Nodes reported dead.
-	// disk is what the stopped member's disk holds, and nil while that is not known.
+	// disk is what the stopped member's disk holds, or held when it started, and nil while that is not known.
 	disk    atomic.Pointer[disk]
+	unable  atomic.Bool
 	server  atomic.Pointer[server] // nil while it does not run.
 	waiting atomic.Pointer[string]
 }
@@ -81,26 +87,47 @@ func (m *supervisor) wait(reason string) {
 
 // supervise runs one server after another, each only after its disk has been judged.
 func (m *supervisor) supervise(ctx context.Context) {
-	var broken error
+	var (
+		ended  error // What the last server stopped for.
+		failed bool  // Its files have not been renewed since.
+		reread = firstReread
+	)
 	for ctx.Err() == nil {
-		found := &disk{Problem: broken}
-		if broken == nil {
-			found = m.raftLog.readDisk()
+		found := &disk{Problem: ended}
+		if !failed {
+			found = m.readDisk()
 		}
 		m.disk.Store(found)
-		plan, err := m.decide(ctx, found)
+		plan, err := m.decide(ctx, found, ended, reread)
+		if errors.Is(err, errReadAgain) {
+			failed = failed && m.dirs.renew(m.dir) != nil
+			reread = min(2*reread, lastReread)
+			continue
+		}
 		if err != nil {
 			return
 		}
-		err = m.run(ctx, plan)
-		if broken = nil; errors.Is(err, errBroken) {
-			broken = err
+		began := time.Now()
+		ended = m.run(ctx, plan)
+		if failed = errors.Is(ended, errBroken); time.Since(began) > lastReread {
+			reread = firstReread
 		}
 		if ctx.Err() == nil {
-			m.wait(err.Error())
+			m.wait(ended.Error())
 			clock.Pause(ctx, retryEvery)
 		}
 	}
+}
+
+// readDisk also finds out a disk that was made for another member, of this cluster or any.
+func (m *supervisor) readDisk() *disk {
+	found := m.raftLog.readDisk()
+	if own, seated := quorum.Find(found.Seats, found.ID); seated && own.Member.Endpoint != m.self.Endpoint {
+		found.Problem = fmt.Errorf("its disk is that of the member at %s", own.Member.Endpoint)
+	} else {
+		m.peers.mention(report{Seats: found.Seats, Removed: found.Removed})
+	}
+	return found
 }
 
 // run serves until ctx ends or the server has to stop, and returns the cause.
@@ -109,7 +136,7 @@ func (m *supervisor) run(ctx context.Context, plan plan) error {
 	defer stop(nil)
 	r, err := m.raftLog.start(ctx, plan)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errCannotStart, err)
 	}
 	m.forgetLost()
 	m.server.Store(&r)
@@ -134,6 +161,11 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		if err := r.stopped(); err != nil {
 			return err
 		}
+		if own, err := m.report(); err == nil && (!r.alone() || !m.force.given()) {
+			if reason := own.replaced(m.peers.reports()); reason != "" {
+				return errors.New(reason)
+			}
+		}
 		switch leaderless := r.leaderID() == 0; {
 		case m.health.free.Load() < minFree:
 			m.wait(errDiskFull.Error())
@@ -152,9 +184,14 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			continue
 		case !votes(r):
 			m.wait("catching up as a learner")
+		case r.withheld() != "":
+			m.wait(r.withheld())
 		default:
 			m.wait("")
 			pause = healthEvery
+			if m.founding.given() && r.position().Term > foundingTerm {
+				m.founding.clear()
+			}
 			if m.force.given() && r.settled(ctx) {
 				m.force.clear() // It must not apply to some later start.
 			}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/durable"
 	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica/wire"
 )
@@ -71,10 +72,7 @@ func Exists(dir string) bool { return wal.Exist(walDir(dir)) }
 // Create makes the empty disk of a learner.
 func Create(dir string, self quorum.Seat) (*Log, error) {
 	l := &Log{Self: self, Snapshots: snapshotsIn(dir), Found: Contents{State: &raftpb.HardState{}}, dir: dir}
-	if err := os.MkdirAll(string(l.Snapshots), 0o700); err != nil {
-		return nil, err
-	}
-	if err := syncDir(filepath.Dir(dir)); err != nil {
+	if err := durable.MkdirAll(string(l.Snapshots), 0o700); err != nil {
 		return nil, err
 	}
 	var err error
@@ -84,8 +82,8 @@ func Create(dir string, self quorum.Seat) (*Log, error) {
 
 // Begin turns a disk from Create into a founder's. All founders write the same: a snapshot of the empty state,
 // and a fork.
-func (l *Log) Begin(founders []quorum.Seat, fork string, empty func(io.Writer) error) error {
-	start := Point{Index: 1, Term: FoundingTerm, Roll: Roll{Seats: inOrder(founders)}}
+func (l *Log) Begin(founders Roll, fork string, empty func(io.Writer) error) error {
+	start := Point{Index: 1, Term: FoundingTerm, Roll: Roll{inOrder(founders.Seats), founders.Removed}}
 	if _, err := l.Snapshots.Save(start, empty); err != nil {
 		return err
 	}
@@ -94,6 +92,14 @@ func (l *Log) Begin(founders []quorum.Seat, fork string, empty func(io.Writer) e
 		return err
 	}
 	return l.Mark(start, nil)
+}
+
+// Unbegun reports whether a log is readable and has never been past the founding term. A crash in Begin can leave one
+// that Open refuses, and it holds nothing.
+func Unbegun(dir string) (unbegun bool) {
+	defer func() { _ = recover() }() // The write-ahead log panics at a record that it cannot decode.
+	state, err := wal.Verify(zap.NewNop(), walDir(dir), &walpb.Snapshot{})
+	return err == nil && state.GetTerm() <= FoundingTerm
 }
 
 func forkEntry(name string) *raftpb.Entry {

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"io"
 	"net/netip"
 	"os"
@@ -34,7 +36,7 @@ func state(text string) func(io.Writer) error {
 func founded(t *testing.T) *Log {
 	l, err := Create(filepath.Join(t.TempDir(), "ledger"), seat(1, 1))
 	nettest.Must(t, err)
-	nettest.Must(t, l.Begin([]quorum.Seat{seat(1, 1), seat(2, 2)}, "fork", state("")))
+	nettest.Must(t, l.Begin(Roll{Seats: []quorum.Seat{seat(1, 1), seat(2, 2)}}, "fork", state("")))
 	return l
 }
 
@@ -122,5 +124,41 @@ func TestTheRollSkipsChangesThatCameTooLate(t *testing.T) {
 	}
 	if !slices.Equal(roll.Seats, []quorum.Seat{seat(3, 2)}) || !slices.Equal(roll.Removed, []quorum.ID{2, 1}) {
 		t.Errorf("the roll is %+v", roll)
+	}
+}
+
+// A crash can end the log after any record of a founding.
+func TestAHalfWrittenFoundingIsNotTakenForDamage(t *testing.T) {
+	l := founded(t)
+	nettest.Must(t, l.Close())
+	segments, err := filepath.Glob(filepath.Join(walDir(l.dir), "*.wal"))
+	nettest.Must(t, err)
+	whole, err := os.ReadFile(segments[0])
+	nettest.Must(t, err)
+	whole = whole[:len(bytes.TrimRight(whole, "\x00"))+8]
+	refused := 0
+	// Create writes what precedes the founding's own entry all at once. A record's length precedes it, in 8 bytes.
+	for end, begins := 0, bytes.Index(whole, []byte("fork")); end+8 <= len(whole); {
+		length := binary.LittleEndian.Uint64(whole[end:])
+		if length == 0 {
+			break
+		}
+		if end += 8 + (int(uint32(length))+7)&^7; end < begins {
+			continue
+		}
+		nettest.Must(t, os.WriteFile(segments[0], slices.Concat(whole[:min(end, len(whole))], make([]byte, 4096)), 0o600))
+		if opened, err := Open(l.dir); err == nil {
+			nettest.Must(t, opened.Close())
+		} else if refused++; !Unbegun(l.dir) {
+			t.Errorf("a log that ends at byte %d is taken for damaged: %v", end, err)
+		}
+	}
+	if refused == 0 {
+		t.Error("no cut was between the entry and the mark")
+	}
+	l = founded(t)
+	nettest.Must(t, errors.Join(l.Vote(FoundingTerm+1), l.Close()))
+	if Unbegun(l.dir) {
+		t.Error("a log that has voted is taken for empty")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/durable"
 	"stayline/internal/store"
 )
 
@@ -85,7 +86,7 @@ func (s Snapshots) Receive(index uint64, write func(io.Writer) error) (size int,
 	if err := os.Rename(file.Name(), s.path(index)); err != nil {
 		return 0, err
 	}
-	return part.size, syncDir(string(s))
+	return part.size, durable.Sync(string(s))
 }
 
 type partFile struct {
@@ -105,14 +106,6 @@ func (p *partFile) Write(data []byte) (int, error) {
 	}
 	p.size += len(data)
 	return p.file.Write(data)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // Open returns a snapshot's file, which stays readable when a later snapshot replaces it.

@@ -30,6 +30,7 @@ type Status struct {
 	Term    uint64
 	Leader  quorum.ID     // 0 if it knows of none.
 	Seats   []quorum.Seat // In order of ID. A learner knows none until it has a snapshot.
+	Removed []quorum.ID   // Every ID that has lost its seat.
 	Changed <-chan struct{}
 	Elected <-chan struct{} // Closed when a new leader is known.
 }
@@ -193,7 +194,7 @@ func (c *core) setRoll(roll disk.Roll) {
 }
 
 func (c *core) publish(basic raft.BasicStatus) {
-	before, now := c.status.Load(), Status{Term: basic.GetTerm(), Leader: quorum.ID(basic.Lead), Seats: c.roll.Seats}
+	before, now := c.status.Load(), Status{Term: basic.GetTerm(), Leader: quorum.ID(basic.Lead), Seats: c.roll.Seats, Removed: c.roll.Removed}
 	elected := now.Term != before.Term || now.Leader != before.Leader
 	if !elected && slices.Equal(now.Seats, before.Seats) {
 		return

@@ -69,7 +69,7 @@ func (c *core) inTouch() (inTouch bool) {
 // receive hands Raft another member's messages.
 func (c *core) receive(from quorum.Seat, messages ...*raftpb.Message) {
 	c.drive(func(node *raft.RawNode) {
-		if slices.Contains(c.roll.Removed, from.ID) {
+		if slices.Contains(c.roll.Removed, from.ID) || c.stranger(from.ID) {
 			return
 		}
 		for _, m := range messages {
@@ -80,6 +80,16 @@ func (c *core) receive(from quorum.Seat, messages ...*raftpb.Message) {
 			}
 		}
 	})
+}
+
+// stranger reports whether a sole voter has never seated a member. Its disk is then old, and Raft would take the two
+// logs for one.
+func (c *core) stranger(id quorum.ID) bool {
+	if _, seated := quorum.Find(c.roll.Seats, id); seated {
+		return false
+	}
+	voters := quorum.Voters(c.roll.Seats)
+	return len(voters) == 1 && voters[0].ID == c.self.ID
 }
 
 // next reads a frame, and answers the echoes before it.

@@ -29,7 +29,7 @@ func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testi
 	dir, self, state := t.TempDir(), quorum.Seat{ID: 1}, NewState(&counter{})
 	log, err := disk.Create(dir, self)
 	nettest.Must(t, err)
-	nettest.Must(t, log.Begin([]quorum.Seat{self}, "founded", state.Empty))
+	nettest.Must(t, log.Begin(disk.Roll{Seats: []quorum.Seat{self}}, "founded", state.Empty))
 	term, last := log.Found.Last()
 	nettest.Must(t, log.Save(nil, []*raftpb.Entry{{Term: &term, Index: new(last + 1), Data: wire.Pack([]byte("confirmed"))}}))
 	nettest.Must(t, log.Close())

@@ -1,0 +1,195 @@
+package member_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/store/member"
+	"stayline/internal/store/storetest"
+)
+
+func (s *site) listed() []cluster.Member {
+	members, err := codec.Decode[cluster.Members](storetest.Get(s.t, s.client, cluster.MembersKey).Value)
+	nettest.Must(s.t, err)
+	return members.List
+}
+
+func (s *site) expectAside(i int, want bool) {
+	s.t.Helper()
+	for _, log := range []string{"raft", "ledger"} {
+		kept, err := filepath.Glob(filepath.Join(s.DataDir(i), "store", "aside", "*"+log+"-*", "*"))
+		if err != nil || len(kept) > 0 != want {
+			s.t.Errorf("of its %s, node %d has set aside %v (%v)", log, i, kept, err)
+		}
+	}
+}
+
+// grown returns a stopped cluster that has grown from node 1, and what gives that its disk from before.
+func grown(t *testing.T) (*site, func()) {
+	s := newSite(t, 1)
+	restore := s.oldCopy(1)
+	s.Up(2, 3)
+	s.awaitRoles(3)
+	s.write()
+	s.client.Close()
+	s.Stop(1, 2, 3)
+	return s, restore
+}
+
+func TestASoleFoundersBadDiskGivesWayToTheGrownCluster(t *testing.T) {
+	for _, name := range []string{"old", "empty", "old and last"} {
+		t.Run(name, func(t *testing.T) {
+			s, restore := grown(t)
+			if restore(); name == "empty" {
+				s.Wipe(t, 1)
+			}
+			if name == "old and last" {
+				s.Launch(2, 3)
+				s.expectWaiting("waiting for m1", 2, 3)
+				s.Launch(1)
+			} else {
+				s.Up(1)
+				s.Launch(2, 3)
+			}
+			s.AwaitVoting(2, 3)
+			storetest.Eventually(t, "the founder has a new disk in both logs", func() bool {
+				kept, _ := filepath.Glob(filepath.Join(s.DataDir(1), "store", "aside", "*"))
+				return len(kept) == 2 && s.Nodes[1].Waiting() == ""
+			})
+			s.client = s.Client(t)
+			s.awaitRoles(3)
+			s.expectAll()
+			s.expectAside(1, true)
+			s.expectAside(2, false)
+			s.expectAside(3, false)
+		})
+	}
+}
+
+func TestAnOrderToFoundHoldsOnce(t *testing.T) {
+	t.Parallel()
+	s := &site{Cluster: storetest.New(t, 1), t: t}
+	s.FoundOnce = true
+	nettest.Must(t, member.OrderFounding(s.DataDir(1)))
+	s.Up(1)
+	s.Stop(1)
+	nettest.Must(t, os.RemoveAll(filepath.Join(s.DataDir(1), "store")))
+	s.Launch(1)
+	s.expectWaiting("has been founded already", 1)
+}
+
+// forced returns a stopped cluster whose node 3 has gone on alone, after the others had done something without it.
+func forced(t *testing.T, meanwhile func(*site)) *site {
+	s := newSite(t, 3)
+	s.Stop(3)
+	meanwhile(s)
+	s.client.Close()
+	s.Stop(1, 2)
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Up(3)
+	s.client = s.Client(t)
+	s.written = 0
+	s.write()
+	s.write()
+	s.client.Close()
+	s.Stop(3)
+	return s
+}
+
+func TestAForceStandsAgainstMembersThatReturnFirst(t *testing.T) {
+	s := forced(t, func(s *site) {
+		for range 4 {
+			leader := s.Leader(t, s.client)
+			storetest.Eventually(t, "another leads", func() bool { return s.Nodes[leader].Resign(t.Context()) == nil && s.Leader(t, s.client) != leader })
+		}
+	})
+	s.Launch(1, 2)
+	s.expectWaiting("waiting for m3", 1, 2)
+	s.Up(3)
+	s.AwaitVoting(1, 2)
+	s.client = s.Client(t)
+	s.awaitRoles(3)
+	s.expectAll()
+	s.expectAside(1, true)
+	s.expectAside(3, false)
+}
+
+func TestHistoriesThatRemovedEachOtherWaitForTheOperator(t *testing.T) {
+	s := forced(t, func(s *site) {
+		nettest.Must(t, s.operator().Retire(t.Context(), s.Member(3).Name))
+		s.awaitRoles(2)
+	})
+	s.Up(3)
+	s.Launch(1, 2)
+	s.expectWaiting("has parted from this disk's", 1, 2)
+	s.Stop(1, 2)
+	for i := 1; i <= 2; i++ {
+		s.expectAside(i, false)
+		s.Wipe(t, i)
+	}
+	s.Up(1, 2)
+	s.client = s.Client(t)
+	s.expectAll()
+}
+
+func TestANodeLearnsThatItsHistoryWasGivenUp(t *testing.T) {
+	s, restore := grown(t)
+	restore()
+	s.Up(1)
+	parted := make(chan error, 1)
+	client := s.Nodes[1].Client
+	go func() { parted <- member.AwaitParting(t.Context(), client) }()
+	storetest.Do(t, client, storetest.Put("on the old disk", ""))
+	s.Launch(2, 3)
+	storetest.Eventually(t, "the node is told", func() bool { return len(parted) > 0 })
+	if err := <-parted; !errors.Is(err, member.ErrParted) {
+		t.Fatal(err)
+	}
+}
+
+func TestADiskThatIsNotItsOwnHoldsUpNoStart(t *testing.T) {
+	for name, source := range map[string]func(*site) string{
+		"cloned": func(s *site) string { return s.DataDir(1) },
+		"foreign": func(s *site) string {
+			other := storetest.New(s.t, 1)
+			for range 4 { // Each start is an election.
+				other.Up(1)
+				other.Stop(1)
+			}
+			return other.DataDir(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 3)
+			s.Stop(3, 2, 1)
+			s.Wipe(t, 2)
+			nettest.Must(t, os.CopyFS(filepath.Join(s.DataDir(2), "store"), os.DirFS(filepath.Join(source(s), "store"))))
+			s.Up(1, 2, 3)
+			s.awaitRoles(3)
+			s.expectAll()
+			s.expectAside(2, true)
+		})
+	}
+}
+
+func TestOfTwoRemovalsThatLeaveNoMajorityOneIsRefused(t *testing.T) {
+	s := newSite(t, 4)
+	s.Stop(4)
+	s.write()
+	var (
+		outcomes [2]error
+		removing sync.WaitGroup
+	)
+	for i := range outcomes {
+		removing.Go(func() { outcomes[i] = s.operator().Retire(t.Context(), s.Member(i+1).Name) })
+	}
+	if removing.Wait(); !errors.Is(errors.Join(outcomes[:]...), member.ErrRefused) {
+		t.Fatal(outcomes)
+	}
+}

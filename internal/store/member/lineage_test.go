@@ -1,0 +1,135 @@
+package member
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
+	"stayline/internal/store"
+)
+
+// lineage is a model of a log's life. It keeps each machine's disk, and every copy that was ever there to be taken.
+type lineage struct {
+	disks  map[int]report
+	copies map[int][]report
+	now    report // The history that has every confirmed write.
+	lastID raftID
+}
+
+func machine(i int) cluster.Member {
+	return cluster.Member{Name: ident.NodeName(fmt.Sprint(i)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i))}}
+}
+
+func machineOf(s seat) int { return int(s.Member.Endpoint.Port()) }
+
+func (l *lineage) seat(i int) {
+	l.lastID++
+	l.now.Seats = append(slices.Clone(l.now.Seats), seat{ID: l.lastID, Member: machine(i)})
+}
+
+// commit writes the history to the disks of all its members.
+func (l *lineage) commit(terms uint64) {
+	l.now.Last = position{l.now.Last.Term + terms, l.now.Last.Index + 1}
+	for _, s := range l.now.Seats {
+		own := l.now
+		own.Member, own.ID, own.Committed = s.Member, s.ID, own.Last.Index
+		l.disks[machineOf(s)], l.copies[machineOf(s)] = own, append(l.copies[machineOf(s)], own)
+	}
+}
+
+func (l *lineage) keepOnly(keep func(seat) bool) {
+	var kept []seat
+	for _, s := range l.now.Seats {
+		if keep(s) {
+			kept = append(kept, s)
+		} else {
+			l.now.Removed = append(slices.Clone(l.now.Removed), s.ID)
+		}
+	}
+	l.now.Seats = kept
+}
+
+// A cluster is founded, grows, shrinks and is forced, and members that were left out keep their disks and may go on
+// electing. Then all start at once, and one member has an old, empty or newly founded disk, whose term may be the highest.
+func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
+	const machines = 6
+	rapid.Check(t, func(t *rapid.T) {
+		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}}}
+		for i := range rapid.SampledFrom([]int{1, 3}).Draw(t, "founders") {
+			l.seat(i)
+		}
+		l.commit(0)
+		for range rapid.IntRange(0, 8).Draw(t, "changes") {
+			i := rapid.IntRange(0, machines-1).Draw(t, "machine")
+			is := func(s seat) bool { return machineOf(s) == i }
+			switch seated := slices.ContainsFunc(l.now.Seats, is); {
+			case !seated:
+				l.seat(i)
+			case len(l.now.Seats) > 1 && rapid.Bool().Draw(t, "remove"):
+				l.keepOnly(func(s seat) bool { return !is(s) })
+			default:
+				forked := l.now
+				l.commit(rapid.Uint64Range(0, 50).Draw(t, "elections that the forced member misses"))
+				l.now = forked
+				l.keepOnly(is)
+				l.now.Last.Term += forceLeap
+			}
+			l.commit(1)
+		}
+		for i := 0; len(l.now.Seats) < 3; i++ {
+			if !slices.ContainsFunc(l.now.Seats, func(s seat) bool { return machineOf(s) == i }) {
+				l.seat(i)
+				l.commit(1)
+			}
+		}
+		bad := machineOf(rapid.SampledFrom(l.now.Seats).Draw(t, "bad disk"))
+		spoiled := report{Member: machine(bad)}
+		switch rapid.SampledFrom([]string{"empty", "founded", "old"}).Draw(t, "kind") {
+		case "founded":
+			spoiled.ID, spoiled.Seats, spoiled.Last = 1000, []seat{{ID: 1000, Member: spoiled.Member}}, position{100 * forceLeap, 1}
+		case "old":
+			if spoiled = rapid.SampledFrom(l.copies[bad]).Draw(t, "copy"); spoiled.sole() && spoiled.Last != l.now.Last {
+				spoiled.Last.Term += 100 * forceLeap // It has run alone.
+			}
+		}
+		sound := l.disks[bad]
+		l.disks[bad] = spoiled
+		var reports []report
+		for i := range machines {
+			own := l.disks[i]
+			own.Member = machine(i)
+			reports = append(reports, own)
+		}
+		whole := 0
+		for _, i := range rapid.Permutation([]int{0, 1, 2, 3, 4, 5}).Draw(t, "order") {
+			own, others := reports[i], slices.Delete(slices.Clone(reports), i, i+1)
+			isTrue := own.ID != 0 && own.Last == sound.Last && slices.Equal(own.Seats, sound.Seats)
+			if reason := own.replaced(others); isTrue && reason != "" {
+				t.Fatalf("the sound disk of %d is given up: %s", i, reason)
+			}
+			for _, leader := range others {
+				if leader.Leader = leader.ID; isTrue && leader.sole() {
+					if _, follows := leaderFor(own, []report{leader}); follows {
+						t.Fatalf("the sound disk of %d follows %v", i, leader)
+					}
+				}
+			}
+			// A founding that shares nothing with the others cannot touch their disks, and gives way to their leader.
+			if own.ID == 0 || own.ID == 1000 || coldStart(own, others) != "" {
+				continue
+			}
+			if reports[i].Running = true; !isTrue {
+				t.Fatalf("%d starts with %v", i, own)
+			}
+			whole++
+		}
+		if whole < store.Majority(len(sound.Seats)) {
+			t.Fatalf("only %d of %v start", whole, sound.Seats)
+		}
+	})
+}

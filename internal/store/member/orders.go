@@ -1,0 +1,35 @@
+package member
+
+import (
+	"os"
+	"path/filepath"
+
+	"stayline/internal/base/durable"
+)
+
+// order is the path of an empty file by which an operator's command tells the member to do something once.
+type order string
+
+func rootOrder(dir string) order { return order(filepath.Join(dir, "force")) }
+
+func ledgerOrder(dir string) order { return order(filepath.Join(dir, "force-ledger")) }
+
+// foundingOrder is not in the member's own folder, which the user that runs the member must be the one to make.
+func foundingOrder(dataDir string) order { return order(filepath.Join(dataDir, "found")) }
+
+// OrderFounding lets the member with this data directory found a cluster, once.
+func OrderFounding(dataDir string) error {
+	if err := durable.MkdirAll(dataDir, 0o700); err != nil {
+		return err
+	}
+	return foundingOrder(dataDir).give()
+}
+
+func (o order) give() error { return durable.WriteFile(string(o), nil, 0o600) }
+
+func (o order) given() bool {
+	_, err := os.Stat(string(o))
+	return err == nil
+}
+
+func (o order) clear() { _ = durable.Remove(string(o)) } // It is tried again while the order stands.

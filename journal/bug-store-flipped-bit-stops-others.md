@@ -1,0 +1,25 @@
+# A flipped bit in one root database stopped other nodes
+
+A model that tested the store and had written none of it found this. `test/repro/store-flipped-bit-stops-others` shows it.
+
+## How it showed
+
+One member served damaged provisioning, and healthy nodes that read it ended at their start.
+
+## Cause
+
+etcd's database has no checksums, and members never compared theirs.
+
+## Fix
+
+A member that has read its disk answers no client until another voter gives the same hash of all keys and values at one revision, and compares again about every 20 s. One that differs from two that agree rejoins as a learner. If nobody can decide, the leader serves after 3 s. etcd's own hash was not used, because it holds a lock that stops writes for as long as it reads. Checksums in the values would have ruled out a rolling upgrade.
+
+A leader that is damaged while it runs can pass the damage to a learner before the next comparison, and the two would then outvote the sound member, whose files are set aside. A sole member has nobody to compare with.
+
+## Tests
+
+`TestADamagedDatabaseIsNeverServed`.
+
+## Cost
+
+A member serves one comparison later after a start. Each reads its root about three times in 20 s, and less often once a comparison takes over 0.1 s.

@@ -11,6 +11,10 @@ import (
 	"stayline/internal/sip/txn"
 )
 
+// longestTakeover is how long a takeover may last while the rest of the cluster works. The heir has then kept all that
+// its own ends sent meanwhile.
+const longestTakeover = 5 * time.Second
+
 // faults takes the events that tell of a takeover, a handover, an outage or a move. Each leg then mends itself.
 type faults struct{ *step }
 
@@ -38,7 +42,7 @@ func (s faults) adopted(e Adopted) {
 				l.Life.Reroute()
 			}
 			// The messages of a local end came to this server all along, and it has kept them.
-			if l.Life.InterruptReports(o); e.isLocal(l) && !l.Life.Rerouted && o.To.Sub(o.From) <= liveness.LongOutage {
+			if l.Life.InterruptReports(o); e.isLocal(l) && !l.Life.Rerouted && o.To.Sub(o.From) <= longestTakeover {
 				l.Life.LeaveAlone(s.Now)
 			} else {
 				s.On(l).Recovery().Interrupt(o)

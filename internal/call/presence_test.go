@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -264,5 +265,19 @@ func TestCallerThatGivesNoSignHearsNothingUntilItDoes(t *testing.T) {
 				w.garble = nil
 			}
 		}
+	})
+}
+
+func TestSilentPhoneGetsNoReinviteForAShortOutageOrASlowTakeoverByItsOwnServer(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.local = []netip.Addr{desk.Flow.Local.Addr()}
+		w.suspend(time.Second)
+		w.wait(5 * time.Second)
+		w.crash(4 * time.Second)
+		w.wait(20 * time.Second)
+		expect(w, "the re-INVITEs", a.Reinvites, 0)
 	})
 }

@@ -54,7 +54,7 @@ func (s Presence) probed(res *sipgo.Response) {
 	case dialogFailed(res.StatusCode):
 		echo = liveness.Unreached
 	}
-	if s.Life.Probed(res.CSeq().SeqNo, echo) && s.State != Clearing && !s.Reinvite.Wanted {
+	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted) && s.State != Clearing && !s.Reinvite.Wanted {
 		s.offers().want(0)
 	}
 }

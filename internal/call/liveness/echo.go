@@ -10,7 +10,8 @@ import (
 // Some stacks accept OPTIONS for any dialog, and a proxy may refuse it for an end that is there or gone. So a response
 // to OPTIONS shows only that the way is open, and a 200 is an echo rather than proof:
 //
-//   - It never brings back an end that is out of touch. That takes its audio, or a re-INVITE.
+//   - It does not bring back an end that is missing or unresponsive. That takes its audio, or a re-INVITE. After a short
+//     outage it does, since a copy of any BYE is still to come.
 //   - It counts towards a bill unless the stack is caught out. If a bill rests on an echo when the dialog is over, one
 //     more OPTIONS tests whether that gets a 200 too.
 
@@ -25,8 +26,9 @@ const (
 	Declined       // Any other refusal, by the end or by a proxy.
 )
 
-// Probed takes the final response to OPTIONS, and reports whether a re-INVITE must decide if the end is there.
-func (e *End) Probed(seq uint32, echo Echo) (reinvite bool) {
+// Probed takes the final response to OPTIONS, and reports whether a re-INVITE must decide if the end is there. One that
+// is due anyway always does.
+func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
 	q, b := &e.probes.last, e.Bill
 	if q.seq != seq { // An earlier owner asked.
 		return false
@@ -50,7 +52,7 @@ func (e *End) Probed(seq uint32, echo Echo) (reinvite bool) {
 	case echo == Unknown || echo == Unreached:
 		e.Insist()
 		return true
-	case there || echo == Accepted && e.Touch == InTouch:
+	case there || echo == Accepted && (e.Touch == InTouch || e.Touch == Interrupted && !e.Missing && !due):
 		q.answered = true
 		e.regainTouch(q.at)
 	default:

@@ -281,3 +281,18 @@ func TestSilentPhoneGetsNoReinviteForAShortOutageOrASlowTakeoverByItsOwnServer(t
 		expect(w, "the re-INVITEs", a.Reinvites, 0)
 	})
 }
+
+func TestEchoThatOurByeFollowsOutlivesACrash(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.suspend(10 * time.Second)
+		w.wait(10*time.Second + time.Millisecond)
+		went := w.now
+		w.feed(w.calls()[0], w.intercept(w.ends[1], b.HangUp))
+		w.await("our BYE", func() bool { return a.State == calltest.Down })
+		w.crash(gap)
+		w.endsAt(a, went)
+	})
+}

@@ -54,6 +54,7 @@ func (s Presence) probed(res *sipgo.Response) {
 	case dialogFailed(res.StatusCode):
 		echo = liveness.Unreached
 	}
+	s.Save = s.Save || s.Life.HoldsBye() && res.IsSuccess() // Our BYE follows, after which an heir could not ask again.
 	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted) && s.State != Clearing && !s.Reinvite.Wanted {
 		s.offers().want(0)
 	}

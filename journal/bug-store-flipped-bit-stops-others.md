@@ -23,3 +23,7 @@ A leader that is damaged while it runs can pass the damage to a learner before t
 ## Cost
 
 A member serves one comparison later after a start. Each reads its root about three times in 20 s, and less often once a comparison takes over 0.1 s.
+
+## Random flips
+
+A member was killed, given random flips in its database and started again. With four flips it rejoined in 98 of 98 rounds. With one it rejoined in 20 of 23 and resumed in the rest, and with none it resumed in 20 of 20. No process crashed. Reading etcd showed two more cases, which no round hit: a malformed revision is now refused before etcd panics at it, and a member that keeps up but has nothing to compare for 20 s counts as damaged.

@@ -106,7 +106,7 @@ func requireUnused(dataDir string) error {
 		return nil
 	}
 	for _, entry := range entries {
-		if entry.Name() != "lost+found" {
+		if entry.Name() != "lost+found" && entry.Name() != member.FoundingFile {
 			return fmt.Errorf("%s holds an earlier node's data, which may be another cluster's call records; move it away first", dataDir)
 		}
 	}

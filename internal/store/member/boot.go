@@ -197,6 +197,9 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	if reason == "" {
 		return b.resume(false), nil
 	}
+	if err := b.joins.Wait(ctx); err != nil {
+		return plan{}, err
+	}
 	ctx, cancel = context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	joined, err := b.raftLog.join(ctx, leader.Member, seats)

@@ -94,7 +94,7 @@ func forced(t *testing.T, meanwhile func(*site)) *site {
 	nettest.Must(t, member.Force(s.DataDir(3)))
 	s.Up(3)
 	s.client = s.Client(t)
-	s.written = 0
+	s.written = 0 // What the others wrote without it is lost.
 	s.write()
 	s.write()
 	s.client.Close()
@@ -104,9 +104,9 @@ func forced(t *testing.T, meanwhile func(*site)) *site {
 
 func TestAForceStandsAgainstMembersThatReturnFirst(t *testing.T) {
 	s := forced(t, func(s *site) {
-		for range 4 {
-			leader := s.Leader(t, s.client)
-			storetest.Eventually(t, "another leads", func() bool { return s.Nodes[leader].Resign(t.Context()) == nil && s.Leader(t, s.client) != leader })
+		s.write()
+		for i := range 6 { // Each handover is an election.
+			storetest.Eventually(t, "the node hands over", func() bool { return s.Nodes[1+i%2].Resign(t.Context()) == nil })
 		}
 	})
 	s.Launch(1, 2)

@@ -133,3 +133,16 @@ func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
 		}
 	})
 }
+
+func TestAReportOfManyRemovalsStaysSmallAndKeepsItsProof(t *testing.T) {
+	var removed []raftID
+	for id := range raftID(100_000) {
+		removed = append(removed, id+1)
+	}
+	p, stale := newPeers(), report{Member: machine(1), ID: 99_999, Seats: []seat{{ID: 99_999}, {ID: 200_000}}}
+	p.note(stale, report{})
+	own := report{ID: 200_000, Seats: []seat{{ID: 200_000}}, Removed: p.worthTelling(removed)}
+	if len(own.Removed) > 2*maxRemoved || own.replaces(stale) == "" {
+		t.Fatalf("%d removals are told, and the verdict is %q", len(own.Removed), own.replaces(stale))
+	}
+}

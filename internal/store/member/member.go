@@ -18,6 +18,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -109,7 +111,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force order, log *slog.Logger) *supervisor {
 	s := &supervisor{
 		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, onStart: m.greeter.wake,
-		peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
+		joins: rate.NewLimiter(rate.Every(joinEvery), quickJoins), peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
 	}
 	exchange.Serve(mux, s.answer)
 	m.logs = append(m.logs, s)

@@ -14,8 +14,11 @@ func rootOrder(dir string) order { return order(filepath.Join(dir, "force")) }
 
 func ledgerOrder(dir string) order { return order(filepath.Join(dir, "force-ledger")) }
 
-// foundingOrder is not in the member's own folder, which the user that runs the member must be the one to make.
-func foundingOrder(dataDir string) order { return order(filepath.Join(dataDir, "found")) }
+// FoundingFile is the order to found. It is in the data directory itself, since the user that runs the member must be
+// the one to make the member's own folder.
+const FoundingFile = "found"
+
+func foundingOrder(dataDir string) order { return order(filepath.Join(dataDir, FoundingFile)) }
 
 // OrderFounding lets the member with this data directory found a cluster, once.
 func OrderFounding(dataDir string) error {

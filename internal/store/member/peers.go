@@ -22,6 +22,8 @@ const (
 	steadyAfter      = time.Second
 	greetEvery       = 200 * time.Millisecond
 	greetPatience    = 2 * time.Second
+	// maxRemoved bounds the removals in a report, beyond those of disks that another member still has or seats.
+	maxRemoved = 256
 )
 
 // report is what members tell each other, in both directions of an exchange.
@@ -97,6 +99,23 @@ func (p *peers) note(heard, own report) (witnessed uint64) {
 	return p.witnessed[heard.ID]
 }
 
+// worthTelling shortens a long list of removals. Members keep the same ones, so that their histories still show as related.
+func (p *peers) worthTelling(removed []raftID) []raftID {
+	if len(removed) <= maxRemoved {
+		return removed
+	}
+	removed = slices.Sorted(slices.Values(removed))
+	kept := slices.Clone(removed[:maxRemoved])
+	for _, heard := range p.reports() {
+		for _, id := range (report{ID: heard.ID, Seats: heard.Seats}).disks() {
+			if at, found := slices.BinarySearch(removed, id); found && at >= maxRemoved {
+				kept = append(kept, id)
+			}
+		}
+	}
+	return kept
+}
+
 // heardWithin returns the latest report of a seat's member, if it is recent and the member runs.
 func (p *peers) heardWithin(s seat, age time.Duration) (hearing, bool) {
 	p.mu.Lock()
@@ -136,6 +155,7 @@ func (m *supervisor) report() (report, error) {
 		if began := m.disk.Load(); began != nil && own.Committed < began.Committed {
 			own.Seats, own.Removed, own.Committed = began.Seats, began.Removed, began.Committed
 		}
+		own.Removed = m.peers.worthTelling(own.Removed)
 		own.Deserted = leads(r) && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))
 		return own, nil
 	}
@@ -144,7 +164,7 @@ func (m *supervisor) report() (report, error) {
 		return own, errors.New("the member is reading its disk")
 	}
 	if own.Damaged, own.Unable = found.Problem != nil, m.unable.Load(); !own.Damaged {
-		own.ID, own.Last, own.Seats, own.Removed, own.Committed = found.ID, found.Last, found.Seats, found.Removed, found.Committed
+		own.ID, own.Last, own.Seats, own.Removed, own.Committed = found.ID, found.Last, found.Seats, m.peers.worthTelling(found.Removed), found.Committed
 	}
 	return own, nil
 }

@@ -98,12 +98,20 @@ func (r *raftServer) vouchIfLeading(ctx context.Context) {
 }
 
 func (r *raftServer) keepComparing(ctx context.Context) {
-	for pause := time.Duration(0); clock.Pause(ctx, pause); {
+	for pause, hopeful := time.Duration(0), time.Now(); clock.Pause(ctx, pause); {
 		if pause = retryEvery; r.Lead() == 0 {
+			hopeful = time.Now()
 			continue
 		}
 		began := time.Now()
-		switch err := r.compare(ctx); {
+		err := r.compare(ctx)
+		// A damaged revision leaves nothing to compare, however well the member keeps up.
+		if err == nil || r.withheld() == "" || r.doubt.Load() != nil || time.Since(hopeful) > time.Second && !r.settled(ctx) {
+			hopeful = time.Now()
+		} else if began.Sub(hopeful) > compareEvery {
+			err = fmt.Errorf("%w: its database cannot be compared: %w", errBroken, err)
+		}
+		switch {
 		case err == nil:
 			r.vouch()
 			pause = max(compareEvery, compareShare*time.Since(began))
@@ -113,7 +121,7 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 		case r.withheld() == "":
 			pause = compareEvery
 		default:
-			pause += time.Since(began)
+			pause += min(time.Since(began), time.Second)
 		}
 	}
 }

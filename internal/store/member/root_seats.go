@@ -70,6 +70,11 @@ func (d *disk) readBuckets(tx *bolt.Tx) error {
 	if seated == nil || removed == nil {
 		return errors.New("it has no list of members")
 	}
+	if keys := tx.Bucket(schema.Key.Name()); keys != nil {
+		if err := keys.ForEach(checkRevision); err != nil {
+			return err
+		}
+	}
 	d.Seats, d.Removed, d.Committed = nil, nil, 0
 	if meta := tx.Bucket(schema.Meta.Name()); meta != nil && len(meta.Get(schema.MetaConsistentIndexKeyName)) == 8 {
 		d.Committed = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
@@ -86,6 +91,16 @@ func (d *disk) readBuckets(tx *bolt.Tx) error {
 		d.Removed = append(d.Removed, raftID(id))
 		return err
 	}))
+}
+
+// checkRevision refuses a key at which etcd would panic in a goroutine of its own. Two numbers that are not negative
+// have an underscore between them, and a deletion has a "t" after them.
+func checkRevision(key, _ []byte) error {
+	const number = 8
+	if (len(key) == 2*number+1 || len(key) == 2*number+2 && key[2*number+1] == 't') && key[number] == '_' && key[0] == 0 && key[number+1] == 0 {
+		return nil
+	}
+	return fmt.Errorf("%x is no revision", key)
 }
 
 // apply follows a committed change of members, and like etcd passes over one that is not valid any more.

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
@@ -23,6 +25,8 @@ const (
 	firstLeaderPatience = 10 * time.Second
 	// maxLost bounds the reports of dead nodes that wait. Past it, the leader's silence has to tell.
 	maxLost = 128
+	// Each join removes a seat, which the log remembers for ever. So a member whose joins keep failing slows down.
+	quickJoins, joinEvery = 10, 10 * time.Second
 	// A disk that has failed is read again if no majority takes the member back, after pauses between these.
 	firstReread, lastReread = time.Second, 8 * time.Second
 )
@@ -47,6 +51,7 @@ type supervisor struct {
 	log             *slog.Logger
 	onWait, onStart func()
 
+	joins *rate.Limiter
 	peers *peers
 	lost  chan ident.NodeName // Nodes reported dead.
 	// disk is what the stopped member's disk holds, or held when it started, and nil while that is not known.

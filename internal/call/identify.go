@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -12,11 +13,12 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/cluster"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 )
 
 // Identify names the call of a message without any state: from our tag or a callback's URI, or for a first INVITE and its
-// CANCEL from a keyed hash, so that every server gives a retransmission the same id. The hash covers the number that is
-// called, since a proxy that tries another keeps the Call-ID and the CSeq (RFC 3261 §16.6).
+// CANCEL from a keyed hash, so that every server gives a retransmission the same id. A proxy that tries another number
+// keeps the Call-ID, the CSeq and To (RFC 3261 §16.6), so the hash covers a number that is not the one in To.
 func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
 	ours, _ := leg.Tags(m)
 	req, isRequest := m.(*sipgo.Request)
@@ -29,10 +31,21 @@ func Identify(key []byte, m sipgo.Message) (ident.CallID, bool) {
 	if user := leg.CallbackIn(req); user != "" {
 		return leg.CallOfTag(user)
 	}
-	return hashOf(key, req, "\n"+sip.User(req.Recipient)), true
+	if Retargeted(req) {
+		return hashOf(key, req, "\n"+sip.User(req.Recipient)), true
+	}
+	return hashOf(key, req, ""), true
 }
 
-// FormerID is the id that a server of the last release gave to the call of a CANCEL. In a rolling upgrade such a call
+// Retargeted reports whether a first INVITE or its CANCEL is for another number than the one in To, however each is
+// written. One that is addressed to a trunk's registered Contact names its number only in To.
+func Retargeted(req *sipgo.Request) bool {
+	called, first := strings.TrimLeft(sip.User(req.Recipient), "+0"), strings.TrimLeft(sip.User(req.To().Address), "+0")
+	same := called == first || called != "" && first != "" && (strings.HasSuffix(called, first) || strings.HasSuffix(first, called))
+	return !same && !req.Recipient.UriParams.Has(auth.TrunkParam)
+}
+
+// FormerID is the id that a server of the last release gave to the call of a Retargeted CANCEL. In a rolling upgrade such a call
 // may still ring.
 func FormerID(key []byte, cancel *sipgo.Request) ident.CallID { return hashOf(key, cancel, "") }
 

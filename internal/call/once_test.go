@@ -10,9 +10,11 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 )
 
 // intercept returns the request that an end makes, of which no copy then reaches the cluster.
@@ -113,16 +115,25 @@ func TestNoCopyOfARequestThatWasGivenUpIsCarriedOut(t *testing.T) {
 }
 
 func TestProxysTryOfAnotherNumberIsAnotherCall(t *testing.T) {
-	identify := func(method, user string) ident.CallID {
-		id, _ := call.Identify([]byte("key"), request(t, method, user, "", "text/plain", ""))
+	to := func(method, uri string) *sipgo.Request {
+		req := request(t, method, "+12025550100", "", "text/plain", "")
+		req.Recipient = sipgo.Uri{}
+		nettest.Must(t, sipgo.ParseUri(uri, &req.Recipient))
+		return req
+	}
+	identify := func(method, uri string) ident.CallID {
+		id, _ := call.Identify([]byte("key"), to(method, uri))
 		return id
 	}
-	if identify("INVITE", "100") == identify("INVITE", "101") || identify("CANCEL", "101") != identify("INVITE", "101") {
-		t.Error("the two tries are one call, or a CANCEL is of neither")
+	// The last release gives this id to each of them. In a rolling upgrade a call rings on at a server of the other release.
+	const first, next = "a9ae27cc01ea5df17bd2e974", "sip:+12025550101@acme.test"
+	for _, uri := range []string{"sip:+12025550100@acme.test", "sip:2025550100@acme.test", "sip:account@acme.test;" + auth.TrunkParam + "=first"} {
+		if id := identify("CANCEL", uri); id != first {
+			t.Errorf("the first try, to %s, has the id %s", uri, id)
+		}
 	}
-	// The value is what the last release makes of this request.
-	if id := call.FormerID([]byte("key"), request(t, "CANCEL", "100", "", "text/plain", "")); id != "a9ae27cc01ea5df17bd2e974" {
-		t.Errorf("the former id is %s", id)
+	if id := identify("INVITE", next); id == first || id != identify("CANCEL", next) || call.FormerID([]byte("key"), to("CANCEL", next)) != first {
+		t.Error("the two tries are one call, or a CANCEL is of neither")
 	}
 }
 

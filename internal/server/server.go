@@ -15,6 +15,7 @@
 package server
 
 import (
+	"net/netip"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -99,14 +100,15 @@ func (s *Server) wire(cfg Config) {
 	calls, accounts := callstore.New(env, cfg.Ledger, cfg.Secret), takeover.Accounts{Root: env.Root}
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
+	service := waryService{cfg.Addresses, s.outages}
 	s.takeover = takeover.New(env, takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
-		Reserve: cfg.Relay.Reserve, Expect: cfg.Addresses.Expect,
+		Reserve: cfg.Relay.Reserve, Expect: service.Expect,
 		Fenced: func(inc ident.Incarnation) { s.router.Gap(inc) },
 		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },
 	})
-	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: cfg.Addresses, Takeover: s.takeover})
+	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }
@@ -160,6 +162,19 @@ func (s *Server) wire(cfg Config) {
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
+}
+
+// waryService announces no address ahead of its write just after an outage. The store is slow then and the survivors'
+// views differ, so no packet would be saved, and the server may never become the holder.
+type waryService struct {
+	holder.Service
+	outages *health.Outages
+}
+
+func (w waryService) Expect(ip netip.Addr) {
+	if !w.outages.Unsettled() {
+		w.Service.Expect(ip)
+	}
 }
 
 func (s *Server) reconcile() {

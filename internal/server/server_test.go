@@ -2,6 +2,7 @@ package server
 
 import (
 	"log/slog"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/ledger/ledgertest"
 	"stayline/internal/media"
+	"stayline/internal/server/health"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/server/router"
 )
@@ -61,5 +63,43 @@ func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {
 				t.Errorf("it was sent %d times", sent)
 			}
 		})
+	}
+}
+
+type expecting struct {
+	noAddresses
+	count *int
+}
+
+func (e expecting) Expect(netip.Addr) { *e.count++ }
+
+func TestNoAddressIsAnnouncedAheadOfItsWriteJustAfterAStartOrAnOutage(t *testing.T) {
+	loop, announced := looptest.New(), 0
+	outages := health.NewOutages(parttest.Env(loop, parttest.View(1), 1, parttest.Dead), func(time.Time) {})
+	run := func(d time.Duration) {
+		for ; d > 0; d -= health.WakeEvery {
+			loop.Advance(health.WakeEvery)
+			outages.NoticeStall()
+		}
+	}
+	outage := func(d time.Duration) {
+		outages.Suspend(loop.Now())
+		run(d)
+		outages.Resume()
+	}
+	for i, step := range []struct {
+		story func()
+		want  int
+	}{
+		{func() { run(time.Second) }, 0},
+		{func() { run(5 * time.Second) }, 1},
+		{func() { outage(health.WakeEvery) }, 2},
+		{func() { outage(3 * time.Second) }, 2},
+		{func() { run(5 * time.Second) }, 3},
+	} {
+		step.story()
+		if (waryService{expecting{count: &announced}, outages}).Expect(netip.Addr{}); announced != step.want {
+			t.Fatalf("%d announcements after step %d", announced, i)
+		}
 	}
 }

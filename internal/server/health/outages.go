@@ -26,6 +26,7 @@ type Outages struct {
 	*part.Env
 	onResume func(since time.Time)
 
+	beganAt     time.Time
 	leaseSince  time.Time // Zero unless the lease holds.
 	suspendedAt time.Time // Zero unless the lease has lapsed or the gate is shut.
 	awakeAt     time.Time // When the loop last ran.
@@ -41,7 +42,7 @@ type Outages struct {
 
 // NewOutages calls onResume at the end of each outage, with its beginning.
 func NewOutages(env *part.Env, onResume func(since time.Time)) *Outages {
-	return &Outages{Env: env, onResume: onResume}
+	return &Outages{Env: env, beganAt: env.Now(), onResume: onResume}
 }
 
 // SetLeased says whether the lease holds from now on.
@@ -116,6 +117,9 @@ func (o *Outages) JustBack(others ...time.Time) bool {
 	since := cmp.Or(o.suspendedAt, o.Now()).Add(-txn.T2 - txn.T1)
 	return o.Now().Sub(o.pausedAt) < WakeEvery || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
 }
+
+// Unsettled reports whether the server has only just started, or is JustBack.
+func (o *Outages) Unsettled() bool { return o.JustBack(o.beganAt) }
 
 func (o *Outages) resumed(since time.Time) {
 	if o.Now().Sub(since) > stallTime {

@@ -140,8 +140,10 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 // awaitsFirst reports whether phones should wait on for the tenure's first backup. A server that is slow to get one
 // may be about to be replaced, and its heir will then need the marks that the store still names.
 func (a *appointer) awaitsFirst(view *cluster.View) bool {
-	if last := a.tenure.inherited.Backup; view.Live(last) && last != a.cfg.Self.Incarnation {
-		return time.Since(a.adoptedAt) < longestWait
+	for _, keeper := range [...]ident.Incarnation{a.tenure.inherited.Backup, a.tenure.inherited.Holder} {
+		if view.Live(keeper) && keeper != a.cfg.Self.Incarnation {
+			return time.Since(a.adoptedAt) < longestWait
+		}
 	}
 	return a.next != nil && time.Since(a.adoptedAt) < firstWait
 }

@@ -67,6 +67,8 @@ func (s *Service) serve(c channel) error {
 	}
 	_ = c.SetDeadline(time.Time{})
 	switch {
+	case greeting.Heir && greeting.Replica.Holder == s.cfg.Self.Incarnation:
+		return s.bequeathOwn(c, greeting.Replica)
 	case greeting.Replica.Backup != s.cfg.Self.Incarnation:
 		return errNoReplica
 	case greeting.Heir:
@@ -117,11 +119,15 @@ func (r *replica) seal() []Mark {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.sealed = true
-	marks := make([]Mark, 0, len(r.marks))
-	for _, e := range r.marks {
-		marks = append(marks, e.aged())
+	return r.marks.list()
+}
+
+// bequeathOwn gives an heir the marks that this server made as the holder.
+func (s *Service) bequeathOwn(c channel, id replicaID) error {
+	if t, kept := s.tenures.Load(tenureKey{id.IP, id.Epoch}); kept {
+		return sendAll(c, t.(*Tenure).seal())
 	}
-	return marks
+	return errNoReplica
 }
 
 func (b *backup) bequeath(c channel, id replicaID) error {
@@ -129,7 +135,10 @@ func (b *backup) bequeath(c channel, id replicaID) error {
 	if r == nil {
 		return errNoReplica
 	}
-	marks := r.seal()
+	return sendAll(c, r.seal())
+}
+
+func sendAll(c channel, marks []Mark) error {
 	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Compare(b.Rank, a.Rank) })
 	for part := range slices.Chunk(marks, batchSize) {
 		if err := c.Encode(batch{Marks: part}); err != nil {

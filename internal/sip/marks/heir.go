@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 )
 
 const (
@@ -31,31 +33,40 @@ func (t *Tenure) Inherit(ctx context.Context, each func(Mark)) error {
 	<-t.lookedUp
 	ctx, cancel := context.WithTimeoutCause(ctx, fetchTime, ErrNoBackup)
 	defer cancel()
-	lost := func() bool { return !t.service.view().Live(t.inherited.Backup) }
-	if lost() {
-		return ErrNoBackup
-	}
-	t.service.workers.Go(func() { // A backup that died with the holder is fenced a moment later.
-		for clock.Pause(ctx, fetchRetry) && !lost() {
-			continue
-		}
-		cancel()
-	})
-	for {
-		err := t.fetch(ctx, each)
-		if err == nil {
+	var err error
+	for keeper, found := t.keeper(); found; keeper, found = t.keeper() {
+		if err = t.fetch(ctx, keeper, each); err == nil {
 			return nil
 		}
 		if !clock.Pause(ctx, fetchRetry) {
-			return errors.Join(ErrNoBackup, err)
+			break
 		}
 	}
+	return errors.Join(ErrNoBackup, err)
 }
 
-func (t *Tenure) fetch(ctx context.Context, each func(Mark)) error {
+// keeper returns the live server to ask for the inherited marks. The heir of a planned move may be the backup too,
+// and if it then dies, only the server that gave the address away has them.
+func (t *Tenure) keeper() (cluster.Server, bool) {
+	view := t.service.view()
+	for _, inc := range [...]ident.Incarnation{t.inherited.Backup, t.inherited.Holder} {
+		if view.Live(inc) {
+			return view.Servers[inc], true
+		}
+	}
+	return cluster.Server{}, false
+}
+
+func (t *Tenure) fetch(ctx context.Context, keeper cluster.Server, each func(Mark)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	c, err := t.service.dial(ctx, t.service.view().Servers[t.inherited.Backup], hello{Replica: t.inherited, Heir: true})
+	t.service.workers.Go(func() { // A backup that died with the holder is fenced a moment later.
+		for clock.Pause(ctx, fetchRetry) && t.service.view().Live(keeper.Incarnation) {
+			continue
+		}
+		hangUp()
+	})
+	c, err := t.service.dial(ctx, keeper, hello{Replica: t.inherited, Heir: true})
 	for err == nil {
 		var next batch
 		if err = c.Decode(&next); err != nil || next.Final {

@@ -4,11 +4,12 @@
 // An heir may use a mark only if the holder can have sent nothing that the mark lacks. Four rules see to that:
 //
 //   - The store names at most one backup for an address. An heir asks only that backup, and only if it is not fenced.
+//     Failing that it asks the holder that named the backup, which is alive after a planned move.
 //   - A holder confirms no mark before it has replaced the store's entry with its own. So if it dies first, the
 //     earlier holder's marks are still good for the next.
 //   - A holder confirms a mark only once every backup has it that the store names, or may come to name. It goes on
 //     without a backup only after the store has stopped naming it, or has fenced it.
-//   - A backup confirms nothing more once an heir has asked it.
+//   - A backup or a holder confirms nothing more once an heir has asked it.
 //
 // Marks hold keys. They pass between servers under mutual TLS, and never reach the store or a disk.
 package marks
@@ -71,6 +72,14 @@ func (t table) put(mark Mark) {
 	}
 }
 
+func (t table) list() []Mark {
+	marks := make([]Mark, 0, len(t))
+	for _, e := range t {
+		marks = append(marks, e.aged())
+	}
+	return marks
+}
+
 func (e entry) aged() Mark {
 	e.Age += time.Since(e.since)
 	return e.Mark
@@ -96,6 +105,8 @@ type Service struct {
 	workers sync.WaitGroup
 	latest  atomic.Pointer[sight]
 	backup  backup
+	// tenures has each *Tenure, by its tenureKey, until keepTime after its end.
+	tenures sync.Map
 }
 
 // sight is a view, and the signal that there is a newer one.

@@ -251,6 +251,7 @@ func TestAFencedBackupIsNeitherWaitedForNorAsked(t *testing.T) {
 	w.wantConfirmed(confirmed)
 	frozen.mu.Unlock()
 	w.end()
+	w.change(1, func(s *cluster.Server) { s.Fenced = true })
 	w.pass(2+3-frozen.id.Backup, 2)
 	w.wantInherited()
 }
@@ -405,4 +406,24 @@ func TestMarksFromBeforeAnAddressWasRetiredAreNotUsed(t *testing.T) {
 	w.end()
 	w.pass(3, 8)
 	w.wantInherited("fresh")
+}
+
+func TestTheGiverKeepsTheMarksAgainstTheCrashOfAnHeirThatWasTheBackup(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		w := newWorld(t, 3, patience)
+		heir := w.awaitBackup(anyServer).id.Backup
+		w.wantConfirmed(w.put(1, "kept"))
+		giver := w.tenure
+		w.end()
+		w.beginAdopting(cluster.Address{IP: serviceIP, Holder: heir, Epoch: 2})
+		w.services[heir].Close()
+		w.change(heir, func(s *cluster.Server) { s.Fenced = true })
+		next := 2 + 3 - heir
+		if returns {
+			next = 1
+		}
+		w.beginAdopting(cluster.Address{IP: serviceIP, Holder: next, Epoch: 3, From: heir})
+		w.wantInherited("kept")
+		w.wantUnconfirmed(giver.Put(Mark{Connection: 1, Data: []byte("after")}))
+	}
 }

@@ -3,10 +3,13 @@ package marks
 import (
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
 
@@ -25,9 +28,16 @@ type Tenure struct {
 	last  uint64 // The number of the latest change.
 	// entered says that the store's entry is this tenure's. Until then nothing is confirmed.
 	entered bool
+	// sealed says that an heir has had the marks from here, so nothing more is confirmed.
+	sealed bool
 	// links are the backups that must confirm each mark.
 	links   []*link
 	waiting []waiter // In order of number.
+}
+
+type tenureKey struct {
+	ip    netip.Addr
+	epoch ident.Epoch
 }
 
 type waiter struct {
@@ -41,11 +51,15 @@ func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
 	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), adopted: make(chan struct{}), marks: table{}}
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(s.ctx, cancel)
+	key := tenureKey{address.IP, address.Epoch}
+	s.tenures.Store(key, t)
 	s.workers.Go(func() {
 		defer stop()
 		defer cancel()
 		t.lookUp(ctx)
 		newAppointer(t).run(ctx)
+		clock.Pause(s.ctx, keepTime)
+		s.tenures.CompareAndDelete(key, t)
 	})
 	return t
 }
@@ -60,7 +74,7 @@ func (t *Tenure) Put(mark Mark) <-chan struct{} {
 	defer t.mu.Unlock()
 	t.change(mark)
 	confirmed := make(chan struct{})
-	if t.entered && len(t.links) == 0 {
+	if t.entered && !t.sealed && len(t.links) == 0 {
 		close(confirmed)
 	} else {
 		t.waiting = append(t.waiting, waiter{t.last, time.Now(), confirmed})
@@ -123,6 +137,14 @@ func (t *Tenure) enter() {
 	t.release()
 }
 
+// seal returns the marks, which include every one that has been or will be confirmed.
+func (t *Tenure) seal() []Mark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sealed = true
+	return t.marks.list()
+}
+
 // release ends the wait for the marks that every link has confirmed.
 func (t *Tenure) release() {
 	t.mu.Lock()
@@ -131,7 +153,7 @@ func (t *Tenure) release() {
 	for _, l := range t.links {
 		confirmed = min(confirmed, l.confirmed.Load())
 	}
-	for t.entered && len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
+	for t.entered && !t.sealed && len(t.waiting) > 0 && t.waiting[0].number <= confirmed {
 		close(t.waiting[0].confirmed)
 		confirmTime.Observe(time.Since(t.waiting[0].since).Seconds())
 		t.waiting = t.waiting[1:]

@@ -72,7 +72,7 @@ type Registrar struct {
 	dirVersion int
 	polling    bool
 	polled     time.Time // When the last successful poll for notices was sent.
-	unanswered time.Time // When the first poll since then was sent, if any.
+	unanswered time.Time // When the next poll was due, sent or not: a paused server sends none. Zero without entries.
 
 	ready   list.List // Phones whose first job waits for its turn at the store.
 	running int

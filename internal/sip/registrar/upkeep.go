@@ -28,6 +28,7 @@ const (
 	directoryLag = 3 * time.Second
 	// outageAfter is how long the store must give no answer before refreshes are taken to have gone unanswered too.
 	outageAfter = 2 * time.Second
+	pollPause   = time.Second - sweepTick
 )
 
 // readBindings reads an address's bindings, a page at a time.
@@ -110,12 +111,13 @@ func (r *Registrar) inOutage(now time.Time) bool {
 // pollAnswered ends an outage, if there was one. No phone could refresh in it, and each has backed off since,
 // so every binding gets a full interval, as it would from an heir.
 func (r *Registrar) pollAnswered() {
-	if now := r.cfg.Loop.Now(); r.inOutage(now) {
+	now := r.cfg.Loop.Now()
+	if r.inOutage(now) {
 		for _, e := range r.entries {
 			e.expires = now.Add(e.Interval + grace)
 		}
 	}
-	r.unanswered = time.Time{}
+	r.unanswered = now.Add(pollPause)
 }
 
 // deprovisioned reports whether the entry's extension has been deleted or given another password. Its phone must
@@ -178,7 +180,11 @@ func (r *Registrar) amend(e *entry, edit func(stored []Binding, i int) []Binding
 
 // pollNotices costs the ledger one read a second for each server, where a watch would cost it one for each write.
 func (r *Registrar) pollNotices() {
-	if r.polling || len(r.entries) == 0 {
+	if len(r.entries) == 0 {
+		r.unanswered = time.Time{}
+		return
+	}
+	if r.polling {
 		return
 	}
 	r.polling = true
@@ -191,7 +197,7 @@ func (r *Registrar) pollNotices() {
 		query.Addresses = append(query.Addresses, held.IP)
 	}
 	ledger.Ask(r.cfg.Ledger, ledger.Usual, query, onLoop(r, func(found ledger.Notices, err error) {
-		r.cfg.Loop.After(time.Second-sweepTick, func() { r.polling = false })
+		r.cfg.Loop.After(pollPause, func() { r.polling = false })
 		for _, notice := range found.Notices {
 			r.heed(addresses[slices.Index(query.Addresses, notice.Binding.Address)], notice, r.polled)
 		}

@@ -186,3 +186,16 @@ func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 	register("100", "10.0.0.8:5060")
 	want("100")
 }
+
+func TestABindingOutlivesAPauseOfItsServerAtAnyMoment(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 125 * time.Millisecond {
+		w, p := newWorld(t), phoneAt(x, 4000)
+		w.register(200, p, contact)
+		w.Advance(5*time.Second + offset)
+		w.pauseEnds = w.Now().Add(2 * time.Minute)
+		w.Advance(2*time.Minute + 55*time.Second)
+		w.wantFlows(p.Flow)
+		w.Advance(time.Minute)
+		w.wantFlows()
+	}
+}

@@ -54,6 +54,7 @@ type world struct {
 	sent            []sip.Packet
 	reads, writes   int
 	outageEnds      time.Time
+	pauseEnds       time.Time
 	sessions        map[netip.Addr]*ledger.Session
 	sequence        sip.Sequence
 	closed, awaited sip.Flow
@@ -112,6 +113,17 @@ func (w *world) Read(ctx context.Context, batch []byte, urgent bool, done func([
 		}
 	}
 	w.later(func() { w.Log.Read(ctx, batch, urgent, done) })
+}
+
+// After runs nothing while the servers are paused.
+func (w *world) After(d time.Duration, f func()) func() {
+	return w.Loop.After(d, func() {
+		if left := w.pauseEnds.Sub(w.Now()); left > 0 {
+			w.Loop.After(left, f)
+		} else {
+			f()
+		}
+	})
 }
 
 func (w *world) later(f func()) { w.After(max(storeDelay, w.outageEnds.Sub(w.Now())), f) }

@@ -99,10 +99,10 @@ func (s Presence) Inquire() (settled bool) {
 
 func (s Presence) tickSession() {
 	switch {
-	case !txn.Expired(&s.Timer.Due, s.Now):
+	case s.State != Up || !s.Timer.Expired(s.Now):
 	case s.Timer.Ours || s.Life.Audible(s.Now):
 		// An end whose audio flows may have sent its refresh to a server that died, so it is asked.
-		s.Reinvite.Wanted = true
+		s.Reinvite.Hurry()
 	default:
 		s.vanish()
 	}
@@ -116,6 +116,12 @@ func (s Presence) unanswered() bool {
 		s.vanish()
 	}
 	return stays
+}
+
+// unreached is unanswered for a re-INVITE that a proxy could not pass on, which may be over in a moment
+// (RFC 5057 §5.1). The end has as long as one that leaves a probe unanswered, and never a single try.
+func (s Presence) unreached() bool {
+	return s.Reinvite.Refusals < 2 || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter+txn.Timeout || s.unanswered()
 }
 
 // callerDue returns how long to wait for a caller whose connection failed while its call rings. One that has had its

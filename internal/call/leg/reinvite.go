@@ -88,6 +88,8 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:
 		s.NeedsBye = false
 		s.Presence().disowned()
+	case (status == sipgo.StatusBadGateway || status == sipgo.StatusGatewayTimeout) && !out.BeforeAck:
+		s.missed(s.Presence().unreached())
 	case dialogFailed(status) && !out.BeforeAck:
 		s.timedOut()
 	case s.Reinvite.Refusals > maxRefusals:
@@ -148,7 +150,6 @@ func (s offers) refused() {
 		return
 	}
 	s.Reinvite.Wanted, s.Reinvite.Refusals, s.Session.RefusesChange, s.Audio.Onward = false, 0, true, netip.AddrPort{}
-	s.Timer.Refused(s.Now)
 	s.checkCodecs()
 }
 
@@ -160,9 +161,16 @@ func (s offers) checkCodecs() {
 	}
 }
 
-func (s offers) timedOut() {
-	if s.Presence().unanswered() {
+func (s offers) timedOut() { s.missed(s.Presence().unanswered()) }
+
+// missed follows a re-INVITE that did not find the end.
+func (s offers) missed(stays bool) {
+	switch {
+	case !stays:
+	case s.Reinvite.Refusals > maxRefusals:
+		s.refused()
+	default:
 		s.Session.RefusesChange = true
-		s.want(time.Second)
+		s.want(s.Reinvite.Backoff(s.outdated()))
 	}
 }

@@ -23,6 +23,15 @@ type Schedule struct {
 	NeedsTurn bool `cbor:"3,keyasint,omitempty"`
 	// Refusals counts those in a row.
 	Refusals int `cbor:"4,keyasint,omitempty"`
+	// Turn is the carrier's turn that it last took.
+	Turn time.Time `cbor:"5,keyasint,omitzero"`
+}
+
+// Hurry wants a re-INVITE that cannot wait for its carrier's turn. It still keeps to a wait that the end asked for.
+func (s *Schedule) Hurry() {
+	if s.Wanted, s.NeedsTurn = true, false; s.NotBefore.Equal(s.Turn) {
+		s.NotBefore = time.Time{}
+	}
 }
 
 // Waiting reports whether no re-INVITE may be sent yet.
@@ -31,7 +40,8 @@ func (s *Schedule) Waiting() bool { return !s.NotBefore.IsZero() }
 // Tick ends a wait that is over. turn takes the carrier's next turn, and returns when that is.
 func (s *Schedule) Tick(now time.Time, turn func() time.Time) {
 	if txn.Expired(&s.NotBefore, now) && s.NeedsTurn {
-		s.NeedsTurn, s.NotBefore = false, turn()
+		s.Turn = turn()
+		s.NeedsTurn, s.NotBefore = false, s.Turn
 		txn.Expired(&s.NotBefore, now)
 	}
 }
@@ -47,6 +57,14 @@ func (s *Schedule) GlareWait(ownCallID, urgent bool, random *rand.Rand) time.Dur
 		return unit * time.Duration(210+random.IntN(190))
 	}
 	return unit * time.Duration(1+random.IntN(200))
+}
+
+// Backoff is the wait after a request that did not find the end. It doubles, unless the re-INVITE is urgent.
+func (s *Schedule) Backoff(urgent bool) time.Duration {
+	if urgent {
+		return time.Second
+	}
+	return time.Second << min(max(s.Refusals-1, 0), 3)
 }
 
 // RetryWait is the wait after a passing refusal. It has a random part, so that the calls which a carrier refused

@@ -92,8 +92,7 @@ func TestRefusedRefreshIsTriedAgainBeforeTheSessionLapses(t *testing.T) {
 	var timer Timer
 	timer.Renew(Timer{Seconds: 90, Ours: true}, now)
 	due := timer.Due
-	timer.Due = time.Time{}
-	if timer.Refused(due); due != now.Add(45*time.Second) || !timer.Due.After(due) || !timer.Due.Before(timer.Lapses) {
+	if !timer.Expired(due) || due != now.Add(45*time.Second) || !timer.Due.After(due) || !timer.Due.Before(timer.Lapses) {
 		t.Errorf("%+v", timer)
 	}
 }

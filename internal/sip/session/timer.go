@@ -82,24 +82,33 @@ func (t *Timer) Renew(next Timer, now time.Time) {
 	t.Restart(now)
 }
 
-// Refused has a refresh tried again before the session lapses, since only a 2xx extends it (§10).
-func (t *Timer) Refused(now time.Time) {
-	switch left := t.Lapses.Sub(now); {
-	case !t.Due.IsZero(): // The re-INVITE was no refresh.
-	case left > time.Second:
-		t.Due = now.Add(left / 2)
-	default:
-		t.Restart(now)
+// Expired reports whether Due has come. Only a 2xx extends the session (§10), so Due is then set for the next try:
+// halfway to when the session lapses or, after that, to the end of its interval.
+func (t *Timer) Expired(now time.Time) bool {
+	unarmed := t.Ours && t.Due.IsZero() && !t.Lapses.IsZero() // Format 2 may have saved a refresh under way so.
+	if !txn.Expired(&t.Due, now) && !unarmed {
+		return false
 	}
+	for _, limit := range [...]time.Time{t.Lapses, t.Lapses.Add(t.margin())} {
+		if left := limit.Sub(now); left > time.Second {
+			t.Due = now.Add(left / 2)
+			return true
+		}
+	}
+	t.Restart(now)
+	return true
 }
+
+func (t *Timer) interval() time.Duration { return time.Duration(t.Seconds) * time.Second }
+func (t *Timer) margin() time.Duration   { return min(txn.Timeout, t.interval()/3) }
 
 // Restart begins the interval anew.
 func (t *Timer) Restart(now time.Time) {
-	interval := time.Duration(t.Seconds) * time.Second
+	interval := t.interval()
 	if interval == 0 {
 		return
 	}
-	t.Lapses = now.Add(interval - min(txn.Timeout, interval/3))
+	t.Lapses = now.Add(interval - t.margin())
 	if t.Due = t.Lapses; t.Ours {
 		t.Due = now.Add(interval / 2)
 	}

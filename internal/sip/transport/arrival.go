@@ -77,11 +77,14 @@ func (a *arrival) resume(c *stream) obstacle {
 	}
 	c.begin(conn)
 	c.marker.resume(a.Urge)
+	c.proven.Store(true)
+	c.watch.probe(false) // An heir cannot know how long the connection had been quiet.
 	if a.Urge&inCall != 0 {
 		t.quota.called(c)
 	}
 	if a.adopted {
-		watchForGap(c, 1)
+		// The peer may have been backing off since the mark, as it does through an outage.
+		time.AfterFunc(min(time.Since(a.since), longestBackOff), func() { watchForGap(c, 1) })
 	}
 	unsent := a.TCP.Unsent()
 	t.group.Go(func() {
@@ -98,6 +101,8 @@ func (a *arrival) resume(c *stream) obstacle {
 func watchForGap(c *stream, check int) {
 	time.AfterFunc(gapCheckEvery, func() {
 		switch misses := c.wire.missesBytes(); {
+		case c.watch.running() && c.site.t.excusesPeers():
+			watchForGap(c, check)
 		case misses && check > 1:
 			notAdopted.WithLabelValues(string(missedBytes)).Inc()
 			c.site.t.cfg.Log.Warn("resetting an adopted connection", "remote", c.flow.Remote, "reason", missedBytes)

@@ -34,9 +34,6 @@ const (
 	heardLimit     = 1 << 17
 )
 
-// tcpKeepAlive keeps a NAT's mapping open, and finds a vanished phone within a minute.
-var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Interval: 5 * time.Second, Count: 6}
-
 // site is one held address: its UDP socket, its listeners and its connections.
 type site struct {
 	unbound sync.Map // The error of each sip.Transport whose listener is still being tried.

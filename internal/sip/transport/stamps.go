@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -65,9 +64,10 @@ type pauses struct {
 	awake, from, to clock.Boot
 }
 
-func (p *pauses) watch(ctx context.Context) {
-	for p.last(clock.BootNow()); clock.Pause(ctx, wakeEvery); {
-		p.last(clock.BootNow())
+func (t *Transport) watchClock() {
+	for running := true; running; running = clock.Pause(t.ctx, wakeEvery) {
+		t.pauses.last(clock.BootNow())
+		t.lastOutage()
 	}
 }
 

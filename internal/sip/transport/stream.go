@@ -24,10 +24,13 @@ type stream struct {
 	stored  atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
 	kept    atomic.Bool // It belongs to a phone or a carrier.
 	hasLeft atomic.Bool // It goes on at the next holder.
+	proven  atomic.Bool // A message has come on it, or it came from another holder.
+	flooded atomic.Bool // Its queue has overflowed.
 
 	reader reader
 	writer writer
 	marker marker
+	watch  watch
 
 	// Under quota's lock:
 	place    *list.Element // Nil unless it counts.
@@ -43,6 +46,7 @@ type stream struct {
 func newStream(s *site, flow sip.Flow) *stream {
 	c := &stream{site: s, flow: flow}
 	c.reader, c.writer, c.marker = reader{stream: c, done: make(chan struct{})}, writer{stream: c}, marker{stream: c}
+	c.watch.stream = c
 	return c
 }
 
@@ -120,7 +124,9 @@ func (c *stream) serve(conn net.Conn) {
 // begin makes the stream ready to be read, written and moved.
 func (c *stream) begin(conn net.Conn) {
 	c.mu.Lock()
-	c.conn = conn
+	if c.conn = conn; !c.closed {
+		c.watch.begin(c.wire)
+	}
 	c.mu.Unlock()
 	c.marker.begin()
 }
@@ -159,22 +165,35 @@ func (c *stream) close() {
 	if again {
 		return
 	}
-	unsent := c.writer.close()
+	lost, unsent := c.watch.end(), c.writer.close()
 	// At the end of a floating address's tenure, its heir adopts the connection or resets it at its own pace.
 	inherited := c.site.ctx.Err() != nil && c.site.t.cfg.Floating
 	marked := c.marker.close(inherited)
 	if wire != nil {
 		wire.abort(inherited && (marked || c.stored.Load() && !c.writer.registering.Load() && len(unsent) == 0))
 	}
-	for _, packet := range unsent {
-		c.fail(packet)
+	c.fail(append(lost, unsent...))
+}
+
+// fail disposes of packets that the peer of a closed stream may lack. If the connection had worked, the fault is
+// likely its own and not the host's, so those that say whom to dial go by a new one.
+func (c *stream) fail(packets []sip.Packet) {
+	for _, packet := range packets {
+		switch {
+		case c.site.ctx.Err() != nil || isPong(packet.Data):
+		case packet.Dial != "" && c.hadWorked():
+			c.site.t.Send(packet)
+		default:
+			c.site.t.failed(packet)
+		}
 	}
 }
 
-func (c *stream) fail(packet sip.Packet) {
-	if c.site.ctx.Err() == nil && !isPong(packet.Data) {
-		c.site.t.failed(packet)
-	}
+// hadWorked is false for a connection that ended at once, so that a packet which ends each one is not sent for ever.
+func (c *stream) hadWorked() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.proven.Load() && !c.flooded.Load() && time.Since(c.wire.since) > watchEvery
 }
 
 func (c *stream) sequence() sip.Sequence {

@@ -79,7 +79,7 @@ type Config struct {
 	Gate           gate.Gate
 	// OnMessage gets each message with the time of its arrival at the machine.
 	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
-	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was written.
+	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was acknowledged.
 	OnFlowFailed func(sip.Packet)
 	Log          *slog.Logger
 }
@@ -96,7 +96,7 @@ type Transport struct {
 	outbox *outbox
 
 	registering, connecting *crowd
-	pauses                  pauses
+	pauses, outages         pauses
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site
@@ -121,7 +121,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 	t.group.Go(func() { t.registering.Run(t.ctx) })
 	t.group.Go(func() { t.connecting.Run(t.ctx) })
 	t.group.Go(func() { t.outbox.run(t.ctx) })
-	t.group.Go(func() { t.pauses.watch(t.ctx) })
+	t.group.Go(t.watchClock)
 	t.group.Go(func() {
 		defer tcprepair.Prepare()()
 		for clock.Pause(t.ctx, time.Second) {
@@ -259,8 +259,14 @@ func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) {
 	}
 }
 
-// Forget withdraws Reset, once the phone is back or its binding has ended.
-func (t *Transport) Forget(flow sip.Flow) { t.resets.remove(flow) }
+// Forget withdraws Reset, once the phone is back or its binding has ended. If the flow still has a connection, that
+// must show that it works, or the phone's calls would go on using it.
+func (t *Transport) Forget(flow sip.Flow) {
+	t.resets.remove(flow)
+	if c := t.streamOf(flow); c != nil {
+		c.watch.probe(true)
+	}
+}
 
 // Awaited reports whether a call is waiting for the phone of a connection that is gone.
 func (t *Transport) Awaited(flow sip.Flow) bool { return t.resets.hurried(flow) }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -57,6 +58,9 @@ func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
+	_ = rawconn.Control(raw, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelLimit.Milliseconds()))
+	})
 	return w
 }
 
@@ -160,10 +164,16 @@ func (w *wire) Read(p []byte) (int, error) {
 			w.hush.acknowledge(int(fd))
 		}
 	}
-	err := w.raw.Read(func(fd uintptr) bool {
+	try := func(fd uintptr) bool {
 		receive(fd)
 		return !errors.Is(inner, unix.EAGAIN)
-	})
+	}
+	err := w.raw.Read(try)
+	for !w.frozen.Load() && w.excused(err) {
+		if _ = w.SetReadDeadline(time.Now().Add(watchEvery)); !w.frozen.Load() { // That may have undone freeze's deadline.
+			err = w.raw.Read(try)
+		}
+	}
 	if err != nil && w.frozen.Load() {
 		err = w.raw.Control(receive)
 	}
@@ -180,6 +190,13 @@ func (w *wire) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// excused reports whether err is a time limit that an outage has used up. A stranger's limits always hold, so that
+// strangers do not pile up meanwhile.
+func (w *wire) excused(err error) bool {
+	c := w.stream
+	return errors.Is(err, os.ErrDeadlineExceeded) && c.kept.Load() && c.watch.running() && c.site.ctx.Err() == nil && c.site.t.excusesPeers()
+}
+
 // Write is for crypto/tls, whose bytes need no mark.
 func (w *wire) Write(p []byte) (int, error) {
 	w.stage(p)
@@ -187,11 +204,11 @@ func (w *wire) Write(p []byte) (int, error) {
 }
 
 // send writes what has been staged. It asks the gate before each system call, since a write to a slow peer may
-// take several. Nobody repeats a message on a connection, so it waits out a short suspension. A gate that opens
+// take several. Nobody repeats a message on a connection, so it waits out a suspension. A gate that opens
 // again means that nothing was taken over; after a fence it never does.
 func (w *wire) send(p []byte) (int, error) {
 	site := w.stream.site
-	done, giveUp := 0, time.Now().Add(writeTimeout)
+	done := 0
 	w.unanswered.Store(false)
 	for done < len(p) {
 		var inner error
@@ -209,7 +226,11 @@ func (w *wire) send(p []byte) (int, error) {
 			}
 			return !errors.Is(inner, unix.EAGAIN)
 		})
-		if err == nil && errors.Is(inner, errGateClosed) && time.Now().Before(giveUp) && clock.Pause(site.ctx, gatePoll) {
+		if err == nil && errors.Is(inner, errGateClosed) && clock.Pause(site.ctx, gatePoll) {
+			continue
+		}
+		if w.excused(err) {
+			_ = w.SetWriteDeadline(time.Now().Add(writeTimeout))
 			continue
 		}
 		if err = errors.Join(err, inner); err != nil {

@@ -79,6 +79,7 @@ func (w *writer) enqueue(packet sip.Packet) bool {
 	w.mu.Unlock()
 	switch {
 	case !taken && phase != finishing:
+		c.flooded.Store(phase != writerClosed)
 		c.close()
 	case phase == waitingForSocket:
 		c.site.arrivals.hurry(c)
@@ -120,11 +121,9 @@ func (w *writer) start() {
 
 func (w *writer) run() {
 	for packets := w.take(); len(packets) > 0; packets = w.take() {
-		if err := w.write(packets); err != nil {
-			for _, packet := range packets {
-				w.stream.fail(packet)
-			}
+		if err := w.write(packets); err != nil || !w.stream.watch.wrote(packets) {
 			w.stream.close()
+			w.stream.fail(packets)
 		}
 	}
 }

@@ -1,0 +1,181 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"stayline/internal/base/rawconn"
+	"stayline/internal/sip"
+)
+
+const (
+	watchEvery = time.Second
+	// A peer may leave bytes or a probe unacknowledged for stallLimit if there is another way to it. Otherwise a reset
+	// gains nothing and some phones take minutes to return, so it has lastWayLimit, which is within a transaction's time.
+	stallLimit, lastWayLimit = 10 * time.Second, 30 * time.Second
+	// silenceLimit is for an idle connection, whose peer has by then missed six keep-alives.
+	silenceLimit = 55 * time.Second
+	// kernelLimit keeps the kernel from giving a connection up, since it holds against the peer what the gate has dropped.
+	kernelLimit = 24 * time.Hour
+)
+
+var (
+	// tcpKeepAlive keeps a NAT's mapping open.
+	tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Interval: 5 * time.Second}
+	tcpProbing   = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
+)
+
+// watch closes a stream whose peer has stopped acknowledging, as when a firewall has forgotten the connection.
+// It knows which packets the peer may lack.
+type watch struct {
+	stream *stream
+
+	mu    sync.Mutex
+	wire  *wire // Nil before begin and after end.
+	timer *time.Timer
+	// owedSince is since when the peer has owed an ACK and made no progress; zero if it owes none.
+	owedSince    time.Time
+	acknowledged uint32
+	flights      []flight
+	// While probing, the kernel asks the peer every second, until it has received more than so many segments.
+	probing  bool
+	segments uint32
+	// replaced says that its phone has registered on another flow, and dialable that we may connect to its peer.
+	replaced, dialable bool
+}
+
+// flight is a write that the peer may not have, and the count of bytes written at its end.
+type flight struct {
+	packets []sip.Packet
+	end     uint32
+}
+
+func (w *watch) begin(socket *wire) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.wire, w.dialable, w.timer = socket, w.stream.dialled, time.AfterFunc(silenceLimit, w.check)
+}
+
+func (w *watch) running() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.wire != nil
+}
+
+// wrote reports false if the stream has closed meanwhile, so that the packets are still the caller's.
+func (w *watch) wrote(packets []sip.Packet) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire == nil {
+		return false
+	}
+	w.flights, w.dialable = append(w.flights, flight{packets, w.wire.written.Load()}), w.dialable || packets[0].Dial != ""
+	w.expect()
+	return true
+}
+
+// probe has the peer show at once that it is there, which also renews a NAT's mapping.
+func (w *watch) probe(replaced bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire == nil {
+		return
+	}
+	w.probing, w.segments, w.replaced = true, w.info().Segs_in, w.replaced || replaced
+	_ = w.wire.SetKeepAliveConfig(tcpProbing)
+	w.expect()
+}
+
+func (w *watch) expect() {
+	if w.owedSince.IsZero() {
+		w.owedSince = time.Now()
+		w.timer.Reset(watchEvery)
+	}
+}
+
+func (w *watch) check() {
+	if w.dead() {
+		w.stream.site.t.cfg.Log.Info("resetting a connection whose peer acknowledges nothing", "remote", w.stream.flow.Remote)
+		w.stream.close()
+	}
+}
+
+// dead sets the time of the next check, unless it reports true.
+func (w *watch) dead() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire == nil || w.wire.frozen.Load() {
+		return false
+	}
+	info, before, owes := w.info(), w.acknowledged, w.trim()
+	if w.probing && info.Segs_in != w.segments {
+		w.probing, w.replaced = false, false
+		_ = w.wire.SetKeepAliveConfig(tcpKeepAlive)
+	}
+	left := silenceLimit - time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond
+	next := max(left, watchEvery)
+	if owes || w.probing {
+		if w.owedSince.IsZero() || w.acknowledged != before {
+			w.owedSince = time.Now()
+		}
+		left, next = w.limit()-time.Since(w.owedSince), watchEvery
+	} else {
+		w.owedSince = time.Time{}
+	}
+	if left <= 0 && !w.stream.site.t.excusesPeers() {
+		return true
+	}
+	w.timer.Reset(next)
+	return false
+}
+
+func (w *watch) limit() time.Duration {
+	if w.replaced || w.dialable {
+		return stallLimit
+	}
+	return lastWayLimit
+}
+
+func (w *watch) info() (info unix.TCPInfo) {
+	_ = rawconn.Control(w.wire.raw, func(fd int) error {
+		read, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil {
+			info = *read
+		}
+		return err
+	})
+	return info
+}
+
+// trim drops the flights that the peer has, and reports whether it lacks any byte.
+func (w *watch) trim() (owes bool) {
+	written, waiting := w.wire.written.Load(), 0
+	_ = rawconn.Control(w.wire.raw, func(fd int) (err error) {
+		waiting, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		return err
+	})
+	w.acknowledged = written - uint32(waiting)
+	for len(w.flights) > 0 && int32(w.flights[0].end-w.acknowledged) <= 0 {
+		w.flights[0], w.flights = flight{}, w.flights[1:]
+	}
+	return waiting > 0
+}
+
+// end is called before the socket closes. It returns the packets that the peer has not acknowledged.
+func (w *watch) end() (lost []sip.Packet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire == nil {
+		return nil
+	}
+	w.timer.Stop()
+	w.trim()
+	for _, f := range w.flights {
+		lost = append(lost, f.packets...)
+	}
+	w.wire, w.flights = nil, nil
+	return lost
+}

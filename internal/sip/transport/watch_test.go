@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stayline/internal/base/nettest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+)
+
+func everything(segment) bool { return true }
+
+func TestAConnectionOutlivesALongOutage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, someIP(), Config{})
+	writtenTo, halfRead := r.dial("tcp"), r.dial("tcp")
+	ok := r.greet(writtenTo)
+	r.Sequence(ok.Flow)
+	r.Sequence(r.greet(halfRead).Flow)
+	request := halfRead.Register()
+	r.shut.Store(true)
+	r.Send(ok)
+	halfRead.send(request[:50])
+	time.Sleep(writeTimeout + 2*time.Second)
+	r.shut.Store(false)
+	writtenTo.wantStatus(200)
+	time.Sleep(2 * time.Second) // The phone has backed off.
+	halfRead.send(request[50:])
+	await(t, r.arrivals)
+}
+
+func TestAnInheritedConnectionIsProbedUntilItsPhoneAnswers(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	eventually(t, "the mark has nothing to send again", func() (empty bool) {
+		p.send([]byte("\r"))
+		time.Sleep(lull)
+		r.backup.locked(func() { empty = len(r.backup.latest[p.port].TCP.Unacknowledged) == 0 })
+		return empty
+	})
+	left := r.crash()
+	var probes atomic.Int32
+	began := time.Now()
+	r.path.lose(p.port, func(s segment) bool { return s.toPhone && probes.Add(1) < 5 })
+	r.takeOver(left, func() {})
+	eventually(t, "the phone has had a probe", func() bool { return probes.Load() >= 5 })
+	if took := time.Since(began); took > 15*time.Second {
+		t.Errorf("five probes took %v", took)
+	}
+}
+
+func TestAPhonesForgottenConnectionFailsOnceItHasAnother(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	moved, alive, away := r.newPhone("moved", nil), r.newPhone("alive", nil), r.newPhone("away", nil)
+	for _, p := range []*crashPhone{away, moved} {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+	}
+	r.Forget(alive.flow)
+	r.Forget(moved.flow)
+	if failed := await(t, r.failures); failed.Flow != moved.flow || r.Connected(moved.flow) {
+		t.Fatalf("a packet failed on %v", failed.Flow)
+	}
+	if time.Sleep(2 * time.Second); !r.Connected(alive.flow) || !r.Connected(away.flow) {
+		t.Error("a connection was closed that works, or is the only way to its phone")
+	}
+}
+
+func TestACarriersForgottenConnectionIsMadeAgain(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{Port: carrierPort})
+	nettest.Must(t, err)
+	defer listener.Close()
+	nettest.Must(t, listener.SetDeadline(time.Now().Add(patience)))
+	flow := sip.Flow{Transport: sip.TCP, Local: netip.AddrPortFrom(nearEnd, sipPort), Remote: netip.AddrPortFrom(farEnd, carrierPort)}
+	request := sip.Packet{Flow: flow, Data: (&siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}).Register(), Dial: "carrier.test"}
+	accept := func() *client {
+		conn, err := listener.Accept()
+		nettest.Must(t, err)
+		carrier := newClient(t, conn)
+		_, err = carrier.next(patience)
+		nettest.Must(t, err)
+		return carrier
+	}
+	r.Send(request)
+	r.greet(accept())
+	var written atomic.Pointer[uint32]
+	r.path.lose(carrierPort, func(s segment) bool { // The next message's bytes never pass on this connection.
+		if s.toPhone && len(s.data) > 0 {
+			written.CompareAndSwap(nil, &s.offset)
+		}
+		return s.toPhone && written.Load() != nil && s.offset == *written.Load()
+	})
+	r.Send(request)
+	accept()
+}

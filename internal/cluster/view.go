@@ -112,6 +112,20 @@ type Members struct {
 	List    []Member `cbor:"2,keyasint"`
 }
 
+// Renamed returns the name under which a member's endpoint is listed, if that is another and its own is not listed.
+// Two names at one endpoint would count as two grantors, of which one never answers.
+func (m Members) Renamed(member Member) (listed ident.NodeName, renamed bool) {
+	for _, other := range m.List {
+		if other.Name == member.Name {
+			return "", false
+		}
+		if other.Endpoint == member.Endpoint {
+			listed = other.Name
+		}
+	}
+	return listed, listed != ""
+}
+
 // InstalledKey holds the newest Members.Version (a codec uint64) that a grantor has installed.
 func InstalledKey(name ident.NodeName) string { return "installed/" + string(name) }
 

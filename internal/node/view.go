@@ -18,6 +18,10 @@ func (n *node) mirror(ctx context.Context) error {
 			fail(fmt.Errorf("the cluster's state is unreadable: %w", err))
 			return
 		}
+		if listed, renamed := view.Members.Renamed(cluster.Member{Name: n.cfg.Name, Endpoint: n.cfg.Endpoint}); renamed && n.cfg.Member {
+			fail(fmt.Errorf("name: the member at %v is called %s, not %s; write that name again, or first run `stayline members remove %[2]s`", n.cfg.Endpoint, listed, n.cfg.Name))
+			return
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.noteAilments(ctx, view)

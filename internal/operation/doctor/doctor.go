@@ -115,6 +115,10 @@ func (e *exam) cluster() {
 		if node.Member {
 			members++
 		}
+		if node.Member && e.node.Member && node.Name != e.node.Name && node.Admin == e.node.Endpoint.For(ident.Admin).String() {
+			e.note(Failure, check, "the member at %v is called %s, not %s; write that name again, or first run `stayline members remove %[2]s`", e.node.Endpoint, node.Name, e.node.Name)
+			return
+		}
 		if node.Self != nil && node.Self.Waiting != "" {
 			notVoting = append(notVoting, fmt.Sprintf("%s does not vote: %s", node.Name, node.Self.Waiting))
 		}

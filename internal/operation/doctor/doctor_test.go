@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/ident"
 	"stayline/internal/operation/admin/api"
 )
 
@@ -27,6 +28,11 @@ func TestFindings(t *testing.T) {
 		"failure: the running node has none":           func(e *exam) { e.status.Nodes = []api.Node{up(true)}; e.kernelGate(false) },
 		"warning: not checked":                         func(e *exam) { e.kernelGate(false) },
 		"failure: the store has no majority":           func(e *exam) { e.status.Nodes = []api.Node{up(true)}; e.cluster() },
+		"is called old, not s1": func(e *exam) {
+			e.node.Member, e.node.Endpoint = true, ident.Endpoint{AddrPort: netip.MustParseAddrPort("192.0.2.1:7400")}
+			e.status.Nodes = []api.Node{{Name: "old", Member: true, Admin: e.node.Endpoint.For(ident.Admin).String()}}
+			e.cluster()
+		},
 		"warning: with 1 members": func(e *exam) {
 			e.status = api.Status{Majority: true, Nodes: []api.Node{up(true), up(false)}}
 			e.cluster()

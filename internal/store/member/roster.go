@@ -100,6 +100,9 @@ func (m *rootLog) reconcileOnce(ctx context.Context, r *raftServer, lastHeard le
 		case s.Learner:
 			waits = append(waits, m.tendLearner(ctx, r, s, name != "", lastHeard))
 		case !current.lists(name) && current.installed && name != "":
+			if _, renamed := current.Renamed(s.Member); renamed { // Its node stops, and says why.
+				continue
+			}
 			m.log.Info("adding a member of the store", "member", name)
 			return current.replace(ctx, client, append(current.List, s.Member))
 		}

@@ -23,6 +23,7 @@ func (s *Server) SetView(view *cluster.View) {
 	s.reach.NoteView()
 	s.reconcile()
 	s.owner.Repair(before)
+	s.edge.HandOnRefusals(before)
 }
 
 // Screen sees each request other than REGISTER before the loop does, on any goroutine. What it does not take is for Receive.
@@ -47,6 +48,8 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.router.Forwarded(*message.ToOwner)
 	case message.Unreached != nil:
 		s.owner.Unreached(from, *message.Unreached)
+	case message.Refusals != nil:
+		s.admission.Inherit(message.Refusals.Calls, s.env.Now())
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
 	case message.Shipment != nil:

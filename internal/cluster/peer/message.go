@@ -27,6 +27,12 @@ type Message struct {
 	Lamps    *lamps.Message `cbor:"15,keyasint,omitempty"`
 	// Unreached is a time in which the sender reached no end, and which is now over.
 	Unreached *call.Outage `cbor:"16,keyasint,omitempty"`
+	Refusals  *Refusals    `cbor:"17,keyasint,omitempty"`
+}
+
+// Refusals are calls that the sender has lately refused. It has handed an address to the receiver.
+type Refusals struct {
+	Calls []ident.CallID `cbor:"1,keyasint"`
 }
 
 // ToHolder is an owner's order to the holder of a service address. It has one of Send, Install, Remove,

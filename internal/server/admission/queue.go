@@ -14,6 +14,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/sip/recent"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -52,6 +53,11 @@ type memo struct {
 	unansweredSince int64 // When an admitted call arrived, in Unix nanoseconds; 0 once it has had a response.
 }
 
+type refusal struct {
+	id ident.CallID
+	at time.Time
+}
+
 // Call is an authenticated new call. Exactly one of its functions is called. They must not block or use the Queue.
 type Call struct {
 	ID            ident.CallID
@@ -68,6 +74,8 @@ type Queue struct {
 	window  window
 	tenants tenants
 	paused  bool
+	// refusals are the latest, oldest first, for the next holder of an address.
+	refusals []refusal
 
 	tickedAt   time.Time
 	overloaded bool
@@ -148,7 +156,7 @@ func (q *Queue) Responded(id ident.CallID, refusal bool, now time.Time) (was Fat
 		switch was = m.fate; {
 		case m.unansweredSince == 0:
 		case refusal:
-			q.memos.Put(id, memo{fate: Refused})
+			q.noteRefused(id, now)
 		default:
 			q.memos.Put(id, memo{fate: Admitted})
 		}
@@ -220,7 +228,35 @@ func (q *Queue) expire(now time.Time) {
 }
 
 func (q *Queue) refuse(call Call, now time.Time) {
-	q.memos.Put(call.ID, memo{fate: Refused})
+	q.noteRefused(call.ID, now)
 	q.refusedAt = now
 	call.Refuse()
+}
+
+func (q *Queue) noteRefused(id ident.CallID, now time.Time) {
+	q.memos.Put(id, memo{fate: Refused})
+	q.refusals = append(q.refusals[max(0, len(q.refusals)-remembered+1):], refusal{id, now})
+}
+
+// Refusals lists the calls that were refused so lately that copies of their INVITEs may still come.
+func (q *Queue) Refusals(now time.Time) (ids []ident.CallID) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, r := range q.refusals {
+		if now.Sub(r.at) < txn.Timeout {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}
+
+// Inherit takes the Refusals of an address's last holder. A call that is known here keeps its fate.
+func (q *Queue) Inherit(ids []ident.CallID, now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, id := range ids {
+		if m, _ := q.memos.Get(id); m.fate == Unknown {
+			q.noteRefused(id, now)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -8,6 +9,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/admission"
 	"stayline/internal/sip/auth"
@@ -18,7 +20,7 @@ import (
 // A new call is decided once. The store admits it only once, but a refusal is not stored, and so has rules of its own:
 //
 //   - One server at a time decides. Every copy and replay of the INVITE goes where the first went, while that server lives.
-//   - That server remembers its refusal.
+//   - That server remembers its refusal. So does the holder of the caller's address, which hands that on with the address.
 //   - Any other refuses only once admission.Patience is over, after which nobody is rung, and if the store has no such call.
 //   - All responses leave through the holder of the caller's address. It drops a refusal that follows an admission, and
 //     has a call ended whose admission follows a refusal. That is for a copy that came to a new holder.
@@ -30,6 +32,8 @@ const (
 	maxPassed = 2
 	// maxFollowed ends the way of a copy between two holders, each of which has left the call to the other.
 	maxFollowed = 4
+	// maxRefusals fit in one message between servers.
+	maxRefusals = 4096
 )
 
 // start places a call where its ends are. A carrier's call goes to the server of the phone that it rings, so that a
@@ -134,5 +138,21 @@ func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency boo
 		e.Owner.Refuse(invite.Call, invite.SIP)
 	default:
 		e.Owner.Start(invite.Call, request, invite.SIP, emergency)
+	}
+}
+
+// HandOnRefusals tells each server that has been given one of this server's addresses since the earlier view.
+func (e *Edge) HandOnRefusals(before *cluster.View) {
+	var heirs []ident.Incarnation
+	for ip, was := range before.Addresses {
+		if heir := e.View.Addresses[ip].Holder; was.Holder == e.Self && heir != e.Self && e.View.Live(heir) {
+			heirs = append(heirs, heir)
+		}
+	}
+	slices.Sort(heirs)
+	for _, heir := range slices.Compact(heirs) {
+		for ids := range slices.Chunk(e.Queue.Refusals(e.Now()), maxRefusals) {
+			e.SendPeer(heir, peer.Message{Refusals: &peer.Refusals{Calls: ids}})
+		}
 	}
 }

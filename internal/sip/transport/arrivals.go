@@ -30,12 +30,17 @@ type arrivals struct {
 	// none does. It is nil afterwards.
 	awaited map[*stream]string
 	// seen keeps a connection from going on twice, from its parcel and from its mark.
-	seen    map[sip.Flow]bool
+	seen    map[identity]bool
 	waiting map[*stream]*arrival
 	// Streams take their turns in these orders, hurried ones first. Either may list some that have had theirs.
 	hurried, rest []*stream
 	running       bool
 	tally         tally
+}
+
+type identity struct {
+	flow sip.Flow
+	name string
 }
 
 // tally is for the log.
@@ -47,7 +52,7 @@ type tally struct {
 }
 
 func newArrivals(s *site, inherits bool) *arrivals {
-	r := &arrivals{site: s, settled: make(chan struct{}), seen: map[sip.Flow]bool{}, waiting: map[*stream]*arrival{}}
+	r := &arrivals{site: s, settled: make(chan struct{}), seen: map[identity]bool{}, waiting: map[*stream]*arrival{}}
 	if r.tally.reset = map[obstacle]int{}; inherits {
 		r.awaited = map[*stream]string{}
 	} else {
@@ -111,7 +116,7 @@ func (r *arrivals) undecided() bool {
 func (r *arrivals) missed(flow sip.Flow) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.tally.unbacked && !r.seen[flow] && time.Since(r.site.opened) < bindingsTime {
+	if r.tally.unbacked && !r.seen[identity{flow: flow}] && time.Since(r.site.opened) < bindingsTime {
 		notAdopted.WithLabelValues(string(noBackup)).Inc()
 	}
 }
@@ -129,23 +134,29 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 	defer s.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c := s.streams[a.Flow.Ports()]
+	id, c := identity{a.Flow, a.Name}, s.streams.named(a.Flow, a.Name)
+	if unnamed := s.streams.named(a.Flow, ""); c == nil && unnamed != nil && unnamed.flow == a.Flow {
+		if _, awaited := r.awaited[unnamed]; awaited { // A response waits on it, which names no host.
+			c = unnamed
+		}
+	}
 	_, awaited := r.awaited[c]
 	current := a.Epoch+1 == s.epoch || a.adopted && a.Epoch < s.epoch
-	if !current || r.seen[a.Flow] || c != nil && !awaited || s.packed || s.ctx.Err() != nil {
+	if !current || r.seen[id] || c != nil && !awaited || s.packed || s.ctx.Err() != nil {
 		a.discard()
 		return nil
 	}
-	if r.seen[a.Flow] = true; a.Obstacle != "" {
+	if r.seen[id] = true; a.Obstacle != "" {
 		r.count(a, a.Obstacle)
 		return nil
 	}
 	delete(r.awaited, c)
 	if awaited && c.flow == a.Flow {
-		r.hurried = append(r.hurried, c)
+		c.name, r.hurried = a.Name, append(r.hurried, c)
 	} else {
-		replaced, c = c, newStream(s, a.Flow)
-		s.streams[a.Flow.Ports()], r.rest = c, append(r.rest, c)
+		c = newStream(s, a.Flow)
+		c.name, r.rest = a.Name, append(r.rest, c)
+		replaced = s.streams.put(c)
 	}
 	c.stored.Store(a.Stored)
 	if a.Kept {

@@ -3,6 +3,7 @@ package transport
 import (
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 // It is well below the 40 ms for which the kernel delays an ACK.
 const answerTime = 5 * time.Millisecond
 
+// maxAsked is more requests than wait for their final responses on one connection.
+const maxAsked = 256
+
 // marker keeps a stream's state as one consistent parcel, and has the backup confirm it. The peer is sent nothing,
 // and no bare ACK covers anything, that a confirmed mark lacks. So an heir needs no word from the peer to go on,
 // and no record number can protect two texts.
@@ -29,6 +33,9 @@ type marker struct {
 	secure    *tlsrecord.State // Its Out is the writer's.
 	unread    []byte
 	unhandled unhandled
+
+	// asked has the last requests on a stream that has a name, without their text.
+	asked []delivery
 
 	urge urgency
 	// id is 0 until the first mark, which a stranger never gets.
@@ -62,7 +69,9 @@ func (m *marker) received(unread []byte) {
 func (m *marker) delivering(message sipgo.Message, data, unread []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.unhandled.add(message, data)
+	if d := m.unhandled.add(message, data); m.stream.name != "" && d.cseq != nil {
+		m.asked = append(m.asked[max(0, len(m.asked)+1-maxAsked):], delivery{callID: d.callID, cseq: d.cseq})
+	}
 	m.stale = true
 	m.note(unread)
 }
@@ -122,6 +131,13 @@ func (m *marker) sending(packets []sip.Packet, data []byte) error {
 	return wait()
 }
 
+// brought reports whether data responds to a recent request that came on the stream.
+func (m *marker) brought(data []byte) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.asked, func(d delivery) bool { return d.answeredBy(data) })
+}
+
 // resume makes the first mark of a connection that has come from another holder. Nothing need wait for it,
 // since the backup has no older one.
 func (m *marker) resume(urge urgency) {
@@ -177,7 +193,7 @@ func (m *marker) parcel() parcel {
 	c := m.stream
 	return parcel{
 		Flow: c.flow, Epoch: c.site.epoch, TLS: m.secure, Unhandled: m.unhandled.list(), Unread: m.unread,
-		Stored: c.stored.Load(), Kept: c.kept.Load(), Urge: m.urge,
+		Stored: c.stored.Load(), Kept: c.kept.Load(), Urge: m.urge, Name: c.name,
 	}
 }
 

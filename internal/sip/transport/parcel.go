@@ -32,6 +32,8 @@ type parcel struct {
 	Urge   urgency `cbor:"9,keyasint,omitempty"`
 	// Obstacle says why the connection cannot go on. The parcel then has only Flow and Epoch.
 	Obstacle obstacle `cbor:"10,keyasint,omitempty"`
+	// Name is the stream's. One that the last release dialled has none, and so carries no request of ours.
+	Name string `cbor:"11,keyasint,omitempty"`
 }
 
 // obstacle is why a connection is reset rather than adopted. Its values label a metric.

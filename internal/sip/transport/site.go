@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -53,8 +52,8 @@ type site struct {
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
-	packed    bool                                   // It takes no new connection.
-	streams   map[sip.Flow]*stream                   // By Flow.Ports.
+	packed    bool // It takes no new connection.
+	streams   streams
 	heard     *recent.Map[netip.AddrPort, time.Time] // The last datagram from each source.
 }
 
@@ -63,7 +62,7 @@ func openSite(t *Transport, address cluster.Address, unpacked []*arrival) (*site
 	ip := address.IP
 	s := &site{
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, since: clock.Now(), opened: time.Now(),
-		streams: map[sip.Flow]*stream{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
+		streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
 	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
 	if err != nil {
@@ -124,7 +123,7 @@ func (s *site) close() {
 	_ = s.udp.Close()
 	s.t.group.Go(func() {
 		s.mu.Lock()
-		streams := slices.Collect(maps.Values(s.streams))
+		streams := s.streams.all()
 		s.mu.Unlock()
 		for _, c := range streams {
 			if !c.hasLeft.Load() { // Its reset must leave while the address is still here.
@@ -153,7 +152,7 @@ func (s *site) stopAccepting() []*stream {
 	for _, listener := range s.listeners {
 		_ = rawconn.Control(listener, tcprepair.Deafen)
 	}
-	return slices.Collect(maps.Values(s.streams))
+	return s.streams.all()
 }
 
 // open reports whether the site may send now.
@@ -275,8 +274,7 @@ func (s *site) accept(listener *net.TCPListener, transport sip.Transport, local 
 // add puts a stream in the place of any other between its ports, and reports whether the site still takes any.
 func (s *site) add(c *stream) bool {
 	s.mu.Lock()
-	replaced, packed := s.streams[c.flow.Ports()], s.packed
-	s.streams[c.flow.Ports()] = c
+	replaced, packed := s.streams.put(c), s.packed
 	s.mu.Unlock()
 	if replaced != nil {
 		replaced.close()
@@ -288,10 +286,7 @@ func (s *site) add(c *stream) bool {
 func (s *site) stream(flow sip.Flow) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.streams[flow.Ports()]; c != nil && c.flow == flow {
-		return c
-	}
-	return nil
+	return s.streams.of(flow)
 }
 
 // streamFor returns the packet's connection, which may be one whose mark is still to come, or a new one if the
@@ -299,14 +294,15 @@ func (s *site) stream(flow sip.Flow) *stream {
 func (s *site) streamFor(packet sip.Packet) *stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.streams[packet.Flow.Ports()]
-	if c != nil && c.flow != packet.Flow && packet.Dial == "" {
+	c := s.streams.carrying(packet)
+	if c == nil && packet.Dial == "" && s.streams.named(packet.Flow, "") != nil {
 		return nil
 	}
 	if c != nil || s.ctx.Err() != nil || s.packed {
 		return c
 	}
 	c = newStream(s, packet.Flow)
+	c.name = nameFor(packet)
 	switch {
 	case s.arrivals.await(c, packet.Dial):
 	case packet.Dial != "":
@@ -314,7 +310,7 @@ func (s *site) streamFor(packet sip.Packet) *stream {
 	default:
 		return nil
 	}
-	s.streams[c.flow.Ports()] = c
+	s.streams.put(c)
 	return c
 }
 
@@ -333,7 +329,5 @@ func (s *site) connects(flow sip.Flow) bool {
 func (s *site) forget(c *stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.streams[c.flow.Ports()] == c {
-		delete(s.streams, c.flow.Ports())
-	}
+	s.streams.remove(c)
 }

@@ -21,6 +21,7 @@ type stream struct {
 	site    *site
 	flow    sip.Flow
 	dialled bool
+	name    string      // For which its peer's certificate is checked; empty unless we dial it with TLS. It changes only under the site's lock.
 	stored  atomic.Bool // Its sequence numbers are in a binding, so an heir can reset it.
 	kept    atomic.Bool // It belongs to a phone or a carrier.
 	hasLeft atomic.Bool // It goes on at the next holder.

@@ -39,7 +39,7 @@ type repeated struct {
 	Life time.Duration `cbor:"2,keyasint"`
 }
 
-func (u *unhandled) add(message sipgo.Message, data []byte) {
+func (u *unhandled) add(message sipgo.Message, data []byte) delivery {
 	d := delivery{data: data, at: time.Now()}
 	if request, is := message.(*sipgo.Request); is && !request.IsAck() {
 		d.callID = []byte(": " + request.CallID().Value() + "\r\n")
@@ -54,15 +54,16 @@ func (u *unhandled) add(message sipgo.Message, data []byte) {
 			break
 		}
 	}
+	return d
+}
+
+func (d delivery) answeredBy(data []byte) bool {
+	return d.cseq != nil && bytes.HasPrefix(data, statusLine) && bytes.Contains(data, d.cseq) && bytes.Contains(data, d.callID)
 }
 
 // answer removes the requests to which a message of ours responds.
 func (u *unhandled) answer(data []byte) {
-	if bytes.HasPrefix(data, statusLine) {
-		*u = slices.DeleteFunc(*u, func(d delivery) bool {
-			return d.cseq != nil && bytes.Contains(data, d.cseq) && bytes.Contains(data, d.callID)
-		})
-	}
+	*u = slices.DeleteFunc(*u, func(d delivery) bool { return d.answeredBy(data) })
 }
 
 func (u *unhandled) expire() {

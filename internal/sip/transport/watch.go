@@ -110,7 +110,8 @@ func (w *watch) dead() bool {
 	if w.wire == nil || w.wire.frozen.Load() {
 		return false
 	}
-	info, before, owes := w.info(), w.acknowledged, w.trim()
+	before := w.acknowledged
+	info, owes := w.info(), w.trim()
 	if w.probing && info.Segs_in != w.segments {
 		w.probing, w.replaced = false, false
 		_ = w.wire.SetKeepAliveConfig(tcpKeepAlive)

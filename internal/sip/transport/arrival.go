@@ -76,9 +76,9 @@ func (a *arrival) resume(c *stream) obstacle {
 		conn = secure
 	}
 	c.begin(conn)
+	c.watch.inherit(a.parcel)
 	c.marker.resume(a.Urge)
 	c.proven.Store(true)
-	c.watch.probe(false) // An heir cannot know how long the connection had been quiet.
 	if a.Urge&inCall != 0 {
 		t.quota.called(c)
 	}

@@ -87,6 +87,14 @@ func (m *marker) note(unread []byte) {
 	m.schedule()
 }
 
+// renew has a mark made soon, for a change that is neither a read nor a write.
+func (m *marker) renew() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stale = true
+	m.schedule()
+}
+
 func (m *marker) schedule() {
 	if m.id != 0 && m.stale && !m.scheduled && m.stream.resumable() {
 		m.scheduled = true
@@ -123,7 +131,7 @@ func (m *marker) sending(packets []sip.Packet, data []byte) error {
 	if secure := c.secure(); secure != nil {
 		m.secure.Out = secure.Output()
 	}
-	if c.resumable() {
+	if c.watch.writing(packets); c.resumable() {
 		c.wire.stage(data)
 	}
 	wait := m.mark()
@@ -191,7 +199,9 @@ func (m *marker) confirm(serial uint64, offset uint32) {
 // parcel lacks TCP. It is called with the lock held.
 func (m *marker) parcel() parcel {
 	c := m.stream
+	calls, replaced := c.watch.doubts()
 	return parcel{
+		Calls: calls, Replaced: replaced,
 		Flow: c.flow, Epoch: c.site.epoch, TLS: m.secure, Unhandled: m.unhandled.list(), Unread: m.unread,
 		Stored: c.stored.Load(), Kept: c.kept.Load(), Urge: m.urge, Name: c.name,
 	}

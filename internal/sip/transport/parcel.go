@@ -34,6 +34,10 @@ type parcel struct {
 	Obstacle obstacle `cbor:"10,keyasint,omitempty"`
 	// Name is the stream's. One that the last release dialled has none, and so carries no request of ours.
 	Name string `cbor:"11,keyasint,omitempty"`
+	// Calls may have messages among the unacknowledged bytes, and are told if those never arrive.
+	Calls []ident.CallID `cbor:"12,keyasint,omitempty"`
+	// Replaced says that its phone has registered on another flow.
+	Replaced bool `cbor:"13,keyasint,omitempty"`
 }
 
 // obstacle is why a connection is reset rather than adopted. Its values label a metric.

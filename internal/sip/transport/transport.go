@@ -265,6 +265,7 @@ func (t *Transport) Forget(flow sip.Flow) {
 	t.resets.remove(flow)
 	if c := t.streamOf(flow); c != nil {
 		c.watch.probe(true)
+		c.marker.renew()
 	}
 }
 

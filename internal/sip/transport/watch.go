@@ -2,11 +2,13 @@ package transport
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 )
@@ -40,6 +42,7 @@ type watch struct {
 	owedSince    time.Time
 	acknowledged uint32
 	flights      []flight
+	next         []sip.Packet // Those that are being written.
 	// While probing, the kernel asks the peer every second, until it has received more than so many segments.
 	probing  bool
 	segments uint32
@@ -65,11 +68,55 @@ func (w *watch) running() bool {
 	return w.wire != nil
 }
 
+// inherit goes on from another holder's watch. It probes, since it cannot know how long the connection had been quiet.
+func (w *watch) inherit(p parcel) {
+	w.probe(p.Replaced)
+	if len(p.TCP.Unacknowledged) == 0 {
+		return
+	}
+	owed := flight{end: uint32(len(p.TCP.Unsent()))}
+	for _, call := range p.Calls {
+		owed.packets = append(owed.packets, sip.Packet{Flow: p.Flow, Call: call})
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.flights = append(w.flights, owed)
+}
+
+// doubts returns what the next holder's watch needs.
+func (w *watch) doubts() (calls []ident.CallID, replaced bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire != nil && len(w.flights) > 0 {
+		w.trim()
+	}
+	for _, packet := range append(w.unacknowledged(), w.next...) {
+		if packet.Call != "" {
+			calls = append(calls, packet.Call)
+		}
+	}
+	slices.Sort(calls)
+	return slices.Compact(calls), w.replaced
+}
+
+func (w *watch) unacknowledged() (packets []sip.Packet) {
+	for _, f := range w.flights {
+		packets = append(packets, f.packets...)
+	}
+	return packets
+}
+
+func (w *watch) writing(packets []sip.Packet) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.next = packets
+}
+
 // wrote reports false if the stream has closed meanwhile, so that the packets are still the caller's.
 func (w *watch) wrote(packets []sip.Packet) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.wire == nil {
+	if w.next = nil; w.wire == nil {
 		return false
 	}
 	w.flights, w.dialable = append(w.flights, flight{packets, w.wire.written.Load()}), w.dialable || packets[0].Dial != ""
@@ -110,8 +157,9 @@ func (w *watch) dead() bool {
 	if w.wire == nil || w.wire.frozen.Load() {
 		return false
 	}
-	before := w.acknowledged
-	info, owes := w.info(), w.trim()
+	info, before := w.info(), w.acknowledged
+	acknowledged, owes := w.trim()
+	w.acknowledged = acknowledged
 	if w.probing && info.Segs_in != w.segments {
 		w.probing, w.replaced = false, false
 		_ = w.wire.SetKeepAliveConfig(tcpKeepAlive)
@@ -151,18 +199,18 @@ func (w *watch) info() (info unix.TCPInfo) {
 	return info
 }
 
-// trim drops the flights that the peer has, and reports whether it lacks any byte.
-func (w *watch) trim() (owes bool) {
+// trim drops the flights that the peer has, and returns how many bytes that is, and whether it lacks any.
+func (w *watch) trim() (acknowledged uint32, owes bool) {
 	written, waiting := w.wire.written.Load(), 0
 	_ = rawconn.Control(w.wire.raw, func(fd int) (err error) {
 		waiting, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 		return err
 	})
-	w.acknowledged = written - uint32(waiting)
-	for len(w.flights) > 0 && int32(w.flights[0].end-w.acknowledged) <= 0 {
+	acknowledged = written - uint32(waiting)
+	for len(w.flights) > 0 && int32(w.flights[0].end-acknowledged) <= 0 {
 		w.flights[0], w.flights = flight{}, w.flights[1:]
 	}
-	return waiting > 0
+	return acknowledged, waiting > 0
 }
 
 // end is called before the socket closes. It returns the packets that the peer has not acknowledged.
@@ -174,9 +222,7 @@ func (w *watch) end() (lost []sip.Packet) {
 	}
 	w.timer.Stop()
 	w.trim()
-	for _, f := range w.flights {
-		lost = append(lost, f.packets...)
-	}
+	lost = w.unacknowledged()
 	w.wire, w.flights = nil, nil
 	return lost
 }

@@ -107,3 +107,19 @@ func TestACarriersForgottenConnectionIsMadeAgain(t *testing.T) {
 	r.Send(request)
 	accept()
 }
+
+func TestAnHeirTellsACallOfAMessageThatNeverArrives(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	p.sendOld(everything)
+	r.Forget(p.flow)
+	p.awaitMark("the news that the phone has another flow", func(p parcel) bool { return p.Replaced })
+	r.takeOver(r.crash(), func() {})
+	began := time.Now()
+	if failed := await(t, r.failures); failed.Flow != p.flow || failed.Call != "call" || time.Since(began) >= lastWayLimit {
+		t.Fatalf("%v failed after %v", failed, time.Since(began))
+	}
+}

@@ -128,15 +128,39 @@ func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
 				return tooLarge()
 			}
 			line = kind.appendTidy(append(append(line[:0], kind.name...), ':'), item)
+			plain, params := line, []byte(nil)
+			if kind.name == "Via" && bytes.IndexByte(line, '"') >= 0 {
+				plain, params, _ = bytes.Cut(line, []byte(";"))
+			}
 			var err error
-			if parsed, err = headerParser.ParseHeader(parsed[:0], line); err != nil || len(parsed) != 1 || !valid(parsed[0]) {
+			if parsed, err = headerParser.ParseHeader(parsed[:0], plain); err != nil || len(parsed) != 1 || !valid(parsed[0]) {
 				fault = firstOf(fault, badRequest("Bad "+kind.name))
 				continue
+			}
+			if via, isVia := parsed[0].(*sipgo.ViaHeader); isVia && params != nil {
+				via.Params = quotedParams(params)
 			}
 			message.AppendHeader(parsed[0])
 		}
 	}
 	return fault
+}
+
+// quotedParams reads parameters among which are quoted strings, which sipgo would split at a comma or semicolon.
+// A value keeps its quotes, unless it has white space, for which sipgo writes them again.
+func quotedParams(text []byte) (params sipgo.HeaderParams) {
+	for len(text) > 0 {
+		end := 0
+		for end < len(text) && text[end] != ';' {
+			end = skipEnclosed(text, end)
+		}
+		name, value, _ := strings.Cut(string(text[:end]), "=")
+		if strings.ContainsAny(value, " \t") {
+			value = strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`)
+		}
+		params, text = append(params, sipgo.HeaderKV{K: name, V: value}), text[min(end+1, len(text)):]
+	}
+	return params
 }
 
 func hasLineEnd(text []byte) bool {

@@ -2,7 +2,9 @@ package sip
 
 import (
 	"bytes"
+	"cmp"
 	"hash/fnv"
+	"net/netip"
 	"strconv"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -13,6 +15,20 @@ import (
 func Reply(request *sipgo.Request, flow Flow, code int, reason string, headers ...sipgo.Header) Packet {
 	return NewReplier(request, flow).Reply(code, reason, headers...)
 }
+
+// ByVia returns the flow for the responses to a carrier's request. One that does not ask for symmetric responses gets
+// them on the port in its Via (RFC 3261 §18.2.2), unless a private address there shows that it is behind a NAT.
+func ByVia(request *sipgo.Request, flow Flow) Flow {
+	via, source := request.Via(), flow.Remote.Addr()
+	named, _ := netip.ParseAddr(via.Host)
+	if flow.Transport == UDP && !via.Params.Has("rport") && (named == source || !named.IsPrivate() && !sharedSpace.Contains(named)) {
+		flow.Remote = netip.AddrPortFrom(source, cmp.Or(uint16(via.Port), UDP.DefaultPort()))
+	}
+	return flow
+}
+
+// sharedSpace is behind a provider's NAT (RFC 6598).
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 
 // Replier holds the little that is needed to answer a request later.
 type Replier struct {

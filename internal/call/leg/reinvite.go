@@ -103,6 +103,8 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 		s.want(0)
 	case status == sipgo.StatusInternalServerError || status == sipgo.StatusServiceUnavailable || dialogFailed(status):
 		s.want(session.RetryWait(res, s.Rand))
+	case s.Path.OffPin: // The carrier may have refused only our address.
+		s.want(txn.T1)
 	default:
 		s.refused()
 	}

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/call/path"
 	"stayline/internal/sip"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/txn"
 )
 
 // Route moves a leg from one flow to another, as its Path chooses them, and repeats there what was in flight.
@@ -49,7 +50,8 @@ func (s Route) FlowFailed() {
 			noResponse(s.Side)
 		}
 		s.Out = nil
-	case s.takeSpare() || s.Trunk != "" && s.Path.Dial == "" && !s.datagrams() && s.takeTrunkFlow():
+	case s.hasHop() && s.takeNextWay(), s.takeSpare(),
+		!s.hasHop() && s.Trunk != "" && s.Path.Dial == "" && !s.datagrams() && s.takeTrunkFlow():
 		s.resend()
 	default:
 		s.lose()
@@ -90,22 +92,58 @@ func (s Route) takeSpare() bool {
 	return found
 }
 
+// trunkWay leads from the trunk's address to the host that is nearest to the given one.
+func (s Route) trunkWay(near netip.AddrPort) (way path.Way, found bool) {
+	from := path.Path{Flow: sip.Flow{Transport: s.Path.Flow.Transport, Remote: near}}
+	if way.Flow, found = from.Among(s.safe(path.Reachable(s.View, s.Trunks.Flows(s.Trunk)))); way.Flow.Transport != sip.UDP {
+		way.Dial = sip.WithoutPort(s.TrunkOf(s.Leg).Host)
+	}
+	return way, found
+}
+
+// takeTrunkFlow moves the leg to its trunk's address, if that has one.
 func (s Route) takeTrunkFlow() bool {
-	flow, found := s.Path.Among(s.safe(path.Reachable(s.View, s.Trunks.Flows(s.Trunk))))
+	way, found := s.trunkWay(s.Path.Flow.Remote)
 	if !found {
 		return false
 	}
-	if flow.Transport != sip.UDP {
-		s.Path.Dial = sip.WithoutPort(s.TrunkOf(s.Leg).Host)
+	if pin := way.Flow.Local.Addr(); s.hasHop() {
+		if way = s.way(); way.Dial == "" {
+			way = s.wayTo(&s.Dialog, s.Path.Hop)
+		}
+		way.Flow.Local = netip.AddrPortFrom(pin, way.Flow.Local.Port())
 	}
-	s.use(flow)
+	s.Path.OffPin = false
+	s.take(way)
 	return true
+}
+
+// returnToPin is for a leg that left a lost address before its trunk had a new one. A carrier may take requests only
+// from there. One that has accepted a re-INVITE from elsewhere is spared another, and moves with its next or its BYE.
+func (s Route) returnToPin() {
+	if !s.Path.OffPin || s.Out.first() || s.State == Up && !s.Reinvite.Wanted && !s.offers().outdated() {
+		return
+	}
+	// A request in flight has its time for a response, unless it has had to be repeated.
+	if s.Out != nil && (s.Out.Proceeding || s.Out.Interval <= txn.T1) || s.Queue.inFlight() && s.Queue.head().Interval <= txn.T1 {
+		return
+	}
+	before := s.Path.Flow
+	if way, found := s.trunkWay(before.Remote); found && !s.View.Leaving(way.Flow.Local.Addr()) && s.takeTrunkFlow() && s.Path.Flow != before {
+		s.Ack.Repeat, s.Reinvite.Refusals = true, 0
+		s.resendRequests()
+	}
 }
 
 // sendFromHome gives the end a flow from this server. A phone is looked for all the same, until it answers there.
 func (s Route) sendFromHome() {
 	old := s.Path.Flow
-	s.use(sip.Flow{Transport: old.Transport, Local: s.Home, Remote: old.Remote})
+	home := s.Home
+	if old.Transport == sip.TLS {
+		home = netip.AddrPortFrom(home.Addr(), old.Local.Port())
+	}
+	s.use(sip.Flow{Transport: old.Transport, Local: home, Remote: old.Remote})
+	s.Path.OffPin = s.Trunk != ""
 	if s.Path.Guessed = s.IsPhone(); s.Path.Guessed {
 		s.Path.Proxy.Leave(old.Local.Addr())
 	}
@@ -134,22 +172,10 @@ func (s Route) followPhone(flow sip.Flow) {
 	}
 }
 
-// followDialog points a carrier's flow at the next hop that its dialog names. A phone's requests keep to its
-// flow, since that is the only way through its NAT; so do those of a carrier that names a private address.
-func (s Route) followDialog() {
-	flow := &s.Path.Flow
-	hop, ok := s.NextHop(flow.Transport)
-	if ok && !s.IsPhone() && s.datagrams() && scopeOf(hop.Addr()) == scopeOf(flow.Remote.Addr()) && !inside(s.View, hop) {
-		flow.Remote = hop
-	}
-}
-
-func scopeOf(ip netip.Addr) [3]bool {
-	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
-}
-
 // tick looks for a lost end again, while there is something to send it.
 func (s Route) tick() {
+	s.leaveEntry()
+	s.returnToPin()
 	if s.Path.Proxy.CheckDue(s.Now, s.State == Up && s.Replacement.ByInvite && s.Path.Proxy.Gone(s.View)) {
 		s.Reinvite.Wanted = true
 	}
@@ -161,6 +187,9 @@ func (s Route) tick() {
 		s.Locate(s.Phone())
 		s.lose()
 		return
+	}
+	if s.hasHop() {
+		s.take(s.wayTo(&s.Dialog, s.Path.Hop))
 	}
 	if s.Trunk != "" {
 		s.takeTrunkFlow()

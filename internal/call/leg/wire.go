@@ -51,7 +51,11 @@ func (w wire) sendCopy(d *dialog.Dialog, r dialog.Request) {
 }
 
 func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
-	flow := w.Path.Flow
+	way := w.Route().way()
+	if w.Out.first() && d.RemoteTag != "" && r.Method != sipgo.ACK {
+		way = w.Route().earlyWay(d)
+	}
+	flow := way.Flow
 	if w.Path.Lost() && !w.View.Reachable(flow.Local.Addr()) {
 		w.Route().lose() // No failure is reported from an address that is gone.
 	}
@@ -62,23 +66,24 @@ func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
 	if w.Out.first() && r.Seq == w.Out.Seq {
 		via.Address = w.Out.SentBy
 	}
-	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: w.Path.Dial}, Anchor: w.Audio.Anchor}
+	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial}, Anchor: w.Audio.Anchor}
 }
 
-// accept begins the transaction of an end's request. A carrier that does not ask for symmetric responses
-// gets them on the port in its Via (RFC 3261 §18.2.2).
+// accept begins the transaction of an end's request.
 func (w wire) accept(req *sipgo.Request, flow sip.Flow) txn.Server {
 	server := txn.Accept(req, flow, w.LocalTag)
-	if via := req.Via(); !w.IsPhone() && flow.Transport == sip.UDP && !via.Params.Has("rport") {
-		if sentBy, ok := sip.UDP.Literal(via.SentBy()); ok && sentBy.Addr() == flow.Remote.Addr() {
-			server.Flow.Remote = sentBy
-		}
+	if !w.IsPhone() {
+		server.Flow = sip.ByVia(req, flow)
 	}
 	return server
 }
 
 func (w wire) respond(server *txn.Server, content txn.Content) {
-	w.Messages = append(w.Messages, Message{Packet: sip.Packet{Flow: server.Flow, Data: server.Response(content)}, Anchor: w.Audio.Anchor})
+	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content)}
+	if server.Flow == w.Path.Flow {
+		packet.Dial = w.Path.Dial // RFC 3261 §18.2.2.
+	}
+	w.Messages = append(w.Messages, Message{Packet: packet, Anchor: w.Audio.Anchor})
 }
 
 // introduction returns the headers of a message that sets up or refreshes the dialog.
@@ -134,6 +139,16 @@ func (t *Turn) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
 	if res.StatusCode < 300 && l.RemoteTag != "" {
 		w.send(&l.Dialog, dialog.Request{Method: sipgo.BYE, Seq: next(), OwnBranch: true})
 	}
+}
+
+// dismiss is the turn's, but a carrier's unwanted 200 has its ACK and BYE sent to the address that it names.
+func (s Side) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
+	d := dialog.Answered(res)
+	hop, literal := sip.UDP.Literal(d.NextHop().Address(sip.UDP))
+	if literal && res.IsSuccess() && !s.IsPhone() && flow.Transport == sip.UDP && s.Route().mayUse(hop) {
+		flow.Remote = hop
+	}
+	s.Turn.dismiss(res, flow, next)
 }
 
 // declining returns the answer to the offer in an unwanted 200, if that made one (RFC 3261 §13.2.2.4). It lets no audio

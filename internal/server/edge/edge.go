@@ -80,13 +80,13 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 		e.Router.Route(received)
 	case request == nil || request.IsAck():
 	case request.To().Params.Has("tag"):
-		e.Orders.Reply(sip.Reply(request, flow, sipgo.StatusCallTransactionDoesNotExists, "Call/Transaction Does Not Exist"))
+		e.Orders.Reply(sip.Reply(request, e.back(request, flow), sipgo.StatusCallTransactionDoesNotExists, "Call/Transaction Does Not Exist"))
 	case request.Method == sipgo.OPTIONS || sip.IsKeepAlive(request):
-		e.Orders.Reply(sip.Reply(request, flow, sipgo.StatusOK, "OK", sipgo.NewHeader("Allow", allowed)))
+		e.Orders.Reply(sip.Reply(request, e.back(request, flow), sipgo.StatusOK, "OK", sipgo.NewHeader("Allow", allowed)))
 	case request.Method == sipgo.NOTIFY:
-		e.Orders.Reply(sip.Reply(request, flow, sip.StatusBadEvent, "Bad Event"))
+		e.Orders.Reply(sip.Reply(request, e.back(request, flow), sip.StatusBadEvent, "Bad Event"))
 	default:
-		e.Orders.Reply(sip.Reply(request, flow, sipgo.StatusMethodNotAllowed, "Method Not Allowed", sipgo.NewHeader("Allow", allowed)))
+		e.Orders.Reply(sip.Reply(request, e.back(request, flow), sipgo.StatusMethodNotAllowed, "Method Not Allowed", sipgo.NewHeader("Allow", allowed)))
 	}
 }
 

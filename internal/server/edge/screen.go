@@ -27,7 +27,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 	case request.IsAck():
 		return !known
 	case request.IsCancel() && e.Queue.Withdraw(id, e.Now()) == admission.Refused:
-		e.SendSIP(sip.Reply(request, flow, sipgo.StatusOK, "OK"))
+		e.SendSIP(sip.Reply(request, e.back(request, flow), sipgo.StatusOK, "OK"))
 		return true
 	case !call.Opens(request):
 		return false
@@ -39,7 +39,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 	case admission.Admitted:
 		return false
 	case admission.Refused:
-		e.SendSIP(admission.Refusal(request, flow, claimedTenant(dir, request) == ""))
+		e.SendSIP(admission.Refusal(request, e.back(request, flow), claimedTenant(dir, request) == ""))
 		return true
 	case admission.Unknown:
 	}
@@ -69,7 +69,7 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 				}
 			})
 		},
-		Refuse: func() { e.SendSIP(admission.Refusal(request, flow, caller.Trunk != "")) },
+		Refuse: func() { e.SendSIP(admission.Refusal(request, e.back(request, flow), caller.Trunk != "")) },
 	}, e.Now())
 	return true
 }
@@ -78,6 +78,14 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 func claimedTenant(dir directory.Directory, request *sipgo.Request) string {
 	tenant, _ := dir.TenantByDomain(strings.ToLower(request.From().Address.Host))
 	return tenant.Name
+}
+
+// back returns the flow for the answer to a request that no call has. A phone's keeps to the way that it came.
+func (e *Edge) back(request *sipgo.Request, flow sip.Flow) sip.Flow {
+	if byVia := sip.ByVia(request, flow); byVia != flow && claimedTenant(e.Directory(), request) == "" {
+		return byVia
+	}
+	return flow
 }
 
 func signed(request *sipgo.Request) bool {

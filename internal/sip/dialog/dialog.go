@@ -3,6 +3,7 @@
 package dialog
 
 import (
+	"cmp"
 	"hash/crc32"
 	"net/netip"
 	"slices"
@@ -96,13 +97,48 @@ func routeFields(name string, routes []string) (fields txn.Fields) {
 	return fields
 }
 
-// NextHop returns the address to which §12.2.1.1 sends requests, if the dialog names it as an IP address.
-func (d *Dialog) NextHop(transport sip.Transport) (netip.AddrPort, bool) {
+// Hop is where §12.2.1.1 sends a dialog's requests.
+type Hop struct {
+	// Host is a name or an IPv4 address; empty if the URI has neither.
+	Host string
+	Port int
+	// Transport is the one that the URI asks for, if any.
+	Transport string
+}
+
+// NextHop reads the first route or, without one, the target (RFC 3263 §4).
+func (d *Dialog) NextHop() Hop {
 	uri := parseURI(d.hop())
-	if uri.Port == 0 {
-		return transport.Literal(uri.Host)
+	maddr, _ := parameter(uri, "maddr")
+	hop := Hop{Host: cmp.Or(maddr, uri.Host), Port: uri.Port}
+	if hop.Transport, _ = parameter(uri, "transport"); uri.IsEncrypted() {
+		hop.Transport = "tls"
 	}
-	return transport.Literal(uri.HostPort())
+	if strings.Contains(hop.Host, ":") || !strings.HasPrefix(strings.ToLower(uri.Scheme), "sip") {
+		return Hop{}
+	}
+	return hop
+}
+
+// Secure reports whether the hop asks for TLS.
+func (h Hop) Secure() bool { return sip.ParseTransport(h.Transport) == sip.TLS }
+
+// Address returns the host, with its port if it has one or is not reached by UDP.
+func (h Hop) Address(transport sip.Transport) string {
+	if h.Port == 0 && transport == sip.UDP {
+		return h.Host
+	}
+	return h.Host + ":" + strconv.Itoa(cmp.Or(h.Port, int(transport.DefaultPort())))
+}
+
+// parameter finds one of a URI's parameters, whose names have no case (§19.1.4).
+func parameter(uri sipgo.Uri, name string) (string, bool) {
+	for _, key := range uri.UriParams.Keys() {
+		if strings.EqualFold(key, name) {
+			return uri.UriParams.Get(key)
+		}
+	}
+	return "", false
 }
 
 func (d *Dialog) hop() string {
@@ -165,7 +201,10 @@ func (d *Dialog) URI() string {
 }
 
 func (d *Dialog) route() (uri string, routes []string) {
-	if len(d.Routes) > 0 && !parseURI(d.Routes[0]).UriParams.Has("lr") {
+	if len(d.Routes) == 0 {
+		return d.Target, nil
+	}
+	if _, loose := parameter(parseURI(d.Routes[0]), "lr"); !loose {
 		return d.Routes[0], append(slices.Clone(d.Routes[1:]), d.Target)
 	}
 	return d.Target, d.Routes

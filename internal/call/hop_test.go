@@ -1,0 +1,205 @@
+package call_test
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+	"stayline/internal/sip"
+)
+
+// tapped is a call whose messages are noted, and may then be sent elsewhere.
+type tapped struct {
+	call.Machine
+	tap func(*call.Message)
+}
+
+func (c tapped) Step(env *call.Env, event call.Event) call.Effects {
+	effects := c.Machine.Step(env, event)
+	for i := range effects.Send {
+		c.tap(&effects.Send[i])
+	}
+	return effects
+}
+
+// tapCarrier notes the last message of each kind that the call sends to any of the given machines, for all of
+// which the carrier answers.
+func (w *world) tapCarrier(carrier *end, others ...netip.Addr) map[string]sip.Packet {
+	last, h := map[string]sip.Packet{}, w.calls()[0]
+	h.machine = tapped{h.machine, func(m *call.Message) {
+		if ip := m.Flow.Remote.Addr(); ip == carrier.Flow.Remote.Addr() || slices.Contains(others, ip) {
+			kind, _, _ := strings.Cut(strings.TrimPrefix(string(m.Data), "SIP/2.0 "), " ")
+			last[kind], m.Flow = m.Packet, carrier.Flow
+		}
+	}}
+	return last
+}
+
+// naming has the ends give another host in their Contact than their own.
+func (w *world) naming(e *end, host string) {
+	w.garble = func(data []byte) []byte {
+		return []byte(strings.ReplaceAll(string(data), "Contact: <"+e.Contact(), "Contact: <sip:gateway@"+host))
+	}
+}
+
+func TestRequestsGoToTheGatewayBehindAProxy(t *testing.T) {
+	for name, c := range map[string]struct {
+		transport sip.Transport
+		contact   string
+	}{
+		"by address": {sip.UDP, "198.51.100.2"},
+		"on TCP":     {sip.TCP, "198.51.100.2;transport=tcp"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				proxy, gateway := w.carrier("first"), w.carrier("second").Flow.Remote
+				proxy.Flow.Transport = c.transport
+				w.naming(proxy, c.contact)
+				proxy.OnCall = func(*calltest.Call) {}
+				a := w.phone("100").Dial(outside)
+				w.await("the INVITE", func() bool { return len(proxy.Calls) > 0 })
+				b, sent := proxy.Calls[0], w.tapCarrier(proxy, gateway.Addr())
+				b.Progress(true)
+				w.wait(time.Second)
+				b.Answer()
+				w.wait(time.Second)
+				a.HangUp()
+				w.clears(b)
+				for _, method := range []string{"PRACK", "ACK", "BYE"} {
+					expect(w, "where "+method+" went", sent[method].Flow.Remote, gateway)
+				}
+			})
+		})
+	}
+}
+
+func TestCancelFollowsItsInviteAndAnUnknownNameItsFlow(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			proxy := w.carrier("first")
+			w.naming(proxy, map[bool]string{false: "198.51.100.77", true: "unknown.test"}[answered])
+			a := w.phone("100").Dial(outside)
+			b := w.rings(proxy)
+			if answered {
+				b.Answer()
+			}
+			w.wait(time.Second)
+			a.HangUp()
+			w.clears(b)
+		})
+	}
+}
+
+func TestASecondForksAnswerIsClearedAtItsOwnGateway(t *testing.T) {
+	scripted(t, func(w *world) {
+		proxy, second := w.carrier("first"), w.carrier("second")
+		var answer string
+		w.garble = func(data []byte) []byte {
+			if text := string(data); strings.HasPrefix(text, "SIP/2.0 200") && strings.Contains(text, proxy.Contact()) {
+				answer = text
+			}
+			return data
+		}
+		w.connect(w.phone("100"), outside, proxy)
+		head, tail, _ := strings.Cut(strings.ReplaceAll(answer, proxy.Contact(), second.Contact()), "\r\nCall-ID")
+		w.arrive(proxy, proxy.Flow, []byte(head+"-fork\r\nCall-ID"+tail))
+		w.wait(time.Second)
+		expect(w, "the second gateway's BYEs", len(second.Requests(sipgo.BYE)), 1)
+	})
+}
+
+func TestAGatewayThatClosedItsConnectionIsCalledAtItsContact(t *testing.T) {
+	scripted(t, func(w *world) {
+		host, gateway := w.carrier("first"), w.carrier("first")
+		host.Flow.Transport, gateway.Flow.Transport, gateway.Flow.Connection = sip.TCP, sip.TCP, 7
+		listening := netip.AddrPortFrom(gateway.Flow.Remote.Addr(), 5070)
+		w.naming(gateway, listening.String()+";transport=tcp")
+		a, b := w.connect(gateway, reception, w.phone("100"))
+		w.wait(3 * time.Second)
+		gateway.caller.Trunk, gateway.Flow.Connection, gateway.Flow.Remote = "", 0, listening
+		b.HangUp()
+		w.clears(a)
+		expect(w, "the messages to the trunk's host", len(host.Got), 0)
+	})
+}
+
+func TestAResponseMayOpenAConnectionToItsCarrier(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier, desk := w.carrier("first"), w.phone("100")
+		carrier.Flow.Transport, carrier.Flow.Connection = sip.TCP, 7
+		a := carrier.Dial(reception)
+		b, closed := w.rings(desk), carrier.Flow
+		w.wait(time.Second)
+		carrier.Flow.Connection = 0
+		w.feed(w.calls()[0], call.FlowFailed{Flow: closed})
+		sent := w.tapCarrier(carrier)
+		b.Answer()
+		w.talks(a, b)
+		expect(w, "whom the 200 may dial", sent["200"].Dial, "first.test")
+	})
+}
+
+// repinned is a call whose trunk is registered from the third server's address, once it is up.
+type repinned struct{ call.Machine }
+
+func (c repinned) Step(env *call.Env, event call.Event) call.Effects {
+	env.Trunks = thirdPin{env.Trunks}
+	return c.Machine.Step(env, event)
+}
+
+type thirdPin struct{ call.Trunks }
+
+func (p thirdPin) Flows(trunk string) []sip.Flow {
+	flows := p.Trunks.Flows(trunk)
+	for i := range flows {
+		flows[i].Local = address(3)
+	}
+	return flows
+}
+
+func TestACallReturnsToItsTrunksAddressOnceThatHasRegistered(t *testing.T) {
+	for _, ignores := range []bool{false, true} {
+		play(t, crashFixed, -1, func(w *world) {
+			carrier := w.carrier("first")
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+				if req.Via().Host != address(3).Addr().String() {
+					return sipgo.StatusForbidden, ""
+				}
+				return 0, ""
+			}
+			w.downTrunks, carrier.Off = []string{"first"}, ignores
+			w.strike(crashFixed)
+			w.wait(3 * time.Second)
+			h := w.calls()[0]
+			w.downTrunks, carrier.Off, h.machine = nil, false, repinned{h.machine}
+			w.wait(2 * time.Second)
+			expect(w, "the accepted re-INVITEs", b.Reinvites, 1)
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestAContactForTLSKeepsItsPortWhileTheTrunkHasNoAddress(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		carrier, desk := w.carrier("first"), w.phone("100")
+		carrier.Flow.Transport = sip.TLS
+		a := desk.Dial(outside)
+		w.home = netip.AddrPortFrom(w.home.Addr(), 5061)
+		carrier.Flow.Local = w.home
+		b := w.rings(carrier)
+		b.Answer()
+		w.talks(a, b)
+		w.downTrunks = []string{"first"}
+		w.strike(crashFixed)
+		carrier.Flow.Local = netip.AddrPortFrom(w.home.Addr(), 5061)
+		w.wait(2 * time.Second)
+		expect(w, "the Contact's port", lastRequest(w, carrier, sipgo.INVITE).Contact().Address.Port, 5061)
+	})
+}

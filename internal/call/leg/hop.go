@@ -1,0 +1,148 @@
+package leg
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"stayline/internal/call/path"
+	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
+	"stayline/internal/sip/txn"
+)
+
+// A carrier's requests go to the next hop that its dialog names (RFC 3261 §12.2.1.1). A phone's keep to its flow,
+// since that is the only way through its NAT; so do those of a carrier that names a private address.
+
+// followDialog is for a dialog that is new, or has a new target. Our first INVITE keeps its flow until it is answered.
+func (s Route) followDialog() {
+	if s.Out.first() {
+		return
+	}
+	p := &s.Path
+	switch remote, ok := s.hopOf(&s.Dialog); {
+	case s.datagrams():
+		if ok {
+			p.Flow.Remote = remote
+		}
+	case !ok || remote != p.Hop && s.knownWayTo(remote):
+		p.Hop = netip.AddrPort{}
+	case remote != p.Hop:
+		p.Hop, p.Entry = remote, path.Way{}
+		s.leaveEntry()
+	}
+}
+
+// hopOf returns the address of a dialog's next hop, if that is an IP address which may be used.
+func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
+	hop, flow := d.NextHop(), s.Path.Flow
+	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport == sip.TLS) != hop.Secure() {
+		return netip.AddrPort{}, false
+	}
+	remote, literal := flow.Transport.Literal(hop.Address(flow.Transport))
+	return remote, literal && s.mayUse(remote)
+}
+
+func (s Route) mayUse(remote netip.AddrPort) bool {
+	return scopeOf(remote.Addr()) == scopeOf(s.Path.Flow.Remote.Addr()) && !inside(s.View, remote)
+}
+
+func scopeOf(ip netip.Addr) [3]bool {
+	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
+}
+
+// earlyWay returns the way for a request in an early dialog of our first INVITE. Each fork has its own. Nothing tells
+// us if no connection can be opened there, so later copies follow the INVITE.
+func (s Route) earlyWay(d *dialog.Dialog) path.Way {
+	way := s.way()
+	switch remote, ok := s.hopOf(d); {
+	case !ok:
+	case s.datagrams():
+		way.Flow.Remote = remote
+	case remote.Addr() != way.Flow.Remote.Addr() && (!s.Queue.inFlight() || s.Queue.head().Interval < txn.T2):
+		way = s.wayTo(d, remote)
+	}
+	return way
+}
+
+// The rest is for an end on TCP or TLS. It keeps the connection on which its dialog began while that works and leads
+// to the next hop's machine.
+
+func (s Route) way() path.Way { return path.Way{Flow: s.Path.Flow, Dial: s.Path.Dial} }
+
+func (s Route) take(way path.Way) {
+	s.Path.Dial = way.Dial
+	s.use(way.Flow)
+}
+
+func (s Route) hosts() []sip.Flow {
+	if s.Trunk == "" {
+		return nil
+	}
+	return s.Trunks.AllFlows(s.Trunk)
+}
+
+func (s Route) onHost(ip netip.Addr) bool {
+	return slices.ContainsFunc(s.hosts(), func(f sip.Flow) bool { return f.Remote.Addr() == ip })
+}
+
+// knownWayTo reports whether the hop is on the flow's own machine, on which we know a port that takes connections.
+// A Contact there may have no more than the port from which the end connected.
+func (s Route) knownWayTo(hop netip.AddrPort) bool {
+	remote := s.Path.Flow.Remote
+	return hop.Addr() == remote.Addr() && (s.Path.Dial != "" || hop == remote && s.onHost(hop.Addr()) ||
+		slices.ContainsFunc(s.hosts(), func(f sip.Flow) bool { return f.Remote == hop }))
+}
+
+// wayTo returns a way to a dialog's next hop. A certificate there must be for its name or, if it has none, for the
+// host that we would otherwise call.
+func (s Route) wayTo(d *dialog.Dialog, remote netip.AddrPort) path.Way {
+	hop, trunk, flow := d.NextHop(), s.TrunkOf(s.Leg), s.Path.Flow
+	if flow.Transport != sip.TLS && (s.Trunk != "" || hop.Transport != "") {
+		flow.Transport = min(sip.ParseTransport(cmp.Or(hop.Transport, trunk.Transport)), sip.TCP)
+	}
+	if !s.View.Reachable(flow.Local.Addr()) {
+		flow.Local = netip.AddrPortFrom(s.Home.Addr(), flow.Local.Port())
+	}
+	way := path.Way{Flow: sip.Flow{Transport: flow.Transport, Local: flow.Local, Remote: remote}, Dial: hop.Host}
+	if _, literal := flow.Transport.Literal(hop.Host); flow.Transport == sip.UDP {
+		way.Dial = ""
+	} else if literal {
+		way.Dial = cmp.Or(sip.WithoutPort(trunk.Host), s.Path.Dial, hop.Host)
+	}
+	return way
+}
+
+// hasHop reports whether a new connection should go to Path.Hop. The responses to a proxy go back to that proxy.
+func (s Route) hasHop() bool {
+	p := &s.Path
+	return p.Hop.IsValid() && !s.datagrams() && (s.In == nil || p.Hop.Addr() == s.In.Flow.Remote.Addr() || p.Entry.Flow.Remote.IsValid())
+}
+
+// leaveEntry moves the leg, once, from a proxy that has not stayed in the dialog.
+func (s Route) leaveEntry() {
+	if p := &s.Path; s.hasHop() && s.In == nil && p.Hop.Addr() != p.Flow.Remote.Addr() && !p.Entry.Flow.Remote.IsValid() {
+		p.Entry = s.way()
+		s.take(s.wayTo(&s.Dialog, p.Hop))
+	}
+}
+
+// takeNextWay follows the failure of a connection: the next hop is tried, then the connection on which the dialog began,
+// and then the trunk's host, but only if the dialog passed through one. Any other would end the call with 481.
+func (s Route) takeNextWay() bool {
+	p := &s.Path
+	ways := []path.Way{s.wayTo(&s.Dialog, p.Hop)}
+	if s.View.Reachable(p.Entry.Flow.Local.Addr()) {
+		ways = append(ways, p.Entry)
+	}
+	if origin := cmp.Or(p.Entry.Flow.Remote, p.Hop); s.onHost(origin.Addr()) {
+		if host, found := s.trunkWay(origin); found && !slices.Contains(ways, host) {
+			ways = append(ways, host)
+		}
+	}
+	next := slices.Index(ways, s.way()) + 1
+	if next < len(ways) {
+		s.take(ways[next])
+	}
+	return next < len(ways)
+}

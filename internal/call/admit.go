@@ -67,7 +67,8 @@ func (s *step) invited(e Invited) {
 	l := s.addLeg(leg.Ringing, party, path.Path{Flow: e.Flow})
 	l.Trunk = e.Caller.Trunk
 	s.On(l).Invited(req)
-	s.Pair[0], s.Emergency = l.ID, target.Emergency
+	pickup := pickupIn(req, party, target, s.Now)
+	s.Pair[0], s.Emergency = l.ID, pickup == nil && target.At(s.Now).Emergency
 	s.open(s.env, s.Epoch, l, target, sip.User(req.Recipient))
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
@@ -77,7 +78,10 @@ func (s *step) invited(e Invited) {
 		hops = int(min(header.Val(), 70))
 	}
 	offer, refusal := leg.ReadOffer(req)
-	plain, pickup := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer), pickupIn(req, party, target, s.Now)
+	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.Emergency {
+		refusal = leg.Reply{} // It goes on as one without an offer.
+	}
+	plain := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer)
 	switch {
 	case refusal.Status == sipgo.StatusNotAcceptableHere:
 		s.end(routing.Incompatible, s.Now)
@@ -86,14 +90,13 @@ func (s *step) invited(e Invited) {
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
-	case plain.Status != 0 && !target.Emergency:
+	case plain.Status != 0 && !s.Emergency:
 		s.end(plain, s.Now)
 	case sip.Value(req, "Replaces") != "" && pickup == nil:
 		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.
 	default:
 		l.In.TakeFirst(s.On(l), req, offer)
 		if s.Pickup = pickup; pickup != nil {
-			s.Emergency = false
 			return
 		}
 		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))

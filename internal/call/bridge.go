@@ -38,6 +38,9 @@ func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 		s.Save = true
 		return
 	}
+	if why == routing.Completed && (transfers{s}).leftUnaware(l, at) {
+		return
+	}
 	if why == routing.Completed && !s.Ended {
 		s.hungUp(l)
 	}
@@ -60,9 +63,9 @@ func (b bridge) Redial(l *leg.Leg) {
 func (b bridge) CallerAnswered() {
 	s := b.s
 	s.Record.AnsweredAt = new(s.Now.UTC())
-	if tenant, _ := s.Directory.Tenant(s.Record.Tenant); !s.Emergency {
-		s.Until = s.Now.Add(routing.MaxCall(tenant))
-	}
+	tenant, _ := s.Directory.Tenant(s.Record.Tenant)
+	s.Until = s.Now.Add(routing.MaxCall(tenant))
+	s.limitLength(s.leg(callerLeg))
 }
 
 func (b bridge) Referred(l *leg.Leg, req *sipgo.Request) leg.Reply {

@@ -41,6 +41,8 @@ type call struct {
 	GaveAway bool    `cbor:"13,keyasint,omitempty"`
 	Pickup   *pickup `cbor:"30,keyasint,omitempty"`
 	Alarm    *alarm  `cbor:"31,keyasint,omitempty"`
+	// Returned is the last transfer, if it failed while its transferor was in the call.
+	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
 	limits limits
 }
@@ -59,16 +61,17 @@ func Decode(data []byte) (Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stored call: %w", err)
 	}
-	c.limits.saved = c.Uses()
 	return &c, nil
 }
 
 func (c *call) Encode() []byte { return codec.Encode(c) }
 
 func (c *call) Deadline() time.Time {
-	next := txn.Earliest(c.Until, c.Pickup.deadline(), c.Alarm.deadline())
+	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline())
 	for _, l := range c.Legs {
-		next = txn.Earliest(next, l.Deadline())
+		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
+			next = txn.Earliest(next, l.Place.Vigil.Until)
+		}
 	}
 	if c.Hunt != nil {
 		next = txn.Earliest(next, c.Hunt.Deadline())

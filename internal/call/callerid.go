@@ -113,7 +113,7 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 // purpose says what was dialled, and for whom.
 func (p *presentation) purpose(l *leg.Leg) (fields txn.Fields) {
 	if p.target.Emergency {
-		return fields.With("Priority", "emergency") + p.hunt.Location.fields(provisionedLocation(p.dir, p.caller))
+		return fields.With("Priority", "emergency") + p.hunt.Location.at(l).fields(provisionedLocation(p.dir, p.caller))
 	}
 	if p.target.Number != "" && !p.carrier {
 		fields = fields.With("P-Called-Party-ID", nameAddress(p.target.Label, p.uri(p.target.Number))) // RFC 7315 §4.2.
@@ -160,7 +160,8 @@ func (p *presentation) diversions() (fields txn.Fields) {
 			}
 		case b.Reason != "" || b.Target.Kind == routing.Trunks || b.Target.Tenant != by.Tenant:
 			phone, _ := p.dir.Phone(by.Tenant, by.Name)
-			fields += p.diversion(cmp.Or(by.Number, routing.PublicNumber(p.dir, by.Tenant, by.Name)), cmp.Or(b.Reason, "unconditional"), phone.Withhold)
+			number := cmp.Or(by.Number, routing.PublicNumber(p.dir, by.Tenant, by.Name, p.target))
+			fields += p.diversion(cmp.Or(number, routing.Anonymous), cmp.Or(b.Reason, "unconditional"), phone.Withhold)
 		}
 	}
 	for _, earlier := range p.hunt.Diversions {

@@ -50,6 +50,7 @@ func (d *dialler) settle(s *step) {
 	if d != nil && d.GatherOver(s.Now) && !s.Admitted {
 		s.Save = true
 	}
+	d.keepVigil(s)
 	for s.Hunt != nil { // A transfer that fails may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
 		if !over {
@@ -146,7 +147,7 @@ func (d *dialler) prepareInvites(s *step) {
 		}
 		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, waiting.Party), Hops: d.Hops}
 		if d.branchOf(l).Target.Emergency {
-			out.Location = d.Location.Document
+			out.Location = d.Location.at(l).Document
 		}
 		out.Prepare(s.On(l), waiting)
 		d.Gathered()
@@ -161,7 +162,11 @@ func (d *dialler) releaseInvites(s *step) {
 		}
 		l.Place.Counted = true
 		l.Out.Release(s.On(l))
-		if b := d.branchOf(l); b.HasMore() {
+		b := d.branchOf(l)
+		if b.Target.Emergency {
+			l.Place.Vigil.Until = s.Now.Add(emergencyToRing)
+		}
+		if b.HasMore() {
 			l.Out.GiveUp = s.Now.Add(hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
 			l.Out.GiveUp = s.Now.Add(leg.PhonePatience)
@@ -171,6 +176,7 @@ func (d *dialler) releaseInvites(s *step) {
 
 // progressed passes early media on while only one callee rings.
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
+	noteRinging(&l.Place.Vigil, s.Now)
 	alone := s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) == nil
 	switch {
 	case s.Transfer != nil:
@@ -191,7 +197,7 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
 		return
 	}
-	if l.Out.Location != nil && d.Location.shed(res.StatusCode) {
+	if l.Out.Location != nil && d.Location.shed(l, res.StatusCode) {
 		b.Flows = slices.Insert(b.Flows, 0, l.Path.Flow)
 	}
 	failure := routing.FromStatus(res.StatusCode)
@@ -199,19 +205,21 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
 		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
 	}
-	d.failed(s, l, failure, routing.FailsOver(res.StatusCode) || b.Target.Emergency)
+	d.failed(s, l, failure, routing.FailsOver(res.StatusCode))
 }
 
-// failed notes that a leg which we were calling will not answer.
+// failed notes that a leg which we were calling will not answer. An emergency call goes on whatever the reason.
 func (d *dialler) failed(s *step, l *leg.Leg, failure routing.Failure, failOver bool) {
-	d.branchOf(l).Fail(failure, failOver)
+	b := d.branchOf(l)
+	b.Fail(failure, failOver || b.Target.Emergency)
 	s.leave(l)
 }
 
 func (d *dialler) won(s *step, winner *leg.Leg) {
 	if d.branchOf(winner).Target.Emergency {
-		s.Emergency, s.Until = true, time.Time{}
+		s.Emergency = true
 	}
+	s.limitLength(winner)
 	d.close(s, winner)
 }
 
@@ -244,7 +252,10 @@ func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
 }
 
 func (s huntLegs) Ringing(branch int) bool {
-	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch }) != nil
+	b := s.Hunt.Branches[branch]
+	return s.findLeg(func(l *leg.Leg) bool {
+		return l.Calling() && l.Place.Branch == branch && (!l.Place.Vigil.Overdue || !b.HasMore())
+	}) != nil
 }
 
 func (s huntLegs) Lingering(branch int) bool {

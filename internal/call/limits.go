@@ -2,20 +2,22 @@ package call
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
+	"stayline/internal/sip/txn"
 )
 
 const limitCause = "limit"
 
 // limits holds a call to the limits on concurrent calls. A new owner can do without its state.
 type limits struct {
-	saved    []Scope // The Uses of the last save that anything waited for.
-	counting bool    // A Counted is on its way, and first INVITEs wait for it.
+	counting bool // A Counted is on its way, and first INVITEs wait for it.
 }
 
 func tenantScope(l *leg.Leg) Scope { return Scope("tenant/" + l.Party.Tenant) }
@@ -24,53 +26,49 @@ func trunkScope(l *leg.Leg) Scope  { return Scope("trunk/" + l.Trunk) }
 // limited reports whether the leg counts: every leg to the outside does, from its INVITE until it leaves.
 func limited(l *leg.Leg) bool { return !l.IsPhone() && (l.State == leg.Ringing || l.State == leg.Up) }
 
-func (c *call) Uses() []Scope {
-	var uses []Scope
-	for _, l := range c.Legs {
-		if !limited(l) {
-			continue
-		}
-		if !l.Party.Feature { // A feature server is the tenant's inside.
-			uses = append(uses, tenantScope(l))
-		}
-		if l.Trunk != "" {
-			uses = append(uses, trunkScope(l))
-		}
+func usesOf(l *leg.Leg) (uses []Scope) {
+	if limited(l) && !l.Party.Feature { // A feature server is the tenant's inside.
+		uses = append(uses, tenantScope(l))
+	}
+	if limited(l) && l.Trunk != "" {
+		uses = append(uses, trunkScope(l))
 	}
 	return uses
 }
 
-// needsCount reports whether the coming save adds a use that has still to pass the limits.
-func (m *limits) needsCount(c *call) bool {
-	if c.Emergency || c.findLeg(func(l *leg.Leg) bool { return limited(l) && !l.Place.Counted }) == nil {
-		return false
+func (c *call) Uses() (uses []Scope) {
+	for _, l := range c.Legs {
+		uses = append(uses, usesOf(l)...)
 	}
-	left := slices.Clone(m.saved)
-	for _, scope := range c.Uses() {
-		i := slices.Index(left, scope)
-		if i < 0 {
-			return true
-		}
-		left = slices.Delete(left, i, i+1)
-	}
-	return false
+	return uses
+}
+
+// needsCount reports whether the call has a leg that has still to pass the limits.
+func (c *call) needsCount() bool {
+	return !c.Emergency && c.findLeg(func(l *leg.Leg) bool { return limited(l) && !l.Place.Counted }) != nil
 }
 
 // counted refuses the new legs that went past a limit. Each call is counted after it is stored, so calls that
-// race on different servers may both be refused, but can never both pass.
+// race on different servers may both be refused, but can never both pass. The newest leg goes first, and leaves room for the older.
 func (m *limits) counted(s *step, e Counted) {
 	m.counting = false
-	for _, l := range s.Legs {
+	uses := maps.Clone(e.Uses)
+	for _, l := range slices.Backward(s.Legs) {
 		if l.State != leg.Ringing || !limited(l) || l.Place.Counted || s.Emergency {
 			continue
 		}
 		l.Place.Counted = true
 		tenant, _ := s.Directory.Tenant(l.Party.Tenant)
 		trunk, _ := s.Directory.Trunk(l.Trunk)
-		tenantFull := !l.Party.Feature && e.Uses[tenantScope(l)] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
-		trunkFull := e.Uses[trunkScope(l)] > cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
+		tenantFull := !l.Party.Feature && uses[tenantScope(l)] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
+		trunkFull := uses[trunkScope(l)] > cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
+		if !tenantFull && !trunkFull {
+			continue
+		}
+		for _, scope := range usesOf(l) {
+			uses[scope]--
+		}
 		switch {
-		case !tenantFull && !trunkFull:
 		case !l.Ours:
 			s.end(routing.Failure{Status: sipgo.StatusBusyHere, Cause: limitCause}, s.Now)
 		case s.Hunt.branchOf(l).Target.Emergency:
@@ -81,4 +79,25 @@ func (m *limits) counted(s *step, e Counted) {
 			s.Hunt.failed(s, l, routing.Failure{Status: sipgo.StatusServiceUnavailable, Cause: limitCause}, true)
 		}
 	}
+}
+
+// limitLength starts the time of a leg that is being answered, if a tenant pays for it. The leg keeps that in any call that it joins.
+func (s *step) limitLength(l *leg.Leg) {
+	if tenant, _ := s.Directory.Tenant(l.Party.Tenant); !l.IsPhone() && !l.Party.Feature {
+		l.Place.Until = s.Now.Add(routing.MaxCall(tenant))
+	}
+}
+
+// lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never.
+func (c *call) lengthLimit() time.Time {
+	if c.Emergency || c.Ended {
+		return time.Time{}
+	}
+	limit := c.Until
+	for _, l := range c.Legs {
+		if l.State == leg.Up {
+			limit = txn.Earliest(limit, l.Place.Until)
+		}
+	}
+	return limit
 }

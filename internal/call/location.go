@@ -1,10 +1,8 @@
 package call
 
 import (
-	"bytes"
 	"cmp"
-	"io"
-	"mime/multipart"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -30,6 +28,8 @@ type location struct {
 	References []string      `cbor:"1,keyasint,omitempty"` // Values of Geolocation.
 	Document   *leg.Document `cbor:"2,keyasint,omitempty"`
 	Routing    string        `cbor:"3,keyasint,omitempty"`
+	// RefusedBy is the last host that would not take the Document.
+	RefusedBy netip.AddrPort `cbor:"4,keyasint,omitzero"`
 }
 
 func locationIn(req *sipgo.Request) (l location) {
@@ -51,29 +51,31 @@ func locationIn(req *sipgo.Request) (l location) {
 
 func documentIn(req *sipgo.Request, id string) *leg.Document {
 	plain, _ := url.PathUnescape(id) // RFC 2392 §2. One that cannot be read names no part.
-	_, params := leg.ContentType(&req.MessageData)
-	for parts := multipart.NewReader(bytes.NewReader(req.Body()), params["boundary"]); ; {
-		part, err := parts.NextPart()
-		if err != nil {
-			return nil
+	for _, part := range leg.Parts(&req.MessageData) {
+		if part.ID == plain && len(part.Body) <= maxLocationDocument {
+			return &leg.Document{ID: plainText(plain), Type: cmp.Or(plainText(part.Type), "application/pidf+xml"), Body: part.Body}
 		}
-		if strings.Trim(part.Header.Get("Content-ID"), "<> ") != plain {
-			continue
-		}
-		body, err := io.ReadAll(part)
-		if err != nil || len(body) > maxLocationDocument {
-			return nil
-		}
-		return &leg.Document{ID: plainText(plain), Type: cmp.Or(plainText(part.Header.Get("Content-Type")), "application/pidf+xml"), Body: body}
 	}
+	return nil
 }
 
 func provisionedLocation(dir directory.Directory, caller routing.Party) string {
+	if caller.Feature {
+		caller.Extension = caller.Number // It says for whom it calls.
+	}
 	phone, isPhone := dir.Phone(caller.Tenant, caller.Extension)
 	if tenant, _ := dir.Tenant(caller.Tenant); isPhone {
 		return cmp.Or(phone.Location, tenant.Location)
 	}
 	return ""
+}
+
+// at returns what a leg's host is told.
+func (l location) at(to *leg.Leg) *location {
+	if to.Path.Flow.Remote == l.RefusedBy {
+		l.Document = nil
+	}
+	return &l
 }
 
 // fields gives the provisioned reference if the caller gave nothing.
@@ -91,13 +93,13 @@ func (l *location) fields(provisioned string) txn.Fields {
 	return txn.Fields("").With("Geolocation", strings.Join(values, ", ")).With("Geolocation-Routing", cmp.Or(l.Routing, "yes"))
 }
 
-// shed drops the document if a refusal may be due to it, and reports whether it did. A call without a location is
+// shed drops the document for a host whose refusal may be due to it, and reports whether it did. A call without a location is
 // better than none.
-func (l *location) shed(status int) bool {
+func (l *location) shed(by *leg.Leg, status int) bool {
 	refusals := []int{sipgo.StatusBadRequest, sipgo.StatusRequestEntityTooLarge, sipgo.StatusUnsupportedMediaType, statusBadLocation, sipgo.StatusNotAcceptableHere, sipgo.StatusMessageTooLarge}
 	if l.Document == nil || !slices.Contains(refusals, status) {
 		return false
 	}
-	l.Document = nil
+	l.RefusedBy = by.Path.Flow.Remote
 	return true
 }

@@ -137,7 +137,7 @@ func (p *pickup) join(own, ringing *step) {
 	own.end(pickedUp, own.Now)
 
 	ringing.takeLeg(picker)
-	if ringing.Transfer != nil {
+	if ringing.Transfer != nil && ringing.Transfer.Party.Tenant == picker.Party.Tenant {
 		ringing.Transfer.To = picker.Party.Extension
 	}
 	ringing.Hunt.close(ringing, picker)

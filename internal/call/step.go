@@ -111,7 +111,7 @@ func (s *step) anchored(e Anchored) {
 
 // settle runs the timers, then moves every part as far as it can go. A part that moves may free another.
 func (s *step) settle() Effects {
-	if txn.Expired(&s.Until, s.Now) {
+	if limit := s.lengthLimit(); txn.Expired(&limit, s.Now) {
 		s.end(routing.TooLong, s.Now)
 	}
 	s.eachLeg(leg.Side.Tick)
@@ -122,7 +122,8 @@ func (s *step) settle() Effects {
 	s.Hunt.prepareInvites(s)
 	s.eachLeg(leg.Side.SettleAnswer)
 	s.eachLeg(leg.Side.SettleSession)
-	s.limits.counting = s.limits.counting || s.Save && s.limits.needsCount(s.call)
+	s.out.Count = s.Save && s.needsCount()
+	s.limits.counting = s.limits.counting || s.out.Count
 	s.Hunt.releaseInvites(s)
 	if s.Alarm.settle(s) {
 		s.Alarm = nil
@@ -159,7 +160,7 @@ func (s *step) settleBills() {
 
 func (s *step) effects() Effects {
 	if s.Save {
-		s.Admitted, s.limits.saved, s.SaveSoon = true, s.Uses(), false
+		s.Admitted, s.SaveSoon = true, false
 		for _, l := range s.Legs {
 			l.Saved()
 		}
@@ -194,7 +195,7 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		}
 		s.leave(l)
 	}
-	s.Hunt, s.Transfer, s.Pickup, s.Until = nil, nil, nil, time.Time{}
+	s.Hunt, s.Transfer, s.Returned, s.Pickup, s.Until = nil, nil, nil, nil, time.Time{}
 }
 
 // leave takes a leg out of the call and into its record.

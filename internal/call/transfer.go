@@ -2,6 +2,7 @@ package call
 
 import (
 	"slices"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -33,7 +34,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	}
 	t.For, t.To = peer.ID, plainText(t.To)
-	s.Transfer, l.Place.Referred, s.Save = t, true, true
+	s.Transfer, s.Returned, l.Place.Referred, s.Save = t, nil, true, true
 	if s.notify(sipgo.StatusTrying); t.Stage() == transfer.Joining {
 		s.askJoin()
 	} else {
@@ -86,13 +87,30 @@ func (s transfers) failed(failure routing.Failure) {
 	switch t := s.Transfer; {
 	case s.transferor() != nil:
 		s.notify(failure.Status)
-		s.Transfer = nil
+		t.Return(s.Now)
+		s.Transfer, s.Returned = nil, t
 	case t.Abandon():
-		s.startHunt(s.leg(t.For), routing.Dial(s.Directory, t.Party.Tenant, t.Party.Extension), transferHops, nil)
+		s.startHunt(s.leg(t.For), routing.Devices(t.Party.Tenant, t.Party.Extension), transferHops, nil)
 	default:
 		s.end(routing.Completed, s.Now)
 	}
 	s.Save = true
+}
+
+// leftUnaware rings back a transferor who hung up at the given time, before it can have learnt that its transfer failed.
+// It reports whether that is so.
+func (s transfers) leftUnaware(l *leg.Leg, at time.Time) bool {
+	t, untold := s.Returned, false
+	for _, request := range l.Queue {
+		untold = untold || request.Method == sipgo.NOTIFY
+	}
+	if t == nil || t.By != l.ID || t.Party.Feature || s.Ended || s.peer(l) == nil || !untold && at.After(t.Until) {
+		return false
+	}
+	s.Transfer, s.Returned = t, nil
+	s.leave(l)
+	s.failed(routing.Unavailable)
+	return true
 }
 
 // made releases the transferor, once the transferee has its new peer.
@@ -126,10 +144,11 @@ func (s transfers) join(o transfers) {
 		s.failed(routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists})
 		return
 	}
-	for _, reached := range o.Record.Reached {
-		s.Record.Reach(reached)
+	s.Record.Absorb(&o.Record)
+	target, known := o.peer(replaced), o.Record.For(t.Party.Tenant)
+	if replaced.ID != callerLeg {
+		known.To = known.From
 	}
-	target := o.peer(replaced)
 	o.Legs = slices.DeleteFunc(o.Legs, func(l *leg.Leg) bool {
 		moves := l != replaced && l.State != leg.Clearing
 		if moves {
@@ -138,12 +157,15 @@ func (s transfers) join(o transfers) {
 		return moves
 	})
 	if o.Hunt != nil {
-		t.Joined(o.Record.ID, o.Record.To)
+		t.Joined(o.Record.ID, known.To)
 		s.Hunt = o.Hunt
 		s.Hunt.For, s.Hunt.Signed, s.Hunt.Location = t.For, nil, location{}
 		s.Hunt.LookAgain()
 	} else {
-		t.Joined(o.Record.ID, target.Party.String())
+		if target.Party.Tenant == t.Party.Tenant { // Of another tenant's party, the transferor has only the number.
+			known.To = target.Party.String()
+		}
+		t.Joined(o.Record.ID, known.To)
 		s.made()
 		s.connect(s.leg(t.For), target)
 	}

@@ -348,11 +348,9 @@ func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]in
 	count := func(list []call.Scope, scope call.Scope) int {
 		return len(list) - len(slices.DeleteFunc(slices.Clone(list), func(s call.Scope) bool { return s == scope }))
 	}
-	for _, scope := range uses {
-		if count(uses, scope) > count(before.uses, scope) {
-			if counted == nil {
-				counted = map[call.Scope]int{}
-			}
+	if effects.Count {
+		counted = map[call.Scope]int{}
+		for _, scope := range uses {
 			counted[scope] = w.others[scope]
 			for _, s := range w.stored {
 				counted[scope] += count(s.uses, scope)

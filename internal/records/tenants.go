@@ -13,12 +13,22 @@ type Reached struct {
 	FromName string    `json:"from_name" cbor:"3,keyasint,omitempty"`
 	To       string    `json:"to" cbor:"4,keyasint"`
 	At       time.Time `json:"at" cbor:"5,keyasint"`
+	// Direction is inbound if empty. It can differ where a transfer has joined a call of the tenant's own to this one.
+	Direction string `json:"direction,omitempty" cbor:"6,keyasint,omitempty"`
 }
 
 // Reach notes the first time that the call comes to a tenant other than its own.
 func (r *Record) Reach(reached Reached) {
 	if reached.Tenant != r.Tenant && !slices.ContainsFunc(r.Reached, func(known Reached) bool { return known.Tenant == reached.Tenant }) {
 		r.Reached = append(r.Reached, reached)
+	}
+}
+
+// Absorb notes the tenants of another call, whose legs a transfer brings into this one.
+func (r *Record) Absorb(other *Record) {
+	r.Reach(Reached{other.Tenant, other.From, other.FromName, other.To, other.StartedAt, other.Direction})
+	for _, reached := range other.Reached {
+		r.Reach(reached)
 	}
 }
 
@@ -35,7 +45,7 @@ func (r Record) For(tenant string) Record {
 		return view
 	}
 	at := r.Reached[i]
-	view.Tenant, view.Direction, view.From, view.FromName, view.To, view.StartedAt = tenant, "inbound", at.From, at.FromName, at.To, at.At
+	view.Tenant, view.Direction, view.From, view.FromName, view.To, view.StartedAt = tenant, cmp.Or(at.Direction, "inbound"), at.From, at.FromName, at.To, at.At
 	view.SIPCallID, view.AnsweredAt, view.BillableMS = "", nil, 0
 	for _, l := range slices.Backward(view.Legs) {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)

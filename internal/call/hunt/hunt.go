@@ -29,7 +29,7 @@ const (
 
 // Legs are the calls that a hunt has under way, each on one of its branches.
 type Legs interface {
-	// Ringing reports whether a leg of the branch has yet to answer or fail.
+	// Ringing reports whether the branch must wait for a leg to answer or fail.
 	Ringing(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
@@ -168,6 +168,9 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 		if b.Grouped = above.Grouped || member; b.Grouped {
 			ring = 0
 		}
+		if b.Grouped && target.Closed { // Its voicemail would take the call from the members that are open.
+			b.Failure = routing.Unreachable
+		}
 		if member && above.Target.InOrder {
 			ring = above.Target.Ring
 		}
@@ -175,7 +178,7 @@ func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	if ring > 0 {
 		b.Until = w.Now.Add(ring)
 	}
-	if target.Failure.Status != 0 {
+	if b.Failure.Status != 0 {
 		b.Next = exhausted
 	}
 	w.Legs.Reached(&b.Target)

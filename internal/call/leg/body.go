@@ -24,33 +24,59 @@ var extensions = []string{"timer", "100rel", "replaces", "norefersub"}
 
 var errNotSDP = errors.New("the body holds no SDP")
 
-// readDescription returns no description, and no error, for a message without a body.
-func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
-	if len(bytes.TrimSpace(m.Body())) == 0 {
-		return sdp.Description{}, nil
+// Part is a message's body, or one of several.
+type Part struct {
+	Document
+	// Optional says that a receiver may pass over it (RFC 3261 §20.11).
+	Optional bool
+}
+
+const maxNesting = 4
+
+// Parts returns a message's bodies. Carriers put ISUP, and phones their location, beside the description.
+func Parts(m *sipgo.MessageData) []Part {
+	return partsOf(func(name string) string {
+		if headers := m.GetHeaders(name); len(headers) > 0 {
+			return headers[0].Value()
+		}
+		return ""
+	}, m.Body(), maxNesting)
+}
+
+func partsOf(header func(name string) string, body []byte, nesting int) (parts []Part) {
+	if len(bytes.TrimSpace(body)) == 0 {
+		return nil
 	}
-	kind, params := ContentType(m)
-	if kind == sdp.ContentType {
+	kind, params, _ := mime.ParseMediaType(header("Content-Type")) // A type that cannot be read matches nothing.
+	if strings.HasPrefix(kind, "multipart/") && nesting > 0 {
+		reader := multipart.NewReader(bytes.NewReader(body), params["boundary"])
+		for part, err := reader.NextPart(); err == nil; part, err = reader.NextPart() {
+			if inner, err := io.ReadAll(part); err == nil {
+				parts = append(parts, partsOf(part.Header.Get, inner, nesting-1)...)
+			}
+		}
+	}
+	if len(parts) > 0 {
+		return parts
+	}
+	_, disposition, _ := mime.ParseMediaType(header("Content-Disposition"))
+	return []Part{{Document{strings.Trim(header("Content-ID"), "<> "), header("Content-Type"), body}, strings.EqualFold(disposition["handling"], "optional")}}
+}
+
+// readDescription returns no description, and no error, for a message whose bodies may all be passed over.
+func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
+	if kind, _ := ContentType(m); kind == sdp.ContentType && len(bytes.TrimSpace(m.Body())) > 0 {
 		return sdp.Parse(m.Body())
 	}
-	if !strings.HasPrefix(kind, "multipart/") {
-		return sdp.Description{}, errNotSDP
-	}
-	// Carriers put ISUP, and phones their location, beside the description.
-	parts := multipart.NewReader(bytes.NewReader(m.Body()), params["boundary"])
-	for {
-		part, err := parts.NextPart()
-		if err != nil {
-			return sdp.Description{}, errNotSDP
-		}
-		if kind, _, _ := mime.ParseMediaType(part.Header.Get("Content-Type")); kind == sdp.ContentType {
-			body, err := io.ReadAll(part)
-			if err != nil {
-				return sdp.Description{}, err
-			}
-			return sdp.Parse(body)
+	var err error
+	for _, part := range Parts(m) {
+		if kind, _, _ := mime.ParseMediaType(part.Type); kind == sdp.ContentType {
+			return sdp.Parse(part.Body)
+		} else if !part.Optional {
+			err = errNotSDP
 		}
 	}
+	return sdp.Description{}, err
 }
 
 // ContentType returns the media type of a message's body.
@@ -89,7 +115,6 @@ type Document struct {
 	Body []byte `cbor:"3,keyasint"`
 }
 
-// locationIn leaves out what it could not pass on whole.
 // attach puts the document, if there is one, beside a message's description.
 func (d *Document) attach(content txn.Content) txn.Content {
 	if d == nil {

@@ -97,6 +97,17 @@ type Place struct {
 	EndsCall bool `cbor:"5,keyasint,omitempty"`
 	// Refusal is the status of a first INVITE that failed, for that line.
 	Refusal int `cbor:"-"`
+	// Until is the end of the longest call that the tenant who pays for the leg may make.
+	Until time.Time `cbor:"40,keyasint,omitzero"`
+	Vigil Vigil     `cbor:"41,keyasint,omitzero"`
+}
+
+// Vigil is the wait for the host of an emergency call to ring, and then to answer.
+type Vigil struct {
+	Until time.Time `cbor:"1,keyasint,omitzero"`
+	Rang  bool      `cbor:"2,keyasint,omitempty"`
+	// Overdue says that the next host is tried beside it.
+	Overdue bool `cbor:"3,keyasint,omitempty"`
 }
 
 // New returns a leg of the given call, which has the given epoch.

@@ -8,8 +8,8 @@ import (
 	"stayline/internal/provision/directory"
 )
 
-// habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line.
-var habit = regexp.MustCompile(`^(?:\*\d\d#?|#\d\d#)?[089]{0,2}$`)
+// habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line, in either order.
+var habit = regexp.MustCompile(`^(?:(?:\*\d\d#?|#\d\d#)?[089]{0,2}|[089]{1,2}(?:\*\d\d#?|#\d\d#))$`)
 
 // maxEmergencyDigits keeps ordinary numbers from costing any lookups.
 const maxEmergencyDigits = 6
@@ -45,7 +45,7 @@ func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (direct
 func emergencyIdentity(dir directory.Directory, party Party, phone directory.Phone, payer string) Identity {
 	number := party.Number
 	if !strings.HasPrefix(number, "+") {
-		number = cmp.Or(dir.Callback(party.Tenant, cmp.Or(party.Extension, number)), dir.Callback(payer, ""), party.Extension, number)
+		number = cmp.Or(dir.Callback(party.Tenant, cmp.Or(party.Extension, number)), dir.Callback(payer, ""), number, unmistakable(party.Extension))
 	}
-	return Identity{Number: number, Name: cmp.Or(phone.Name, party.Name), Asserted: number}
+	return Identity{Number: cmp.Or(number, Anonymous), Name: cmp.Or(phone.Name, party.Name), Asserted: number}
 }

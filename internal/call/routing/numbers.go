@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,7 +33,7 @@ func planOf(country, national, international string) plan {
 }
 
 // withoutNationalPrefix lists countries whose numbers are always dialled whole. In Italy a leading 0 is part of one.
-var withoutNationalPrefix = strings.Fields("30 34 39 45 47 48 52 65 351 352 354 356 357 371 372 378 420 852 853 965 968 973 974")
+var withoutNationalPrefix = strings.Fields("30 34 39 45 47 48 52 65 225 229 241 242 351 352 354 356 357 371 372 378 420 852 853 965 968 973 974")
 
 func tenantPlan(t directory.Tenant) plan {
 	p := planOf(t.CountryCode, t.NationalPrefix, t.InternationalPrefix)
@@ -59,18 +60,39 @@ func (p plan) e164(dialled string) (number string, whole bool) {
 		digits, whole = p.country+digits, !american || len(digits) == americanDigits
 	case p.area != "" && minLocalDigits <= len(digits) && len(digits) <= maxLocalDigits:
 		digits, whole = p.country+p.area+digits, !american || len(p.area+digits) == americanDigits
-	case american && len(digits) <= americanDigits:
+	case american && len(digits) > americanDigits: // It may be a number abroad, or one behind a 9 for an outside line.
+		whole = false
+	case american:
 		digits, whole = p.country+digits, len(digits) == americanDigits
-	case !american:
+	default:
 		digits, whole = p.country+digits, p.national == "" || len(digits) > maxLocalDigits
+	}
+	if rest, home := strings.CutPrefix(digits, p.country+"0"); home && p.national == "0" { // As in +44 (0)20.
+		digits = p.country + rest
 	}
 	return "+" + digits, whole && len(digits) >= minDigits && digits[0] != '0' && len(digits) <= maxDigits
 }
 
+// misreads reports whether a number of the plan's country has, after the country code, what is a prefix or a service there. No
+// subscriber has such a number, and a carrier would dial another: +1 011 33 goes to France, and +1 1 900 to a premium line.
+func (p plan) misreads(number string) bool {
+	rest, home := strings.CutPrefix(number, "+"+p.country)
+	switch {
+	case !home:
+		return false
+	case p.country == northAmerica:
+		return americanPrefix.MatchString(rest)
+	}
+	return strings.HasPrefix(p.national+rest, p.international) || p.national == "0" && strings.HasPrefix(rest, "0")
+}
+
+var americanPrefix = regexp.MustCompile(`^(?:[01]|\d11)`)
+
 // FromTrunk returns a number that a carrier wrote, in E.164; or unchanged, if it is not a public number.
 func FromTrunk(trunk directory.Trunk, written string) string {
 	p, dialled := planOf(trunk.CountryCode, "", ""), written
-	if trunk.NumberFormat != "national" && !strings.HasPrefix(written, "+") && !strings.HasPrefix(written, "0") {
+	national := trunk.NumberFormat == "national" && (p.country != northAmerica || len(separators.Replace(written)) <= americanDigits)
+	if !national && !strings.HasPrefix(written, "+") && !strings.HasPrefix(written, "0") {
 		dialled = "+" + written
 	}
 	if number, ok := p.e164(dialled); ok {

@@ -3,6 +3,7 @@ package routing
 import (
 	"cmp"
 	"strings"
+	"unicode"
 
 	"stayline/internal/provision/directory"
 )
@@ -59,8 +60,8 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 	case target.Emergency:
 		return emergencyIdentity(dir, party, phone, target.Tenant)
 	case party.Feature && !inside && !strings.HasPrefix(party.Number, "+"): // It calls for an extension, or for nobody.
-		public := PublicNumber(dir, party.Tenant, party.Number)
-		return Identity{public, party.ShownName(), party.Withheld, cmp.Or(target.Number, public)}
+		public := PublicNumber(dir, party.Tenant, party.Number, target)
+		return Identity{public, party.ShownName(), party.Withheld || public == "", cmp.Or(target.Number, public)}
 	case party.Extension == "":
 		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
 	case inside:
@@ -69,18 +70,44 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 	if party.Name = phone.Name; phone.Withhold {
 		party.Withheld, party.KeepsName = true, false
 	}
-	public := PublicNumber(dir, party.Tenant, party.Extension)
-	if target.Tenant == party.Tenant {
-		return Identity{public, party.ShownName(), party.Withheld, public}
+	public := PublicNumber(dir, party.Tenant, party.Extension, target)
+	id := Identity{public, party.ShownName(), party.Withheld || public == "", public}
+	if target.Tenant != party.Tenant {
+		id.Asserted = cmp.Or(target.Number, payer.CallerID)
 	}
-	return Identity{public, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID)}
+	return id
 }
 
-// PublicNumber returns the caller ID of an extension: its own, else its tenant's, else the extension.
-func PublicNumber(dir directory.Directory, tenant, extension string) string {
+// PublicNumber returns the caller ID that an extension shows a target: its own, else its tenant's, else the extension if that is
+// one of the tenant's numbers. Failing that, only the tenant's own carrier may see the extension, and others get "".
+func PublicNumber(dir directory.Directory, tenant, extension string, to Target) string {
 	phone, _ := dir.Phone(tenant, extension)
 	t, _ := dir.Tenant(tenant)
-	return cmp.Or(phone.CallerID, t.CallerID, extension)
+	if id := cmp.Or(phone.CallerID, t.CallerID); id != "" {
+		return id
+	}
+	number, _ := tenantPlan(t).e164(extension)
+	if owner, _, _ := dir.Number(number); owner == tenant {
+		return number
+	}
+	if to.Tenant != tenant {
+		return ""
+	}
+	return unmistakable(extension)
+}
+
+// unmistakable returns an extension that no carrier could take for a public number, and otherwise "". A tenant chooses its extensions.
+func unmistakable(extension string) string {
+	digits := 0
+	for _, r := range extension {
+		if unicode.IsDigit(r) {
+			digits++
+		}
+	}
+	if digits >= minDigits || strings.Contains(extension, "+") {
+		return ""
+	}
+	return extension
 }
 
 // CutWithholding takes off a code by which a caller hides its number for one call: *67 in North America, #31#

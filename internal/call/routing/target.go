@@ -4,6 +4,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -89,14 +90,23 @@ func Dial(dir directory.Directory, tenant, dialled string) Target {
 	return router{dir, maxRedirects}.dial(tenant, dialled)
 }
 
+// Devices rings an extension's phones, whatever its settings say of new calls.
+func Devices(tenant, extension string) Target {
+	return Target{Kind: Phone, Tenant: tenant, Name: extension, Ring: phoneRing}
+}
+
 // Follow routes a destination that is provisioned in the tenant.
 func Follow(dir directory.Directory, tenant string, to directory.Destination) Target {
 	return router{dir, maxRedirects}.follow(tenant, to)
 }
 
-// Inbound routes a carrier's call to the first of the written numbers that is ours, and returns that
+// Inbound routes a carrier's call to the number in its Request-URI, or else in its To, and returns that
 // number's tenant. A carrier reaches nothing else, so the cluster is no open relay.
-func Inbound(dir directory.Directory, trunk directory.Trunk, written ...string) (tenant string, target Target) {
+func Inbound(dir directory.Directory, trunk directory.Trunk, addressed, to string) (tenant string, target Target) {
+	written := []string{addressed, to}
+	if trunk.Register && addressed == trunk.User() { // That is our Contact, even if it is one of our numbers too.
+		written = []string{to, addressed}
+	}
 	for _, text := range written {
 		national, _ := planOf(trunk.CountryCode, "", "").e164(text)
 		for _, number := range [...]string{FromTrunk(trunk, text), national} {
@@ -142,22 +152,30 @@ func (r router) follow(tenant string, to directory.Destination) Target {
 	if strings.HasPrefix(string(to), "sip:") || strings.HasPrefix(string(to), "sips:") {
 		return Target{Kind: URI, Tenant: tenant, Name: string(to), Ring: outsideRing}
 	}
+	if target, exists := r.extension(tenant, string(to)); exists { // Only a person who dials 112 means the emergency number.
+		return target
+	}
 	return r.dial(tenant, string(to))
+}
+
+func (r router) extension(tenant, name string) (Target, bool) {
+	if phone, ok := r.dir.Phone(tenant, name); ok {
+		return phoneTarget(tenant, phone), true
+	}
+	group, ok := r.dir.Group(tenant, name)
+	ring := groupRing
+	if group.InOrder || group.NoAnswer != "" {
+		ring = forwardRing
+	}
+	return Target{Kind: Group, Tenant: tenant, Name: name, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring), groupHours: group.Hours}, ok
 }
 
 func (r router) dial(tenant, dialled string) Target {
 	if emergency, ok := r.dir.Emergency(dialled); ok {
 		return emergencyTarget(tenant, emergency)
 	}
-	if phone, ok := r.dir.Phone(tenant, dialled); ok {
-		return phoneTarget(tenant, phone)
-	}
-	if group, ok := r.dir.Group(tenant, dialled); ok {
-		ring := groupRing
-		if group.InOrder || group.NoAnswer != "" {
-			ring = forwardRing
-		}
-		return Target{Kind: Group, Tenant: tenant, Name: dialled, Members: group.Members, InOrder: group.InOrder, Ring: seconds(group.RingSeconds, ring), groupHours: group.Hours}
+	if target, exists := r.extension(tenant, dialled); exists {
+		return target
 	}
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)
@@ -177,10 +195,14 @@ func (r router) dial(tenant, dialled string) Target {
 
 func (r router) outside(tenant, number string, trunks []string) Target {
 	target := Target{Tenant: tenant, Name: number}
+	trunks = slices.DeleteFunc(slices.Clone(trunks), func(name string) bool {
+		trunk, _ := r.dir.Trunk(name)
+		return planOf(trunk.CountryCode, "", "").misreads(number)
+	})
 	switch t, _ := r.dir.Tenant(tenant); {
 	case barred(t, number):
 		target.Failure = Barred
-	case len(trunks) == 0:
+	case len(trunks) == 0 || tenantPlan(t).misreads(number):
 		target.Failure = NotFound
 	default:
 		target.Kind, target.Trunks, target.Ring = Trunks, trunks, outsideRing

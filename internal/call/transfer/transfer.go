@@ -23,6 +23,10 @@ import (
 // JoinTime is how long an attended transfer waits for its other call, through a takeover if need be.
 const JoinTime = 10 * time.Second
 
+// crossingTime is how long after a failure its transferor may still hang up in the belief that the transfer was made.
+// Many phones do so as soon as they have the 202, or the first NOTIFY.
+const crossingTime = 2 * time.Second
+
 // Stage is what a transfer waits for.
 type Stage uint8
 
@@ -105,6 +109,9 @@ func (t *Transfer) AwaitJoin(now time.Time) ident.CallID {
 func (t *Transfer) Joined(consultation ident.CallID, to string) {
 	t.Other, t.Replaces, t.Until, t.Consultation, t.To = "", Replaces{}, time.Time{}, consultation, to
 }
+
+// Return notes that it has failed while the transferor is there. Until is then the end of the crossingTime.
+func (t *Transfer) Return(now time.Time) { t.Other, t.Until = "", now.Add(crossingTime) }
 
 // Abandon gives the target up, after the transferor has hung up. It reports whether to ring that back, which is tried once.
 func (t *Transfer) Abandon() (recall bool) {

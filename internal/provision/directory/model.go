@@ -2,8 +2,10 @@
 package directory
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
+	"strings"
 	"time"
 )
 
@@ -168,6 +170,12 @@ type Directory interface {
 // has to pass on all of a busy trunk's messages (journal/ledger-at-size.md). It is not the default because the carrier must
 // have every service address on its list: set it where it does.
 const AnyAddress = "any"
+
+// User returns the user part of the account's URIs. A username such as "me@realm" keeps its realm for digests only.
+func (t *Trunk) User() string {
+	user, _, _ := strings.Cut(cmp.Or(t.Username, "stayline"), "@")
+	return user
+}
 
 // Pinned reports whether the operator has chosen the trunk's service address.
 func (t *Trunk) Pinned() bool { return t.Address != "" && t.Address != AnyAddress }

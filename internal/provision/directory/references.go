@@ -66,8 +66,12 @@ func (d Destination) target(tenant string) (Ref, bool) {
 
 // leads reports whether a reference finds something. A ring group or an emergency number stands for a phone.
 func (s *Snapshot) leads(target Ref) bool {
-	return s.table.Get(target.key()) != nil ||
-		target.Kind == KindPhone && (s.get(KindGroup, target.Tenant, target.Name) != nil || s.get(KindEmergency, "", target.Name) != nil)
+	return s.has(target) || target.Kind == KindPhone && s.get(KindEmergency, "", target.Name) != nil
+}
+
+// has is leads without the emergency numbers.
+func (s *Snapshot) has(target Ref) bool {
+	return s.table.Get(target.key()) != nil || target.Kind == KindPhone && s.get(KindGroup, target.Tenant, target.Name) != nil
 }
 
 func (e *edit) checkReferences(next *Snapshot) {
@@ -106,7 +110,7 @@ func (e *edit) checkReferences(next *Snapshot) {
 	}
 	for tenant := range affected {
 		for user, target := range next.references(tenant, e.base) {
-			if !next.leads(target) && len(e.problems) < maxProblems {
+			if (!next.leads(target) || e.base.has(target) && !next.has(target)) && len(e.problems) < maxProblems {
 				e.problems = append(e.problems, Problem{"delete", fmt.Sprintf("%s still needs %s; change it first", user, target)})
 			} else if misuse := next.misuse(user.Kind, next.Owner(user), target); misuse != "" && len(e.problems) < maxProblems {
 				e.problems = append(e.problems, Problem{"file.trunks", fmt.Sprintf("%s: %s", user, misuse)})

@@ -58,3 +58,10 @@ func TestAnExtensionThatCouldBeANumberIsNotDeletedWhileNamed(t *testing.T) {
 		with(t, s, Change{Delete: []Ref{{KindPhone, "beta", "100"}}})
 	}
 }
+
+func TestDeletingAnExtensionNeverSendsItsCallsToAnEmergencyNumber(t *testing.T) {
+	s, _ := with(t, built(t), tenantChange(Tenant{Name: "beta", Phones: []Phone{{Extension: "911", Password: "x"}}, Groups: []Group{{Extension: "2", Members: []Destination{"911"}}}}))
+	if _, _, err := s.With(Change{Delete: []Ref{{KindPhone, "beta", "911"}}}); err == nil || !strings.Contains(err.Error(), "still needs phone 911") {
+		t.Error(err)
+	}
+}

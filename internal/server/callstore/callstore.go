@@ -10,7 +10,6 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
-	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/server/part"
@@ -36,7 +35,6 @@ func New(env *part.Env, session *ledger.Session, secret keys.Secret) *Store {
 // It is zero until the call is admitted.
 type Version struct {
 	serial ident.Serial
-	uses   []call.Scope
 }
 
 // Admitted reports whether the call has been stored.

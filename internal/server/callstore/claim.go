@@ -33,7 +33,7 @@ func (s *Store) Claim(claims []Claim, done func([]Claimed)) {
 			if outcome := &outcomes[i]; value != nil {
 				outcome.Won = true
 				if outcome.Machine, outcome.Err = s.decode(claims[i].Was.ID, value); outcome.Err == nil {
-					outcome.Version = Version{answer.Serial, outcome.Machine.Uses()}
+					outcome.Version = Version{answer.Serial}
 				}
 			}
 		}

@@ -25,13 +25,14 @@ type Write struct {
 	Machine call.Machine
 	Record  *records.Record // Stored in the same step, if there is one.
 	Done    bool            // Nothing is kept of the call but its id, against a repeated INVITE.
+	Count   bool            // Asks for Saved.Counts.
 }
 
 // Saved is the outcome of one Write.
 type Saved struct {
 	Version Version
 	Owned   cluster.Owned // As stored, with its serial.
-	// Counts has the calls in the whole cluster, this one included, of each limited scope that it has begun to use.
+	// Counts has the calls in the whole cluster, this one included, of each limited scope that it uses.
 	Counts map[call.Scope]int
 }
 
@@ -48,7 +49,7 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 			return
 		}
 		for i := range saves {
-			saves[i].complete(writes[i].Was, answer.Serial, answer.Counts[i])
+			saves[i].complete(writes[i], command.Writes[i], answer.Serial, answer.Counts[i])
 		}
 		done(saves, nil)
 	})
@@ -75,12 +76,12 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	if write.End = w.Done; w.Done {
 		write.ID, write.Serial, write.Seen = w.Owned.ID, w.Owned.Serial, w.Owned.Seen
 	} else {
-		write.Call, saved.Version.uses = ledger.CallOf(w.Owned), w.Machine.Uses()
+		write.Call = ledger.CallOf(w.Owned)
+		for _, scope := range w.Machine.Uses() {
+			write.Uses = append(write.Uses, string(scope))
+		}
 		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode()), w.Machine.Absorbed()
 		write.Audio = s.sealer.seal(write.ID, write.Audio)
-	}
-	for _, scope := range saved.Version.uses {
-		write.Uses = append(write.Uses, string(scope))
 	}
 	if w.Record != nil {
 		write.Record = codec.Encode(w.Record)
@@ -88,23 +89,12 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	return write, saved
 }
 
-func (saved *Saved) complete(was Version, serial ident.Serial, counts []int) {
+func (saved *Saved) complete(w Write, sent ledger.Write, serial ident.Serial, counts []int) {
 	saved.Version.serial, saved.Owned.Serial = serial, serial
-	for i, scope := range saved.Version.uses {
-		if times(saved.Version.uses, scope) > times(was.uses, scope) {
-			if saved.Counts == nil {
-				saved.Counts = map[call.Scope]int{}
-			}
-			saved.Counts[scope] = counts[i]
+	if w.Count {
+		saved.Counts = map[call.Scope]int{}
+		for i, scope := range sent.Uses {
+			saved.Counts[call.Scope(scope)] = counts[i]
 		}
 	}
-}
-
-func times(uses []call.Scope, scope call.Scope) (n int) {
-	for _, use := range uses {
-		if use == scope {
-			n++
-		}
-	}
-	return n
 }

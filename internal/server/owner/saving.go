@@ -31,7 +31,7 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c := st.call
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
-		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done}
+		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
 		writes[i].Owned.Audio = st.audio
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {

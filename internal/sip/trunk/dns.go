@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,10 +63,17 @@ func (d *DNS) Resolve(host string, transport sip.Transport, done func([]netip.Ad
 
 func (d *DNS) resolve(ctx context.Context, host string, transport sip.Transport) ([]netip.AddrPort, error) {
 	targets, err := d.targets(ctx, host, transport)
+	targets = targets[:min(len(targets), maxHosts)]
+	found, errs := make([][]netip.Addr, len(targets)), make([]error, len(targets))
+	var lookups sync.WaitGroup // Side by side, so that one without an answer takes no time from the others.
+	for i, target := range targets {
+		lookups.Go(func() { found[i], errs[i] = d.records.LookupNetIP(ctx, "ip4", target.Target) })
+	}
+	lookups.Wait()
+	err = errors.Join(append(errs, err)...)
 	var remotes []netip.AddrPort
-	for _, target := range targets {
-		ips, lookupErr := d.records.LookupNetIP(ctx, "ip4", target.Target)
-		err = errors.Join(err, lookupErr)
+	for i, target := range targets {
+		ips := found[i]
 		slices.SortFunc(ips, netip.Addr.Compare)
 		for _, ip := range ips {
 			if remote := netip.AddrPortFrom(ip.Unmap(), target.Port); len(remotes) < maxHosts && !slices.Contains(remotes, remote) {

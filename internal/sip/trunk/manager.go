@@ -143,13 +143,13 @@ func (m *Manager) Flows(name string) []sip.Flow {
 	return flows
 }
 
-// AllFlows lead to every known host of the trunk, best first, whatever its probes and its registration say.
+// AllFlows lead from the trunk's own address to every known host, best first, whatever its probes and its registration say.
 func (m *Manager) AllFlows(name string) []sip.Flow {
 	record := m.view.Trunks[name]
 	spec, _ := m.dir.Trunk(name)
 	var flows []sip.Flow
 	for _, host := range bestFirst(record.Hosts) {
-		flows = append(flows, m.flow(&spec, m.source(&spec, record.IP), host.Remote))
+		flows = append(flows, m.flow(&spec, record.IP, host.Remote))
 	}
 	return flows
 }

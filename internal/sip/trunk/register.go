@@ -67,10 +67,9 @@ func (l *line) chooseContact() {
 	l.registerSoon()
 }
 
-// user returns the user part of the account's URIs. A username such as "me@realm" keeps its realm for digests only.
+// user returns the user part of the account's URIs, escaped.
 func (l *line) user() string {
-	user, _, _ := strings.Cut(cmp.Or(l.spec.Username, "stayline"), "@")
-	return strings.ReplaceAll(url.PathEscape(user), ":", "%3A")
+	return strings.ReplaceAll(url.PathEscape(l.spec.User()), ":", "%3A")
 }
 
 func (l *line) registerSoon() {

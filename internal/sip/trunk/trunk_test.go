@@ -153,6 +153,9 @@ func TestCallsThroughATrunkWithAnyAddressLeaveFromTheirOwnServer(t *testing.T) {
 		if flows := m.Flows("main"); len(flows) != 1 || flows[0].Local.Addr() != ipOf(i) {
 			t.Errorf("server %d calls on %v", i, flows)
 		}
+		if flows := m.AllFlows("main"); len(flows) != 1 || flows[0].Local.Addr() != w.view.Trunks["main"].IP {
+			t.Errorf("server %d makes emergency calls on %v", i, flows)
+		}
 	}
 	if problem := w.view.Trunks["main"].Problem; problem != "" {
 		t.Error(problem)

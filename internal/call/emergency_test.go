@@ -1,0 +1,149 @@
+package call_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
+)
+
+func withSpare(f *directory.File) { office(f); f.Emergency[0].Trunks = []string{"first", "second"} }
+
+func TestEmergencyCallGoesOnFromAHostThatDoesNotTakeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		respond func(*calltest.Call)
+		within  time.Duration
+	}{
+		"100, then dead":     {func(c *calltest.Call) { c.Trying() }, 9 * time.Second},
+		"180, then dead":     {(*calltest.Call).Ring, 46 * time.Second},
+		"183, then dead":     {func(c *calltest.Call) { c.Progress(false) }, 46 * time.Second},
+		"an unusable answer": {func(c *calltest.Call) { c.AnswerWith(offer("198.51.100.2", "m=audio 4000 RTP/AVP 18\r\n")) }, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(withSpare)
+				desk, first, spare := w.phone("100"), w.carrier("first"), w.carrier("second")
+				first.OnCall = c.respond
+				a := desk.Dial("911")
+				if !w.until(c.within, func() bool { return len(spare.Calls) > 0 }) {
+					w.failf("the spare was not tried")
+				}
+				spare.Calls[0].Answer()
+				w.talks(a, spare.Calls[0])
+				w.clears(first.Calls[0])
+			})
+		})
+	}
+}
+
+func TestEmergencyCallKeepsASlowHostWhileItTriesTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withSpare)
+		desk, first, spare := w.phone("100"), w.carrier("first"), w.carrier("second")
+		first.OnCall, spare.OnCall = (*calltest.Call).Trying, func(c *calltest.Call) { c.Refuse(503, "") }
+		a := desk.Dial("911")
+		w.wait(20 * time.Second)
+		first.Calls[0].Ring()
+		w.wait(5 * time.Minute)
+		first.Calls[0].Answer()
+		w.talks(a, first.Calls[0])
+		expect(w, "the spare's calls", len(spare.Calls), 1)
+
+		a = desk.Dial("911")
+		w.wait(time.Minute)
+		w.refused(a, 503, "unreachable")
+	})
+}
+
+func TestEmergencyCallIsNotRefusedForItsBody(t *testing.T) {
+	const document = "<presence>12 Main St</presence>"
+	const place = "Content-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n"
+	description := "Content-Type: application/sdp\r\n\r\n" + offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n")
+	for name, c := range map[string]struct{ headers, body string }{
+		"a location alone": {"Content-Type: multipart/mixed;boundary=b\r\n", "--b\r\n" + place + "\r\n" + document + "\r\n--b--\r\n"},
+		"no multipart":     {place, document},
+		"a nested one": {"Content-Type: multipart/mixed;boundary=b\r\n",
+			"--b\r\nContent-Type: multipart/related;boundary=c\r\n\r\n--c\r\n" + description + "\r\n--c\r\n" + place + "\r\n" + document + "\r\n--c--\r\n--b--\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(withSpare)
+				desk, first, spare := w.phone("100"), w.carrier("first"), w.carrier("second")
+				desk.Headers = "Geolocation: <cid:here@a>\r\n" + c.headers
+				first.OnRequest = func(*sipgo.Request) (int, string) { return 488, "" }
+				spare.OnRequest = func(*sipgo.Request) (int, string) { return 486, "" }
+				w.refused(desk.DialWith("911", c.body), 486, "busy")
+				invites := append(first.Requests(sipgo.INVITE), spare.Requests(sipgo.INVITE)...)
+				expect(w, "the INVITEs", len(invites), 3)
+				for i, invite := range invites {
+					expect(w, "the location", strings.Contains(string(invite.Body()), document), i != 1)
+				}
+			})
+		})
+	}
+}
+
+func TestOptionalBodyIsNoReasonToRefuse(t *testing.T) {
+	for handling, status := range map[string]int{"optional": 486, "required": 415} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			desk.Headers = "Content-Type: application/isup\r\nContent-Disposition: signal;handling=" + handling + "\r\n"
+			a := desk.DialWith("124", "x")
+			w.clears(a)
+			expect(w, "the status", a.Status, status)
+		})
+	}
+}
+
+func TestFeatureServersEmergencyCallHasTheExtensionsLocation(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(office)
+		pbx := w.carrier("pbx")
+		pbx.User = "101"
+		_, b := w.connect(pbx, "911", w.carrier("first"))
+		expect(w, "the location", told(b, "Geolocation"), "911|<https://lis.test/acme>")
+	})
+}
+
+func TestExtensionThatIsAnEmergencyNumberRingsWhenProvisioningNamesIt(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			f.Emergency = append(f.Emergency, directory.Emergency{Number: "102", Trunks: []string{"first"}})
+		})
+		carrier, desk, other := w.carrier("first"), w.phone("102"), w.phone("100")
+		a, b := w.connect(carrier, "+13125550200", desk)
+		other.OnCall = func(c *calltest.Call) { w.after(time.Second, func() { c.Refuse(486, "") }) }
+		b.Transfer("100")
+		w.wait(100 * time.Millisecond)
+		b.HangUp()
+		b = w.rings(desk)
+		b.Answer()
+		w.talks(a, b)
+		expect(w, "calls to the carrier", len(carrier.Calls), 1)
+		_, c := w.connect(other, "102", carrier)
+		expect(w, "what a person dials", told(c, "Priority"), "102|emergency")
+	})
+}
+
+func TestOnlyARealEmergencyCallLiftsTheRules(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			acme := &f.Tenants[0]
+			acme.MaxCallSeconds, acme.Phones[3].RequireEncryption = 30, true
+			acme.Numbers[1] = directory.Number{Number: "+13125550120", Destination: "911", Hours: &directory.Hours{TimeZone: "UTC", Open: []string{"mon 01:00-02:00"}, Closed: outside}}
+		})
+		carrier, picker := w.carrier("first"), w.phone("103")
+		a, _ := w.connect(w.phone("100"), "+13125550120", carrier)
+		w.wait(31 * time.Second)
+		expect(w, "the cause", w.recordOf(a).Cause, "max_length")
+		desk := w.phone("101")
+		carrier.Dial("+13125550200")
+		w.rings(desk)
+		picker.Headers = w.replacesOf("101")
+		w.refused(picker.Dial("911"), 403, "incompatible")
+	})
+}

@@ -1,0 +1,144 @@
+package call_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
+	"stayline/internal/records"
+)
+
+func TestTransferorWhoseByeCrossedTheFailureIsRungBack(t *testing.T) {
+	for _, target := range []string{"999", "124", "103", "+19005550100"} {
+		for _, headers := range []string{"", "Refer-Sub: false\r\n"} {
+			for _, after := range []time.Duration{2 * latency, time.Second} {
+				scripted(t, func(w *world) {
+					desk := w.phone("100")
+					a, b := w.connect(w.carrier("first"), reception, desk)
+					b.Request("REFER", "Refer-To: <sip:"+target+"@acme.test>\r\n"+headers, "")
+					w.wait(after)
+					b.HangUp()
+					b = w.rings(desk)
+					b.Answer()
+					w.talks(a, b)
+				})
+			}
+		}
+	}
+}
+
+func TestTransferorWhoKnowsOfTheFailureEndsTheCall(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		b.Transfer("999")
+		w.wait(3 * time.Second)
+		b.HangUp()
+		w.clears(a)
+		expect(w, "the desk's calls", len(desk.Calls), 1)
+	})
+}
+
+func TestRingBackPassesOverThePhonesSettings(t *testing.T) {
+	for _, extension := range []string{"120", "124"} {
+		scripted(t, func(w *world) {
+			desk, target := w.phone(extension), w.phone("101")
+			a, far := w.connect(desk, "100", w.phone("100"))
+			a.Transfer("101")
+			c := w.rings(target)
+			a.HangUp()
+			w.wait(time.Second)
+			c.Refuse(486, "")
+			a = w.rings(desk)
+			a.Answer()
+			w.talks(a, far)
+		})
+	}
+}
+
+func (w *world) neighbour(extension string) *end {
+	e := w.phone(extension)
+	e.caller.Tenant, e.Domain = "next", "next.test"
+	return e
+}
+
+// seenBy returns what a tenant's listing has.
+func (w *world) seenBy(tenant string) (views []records.Record) {
+	for _, r := range w.records {
+		listed := r.Tenant == tenant
+		for _, reached := range r.Reached {
+			listed = listed || reached.Tenant == tenant
+		}
+		if listed {
+			views = append(views, r.For(tenant))
+		}
+	}
+	return views
+}
+
+func TestALegThatJoinsAnotherTenantsCallStaysInItsPayersRecords(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		desk := w.phone("100")
+		far, held := w.connect(w.carrier("first"), "+13125550701", desk)
+		fresh, colleague := w.connect(desk, "101", w.phone("101"))
+		fresh.TransferTo(held)
+		w.talks(far, colleague)
+		far.HangUp()
+		w.recordOf(fresh)
+		w.clears(colleague)
+		lines := 0
+		for _, r := range w.seenBy("next") {
+			for _, l := range r.Legs {
+				if l.SIPCallID == far.ID {
+					lines++
+				}
+			}
+		}
+		expect(w, "the carrier's leg in its payer's records", lines, 1)
+	})
+}
+
+func TestATransferShowsNothingOfAnotherTenant(t *testing.T) {
+	const secret, colleague = "x-secret", "x-picker"
+	for name, transfer := range map[string]func(w *world, desk, stranger *end, held *calltest.Call) *calltest.Call{
+		"after calling it": func(w *world, desk, stranger *end, held *calltest.Call) *calltest.Call {
+			consultation, target := w.connect(desk, "+13125550700", stranger)
+			held.TransferTo(consultation)
+			return target
+		},
+		"after it called": func(w *world, desk, stranger *end, held *calltest.Call) *calltest.Call {
+			target, consultation := w.connect(stranger, reception, desk)
+			expect(w, "the caller shown", consultation.Invite.From().Address.User, "anonymous")
+			held.TransferTo(consultation)
+			return target
+		},
+		"picked up there": func(w *world, _, stranger *end, held *calltest.Call) *calltest.Call {
+			held.Transfer("+13125550700")
+			w.rings(stranger)
+			return w.neighbour(colleague).Dial("*8")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(func(f *directory.File) {
+					withNeighbour(f)
+					next := &f.Tenants[1]
+					next.Phones, next.Numbers[0].Destination = []directory.Phone{{Extension: secret, Password: "x"}, {Extension: colleague, Password: "x"}}, secret
+				})
+				desk := w.phone("100")
+				far, held := w.connect(w.carrier("first"), reception, desk)
+				target := transfer(w, desk, w.neighbour(secret), held)
+				w.talks(far, target)
+				far.HangUp()
+				w.recordOf(far)
+				if text, _ := json.Marshal(w.seenBy("acme")); strings.Contains(string(text), "x-") {
+					w.failf("acme sees %s", text)
+				}
+			})
+		})
+	}
+}

@@ -71,8 +71,9 @@ type Reach struct {
 
 	// targets are whom the server can ask: the ends of its addresses' calls and, when those do not do, carriers and
 	// registered phones. They are probed in turn, the next one first.
-	targets   []*target
-	sampledAt map[bool]time.Time // By whether it was urgent.
+	targets         []*target
+	phonesSampledAt time.Time
+	sampledAt       map[bool]time.Time // By whether it was urgent.
 
 	// tested says that a round trip has shown the way to work. Until then, the silence of any target counts.
 	tested     bool
@@ -191,6 +192,10 @@ func (r *Reach) Probe() {
 	}
 	if urgent := doubts || answering == 0 && (bridging || asked); urgent || answering < manyHosts {
 		r.sampleTargets(urgent)
+	}
+	unproven := slices.ContainsFunc(r.targets, func(t *target) bool { return r.Unproven(t.flow.Local.Addr()) })
+	if (doubts && len(r.unanswered) < cutOffProbes || unproven) && r.Now().Sub(r.phonesSampledAt) >= resampleEvery {
+		r.samplePhones()
 	}
 	// Silence is followed up at once, so that a few targets tell as soon as many. New ones take none of their turns.
 	rest := probeRest

@@ -215,3 +215,24 @@ func TestProbesJudgeASilenceOnlyWhereSomeAreAnsweredAndTheyStopToo(t *testing.T)
 		}
 	}
 }
+
+func TestPhonesThatComeBackOnNewConnectionsAreNoCut(t *testing.T) {
+	for phase := time.Duration(0); phase < sampleEvery; phase += ProbeEvery {
+		p := newProber(t, 2)
+		p.bridging = true
+		p.loop.Advance(5*time.Second + phase)
+		again, send := sip.Flow{Local: netip.MustParseAddrPort("192.0.2.1:5060"), Remote: netip.MustParseAddrPort("198.51.100.0:40001")}, p.SendSIP
+		p.SendSIP = func(probe sip.Packet) {
+			if probe.Flow == again {
+				send(probe)
+			}
+		}
+		p.loop.Advance(time.Second)
+		p.registered = []sip.Flow{again}
+		for range 50 {
+			if p.loop.Advance(ProbeEvery); p.saidCutOff {
+				t.Fatalf("at %v it asked to be replaced", phase)
+			}
+		}
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// A server that is short of targets picks up to manyHosts phones, once in sampleEvery, and in need sampleSize carriers.
 	sampleSize  = 3
 	sampleEvery = 2 * time.Second
+	// While a silence counts against it, it looks more often: the phones may have come back on other flows.
+	resampleEvery = 2 * ProbeEvery
 )
 
 // target is an end that is probed with OPTIONS.
@@ -48,15 +50,21 @@ func (r *Reach) sampleTargets(urgent bool) {
 		return
 	}
 	r.sampledAt[urgent] = r.Now()
-	add := func(flows []sip.Flow) {
-		for _, flow := range flows {
-			r.addTarget(flow, maxTargets+sampleSize+manyHosts)
-		}
-	}
 	if urgent {
-		add(r.carriers(own[0]))
+		r.addSample(r.carriers(own[0]))
 	}
-	r.SamplePhones(manyHosts, func(flows []sip.Flow) { r.Loop.Post(func() { add(flows) }) })
+	r.samplePhones()
+}
+
+func (r *Reach) samplePhones() {
+	r.phonesSampledAt = r.Now()
+	r.SamplePhones(manyHosts, func(flows []sip.Flow) { r.Loop.Post(func() { r.addSample(flows) }) })
+}
+
+func (r *Reach) addSample(flows []sip.Flow) {
+	for _, flow := range flows {
+		r.addTarget(flow, maxTargets+sampleSize+manyHosts)
+	}
 }
 
 // carriers returns flows to a few trunks. One that is pinned to another server is asked from the given address,

@@ -887,6 +887,8 @@ components:
         at:
           format: date-time
           type: string
+        direction:
+          type: string
         from:
           type: string
         from_name:

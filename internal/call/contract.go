@@ -41,10 +41,19 @@ type Env struct {
 	Rand      *rand.Rand // Unpredictable in production.
 	// Home is a reachable service address of this server, with the SIP port: the way to a SIP URI,
 	// and to an end whose own address is no longer reachable.
-	Home   netip.AddrPort
-	Trunks Trunks
+	Home netip.AddrPort
+	// TLSPort is Home's port for TLS.
+	TLSPort uint16
+	Trunks  Trunks
 	// SentAt is when the effects of the call's last step were carried out.
 	SentAt time.Time
+}
+
+func (e *Env) homeFor(transport sip.Transport) netip.AddrPort {
+	if transport == sip.TLS {
+		return netip.AddrPortFrom(e.Home.Addr(), e.TLSPort)
+	}
+	return e.Home
 }
 
 type (

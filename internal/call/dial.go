@@ -75,7 +75,7 @@ func (d *dialler) resolved(s *step, e Resolved) {
 		if host, transport := hostOf(b.Target.Name); host == e.Host {
 			var flows []sip.Flow
 			for _, remote := range e.Remotes {
-				flows = append(flows, sip.Flow{Transport: transport, Local: s.Home, Remote: remote})
+				flows = append(flows, sip.Flow{Transport: transport, Local: s.env.homeFor(transport), Remote: remote})
 			}
 			b.Found(flows...)
 		}
@@ -295,7 +295,7 @@ func (s huntLegs) Look(target routing.Target) {
 		return
 	}
 	host, _ := hostOf(target.Name)
-	s.out.Resolve = append(s.out.Resolve, host)
+	s.Hosts = append(s.Hosts, host)
 }
 
 // Flows takes an emergency call from this server if the trunk's own address is gone.

@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 )
 
@@ -53,6 +54,7 @@ func TestRequestsGoToTheGatewayBehindAProxy(t *testing.T) {
 		transport sip.Transport
 		contact   string
 	}{
+		"by name":    {sip.UDP, "second.test"},
 		"by address": {sip.UDP, "198.51.100.2"},
 		"on TCP":     {sip.TCP, "198.51.100.2;transport=tcp"},
 	} {
@@ -77,6 +79,42 @@ func TestRequestsGoToTheGatewayBehindAProxy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANamedGatewayKeepsItsCallThroughATakeover(t *testing.T) {
+	scripted(t, func(w *world) {
+		proxy, gateway := w.carrier("first"), w.carrier("second")
+		w.naming(proxy, "second.test")
+		gateway.OnRequest = func(*sipgo.Request) (int, string) { return sipgo.StatusForbidden, "" }
+		a := w.phone("100").Dial(outside)
+		b := w.rings(proxy)
+		w.tapCarrier(proxy, gateway.Flow.Remote.Addr())
+		b.Answer()
+		w.wait(time.Second)
+		w.downTrunks = []string{"second"} // DNS fails from now on.
+		w.crash(gap)
+		w.wait(time.Second)
+		expect(w, "the gateway's re-INVITEs", len(gateway.Requests(sipgo.INVITE)), 1)
+		w.tapCarrier(proxy, gateway.Flow.Remote.Addr())
+		a.HangUp()
+		w.clears(b)
+	})
+}
+
+func TestAGatewaysNameIsLookedUpAgainAfterAFailure(t *testing.T) {
+	scripted(t, func(w *world) {
+		proxy, gateway := w.carrier("first"), w.carrier("second").Flow.Remote
+		w.naming(proxy, "second.test")
+		w.downTrunks = []string{"second"}
+		a := w.phone("100").Dial(outside)
+		b := w.rings(proxy)
+		sent := w.tapCarrier(proxy, gateway.Addr())
+		b.Answer()
+		w.talks(a, b)
+		w.downTrunks = nil
+		w.wait(15 * time.Second)
+		expect(w, "where the last ACK went", sent["ACK"].Flow.Remote, gateway)
+	})
 }
 
 func TestCancelFollowsItsInviteAndAnUnknownNameItsFlow(t *testing.T) {
@@ -202,4 +240,15 @@ func TestAContactForTLSKeepsItsPortWhileTheTrunkHasNoAddress(t *testing.T) {
 		w.wait(2 * time.Second)
 		expect(w, "the Contact's port", lastRequest(w, carrier, sipgo.INVITE).Contact().Address.Port, 5061)
 	})
+}
+
+func TestAURIOnTLSIsGivenOurTLSPort(t *testing.T) {
+	w := newWorld(t, none, -1)
+	w.provision(func(f *directory.File) {
+		f.Tenants[0].Phones[1].Forward = &directory.Forward{Always: "sip:box@voicemail.test;transport=tls"}
+	})
+	box := w.carrier("voicemail.test:5061") // The world finds a host by its trunk's name.
+	box.Flow.Transport, box.Flow.Local = sip.TLS, netip.AddrPortFrom(w.home.Addr(), 5061)
+	w.phone("100").Dial("101")
+	expect(w, "the Contact's port", w.rings(box).Invite.Contact().Address.Port, 5061)
 }

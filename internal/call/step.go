@@ -49,6 +49,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case Located:
 		s.located(e)
 	case Resolved:
+		s.eachLeg(func(l leg.Side) { l.Route().Resolved(e.Host, e.Remotes) })
 		s.Hunt.resolved(s, e)
 	case Anchored:
 		s.anchored(e)
@@ -167,7 +168,7 @@ func (s *step) effects() Effects {
 	}
 	out := s.out
 	out.Save, out.SaveSoon, out.Done = s.Save, s.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
-	out.Send, out.Locate, out.Allocate, out.Ask = s.Messages, s.Phones, s.Allocations, s.Reports
+	out.Send, out.Locate, out.Resolve, out.Allocate, out.Ask = s.Messages, s.Phones, s.Hosts, s.Allocations, s.Reports
 	return out
 }
 

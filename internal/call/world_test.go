@@ -210,7 +210,7 @@ func (w *world) AllFlows(trunk string) (flows []sip.Flow) {
 func (w *world) Pace(_ string, now time.Time) time.Time { return now.Add(5 * time.Millisecond) }
 
 func (w *world) env() *call.Env {
-	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: w.home, Trunks: w}
+	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: w.home, TLSPort: 5061, Trunks: w}
 }
 
 func summary(data []byte) string {

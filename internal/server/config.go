@@ -33,6 +33,7 @@ type Config struct {
 	// Own are the addresses that this node brings: their IP, Fixed and Public.
 	Own      []cluster.Address
 	SIPPort  uint16
+	TLSPort  uint16
 	MaxCalls int
 	Lease    time.Duration
 	// SteadyAfter is how long the lease must have held before the server asks for work back.

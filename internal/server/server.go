@@ -152,7 +152,7 @@ func (s *Server) wire(cfg Config) {
 		FailJoin: func(id ident.CallID) { s.owner.FailJoin(id) },
 	})
 	s.owner = owner.New(owner.Config{
-		Env: env, SIPPort: cfg.SIPPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
+		Env: env, SIPPort: cfg.SIPPort, TLSPort: cfg.TLSPort, Store: calls, Outages: s.outages, Addresses: s.addresses, Orders: s.orders,
 		Routes: s.routes, Router: s.router, Takeover: s.takeover, AskReplacement: cfg.AskReplacement,
 		Directory: cfg.Directory, Trunks: cfg.Trunks, Locate: cfg.Locate, Resolve: cfg.Resolve, Office: cfg.Office, Trace: cfg.Trace,
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"stayline/internal/call/path"
 	"stayline/internal/sip"
@@ -33,14 +34,24 @@ func (s Route) followDialog() {
 	}
 }
 
-// hopOf returns the address of a dialog's next hop, if that is an IP address which may be used.
+// hopOf returns the address of a dialog's next hop, if it is known and may be used. It has a new name looked up.
 func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	hop, flow := d.NextHop(), s.Path.Flow
 	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport == sip.TLS) != hop.Secure() {
 		return netip.AddrPort{}, false
 	}
-	remote, literal := flow.Transport.Literal(hop.Address(flow.Transport))
-	return remote, literal && s.mayUse(remote)
+	name, lookup := hop.Address(flow.Transport), &s.Path.Lookup
+	if remote, literal := flow.Transport.Literal(name); literal {
+		return remote, s.mayUse(remote)
+	}
+	if s.onHost(flow.Remote.Addr()) && strings.EqualFold(hop.Address(sip.UDP), s.TrunkOf(s.Leg).Host) {
+		return netip.AddrPort{}, false // Of the trunk's own hosts, this one has the dialog.
+	}
+	if lookup.Name != name {
+		*lookup = path.Lookup{Name: name, Pending: true}
+		s.askResolver()
+	}
+	return lookup.Remote, lookup.Remote.IsValid()
 }
 
 func (s Route) mayUse(remote netip.AddrPort) bool {
@@ -49,6 +60,30 @@ func (s Route) mayUse(remote netip.AddrPort) bool {
 
 func scopeOf(ip netip.Addr) [3]bool {
 	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
+}
+
+func (s Route) askResolver() {
+	if s.Path.Lookup.Due(s.Now) {
+		s.Hosts = append(s.Hosts, s.Path.Lookup.Name)
+	}
+}
+
+// Resolved takes the addresses of a name, and sends what has waited for them. Of several, the one in use is kept.
+func (s Route) Resolved(name string, remotes []netip.AddrPort) {
+	lookup, before := &s.Path.Lookup, s.Path.Flow
+	remotes = slices.DeleteFunc(slices.Clone(remotes), func(r netip.AddrPort) bool { return !s.mayUse(r) })
+	if lookup.Name != name || !lookup.Pending && (lookup.Remote.IsValid() || len(remotes) == 0) {
+		return
+	}
+	if lookup.Pending = false; len(remotes) > 0 {
+		sameHost := slices.IndexFunc(remotes, func(r netip.AddrPort) bool { return r.Addr() == before.Remote.Addr() })
+		lookup.Remote = remotes[max(0, sameHost, slices.Index(remotes, before.Remote))]
+	}
+	s.noteChange()
+	if s.followDialog(); s.Path.Flow != before && s.Ack.Seq != 0 {
+		s.Ack.send(s.Side, s.Ack.Seq)
+	}
+	s.resendRequests()
 }
 
 // earlyWay returns the way for a request in an early dialog of our first INVITE. Each fork has its own. Nothing tells

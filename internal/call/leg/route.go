@@ -174,6 +174,7 @@ func (s Route) followPhone(flow sip.Flow) {
 
 // tick looks for a lost end again, while there is something to send it.
 func (s Route) tick() {
+	s.askResolver()
 	s.leaveEntry()
 	s.returnToPin()
 	if s.Path.Proxy.CheckDue(s.Now, s.State == Up && s.Replacement.ByInvite && s.Path.Proxy.Gone(s.View)) {

@@ -86,6 +86,7 @@ type Effects struct {
 	Save, SaveSoon bool
 	Messages       []Message
 	Phones         []Phone
+	Hosts          []string
 	Allocations    []Allocation
 	Reports        []netip.AddrPort
 }

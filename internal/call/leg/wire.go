@@ -46,6 +46,9 @@ func (w wire) sendCopy(d *dialog.Dialog, r dialog.Request) {
 		w.Route().lose()
 	}
 	m := w.write(d, r)
+	if w.Path.Lookup.Pending && d.RemoteTag != "" {
+		return // A proxy that is not in the dialog would refuse it. It is sent once the next hop is known.
+	}
 	m.Repeated = true
 	w.Messages = append(w.Messages, m)
 }

@@ -39,7 +39,8 @@ type Path struct {
 	// Retries counts the BYEs or CANCELs that have timed out for want of a connection.
 	Retries int `cbor:"8,keyasint,omitempty"`
 	// OffPin says that a carrier is sent to from this server only because its trunk had no address.
-	OffPin bool `cbor:"20,keyasint,omitempty"`
+	OffPin bool   `cbor:"20,keyasint,omitempty"`
+	Lookup Lookup `cbor:"21,keyasint,omitzero"`
 	// Hop is where a carrier on TCP or TLS takes the dialog's requests, unless that is the trunk's host. Entry is the
 	// way that the leg has left for it.
 	Hop   netip.AddrPort `cbor:"22,keyasint,omitzero"`

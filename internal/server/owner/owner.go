@@ -37,6 +37,7 @@ type Store interface {
 type Config struct {
 	*part.Env
 	SIPPort uint16
+	TLSPort uint16
 
 	Store     Store
 	Outages   *health.Outages

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -34,18 +35,50 @@ func headerOf(cells []string, columns []Column) header {
 	return h
 }
 
-// isMeant tells a header from a row of values: it names every required column, or it names one and its other cells have no digit.
-func (h header) isMeant() bool {
-	some, all := false, true
+// isComplete reports whether the row names every required column.
+func (h header) isComplete() bool {
 	for i, column := range h.columns {
-		if column.Required {
-			some, all = some || h.places[i] >= 0, all && h.places[i] >= 0
+		if column.Required && h.places[i] < 0 {
+			return false
 		}
 	}
-	for place, cell := range h.cells {
-		some = some && (slices.Contains(h.places, place) || !strings.ContainsFunc(cell, unicode.IsDigit))
+	return true
+}
+
+// plainValue matches what no column is called: a number, a host name, or a label such as "Tenant:".
+var plainValue = regexp.MustCompile(`^\PL*\d\PL*$|^\S*[\pL\d]\.[\pL\d]\S*$|:$`)
+
+func hasPlainValue(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool { return plainValue.MatchString(trim(cell)) })
+}
+
+// isFirst tells a file's first header from a title.
+func (h header) isFirst() bool {
+	return h.found >= 2 && (h.isComplete() || !hasPlainValue(h.cells))
+}
+
+// givesWayTo tells the header of a joined sheet from a row of values, by the cells that h would read. Some of its columns may have
+// other names, and even all of them: it then has only words where the row above had a number or a host name.
+func (h header) givesWayTo(next header, above []string) bool {
+	if next.isComplete() || next.found >= 3 {
+		return true
 	}
-	return all || some
+	if hasPlainValue(h.read(next.cells, true)) {
+		return false
+	}
+	read := h.read(next.cells, false)
+	return headerOf(read, h.columns).found > 0 ||
+		hasPlainValue(h.read(above, true)) && !strings.ContainsFunc(strings.Join(read, ""), unicode.IsDigit)
+}
+
+// read returns those cells of a row that are not ignored.
+func (h header) read(cells []string, requiredOnly bool) (read []string) {
+	for i, place := range h.places {
+		if 0 <= place && place < len(cells) && (h.columns[i].Required || !requiredOnly) {
+			read = append(read, cells[place])
+		}
+	}
+	return read
 }
 
 // isFilledBy reports whether a row has a value for every required column, as a title has not.
@@ -80,7 +113,7 @@ func (h header) check() (ignored []string, err error) {
 	}
 	for i, column := range h.columns {
 		if column.Required && h.places[i] < 0 {
-			return nil, fmt.Errorf("the column %q is missing; the file needs %s", column.Name, requiredNames(h.columns))
+			return nil, fmt.Errorf("the column %q is missing from this row of names; the file needs %s", column.Name, requiredNames(h.columns))
 		}
 	}
 	return ignored, nil

@@ -71,28 +71,29 @@ func Read(path string, columns []Column) (*Table, error) {
 
 const maxTitleRows = 50
 
-// skipTitles returns a reader that stands before the first row which names two columns, with the separator that names the most.
+// skipTitles returns a reader that stands before the first header, with the separator that names the most.
 // That passes over titles and Excel's "sep=;".
 func (t *Table) skipTitles(text string, columns []Column) (*csv.Reader, error) {
 	lines := strings.SplitN(text, "\n", maxTitleRows+1)
-	for skip, line := range lines[:min(len(lines), maxTitleRows)] {
+	for skip := range min(len(lines), maxTitleRows) {
 		var best header
 		var separator rune
+		rest := strings.Join(lines[skip:], "\n") // A cell in quotes may go on in the next line.
 		for _, candidate := range ",;\t|" {
-			if h := headerOf(cellsOf(line, candidate), columns); h.found > best.found {
+			if h := headerOf(cellsOf(rest, candidate), columns); h.found > best.found {
 				best, separator = h, candidate
 			}
 		}
-		if best.found < 2 {
+		if lines[skip] == "" || !best.isFirst() {
 			continue
 		}
 		for i, title := range lines[:skip] {
-			if best.isFilledBy(cellsOf(title, separator)) {
+			if cells := cellsOf(title, separator); best.isFilledBy(cells) && headerOf(cells, columns).found < 2 {
 				return nil, t.mistake(i+1, "this row stands above the names of the columns, in line %d; move it below them, or delete it if it is a title", skip+1)
 			}
 		}
 		// The reader passes over empty lines, and counts them.
-		return newReader(strings.Repeat("\n", skip)+strings.Join(lines[skip:], "\n"), separator), nil
+		return newReader(strings.Repeat("\n", skip)+rest, separator), nil
 	}
 	return nil, t.mistake(1, "no row names the columns; start the file with the line %s", requiredNames(columns))
 }
@@ -103,8 +104,9 @@ func newReader(text string, separator rune) *csv.Reader {
 	return reader
 }
 
-func cellsOf(line string, separator rune) []string {
-	reader := newReader(line, separator)
+// cellsOf returns the first row of a text.
+func cellsOf(text string, separator rune) []string {
+	reader := newReader(text, separator)
 	reader.LazyQuotes = true
 	cells, _ := reader.Read() // An empty line has none.
 	return cells
@@ -113,6 +115,7 @@ func cellsOf(line string, separator rune) []string {
 // readRows reads each row by the nearest header above it, since a file may be several sheets joined.
 func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 	var h header
+	var above []string
 	for {
 		cells, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -127,8 +130,8 @@ func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 		if blank(cells) {
 			continue
 		}
-		if next := headerOf(cells, columns); h.cells == nil || next.isMeant() {
-			h = next
+		if next := headerOf(cells, columns); h.cells == nil || h.givesWayTo(next, above) {
+			h, above = next, nil
 			ignored, err := h.check()
 			if err != nil {
 				return t.mistake(line, "%v", err)
@@ -148,6 +151,6 @@ func (t *Table) readRows(reader *csv.Reader, columns []Column) error {
 				}
 			}
 		}
-		t.Rows, t.Lines = append(t.Rows, row), append(t.Lines, line)
+		t.Rows, t.Lines, above = append(t.Rows, row), append(t.Lines, line), cells
 	}
 }

@@ -62,3 +62,30 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestARenamedHeaderNeverBecomesAPhone(t *testing.T) {
+	for _, second := range []string{
+		"Tenant,Domain,Ext,Password,E911 Location", "Customer,Domain,Line 1,Secret,Note", "Tenant,Domain,Ext.No,Password,2027", "Customer,Host,Ext,Secret,E911",
+	} {
+		_, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,note\na,a.example,100,one,\n"+second+"\nb,b.example,200,two,\n"))
+		if err == nil || !strings.Contains(err.Error(), ":3: the column") {
+			t.Errorf("%s: %v", second, err)
+		}
+	}
+}
+
+func TestWordsOfAHeaderElsewhereDoNotSpoilASheet(t *testing.T) {
+	const row = "a,a.example,100,one\n"
+	for name, text := range map[string]string{
+		"a wrapped name":        "tenant,\"Caller\nID\",domain,extension,password\na,,a.example,100,one\n",
+		"a title with labels":   "Tenant:,Acme,Domain:,pbx\nPrinted on Monday\n" + heading + row,
+		"a title with values":   "Tenant,Acme,Domain,a.example\n" + heading + row,
+		"a note":                "tenant,domain,extension,password,kind\na,a.example,reception,correct-horse,Extension\n",
+		"a name":                "tenant,domain,extension,password,name\na,a.example,reception,correct-horse,Extension\n",
+		"values without digits": "tenant,domain,extension,password,kind\na,pbx,reception,correct-horse,Extension\n",
+	} {
+		if source, err := Phones(saved(t, "p.csv", text)); err != nil || len(source.Change.Phones) != 1 || source.Change.Phones[0].Tenant != "a" {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

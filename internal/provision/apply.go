@@ -40,6 +40,20 @@ func (p *Provisioning) Apply(ctx context.Context, change directory.Change, optio
 	case <-ctx.Done():
 		return Outcome{}, ctx.Err()
 	}
+	if !options.DryRun {
+		if err := p.giveWay(ctx); err != nil {
+			return Outcome{}, err
+		}
+	}
+	outcome, err := p.attempt(ctx, change, options)
+	if !errors.Is(err, errOvertaken) {
+		return outcome, err
+	}
+	release, err := p.takePrecedence(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	defer release()
 	for {
 		if outcome, err := p.attempt(ctx, change, options); !errors.Is(err, errOvertaken) {
 			return outcome, err

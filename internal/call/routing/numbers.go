@@ -67,9 +67,6 @@ func (p plan) e164(dialled string) (number string, whole bool) {
 	default:
 		digits, whole = p.country+digits, p.national == "" || len(digits) > maxLocalDigits
 	}
-	if rest, home := strings.CutPrefix(digits, p.country+"0"); home && p.national == "0" { // As in +44 (0)20.
-		digits = p.country + rest
-	}
 	return "+" + digits, whole && len(digits) >= minDigits && digits[0] != '0' && len(digits) <= maxDigits
 }
 

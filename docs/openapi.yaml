@@ -62,6 +62,8 @@ components:
             - "null"
         prune:
           type: boolean
+        restored:
+          type: boolean
       type: object
     Changed:
       additionalProperties: false

@@ -46,6 +46,9 @@ func Decode[T any](data []byte) (T, error) {
 	return value, err
 }
 
+// Same reports whether two values that Encode wrote are equal, in whichever formats.
+func Same(a, b []byte) bool { return len(a) > 0 && len(b) > 0 && bytes.Equal(a[1:], b[1:]) }
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"stayline/internal/base/codec"
 )
 
 // Change is applied whole or not at all.
@@ -16,6 +18,8 @@ type Change struct {
 	Prune bool `json:"prune,omitempty"`
 	// MoveNumbers lets a number pass from one tenant to another. Prune implies it.
 	MoveNumbers bool `json:"move_numbers,omitempty"`
+	// Restored says that File comes from a backup, and so may hold what only an earlier release accepted.
+	Restored bool `json:"restored,omitempty"`
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
@@ -91,7 +95,7 @@ type Difference struct {
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := len(change.Phones) + len(change.Numbers)
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}}
-	e.moveNumbers = change.MoveNumbers || change.Prune
+	e.moveNumbers, e.restored = change.MoveNumbers || change.Prune, change.Restored
 	e.file(change.File, change.Prune)
 	for i, row := range change.Phones {
 		e.phoneRow(place{list: "phones", index: i}, row)
@@ -109,7 +113,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	e.indexDomains()
 	e.dropUnusedAudio()
 	for key, value := range e.writes {
-		if bytes.Equal(value, s.table.Get(key)) {
+		if old := s.table.Get(key); bytes.Equal(value, old) || kindNames[Kind(key[0])] != "" && codec.Same(value, old) {
 			delete(e.writes, key)
 		}
 	}
@@ -145,7 +149,7 @@ type edit struct {
 	later    []reference
 	problems Problems
 
-	moveNumbers bool
+	moveNumbers, restored bool
 }
 
 func (e *edit) fail(at place, field, message string, args ...any) {

@@ -187,3 +187,16 @@ func TestRefusals(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatFormat1StoredIsNotTakenForChanged(t *testing.T) {
+	base, old := built(t), map[string][]byte{}
+	for key, value := range base.table.Scan("", "") {
+		if kindNames[Kind(key[0])] != "" {
+			old[key] = append([]byte{1}, value[1:]...)
+		}
+	}
+	base = Open(base.table.With(old))
+	if _, diff := with(t, base, Change{File: base.Export(false)}); len(old) == 0 || len(diff.Items) > 0 {
+		t.Errorf("of %d things: %+v", len(old), diff)
+	}
+}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"net/url"
@@ -75,6 +76,9 @@ func (e *edit) checkHours(at place, h *Hours) {
 		}
 	}
 	_, err := hours.Zone(h.TimeZone)
+	if err == nil && !hours.Portable(h.TimeZone) && !e.restored {
+		err = errors.New(`a time zone that is the same on every server, such as "America/Chicago"`)
+	}
 	must("hours.time_zone", h.TimeZone, err)
 	e.listed(at, "hours.open", len(h.Open), 1, maxPeriods)
 	e.listed(at, "hours.holidays", len(h.Holidays), 0, maxListLength)

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 func officeFile() File {
@@ -79,5 +80,21 @@ func TestMissingEmergencyCallerIDIsWarnedOf(t *testing.T) {
 	}
 	if _, diff = with(t, s, Change{Phones: []PhoneRow{{Tenant: "acme", Extension: "103", Password: "secret"}}}); len(diff.Warnings) > 0 {
 		t.Error("another tenant is told:", diff.Warnings)
+	}
+}
+
+func TestAMachinesOwnTimeZoneIsRefusedButRestored(t *testing.T) {
+	for _, zone := range []string{"localtime", "./localtime", "posixrules", "right/UTC"} {
+		change := tenantChange(Tenant{Name: "a", Domain: "a.example", Groups: []Group{
+			{Extension: "200", Members: []Destination{"+12025550100"}, Hours: &Hours{TimeZone: zone, Open: []string{"Mon-Fri 09:00-17:00"}, Closed: "+12025550101"}},
+		}})
+		if _, _, err := Open(nil).With(change); err == nil || !strings.Contains(err.Error(), "time zone") {
+			t.Errorf("%s: %v", zone, err)
+		}
+		change.Restored = true
+		_, known := time.LoadLocation(zone)
+		if _, _, err := Open(nil).With(change); (err == nil) != (known == nil) {
+			t.Errorf("%s in a backup: %v", zone, err)
+		}
 	}
 }

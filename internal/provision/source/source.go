@@ -54,7 +54,11 @@ func YAML(path string) (*Source, error) {
 	names := map[string]string{} // By WAV file.
 	for i := range file.Tenants {
 		music := &file.Tenants[i].Music
-		if _, given := file.Audio[*music]; given || *music == "" || strings.HasPrefix(*music, storedMusic) {
+		if namesNoFile(*music, file) {
+			continue
+		}
+		if name, named := strings.CutPrefix(*music, namedMusic); named {
+			*music = name
 			continue
 		}
 		if names[*music] == "" {
@@ -75,6 +79,15 @@ func YAML(path string) (*Source, error) {
 // storedMusic starts the name of music that the cluster has. The name follows from the audio, so that
 // applying the same file again changes nothing.
 const storedMusic = "stored:"
+
+// namedMusic stands before any other name that the cluster has, since that would pass for a WAV file's.
+const namedMusic = "named:"
+
+// namesNoFile reports whether a tenant's music is the same in a YAML file as in the cluster.
+func namesNoFile(music string, file directory.File) bool {
+	_, given := file.Audio[music]
+	return given || music == "" || strings.HasPrefix(music, storedMusic)
+}
 
 func addMusic(file *directory.File, folder, path string) (name string, err error) {
 	if !filepath.IsAbs(path) {

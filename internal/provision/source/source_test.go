@@ -173,3 +173,26 @@ func TestASettingThatAFileGivesAsItsDefaultReachesTheCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestMusicOfAnyNameIsExportedSoThatItApplies(t *testing.T) {
+	for _, name := range []string{"jingle", "hold.wav", "stored:jingle", "named:jingle"} {
+		file := directory.File{Tenants: []directory.Tenant{{Name: "a", Domain: "a.example", Music: name}}, Audio: map[string]string{name: "AAAAAA=="}}
+		base, _, err := directory.Open(nil).With(directory.Change{File: file})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, secrets := range []bool{false, true} {
+			var exported strings.Builder
+			if err := WriteYAML(&exported, base.Export(secrets)); err != nil {
+				t.Fatal(err)
+			}
+			again, err := YAML(saved(t, "again.yaml", exported.String()))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, diff, err := base.With(again.Change); err != nil || len(diff.Items) > 0 {
+				t.Errorf("%s: %+v, %v", name, diff, err)
+			}
+		}
+	}
+}

@@ -78,7 +78,7 @@ func (l *loader) provision(ctx context.Context, head header) error {
 	for _, tenant := range present.Tenants {
 		loaded[tenant.Name] = tenant.Music
 	}
-	change := directory.Change{File: head.Provisioning, Prune: true}
+	change := directory.Change{File: head.Provisioning, Prune: true, Restored: true}
 	change.File.Tenants = slices.Clone(change.File.Tenants)
 	for i, tenant := range change.File.Tenants {
 		if loaded[tenant.Name] != tenant.Music {

@@ -8,6 +8,7 @@ import (
 	"time"
 	_ "time/tzdata" // A time zone means the same on every machine.
 
+	"stayline/internal/provision/hours"
 	"stayline/internal/records"
 )
 
@@ -28,8 +29,7 @@ type Period struct {
 
 // Period reads the selection.
 func (s Selection) Period() (p Period, err error) {
-	// "Local" would be the zone of whichever node answers.
-	if p.Zone, err = time.LoadLocation(s.Zone); err != nil || s.Zone == "Local" {
+	if p.Zone, err = time.LoadLocation(s.Zone); err != nil || s.Zone != "" && !hours.Portable(s.Zone) {
 		return p, fmt.Errorf("unknown time zone %q; write one such as America/New_York or UTC", s.Zone)
 	}
 	if s.Near != "" {

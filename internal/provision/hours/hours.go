@@ -96,7 +96,9 @@ var zones sync.Map
 
 // Portable reports whether a zone's name means the same on every machine. Beside the zones, whose names begin with a capital,
 // a machine's database has files of its own, such as "localtime".
-func Portable(name string) bool { return name != "" && name != "Local" && 'A' <= name[0] && name[0] <= 'Z' }
+func Portable(name string) bool {
+	return name != "" && name != "Local" && 'A' <= name[0] && name[0] <= 'Z'
+}
 
 // Zone returns a time zone by its name. Its error says what the name must be.
 func Zone(name string) (*time.Location, error) {

@@ -180,7 +180,7 @@ func (s transfers) mayGiveAway(replaced *leg.Leg, transferor routing.Party) bool
 		return false
 	}
 	if s.Hunt != nil {
-		return s.Hunt.For == replaced.ID && replaced.Session.Remote.Known()
+		return s.Hunt.For == replaced.ID
 	}
 	target := s.peer(replaced)
 	return target != nil && target.State == leg.Up && target.Session.Remote.Known()

@@ -13,8 +13,8 @@ import (
 
 func TestTransferorWhoseByeCrossedTheFailureIsRungBack(t *testing.T) {
 	for _, target := range []string{"999", "124", "103", "+19005550100"} {
-		for _, headers := range []string{"", "Refer-Sub: false\r\n"} {
-			for _, after := range []time.Duration{2 * latency, time.Second} {
+		for headers, latest := range map[string]time.Duration{"": 520 * time.Millisecond, "Refer-Sub: false\r\n": time.Second} {
+			for _, after := range []time.Duration{2 * latency, latest} {
 				scripted(t, func(w *world) {
 					desk := w.phone("100")
 					a, b := w.connect(w.carrier("first"), reception, desk)
@@ -35,7 +35,7 @@ func TestTransferorWhoKnowsOfTheFailureEndsTheCall(t *testing.T) {
 		desk := w.phone("100")
 		a, b := w.connect(w.carrier("first"), reception, desk)
 		b.Transfer("999")
-		w.wait(3 * time.Second)
+		w.wait(600 * time.Millisecond)
 		b.HangUp()
 		w.clears(a)
 		expect(w, "the desk's calls", len(desk.Calls), 1)
@@ -141,4 +141,37 @@ func TestATransferShowsNothingOfAnotherTenant(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTransferorWhoNeverConfirmedTheFailureIsRungBack(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		w.garble = func(data []byte) []byte {
+			if strings.Contains(summary(data), "NOTIFY") {
+				return nil
+			}
+			return data
+		}
+		b.Transfer("999")
+		w.wait(3 * time.Second)
+		b.HangUp()
+		b = w.rings(desk)
+		b.Answer()
+		w.talks(a, b)
+	})
+}
+
+func TestTransferToARingingCallThatWasDialledWithoutAnOffer(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, colleague := w.phone("100"), w.phone("101")
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		consultation := desk.DialWith("101", "")
+		c := w.rings(colleague)
+		b.TransferTo(consultation)
+		w.wait(time.Second)
+		c.Answer()
+		w.notified(b, "200")
+		w.talks(a, c)
+	})
 }

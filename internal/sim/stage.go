@@ -269,10 +269,12 @@ func (s *stage) stayHeld(by, other *end) {
 
 // hangUp ends a call. The other end must be cleared as promptly as audio must return, once a server has had the BYE
 // and the end has a connection. Without a BYE, the cluster must first miss the end and ask it.
-func (s *stage) hangUp(e, other *end) {
+func (s *stage) hangUp(e, other *end) { s.hangUpUntil(e, other, other.Over) }
+
+func (s *stage) hangUpUntil(e, other *end, done func() bool) {
 	w := s.world
 	e.HangUp(trace.HungUp)
-	for since, heard := w.now, false; !other.Over(); s.wait() {
+	for since, heard := w.now, false; !done(); s.wait() {
 		if heard != w.judge.hasBye(e) || !e.Over() || other.party.disconnected() {
 			since, heard = w.now, w.judge.hasBye(e)
 		}

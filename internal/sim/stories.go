@@ -140,7 +140,31 @@ func blindTransfer(s *stage, react func(*end)) {
 	if !slices.ContainsFunc(rung, func(e *end) bool { return e.Status == 486 }) {
 		s.transferFailed(transferor)
 	}
-	s.hangUp(transferor, customer)
+	s.leaveFailedTransfer(transferor, customer)
+}
+
+// leaveFailedTransfer has the transferor hang up. If a fault or a lost packet has kept from the cluster that it knew of
+// the failure, it may be rung back instead, and that call must work.
+func (s *stage) leaveFailedTransfer(transferor, customer *end) {
+	phone := transferor.party
+	s.hangUpUntil(transferor, customer, func() bool { return customer.Over() || s.world.disturbed() && len(phone.offered) > 0 })
+	for !customer.Over() {
+		back := s.ring(phone, customer.Over)
+		if back == nil {
+			break
+		}
+		if back.Ringing() {
+			back.Answer()
+			s.await(patience, func() bool { return back.confirmedAt != 0 || back.Over() })
+		}
+		if !back.Over() {
+			s.talk(customer, back)
+			s.hangUp(back, customer)
+		}
+	}
+	if !customer.Over() {
+		s.broken("%v is left alone, though %v has hung up", customer, transferor)
+	}
 }
 
 // mayRingAgain reports whether a fixed address has been lost, or an outage has outlasted a callee's memory of its INVITE.

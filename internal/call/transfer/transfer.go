@@ -23,9 +23,13 @@ import (
 // JoinTime is how long an attended transfer waits for its other call, through a takeover if need be.
 const JoinTime = 10 * time.Second
 
-// crossingTime is how long after a failure its transferor may still hang up in the belief that the transfer was made.
-// Many phones do so as soon as they have the 202, or the first NOTIFY.
-const crossingTime = 2 * time.Second
+// A transferor may hang up after a failure in the belief that the transfer was made. Many phones do so as soon as they
+// have the 202, or the first NOTIFY. One that has confirmed the NOTIFY of the failure is taken to know of it after
+// reactionTime, and one that wants no NOTIFY after crossingTime.
+const (
+	reactionTime = 550 * time.Millisecond // It covers the second copy of a BYE.
+	crossingTime = 2 * time.Second
+)
 
 // Stage is what a transfer waits for.
 type Stage uint8
@@ -110,8 +114,12 @@ func (t *Transfer) Joined(consultation ident.CallID, to string) {
 	t.Other, t.Replaces, t.Until, t.Consultation, t.To = "", Replaces{}, time.Time{}, consultation, to
 }
 
-// Return notes that it has failed while the transferor is there. Until is then the end of the crossingTime.
-func (t *Transfer) Return(now time.Time) { t.Other, t.Until = "", now.Add(crossingTime) }
+// Return notes that it has failed while the transferor is there. Until is then when that can know of it.
+func (t *Transfer) Return(now time.Time) {
+	if t.Other, t.Until = "", now.Add(reactionTime); t.Event == "" {
+		t.Until = now.Add(crossingTime)
+	}
+}
 
 // Abandon gives the target up, after the transferor has hung up. It reports whether to ring that back, which is tried once.
 func (t *Transfer) Abandon() (recall bool) {

@@ -189,3 +189,40 @@ func TestPhoneBehindNATIsFoundOnAFlowThatItsCallNeverKnew(t *testing.T) {
 		w.talks(a, b)
 	}
 }
+
+// breakFlow gives a phone a second flow, and returns a function after which the first carries nothing and never says so.
+func breakFlow(desk *end) func() {
+	first := desk.Flow
+	second := sip.Flow{Transport: first.Transport, Local: address(3), Remote: netip.AddrPortFrom(first.Remote.Addr(), 6000)}
+	desk.hidden, desk.flows = true, append(desk.flows, second)
+	return func() { desk.Flow, desk.broken = second, first }
+}
+
+func TestSecondFlowIsTriedWhenTheFirstFallsSilent(t *testing.T) {
+	for _, transport := range []sip.Transport{sip.UDP, sip.TLS} {
+		newDesk := func(w *world) *end {
+			if transport == sip.UDP {
+				return w.phone("101")
+			}
+			return w.overTLS(w.phone("101"))
+		}
+		scripted(t, func(w *world) {
+			desk := newDesk(w)
+			breakFlow(desk)()
+			a := w.phone("100").Dial("101")
+			w.wait(stallLimit + time.Second)
+			b := w.rings(desk)
+			b.Answer()
+			w.talks(a, b)
+		})
+		scripted(t, func(w *world) {
+			desk := newDesk(w)
+			fail := breakFlow(desk)
+			a, b := w.connect(w.phone("100"), "101", desk)
+			fail()
+			a.HangUp()
+			w.wait(stallLimit + time.Second)
+			expect(w, "the phone's call", b.State, calltest.Down)
+		})
+	}
+}

@@ -85,7 +85,12 @@ type end struct {
 	silent bool
 	// hidden phones are behind a NAT, which admits only their flows.
 	hidden bool
+	// broken is a flow that loses everything.
+	broken sip.Flow
 }
+
+// stallLimit is when the transport gives up a silent connection for a packet that has another way.
+const stallLimit = 10 * time.Second
 
 type hosted struct {
 	id      ident.CallID
@@ -365,6 +370,10 @@ func (w *world) send(h *hosted, packets []call.Message) {
 		switch e := w.connected(p.Flow); {
 		case !w.view.Reachable(p.Flow.Local.Addr()):
 			w.note("%s is gone: %s", p.Flow.Local, summary(p.Data))
+		case slices.ContainsFunc(w.ends, func(e *end) bool { return e.broken == p.Flow }):
+			if p.Spare && p.Flow.Transport != sip.UDP {
+				w.after(stallLimit, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
+			}
 		case e != nil:
 			w.note("%s <- %s", e.User, summary(p.Data))
 			delay := latency

@@ -46,6 +46,8 @@ type Packet struct {
 	Dial string `cbor:"3,keyasint,omitempty"`
 	// Call is for the sender's own use: it comes back with a packet that found no connection.
 	Call ident.CallID `cbor:"4,keyasint,omitempty"`
+	// Spare says that the sender has another flow to the end, and so wants a stalled connection given up soon.
+	Spare bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.

@@ -22,7 +22,7 @@ func (s Route) FindDevice() {
 
 // check is for an end that has left a message unanswered.
 func (s Route) check() {
-	if s.IsPhone() && s.Path.Check() {
+	if s.IsPhone() && s.Path.Check(s.Now) {
 		s.Locate(s.Phone())
 	}
 }
@@ -81,6 +81,11 @@ func (s Route) safe(flows []sip.Flow) []sip.Flow {
 		return flows
 	}
 	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return f.Transport != sip.TLS })
+}
+
+// hasSpare reports whether the leg could go on if the flow failed.
+func (s Route) hasSpare(flow sip.Flow) bool {
+	return flow == s.Path.Flow && len(s.Path.Spare) > 0 && len(path.Reachable(s.View, s.safe(s.Path.Spare))) > 0
 }
 
 func (s Route) takeSpare() bool {

@@ -69,7 +69,7 @@ func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
 	if w.Out.first() && r.Seq == w.Out.Seq {
 		via.Address = w.Out.SentBy
 	}
-	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial}, Anchor: w.Audio.Anchor}
+	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial, Spare: w.Route().hasSpare(flow)}, Anchor: w.Audio.Anchor}
 }
 
 // accept begins the transaction of an end's request.
@@ -82,7 +82,7 @@ func (w wire) accept(req *sipgo.Request, flow sip.Flow) txn.Server {
 }
 
 func (w wire) respond(server *txn.Server, content txn.Content) {
-	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content)}
+	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content), Spare: w.Route().hasSpare(server.Flow)}
 	if server.Flow == w.Path.Flow {
 		packet.Dial = w.Path.Dial // RFC 3261 §18.2.2.
 	}

@@ -19,6 +19,8 @@ const (
 	// The waits between looks for such a phone. Most are back within eagerSearch.
 	firstSearch, quickSearch, lastSearch = 100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second
 	eagerSearch                          = 15 * time.Second
+	// silentAfter is a little less than the time from the first copy of a message to the third.
+	silentAfter = 5 * txn.T1
 )
 
 // Path is the way to one end. Its exported fields are stored.
@@ -56,6 +58,8 @@ type search struct {
 	checking    bool // They are being read only to see whether a NAT has moved it.
 	at          time.Time
 	wait, spent time.Duration
+	// The first and the last of the copies that the flow in use has left unanswered.
+	firstCopy, lastCopy time.Time
 }
 
 // Reachable returns those of the flows whose service address works.
@@ -81,7 +85,10 @@ func ToPhone(view *cluster.View, home netip.AddrPort, contact registrar.Contact)
 }
 
 // Use makes a flow the one in use.
-func (p *Path) Use(flow sip.Flow) { p.Flow, p.Guessed, p.search.at = flow, false, time.Time{} }
+func (p *Path) Use(flow sip.Flow) {
+	p.Flow, p.Guessed = flow, false
+	p.search.at, p.search.firstCopy, p.search.lastCopy = time.Time{}, time.Time{}, time.Time{}
+}
 
 // TakeSpare removes and returns the first spare flow that works.
 func (p *Path) TakeSpare(view *cluster.View) (flow sip.Flow, found bool) {
@@ -133,11 +140,17 @@ func (p *Path) LookDue(now time.Time) bool { return txn.Expired(&p.search.at, no
 func (p *Path) Look() { p.search.looking = true }
 
 // Check reports whether to read the registrations of a phone on UDP that has left a message unanswered. Its NAT may
-// have given it another port or address, which only its next REGISTER shows.
-func (p *Path) Check() bool {
-	worth := p.Flow.Transport == sip.UDP && !p.search.lost && !p.Guessed
-	p.search.checking = p.search.checking || worth
-	return worth
+// have given it another port or address, which only its next REGISTER shows, or it may have a second flow.
+func (p *Path) Check(now time.Time) bool {
+	s := &p.search
+	if p.Flow.Transport != sip.UDP || s.lost || p.Guessed {
+		return false
+	}
+	if now.Sub(s.lastCopy) > txn.T2 {
+		s.firstCopy = now
+	}
+	s.checking, s.lastCopy = true, now
+	return true
 }
 
 // Finding says what to do after a phone's registrations have been read.
@@ -146,7 +159,7 @@ type Finding uint8
 // The findings.
 const (
 	Nothing Finding = iota
-	// Rebound says that the flow in use is no longer registered, so a spare should replace it.
+	// Rebound says that the flow in use is no longer registered, or stays silent (RFC 5626 §7), so a spare should replace it.
 	Rebound
 	// Returned says that a lost phone is registered, so a spare should be tried, or else the same flow again.
 	Returned
@@ -167,13 +180,16 @@ func (p *Path) Update(view *cluster.View, contacts []registrar.Contact, target s
 		return Nothing
 	}
 	p.Device = contacts[i].Device
-	p.Spare = slices.DeleteFunc(Reachable(view, contacts[i].Flows), func(f sip.Flow) bool { return f == p.Flow })
+	flows := contacts[i].Flows
+	next := slices.Index(flows, p.Flow) + 1 // So each has its turn.
+	p.Spare = slices.DeleteFunc(Reachable(view, slices.Concat(flows[next:], flows[:next])), func(f sip.Flow) bool { return f == p.Flow })
 	switch {
 	case p.search.looking:
 		p.search.looking = false
 		return Returned
 	case p.search.checking:
-		if p.search.checking = false; !slices.ContainsFunc(contacts[i].Flows, func(f sip.Flow) bool { return f.Remote == p.Flow.Remote }) {
+		silent := p.search.lastCopy.Sub(p.search.firstCopy) >= silentAfter
+		if p.search.checking = false; silent || !slices.ContainsFunc(flows, func(f sip.Flow) bool { return f.Remote == p.Flow.Remote }) {
 			return Rebound
 		}
 	}

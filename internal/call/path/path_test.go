@@ -56,10 +56,10 @@ func TestLostPhoneIsFoundOnlyAsTheSameDevice(t *testing.T) {
 
 func TestPhoneIsFollowedToAnotherPortOnlyOnceItsOwnIsNotRegistered(t *testing.T) {
 	p := Path{Flow: flow(sip.UDP, home, 1), Device: "desk"}
-	if !p.Check() || p.Update(view, []registrar.Contact{device("desk", p.Flow, flow(sip.UDP, home, 2))}, "") != Nothing {
+	if !p.Check(time.Now()) || p.Update(view, []registrar.Contact{device("desk", p.Flow, flow(sip.UDP, home, 2))}, "") != Nothing {
 		t.Error("a registered flow was left")
 	}
-	if !p.Check() || p.Update(view, []registrar.Contact{device("desk", flow(sip.UDP, home, 2))}, "") != Rebound {
+	if !p.Check(time.Now()) || p.Update(view, []registrar.Contact{device("desk", flow(sip.UDP, home, 2))}, "") != Rebound {
 		t.Error("the new port was not followed")
 	}
 }

@@ -36,7 +36,7 @@ type parcel struct {
 	Name string `cbor:"11,keyasint,omitempty"`
 	// Calls may have messages among the unacknowledged bytes, and are told if those never arrive.
 	Calls []ident.CallID `cbor:"12,keyasint,omitempty"`
-	// Replaced says that its phone has registered on another flow.
+	// Replaced says that its phone has another flow.
 	Replaced bool `cbor:"13,keyasint,omitempty"`
 }
 

@@ -96,7 +96,7 @@ func (w *watch) doubts() (calls []ident.CallID, replaced bool) {
 		}
 	}
 	slices.Sort(calls)
-	return slices.Compact(calls), w.replaced
+	return slices.Compact(calls), w.replaced || w.spared()
 }
 
 func (w *watch) unacknowledged() (packets []sip.Packet) {
@@ -182,10 +182,15 @@ func (w *watch) dead() bool {
 }
 
 func (w *watch) limit() time.Duration {
-	if w.replaced || w.dialable {
+	if w.replaced || w.dialable || w.spared() {
 		return stallLimit
 	}
 	return lastWayLimit
+}
+
+// spared reports whether a packet that the peer lacks could go by another flow.
+func (w *watch) spared() bool {
+	return slices.ContainsFunc(append(w.unacknowledged(), w.next...), func(packet sip.Packet) bool { return packet.Spare })
 }
 
 func (w *watch) info() (info unix.TCPInfo) {

@@ -123,3 +123,23 @@ func TestAnHeirTellsACallOfAMessageThatNeverArrives(t *testing.T) {
 		t.Fatalf("%v failed after %v", failed, time.Since(began))
 	}
 }
+
+func TestAStalledConnectionFailsSoonIfItsPacketHasAnotherWay(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	only, spared := r.newPhone("only", nil), r.newPhone("spared", nil)
+	for _, p := range []*crashPhone{only, spared} {
+		r.path.lose(p.port, everything)
+		packet := p.notice("news")
+		packet.Spare = p == spared
+		r.Send(packet)
+	}
+	if failed := await(t, r.failures); failed.Flow != spared.flow {
+		t.Fatalf("a packet failed on %v", failed.Flow)
+	}
+	if time.Sleep(2 * time.Second); !r.Connected(only.flow) {
+		t.Error("the only way to a phone was closed as soon")
+	}
+}

@@ -1,0 +1,44 @@
+package owner
+
+import (
+	"testing"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/call"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/health"
+	"stayline/internal/server/part/parttest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
+)
+
+// claiming takes every message for its own.
+type claiming struct{ call.Machine }
+
+func (claiming) Claims(sipgo.Message) bool { return true }
+
+func TestACallThatWaitsForItsSaveDropsOnlyWhatIsRepeated(t *testing.T) {
+	env := parttest.Env(looptest.New(), parttest.View(1), 1, parttest.Dead)
+	o, c := New(Config{Env: env, Outages: health.NewOutages(env, nil)}), &hosted{id: "call", machine: claiming{}, busy: true}
+	o.calls[c.id] = c
+	phone := siptest.Phone{Extension: "100", Domain: "acme.test", CallID: "c"}
+	kept := func(method string, transport sip.Transport) bool {
+		before := len(c.queue)
+		o.Deliver(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: siptest.Parse[*sipgo.Request](t, phone.Request(method, "101")), Flow: sip.Flow{Transport: transport}}})
+		return len(c.queue) > before
+	}
+	for kept("INFO", sip.UDP) {
+		continue
+	}
+	if !kept("INFO", sip.TCP) {
+		t.Fatal("datagrams left no room for a message on a connection")
+	}
+	for kept("INFO", sip.TCP) {
+		continue
+	}
+	if !kept("BYE", sip.TCP) || !kept("CANCEL", sip.TLS) {
+		t.Error("a hang-up was dropped")
+	}
+}

@@ -13,7 +13,7 @@
 - A write that is answered after those 4 s counts as overdue, whether or not the timer has run.
 - The holder of the caller's address sees every response. It drops a refusal that follows an admission, and has the call ended if an admission follows a refusal.
 
-**Test.** `TestCopiesOfAnInviteShareOneDecision` in `internal/sim`. The script is `test/repro/history-503-and-rings`.
+**Test.** `TestCopiesOfAnInviteShareOneDecision` in `internal/sim`. At first the call ignored the order of the last rule, which `TestCallThatIsAdmittedAfterItsRefusalIsEnded` now shows. The script is `test/repro/history-503-and-rings`.
 
 **Cost.** A call that was placed beyond a blocked link now gets 503 after 4 s, where a replay used to start it at the first server. A server that has just inherited an address waits out those 4 s in a stall of the store, rather than refuse at once.
 

@@ -11,3 +11,5 @@
 **Test.** `TestNoCopyOfARequestThatWasGivenUpIsCarriedOut`. The script is `test/repro/history-old-refer-carried-out`.
 
 **Cost.** One write for each such request.
+
+**Later.** A REFER was also carried out late when the store stalled for 33 s and the leases held: it was accepted at once, and its 202 waited for the save. The call now fails a transfer whose 202 left over 31.5 s after the REFER came, before anybody is rung for it. The test is `TestReferThatIsSavedAfterItsSenderGaveUpRingsNobody`.

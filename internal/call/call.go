@@ -45,6 +45,8 @@ type call struct {
 	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
 	limits limits
+	// referredAt is the arrival of a REFER that the last step accepted.
+	referredAt time.Time
 }
 
 // New returns a call at epoch 1. Its first event is Invited.

@@ -94,6 +94,30 @@ func (s faults) resumed(e Resumed) {
 	}
 }
 
+// unreached is for the ends on addresses that were cut off while their holder kept them. Any of those may have hung up
+// meanwhile, and given its BYE up.
+func (s faults) unreached(e Unreached) {
+	o := s.Outage(e.Since, e.Until)
+	for _, l := range s.Legs {
+		if slices.Contains(e.IPs, l.Audio.Anchor.Addr()) && l.State == leg.Up {
+			if s.Reports = append(s.Reports, l.Audio.Anchor); l.Life.BrokeOffIn(o) {
+				s.noteSilence(o)
+			}
+		}
+		if slices.Contains(e.IPs, l.Path.Flow.Local.Addr()) && !l.Life.Seen.After(o.To) {
+			s.On(l).Recovery().Interrupt(o)
+			s.On(l).Recovery().RestartTimers()
+		}
+	}
+}
+
+// refused ends a call whose caller has had 503 for another copy of its INVITE.
+func (s faults) refused() {
+	if !s.answered() {
+		s.end(routing.Overloaded, s.Now)
+	}
+}
+
 func (s faults) moved(e Moved) {
 	o := s.Outage(e.LastAlive, e.Back)
 	for _, l := range s.Legs {
@@ -134,6 +158,22 @@ func (s faults) anchorLost(e AnchorLost) {
 	if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Anchor == e.Anchor && l.State != leg.Clearing }); l != nil {
 		l.Audio.Drop()
 	}
+}
+
+// withdrawLateTransfer fails a transfer whose 202 waited for the store until its phone had given the REFER up. Nobody
+// has been rung for it yet.
+func (s faults) withdrawLateTransfer() {
+	late := !s.referredAt.IsZero() && s.env.SentAt.Sub(s.referredAt) > txn.Timeout-txn.T1
+	if s.referredAt = (time.Time{}); !late || s.Transfer == nil {
+		return
+	}
+	for _, l := range s.Legs {
+		if l.Calling() {
+			s.leave(l)
+		}
+	}
+	s.Hunt = nil
+	transfers(s).failed(routing.Unavailable)
 }
 
 // allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message

@@ -33,6 +33,7 @@ func (c *call) begin(env *Env) *step {
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}
+	faults{s}.withdrawLateTransfer()
 	return s
 }
 
@@ -71,6 +72,10 @@ func (c *call) Step(env *Env, event Event) Effects {
 		faults{s}.anchorLost(e)
 	case Resumed:
 		faults{s}.resumed(e)
+	case Unreached:
+		faults{s}.unreached(e)
+	case Refused:
+		faults{s}.refused()
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
 	case JoinFailed:
@@ -84,9 +89,12 @@ func (c *call) Step(env *Env, event Event) Effects {
 }
 
 func (s *step) received(e Received) {
-	l := s.legOf(e.Message)
+	l, transferring := s.legOf(e.Message), s.Transfer != nil
 	if taken := l != nil && s.On(l).Inbox().Take(leg.Received(e)); !taken && s.Admitted && (l != nil || !s.GaveAway) {
 		s.Messages = append(s.Messages, Stray(s.View, e.Message, e.Flow)...)
+	}
+	if !transferring && s.Transfer != nil && e.Message.CSeq().MethodName == sipgo.REFER {
+		s.referredAt = e.At
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/cluster/peer"
 	"stayline/internal/lab/trace"
 	"stayline/internal/ledger"
 	"stayline/internal/server/admission"
@@ -97,12 +98,12 @@ func TestSilenceCountsAnOutageThatAClaimWaitedThrough(t *testing.T) {
 		w := s.world
 		caller, callee := s.call(s.alice, bob, s.bob)
 		const outage = 8 * time.Second
-		w.store.spoil = func(commands []any, apply func() []byte) []byte {
+		w.store.spoil = func(commands []any, apply func(bool) []byte) []byte {
 			if _, fences := commands[0].(*ledger.Fence); fences {
 				w.store.spoil = nil
 				w.after(20*time.Millisecond, func() { s.loseMajority(outage) })
 			}
-			return apply()
+			return apply(true)
 		}
 		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
 		s.pause(outage + 3*time.Second)
@@ -111,5 +112,63 @@ func TestSilenceCountsAnOutageThatAClaimWaitedThrough(t *testing.T) {
 		if silent := time.Duration(s.record().SilentMS) * time.Millisecond; (silent - outage).Abs() > time.Second {
 			s.broken("the record has %v of silence", silent)
 		}
+	})
+}
+
+// Its BYE is given up before the way is back, and so never comes.
+func TestSilentEndThatHangsUpInALongCutIsAskedAtOnceAndNotBilledForIt(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		s.pause(6 * time.Second)
+		s.cutEnds(20 * time.Second)
+		s.pause(time.Second)
+		callee.Drop(trace.HungUp)
+		if s.pause(19 * time.Second); !s.await(3*time.Second, caller.Over) {
+			s.broken("the other end is still in the call")
+		}
+		s.billedToItsBye(callee)
+	})
+}
+
+func TestSilenceCountsACutThatReplacedNobody(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		const cut = 12 * time.Second
+		s.pause(6 * time.Second)
+		s.cutEnds(cut)
+		s.pause(cut + 3*time.Second)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		if silent := time.Duration(s.record().SilentMS) * time.Millisecond; (silent - cut).Abs() > 1500*time.Millisecond {
+			s.broken("the record has %v of silence", silent)
+		}
+	})
+}
+
+// The holder has refused one copy by the time that the admission of another is answered.
+func TestCallThatIsAdmittedAfterItsRefusalIsEnded(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		owner := s.owner()
+		owner.server.FromPeer(owner.self.Incarnation, peer.Message{ToOwner: &peer.ToOwner{Call: s.owned().ID, Refused: true}})
+		if !s.await(time.Second, callee.Over) || s.record().Cause != "overloaded" {
+			s.broken("the callee goes on ringing, or the record has another cause")
+		}
+	})
+}
+
+// The leases hold, so the REFER is taken at once. Its 202 waits for the store.
+func TestReferThatIsSavedAfterItsSenderGaveUpRingsNobody(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.world.store.ledgerStalled = s.world.now + 33*time.Second
+		s.world.judge.outages = append(s.world.judge.outages, span{s.world.now, s.world.store.ledgerStalled})
+		callee.Refer(carol, nil)
+		if s.pause(40 * time.Second); len(s.carol.offered) > 0 {
+			s.broken("the target was rung")
+		}
+		caller.HangUp(trace.HungUp)
 	})
 }

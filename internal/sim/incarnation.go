@@ -17,6 +17,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/ledger"
 	"stayline/internal/server"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -39,9 +40,10 @@ var secret keys.Secret
 
 // incarnation wires the real parts as package node does, with models for those that have sockets.
 type incarnation struct {
-	world *world
-	node  *node
-	self  cluster.Server
+	world  *world
+	node   *node
+	self   cluster.Server
+	ledger *ledger.Session
 
 	renewer   *thread
 	holder    *lease.HolderCore
@@ -81,7 +83,8 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	w.incarnations[self.Incarnation] = in
 	in.relay = newRelay(in)
 	log := slog.New(logHandler{w, in.String()})
-	store, book, guard := &session{incarnation: in}, in.ledgerSession(), auth.NewGuard(secret, self.Incarnation)
+	in.ledger = in.ledgerSession()
+	store, book, guard := &session{incarnation: in}, in.ledger, auth.NewGuard(secret, self.Incarnation)
 	in.registrar = registrar.New(registrar.Config{
 		Loop: in.loop, Store: store, Ledger: book, Directory: w.directory, Guard: guard, Send: in.send, Rand: w.newRand(), Log: log,
 	})

@@ -41,7 +41,12 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 		l.enqueue(l.lane(0, urgent), func() func() {
 			var result []byte
 			if spoil := l.world.store.spoil; spoil != nil {
-				result = spoil(commands, func() []byte { return l.commit(batch, commands) })
+				result = spoil(commands, func(whole bool) []byte {
+					if !whole {
+						return l.commit(batch[:len(batch)-1], nil)
+					}
+					return l.commit(batch, commands)
+				})
 			} else {
 				result = l.commit(batch, commands)
 			}

@@ -133,6 +133,7 @@ func (r *relay) listen() {
 func (r *relay) hear(a *anchor) bool {
 	w := r.in.world
 	source, sending := w.street.senderTo(a.Anchor)
+	sending = sending && !slices.Contains(w.faults.unhearing, r.in.node)
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
 		if !a.heard {
 			a.beganAt = w.now

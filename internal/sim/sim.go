@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -76,9 +77,10 @@ type world struct {
 	judge  judge
 	faults faults
 
-	holdUps []time.Duration // When a write or a message between servers began to be slow.
-	digest  hash.Hash64
-	outcome Outcome
+	foreseen string          // The part of an error's text that a story causes servers to log.
+	holdUps  []time.Duration // When a write or a message between servers began to be slow.
+	digest   hash.Hash64
+	outcome  Outcome
 }
 
 // Run plays a plan, and describes what happens to trace unless that is nil.
@@ -159,7 +161,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.world.note("%s: %s", h.who, text)
-	if record.Level >= slog.LevelError {
+	if record.Level >= slog.LevelError && (h.world.foreseen == "" || !strings.Contains(text, h.world.foreseen)) {
 		h.world.fail("%s logged an error: %s", h.who, text)
 	}
 	return nil

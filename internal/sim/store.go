@@ -29,8 +29,8 @@ type replicas struct {
 
 	ledger        *ledger.State
 	ledgerStalled time.Duration // Until when it waits, besides.
-	// spoil, if a story sets it, decides whether a batch is applied, and what its result is.
-	spoil func(commands []any, apply func() []byte) []byte
+	// spoil, if a story sets it, decides whether a batch arrives whole, and what its result is.
+	spoil func(commands []any, apply func(whole bool) []byte) []byte
 }
 
 func (r *replicas) hasMajority() bool {

@@ -21,23 +21,22 @@ type Claimed struct {
 	Err     error // It was won, but its stored value is unreadable.
 }
 
-// Claim takes and reads the calls in one step. Each is won or lost by itself.
-func (s *Store) Claim(claims []Claim, done func([]Claimed)) {
+// Claim takes and reads the calls in one step. Each is won or lost by itself. After an error none is won,
+// though the ledger may have applied the claim.
+func (s *Store) Claim(claims []Claim, done func([]Claimed, error)) {
 	command := ledger.Claim{Seen: s.env.View.Rev, Bids: make([]ledger.Bid, len(claims))}
 	for i, claim := range claims {
 		command.Bids[i] = ledger.Bid{ID: claim.Was.ID, Serial: claim.Was.Serial, Via: claim.Owned.Via, LastAlive: claim.Owned.LastAlive}
 	}
-	ledger.Submit(s.ledger, ledger.Urgent, &command, via(s.env.Loop.Hurry, func(answer ledger.Claimed, _ error) { // After an error none is won.
+	ledger.Submit(s.ledger, ledger.Urgent, &command, via(s.env.Loop.Hurry, func(answer ledger.Claimed, err error) {
 		outcomes := make([]Claimed, len(claims))
 		for i, value := range answer.Values {
-			if outcome := &outcomes[i]; value != nil {
-				outcome.Won = true
-				if outcome.Machine, outcome.Err = s.decode(claims[i].Was.ID, value); outcome.Err == nil {
-					outcome.Version = Version{answer.Serial}
-				}
+			if outcome := &outcomes[i]; value != nil && err == nil {
+				outcome.Won, outcome.Version = true, Version{answer.Serial}
+				outcome.Machine, outcome.Err = s.decode(claims[i].Was.ID, value)
 			}
 		}
-		done(outcomes)
+		done(outcomes, err)
 	}))
 }
 

@@ -37,19 +37,23 @@ func (s *Store) List(share Share, done func(*Listing)) {
 		}
 		listing := &Listing{NoneLeft: found.NoneLeft, LastAlive: found.LastAlive, LastChange: found.LastChange}
 		for i := range found.Calls {
-			owned, err := found.Calls[i].Owned()
-			if err == nil {
-				owned.Audio, err = s.sealer.open(owned.ID, owned.Audio)
-			}
-			if err != nil {
-				s.env.Log.Error("an ownership record is unreadable", "call", owned.ID, "error", err)
-				continue
-			}
-			anchors, _ := codec.Decode[[]media.Spec](owned.Audio) // None for a call that still rings.
-			listing.Calls = append(listing.Calls, Listed{owned, anchors})
+			listing.Calls = append(listing.Calls, s.list(&found.Calls[i]))
 		}
 		done(listing)
 	}))
+}
+
+// list leaves out what is unreadable, since the call can be claimed without it.
+func (s *Store) list(stored *ledger.Call) Listed {
+	owned, err := stored.Owned()
+	if err == nil {
+		owned.Audio, err = s.sealer.open(owned.ID, owned.Audio)
+	}
+	if err != nil {
+		s.env.Log.Error("an ownership record is unreadable", "call", owned.ID, "error", err)
+	}
+	anchors, _ := codec.Decode[[]media.Spec](owned.Audio) // None for a call that still rings.
+	return Listed{owned, anchors}
 }
 
 // Find reads who owns a call. One that was never admitted counts as gone.

@@ -13,7 +13,7 @@ import (
 	"stayline/internal/store"
 )
 
-const busyRetry = 20 * time.Millisecond
+const saveRetry = 20 * time.Millisecond
 
 // ErrTaken refuses a save of a call that has changed hands, or the admission of one that has or had an owner.
 var ErrTaken = errors.New("the call has another owner")
@@ -26,6 +26,7 @@ type Write struct {
 	Record  *records.Record // Stored in the same step, if there is one.
 	Done    bool            // Nothing is kept of the call but its id, against a repeated INVITE.
 	Count   bool            // Asks for Saved.Counts.
+	Insist  bool            // An admission is tried again too.
 }
 
 // Saved is the outcome of one Write.
@@ -36,14 +37,15 @@ type Saved struct {
 	Counts map[call.Scope]int
 }
 
-// Save applies all the writes or none. A ledger that is too busy refuses an admission, but never a call that it has.
+// Save applies all the writes or none. An admission may fail. Any other write is tried until the ledger answers, which it
+// does with ErrTaken if an earlier try was applied.
 func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 	command, saves := &ledger.Save{Writes: make([]ledger.Write, len(writes))}, make([]Saved, len(writes))
 	for i, w := range writes {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
 		command.Writes[i], saves[i] = s.prepare(w)
 	}
-	s.send(command, func(answer ledger.Saved, err error) {
+	s.send(command, writes[0].Insist || writes[0].Was.Admitted(), func(answer ledger.Saved, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -55,11 +57,11 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 	})
 }
 
-func (s *Store) send(command *ledger.Save, done func(ledger.Saved, error)) {
+func (s *Store) send(command *ledger.Save, insist bool, done func(ledger.Saved, error)) {
 	ledger.Submit(s.ledger, ledger.Usual, command, via(s.env.Loop.Post, func(answer ledger.Saved, err error) {
 		switch {
-		case errors.Is(err, store.ErrBusy) && command.Writes[0].Serial != 0:
-			s.env.Loop.After(busyRetry, func() { s.send(command, done) })
+		case err != nil && insist:
+			s.env.Loop.After(saveRetry, func() { s.send(command, true, done) })
 			return
 		case err != nil:
 		case answer.Refusal == ledger.Taken:

@@ -19,9 +19,10 @@ const refusalRetry = 50 * time.Millisecond
 
 // admitting is a call from its INVITE to its first save. Nothing has been sent for it yet.
 type admitting struct {
-	invite   *peer.SIP // Nil once it is admitted.
-	patience loop.Timer
-	due      time.Time // When that ends.
+	invite    *peer.SIP // Nil once it is admitted.
+	emergency bool
+	patience  loop.Timer
+	due       time.Time // When that ends.
 	// An overdue call takes no more steps. It is refused as soon as the server can send, and forgotten once it is
 	// both refused and has no write under way.
 	overdue, refused, writing bool
@@ -30,7 +31,7 @@ type admitting struct {
 // Start begins a call with its authenticated first INVITE. It is refused if the store has not admitted it within
 // admission.Patience or, for an emergency call, for as long as its caller waits.
 func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) {
-	c := o.host(&hosted{id: id, machine: call.New(id), admitting: admitting{invite: invite}, near: invite.Near})
+	c := o.host(&hosted{id: id, machine: call.New(id), admitting: admitting{invite: invite, emergency: emergency}, near: invite.Near})
 	if c.due = invite.At.Add(admission.Patience); emergency {
 		c.due = invite.At.Add(txn.Timeout)
 	}
@@ -93,9 +94,8 @@ func (o *Owner) discard(c *hosted) {
 			if legs := write.Record.Legs; len(legs) > 0 {
 				legs[0].Status = sipgo.StatusServiceUnavailable // The caller's.
 			}
-			callsEnded.WithLabelValues(write.Record.Cause).Inc()
 		}
-		o.Store.Save([]callstore.Write{write}, func([]callstore.Saved, error) { o.drop(c) })
+		o.end(write, func() { o.drop(c) })
 	default:
 		o.drop(c)
 	}

@@ -43,11 +43,13 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 	if len(placed) == 0 {
 		return
 	}
-	o.Store.Claim(claims, func(outcomes []callstore.Claimed) {
+	o.Store.Claim(claims, func(outcomes []callstore.Claimed, err error) {
 		for i, b := range placed {
 			delete(o.claiming, b.Was.ID)
 			if outcomes[i].Won {
 				o.adopt(calls[i], outcomes[i], b)
+			} else if err != nil {
+				o.lookForOrphan(b.Was.ID)
 			}
 			b.Done(outcomes[i].Won)
 		}
@@ -82,6 +84,7 @@ func (o *Owner) local(was cluster.Owned) []netip.Addr {
 func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
 	if err := claimed.Err; err != nil {
 		o.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
+		o.writeOff(claimed.Version, b)
 		return
 	}
 	if duplicate := o.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.

@@ -27,7 +27,9 @@ type counting struct {
 
 func (c *counting) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
 	for _, command := range ledger.Commands(batch) {
-		c.bids = append(c.bids, len(command.(*ledger.Claim).Bids))
+		if claim, ok := command.(*ledger.Claim); ok {
+			c.bids = append(c.bids, len(claim.Bids))
+		}
 	}
 	c.Log.Propose(ctx, batch, urgent, done)
 }

@@ -14,6 +14,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/health"
@@ -29,7 +30,8 @@ import (
 // Store is where calls are saved and claimed.
 type Store interface {
 	Save(writes []callstore.Write, done func([]callstore.Saved, error))
-	Claim(claims []callstore.Claim, done func([]callstore.Claimed))
+	Claim(claims []callstore.Claim, done func([]callstore.Claimed, error))
+	FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error))
 	Find(id ident.CallID, done func(cluster.Head, error))
 }
 

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/server/callstore"
+	"stayline/internal/store"
 )
 
 const (
@@ -23,8 +24,7 @@ func (o *Owner) save(steps ...step) {
 	})
 }
 
-// commit calls done for each call once the write is acknowledged. A call whose write is refused has another
-// owner, and is dropped.
+// commit calls done for each call once the write is acknowledged. A call whose write fails is dropped.
 func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 	writes := make([]callstore.Write, len(steps))
 	for i, st := range steps {
@@ -32,9 +32,14 @@ func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
 		c.busy, c.saveDue = true, false
 		c.saveSoon.Stop()
 		writes[i] = callstore.Write{Was: c.stored, Owned: o.owned(c, st.summary), Machine: encoded{c.machine, st.value}, Record: st.effects.Record, Done: st.effects.Done, Count: st.effects.Count}
-		writes[i].Owned.Audio = st.audio
+		writes[i].Owned.Audio, writes[i].Insist = st.audio, c.emergency
 	}
 	o.Store.Save(writes, func(saves []callstore.Saved, err error) {
+		for _, st := range steps {
+			if err != nil && (st.call.admitted() || !errors.Is(err, callstore.ErrTaken) && !errors.Is(err, store.ErrBusy)) {
+				o.lookForOrphan(st.call.id)
+			}
+		}
 		if steps[0].call.overdue {
 			o.settleOverdue(steps[0], saves)
 			return

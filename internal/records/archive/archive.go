@@ -121,6 +121,9 @@ func (a *Archive) Close() {
 	}
 }
 
+// errStillFailing is from a task that has failed, and has since had nothing to try and no sign of a change.
+var errStillFailing = errors.New("still failing")
+
 // repeat runs a task again and again, less often while it fails.
 func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, task func(context.Context) error) {
 	const maxPause, logEvery = 5 * time.Second, time.Minute
@@ -128,6 +131,10 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 		var logged time.Time
 		for pause := time.Duration(0); clock.Pause(ctx, pause); {
 			err := task(ctx)
+			if errors.Is(err, errStillFailing) {
+				pause = every
+				continue
+			}
 			if err == nil || ctx.Err() != nil {
 				pause, logged = every, time.Time{}
 				failing.WithLabelValues(name).Set(0)

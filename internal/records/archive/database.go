@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
@@ -231,10 +232,15 @@ func bodies(rows []row) [][]byte {
 	return all
 }
 
-// expire deletes some of the records that ended before a time and came before a serial, and says how many.
-func (d *database) expire(ctx context.Context, before time.Time, below ident.Serial, limit int) (int64, error) {
-	return d.change(ctx, `DELETE FROM records WHERE rowid IN
-		(SELECT rowid FROM records INDEXED BY by_end WHERE ended < ? AND rev > ? AND rev < ? LIMIT ?)`, before.UnixMicro(), orphanSerial, below, limit)
+// expire deletes some of the records that ended before a time, came before a serial and are not to be kept, and says how many.
+func (d *database) expire(ctx context.Context, before time.Time, below ident.Serial, keep []ident.CallID, limit int) (int64, error) {
+	kept, err := json.Marshal(keep)
+	if err != nil {
+		return 0, err
+	}
+	return d.change(ctx, `DELETE FROM records WHERE rowid IN (SELECT rowid FROM records INDEXED BY by_end
+		WHERE ended < ? AND rev > ? AND rev < ? AND id NOT IN (SELECT value FROM json_each(?) WHERE value NOT NULL) LIMIT ?)`,
+		before.UnixMicro(), orphanSerial, below, string(kept), limit)
 }
 
 // orphan makes orphans of some of the records after a serial, and says how many.

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"net"
 	"time"
 
-	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/ledger"
@@ -20,9 +19,6 @@ const (
 	exportBatch = 1000
 	// exportNeglect is how long records may wait for the member that exports them, before another does.
 	exportNeglect = 5 * time.Second
-
-	expireEvery = 2 * time.Second
-	expireBatch = 2000
 )
 
 // Sink is one of the operator's systems.
@@ -82,6 +78,8 @@ type exporter struct {
 	tended time.Time      // When rev last changed, or nothing waited.
 	// yielded says that this member was the last to give the sink up.
 	yielded bool
+	// stuckAt is where this member's last delivery failed, if it did.
+	stuckAt *place
 }
 
 func (e *exporter) export(ctx context.Context) error {
@@ -105,22 +103,30 @@ func (e *exporter) export(ctx context.Context) error {
 		}
 		e.yielded = e.yielded && current.By == ""
 		free := current.By == "" && !e.yielded
-		if len(rows) == 0 || !mine && !free && time.Since(e.tended) < exportNeglect {
+		if err != nil || len(rows) == 0 {
 			return err
+		}
+		if !mine && !free && time.Since(e.tended) < exportNeglect {
+			if e.stuckAt != nil && *e.stuckAt == current.Delivered {
+				return errStillFailing
+			}
+			return nil
 		}
 		if mine {
 			began := time.Now()
 			if rev, err = e.deliver(ctx, rows, current, rev); err != nil {
-				if time.Since(began) > exportNeglect { // The way from here may be what is broken.
+				e.stuckAt = new(current.Delivered)
+				// The way from here may be what is broken. A quick failure renews nothing, and so passes for neglect.
+				if _, ofNetwork := errors.AsType[*net.OpError](err); ofNetwork && rev != e.rev || time.Since(began) > exportNeglect {
 					current.By, e.yielded = "", true
 					_, _ = e.record(ctx, current, rev) // Failing that, the next delivery yields.
 				}
 				return err
 			}
-			current.Delivered = rows[len(rows)-1].Place
+			current.Delivered, e.stuckAt = rows[len(rows)-1].Place, nil
 		}
 		current.By = e.client.Self().Name
-		if result, err := e.record(ctx, current, rev); err != nil || !result.OK || mine && !more {
+		if result, err := e.record(ctx, current, rev); err != nil || mine && result.OK && !more {
 			return err
 		}
 	}
@@ -151,28 +157,6 @@ func (e *exporter) deliver(ctx context.Context, rows []row, current progress, re
 			if result, err := e.record(ctx, current, rev); err == nil && result.OK {
 				rev = result.Rev
 			}
-		}
-	}
-}
-
-func (a *Archive) expire(ctx context.Context) error {
-	db := a.db.Load()
-	held := db.held.Load()
-	if held == nil || db.damage.Load() != nil || a.config.KnowsDate != nil && !a.config.KnowsDate() {
-		return nil
-	}
-	below := ident.Serial(math.MaxInt64)
-	for _, sink := range a.config.Sinks {
-		current, _, err := a.readProgress(ctx, sink, held.Fork)
-		if err != nil {
-			return err
-		}
-		below = min(below, current.Delivered.Serial)
-	}
-	for {
-		deleted, err := db.expire(ctx, clock.Now().Add(-a.config.Retention), below, expireBatch)
-		if deleted < expireBatch || !clock.Pause(ctx, briefPause) {
-			return err
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 )
@@ -11,4 +13,20 @@ const AskList = askList
 // ProgressAt is a sink's entry as earlier releases wrote it.
 func ProgressAt(serial ident.Serial) []byte {
 	return codec.Encode(progress{Delivered: place{Serial: serial}})
+}
+
+// ProgressBy is the entry of a sink that has taken nothing from its sender.
+func ProgressBy(sender ident.NodeName) []byte { return codec.Encode(progress{By: sender}) }
+
+// Failing reads a sink's gauge.
+func Failing(sink Sink) bool {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(failing.WithLabelValues(sink.Name()))
+	families, err := registry.Gather()
+	return err == nil && families[0].GetMetric()[0].GetGauge().GetValue() == 1
+}
+
+// ProgressIn is a sink's entry at a place in a history.
+func ProgressIn(fork string, serial ident.Serial) []byte {
+	return codec.Encode(progress{Delivered: place{Serial: serial}, Fork: fork})
 }

@@ -1,11 +1,14 @@
 package archive_test
 
 import (
+	"bytes"
+	"net"
 	"os"
 	"os/exec"
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -77,4 +80,39 @@ func (p *postgres) crash() {
 		_ = p.running.Wait()
 		p.running = nil
 	}
+}
+
+// diesAfter returns the URL of a way to the server that falls silent, and stays open, once the client has sent a text.
+// The channel is closed when the server has answered that.
+func (p *postgres) diesAfter(text string) (string, <-chan struct{}) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	nettest.Must(p.t, err)
+	server, err := net.Dial("unix", filepath.Join(p.dir, ".s.PGSQL.5432"))
+	nettest.Must(p.t, err)
+	p.t.Cleanup(func() { _, _ = listener.Close(), server.Close() })
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		client, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		p.t.Cleanup(func() { _ = client.Close() })
+		var dead atomic.Bool
+		go func() {
+			for buffer := make([]byte, 64<<10); !dead.Load(); {
+				n, err := client.Read(buffer)
+				dead.Store(err != nil || bytes.Contains(buffer[:n], []byte(text)))
+				_, _ = server.Write(buffer[:n])
+			}
+		}()
+		for buffer := make([]byte, 64<<10); ; {
+			n, err := server.Read(buffer)
+			if err != nil || dead.Load() {
+				return
+			}
+			_, _ = client.Write(buffer[:n])
+		}
+	}()
+	return "postgres://billing@" + listener.Addr().String() + "/postgres?sslmode=disable", answered
 }

@@ -48,7 +48,7 @@ func TestAnArchiveLeavesRoomOnItsDiskAndReusesItsOwn(t *testing.T) {
 		t.Fatalf("it ended with %v, and had left %d MiB", err, least.Load()>>20)
 	}
 	taken := db.held.Load().Serial
-	deleted, err := db.expire(t.Context(), time.Now(), math.MaxInt64, len(rows))
+	deleted, err := db.expire(t.Context(), time.Now(), math.MaxInt64, nil, len(rows))
 	if err != nil || deleted == 0 || deleted != int64(taken) {
 		t.Fatalf("it said that it held %d records, and had %d: %v", taken, deleted, err)
 	}

@@ -3,26 +3,33 @@ package archive_test
 import (
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/records"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store/memory"
+	"stayline/internal/store/replica"
 	"stayline/internal/store/storetest"
 )
 
@@ -117,6 +124,7 @@ func TestWebhookThroughRefusalsAndCrashes(t *testing.T) {
 type cutOff struct {
 	first     *atomic.Pointer[cutOff]
 	delivered *atomic.Int32
+	failures  *atomic.Int32
 }
 
 func (*cutOff) Name() string { return "cut off" }
@@ -132,7 +140,7 @@ func (c *cutOff) Deliver(ctx context.Context, batch []records.Record) error {
 }
 
 func TestASenderWhoseDeliveryHangsLeavesTheSinkToAnother(t *testing.T) {
-	shared := cutOff{new(atomic.Pointer[cutOff]), new(atomic.Int32)}
+	shared := cutOff{first: new(atomic.Pointer[cutOff]), delivered: new(atomic.Int32)}
 	s := newSite(t, func(config *archive.Config) { config.Sinks = []archive.Sink{new(shared)} })
 	s.write(1)
 	storetest.Eventually(t, "another member has delivered", func() bool { return shared.delivered.Load() > 0 })
@@ -221,4 +229,137 @@ func TestPostgresThroughOutagesAndCrashes(t *testing.T) {
 	if err != nil || from != awkward.From || name != "nul\ufffd and not UTF-8 \ufffd" || !answered.Equal(epoch) || billable != 1234 {
 		t.Fatal(from, name, answered, billable, err)
 	}
+}
+
+// unreachable is cutOff, but its way to the receiver is found to be broken before the others' patience is over.
+type unreachable struct{ cutOff }
+
+func (u *unreachable) Deliver(ctx context.Context, batch []records.Record) error {
+	if u.first.CompareAndSwap(nil, &u.cutOff); u.first.Load() == &u.cutOff {
+		clock.Pause(ctx, 4*time.Second)
+		u.failures.Add(1)
+		return &net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}
+	}
+	return u.cutOff.Deliver(ctx, batch)
+}
+
+func TestASenderThatCannotConnectLeavesTheSinkToAnother(t *testing.T) {
+	shared := cutOff{new(atomic.Pointer[cutOff]), new(atomic.Int32), new(atomic.Int32)}
+	s := newSite(t, func(config *archive.Config) { config.Sinks = []archive.Sink{&unreachable{shared}} })
+	s.write(1)
+	storetest.Eventually(t, "it is delivered, or tried in vain thrice", func() bool { return shared.delivered.Load() > 0 || shared.failures.Load() >= 3 })
+	if shared.delivered.Load() == 0 {
+		t.Error("the sender kept the sink")
+	}
+}
+
+// down is a sink that fails until it is mended.
+type down struct {
+	name   string
+	tries  *atomic.Int32
+	mended *atomic.Bool
+}
+
+func (d down) Name() string { return d.name }
+func (down) Close()         {}
+
+func (d down) Deliver(context.Context, []records.Record) error {
+	if d.tries.Add(1); d.mended.Load() {
+		return nil
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func TestASinkCountsAsFailingWhileAnotherMemberTriesIt(t *testing.T) {
+	receiver, members := down{rand.Text(), new(atomic.Int32), new(atomic.Bool)}, 0
+	s := newSite(t, func(config *archive.Config) {
+		if members++; members == 1 { // The members of a test share their gauges.
+			config.Sinks = []archive.Sink{receiver}
+		}
+	})
+	s.write(1)
+	storetest.Eventually(t, "the sink fails", func() bool { return archive.Failing(receiver) })
+	storetest.Do(t, s.client, storetest.Put("archive/export/"+receiver.name, string(archive.ProgressBy("another"))))
+	for tries := receiver.tries.Load(); receiver.tries.Load() < tries+2; time.Sleep(10 * time.Millisecond) {
+		if !archive.Failing(receiver) {
+			t.Fatal("the sink passes for sound, though it has taken nothing")
+		}
+	}
+	receiver.mended.Store(true)
+	storetest.Eventually(t, "the sink is sound", func() bool { return !archive.Failing(receiver) })
+}
+
+func TestRetentionKeepsWhatIsSetAside(t *testing.T) {
+	r := newReceiver(t)
+	s := newSite(t, func(config *archive.Config) {
+		config.Retention = time.Hour
+		r.attach(t, config)
+	})
+	storetest.Do(t, s.client, storetest.Put(records.RefusedKey(record(1).ID), "refused"))
+	s.write(3)
+	s.awaitTrim()
+	s.write(1) // Retention stays below the serial that a sink has reached.
+	storetest.Eventually(t, "retention has run", func() bool { return !slices.Contains(s.list(records.Query{}), record(0).ID) })
+	if got := s.list(records.Query{}); !slices.Contains(got, record(1).ID) {
+		t.Errorf("only %v are left", got)
+	}
+}
+
+func TestADiskThatReturnsAfterAForceKeepsItsUnsentRecords(t *testing.T) {
+	r := newReceiver(t)
+	r.refuse(func(int) int { return http.StatusServiceUnavailable })
+	var away atomic.Bool
+	s := newSite(t, func(config *archive.Config) {
+		config.Retention, config.Local = time.Hour, late{config.Local, &away}
+		r.attach(t, config)
+	})
+	s.Stop(1)
+	s.write(20)
+	s.awaitTrim()
+	s.Stop(2, 3)
+	s.force(1)
+	r.refuse(func(int) int { return 0 })
+	s.write(1)
+	r.await(t, 1)
+	away.Store(true)
+	time.AfterFunc(5*time.Second, func() { away.Store(false) }) // Retention has had its turn.
+	s.Up(2)
+	r.await(t, 21)
+}
+
+// late is a member's copy of the ledger that cannot be read while the member is away.
+type late struct {
+	replica.Local
+	away *atomic.Bool
+}
+
+func (l late) Inspect(read func(replica.Index)) <-chan struct{} {
+	for l.away.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return l.Local.Inspect(read)
+}
+
+func TestASenderThatDiesInAnInsertHoldsUpNoOther(t *testing.T) {
+	server, batch := newPostgres(t), []records.Record{record(0)}
+	deliver := func(ctx context.Context, url string, batch []records.Record) error {
+		postgres, err := sink.NewPostgres(url)
+		nettest.Must(t, err)
+		defer postgres.Close()
+		return postgres.Deliver(ctx, batch)
+	}
+	storetest.Eventually(t, "the table is made", func() bool { return deliver(t.Context(), server.url(), []records.Record{record(1)}) == nil })
+	url, inserted := server.diesAfter(string(batch[0].ID))
+	go func() { _ = deliver(t.Context(), url, batch) }()
+	<-inserted
+	nettest.Must(t, deliver(t.Context(), server.url(), batch))
+}
+
+func TestAPlaceInALostLedgerHoldsBackNoRecordOfTheNext(t *testing.T) {
+	r := newReceiver(t)
+	s := newSite(t, func(config *archive.Config) { r.attach(t, config) })
+	afterAForce := ident.Serial(time.Now().UnixMicro() + 1<<32)
+	storetest.Do(t, s.client, storetest.Put("archive/export/webhook", string(archive.ProgressIn("lost", afterAForce))))
+	s.write(5)
+	r.await(t, 5)
 }

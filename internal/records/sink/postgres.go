@@ -69,6 +69,7 @@ func NewPostgres(url string) (*Postgres, error) {
 		return nil, errors.New("not a PostgreSQL connection URL, such as postgres://USER:PASSWORD@HOST/DATABASE")
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // No prepared statements, which a pooler may lose.
+	config.DialFunc = dialer.DialContext
 	return &Postgres{config: config}, nil
 }
 
@@ -113,14 +114,12 @@ func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
 			return err
 		}
 	}
-	return pgx.BeginFunc(ctx, p.conn, func(tx pgx.Tx) error {
-		// With synchronous_commit off, the server would confirm rows that its own crash then loses.
-		if _, err := tx.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`); err != nil {
-			return err
-		}
-		_, err := tx.Exec(ctx, insertRecords, withoutNUL.Replace(string(text)))
-		return err
-	})
+	// A batch is one transaction, which commits without another word from us. So a sender that dies leaves no row locked.
+	var statements pgx.Batch
+	// With synchronous_commit off, the server would confirm rows that its own crash then loses.
+	statements.Queue(`SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'`)
+	statements.Queue(insertRecords, withoutNUL.Replace(string(text)))
+	return p.conn.SendBatch(ctx, &statements).Close()
 }
 
 func (p *Postgres) connect(ctx context.Context) (err error) {

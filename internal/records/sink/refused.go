@@ -49,7 +49,7 @@ const (
 	maxRefusedBytes = 64 << 20
 )
 
-// setAside keeps a whole copy, so retention cannot take the record from under it.
+// setAside keeps a whole copy, which any member can list and resend.
 func (w *Webhook) setAside(ctx context.Context, record records.Record, reason error) error {
 	counted, err := w.store.Do(ctx, store.Txn{Reads: []store.Query{{Key: records.RefusedPrefix, Prefix: true, CountOnly: true}}})
 	if err != nil {

@@ -55,7 +55,7 @@ func NewWebhook(ctx context.Context, url, secret string, client store.Client) (*
 		return nil, fmt.Errorf("a webhook's secret has at least %d characters; `openssl rand -hex 32` makes one", minSecret)
 	}
 	w := &Webhook{url: url, secret: []byte(secret), store: client, taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
-		Transport: &http.Transport{MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
+		Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
 		Timeout:   webhookPatience,
 		// Following one would turn the POST into a GET, whose success would pass for a delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -3681,6 +3681,13 @@ paths:
     post:
       description: Needs a token that may do everything.
       operationId: post-v1-tokens
+      parameters:
+        - description: A random text, the same in each copy of this request. Each copy gets the same token.
+          in: header
+          name: Idempotency-Key
+          schema:
+            description: A random text, the same in each copy of this request. Each copy gets the same token.
+            type: string
       requestBody:
         content:
           application/json:

@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +17,7 @@ func init() {
 	create := clusterCommand(token, &cobra.Command{Use: "create NAME", Short: "Print a new token, which is shown only once", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
 			grant.Name = args[0]
-			issued, err := api.Fetch[api.Issued](cmd.Context(), client, api.Request{Method: http.MethodPost, Path: "/v1/tokens", Body: grant})
+			issued, err := client.Issue(cmd.Context(), grant)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), issued.Token)
 			}
@@ -33,6 +31,6 @@ func init() {
 	})
 	clusterCommand(token, &cobra.Command{Use: "revoke NAME", Short: "Make a token useless on every node", Args: cobra.ExactArgs(1)},
 		func(cmd *cobra.Command, client *api.Client, args []string) error {
-			return client.Do(cmd.Context(), api.Request{Method: http.MethodDelete, Path: "/v1/tokens/" + url.PathEscape(args[0])}, nil)
+			return client.Revoke(cmd.Context(), args[0])
 		})
 }

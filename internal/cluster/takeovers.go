@@ -25,7 +25,7 @@ type Takeover struct {
 	Addresses    int               `json:"addresses" cbor:"11,keyasint"`
 	Calls        int               `json:"calls" cbor:"12,keyasint"`
 	Lease        time.Duration     `json:"lease_ns" cbor:"13,keyasint"`
-	// Unheard is how long the grantors had heard no renewal when they reported it.
+	// Unheard is how long it had given no sign of work when it was reported.
 	Unheard time.Duration `json:"unheard_ns" cbor:"14,keyasint"`
 }
 

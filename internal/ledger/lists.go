@@ -179,12 +179,12 @@ func (*FindOldest) answer(s *State) (oldest Oldest) {
 	return oldest
 }
 
-// Count asks how many calls each server has, and how many bindings each address.
+// Count asks how many live calls each server has, and how many bindings each address.
 type Count struct{}
 
 func (*Count) code(*coder) {}
 
-// Census answers Count. It leaves out those that have none.
+// Census answers Count. It leaves out those that have none, but not a server whose calls have ended and are being cleared.
 type Census struct {
 	Calls    map[ident.Incarnation]int
 	Bindings map[netip.Addr]int
@@ -214,7 +214,13 @@ func (*Count) answer(s *State) Census {
 	census := Census{Calls: map[ident.Incarnation]int{}, Bindings: map[netip.Addr]int{}, Next: s.history.last() + 1}
 	for owner, owned := range s.owned {
 		for _, filed := range owned {
-			census.Calls[owner] += len(filed)
+			live := 0
+			for id := range filed {
+				if !s.calls.get(id).OpenSince.IsZero() {
+					live++
+				}
+			}
+			census.Calls[owner] += live
 		}
 	}
 	for ip, a := range s.addresses {

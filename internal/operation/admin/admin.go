@@ -101,7 +101,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}
 	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
-	s.tokens = &tokensAPI{Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
+	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members}
 	return s
 }
@@ -112,7 +112,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	issued, err := newTokens(cfg.Secret)
+	issued, err := newTokens(cfg.Secret, cfg.Store)
 	if err != nil {
 		return err
 	}

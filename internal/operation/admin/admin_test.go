@@ -350,3 +350,15 @@ func TestRecordsOfAMonthInAZone(t *testing.T) {
 		{"GET /v1/records/complete", "", 200, "2027-01-15T08:00:00Z"},
 	})
 }
+
+func TestACallThatHasEndedIsNotCountedButHoldsUpADrain(t *testing.T) {
+	h := newHarness(t)
+	h.addCall("live", "acme", h.nodes[0])
+	ended := h.addCall("ended", "acme", h.nodes[0])
+	ended.Summary.Ended = true
+	must(ledgertest.Submit(h.sessions[ended.Owner], &ledger.Save{Writes: []ledger.Write{{Call: ledger.CallOf(ended)}}}))
+	if calls := must(h.client.Status(t.Context())).Nodes[0].Calls; calls != 1 {
+		t.Errorf("status counts %d live calls", calls)
+	}
+	h.expect(h.client, "!", []exchange{{"POST /v1/nodes/s1/drain", "", 200, `"calls":2`}})
+}

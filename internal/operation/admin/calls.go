@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -134,9 +135,11 @@ func (s *callsAPI) getCall(ctx context.Context, in *callInput) (api.Call, error)
 // hangUp follows the call if it changes hands meanwhile.
 func (s *callsAPI) hangUp(ctx context.Context, in *callInput) (none, error) {
 	request := api.Request{Method: http.MethodDelete, Path: "/v1/self/calls/" + string(in.ID)}
-	for {
+	for told := false; ; told = true {
 		owned, err := s.owned(ctx, in.ID)
-		if err != nil {
+		if refusal, refused := errors.AsType[*api.Error](err); told && refused && refusal.Status == http.StatusNotFound {
+			return none{}, nil // The owner's answer was lost.
+		} else if err != nil {
 			return none{}, err
 		}
 		if owner, known := s.View().Servers[owned.Owner]; known && s.peers.tell(ctx, owner, request) == nil {

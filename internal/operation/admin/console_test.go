@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -127,5 +128,55 @@ func TestTheWebPage(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusUnauthorized {
 		t.Errorf("the local address answers %s without its key", response.Status)
+	}
+}
+
+func TestThePageNeverLooksLiveWhenItIsNot(t *testing.T) {
+	p := page{newHarness(t), browser(t)}
+	p.do(chromedp.Navigate("https://"+p.nodes[2].admin()), chromedp.SendKeys("#token", "stayline_\u201d\r", chromedp.ByQuery))
+	p.shows("#sign-in-error", "stray")
+
+	// A tenant's search goes on refreshing, and ends with its token.
+	_, token := p.issue(api.Grant{Name: "acme", Tenant: "acme"})
+	p.addCall("first", "acme", p.nodes[1])
+	p.do(chromedp.SetValue("#token", string(token), chromedp.ByQuery))
+	p.click("#sign-in button")
+	p.shows("#calls", "first")
+	p.do(chromedp.SendKeys("#query", "nobody", chromedp.ByQuery))
+	p.shows("#calls", "No call matches")
+	p.addCall("nobody's", "acme", p.nodes[1])
+	p.shows("#calls", "nobody's")
+
+	// It says so while its node is silent, and no longer.
+	p.do(chromedp.Evaluate(`window.heard = fetch; window.held = []; fetch = (...args) => new Promise((go) => held.push(() => go(heard(...args)))); 0`, nil))
+	p.shows("#health", "No answer")
+	p.do(chromedp.Evaluate(`fetch = heard; held.forEach((go) => go()); 0`, nil))
+	p.eventually("the page is live again", func() bool {
+		var text string
+		p.do(chromedp.Evaluate(`document.querySelector("#health").innerText + document.querySelector("#notices").innerText`, &text))
+		return text == ""
+	})
+	must(p.text(p.client, "DELETE", "/v1/tokens/acme", ""))
+	p.eventually("the page asks for a token", func() bool {
+		var asks bool
+		return chromedp.Run(p.ctx, chromedp.Evaluate(`!document.querySelector("#sign-in").hidden`, &asks)) == nil && asks
+	})
+}
+
+func TestWithoutAMajorityThePageClaimsNothing(t *testing.T) {
+	p := page{newHarness(t), browser(t)}
+	address, stop, err := console.Open(p.through(func(response *http.Response) error {
+		if response.Request.URL.Path == "/v1/status" { // As from a node that has started in the outage.
+			response.Body = io.NopCloser(strings.NewReader(`{"nodes": [], "trunks": [], "majority": false}`))
+			response.Header.Del("Content-Length")
+		}
+		return nil
+	}), 0)
+	nettest.Must(t, err)
+	defer stop()
+	p.do(chromedp.Navigate(address))
+	p.shows("#health", "No majority")
+	for _, part := range []string{"#trunks", "#calls", "#takeovers"} {
+		p.shows(part, "Not known")
 	}
 }

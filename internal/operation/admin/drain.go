@@ -41,13 +41,18 @@ func (s *drainAPI) drain(ctx context.Context, in *named) (left api.Draining, err
 			left.Addresses++
 		}
 	}
-	census, err := ledger.Get(ctx, s.Ledger, &ledger.Count{})
 	for _, server := range view.Servers {
-		if server.Name == name {
-			left.Calls += census.Calls[server.Incarnation]
+		if server.Name != name {
+			continue
 		}
+		// These include the calls that have ended, and whose ends are still being cleared.
+		share, err := ledger.Get(ctx, s.Ledger, &ledger.ListShare{Of: server.Incarnation, All: true})
+		if err != nil {
+			return left, err
+		}
+		left.Calls += len(share.Calls)
 	}
-	return left, err
+	return left, nil
 }
 
 // markDraining makes its write conditional on an heir's entry, so that two drains cannot leave no server.

@@ -38,6 +38,7 @@ type harness struct {
 	sessions map[ident.Incarnation]*ledger.Session
 	view     atomic.Pointer[cluster.View]
 	nodes    []*testNode
+	secret   keys.Secret
 	token    api.Token
 	client   *api.Client
 	records  []records.Record
@@ -88,7 +89,7 @@ func must[T any](value T, err error) T {
 func newHarness(t *testing.T) *harness {
 	h := &harness{T: t, store: memory.New(), ledger: ledgertest.New(), sessions: map[ident.Incarnation]*ledger.Session{}}
 	secret, log := keys.NewSecret(), slog.New(slog.DiscardHandler)
-	h.token = must(RootToken(secret))
+	h.secret, h.token = secret, must(RootToken(secret))
 	h.view.Store(new(cluster.View))
 	go h.store.Mirror(t.Context(), cluster.Prefix, func(rev store.Revision, changes []store.Entry) {
 		h.view.Store(must(h.view.Load().With(rev, changes)))

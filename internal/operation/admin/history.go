@@ -62,15 +62,11 @@ func (s *historyAPI) history(ctx context.Context, in *historyInput) (*huma.Strea
 		_, writer := humago.Unwrap(call)
 		writer.Header().Set("Content-Type", "application/x-ndjson")
 		out := stream{at: at, lines: json.NewEncoder(writer), control: http.NewResponseController(writer)}
-		for _, page := range present.Pages {
-			for _, entry := range page.Entries {
-				out.sendEntry(entry)
-			}
-		}
-		for _, call := range calls.Calls {
-			out.sendCall(call.ID, ledger.Head{Owner: call.Owner, Epoch: call.Epoch})
-		}
-		if err := s.follow(ctx, &out); ctx.Err() == nil {
+		out.sendState(present, calls)
+		switch err := s.follow(ctx, &out); {
+		case revoked(ctx):
+			_ = out.lines.Encode(map[string]*api.Error{"error": errRevoked})
+		case ctx.Err() == nil:
 			_ = out.lines.Encode(map[string]*api.Error{"error": refuse(http.StatusGone, "%v", err)})
 		}
 	}}, nil
@@ -89,7 +85,7 @@ func (s *historyAPI) follow(ctx context.Context, out *stream) error {
 	for ctx.Err() == nil {
 		for ; len(waiting.Changes) > 0 && waiting.Changes[0].Seen <= out.at.Revision; waiting.Changes = waiting.Changes[1:] {
 			out.at.Sequence++
-			out.sendCall(waiting.Changes[0].Call, waiting.Changes[0].Head)
+			out.send(callEvent(waiting.Changes[0].Call, waiting.Changes[0].Head))
 		}
 		_ = out.control.Flush() // A client that has gone ends ctx.
 		more := polled
@@ -102,7 +98,9 @@ func (s *historyAPI) follow(ctx context.Context, out *stream) error {
 			out.at.Sequence = waiting.First
 		case entry := <-entries:
 			out.at.Revision = entry.Rev
-			out.sendEntry(entry)
+			if event, wanted := entryEvent(entry); wanted {
+				out.send(event)
+			}
 		}
 	}
 	return tasks.Wait()
@@ -148,27 +146,44 @@ func (out *stream) send(event api.Event) {
 	_ = out.lines.Encode(event) // A client that has gone ends the request's context.
 }
 
-func (out *stream) sendCall(id ident.CallID, head ledger.Head) {
-	out.send(api.Event{Key: "head/" + string(id), Call: id, Head: new(cluster.Head(head))})
+// sendState sends the present state, all of whose events have one position.
+func (out *stream) sendState(present store.Result, calls ledger.CallPage) {
+	var events []api.Event
+	for _, page := range present.Pages {
+		for _, entry := range page.Entries {
+			if event, wanted := entryEvent(entry); wanted {
+				events = append(events, event)
+			}
+		}
+	}
+	for _, call := range calls.Calls {
+		events = append(events, callEvent(call.ID, ledger.Head{Owner: call.Owner, Epoch: call.Epoch}))
+	}
+	for i, event := range events {
+		event.Partial = i+1 < len(events)
+		out.send(event)
+	}
 }
 
-// sendEntry passes over all but servers and addresses.
-func (out *stream) sendEntry(entry store.Entry) {
+func callEvent(id ident.CallID, head ledger.Head) api.Event {
+	return api.Event{Key: "head/" + string(id), Call: id, Head: new(cluster.Head(head))}
+}
+
+// entryEvent passes over all but servers and addresses.
+func entryEvent(entry store.Entry) (event api.Event, wanted bool) {
 	if !strings.HasPrefix(entry.Key, cluster.Prefix) {
-		return
+		return event, false
 	}
 	view, err := new(cluster.View).With(entry.Rev, []store.Entry{entry})
 	if err != nil { // The node's own mirror fails on it too, and ends the node.
-		return
+		return event, false
 	}
-	event := api.Event{Key: entry.Key, Deleted: entry.Deleted}
+	event = api.Event{Key: entry.Key, Deleted: entry.Deleted}
 	for _, server := range view.Servers {
 		event.Server = &server
 	}
 	for _, address := range view.Addresses {
 		event.Address = &address
 	}
-	if entry.Deleted || event.Server != nil || event.Address != nil {
-		out.send(event)
-	}
+	return event, entry.Deleted || event.Server != nil || event.Address != nil
 }

@@ -122,8 +122,13 @@ func register[In, Out any](r router, route route, operation func(context.Context
 		described.Security = []map[string][]string{{"token": {}}}
 	}
 	huma.Register(r.api, described, func(ctx context.Context, in *In) (*Out, error) {
+		if revoked(ctx) { // While the body was being read.
+			return nil, errRevoked
+		}
 		out, err := operation(ctx, in)
-		if err != nil {
+		if err != nil && revoked(ctx) {
+			return nil, errRevoked
+		} else if err != nil {
 			return nil, refusalFor(err)
 		}
 		return out, nil
@@ -133,14 +138,19 @@ func register[In, Out any](r router, route route, operation func(context.Context
 // guard runs before the request's body is read.
 func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 	return func(call huma.Context, next func(huma.Context)) {
-		grant, known := r.tokens.bearer(call.Header("Authorization"))
+		grant, err := bearer{valid: context.Background()}, error(nil)
+		if route.access != anyone {
+			grant, err = r.tokens.bearer(call.Context(), call.Header("Authorization"))
+		}
 		writes := call.Method() != http.MethodGet && call.Method() != http.MethodHead
 		switch {
-		case route.access == anyone:
-		case !known:
+		case errors.Is(err, errUnknownToken):
 			r.logFailedLogin(call)
 			call.SetHeader("WWW-Authenticate", "Bearer")
-			_ = huma.WriteErr(r.api, call, http.StatusUnauthorized, "the token is missing, wrong or revoked")
+			fallthrough
+		case err != nil:
+			refusal := refusalFor(err)
+			_ = huma.WriteErr(r.api, call, refusal.Status, refusal.Detail)
 			return
 		case grant.ReadOnly && (writes || route.access == secret):
 			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "the token is read-only")
@@ -157,7 +167,9 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 		}
 		defer grant.allowance.end()
 		_, writer := humago.Unwrap(call)
-		ctx := context.WithValue(context.WithValue(call.Context(), grantKey{}, grant.Grant), writerKey{}, writer)
+		ctx, done := grant.whileValid(call.Context(), writer)
+		defer done()
+		ctx = context.WithValue(context.WithValue(ctx, grantKey{}, grant.Grant), writerKey{}, writer)
 		if route.timeout >= 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, cmp.Or(route.timeout, requestTimeout))
@@ -181,6 +193,8 @@ func (r router) logFailedLogin(call huma.Context) {
 		r.log.Warn("login failed", "service", "api", "source", source.Addr())
 	}
 }
+
+func revoked(ctx context.Context) bool { return errors.Is(context.Cause(ctx), errRevoked) }
 
 func grantOf(ctx context.Context) api.Grant { return ctx.Value(grantKey{}).(api.Grant) }
 

@@ -1,17 +1,15 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
@@ -28,7 +26,10 @@ const (
 	rootName    = "root"
 )
 
-var tokenName = regexp.MustCompile(`^\w[\w.@-]{0,62}$`)
+var (
+	errUnknownToken = refuse(http.StatusUnauthorized, "the token is missing, wrong or revoked")
+	errRevoked      = refuse(http.StatusUnauthorized, "the token has been revoked meanwhile")
+)
 
 // RootToken returns the token that follows from the cluster's secret. It may do everything, and the nodes
 // use it among themselves.
@@ -43,6 +44,7 @@ func RootToken(secret keys.Secret) (api.Token, error) {
 type storedToken struct {
 	Grant api.Grant `cbor:"1,keyasint"`
 	Hash  []byte    `cbor:"2,keyasint"`
+	Salt  string    `cbor:"3,keyasint,omitempty"`
 }
 
 // bearer is whoever shows one token. The root token has no allowance, since the nodes rely on it.
@@ -50,6 +52,9 @@ type bearer struct {
 	api.Grant
 	allowance *allowance
 	stored    store.Cond // Holds while the token is not revoked or issued anew.
+	// valid ends when the token is revoked.
+	valid  context.Context
+	revoke context.CancelFunc
 }
 
 // tokens mirrors the issued tokens, so that they work while the store has no majority.
@@ -60,6 +65,12 @@ type tokens struct {
 	mu     sync.RWMutex
 	hashes map[string]string // By key in the store.
 	grants map[string]bearer // By hash.
+
+	store store.Client
+	// checking is held for what follows, so that strangers' guesses cost the store one read at a time.
+	checking  chan struct{}
+	checkedAt time.Time
+	checked   map[string]bool // The hashes that the store had then.
 }
 
 func hashToken(token api.Token) []byte {
@@ -67,7 +78,7 @@ func hashToken(token api.Token) []byte {
 	return sum[:]
 }
 
-func newTokens(secret keys.Secret) (*tokens, error) {
+func newTokens(secret keys.Secret, client store.Client) (*tokens, error) {
 	authority, err := Authority(secret)
 	if err != nil {
 		return nil, err
@@ -78,31 +89,97 @@ func newTokens(secret keys.Secret) (*tokens, error) {
 		if err != nil {
 			return nil, err
 		}
-		grants[string(hashToken(root))] = bearer{Grant: api.Grant{Name: rootName}}
+		grants[string(hashToken(root))] = bearer{Grant: api.Grant{Name: rootName}, valid: context.Background()}
 	}
 	root, err := RootToken(secret)
-	return &tokens{authority: authority, root: root, hashes: map[string]string{}, grants: grants}, err
+	return &tokens{authority: authority, root: root, hashes: map[string]string{}, grants: grants, store: client, checking: make(chan struct{}, 1)}, err
 }
 
 func (t *tokens) apply(_ store.Revision, changes []store.Entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, entry := range changes {
+		if old, known := t.grants[t.hashes[entry.Key]]; known {
+			old.revoke()
+		}
 		delete(t.grants, t.hashes[entry.Key])
 		delete(t.hashes, entry.Key)
 		if stored, err := codec.Decode[storedToken](entry.Value); err == nil && !entry.Deleted {
-			t.hashes[entry.Key], t.grants[string(stored.Hash)] = string(stored.Hash), bearer{stored.Grant, newAllowance(), store.Cond{Key: entry.Key, Rev: entry.Rev}}
+			valid, revoke := context.WithCancel(context.Background())
+			t.hashes[entry.Key] = string(stored.Hash)
+			t.grants[string(stored.Hash)] = bearer{stored.Grant, newAllowance(), store.Cond{Key: entry.Key, Rev: entry.Rev}, valid, revoke}
 		}
 	}
 }
 
 // bearer looks the token up by its hash, so the time that it takes says nothing about a valid token.
-func (t *tokens) bearer(authorization string) (bearer, bool) {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	grant, ok := t.grants[string(hashToken(api.Token(token)))]
-	return grant, ok && strings.EqualFold(scheme, "Bearer")
+// The mirror may be behind, or not loaded yet, so only the store can say that a token is wrong.
+func (t *tokens) bearer(ctx context.Context, authorization string) (bearer, error) {
+	scheme, text, _ := strings.Cut(authorization, " ")
+	token := api.Token(text)
+	if !strings.EqualFold(scheme, "Bearer") || !token.WellFormed() {
+		return bearer{}, errUnknownToken
+	}
+	hash := string(hashToken(token))
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	for {
+		t.mu.RLock()
+		grant, known := t.grants[hash]
+		t.mu.RUnlock()
+		if known {
+			return grant, nil
+		}
+		if err := t.check(ctx, hash); err != nil {
+			return bearer{}, err
+		}
+		if !clock.Pause(ctx, retryEvery) {
+			return bearer{}, ctx.Err()
+		}
+	}
+}
+
+// check returns nil if the store has a token with the hash.
+func (t *tokens) check(ctx context.Context, hash string) error {
+	asked := time.Now()
+	if err := pass(ctx, t.checking, struct{}{}); err != nil {
+		return err
+	}
+	defer func() { <-t.checking }()
+	if began := time.Now(); !t.checkedAt.After(asked) {
+		pages, err := read(ctx, t.store, store.Query{Key: tokenPrefix, Prefix: true})
+		if err != nil {
+			return err
+		}
+		t.checkedAt, t.checked = began, map[string]bool{}
+		for _, entry := range pages[0].Entries {
+			if stored, err := codec.Decode[storedToken](entry.Value); err == nil {
+				t.checked[string(stored.Hash)] = true
+			}
+		}
+	}
+	if !t.checked[hash] {
+		return errUnknownToken
+	}
+	return nil
+}
+
+// whileValid returns a context for one request, which ends with errRevoked if the token is. The request then cannot go
+// on writing to a slow reader either. Call done before the handler returns.
+func (b bearer) whileValid(ctx context.Context, writer http.ResponseWriter) (_ context.Context, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	ended := make(chan struct{})
+	stop := context.AfterFunc(b.valid, func() {
+		defer close(ended)
+		cancel(errRevoked)
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(storePatience)) // Fails if the client has gone.
+	})
+	return ctx, func() {
+		if !stop() {
+			<-ended
+		}
+		cancel(nil)
+	}
 }
 
 // ofTenants returns the tokens that are bound to a tenant.
@@ -123,55 +200,6 @@ func revokeOrphans(ctx context.Context, client store.Client, tokens []bearer, sn
 		}
 	}
 	return nil
-}
-
-// tokensAPI issues and revokes tokens.
-type tokensAPI struct {
-	Store        store.Client
-	provisioning *provisioningAPI
-	tokens       *tokens
-}
-
-func (s *tokensAPI) issueToken(ctx context.Context, in *body[api.Grant]) (issued api.Issued, err error) {
-	grant := in.Body
-	if !tokenName.MatchString(grant.Name) || grant.Name == rootName {
-		return issued, refuse(http.StatusUnprocessableEntity, "a token's name is letters, digits, dots and dashes, and is not %q", rootName)
-	}
-	if err := s.provisioning.knownTenant(ctx, grant.Tenant); err != nil {
-		return issued, err
-	}
-	grant.CreatedAt = clock.Now().UTC()
-	secret := make([]byte, api.KeySize)
-	_, _ = rand.Read(secret) // Documented never to fail.
-	token, key := api.NewToken(s.tokens.authority, secret), tokenPrefix+grant.Name
-	value := codec.Encode(storedToken{grant, hashToken(token)})
-	result, err := s.Store.Do(ctx, store.Txn{
-		If: []store.Cond{{Key: key}}, Then: []store.Op{{Key: key, Value: value}}, Reads: []store.Query{{Key: key}},
-	})
-	if err != nil {
-		return issued, err
-	}
-	if stored := result.Pages[0].Entries; len(stored) == 0 || !bytes.Equal(stored[0].Value, value) {
-		return issued, refuse(http.StatusConflict, "a token is called %s already; revoke it, or choose another name", grant.Name)
-	}
-	return api.Issued{Grant: grant, Token: token}, nil
-}
-
-func (s *tokensAPI) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
-	return scanStore(ctx, s.Store, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
-}
-
-func (s *tokensAPI) revokeToken(ctx context.Context, in *named) (none, error) {
-	key := tokenPrefix + in.Name
-	pages, err := read(ctx, s.Store, store.Query{Key: key})
-	if err != nil {
-		return none{}, err
-	}
-	if len(pages[0].Entries) == 0 {
-		return none{}, refuse(http.StatusNotFound, "no issued token is called %q", in.Name)
-	}
-	_, err = s.Store.Do(ctx, store.Txn{If: []store.Cond{{Key: key, Rev: pages[0].Entries[0].Rev}}, Then: []store.Op{{Key: key, Delete: true}}})
-	return none{}, err
 }
 
 // NodeClient returns a client that may do everything, through a node or the members that it knows.

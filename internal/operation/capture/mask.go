@@ -9,9 +9,9 @@ import (
 )
 
 var (
-	// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys, and digits that
-	// are to be sent after the answer.
-	secrets = regexp.MustCompile(`(?im)^(?:(?:proxy-)?authorization|x-dtmf[\w-]*|signal)[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|` +
+	// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys, locations, and digits
+	// that are to be sent after the answer.
+	secrets = regexp.MustCompile(`(?im)^(?:(?:proxy-)?authorization|x-dtmf[\w-]*|signal|geolocation|p-access-network-info)[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|` +
 		`^(?:k=|a=ice-pwd:|a=key-mgmt:)(.*)|;postd=([^;@>\s]+)`)
 	contentType = regexp.MustCompile(`(?im)^(?:content-type|c)[ \t]*:(.*(?:\n[ \t].*)*)`)
 	// shownBodies are the kinds that hold no keypad digits. Digits travel in too many others to list.

@@ -35,3 +35,12 @@ func TestKeysAreHiddenInADescription(t *testing.T) {
 		t.Errorf("%q", data)
 	}
 }
+
+func TestALocationInAHeaderIsHidden(t *testing.T) {
+	for _, header := range []string{"Geolocation: <geo:77.7,-7.7>", "geolocation :<https://lis.test/7>,\r\n <geo:7,7>", "P-Access-Network-Info: IEEE-802.11;i-wlan-node-id=77"} {
+		data := []byte("INVITE sip:a SIP/2.0\r\n" + header + "\r\nGeolocation-Routing: yes\r\n\r\n")
+		if mask(data); strings.Contains(string(data), "7") || !strings.Contains(string(data), "Routing: yes") {
+			t.Errorf("%q", data)
+		}
+	}
+}

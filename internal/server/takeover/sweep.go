@@ -102,7 +102,7 @@ func (t *Takeover) inherit(l *loss, owned cluster.Owned) Bid {
 	l.inheriting[owned.ID] = true
 	adopted := call.Adopted{LastAlive: cmp.Or(owned.LastAlive, l.lastAlive, owned.Summary.StartedAt), Back: t.Now()}
 	return Bid{Was: owned, Adopted: adopted, Done: func(won bool) {
-		if won {
+		if won && !owned.Summary.Ended {
 			l.account.Calls++
 			l.account.ClaimedAt = t.Now()
 		}

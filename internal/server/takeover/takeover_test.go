@@ -109,3 +109,28 @@ func TestAFenceNamesNoHeirThatIsSuspectedItself(t *testing.T) {
 		t.Errorf("the fence names %v", named)
 	}
 }
+
+func TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls(t *testing.T) {
+	const lost, self, outage = ident.Incarnation(1), ident.Incarnation(2), 35 * time.Second
+	view, loop := parttest.View(2), looptest.New()
+	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	s, stopped := survivor(loop, view, tally{self: self}), loop.Now()
+	listing := &callstore.Listing{LastAlive: stopped, Calls: []callstore.Listed{
+		{Owned: cluster.Owned{ID: "live", Owner: lost}}, {Owned: cluster.Owned{ID: "ended", Owner: lost, Summary: cluster.CallSummary{Ended: true}}},
+	}}
+	s.do.Claim = func(bids []Bid) {
+		for _, b := range bids {
+			b.Done(true)
+		}
+	}
+	s.do.List = func(callstore.Share, func(*callstore.Listing)) {}
+	var account cluster.Takeover
+	s.do.Record = func(written cluster.Takeover) { account = written }
+	loop.Advance(outage)
+	s.NoteFences()
+	s.takeShare(s.lost[lost], listing)
+	loop.Advance(time.Second)
+	if s.writeAccount(s.lost[lost]); account.Calls != 1 || (account.Unheard-outage).Abs() > time.Second {
+		t.Errorf("%d calls were hit, after %v", account.Calls, account.Unheard)
+	}
+}

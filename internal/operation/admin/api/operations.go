@@ -3,15 +3,14 @@ package api
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
-	"io"
 	"iter"
 	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -137,7 +136,37 @@ func (c *Client) EachRecord(ctx context.Context, period billing.Period, filter u
 
 // HangUp ends a live call.
 func (c *Client) HangUp(ctx context.Context, id ident.CallID) error {
-	return c.Do(ctx, Request{Method: http.MethodDelete, Path: "/v1/calls/" + url.PathEscape(string(id))}, nil)
+	path := "/v1/calls/" + url.PathEscape(string(id))
+	if err := c.Do(ctx, Request{Path: path}, nil); err != nil {
+		return err
+	}
+	return c.remove(ctx, path)
+}
+
+// Issue makes a token.
+func (c *Client) Issue(ctx context.Context, grant Grant) (Issued, error) {
+	return Fetch[Issued](ctx, c, Request{Method: http.MethodPost, Path: "/v1/tokens", Body: grant, Key: rand.Text()})
+}
+
+// Revoke makes a token useless.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	grants, err := collect(List[Grant](ctx, c, "/v1/tokens", nil))
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(grants, func(grant Grant) bool { return grant.Name == name }) {
+		return NoSuchToken(name)
+	}
+	return c.remove(ctx, "/v1/tokens/"+url.PathEscape(name))
+}
+
+// remove deletes something that was there a moment ago. If it is gone, a node may have deleted it and died before it answered.
+func (c *Client) remove(ctx context.Context, path string) error {
+	err := c.Do(ctx, Request{Method: http.MethodDelete, Path: path}, nil)
+	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status == http.StatusNotFound {
+		return nil
+	}
+	return err
 }
 
 // Takeovers returns the survivors' accounts of recent takeovers.
@@ -173,51 +202,6 @@ func (c *Client) Drain(ctx context.Context, name ident.NodeName, progress func(D
 			return err
 		}
 		if !clock.Pause(ctx, drainPoll) {
-			return ctx.Err()
-		}
-	}
-}
-
-// History calls each once for every change of ownership from a revision on, in order, until ctx ends or each
-// fails. Status gives a revision to start from. It goes on through the loss of any node, or of all for a time.
-func (c *Client) History(ctx context.Context, from Position, each func(Event) error) error {
-	seen := map[string]bool{} // The root store's keys of that revision which each has had.
-	for {
-		var stopped error
-		request := Request{Path: "/v1/history", Query: url.Values{}}
-		request.Query.Set("from", strconv.FormatInt(int64(from.Revision), 10))
-		request.Query.Set("sequence", strconv.FormatUint(from.Sequence, 10))
-		err := c.Stream(ctx, request, func(body io.Reader) error {
-			for lines := json.NewDecoder(body); stopped == nil; {
-				var line struct {
-					Event
-					Error *Error `json:"error"`
-				}
-				switch err := lines.Decode(&line); {
-				case err != nil:
-					return nil //nolint:nilerr // The node is gone; the loop resumes from the last position.
-				case line.Error != nil:
-					return line.Error
-				case line.Revision > from.Revision:
-					from.Revision = line.Revision
-					clear(seen)
-				}
-				if from.Sequence = line.Sequence; line.Call != "" {
-					stopped = each(line.Event)
-				} else if !seen[line.Key] {
-					seen[line.Key] = true
-					stopped = each(line.Event)
-				}
-			}
-			return nil
-		})
-		if stopped != nil {
-			return stopped
-		}
-		if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status < http.StatusInternalServerError {
-			return err
-		}
-		if !clock.Pause(ctx, probeStagger) {
 			return ctx.Err()
 		}
 	}

@@ -7,7 +7,9 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -45,10 +47,20 @@ func (Token) LogValue() slog.Value { return slog.StringValue("(token)") }
 // ErrOtherCluster says that a node's certificate is not from the authority that the token names.
 var ErrOtherCluster = errors.New("the token is for another cluster")
 
-func (t Token) tls() (*tls.Config, error) {
+// WellFormed reports whether the text could be a token of some cluster.
+func (t Token) WellFormed() bool { return t.decoded() != nil }
+
+func (t Token) decoded() []byte {
 	digits, prefixed := strings.CutPrefix(string(t), tokenPrefix)
-	raw, err := hex.DecodeString(digits)
-	if !prefixed || err != nil || len(raw) != pinSize+KeySize {
+	if raw, err := hex.DecodeString(digits); prefixed && err == nil && len(raw) == pinSize+KeySize {
+		return raw
+	}
+	return nil
+}
+
+func (t Token) tls() (*tls.Config, error) {
+	raw := t.decoded()
+	if raw == nil {
 		return nil, errors.New("the token is cut short or mistyped; it is stayline_ and 72 hexadecimal digits")
 	}
 	return &tls.Config{
@@ -78,4 +90,9 @@ type Grant struct {
 type Issued struct {
 	Grant
 	Token Token `json:"token"`
+}
+
+// NoSuchToken is the refusal of a name that no issued token has.
+func NoSuchToken(name string) *Error {
+	return &Error{Status: http.StatusNotFound, Title: http.StatusText(http.StatusNotFound), Detail: fmt.Sprintf("no issued token is called %q", name)}
 }

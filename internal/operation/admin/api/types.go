@@ -172,9 +172,11 @@ type Position struct {
 type Event struct {
 	Position
 	// At is when the answering node learnt of it.
-	At      time.Time        `json:"at"`
-	Key     string           `json:"key"`
-	Deleted bool             `json:"deleted,omitempty"`
+	At      time.Time `json:"at"`
+	Key     string    `json:"key"`
+	Deleted bool      `json:"deleted,omitempty"`
+	// Partial marks each event of the present state but the last. A stream cannot be resumed from it.
+	Partial bool             `json:"partial,omitempty"`
 	Call    ident.CallID     `json:"call,omitempty"`
 	Head    *cluster.Head    `json:"head,omitempty"`
 	Server  *cluster.Server  `json:"server,omitempty"`

@@ -26,9 +26,11 @@ export class Refusal extends Error {
  * @param {Record<string, string>} query
  */
 export async function request(path, query = {}, method = "GET") {
+  const token = sessionStorage.getItem("token") ?? "";
+  if (/[^!-~]/.test(token)) throw new Refusal(401, "the token has a stray character");
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(12_000),
   });
   if (!response.ok) {

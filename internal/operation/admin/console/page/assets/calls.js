@@ -15,6 +15,9 @@ const query = /** @type {HTMLInputElement} */ (find("#query"));
 const which = /** @type {HTMLSelectElement} */ (find("#which"));
 const near = /** @type {HTMLInputElement} */ (find("#near"));
 
+const searchAgainMS = 3000;
+
+let shownAt = -Infinity;
 let cursor = "";
 let next = "";
 let latest = 0; // Only the newest search may fill the table.
@@ -23,6 +26,7 @@ let latest = 0; // Only the newest search may fill the table.
 export function watchSearch(session) {
   const search = (/** @type {string} */ from) => {
     cursor = from;
+    shownAt = -Infinity;
     session.act(() => showCalls(session));
   };
   find("#search").oninput = () => search("");
@@ -33,8 +37,19 @@ export function watchSearch(session) {
   find("#more").onclick = () => search(next);
 }
 
-/** A search costs the cluster more than a first page, so it is not repeated every second. */
-export const searching = () => query.value !== "" || near.value !== "" || cursor !== "";
+/** A search costs the cluster more than a first page, so it is repeated less often. */
+export function callsAreDue() {
+  const searching = query.value !== "" || (which.value === "ended" && near.value !== "") || cursor !== "";
+  return !searching || performance.now() - shownAt >= searchAgainMS;
+}
+
+/** @param {string} reason */
+export function hideCalls(reason) {
+  latest++;
+  shownAt = -Infinity;
+  fillTable(find("#calls"), ["Call"], [], reason);
+  find("#more").hidden = true;
+}
 
 /** @param {Session} session */
 export async function showCalls(session) {
@@ -45,6 +60,7 @@ export async function showCalls(session) {
   const time = near.value && new Date(near.value).toISOString();
   const page = await (live ? request("calls", filter) : request("records", { ...filter, near: time, newest_first: "true" }));
   if (turn !== latest) return;
+  shownAt = performance.now();
   next = page.next ?? "";
   find("#more").hidden = next === "";
   const nothing = next ? "Nothing so far." : filter.q ? "No call matches." : "No calls.";

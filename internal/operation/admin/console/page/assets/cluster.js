@@ -11,6 +11,8 @@ import { bar, button, confirmed, count, element, fillTable, find, pill, update }
  * @typedef {import("./api.js").Session} Session
  */
 
+export const notKnown = "Not known while the store has no majority.";
+
 /**
  * @param {Status} status
  * @param {Session} session
@@ -27,7 +29,7 @@ export function showCluster(status, session) {
     "Live calls": total("calls"),
     Registrations: total("registrations"),
     "Servers serving": `${servers.filter((node) => node.state === "serving").length} of ${servers.length}`,
-    "Trunks working": `${trunks.filter((trunk) => trunk.state !== "down").length} of ${trunks.length}`,
+    "Trunks working": majority ? `${trunks.filter((trunk) => trunk.state !== "down").length} of ${trunks.length}` : "unknown",
   };
   update(find("#totals"), Object.entries(totals).map(([name, value]) => element("div", "", element("dt", "", name), element("dd", "", value))));
 
@@ -37,8 +39,8 @@ export function showCluster(status, session) {
     pill(node.state),
     node.store_leader ? "leader" : node.member ? "member" : "",
     lease(node),
-    node.server ? element("div", "load", element("div", "track", bar("fill", node.calls / most)), element("span", "", count(node.calls))) : "",
-    node.server ? count(node.registrations) : "",
+    node.server && majority ? element("div", "load", element("div", "track", bar("fill", node.calls / most)), element("span", "", count(node.calls))) : "",
+    node.server && majority ? count(node.registrations) : "",
     node.state === "serving" && !node.steady && node.addresses.length === 0
       ? element("span", "faint", "takes work once it has been steady")
       : element("div", "chips", ...node.addresses.map((ip) => address(ip, node.inherited?.includes(ip)))),
@@ -49,7 +51,7 @@ export function showCluster(status, session) {
   fillTable(find("#trunks"), ["Trunk", "State", "Carrier", "Pinned to", "Owner", "Epoch", "Problem"], worstFirst.map((trunk) => [
     element("strong", "", trunk.name), pill(trunk.state), element("span", "mono", trunk.host), element("span", "mono", trunk.address ?? ""),
     trunk.owner ?? "", String(trunk.epoch), element("span", "bad", trunk.problem ?? ""),
-  ]), "No trunk is provisioned.");
+  ]), majority ? "No trunk is provisioned." : notKnown);
 }
 
 /**

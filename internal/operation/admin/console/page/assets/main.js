@@ -1,13 +1,15 @@
 // @ts-check
 import { Refusal, request } from "./api.js";
-import { searching, showCalls, watchSearch } from "./calls.js";
-import { showCluster, showHealth } from "./cluster.js";
+import { callsAreDue, hideCalls, showCalls, watchSearch } from "./calls.js";
+import { notKnown, showCluster, showHealth } from "./cluster.js";
 import { element, find, update } from "./dom.js";
 import { showTakeovers } from "./takeovers.js";
 
 /** @typedef {import("./api.js").Session} Session */
 
 const refreshMS = 1000;
+/** Longer than a node takes to find that the store has no majority. */
+const overdueMS = 2500;
 
 /** @type {{action: string, refresh: string, warnings: string[]}} */
 const notices = { action: "", refresh: "", warnings: [] };
@@ -32,10 +34,21 @@ async function refresh(session) {
     const status = await request("status");
     showCluster(status, session);
     notices.warnings = status.warnings ?? [];
-    if (!status.majority) return;
+    if (!status.majority) {
+      if (!find("#takeovers").hasChildNodes()) update(find("#takeovers"), [element("p", "faint", notKnown)]);
+      return hideCalls(notKnown);
+    }
     showTakeovers((await request("takeovers", { limit: "5000" })).items);
   }
-  if (!searching()) await showCalls(session);
+  await (callsAreDue() ? showCalls(session) : request("token"));
+  if (session.grant.tenant) update(find("#health"), []);
+}
+
+/** @param {string} why */
+function showOutOfDate(why) {
+  notices.refresh = `What you see is out of date: ${why}.`;
+  showHealth("bad", "No answer");
+  showNotices();
 }
 
 /** @param {import("./api.js").Grant} grant */
@@ -55,13 +68,15 @@ async function run(grant) {
   if (grant.tenant) document.querySelectorAll(".cluster").forEach((part) => part.remove());
   watchSearch(session);
   for (;;) {
+    const overdue = setTimeout(() => showOutOfDate("the node has not answered yet"), overdueMS);
     try {
       if (!document.hidden) await refresh(session);
       notices.refresh = "";
     } catch (error) {
       if (error instanceof Refusal && error.status === 401) return signOut();
-      notices.refresh = `What you see is out of date: ${reason(error)}.`;
-      showHealth("bad", "No answer");
+      showOutOfDate(reason(error));
+    } finally {
+      clearTimeout(overdue);
     }
     showNotices();
     await new Promise((resolve) => setTimeout(resolve, refreshMS));

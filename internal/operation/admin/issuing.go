@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"regexp"
+
+	"stayline/internal/base/clock"
+	"stayline/internal/base/codec"
+	"stayline/internal/base/keys"
+	"stayline/internal/operation/admin/api"
+	"stayline/internal/store"
+)
+
+var tokenName = regexp.MustCompile(`^\w[\w.@-]{0,62}$`)
+
+// tokensAPI issues and revokes tokens.
+type tokensAPI struct {
+	Secret       keys.Secret
+	Store        store.Client
+	provisioning *provisioningAPI
+	tokens       *tokens
+}
+
+type issueInput struct {
+	Key  string `header:"Idempotency-Key" doc:"A random text, the same in each copy of this request. Each copy gets the same token."`
+	Body api.Grant
+}
+
+func (s *tokensAPI) issueToken(ctx context.Context, in *issueInput) (issued api.Issued, err error) {
+	grant := in.Body
+	if !tokenName.MatchString(grant.Name) || grant.Name == rootName {
+		return issued, refuse(http.StatusUnprocessableEntity, "a token's name is letters, digits, dots and dashes, and is not %q", rootName)
+	}
+	if err := s.provisioning.knownTenant(ctx, grant.Tenant); err != nil {
+		return issued, err
+	}
+	request := in.Key
+	if request == "" {
+		request = rand.Text()
+	}
+	// Only a copy of the request can make the token again from what is stored.
+	tokenWith := func(salt string) api.Token {
+		return api.NewToken(s.tokens.authority, s.Secret.Derive(fmt.Sprintf("issued token %q %q %q %t", salt, request, grant.Tenant, grant.ReadOnly)))
+	}
+	grant.CreatedAt = clock.Now().UTC()
+	key, salt := tokenPrefix+grant.Name, rand.Text()
+	result, err := s.Store.Do(ctx, store.Txn{
+		If: []store.Cond{{Key: key}}, Then: []store.Op{{Key: key, Value: codec.Encode(storedToken{grant, hashToken(tokenWith(salt)), salt})}}, Reads: []store.Query{{Key: key}},
+	})
+	if err != nil {
+		return issued, err
+	}
+	for _, entry := range result.Pages[0].Entries {
+		stored, err := codec.Decode[storedToken](entry.Value)
+		if token := tokenWith(stored.Salt); err == nil && bytes.Equal(stored.Hash, hashToken(token)) {
+			return api.Issued{Grant: stored.Grant, Token: token}, nil
+		}
+	}
+	return issued, refuse(http.StatusConflict, "a token is called %s already; revoke it, or choose another name", grant.Name)
+}
+
+func (s *tokensAPI) listTokens(ctx context.Context, in *Paging) (api.Page[api.Grant], error) {
+	return scanStore(ctx, s.Store, tokenPrefix, *in, func(stored storedToken) (api.Grant, bool) { return stored.Grant, true })
+}
+
+func (s *tokensAPI) revokeToken(ctx context.Context, in *named) (none, error) {
+	key := tokenPrefix + in.Name
+	pages, err := read(ctx, s.Store, store.Query{Key: key})
+	if err != nil {
+		return none{}, err
+	}
+	if len(pages[0].Entries) == 0 {
+		return none{}, api.NoSuchToken(in.Name)
+	}
+	// A token that revokes itself would end its own request.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	_, err = s.Store.Do(ctx, store.Txn{If: []store.Cond{{Key: key, Rev: pages[0].Entries[0].Rev}}, Then: []store.Op{{Key: key, Delete: true}}})
+	return none{}, err
+}

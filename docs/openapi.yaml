@@ -1516,9 +1516,11 @@ components:
         problem:
           type: string
         state:
+          description: A trunk is unknown if it does not register and no host has ever answered a probe.
           enum:
             - registered
             - up
+            - unknown
             - down
           type: string
       required:

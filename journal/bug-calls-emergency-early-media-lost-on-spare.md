@@ -1,11 +1,13 @@
-# The spare trunk's early media does not reach an emergency caller
+# An emergency caller did not hear the spare trunk's early media
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** The first host sent 100 Trying and died. The spare played an announcement as early media, and the caller had only 180, also after the dead host was given up.
+**How it showed.** The first host sent 100 Trying and died. The spare's announcement never reached the caller.
 
-**Cause.** `dialler.progressed` counts the overdue leg, which never rang, as a second callee. Nothing looks again when that leg leaves.
+**Cause.** Early media passes only while one callee rings, and the overdue host counted as a second.
 
-It is open.
+**Fix.** An overdue host that has never rung does not count.
 
-**Test.** The script is `test/repro/calls-emergency-early-media-lost-on-spare`.
+**Test.** `TestEmergencyCallerHearsTheSparesEarlyMedia`. The script is `test/repro/calls-emergency-early-media-lost-on-spare`.
+
+**Cost.** None.

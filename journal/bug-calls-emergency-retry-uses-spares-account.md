@@ -1,11 +1,13 @@
-# An emergency call's retry goes to one carrier under another's account
+# An emergency call's retry used another trunk's account
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** The first carrier refused the location with 424 after the spare had been tried beside it. The retry reached it with the spare's domain and a digest of the spare's password, and the call failed.
+**How it showed.** A slow host refused the location after the spare had been tried. The retry went to that host with the spare's domain and credentials.
 
-**Cause.** `dialler.refused` puts the leg's flow back into the branch, and `huntLegs.Dial` takes the trunk from `Branch.Trunk`, which has moved on.
+**Cause.** Only the flow was put back, and the hunt's present trunk had moved on.
 
-It is open.
+**Fix.** Each attempt names its own trunk.
 
-**Test.** The script is `test/repro/calls-emergency-retry-uses-spares-account`.
+**Test.** `TestEmergencyCallIsRepeatedOnTheTrunkThatRefusedItsBody`. The script is `test/repro/calls-emergency-retry-uses-spares-account`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# An emergency call with an unreadable offer is cut off at the answer
+# An emergency call with an unreadable offer was cut off at the answer
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** A phone dialled 911 with its SDP in a multipart body that was compressed, or had an unquoted `=` in its boundary. Both ends got BYE right after the caller's ACK. At c33e5c9 the phone got 415, and connected with plain SDP.
+**How it showed.** The offer was in a compressed body, or in a multipart with a bad boundary. Both ends got BYE after the caller's ACK.
 
-**Cause.** `call/admit.go` takes every 415 of an emergency call for an INVITE without an offer. The phone had made one, so its ACK has no answer, and `Incoming.acked` ends the call.
+**Cause.** The fix for a location without SDP took every unreadable body for one without an offer. The phone had made one, so its ACK had no answer.
 
-It is open.
+**Fix.** A body that is encoded, or shows an audio line that we cannot take out, gets 415 with what we accept, and the phone calls again with plain SDP.
 
-**Test.** The script is `test/repro/calls-emergency-unread-offer-dropped-at-answer`.
+**Test.** `TestEmergencyCallWhoseOfferCannotBeReadIsAskedForAPlainOne`. The script is `test/repro/calls-emergency-unread-offer-dropped-at-answer`.
+
+**Cost.** One more round trip for such a phone.

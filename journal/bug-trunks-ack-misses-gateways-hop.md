@@ -1,11 +1,13 @@
-# A gateway on TCP, or behind a provider's NAT, gets no ACK from a UDP trunk
+# A UDP trunk's ACK missed a gateway on TCP, or behind a provider's NAT
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** A carrier's 200 had a Contact with `;transport=tcp`, or with an address in 100.64.0.0/10. ACK and BYE went by UDP to the TCP port, or to that address.
+**How it showed.** ACK and BYE went by UDP to a TCP port, or to an address in 100.64.0.0/10.
 
-**Cause.** In `call/leg/hop.go`, `followDialog` keeps a UDP flow's transport whatever the hop asks for, and `scopeOf` lacks the shared space that `sip.ByVia` knows.
+**Cause.** A leg on UDP kept its transport whatever the next hop asked for, and the shared address space counted as public.
 
-It is open.
+**Fix.** The leg opens a connection to such a hop, unless that is the very address and port which it already talks to. The shared space counts as private.
 
-**Test.** The script is `test/repro/trunks-ack-misses-gateways-hop`.
+**Test.** `TestAUDPTrunksNextHopMayAskForTCPOrBeBehindANAT`. The script is `test/repro/trunks-ack-misses-gateways-hop`.
+
+**Cost.** None.

@@ -78,7 +78,7 @@ func (s *step) invited(e Invited) {
 		hops = int(min(header.Val(), 70))
 	}
 	offer, refusal := leg.ReadOffer(req)
-	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.Emergency {
+	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.Emergency && !leg.MayHideOffer(&req.MessageData) {
 		refusal = leg.Reply{} // It goes on as one without an offer.
 	}
 	plain := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer)

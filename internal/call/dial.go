@@ -85,7 +85,7 @@ func (d *dialler) resolved(s *step, e Resolved) {
 // hostOf returns the host of a provisioned URI, with its port if it has one or is not reached on the usual one.
 func hostOf(text string) (string, sip.Transport) {
 	var uri sipgo.Uri
-	_ = sipgo.ParseUri(text, &uri) // The directory has checked it.
+	_ = sip.ParseURI(text, &uri) // The directory has checked it.
 	transport := sip.ParseTransport(uri.UriParams.GetOr("transport", ""))
 	if uri.IsEncrypted() {
 		transport = sip.TLS
@@ -166,7 +166,7 @@ func (d *dialler) releaseInvites(s *step) {
 		if b.Target.Emergency {
 			l.Place.Vigil.Until = s.Now.Add(emergencyToRing)
 		}
-		if b.HasMore() {
+		if b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
 			l.Out.GiveUp = s.Now.Add(hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
 			l.Out.GiveUp = s.Now.Add(leg.PhonePatience)
@@ -177,7 +177,9 @@ func (d *dialler) releaseInvites(s *step) {
 // progressed passes early media on while only one callee rings.
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
-	alone := s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) == nil
+	alone := s.findLeg(func(other *leg.Leg) bool {
+		return other != l && other.Calling() && (!other.Place.Vigil.Overdue || other.Place.Vigil.Rang)
+	}) == nil
 	switch {
 	case s.Transfer != nil:
 		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer.
@@ -198,7 +200,7 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		return
 	}
 	if l.Out.Location != nil && d.Location.shed(l, res.StatusCode) {
-		b.Flows = slices.Insert(b.Flows, 0, l.Path.Flow)
+		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow})
 	}
 	failure := routing.FromStatus(res.StatusCode)
 	pinned := func(f sip.Flow) bool { return f.Local == l.Path.Flow.Local }
@@ -270,18 +272,18 @@ func (s huntLegs) Cancel(branch int) {
 	}
 }
 
-func (s huntLegs) Dial(branch int, flow sip.Flow) {
+func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 	if s.LastLeg >= maxLegs {
 		return
 	}
-	b := s.Hunt.Branches[branch]
+	b, flow := s.Hunt.Branches[branch], attempt.Flow
 	l := s.add(branch, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, path.Path{Flow: flow})
 	var host string
 	if b.Target.Kind == routing.URI {
 		host, _ = hostOf(b.Target.Name)
 		l.Target = b.Target.Name
 	} else {
-		trunk, _ := s.Directory.Trunk(b.Trunk())
+		trunk, _ := s.Directory.Trunk(attempt.Trunk)
 		l.Trunk, l.Target, host = trunk.Name, sip.URI(routing.ForTrunk(trunk, b.Target.Name), cmp.Or(trunk.Domain, trunk.Host)), trunk.Host
 	}
 	if l.Remote = "<" + l.Target + ">"; flow.Transport != sip.UDP {
@@ -310,6 +312,14 @@ func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
 		}
 	}
 	return flows
+}
+
+func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
+	spec, _ := s.Directory.Trunk(trunk)
+	if record, known := s.View.Trunks[trunk]; known && (!s.View.Reachable(record.IP) || spec.Register && record.Registering()) {
+		return nil, true
+	}
+	return path.Reachable(s.View, s.Trunks.AllFlows(trunk)), false
 }
 
 func (s huntLegs) Reached(target *routing.Target) {

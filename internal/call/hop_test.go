@@ -36,7 +36,9 @@ func (w *world) tapCarrier(carrier *end, others ...netip.Addr) map[string]sip.Pa
 	h.machine = tapped{h.machine, func(m *call.Message) {
 		if ip := m.Flow.Remote.Addr(); ip == carrier.Flow.Remote.Addr() || slices.Contains(others, ip) {
 			kind, _, _ := strings.Cut(strings.TrimPrefix(string(m.Data), "SIP/2.0 "), " ")
-			last[kind], m.Flow = m.Packet, carrier.Flow
+			last[kind] = m.Packet
+			m.Data = []byte(strings.Replace(string(m.Data), "SIP/2.0/"+m.Flow.Transport.String(), "SIP/2.0/"+carrier.Flow.Transport.String(), 1))
+			m.Flow = carrier.Flow
 		}
 	}}
 	return last
@@ -251,4 +253,33 @@ func TestAURIOnTLSIsGivenOurTLSPort(t *testing.T) {
 	box.Flow.Transport, box.Flow.Local = sip.TLS, netip.AddrPortFrom(w.home.Addr(), 5061)
 	w.phone("100").Dial("101")
 	expect(w, "the Contact's port", w.rings(box).Invite.Contact().Address.Port, 5061)
+}
+
+func TestAUDPTrunksNextHopMayAskForTCPOrBeBehindANAT(t *testing.T) {
+	for contact, want := range map[string]sip.Flow{
+		"198.51.100.9:5080;transport=tcp": {Transport: sip.TCP, Remote: netip.MustParseAddrPort("198.51.100.9:5080")},
+		"100.64.1.2":                      {Remote: netip.MustParseAddrPort("198.51.100.1:5060")},
+	} {
+		for _, inbound := range []bool{false, true} {
+			scripted(t, func(w *world) {
+				proxy, desk := w.carrier("first"), w.phone("100")
+				w.naming(proxy, contact)
+				var a, b *calltest.Call
+				if inbound {
+					b = proxy.Dial(reception)
+					a = w.rings(desk)
+				} else {
+					a = desk.Dial(outside)
+					b = w.rings(proxy)
+				}
+				sent := w.tapCarrier(proxy, want.Remote.Addr())
+				map[bool]*calltest.Call{true: a, false: b}[inbound].Answer()
+				w.wait(time.Second)
+				a.HangUp()
+				w.clears(b)
+				want.Local = w.home
+				expect(w, "the way of the BYE", sent["BYE"].Flow, want)
+			})
+		}
+	}
 }

@@ -31,12 +31,17 @@ type Trunk struct {
 // Key returns the trunk's key.
 func (t Trunk) Key() string { return trunkPrefix + t.Name }
 
+// Registering reports whether a trunk that registers still waits for the result of its first REGISTER from this address.
+func (t Trunk) Registering() bool { return !t.Registered && t.Problem == "" }
+
 // TrunkHost is one of a carrier's addresses.
 type TrunkHost struct {
 	Remote netip.AddrPort `cbor:"1,keyasint"`
 	Health Health         `cbor:"2,keyasint,omitempty"`
 	// Registrar marks the host that took the registration.
 	Registrar bool `cbor:"3,keyasint,omitempty"`
+	// Answered says that it has answered a probe, of any owner's.
+	Answered bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Health is what probes say of a host, best first.

@@ -88,4 +88,6 @@ type Trunks interface {
 	call.Trunks
 	// Handle takes the response if it answers a trunk's REGISTER or probe.
 	Handle(response *sipgo.Response) bool
+	// SetPaused says whether the server is unable to send.
+	SetPaused(paused bool)
 }

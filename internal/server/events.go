@@ -113,6 +113,7 @@ func (s *Server) Interrupted(since time.Time) {
 func (s *Server) suspend(at time.Time) {
 	s.outages.Suspend(at)
 	s.router.Suspend(at)
+	s.trunks.SetPaused(true)
 	s.admission.SetPaused(true, s.env.Now())
 }
 
@@ -120,6 +121,7 @@ func (s *Server) resume() {
 	if since := s.outages.SuspendedAt(); !since.IsZero() {
 		s.outages.Resume()
 		s.router.Resume(since)
+		s.trunks.SetPaused(false)
 		s.takeover.Resweep()
 		s.admission.SetPaused(false, s.env.Now())
 	}

@@ -57,11 +57,12 @@ type Server struct {
 	edge      *edge.Edge
 	admission *admission.Queue
 	drain     *drain.Drain
+	trunks    Trunks
 }
 
 // New starts a server from a view that includes its incarnation. It holds nothing until Granted.
 func New(cfg Config, view *cluster.View) *Server {
-	s := &Server{admission: admission.New()}
+	s := &Server{admission: admission.New(), trunks: cfg.Trunks}
 	s.env = &part.Env{
 		Self: cfg.Self.Incarnation, Name: cfg.Self.Name, Lease: cfg.Lease,
 		Loop: cfg.Loop, Rand: cfg.Rand, Log: cfg.Log, SendPeer: cfg.SendPeer, Reconcile: s.reconcile,

@@ -24,6 +24,7 @@ type unused struct {
 }
 
 func (unused) Bridging() bool { return false }
+func (unused) SetPaused(bool) {}
 
 type noAddresses struct{ Addresses }
 

@@ -26,7 +26,7 @@ func Address(message sipgo.Message, name string) (uri sipgo.Uri, found bool) {
 	} else {
 		text, _, _ = strings.Cut(text, ";")
 	}
-	return uri, sipgo.ParseUri(text, &uri) == nil && validURI(&uri)
+	return uri, ParseURI(text, &uri) == nil && validURI(&uri)
 }
 
 // StatusBadEvent refuses an event package (RFC 6665 §8.3.2).

@@ -92,7 +92,7 @@ func parseStartLine(line []byte) (sipgo.Message, *Malformed) {
 		return nil, badRequest("Not SIP")
 	}
 	request := sipgo.NewRequest(sipgo.RequestMethod(first), sipgo.Uri{})
-	switch err := sipgo.ParseUri(target, &request.Recipient); {
+	switch err := ParseURI(target, &request.Recipient); {
 	case err != nil || !validURI(&request.Recipient) || strings.Contains(version, " "):
 		return request, badRequest("Bad Request Line")
 	case !strings.EqualFold(version, "SIP/2.0"):
@@ -131,6 +131,9 @@ func parseHeaders(message sipgo.Message, fields []byte) (fault *Malformed) {
 			plain, params := line, []byte(nil)
 			if kind.name == "Via" && bytes.IndexByte(line, '"') >= 0 {
 				plain, params, _ = bytes.Cut(line, []byte(";"))
+			}
+			if kind.addresses && bytes.IndexByte(line, '[') >= 0 {
+				plain = []byte(markHosts(string(line)))
 			}
 			var err error
 			if parsed, err = headerParser.ParseHeader(parsed[:0], plain); err != nil || len(parsed) != 1 || !valid(parsed[0]) {

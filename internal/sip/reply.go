@@ -21,7 +21,7 @@ func Reply(request *sipgo.Request, flow Flow, code int, reason string, headers .
 func ByVia(request *sipgo.Request, flow Flow) Flow {
 	via, source := request.Via(), flow.Remote.Addr()
 	named, _ := netip.ParseAddr(via.Host)
-	if flow.Transport == UDP && !via.Params.Has("rport") && (named == source || !named.IsPrivate() && !sharedSpace.Contains(named)) {
+	if flow.Transport == UDP && !via.Params.Has("rport") && (named == source || !BehindNAT(named)) {
 		flow.Remote = netip.AddrPortFrom(source, cmp.Or(uint16(via.Port), UDP.DefaultPort()))
 	}
 	return flow
@@ -29,6 +29,9 @@ func ByVia(request *sipgo.Request, flow Flow) Flow {
 
 // sharedSpace is behind a provider's NAT (RFC 6598).
 var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+// BehindNAT reports whether an address is one that the Internet does not reach.
+func BehindNAT(ip netip.Addr) bool { return ip.IsPrivate() || sharedSpace.Contains(ip) }
 
 // Replier holds the little that is needed to answer a request later.
 type Replier struct {

@@ -11,10 +11,11 @@ import (
 
 // headerKind says how a header is spelt and tidied.
 type headerKind struct {
-	name    string
-	compact string
-	single  bool // It may appear once.
-	list    bool // Commas separate values.
+	name      string
+	compact   string
+	single    bool // It may appear once.
+	list      bool // Commas separate values.
+	addresses bool // Its values have URIs.
 	// separators may have space around them, which is removed. Empty leaves the value as it is.
 	separators string
 }
@@ -24,11 +25,11 @@ var knownKinds = func() map[string]headerKind {
 	kinds := map[string]headerKind{}
 	for _, kind := range []headerKind{
 		{name: "Via", compact: "v", list: true, separators: ";=/:"},
-		{name: "From", compact: "f", single: true, separators: address},
-		{name: "To", compact: "t", single: true, separators: address},
-		{name: "Contact", compact: "m", list: true, separators: address},
-		{name: "Route", list: true},
-		{name: "Record-Route", list: true},
+		{name: "From", compact: "f", single: true, separators: address, addresses: true},
+		{name: "To", compact: "t", single: true, separators: address, addresses: true},
+		{name: "Contact", compact: "m", list: true, separators: address, addresses: true},
+		{name: "Route", list: true, addresses: true},
+		{name: "Record-Route", list: true, addresses: true},
 		{name: "Call-ID", compact: "i", single: true},
 		{name: "CSeq", single: true, separators: " "},
 		{name: "Content-Length", compact: "l", single: true},
@@ -41,7 +42,7 @@ var knownKinds = func() map[string]headerKind {
 		{name: "Subject", compact: "s"},
 		{name: "Event", compact: "o"},
 		{name: "Allow-Events", compact: "u"},
-		{name: "Refer-To", compact: "r"},
+		{name: "Refer-To", compact: "r", addresses: true},
 		{name: "Referred-By", compact: "b"},
 		{name: "Session-Expires", compact: "x"},
 	} {

@@ -22,6 +22,9 @@ const (
 	gatherTime = 200 * time.Millisecond
 	// askAgain is when a lookup without an answer is taken for lost.
 	askAgain = time.Second
+	// moveTime is how long a call that has nowhere else to go waits for a trunk to get its new address, and movePoll
+	// how often it looks.
+	moveTime, movePoll = 4 * time.Second, 50 * time.Millisecond
 
 	root      = -1 // The parent of the first branch.
 	exhausted = math.MaxInt16
@@ -33,13 +36,14 @@ type Legs interface {
 	Ringing(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
-	// Dial calls the branch's trunk or URI at one host.
-	Dial(branch int, flow sip.Flow)
+	Dial(branch int, attempt Attempt)
 	Cancel(branch int)
 	// Look asks where a phone or the host of a URI is. The answer goes to Branch.Found.
 	Look(target routing.Target)
 	// Flows returns the ways to a trunk's hosts. For an emergency call they include those that seem to be down.
 	Flows(trunk string, emergency bool) []sip.Flow
+	// AllFlows includes those for any call. There are none while the trunk is moving to a new address.
+	AllFlows(trunk string) (flows []sip.Flow, moving bool)
 	// Reached is told of each target as it is added, and may change it.
 	Reached(target *routing.Target)
 }
@@ -59,6 +63,12 @@ type Tree struct {
 	gather time.Time
 }
 
+// Attempt is a call to one host of a trunk, or of the branch's URI if Trunk is empty.
+type Attempt struct {
+	Trunk string   `cbor:"1,keyasint,omitempty"`
+	Flow  sip.Flow `cbor:"2,keyasint"`
+}
+
 // Branch is one target.
 type Branch struct {
 	Parent int            `cbor:"1,keyasint"`
@@ -76,8 +86,15 @@ type Branch struct {
 	FellBack bool            `cbor:"9,keyasint,omitempty"`
 	Closed   bool            `cbor:"10,keyasint,omitempty"`
 	Failure  routing.Failure `cbor:"11,keyasint,omitzero"`
+	// Tried are the attempts so far, and Extra those to make before any other.
+	Tried []Attempt `cbor:"12,keyasint,omitempty"`
+	Extra []Attempt `cbor:"13,keyasint,omitempty"`
+	// LastResort says that the hosts which seem to be down are being tried, since no other is left.
+	LastResort bool `cbor:"14,keyasint,omitempty"`
 
 	askAt time.Time
+	// pollAt is when to look again at a trunk that is moving, and movedBy when to give it up.
+	pollAt, movedBy time.Time
 	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
 	pause time.Time
 }
@@ -90,21 +107,49 @@ func (b *Branch) Found(flows ...sip.Flow) {
 // Fail notes a reason why the branch may not be answered. Unless it fails over, no other host or trunk is tried.
 func (b *Branch) Fail(failure routing.Failure, failOver bool) {
 	if b.Failure = b.Failure.Or(failure); !failOver {
-		b.Next, b.Flows = exhausted, nil
+		b.Next, b.Flows, b.Extra = exhausted, nil, nil
 	}
 }
 
 // Restart has the branch tried from its beginning, once its last attempt has been cleared.
-func (b *Branch) Restart(now time.Time) { b.Next, b.Flows, b.pause = 0, nil, now.Add(askAgain) }
+func (b *Branch) Restart(now time.Time) {
+	b.Next, b.Flows, b.Tried, b.Extra, b.LastResort = 0, nil, nil, nil, false
+	b.pause, b.movedBy = now.Add(askAgain), time.Time{}
+}
+
+// Retry has an attempt made once more, before any other.
+func (b *Branch) Retry(attempt Attempt) { b.Extra = slices.Insert(b.Extra, 0, attempt) }
 
 // HasMore reports whether there is another host or trunk to try.
-func (b *Branch) HasMore() bool { return len(b.Flows) > 0 || b.Next < len(b.Target.Trunks) }
-
-// Trunk returns the one that is being tried.
-func (b *Branch) Trunk() string { return b.Target.Trunks[b.Next-1] }
+func (b *Branch) HasMore() bool {
+	return len(b.Extra)+len(b.Flows) > 0 || b.Next < len(b.Target.Trunks)
+}
 
 func (b *Branch) stop() {
-	b.Next, b.Flows, b.Looking, b.Until, b.askAt = exhausted, nil, false, time.Time{}, time.Time{}
+	b.Next, b.Flows, b.Extra, b.Looking = exhausted, nil, nil, false
+	b.Until, b.askAt, b.pollAt = time.Time{}, time.Time{}, time.Time{}
+}
+
+// takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
+// any trunk that is moving.
+func (b *Branch) takeLastResort(w World) {
+	if b.HasMore() || b.LastResort || b.Target.Emergency || b.Next == 0 || b.Next != len(b.Target.Trunks) {
+		return
+	}
+	b.movedBy = cmp.Or(b.movedBy, w.Now.Add(moveTime))
+	for _, trunk := range b.Target.Trunks {
+		flows, moving := w.Legs.AllFlows(trunk)
+		if moving && w.Now.Before(b.movedBy) {
+			b.Extra, b.pollAt = nil, w.Now.Add(movePoll)
+			return
+		}
+		for _, flow := range flows {
+			if !slices.ContainsFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote }) {
+				b.Extra = append(b.Extra, Attempt{trunk, flow})
+			}
+		}
+	}
+	b.LastResort = true
 }
 
 // Deadline is when Advance should next be called; zero for never.
@@ -112,7 +157,7 @@ func (t *Tree) Deadline() time.Time {
 	next := t.gather
 	for _, b := range t.Branches {
 		if !b.Closed {
-			next = txn.Earliest(next, b.Until, b.askAt, b.pause)
+			next = txn.Earliest(next, b.Until, b.askAt, b.pause, b.pollAt)
 		}
 	}
 	return next
@@ -218,6 +263,10 @@ func (t *Tree) advance(w World, i int) bool {
 	if w.Legs.Ringing(i) || t.hasOpenChild(i) || !b.pause.IsZero() {
 		return false
 	}
+	b.pollAt = time.Time{}
+	if b.takeLastResort(w); !b.pollAt.IsZero() {
+		return false
+	}
 	if t.tryNext(w, i) {
 		return true
 	}
@@ -262,10 +311,17 @@ func (t *Tree) tryNext(w World, i int) bool {
 	b := t.Branches[i]
 	target := b.Target
 	switch {
+	case len(b.Extra) > 0:
+		attempt := b.Extra[0]
+		b.Extra = b.Extra[1:]
+		w.Legs.Dial(i, attempt)
 	case len(b.Flows) > 0:
-		flow := b.Flows[0]
-		b.Flows = b.Flows[1:]
-		w.Legs.Dial(i, flow)
+		attempt := Attempt{Flow: b.Flows[0]}
+		if b.Flows = b.Flows[1:]; target.Kind != routing.URI {
+			attempt.Trunk = target.Trunks[b.Next-1]
+		}
+		b.Tried = append(b.Tried, attempt)
+		w.Legs.Dial(i, attempt)
 	case b.Next < len(target.Trunks):
 		b.Flows = w.Legs.Flows(target.Trunks[b.Next], target.Emergency)
 		b.Next++

@@ -17,13 +17,14 @@ type office struct {
 	ringing map[int]string
 }
 
-func (o *office) Ringing(branch int) bool       { return o.ringing[branch] != "" }
-func (o *office) Lingering(int) bool            { return false }
-func (o *office) Dial(branch int, _ sip.Flow)   { o.ringing[branch] = o.Branches[branch].Trunk() }
-func (o *office) Cancel(branch int)             { delete(o.ringing, branch) }
-func (o *office) Look(routing.Target)           {}
-func (o *office) Flows(string, bool) []sip.Flow { return []sip.Flow{{}} }
-func (o *office) Reached(*routing.Target)       {}
+func (o *office) Ringing(branch int) bool            { return o.ringing[branch] != "" }
+func (o *office) Lingering(int) bool                 { return false }
+func (o *office) Dial(branch int, a Attempt)         { o.ringing[branch] = a.Trunk }
+func (o *office) AllFlows(string) ([]sip.Flow, bool) { return []sip.Flow{{}}, false }
+func (o *office) Cancel(branch int)                  { delete(o.ringing, branch) }
+func (o *office) Look(routing.Target)                {}
+func (o *office) Flows(string, bool) []sip.Flow      { return []sip.Flow{{}} }
+func (o *office) Reached(*routing.Target)            {}
 
 func call(t *testing.T, number string) *office {
 	t.Helper()

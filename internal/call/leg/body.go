@@ -79,6 +79,12 @@ func readDescription(m *sipgo.MessageData) (sdp.Description, error) {
 	return sdp.Description{}, err
 }
 
+// MayHideOffer reports whether a message has a body that we cannot take apart, and that may have a description inside.
+func MayHideOffer(m *sipgo.MessageData) bool {
+	encoded := slices.ContainsFunc(m.GetHeaders("Content-Encoding"), func(h sipgo.Header) bool { return !strings.EqualFold(h.Value(), "identity") })
+	return encoded || slices.ContainsFunc(Parts(m), func(p Part) bool { return bytes.Contains(p.Body, []byte("\nm=audio ")) })
+}
+
 // ContentType returns the media type of a message's body.
 func ContentType(m *sipgo.MessageData) (kind string, params map[string]string) {
 	if header := m.ContentType(); header != nil {
@@ -99,7 +105,7 @@ func ReadOffer(req *sipgo.Request) (sdp.Description, Reply) {
 	offer, err := readDescription(&req.MessageData)
 	switch {
 	case errors.Is(err, errNotSDP):
-		return offer, Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType)}
+		return offer, Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", sdp.ContentType).With("Accept-Encoding", "identity")}
 	case errors.Is(err, sdp.ErrNoAudio):
 		return offer, Reply{Status: sipgo.StatusNotAcceptableHere}
 	case err != nil:

@@ -23,8 +23,11 @@ func (s Route) followDialog() {
 	p := &s.Path
 	switch remote, ok := s.hopOf(&s.Dialog); {
 	case s.datagrams():
-		if ok {
-			p.Flow.Remote = remote
+		if ok && s.needsConnection(&s.Dialog, remote) {
+			p.Hop = remote
+			s.leaveEntry()
+		} else if ok {
+			p.Flow.Remote, p.Hop = remote, netip.AddrPort{}
 		}
 	case !ok || remote != p.Hop && s.knownWayTo(remote):
 		p.Hop = netip.AddrPort{}
@@ -54,12 +57,17 @@ func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	return lookup.Remote, lookup.Remote.IsValid()
 }
 
+// needsConnection reports whether a hop beyond the end that we reach by UDP asks for TCP.
+func (s Route) needsConnection(d *dialog.Dialog, remote netip.AddrPort) bool {
+	return sip.ParseTransport(d.NextHop().Transport) == sip.TCP && remote != s.Path.Flow.Remote
+}
+
 func (s Route) mayUse(remote netip.AddrPort) bool {
 	return scopeOf(remote.Addr()) == scopeOf(s.Path.Flow.Remote.Addr()) && !inside(s.View, remote)
 }
 
 func scopeOf(ip netip.Addr) [3]bool {
-	return [...]bool{ip.IsLoopback(), ip.IsPrivate(), ip.IsGlobalUnicast()}
+	return [...]bool{ip.IsLoopback(), sip.BehindNAT(ip), ip.IsGlobalUnicast()}
 }
 
 func (s Route) askResolver() {
@@ -92,9 +100,9 @@ func (s Route) earlyWay(d *dialog.Dialog) path.Way {
 	way := s.way()
 	switch remote, ok := s.hopOf(d); {
 	case !ok:
-	case s.datagrams():
+	case s.datagrams() && !s.needsConnection(d, remote):
 		way.Flow.Remote = remote
-	case remote.Addr() != way.Flow.Remote.Addr() && (!s.Queue.inFlight() || s.Queue.head().Interval < txn.T2):
+	case (s.datagrams() || remote.Addr() != way.Flow.Remote.Addr()) && (!s.Queue.inFlight() || s.Queue.head().Interval < txn.T2):
 		way = s.wayTo(d, remote)
 	}
 	return way
@@ -156,7 +164,7 @@ func (s Route) hasHop() bool {
 
 // leaveEntry moves the leg, once, from a proxy that has not stayed in the dialog.
 func (s Route) leaveEntry() {
-	if p := &s.Path; s.hasHop() && s.In == nil && p.Hop.Addr() != p.Flow.Remote.Addr() && !p.Entry.Flow.Remote.IsValid() {
+	if p := &s.Path; p.Hop.IsValid() && s.In == nil && (s.datagrams() || p.Hop.Addr() != p.Flow.Remote.Addr()) && !p.Entry.Flow.Remote.IsValid() {
 		p.Entry = s.way()
 		s.take(s.wayTo(&s.Dialog, p.Hop))
 	}

@@ -133,7 +133,9 @@ func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkSt
 		case trunk.Registered:
 			state.State = "registered"
 		case !provisioned.Register && trunk.Problem == "" && len(trunk.Hosts) > 0:
-			state.State = "up"
+			if state.State = "unknown"; slices.ContainsFunc(trunk.Hosts, func(h cluster.TrunkHost) bool { return h.Health == cluster.HostUp }) {
+				state.State = "up"
+			}
 		}
 		states = append(states, state)
 	}

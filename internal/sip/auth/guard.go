@@ -91,7 +91,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	if request.Method != sipgo.REGISTER {
 		names = asProxy
 		// A phone may share its IP address with a trunk, but not the port too.
-		if trunk, exact := g.trunkAt(dir, request, flow); exact || trunk != "" && !claimed.exists() {
+		if trunk, exact := g.trunkAt(dir, request, flow); exact || trunk != "" && (!claimed.exists() || g.fromFeatureServer(dir, trunk, claimed.Caller, flow)) {
 			return Caller{Trunk: trunk}, nil
 		}
 	}
@@ -183,7 +183,7 @@ func (a *account) proves(c *credentials, request *sipgo.Request) bool {
 // rewrite them, and some clients sign only the server's address.
 func coversTarget(signed string, request *sipgo.Request) bool {
 	var uri sipgo.Uri
-	if sipgo.ParseUri(signed, &uri) != nil {
+	if sip.ParseURI(signed, &uri) != nil {
 		return false
 	}
 	return sip.User(uri) == "" || sip.User(uri) == sip.User(request.Recipient)

@@ -38,6 +38,7 @@ func newBench(t *testing.T) *bench {
 			{Name: "a", Host: "203.0.113.1:5070"}, {Name: "b", Host: "203.0.113.1:5080"}, {Name: "b2", Host: "203.0.113.1:5080"},
 			{Name: "named", Host: "sip.carrier.test", Sources: []netip.Prefix{netip.MustParsePrefix("203.0.114.0/24")}},
 			{Name: "secure", Host: "203.0.113.9", Transport: "tls"},
+			{Name: "pbx", Host: "203.0.113.20", Transport: "tcp", Serves: []string{"acme"}},
 		},
 	})
 	if err != nil {
@@ -227,6 +228,16 @@ func TestTrunksAreKnownByAddress(t *testing.T) {
 	b.want(b.check(p, p.Register()), "401 stale=false")
 	p = phone("100", "secret", "203.0.113.1:999")
 	b.want(b.check(p, p.Invite("101")), "407 stale=false")
+}
+
+func TestFeatureServerOnAConnectionMayUseAPhonesName(t *testing.T) {
+	b, server, desk := newBench(t), phone("100", "", "203.0.113.20:40001"), phone("100", "secret", "203.0.113.20:40002")
+	b.want(b.check(server, server.Invite("101")), "407 stale=false")
+	server.Flow.Transport, desk.Flow.Transport = sip.TCP, sip.TCP
+	b.want(b.login(desk), "acme/100")
+	b.want(b.check(server, server.Invite("101")), "/pbx")
+	desk.Challenge = nil
+	b.want(b.check(desk, desk.Invite("101")), "407 stale=false")
 }
 
 func TestPhoneThatHidesItsFromIsKnownByAnotherHeader(t *testing.T) {

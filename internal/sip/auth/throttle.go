@@ -100,3 +100,9 @@ func (t *throttle) trust(a attempt) {
 	t.trusted.Put(t.key(ownFlow, a), struct{}{})
 	t.trusted.Put(t.key(accountFromIP, a), struct{}{})
 }
+
+// knowsFlow reports whether the account has proved itself from this very address and port.
+func (t *throttle) knowsFlow(a attempt) bool {
+	_, known := t.trusted.Get(t.key(ownFlow, a))
+	return known
+}

@@ -67,3 +67,11 @@ func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
 	}
 	return fitsNot
 }
+
+// fromFeatureServer reports whether a request in a phone's name has come over a connection of a feature server's,
+// whose port says nothing. A phone at the same address has logged in on its own connection by then.
+func (g *Guard) fromFeatureServer(dir directory.Directory, name string, claimed Caller, flow sip.Flow) bool {
+	trunk, _ := dir.Trunk(name)
+	return trunk.IsFeatureServer() && flow.Transport != sip.UDP && flow.Transport == sip.ParseTransport(trunk.Transport) &&
+		!g.throttle.knowsFlow(attempt{caller: claimed, source: flow.Remote})
+}

@@ -150,7 +150,7 @@ func (d *Dialog) hop() string {
 
 // parseURI reads a URI that the parser has already accepted once.
 func parseURI(text string) (uri sipgo.Uri) {
-	_ = sipgo.ParseUri(text, &uri)
+	_ = sip.ParseURI(text, &uri)
 	return uri
 }
 

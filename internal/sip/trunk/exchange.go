@@ -3,7 +3,9 @@ package trunk
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,6 +33,7 @@ type exchange struct {
 	branch string
 	packet sip.Packet
 	client txn.Client
+	limit  time.Duration
 	cancel func()
 	done   func(*sipgo.Response)
 }
@@ -61,12 +64,35 @@ func (l *line) exchange(r request, done func(*sipgo.Response)) {
 		From: account, To: to, CallID: r.callID, Seq: r.seq, Headers: r.headers,
 	}.Bytes()
 
+	e.client, e.limit, m.waiting[e.branch] = txn.Client{Method: r.method, Seq: r.seq}, r.timeout, e
+	if e.cancel = func() {}; !m.paused {
+		m.start(e)
+	}
+}
+
+func (m *Manager) start(e *exchange) {
 	now := m.cfg.Loop.Now()
-	e.client = txn.Start(now, r.method, r.seq, flow.Transport)
-	e.client.Expires = now.Add(r.timeout)
-	m.waiting[e.branch] = e
+	e.client = txn.Start(now, e.client.Method, e.client.Seq, e.packet.Flow.Transport)
+	e.client.Expires = now.Add(e.limit)
 	m.arm(e)
 	m.cfg.Send(e.packet)
+}
+
+// SetPaused says whether the server is unable to send. Silence in that time says nothing about a carrier, so each
+// request waits, and then has its full time again.
+func (m *Manager) SetPaused(paused bool) {
+	m.paused = paused
+	for _, branch := range slices.Sorted(maps.Keys(m.waiting)) {
+		switch e := m.waiting[branch]; {
+		case e.line.stopped:
+			m.end(e, nil)
+		case paused:
+			e.cancel()
+		default:
+			e.cancel()
+			m.start(e)
+		}
+	}
 }
 
 func (m *Manager) arm(e *exchange) {

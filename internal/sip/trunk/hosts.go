@@ -26,12 +26,6 @@ type lookup struct {
 	err  error
 }
 
-// probe is what is known of one host beyond its stored health.
-type probe struct {
-	answered bool
-	misses   int
-}
-
 // findHosts keeps the hosts that it has while DNS fails.
 func (l *line) findHosts() {
 	host, transport := l.spec.Host, sip.ParseTransport(l.spec.Transport)
@@ -83,16 +77,12 @@ func (l *line) host(remote netip.AddrPort) *cluster.TrunkHost {
 	return nil
 }
 
-// startProbes asks at once only where there is a choice of hosts to be made.
+// startProbes asks at once, since the last owner's verdicts may say more about its own network than about the carrier's.
 func (l *line) startProbes() {
-	wait := time.Duration(0)
-	if len(l.record.Hosts) == 1 {
-		wait = probeEvery
-	}
 	for _, host := range l.record.Hosts {
-		if l.probes[host.Remote] == nil {
-			l.probes[host.Remote] = &probe{}
-			l.after(wait, func() { l.probe(host.Remote) })
+		if _, started := l.misses[host.Remote]; !started {
+			l.misses[host.Remote] = 0
+			l.after(0, func() { l.probe(host.Remote) })
 		}
 	}
 }
@@ -100,21 +90,22 @@ func (l *line) startProbes() {
 // probe takes any answer but 503 as a sign of health (RFC 3261 §11.2).
 func (l *line) probe(remote netip.AddrPort) {
 	if l.host(remote) == nil {
-		delete(l.probes, remote)
+		delete(l.misses, remote)
 		return
 	}
 	request := request{method: sipgo.OPTIONS, remote: remote, callID: l.m.token(), seq: 1, timeout: probeTimeout}
 	l.exchange(request, func(response *sipgo.Response) {
-		state, wait := l.probes[remote], probeEvery
+		host, wait := l.host(remote), probeEvery
 		switch {
+		case host == nil:
 		case response != nil && response.StatusCode != sipgo.StatusServiceUnavailable:
-			*state = probe{answered: true}
-			l.judge(remote, cluster.HostUp)
-		case !state.answered:
-			l.judge(remote, cluster.HostSilent)
+			host.Answered, l.misses[remote] = true, 0
+			l.judge(host, cluster.HostUp)
+		case !host.Answered && host.Health != cluster.HostDown:
+			l.judge(host, cluster.HostSilent)
 		default:
-			if state.misses++; state.misses >= probeMisses {
-				l.judge(remote, cluster.HostDown)
+			if l.misses[remote]++; l.misses[remote] >= probeMisses {
+				l.judge(host, cluster.HostDown)
 			}
 			if wait = 0; response != nil {
 				wait = probeTimeout
@@ -125,13 +116,12 @@ func (l *line) probe(remote netip.AddrPort) {
 	})
 }
 
-func (l *line) judge(remote netip.AddrPort, health cluster.Health) {
-	host := l.host(remote)
-	if host == nil || host.Health == health {
+func (l *line) judge(host *cluster.TrunkHost, health cluster.Health) {
+	if host.Health == health {
 		return
 	}
 	if host.Health == cluster.HostDown || health == cluster.HostDown {
-		l.m.cfg.Log.Warn("a trunk's host changed", "trunk", l.record.Name, "host", remote, "up", health == cluster.HostUp)
+		l.m.cfg.Log.Warn("a trunk's host changed", "trunk", l.record.Name, "host", host.Remote, "up", health == cluster.HostUp)
 		// A carrier that was down may have lost the registration, and another host may have to take it.
 		if host.Registrar || !l.record.Registered {
 			l.registerSoon()

@@ -39,18 +39,12 @@ type line struct {
 
 	registration
 	lookup lookup
-	probes map[netip.AddrPort]*probe
+	misses map[netip.AddrPort]int // The probes in a row that each host has missed. One that is not listed gets none yet.
 }
 
 func newLine(m *Manager, record cluster.Trunk) *line {
-	l := &line{m: m, ip: record.IP, record: clone(record), stored: record, probes: map[netip.AddrPort]*probe{}}
+	l := &line{m: m, ip: record.IP, record: clone(record), stored: record, misses: map[netip.AddrPort]int{}}
 	l.spec, _ = m.dir.Trunk(record.Name)
-	// The last owner's verdicts may say more about its own network than about the carrier's.
-	for i, host := range l.record.Hosts {
-		if host.Health == cluster.HostDown {
-			l.record.Hosts[i].Health = cluster.HostUp
-		}
-	}
 	return l
 }
 
@@ -81,12 +75,12 @@ func (l *line) advance() {
 	if l.stopped || l.writing {
 		return
 	}
-	if l.pin != l.ip {
+	// Only this line knows the old account, so it hands the trunk over once that is free.
+	if l.followDirectory(); l.pin != l.ip && !l.leaving() {
 		l.record.IP, l.record.Owner, l.record.Registered, l.record.Problem = l.pin, 0, false, ""
 		l.giveUp(store.Op{Key: l.record.Key(), Value: codec.Encode(l.record)})
 		return
 	}
-	l.followDirectory()
 	if l.spec.Name == "" {
 		l.giveUp(store.Op{Key: l.record.Key(), Delete: true})
 		return

@@ -49,6 +49,7 @@ type Manager struct {
 	lines   map[string]*line
 	waiting map[string]*exchange   // By branch.
 	turns   map[string][]time.Time // The latest that Pace gave out for each trunk.
+	paused  bool
 }
 
 // New returns a manager that owns nothing yet.
@@ -131,7 +132,7 @@ func (m *Manager) Flows(name string) []sip.Flow {
 		return nil
 	}
 	spec, _ := m.dir.Trunk(name)
-	if spec.Register && !record.Registered && record.Problem == "" {
+	if spec.Register && record.Registering() {
 		return nil // A carrier refuses calls from an address whose first REGISTER is still on its way.
 	}
 	var flows []sip.Flow
@@ -186,6 +187,7 @@ func bestFirst(hosts []cluster.TrunkHost) []cluster.TrunkHost {
 
 // Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is. Every live server
 // keeps to an equal share of the carrier's rate, so none needs to ask another. A second's share goes at once.
+// Where the rate is less than one for each, the servers take turns by the clock.
 func (m *Manager) Pace(name string, now time.Time) time.Time {
 	if m.dir == nil {
 		return now
@@ -194,23 +196,30 @@ func (m *Manager) Pace(name string, now time.Time) time.Time {
 	if spec.ReinvitesPerSecond == 0 {
 		return now
 	}
-	servers := 0
+	servers, rank := 0, 0
 	for incarnation := range m.view.Servers {
-		if m.view.Live(incarnation) {
-			servers++
+		if !m.view.Live(incarnation) {
+			continue
+		}
+		if servers++; incarnation < m.cfg.Self {
+			rank++
 		}
 	}
 	// The twentieth extra is for packets that arrive closer together than they left.
 	const second = time.Second * 21 / 20
 	servers = max(servers, 1)
 	share := max(spec.ReinvitesPerSecond/servers, 1)
-	window := second * time.Duration(share*servers) / time.Duration(spec.ReinvitesPerSecond)
 	turns, turn := m.turns[name], now
 	if len(turns) >= share {
 		turns = turns[len(turns)-share:]
-		if free := turns[0].Add(max(window, second)); free.After(now) {
+		if free := turns[0].Add(second); free.After(now) {
 			turn = free
 		}
+	}
+	if spec.ReinvitesPerSecond < servers {
+		slot := second / time.Duration(spec.ReinvitesPerSecond)
+		round := slot * time.Duration(servers)
+		turn = turn.Add((slot*time.Duration(rank) + round - time.Duration(turn.UnixNano())%round) % round)
 	}
 	m.turns[name] = append(turns, turn)
 	return turn

@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/trunk"
@@ -242,6 +244,85 @@ func TestDNS(t *testing.T) {
 		dns.Resolve(c.host, c.transport, func(remotes []netip.AddrPort, err error) { got <- fmt.Sprint(remotes, err == nil) })
 		if got := <-got; got != c.want {
 			t.Errorf("%s over %v: %s, want %s", c.host, c.transport, got, c.want)
+		}
+	}
+}
+
+func (w *world) wantHealth(want cluster.Health) {
+	w.t.Helper()
+	if host := w.view.Trunks["main"].Hosts[0]; host.Health != want {
+		w.t.Fatalf("%+v, want the health %d", host, want)
+	}
+}
+
+func TestAHostsHealthOutlivesItsTrunksOwner(t *testing.T) {
+	for _, before := range []time.Duration{0, 30 * time.Second} {
+		w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1"})
+		w.Advance(20 * time.Second)
+		w.dead[primary] = true
+		w.Advance(before)
+		w.killOwner()
+		w.Advance(time.Minute)
+		w.wantHealth(cluster.HostDown)
+		w.dead[primary] = false
+		w.killOwner()
+		w.Advance(time.Second)
+		w.wantHealth(cluster.HostUp)
+	}
+}
+
+func TestSilenceWhileTheServerCannotSendIsNotTheCarriers(t *testing.T) {
+	for _, before := range []time.Duration{14 * time.Second, 15*time.Second + 4*delay} {
+		w := newWorld(t, false, account)
+		w.Advance(before)
+		pause := func(paused bool) {
+			w.dead[primary] = paused
+			for _, m := range w.managers {
+				m.SetPaused(paused)
+			}
+		}
+		pause(true)
+		w.Advance(40 * time.Second)
+		if record := w.view.Trunks["main"]; !record.Registered || record.Problem != "" {
+			t.Errorf("%+v", record)
+		}
+		w.wantHealth(cluster.HostUp)
+		pause(false)
+		w.wantRegistered(30)
+	}
+}
+
+func TestAnOldAccountIsFreedBeforeItsTrunkMoves(t *testing.T) {
+	w, spec := newWorld(t, false, account), account
+	spec.Address = ipOf(0).String()
+	w.provision(spec)
+	old := w.wantRegistered(1).Contact
+	spec.Address, spec.Username, w.registers = ipOf(2).String(), "other", nil
+	w.provision(spec)
+	w.wantRegistered(1)
+	if first := w.registers[0]; first.To().Address.User != "me" || !strings.Contains(first.String(), "<"+old+">;expires=0") {
+		t.Errorf("the first request is\n%s", first)
+	}
+}
+
+func TestARateBelowTheNumberOfServersIsKept(t *testing.T) {
+	for rate := 1; rate < servers; rate++ {
+		w := newWorld(t, false, directory.Trunk{Name: "main", Host: "203.0.113.1", ReinvitesPerSecond: rate})
+		var turns []time.Time
+		for _, m := range w.managers {
+			w.Advance(130 * time.Millisecond)
+			for range 20 {
+				turns = append(turns, m.Pace("main", w.Now()))
+			}
+		}
+		slices.SortFunc(turns, time.Time.Compare)
+		for i := range turns[rate:] {
+			if turns[i+rate].Sub(turns[i]) < time.Second {
+				t.Fatalf("more than %d turns in the second from %v", rate, turns[i])
+			}
+		}
+		if took := turns[len(turns)-1].Sub(w.Now()); took.Seconds() > 1.1*float64(len(turns))/float64(rate) {
+			t.Errorf("%d turns at %d a second took %v", len(turns), rate, took)
 		}
 	}
 }

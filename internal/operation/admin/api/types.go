@@ -136,7 +136,7 @@ type Registration struct {
 type TrunkState struct {
 	Name    string         `json:"name"`
 	Host    string         `json:"host"`
-	State   string         `json:"state" enum:"registered,up,down"`
+	State   string         `json:"state" enum:"registered,up,unknown,down" doc:"A trunk is unknown if it does not register and no host has ever answered a probe."`
 	Problem string         `json:"problem,omitempty"`
 	Address netip.Addr     `json:"address,omitzero" doc:"The service address that it is pinned to."`
 	Owner   ident.NodeName `json:"owner,omitempty"`

@@ -1,0 +1,93 @@
+package call_test
+
+import (
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+	"stayline/internal/cluster"
+	"stayline/internal/provision/directory"
+)
+
+func TestAHostThatSeemsDownIsTriedWhenNoOtherIsLeft(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, first, second := w.phone("100"), w.carrier("first"), w.carrier("second")
+		w.downTrunks = []string{"first"}
+		second.OnCall = func(c *calltest.Call) { c.Refuse(503, "") }
+		a, b := w.connect(desk, outside, first)
+		expect(w, "the calls to the trunk that is up", len(second.Calls), 1)
+		a.HangUp()
+		w.clears(b)
+
+		first.Off = true
+		a = desk.Dial(outside)
+		w.wait(5 * time.Second)
+		expect(w, "the status", a.Status, 503)
+	})
+}
+
+func TestARingingCallWaitsForItsTrunksNewAddress(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		w.provision(func(f *directory.File) { f.Trunks[0].Register = true })
+		carrier := w.carrier("first")
+		desk, pin := w.phone("100"), w.home
+		a := desk.Dial(outside)
+		w.rings(carrier)
+		w.downTrunks, w.home = []string{"first"}, desk.Flow.Local
+		w.view.Trunks = map[string]cluster.Trunk{"first": {IP: w.home.Addr()}}
+		w.view.Servers[1] = cluster.Server{Incarnation: 1, Fenced: true}
+		h := w.calls()[0]
+		w.feed(h, call.Moved{IP: pin.Addr()})
+		w.wait(2 * time.Second)
+		expect(w, "the calls before the trunk has registered", len(carrier.Calls), 1)
+		w.downTrunks, w.view.Trunks["first"] = nil, cluster.Trunk{IP: w.home.Addr(), Registered: true}
+		b := w.rings(carrier)
+		b.Answer()
+		w.talks(a, b)
+	})
+}
+
+func TestEmergencyCallerHearsTheSparesEarlyMedia(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withSpare)
+		desk, first, spare := w.phone("100"), w.carrier("first"), w.carrier("second")
+		first.OnCall, spare.OnCall = (*calltest.Call).Trying, func(c *calltest.Call) { c.Progress(false) }
+		a := desk.Dial("911")
+		w.wait(9 * time.Second)
+		expect(w, "early media", w.hears(a, spare.Calls[0]), true)
+	})
+}
+
+func TestEmergencyCallIsRepeatedOnTheTrunkThatRefusedItsBody(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withSpare)
+		desk, first, _ := w.phone("100"), w.carrier("first"), w.carrier("second")
+		desk.Headers = "Geolocation: <cid:here@a>\r\nContent-Type: multipart/mixed;boundary=b\r\n"
+		first.OnCall = (*calltest.Call).Trying
+		desk.DialWith("911", "--b\r\nContent-Type: application/sdp\r\n\r\n"+offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n")+
+			"\r\n--b\r\nContent-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n\r\n<presence/>\r\n--b--\r\n")
+		w.wait(9 * time.Second)
+		first.Calls[0].Refuse(415, "")
+		w.ends[2].Calls[0].Refuse(503, "")
+		w.wait(time.Second)
+		expect(w, "the host in the second INVITE", lastRequest(w, first, sipgo.INVITE).Recipient.Host, "first.test")
+		expect(w, "the calls", len(first.Calls), 2)
+	})
+}
+
+func TestEmergencyCallWhoseOfferCannotBeReadIsAskedForAPlainOne(t *testing.T) {
+	for headers, body := range map[string]string{
+		"Content-Type: multipart/mixed;boundary=b\r\nContent-Encoding: gzip\r\n": "\x1f\x8b",
+		"Content-Type: multipart/mixed;boundary=a=b\r\n": "--a=b\r\nContent-Type: application/sdp\r\n\r\n" +
+			offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n") + "\r\n--a=b--\r\n",
+	} {
+		scripted(t, func(w *world) {
+			desk, _ := w.phone("100"), w.carrier("first")
+			desk.Headers = headers
+			w.refused(desk.DialWith("911", body), 415, "bad_request")
+		})
+	}
+}

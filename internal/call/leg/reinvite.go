@@ -83,6 +83,10 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 	if s.Reinvite.Refusals++; res.StatusCode != sipgo.StatusCallTransactionDoesNotExists && res.StatusCode != sipgo.StatusRequestTerminated {
 		s.Life.Refused(s.Now) // With those two the end itself says that it is hanging up, and its BYE may be on the way.
 	}
+	if res.StatusCode == sipgo.StatusRequestPending && s.listensUnbilled() {
+		// It has the dialog and hears us. Were it still waiting for our 200, it would have acknowledged one of the copies.
+		s.Life.Acknowledged(s.Now)
+	}
 	s.Ack.Repeat = res.StatusCode == sipgo.StatusRequestPending || res.StatusCode == sipgo.StatusInternalServerError
 	switch status := res.StatusCode; {
 	case status == sipgo.StatusCallTransactionDoesNotExists && !out.BeforeAck:

@@ -25,3 +25,7 @@ One part cannot be fixed. A disk from when the member was alone is exactly the d
 ## Cost
 
 A sole member starts 0.6 s later. Each greeting grows by 9 bytes for each disk ever removed, up to about 256 of them, and a member whose joins keep failing tries only every 10 s. Each node reads two small keys twice a second. Files set aside take space until an operator deletes them.
+
+## Later
+
+Notes of the seats have [replaced `found_once`](bug-operator-rollback-refuses-config.md), and [cover most of the part](bug-store-old-sole-disk-serves.md) that could not be fixed.

@@ -20,4 +20,4 @@ A member whose disk has a problem and that finds no majority reads it again, aft
 
 ## Cost
 
-The copy needs as much free space as the log's files take.
+The copy needed as much free space as the log's files take, and [was replaced](bug-store-two-failed-writes-little-room.md).

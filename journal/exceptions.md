@@ -44,7 +44,6 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |
 | Two old disks at once, or a disk that drops what it synced, can lose writes. | **Unavoidable** with three members, since no copy is left. |
-| A sole founder that starts with an empty disk while the members that joined it are down founds a new cluster. | **Open.** Only `init` should allow founding, once, by a note that it leaves in the data directory. |
 | Past 10,000 refused records, or three million unarchived ones, records wait or calls are refused. | No record is lost. |
 
 ## Privacy

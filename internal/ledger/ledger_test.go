@@ -262,3 +262,16 @@ func BenchmarkCall(b *testing.B) {
 		save(s, end(n, run(n, 3)))
 	}
 }
+
+func TestALoneCommandWaitsUntilTheLedgerIsOpen(t *testing.T) {
+	log := ledgertest.Unopened()
+	refused := log.Inspect(func(replica.Index) {})
+	go func() {
+		<-refused
+		must(ledger.Do(t.Context(), log, &ledger.Open{}))
+	}()
+	added, err := ledger.Do(t.Context(), log, &ledger.AddRecords{Bodies: [][]byte{[]byte("record")}})
+	if err != nil || !added.OK {
+		t.Fatal(added, err)
+	}
+}

@@ -69,13 +69,15 @@ func (im *Import) apply(s *State, _ ident.Incarnation) Done {
 	return Done{}
 }
 
+const openPoll = 20 * time.Millisecond
+
 // AwaitOpen returns the ledger's status once it is open.
 func AwaitOpen(ctx context.Context, log replica.Log) (Status, error) {
 	for {
 		if status, err := Get(ctx, log, &GetStatus{}); status.Open || err != nil {
 			return status, err
 		}
-		clock.Pause(ctx, 20*time.Millisecond)
+		clock.Pause(ctx, openPoll)
 	}
 }
 

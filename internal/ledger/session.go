@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
@@ -187,9 +188,15 @@ func answersOf(result []byte, err error) (*coder, error) {
 	return reader(result[1:]), nil
 }
 
-// Do sends a command outside any session, and waits for its answer. The command may be applied again at any later time.
+// Do sends a command outside any session, and waits for its answer, and for that until the ledger is open. The command
+// may be applied again at any later time.
 func Do[A any](ctx context.Context, log replica.Log, command Command[A]) (A, error) {
-	return await[A](ctx, log.Propose, Lone(command))
+	for {
+		answer, err := await[A](ctx, log.Propose, Lone(command))
+		if !errors.Is(err, ErrNotOpen) || !clock.Pause(ctx, openPoll) {
+			return answer, err
+		}
+	}
 }
 
 // Lone returns the batch of a command outside any session.

@@ -32,7 +32,8 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		return nil, err
 	}
 	voter, err := member.Start(ctx, member.Config{
-		Store: n.store, Founders: n.founders(), FoundOnce: n.cfg.FoundOnce, DataDir: n.cfg.DataDir, Archive: records, Ledger: local, Log: n.log,
+		Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Ledger: local, Log: n.log,
+		Seats: member.SeatBook{Dir: n.cfg.SeatsDir(), Cluster: n.secret.ClusterID()},
 		Serve: func(mux *http.ServeMux) {
 			n.time.Serve(mux)
 			serveFormat(mux)

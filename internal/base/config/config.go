@@ -3,6 +3,7 @@ package config
 
 import (
 	"net/netip"
+	"path/filepath"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -19,10 +20,6 @@ type Node struct {
 	Member   bool           `yaml:"member"`
 	// Members are the store's founders; a node that is not among them joins through them.
 	Members []Member `yaml:"members"`
-	// FoundOnce makes a founder found only on the order that `init` or `join` left in DataDir, so that it cannot take a
-	// lost disk for a new cluster. They set it. It is off for a file written by hand, which comes with no such order
-	// (journal/bug-store-sole-founder-wipes-others.md): turn it on once the cluster runs.
-	FoundOnce bool `yaml:"found_once,omitempty"`
 	// Lease is the shortest time for which a server asks to act without a renewal: 30ms.
 	Lease      time.Duration `yaml:"lease,omitempty"`
 	KernelGate KernelGate    `yaml:"kernel_gate,omitempty"`
@@ -35,6 +32,9 @@ type Node struct {
 	// HEP is the UDP address of a collector that gets a copy of every call's SIP messages.
 	HEP netip.AddrPort `yaml:"hep,omitempty"`
 }
+
+// SeatsDir is where a member notes who else is one. It is beside the secret, so that it outlasts the disk of DataDir.
+func (n Node) SeatsDir() string { return filepath.Join(filepath.Dir(n.SecretFile), "seats") }
 
 // Member names a node of the store.
 type Member struct {

@@ -85,19 +85,17 @@ func (i Invitation) Install(path string, networks []Network) (config.Node, error
 	if err := durable.MkdirAll(folder, 0o755); err != nil {
 		return node, err
 	}
-	node.FoundOnce = node.Member
 	if err := node.Save(path); err != nil {
 		return node, err
 	}
-	if slices.Contains(node.Members, config.Member{Name: node.Name, Endpoint: node.Endpoint}) {
-		if err := member.OrderFounding(data); err != nil {
-			return node, err
-		}
+	seats := config.Node{SecretFile: secret}.SeatsDir()
+	if err := member.FoundOnlyOnce(seats); err != nil {
+		return node, err
 	}
 	if err := errors.Join(i.Secret.Save(secret), writeAuthorities(secret, i.Secret)); err != nil || path != InstalledConfig {
 		return node, err
 	}
-	return node, shareWithService(path, secret)
+	return node, shareWithService(seats, path, secret)
 }
 
 func requireUnused(dataDir string) error {
@@ -106,7 +104,7 @@ func requireUnused(dataDir string) error {
 		return nil
 	}
 	for _, entry := range entries {
-		if entry.Name() != "lost+found" && entry.Name() != member.FoundingFile {
+		if entry.Name() != "lost+found" {
 			return fmt.Errorf("%s holds an earlier node's data, which may be another cluster's call records; move it away first", dataDir)
 		}
 	}
@@ -148,14 +146,17 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 	return config.Node{}, fmt.Errorf("this machine has none of the addresses %v; run the command on one that does", invited)
 }
 
-func shareWithService(files ...string) error {
-	group, err := user.LookupGroup(ServiceUser)
-	if _, unpackaged := errors.AsType[user.UnknownGroupError](err); unpackaged {
+// shareWithService gives the service a folder to write in, and lets it read some files.
+func shareWithService(folder string, files ...string) error {
+	service, err := user.Lookup(ServiceUser)
+	if _, unpackaged := errors.AsType[user.UnknownUserError](err); unpackaged {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	id, err := strconv.Atoi(group.Gid)
+	owner, _ := strconv.Atoi(service.Uid) // Both are numbers on Linux.
+	id, _ := strconv.Atoi(service.Gid)
+	err = errors.Join(os.Chown(folder, owner, id), durable.Sync(folder))
 	for _, file := range files {
 		if err == nil {
 			err = errors.Join(os.Chown(file, -1, id), os.Chmod(file, 0o640), durable.Sync(file))

@@ -41,8 +41,14 @@ func TestAnInvitationMakesEachMachineItsNode(t *testing.T) {
 	if got := fmt.Sprint(node.Name, " ", node.Endpoint, node.Addresses.Own, len(node.Members), node.Addresses.Interface); err != nil || got != "far 10.0.0.3:7500 [192.0.2.14 192.0.2.20] 3outer" {
 		t.Errorf("%s, %v", got, err)
 	}
-	if _, err := os.Stat(filepath.Join(node.DataDir, "found")); err != nil || !node.FoundOnce {
+	if _, err := os.Stat(filepath.Join(node.SeatsDir(), "found-once")); err != nil {
 		t.Errorf("the founder is not limited to one founding: %v", err)
+	}
+	if _, err := os.Stat(node.DataDir); err == nil {
+		t.Error("something is in the data directory, which a new disk may yet replace")
+	}
+	if text, _ := os.ReadFile(path); strings.Contains(string(text), "found") {
+		t.Errorf("the last release would refuse this file:\n%s", text)
 	}
 	if _, err := (Invitation{keys.NewSecret(), nodes}).Install(path, networks); err == nil {
 		t.Error("a second invitation replaced the first")

@@ -90,6 +90,9 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if reason := own.replaced(b.peers.reports()); reason != "" {
 		return plan{}, errors.New(reason + "; waiting for a majority to rejoin")
 	}
+	if err := b.noted.outdates(b.found.history(b.self)); err != nil {
+		return plan{}, err
+	}
 	if reason := coldStart(own, answers); reason != "" {
 		return plan{}, errors.New(reason)
 	}
@@ -101,11 +104,12 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 
 // hindrance says what keeps the member from starting with any disk.
 func (b *boot) hindrance() error {
-	free := store.FreeSpace(b.dir)
-	b.wasFull = b.wasFull || free < minFree
+	if b.wasFull = b.wasFull || store.FreeSpace(b.dir) < minFree; b.wasFull || b.found.ID == 0 {
+		if err := b.makeRoom(resumeFree); err != nil {
+			return err
+		}
+	}
 	switch refusal := b.health.refusal.Load(); {
-	case free < resumeFree && (b.wasFull || b.found.ID == 0):
-		return errDiskFull
 	case refusal != nil:
 		return fmt.Errorf("the disk refuses writes: %w", *refusal)
 	case errors.Is(b.ended, errCannotStart) && !errors.Is(b.ended, errBroken) && time.Since(b.began) < standBack:
@@ -197,6 +201,8 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	if reason == "" {
 		return b.resume(false), nil
 	}
+	// The proof is gone once the seat is, and the join may fail after that.
+	b.found.spare = b.found.spare || supersedes(leader, seats, term, b.found.history(b.self))
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}

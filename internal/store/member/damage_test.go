@@ -50,9 +50,17 @@ func TestADamagedDatabaseIsNeverServed(t *testing.T) {
 	}
 }
 
-// A folder that is out of reach for a while makes the start of the log's next segment fail, and loses nothing.
 func TestAMajorityReturnsAfterFailedWrites(t *testing.T) {
 	s := newSite(t, 2)
+	s.failWrite()
+	s.AwaitVoting(1, 2)
+	s.write()
+	s.expectAll()
+}
+
+// failWrite puts node 1's log out of reach for a while, which makes the start of its next segment fail and loses nothing.
+func (s *site) failWrite() {
+	t := s.t
 	wal := filepath.Join(s.raftDir(1), "member", "wal")
 	nettest.Must(t, os.Rename(wal, wal+".away"))
 	go func() {
@@ -64,9 +72,6 @@ func TestAMajorityReturnsAfterFailedWrites(t *testing.T) {
 	}()
 	storetest.Eventually(t, "a write fails", func() bool { return strings.Contains(s.Nodes[1].Waiting(), "cannot be used") })
 	nettest.Must(t, os.Rename(wal+".away", wal))
-	s.AwaitVoting(1, 2)
-	s.write()
-	s.expectAll()
 }
 
 func TestAFullDiskHoldsUpNoStart(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"stayline/internal/cluster"
 	ledgerdisk "stayline/internal/store/replica/disk"
 )
 
@@ -34,6 +35,10 @@ type disk struct {
 	Committed uint64
 	Problem   error // Why it must not be used.
 
+	// remnant is what is known of a disk with a Problem. It may lack the ID, or the seats.
+	remnant *disk
+	spare   bool // A majority has shown that it holds nothing of its own.
+
 	start *walpb.Snapshot   // Where the root's log begins.
 	state *raftpb.HardState // The last term, and the vote in it.
 }
@@ -44,3 +49,19 @@ func (d *disk) hasSpent(term uint64) bool {
 }
 
 func (d *disk) sole() bool { return report{ID: d.ID, Seats: d.Seats}.sole() }
+
+func (d *disk) empty() bool { return d.ID == 0 && d.Problem == nil }
+
+// history is the part of the disk's report that identifies its history.
+func (d *disk) history(self cluster.Member) report {
+	if d.remnant != nil {
+		return d.remnant.history(self)
+	}
+	own := report{Member: self, ID: d.ID, Last: d.Last, Seats: d.Seats, Removed: d.Removed}
+	for _, s := range d.Seats {
+		if s.Member.Endpoint == self.Endpoint {
+			own.ID = cmp.Or(own.ID, s.ID)
+		}
+	}
+	return own
+}

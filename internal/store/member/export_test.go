@@ -28,3 +28,12 @@ func Seats(ctx context.Context, client *etcd.Client, of cluster.Member) (logs [2
 	}
 	return logs
 }
+
+// Terms returns the root's and the ledger's term as a member reports them.
+func Terms(ctx context.Context, client *etcd.Client, of cluster.Member) (terms [2]uint64) {
+	reports, _ := describe.Call(ctx, client.Probe(), of.Endpoint, struct{}{})
+	for i, r := range reports {
+		terms[i] = r.Last.Term
+	}
+	return terms
+}

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,7 +25,7 @@ const (
 	syncSamples = 3
 )
 
-var errDiskFull = fmt.Errorf("the disk is full: the member needs %d MiB free", resumeFree>>20)
+var errDiskFull = errors.New("the disk is full")
 
 // health measures the member's disk.
 type health struct {

@@ -75,13 +75,46 @@ func TestASoleFoundersBadDiskGivesWayToTheGrownCluster(t *testing.T) {
 func TestAnOrderToFoundHoldsOnce(t *testing.T) {
 	t.Parallel()
 	s := &site{Cluster: storetest.New(t, 1), t: t}
-	s.FoundOnce = true
-	nettest.Must(t, member.OrderFounding(s.DataDir(1)))
+	s.SeatsDir = t.TempDir()
+	nettest.Must(t, member.FoundOnlyOnce(s.SeatsDir))
 	s.Up(1)
 	s.Stop(1)
-	nettest.Must(t, os.RemoveAll(filepath.Join(s.DataDir(1), "store")))
+	s.Wipe(t, 1)
 	s.Launch(1)
 	s.expectWaiting("has been founded already", 1)
+}
+
+func TestAFounderThatNotedOthersNeverServesAlone(t *testing.T) {
+	for disk, reason := range map[string]string{"old": "has joined since", "empty": "has been founded already", "forced": "has joined since"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			s := &site{Cluster: storetest.New(t, 1), t: t}
+			s.SeatsDir = t.TempDir()
+			s.Up(1)
+			restore := s.oldCopy(1)
+			s.Up(2, 3)
+			s.client = s.Client(t)
+			s.awaitRoles(3)
+			s.Stop(1, 2, 3)
+			if restore(); disk == "empty" {
+				s.Wipe(t, 1)
+			}
+			s.Launch(1)
+			s.expectWaiting(reason, 1)
+			if s.Nodes[1].LedgerWaiting() == "" {
+				t.Error("it votes in the ledger")
+			}
+			if disk != "forced" {
+				s.Launch(2, 3)
+				s.AwaitVoting(1, 2, 3)
+				return
+			}
+			nettest.Must(t, member.Force(s.DataDir(1)))
+			s.AwaitVoting(1)
+			s.Stop(1)
+			s.Up(1)
+		})
+	}
 }
 
 // forced returns a stopped cluster whose node 3 has gone on alone, after the others had done something without it.
@@ -103,15 +136,27 @@ func forced(t *testing.T, meanwhile func(*site)) *site {
 }
 
 func TestAForceStandsAgainstMembersThatReturnFirst(t *testing.T) {
+	var left [2]uint64
 	s := forced(t, func(s *site) {
 		s.write()
-		for i := range 6 { // Each handover is an election.
-			storetest.Eventually(t, "the node hands over", func() bool { return s.Nodes[1+i%2].Resign(t.Context()) == nil })
-		}
+		before := member.Terms(t.Context(), s.client, s.Member(1))
+		turn := 0
+		storetest.Eventually(t, "both logs have had six elections", func() bool {
+			turn++
+			_ = s.Nodes[1+turn%2].Resign(t.Context()) // A handover is an election, and one that fails is tried again.
+			left = member.Terms(t.Context(), s.client, s.Member(1))
+			return left[0] >= before[0]+6 && left[1] >= before[1]+6
+		})
 	})
 	s.Launch(1, 2)
 	s.expectWaiting("waiting for m3", 1, 2)
 	s.Up(3)
+	after := member.Terms(t.Context(), s.Nodes[3].Client, s.Member(3))
+	for log, term := range left {
+		if term == 0 || after[log] <= term {
+			t.Errorf("in log %d the forced member has the term %d, and those that it left behind had %d", log, after[log], term)
+		}
+	}
 	s.AwaitVoting(1, 2)
 	s.client = s.Client(t)
 	s.awaitRoles(3)

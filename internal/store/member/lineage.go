@@ -88,8 +88,13 @@ func (r report) mayFollow(leader report) bool {
 	case !r.related(leader):
 		return leader.expects(r)
 	}
-	return !r.rivals(leader) && (leader.knows(r.ID) || leader.replaces(r) != "")
+	// An earlier build tells no removals, so only its other voters can show that its history is the current one.
+	vouched := leader.earlier() && !leader.sole() && !r.overtook(leader)
+	return !r.rivals(leader) && (leader.knows(r.ID) || leader.replaces(r) != "" || vouched)
 }
+
+// earlier reports whether a running member has a build that does not tell its history.
+func (r report) earlier() bool { return r.Running && r.Committed == 0 && r.Last.Index > 0 }
 
 // dispute says why a member must not start beside the answers, whose histories it cannot be ranked with.
 func dispute(own report, answers []report) string {
@@ -100,6 +105,8 @@ func dispute(own report, answers []report) string {
 		case !own.related(other):
 		case replaced && other.Running && other.sole():
 			return fmt.Sprintf("waiting for %s to stop using a disk from when it was the only member", other.Member.Name)
+		case !replaced && other.commits() && other.earlier():
+			return fmt.Sprintf("%s leads with an earlier build, which cannot show that its history has replaced this disk's; upgrade it", other.Member.Name)
 		case !replaced && (own.rivals(other) || other.commits()):
 			return fmt.Sprintf("%s has a history of this cluster that has parted from this disk's, and either may hold confirmed changes; "+
 				"stop the members of the one to give up, and move their folder `store` out of data_dir", other.Member.Name)

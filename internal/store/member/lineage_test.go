@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -144,5 +145,40 @@ func TestAReportOfManyRemovalsStaysSmallAndKeepsItsProof(t *testing.T) {
 	own := report{ID: 200_000, Seats: []seat{{ID: 200_000}}, Removed: p.worthTelling(removed)}
 	if len(own.Removed) > 2*maxRemoved || own.replaces(stale) == "" {
 		t.Fatalf("%d removals are told, and the verdict is %q", len(own.Removed), own.replaces(stale))
+	}
+}
+
+func TestARemovedDiskFollowsAnEarlierBuildThatHasOtherVoters(t *testing.T) {
+	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
+	own := report{Member: machine(3), ID: 3, Seats: seats, Last: position{2, 10}, Committed: 10}
+	leader := report{Member: machine(1), ID: 1, Leader: 1, Running: true, Seats: seats[:2], Last: position{2, 20}}
+	if _, follows := leaderFor(own, []report{leader}); !follows {
+		t.Error("it does not follow")
+	}
+	leader.Seats = seats[:1]
+	if _, follows := leaderFor(own, []report{leader}); follows || !strings.Contains(coldStart(own, []report{leader}), "upgrade it") {
+		t.Errorf("beside a sole voter, whose disk may be old, it says %q", coldStart(own, []report{leader}))
+	}
+}
+
+func TestOnlyADiskThatTheMajoritySeatsIsSpare(t *testing.T) {
+	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
+	leader := report{Member: machine(1), ID: 1, Seats: seats}
+	for name, c := range map[string]struct {
+		left  *disk
+		spare bool
+	}{
+		"only its log":      {&disk{ID: 3, Last: position{4, 9}}, true},
+		"only its database": {&disk{Seats: seats}, true},
+		"nothing":           {&disk{}, false},
+		"removed":           {&disk{ID: 4}, false},
+		"another member's":  {&disk{ID: 2, Seats: seats}, false},
+		"forced":            {&disk{ID: 3, Last: position{forceLeap, 9}}, false},
+		"forced and grown":  {&disk{Seats: []seat{seats[2], {ID: 4}}, Removed: []raftID{1, 2}}, false},
+		"once alone":        {&disk{Seats: seats[2:]}, false},
+	} {
+		if found := (&disk{Problem: errBroken, remnant: c.left}); supersedes(leader, seats, 5, found.history(machine(3))) != c.spare {
+			t.Errorf("%s: want spare to be %v", name, c.spare)
+		}
 	}
 }

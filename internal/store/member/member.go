@@ -34,10 +34,9 @@ type Config struct {
 	// Founders start a new cluster together, once all of them have found their disks empty.
 	// Any other member joins through them.
 	Founders []cluster.Member
-	// FoundOnce makes a founder found only after OrderFounding, which holds for one founding.
-	FoundOnce bool
-	DataDir   string
-	Archive   Archive // Optional.
+	Seats    SeatBook
+	DataDir  string
+	Archive  Archive // Optional.
 	// Ledger is the member's copy of the ledger. Without one it votes only in the root.
 	Ledger *voter.State
 	// LedgerRetain is voter.Config's Retain.
@@ -62,7 +61,7 @@ type Member struct {
 // Start returns once the probe port is open. The member then founds, joins or resumes in the background,
 // until ctx ends or Close is called.
 func Start(ctx context.Context, config Config) (*Member, error) {
-	s := &site{self: config.Store.Self(), dir: storeDir(config.DataDir), client: config.Store, founders: config.Founders}
+	s := &site{self: config.Store.Self(), dir: storeDir(config.DataDir), client: config.Store, founders: config.Founders, book: config.Seats}
 	if err := durable.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -72,13 +71,13 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	m, mux := &Member{site: s, greeter: newGreeter(s), cancel: cancel}, http.NewServeMux()
-	m.root = m.supervisor(mux, "/member/exchange", rootOrder(s.dir), config.Log)
-	m.root.founding = foundingOrder(config.DataDir)
-	root := &rootLog{foundOnce: config.FoundOnce, supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
+	m.root = m.supervisor(mux, "root", "/member/exchange", rootOrder(s.dir), config.Log)
+	root := &rootLog{supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
 	m.root.raftLog, m.root.dirs = root, rootDirs
+	askSize.Serve(mux, root.answerSize)
 	askDigest.Serve(mux, root.answerDigest)
 	if config.Ledger != nil {
-		m.ledger = m.supervisor(mux, "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
+		m.ledger = m.supervisor(mux, "ledger", "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
 		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain}
 		m.ledger.raftLog, m.ledger.dirs = ledger, ledgerDirs
 		ledger.serve(mux)
@@ -108,9 +107,13 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	return m, nil
 }
 
-func (m *Member) supervisor(mux *http.ServeMux, exchange probe.Method[report, report], force order, log *slog.Logger) *supervisor {
+func (m *Member) supervisor(mux *http.ServeMux, name string, exchange probe.Method[report, report], force order, log *slog.Logger) *supervisor {
+	noted, err := m.site.book.open(m.site.self, name)
+	if err != nil {
+		log.Warn("store member cannot read its note of the seats", "error", err)
+	}
 	s := &supervisor{
-		site: m.site, exchange: exchange, force: force, log: log, onWait: m.noteVoting, onStart: m.greeter.wake,
+		site: m.site, exchange: exchange, force: force, noted: noted, log: log, onWait: m.noteVoting, onStart: m.greeter.wake,
 		joins: rate.NewLimiter(rate.Every(joinEvery), quickJoins), peers: newPeers(), lost: make(chan ident.NodeName, maxLost),
 	}
 	exchange.Serve(mux, s.answer)

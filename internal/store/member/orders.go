@@ -14,20 +14,6 @@ func rootOrder(dir string) order { return order(filepath.Join(dir, "force")) }
 
 func ledgerOrder(dir string) order { return order(filepath.Join(dir, "force-ledger")) }
 
-// FoundingFile is the order to found. It is in the data directory itself, since the user that runs the member must be
-// the one to make the member's own folder.
-const FoundingFile = "found"
-
-func foundingOrder(dataDir string) order { return order(filepath.Join(dataDir, FoundingFile)) }
-
-// OrderFounding lets the member with this data directory found a cluster, once.
-func OrderFounding(dataDir string) error {
-	if err := durable.MkdirAll(dataDir, 0o700); err != nil {
-		return err
-	}
-	return foundingOrder(dataDir).give()
-}
-
 func (o order) give() error { return durable.WriteFile(string(o), nil, 0o600) }
 
 func (o order) given() bool {

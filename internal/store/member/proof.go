@@ -56,6 +56,13 @@ func objection(own, leader report, seats []seat, answers []report) string {
 	return ""
 }
 
+// supersedes reports whether a majority that has just committed, with these seats and in this term, holds every
+// confirmed write that a disk does. It must still seat the disk, and the disk must not have gone on alone.
+func supersedes(leader report, seats []seat, term uint64, own report) bool {
+	seated := slices.ContainsFunc(seats, func(s seat) bool { return s.ID == own.ID && s.Member.Endpoint == own.Member.Endpoint })
+	return seated && !own.sole() && !own.overtook(leader) && own.Last.Term <= term
+}
+
 // coldStart decides for a member that finds no leader. It returns why the member must wait, or "" if it may start.
 //
 // Provided that at most one disk is old, the most advanced log among all members holds every committed entry.

@@ -23,26 +23,26 @@ import (
 
 	"stayline/internal/base/durable"
 	"stayline/internal/cluster"
+	"stayline/internal/store/probe"
 )
 
 // rootLog is the root, as a raftLog.
 type rootLog struct {
 	*supervisor
-	logs      []*supervisor // Both.
-	archive   Archive
-	history   time.Duration
-	foundOnce bool
+	logs    []*supervisor // Both.
+	archive Archive
+	history time.Duration
 }
 
 func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, error) {
-	founders := l.founders
+	founders, barred := l.founders, l.noted.barsFounding(l.founders)
 	switch {
 	case b.found.Problem != nil:
 		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
 	case !slices.Contains(founders, b.self) || !mayFound(l.peers.reports()):
 		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
-	case l.foundOnce && !l.founding.given():
-		return plan{}, errors.New("the disk is empty, and this member's cluster has been founded already: waiting for a majority to join")
+	case barred != nil:
+		return plan{}, barred
 	case len(founders) == 1 && time.Since(b.began) < soleFounderWait:
 		return plan{}, errors.New("listening for an existing cluster")
 	}
@@ -101,7 +101,24 @@ func seatsIn(list *pb.MemberListResponse) (seats []seat) {
 	return seats
 }
 
+// askSize is answered with the bytes that a learner is sent.
+const askSize probe.Method[struct{}, uint64] = "/member/size"
+
+func (l *rootLog) answerSize(context.Context, struct{}) (uint64, error) {
+	if r, runs := l.running().(*raftServer); runs {
+		return uint64(r.Backend().Size()), nil
+	}
+	return 0, errStopped
+}
+
 func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error) {
+	size, _ := askSize.Call(ctx, l.client.Probe(), leader.Endpoint, struct{}{}) // An earlier build does not say.
+	needed := resumeFree + size>>24<<24                                         // In steps, so that the reason stays the same.
+	if l.disk.Load().empty() {
+		if err := cmp.Or(l.giveUp(), l.makeRoom(needed)); err != nil {
+			return plan{}, err
+		}
+	}
 	var added *pb.MemberAddResponse
 	err := l.client.At(leader, func(conn grpc.ClientConnInterface) (err error) {
 		raft := pb.NewClusterClient(conn)
@@ -122,6 +139,9 @@ func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat)
 		return plan{}, fmt.Errorf("joining the store: %w", err)
 	}
 	path, err := l.freshDir()
+	if err == nil {
+		err = l.makeRoom(needed)
+	}
 	if err != nil {
 		return plan{}, err
 	}

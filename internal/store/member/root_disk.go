@@ -42,7 +42,10 @@ func (l *rootLog) readDisk() *disk {
 	}
 	found, failure := &disk{Path: path}, newFailure()
 	if err := failure.guard(func() error { return found.read(failure.logger(l.log)) }); err != nil {
-		return &disk{Problem: err}
+		if found.ID == 0 { // The database may still say whose the log was.
+			_ = newFailure().guard(func() error { return found.readDatabase(datadir.ToBackendFileName(path)) })
+		}
+		return &disk{Problem: err, remnant: found}
 	}
 	if found.Last.Term <= foundingTerm {
 		return &disk{} // It never followed a leader, so it holds nothing.

@@ -183,6 +183,10 @@ func (r *raftServer) close(wait func()) error {
 		return nil
 	})
 	r.closeFiles()
+	if r.failure.err() != nil {
+		// Its successor may use the same database, which every read and commit of this one needs the lock for.
+		go func() { r.Backend().ReadTx().(sync.Locker).Lock() }()
+	}
 	return r.failure.err()
 }
 

@@ -31,14 +31,16 @@ func isolated(t *testing.T) bool {
 }
 
 // smallDisk starts a cluster whose node 1 has a small file system of its own.
-func smallDisk(t *testing.T) *site {
-	s := &site{Cluster: storetest.New(t, 3), t: t}
+func smallDisk(t *testing.T) *site { return limitedDisk(t, "400m", 1, 2, 3) }
+
+func limitedDisk(t *testing.T, size string, nodes ...int) *site {
+	s := &site{Cluster: storetest.New(t, len(nodes)), t: t}
 	nettest.Must(t, os.MkdirAll(s.DataDir(1), 0o700))
-	if err := unix.Mount("tmpfs", s.DataDir(1), "tmpfs", 0, "size=400m"); err != nil {
+	if err := unix.Mount("tmpfs", s.DataDir(1), "tmpfs", 0, "size="+size); err != nil {
 		nettest.Lacks(t, "this user may not mount a file system: %v", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(s.DataDir(1), unix.MNT_DETACH) })
-	s.Up(1, 2, 3)
+	s.Up(nodes...)
 	s.client = s.Client(t)
 	return s
 }

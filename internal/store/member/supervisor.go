@@ -37,6 +37,7 @@ type site struct {
 	dir      string
 	client   *etcd.Client
 	founders []cluster.Member
+	book     SeatBook
 	health   health
 	tasks    sync.WaitGroup
 }
@@ -47,7 +48,8 @@ type supervisor struct {
 	raftLog         raftLog
 	dirs            diskDirs
 	exchange        probe.Method[report, report]
-	force, founding order
+	force           order
+	noted           *seatNote
 	log             *slog.Logger
 	onWait, onStart func()
 
@@ -59,6 +61,7 @@ type supervisor struct {
 	unable  atomic.Bool
 	server  atomic.Pointer[server] // nil while it does not run.
 	waiting atomic.Pointer[string]
+	last    atomic.Pointer[disk] // The history that its server last reported.
 }
 
 // running returns nil while no server runs.
@@ -98,14 +101,20 @@ func (m *supervisor) supervise(ctx context.Context) {
 		reread = firstReread
 	)
 	for ctx.Err() == nil {
-		found := &disk{Problem: ended}
+		found := &disk{Problem: ended, remnant: m.last.Load()}
 		if !failed {
 			found = m.readDisk()
 		}
 		m.disk.Store(found)
 		plan, err := m.decide(ctx, found, ended, reread)
 		if errors.Is(err, errReadAgain) {
-			failed = failed && m.dirs.renew(m.dir) != nil
+			if failed {
+				if err := m.dirs.renew(m.dir); err != nil {
+					m.log.Warn("store member cannot use its files again yet", "error", err)
+				} else {
+					failed = false
+				}
+			}
 			reread = min(2*reread, lastReread)
 			continue
 		}
@@ -139,6 +148,7 @@ func (m *supervisor) readDisk() *disk {
 func (m *supervisor) run(ctx context.Context, plan plan) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	m.last.Store(m.disk.Load())
 	r, err := m.raftLog.start(ctx, plan)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errCannotStart, err)
@@ -166,10 +176,10 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		if err := r.stopped(); err != nil {
 			return err
 		}
-		if own, err := m.report(); err == nil && (!r.alone() || !m.force.given()) {
-			if reason := own.replaced(m.peers.reports()); reason != "" {
-				return errors.New(reason)
-			}
+		own, _ := m.report() // It runs.
+		m.last.Store(&disk{ID: own.ID, Last: own.Last, Seats: own.Seats, Removed: own.Removed})
+		if reason := own.replaced(m.peers.reports()); reason != "" && (!r.alone() || !m.force.given()) {
+			return errors.New(reason)
 		}
 		switch leaderless := r.leaderID() == 0; {
 		case m.health.free.Load() < minFree:
@@ -192,11 +202,11 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		case r.withheld() != "":
 			m.wait(r.withheld())
 		default:
+			if err := m.noted.keep(own.Seats); err != nil {
+				m.log.Warn("store member cannot note the seats outside its disk", "error", err)
+			}
 			m.wait("")
 			pause = healthEvery
-			if m.founding.given() && r.position().Term > foundingTerm {
-				m.founding.clear()
-			}
 			if m.force.given() && r.settled(ctx) {
 				m.force.clear() // It must not apply to some later start.
 			}

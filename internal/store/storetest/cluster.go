@@ -28,13 +28,13 @@ const Patience = 40 * time.Second
 
 // Site is what the nodes of one test cluster share. They are numbered from 1, on a loopback network of their own.
 type Site struct {
-	Dir       string
-	Secret    string
-	Network   netip.Prefix
-	Founders  int
-	FoundOnce bool
-	History   time.Duration
-	Retain    int // voter.Config's.
+	Dir      string
+	Secret   string
+	Network  netip.Prefix
+	Founders int
+	SeatsDir string // Members note no seats if it is empty.
+	History  time.Duration
+	Retain   int // voter.Config's.
 }
 
 // NewSite picks a folder, a secret and a network.
@@ -100,7 +100,7 @@ func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive mem
 		}
 	})
 	return member.Start(ctx, member.Config{
-		Store: client, Founders: s.founders(), FoundOnce: s.FoundOnce, DataDir: s.DataDir(i), Archive: archive, Ledger: ledger, LedgerRetain: s.Retain, History: s.History, Log: log,
+		Store: client, Founders: s.founders(), Seats: member.SeatBook{Dir: s.SeatsDir}, DataDir: s.DataDir(i), Archive: archive, Ledger: ledger, LedgerRetain: s.Retain, History: s.History, Log: log,
 	})
 }
 

@@ -103,10 +103,10 @@ func dispute(own report, answers []report) string {
 		replaced := other.replaced(all) != ""
 		switch {
 		case !own.related(other):
+		case other.commits() && other.earlier():
+			return fmt.Sprintf("%s leads with an earlier build, which cannot show that its history has replaced this disk's; upgrade it", other.Member.Name)
 		case replaced && other.Running && other.sole():
 			return fmt.Sprintf("waiting for %s to stop using a disk from when it was the only member", other.Member.Name)
-		case !replaced && other.commits() && other.earlier():
-			return fmt.Sprintf("%s leads with an earlier build, which cannot show that its history has replaced this disk's; upgrade it", other.Member.Name)
 		case !replaced && (own.rivals(other) || other.commits()):
 			return fmt.Sprintf("%s has a history of this cluster that has parted from this disk's, and either may hold confirmed changes; "+
 				"stop the members of the one to give up, and move their folder `store` out of data_dir", other.Member.Name)

@@ -14,19 +14,35 @@ import (
 // quick network, and the next try is as far away again.
 const stuckBackoff = 3
 
+// portListener frees its port when it is closed. A child process that is being started shares the socket until it has
+// called exec, and would keep the port from the member's next run.
+type portListener struct{ *net.TCPListener }
+
+func listen(address netip.AddrPort) (portListener, error) {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	return portListener{listener}, err
+}
+
+func (l portListener) Close() error {
+	if raw, err := l.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) // It fails if it is closed already.
+	}
+	return l.TCPListener.Close()
+}
+
 // peerListener accepts the other members' connections. After a partition TCP waits for up to as long again before
 // it sends on them, and etcd's reader at the other end has no timeout. Only a reset makes that dial anew, and it
 // must be sent when the network works again.
 type peerListener struct {
-	*net.TCPListener
+	portListener
 
 	mu    sync.Mutex
 	conns map[*peerConn]struct{}
 }
 
 func listenForPeers(address netip.AddrPort) (*peerListener, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
-	return &peerListener{TCPListener: listener, conns: map[*peerConn]struct{}{}}, err
+	listener, err := listen(address)
+	return &peerListener{portListener: listener, conns: map[*peerConn]struct{}{}}, err
 }
 
 func (l *peerListener) Accept() (net.Conn, error) {

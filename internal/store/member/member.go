@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -65,7 +64,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	if err := durable.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", s.self.Endpoint.For(ident.MemberProbe).String())
+	listener, err := listen(s.self.Endpoint.For(ident.MemberProbe))
 	if err != nil {
 		return nil, err
 	}

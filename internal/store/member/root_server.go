@@ -69,7 +69,7 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 		return nil, err
 	}
 	r.files = append(r.files, r.listener)
-	clientListener, err := net.Listen("tcp", m.self.Endpoint.For(ident.StoreClient).String())
+	clientListener, err := listen(m.self.Endpoint.For(ident.StoreClient))
 	if err != nil {
 		return nil, err
 	}

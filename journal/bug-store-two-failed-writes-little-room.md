@@ -12,7 +12,7 @@ A member replaced each file of a failed server with a copy, to be rid of that se
 
 ## Fix
 
-The member keeps the files and takes them from the failed server (`renew.go`). It releases their locks, points each descriptor at `/dev/null`, and takes for good the lock that the server needs to read its mapping of the database. It then writes each file over itself and syncs it, since after a failed sync the cache may differ from the disk. A failure is logged.
+The member keeps the files and takes them from the failed server (`renew.go`). It releases their locks, points each descriptor at `/dev/null`, and takes for good the lock that the server needs to read its mapping of the database. It then writes each file over itself and syncs it, since after a failed sync the cache may differ from the disk. A failure is logged. The script still failed after that: a failed disk counted as a new one, which needs 128 MiB free and not 64.
 
 Restarting the process would have been simpler, but it drops the calls' state and needs a supervisor.
 

@@ -104,7 +104,7 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 
 // hindrance says what keeps the member from starting with any disk.
 func (b *boot) hindrance() error {
-	if b.wasFull = b.wasFull || store.FreeSpace(b.dir) < minFree; b.wasFull || b.found.ID == 0 {
+	if b.wasFull = b.wasFull || store.FreeSpace(b.dir) < minFree; b.wasFull || b.found.empty() {
 		if err := b.makeRoom(resumeFree); err != nil {
 			return err
 		}

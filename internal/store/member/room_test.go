@@ -11,10 +11,8 @@ import (
 	"stayline/internal/store/storetest"
 )
 
-const room = 170 << 20
-
 // crowded starts a cluster whose node 1 has less room than its store takes.
-func crowded(t *testing.T, nodes ...int) (_ *site, free func()) {
+func crowded(t *testing.T, room uint64, nodes ...int) (_ *site, free func()) {
 	s := limitedDisk(t, "900m", nodes...)
 	for i := range 160 {
 		storetest.Do(t, s.client, storetest.Put(fmt.Sprint("large/", i), string(make([]byte, 1<<20))))
@@ -33,7 +31,7 @@ func TestAFailedWriteNeedsNoRoomToResume(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	s, _ := crowded(t, 1, 2)
+	s, _ := crowded(t, 125<<20, 1, 2) // Too little for a new member, and enough to go on.
 	s.failWrite()
 	s.AwaitVoting(1, 2)
 	s.write()
@@ -44,7 +42,8 @@ func TestFilesAsideMakeRoomOnlyIfTheyAreSpare(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	s, free := crowded(t, 1, 2, 3)
+	const room = 170 << 20
+	s, free := crowded(t, room, 1, 2, 3)
 	garble := func(patterns ...string) {
 		s.Stop(1)
 		for _, pattern := range patterns {

@@ -98,11 +98,11 @@ func (s *site) expectWaiting(reason string, nodes ...int) {
 	awaitReason()
 }
 
-// oldCopy returns what puts the node's present disk back, once the node has acknowledged more.
-func (s *site) oldCopy(i int) func() {
-	s.Stop(i)
-	restore := s.CopyDisk(s.t, i)
-	s.Up(i)
+// oldCopy returns what puts node 1's present disk back, once the node has acknowledged more.
+func (s *site) oldCopy() func() {
+	s.Stop(1)
+	restore := s.CopyDisk(s.t, 1)
+	s.Up(1)
 	return restore
 }
 
@@ -121,7 +121,7 @@ func TestAKeptDiskResumes(t *testing.T) {
 
 func TestABadDiskRejoinsAsALearner(t *testing.T) {
 	for name, spoil := range map[string]func(*site) func(){
-		"old":   func(s *site) func() { return s.oldCopy(1) },
+		"old":   func(s *site) func() { return s.oldCopy() },
 		"empty": func(s *site) func() { return func() { s.Wipe(s.t, 1) } },
 		"garbled": func(s *site) func() {
 			return func() {
@@ -154,7 +154,7 @@ func TestABadDiskAndALaggardWaitForTheThird(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
 			s := newSite(t, 3)
-			spoil, reason := s.oldCopy(1), "waiting for m2"
+			spoil, reason := s.oldCopy(), "waiting for m2"
 			if disk == "empty" {
 				spoil, reason = func() { s.Wipe(t, 1) }, "waiting for a majority"
 			}

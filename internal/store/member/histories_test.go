@@ -33,7 +33,7 @@ func (s *site) expectAside(i int, want bool) {
 // grown returns a stopped cluster that has grown from node 1, and what gives that its disk from before.
 func grown(t *testing.T) (*site, func()) {
 	s := newSite(t, 1)
-	restore := s.oldCopy(1)
+	restore := s.oldCopy()
 	s.Up(2, 3)
 	s.awaitRoles(3)
 	s.write()
@@ -91,7 +91,7 @@ func TestAFounderThatNotedOthersNeverServesAlone(t *testing.T) {
 			s := &site{Cluster: storetest.New(t, 1), t: t}
 			s.SeatsDir = t.TempDir()
 			s.Up(1)
-			restore := s.oldCopy(1)
+			restore := s.oldCopy()
 			s.Up(2, 3)
 			s.client = s.Client(t)
 			s.awaitRoles(3)

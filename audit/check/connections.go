@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"strings"
 
 	"stayline/audit/history"
 )
@@ -14,14 +13,11 @@ const (
 	together history.Time = 1
 	// slowReset is how long an heir may take to find that a connection cannot go on.
 	slowReset history.Time = 10
-	// lastMoment is how many of the halting phones can have written in a server's last millisecond.
-	lastMoment = 2
 )
 
 // connections checks that TLS stays readable, and that a connection breaks only for a reason that docs/phones.md gives.
 func (c *checker) connections() {
 	losses, statuses := c.losses(), c.statuses
-	unlucky := map[rebirth]int{}
 	for _, conn := range c.Connections {
 		var with []rebirth // the losses of its server
 		for _, loss := range losses {
@@ -32,12 +28,10 @@ func (c *checker) connections() {
 		switch {
 		case conn.Garbled:
 			c.broken("TLS: every record can be read", conn.To, "%s at %s, %s: %s", conn.Party, conn.Address, conn.Suite, conn.Error)
-		case strings.Contains(conn.Suite, "_CBC_"), conn.To-conn.From < handshake, c.outageIn(history.Span{From: conn.To, To: conn.To}):
+		case conn.To-conn.From < handshake, c.outageIn(history.Span{From: conn.To, To: conn.To}):
 		case len(with) == 0:
 			c.broken("P2, P9: a connection breaks only with its server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
 		case slices.ContainsFunc(with, func(loss rebirth) bool { return !c.registeredOn(conn, loss.From) || twoLost(loss, losses) }):
-		case conn.Halting && unlucky[with[0]] < lastMoment:
-			unlucky[with[0]]++
 		default:
 			c.broken("P5: a connection outlives the loss of one server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
 		}

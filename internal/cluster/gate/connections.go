@@ -14,24 +14,28 @@ import (
 // Priority is the SO_PRIORITY by which a marked TCP socket tells the gate what its kernel may not say on its own,
 // even after the process has frozen or died. The low four bits stay clear, since they choose a queue.
 //
-//	31    20                        4   0
-//	| tag | low half of an offset   | 0 |
+//	31    21      20                        4   0
+//	| tag | loose | low half of an offset   | 0 |
 type Priority uint32
 
 const (
 	// Unrestricted lets everything pass.
 	Unrestricted Priority = 0
 
-	restricted  Priority = 0x535 << 20
-	tagMask     Priority = 0xfff << 20
+	restricted  Priority = 0x534 << 20
+	tagMask     Priority = 0xffe << 20
+	loose       Priority = 1 << 20
 	offsetShift          = 4
 )
 
-// AcknowledgeOnly drops a socket's resets, and each bare ACK but that of the given offset. So what came later stays
-// unacknowledged, while the peer's TCP keep-alives are still answered.
+// AcknowledgeOnly drops a socket's resets, and each segment that acknowledges anything but the given offset. So what
+// came later stays unacknowledged, while the peer's TCP keep-alives are still answered.
 func AcknowledgeOnly(offset uint32) Priority {
 	return restricted | Priority(uint16(offset))<<offsetShift
 }
+
+// Loose lets segments with data pass, whatever they acknowledge.
+func (p Priority) Loose() Priority { return p | loose }
 
 // The fields of a TCP header that the rules read.
 const (
@@ -60,8 +64,8 @@ func equalBytes() (elements []nftables.SetElement) {
 }
 
 // dropOtherACKs checks one of the two low bytes of the acknowledged offset, counted from the lowest.
-func (r ruleset) dropOtherACKs(place int) []expr.Any {
-	return slices.Concat(isRestricted(), isBareACK(), []expr.Any{
+func (r ruleset) dropOtherACKs(among []expr.Any, place int) []expr.Any {
+	return slices.Concat(among, []expr.Any{
 		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: uint32(lastACKByteAt - place), Len: 1},
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: nextRegister},
 		&expr.Bitwise{SourceRegister: nextRegister, DestRegister: nextRegister, Len: 4, Mask: markBytes(0xff << (offsetShift + 8*place)), Xor: make([]byte, 4)},
@@ -101,11 +105,19 @@ func (k *Keeper) LetReset(ip netip.Addr) error {
 	})
 }
 
-func isRestricted() []expr.Any {
+func isRestricted() []expr.Any { return hasPriority(tagMask, restricted) }
+
+func isRestrictedBareACK() []expr.Any { return slices.Concat(isRestricted(), isBareACK()) }
+
+func isStrictACK() []expr.Any {
+	return slices.Concat(hasPriority(tagMask|loose, restricted), hasFlags(flagACK, flagACK))
+}
+
+func hasPriority(mask, want Priority) []expr.Any {
 	return []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: register},
-		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: markBytes(uint32(tagMask)), Xor: make([]byte, 4)},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: markBytes(uint32(restricted))},
+		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: 4, Mask: markBytes(uint32(mask)), Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: register, Data: markBytes(uint32(want))},
 	}
 }
 

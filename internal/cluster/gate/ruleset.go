@@ -18,7 +18,7 @@ import (
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
-//	                      drop a bare ACK whose TTL is NoBareACKs, and the resets and bare ACKs that a Priority forbids
+//	                      drop a bare ACK whose TTL is NoBareACKs, and the resets and ACKs that a Priority forbids
 //	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
 //	                        and not in @barred, accept
 //	                      drop
@@ -91,7 +91,9 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 		r.markBySource(unix.ETH_P_IP, 12),
 		r.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
-		dropBareACKs(), dropResets(), r.dropOtherACKs(0), r.dropOtherACKs(1),
+		dropBareACKs(), dropResets(),
+		r.dropOtherACKs(isRestrictedBareACK(), 0), r.dropOtherACKs(isRestrictedBareACK(), 1),
+		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1),
 		r.acceptLeased(),
 		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
 	)

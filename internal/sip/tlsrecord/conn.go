@@ -192,6 +192,13 @@ func (c *Conn) receive(record []byte) error {
 }
 
 func (c *Conn) open(record []byte) (kind byte, content []byte, err error) {
+	if c.in.cbc != nil {
+		content, err = c.in.cbc.open(record[headerSize:], func(size int) []byte { return c.additional(record, c.in.next(), size) })
+		if err != nil || len(content) > maxContent {
+			return 0, nil, errBadRecord
+		}
+		return record[0], content, nil
+	}
 	header, body, explicit := record[:headerSize], record[headerSize:], c.in.explicit()
 	if len(body) < explicit+c.in.aead.Overhead() {
 		return 0, nil, errBadRecord
@@ -277,6 +284,10 @@ func (c *Conn) seal(records []byte, kind byte, content []byte) []byte {
 	}
 	number, explicit := c.out.next(), c.out.explicit()
 	header := binary.BigEndian.AppendUint16([]byte{kind}, tls.VersionTLS12)
+	if c.out.cbc != nil {
+		body := c.out.cbc.seal(c.additional(header, number, len(content)), content)
+		return slices.Concat(records, binary.BigEndian.AppendUint16(header, uint16(len(body))), body)
+	}
 	header = binary.BigEndian.AppendUint16(header, uint16(explicit+len(content)+c.out.aead.Overhead()))
 	records = append(append(records, header...), number[:explicit]...)
 	return c.out.aead.Seal(records, c.out.nonce(number), content, c.additional(header, number, len(content)))

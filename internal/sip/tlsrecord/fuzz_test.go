@@ -32,7 +32,7 @@ func shake(t *testing.T, server *tls.Config, suite uint16) (ours *Conn, theirs *
 	conn, err := Server(near, server)
 	nettest.Must(t, err)
 	nettest.Must(t, <-done)
-	ours, toOurs, toTheirs = conn.(*Conn), &bytes.Buffer{}, &bytes.Buffer{}
+	ours, toOurs, toTheirs = conn, &bytes.Buffer{}, &bytes.Buffer{}
 	ours.Conn, farEnd.ReadWriter = buffered{near, duplex{toOurs, toTheirs}}, duplex{toTheirs, toOurs}
 	return ours, theirs, toOurs, toTheirs
 }
@@ -93,7 +93,10 @@ func FuzzAgainstCryptoTLS(f *testing.F) {
 	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 	nettest.Must(f, err)
 	server := &tls.Config{Certificates: []tls.Certificate{certificate}}
-	suites := []uint16{0, tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256}
+	suites := []uint16{
+		0, tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, tls.TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384, tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+		tls.TLS_ECDHE_ECDSA_WITH_AES_256_CBC_SHA,
+	}
 	for suite := range byte(len(suites)) {
 		for op := range byte(9) {
 			f.Add(suite, []byte{0, 0, 9, op, 1, 90, 0, 70, 1})

@@ -1,13 +1,15 @@
 // Package tlsrecord makes TLS connections that another process can go on with. Package crypto/tls does the
 // handshake, but cannot give up or take a connection's keys and counters, so the records after it are
-// protected here (RFC 8446 §5, RFC 5246 §6.2.3.3).
+// protected here (RFC 8446 §5, RFC 5246 §6.2.3).
 package tlsrecord
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/tls"
 	"fmt"
 	"hash"
+	"maps"
 	"net"
 	"slices"
 )
@@ -15,22 +17,25 @@ import (
 // The server's random follows the headers of its first record and message, and the version.
 const randomAt, randomSize = headerSize + 4 + 2, 32
 
-// Server does a server's handshake. It returns a *Conn or, for a cipher that is not an AEAD, a *tls.Conn.
-func Server(conn net.Conn, config *tls.Config) (net.Conn, error) {
+// Server does a server's handshake.
+func Server(conn net.Conn, config *tls.Config) (*Conn, error) {
 	return handshake(conn, config, false)
 }
 
 // Client is Server for the other side.
-func Client(conn net.Conn, config *tls.Config) (net.Conn, error) {
+func Client(conn net.Conn, config *tls.Config) (*Conn, error) {
 	return handshake(conn, config, true)
 }
 
-func handshake(conn net.Conn, config *tls.Config, client bool) (net.Conn, error) {
+func handshake(conn net.Conn, config *tls.Config, client bool) (*Conn, error) {
 	tap := &tap{Conn: conn, client: client}
 	secrets := keyLog{}
 	config = config.Clone()
 	// A ticket would use up a record's number unseen, and a resumed session's secret is not logged.
 	config.KeyLogWriter, config.SessionTicketsDisabled = secrets, true
+	if config.CipherSuites == nil {
+		config.CipherSuites = slices.Collect(maps.Keys(suites))
+	}
 	begin := tls.Server
 	if client {
 		begin = tls.Client
@@ -43,7 +48,7 @@ func handshake(conn net.Conn, config *tls.Config, client bool) (net.Conn, error)
 	state := State{Version: agreed.Version, Suite: agreed.CipherSuite, Partial: tap.buffer}
 	suite, known := suites[state.Suite]
 	if !known || tap.serverRandom == nil {
-		return secure, nil
+		return nil, fmt.Errorf("tls: cannot take the keys of %s from this handshake", tls.CipherSuiteName(state.Suite))
 	}
 	if state.Version == tls.VersionTLS13 {
 		state.In, state.Out = Keys{Secret: secrets["CLIENT_TRAFFIC_SECRET_0"].secret}, Keys{Secret: secrets["SERVER_TRAFFIC_SECRET_0"].secret}
@@ -110,9 +115,14 @@ func (k keyLog) Write(line []byte) (int, error) {
 
 // expandMaster returns the keys of TLS 1.2 (RFC 5246 §6.3). Each side's Finished was its record 0.
 func (s suite) expandMaster(master, clientRandom, serverRandom []byte) (client, server Keys) {
-	block := prf(s.hash, master, slices.Concat([]byte("key expansion"), serverRandom, clientRandom), 2*(s.keySize+s.saltSize))
-	keys, salts := block[:2*s.keySize], block[2*s.keySize:]
-	return Keys{Key: keys[:s.keySize], IV: salts[:s.saltSize], Sequence: 1}, Keys{Key: keys[s.keySize:], IV: salts[s.saltSize:], Sequence: 1}
+	block := bytes.NewBuffer(prf(s.hash, master, slices.Concat([]byte("key expansion"), serverRandom, clientRandom), 2*(macSize+s.keySize+s.saltSize)))
+	if s.aead == nil {
+		client.MAC, server.MAC = block.Next(macSize), block.Next(macSize)
+	}
+	client.Key, server.Key = block.Next(s.keySize), block.Next(s.keySize)
+	client.IV, server.IV = block.Next(s.saltSize), block.Next(s.saltSize)
+	client.Sequence, server.Sequence = 1, 1
+	return client, server
 }
 
 // prf is P_hash of RFC 5246 §5.

@@ -18,7 +18,7 @@ import (
 const nonceSize = 12
 
 type suite struct {
-	aead    func(key []byte) (cipher.AEAD, error)
+	aead    func(key []byte) (cipher.AEAD, error) // Nil for CBC.
 	hash    func() hash.Hash
 	keySize int
 	// saltSize is how much of the nonce comes from the handshake. Each record carries the rest (RFC 5288 §3).
@@ -35,6 +35,10 @@ var suites = map[uint16]suite{
 	tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384:         {newGCM, sha512.New384, 32, 4},
 	tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256: {chacha20poly1305.New, sha256.New, 32, nonceSize},
 	tls.TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256:   {chacha20poly1305.New, sha256.New, 32, nonceSize},
+	tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA:          {nil, sha256.New, 16, 0},
+	tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA:            {nil, sha256.New, 16, 0},
+	tls.TLS_ECDHE_ECDSA_WITH_AES_256_CBC_SHA:          {nil, sha256.New, 32, 0},
+	tls.TLS_ECDHE_RSA_WITH_AES_256_CBC_SHA:            {nil, sha256.New, 32, 0},
 }
 
 func newGCM(key []byte) (cipher.AEAD, error) {
@@ -51,17 +55,24 @@ type Keys struct {
 	Key      []byte `cbor:"2,keyasint,omitempty"`
 	IV       []byte `cbor:"3,keyasint,omitempty"`
 	Sequence uint64 `cbor:"4,keyasint,omitempty"` // Of the next record.
+	MAC      []byte `cbor:"5,keyasint,omitempty"` // CBC only.
 }
 
 // direction is Keys in use.
 type direction struct {
 	Keys
 	suite suite
-	aead  cipher.AEAD
+	// One of these is set.
+	aead cipher.AEAD
+	cbc  *chained
 }
 
 func (d *direction) install(keys Keys) (err error) {
-	if d.Keys = keys; keys.Secret != nil {
+	if d.Keys = keys; d.suite.aead == nil {
+		d.cbc, err = newChained(keys)
+		return err
+	}
+	if keys.Secret != nil {
 		var failed error
 		d.Key, err = d.expandLabel("key", d.suite.keySize)
 		d.IV, failed = d.expandLabel("iv", nonceSize)

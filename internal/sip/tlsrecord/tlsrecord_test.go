@@ -3,6 +3,8 @@ package tlsrecord
 import (
 	"bufio"
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
@@ -95,7 +97,7 @@ func TestEverySuiteMovesBetweenAnyTwoReads(t *testing.T) {
 	server := serverConfig(t)
 	tried := []uint16{0}
 	for _, suite := range tls.CipherSuites() {
-		if _, known := suites[suite.ID]; known && slices.Contains(suite.SupportedVersions, tls.VersionTLS12) {
+		if slices.Contains(suite.SupportedVersions, tls.VersionTLS12) {
 			tried = append(tried, suite.ID)
 		}
 	}
@@ -117,16 +119,6 @@ func TestEverySuiteMovesBetweenAnyTwoReads(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestAnOldCipherWorksButCannotMove(t *testing.T) {
-	conn := against(t, serverConfig(t), tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA, false)
-	_, err := io.WriteString(conn, "hello\n")
-	nettest.Must(t, err)
-	line, err := bufio.NewReader(conn).ReadString('\n')
-	if _, plain := conn.(*tls.Conn); !plain || line != "hello\n" {
-		t.Errorf("%T gave %q, %v", conn, line, err)
 	}
 }
 
@@ -156,8 +148,8 @@ func TestOpenSSL(t *testing.T) {
 		client.Stderr = client.Stdout
 		nettest.Must(t, client.Start())
 		t.Cleanup(func() { _ = client.Wait() })
-		conn, err := listener.Accept()
-		conn, err = Server(bounded(t, conn, err), server)
+		accepted, err := listener.Accept()
+		conn, err := Server(bounded(t, accepted, err), server)
 		nettest.Must(t, err)
 		lines := bufio.NewScanner(screen)
 		awaitLine := func(want string) {
@@ -179,7 +171,7 @@ func TestOpenSSL(t *testing.T) {
 			conn = moved(t, conn)
 			_, err = conn.Write(got)
 			nettest.Must(t, err)
-			if awaitLine(strings.TrimSpace(line)); conn.(*Conn).out.Sequence != 1 {
+			if awaitLine(strings.TrimSpace(line)); conn.out.Sequence != 1 {
 				t.Errorf("%s: our keys were not changed", suite)
 			}
 		}
@@ -199,7 +191,7 @@ func (b buffered) Write(p []byte) (int, error) { return b.ReadWriter.Write(p) }
 func twins(version, suite uint16) (a, b *Conn, wire *bytes.Buffer) {
 	keys := Keys{Secret: make([]byte, 32)}
 	if version == tls.VersionTLS12 {
-		keys = Keys{Key: make([]byte, 16), IV: make([]byte, 4)}
+		keys = Keys{Key: make([]byte, 16), IV: make([]byte, 4), MAC: make([]byte, macSize)}
 	}
 	wire = &bytes.Buffer{}
 	state := State{Version: version, Suite: suite, In: keys, Out: keys}
@@ -208,10 +200,13 @@ func twins(version, suite uint16) (a, b *Conn, wire *bytes.Buffer) {
 	return a, b, wire
 }
 
-var oneOfEach = map[uint16]uint16{tls.VersionTLS12: tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256, tls.VersionTLS13: tls.TLS_AES_128_GCM_SHA256}
+// oneOfEach has a suite of each kind, with its version.
+var oneOfEach = map[uint16]uint16{
+	tls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256: tls.VersionTLS12, tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA: tls.VersionTLS12, tls.TLS_AES_128_GCM_SHA256: tls.VersionTLS13,
+}
 
 func TestAChangedOrRepeatedRecordIsRefused(t *testing.T) {
-	for version, suite := range oneOfEach {
+	for suite, version := range oneOfEach {
 		a, _, wire := twins(version, suite)
 		_, _ = a.Write([]byte("once"))
 		record := wire.Bytes()
@@ -227,6 +222,25 @@ func TestAChangedOrRepeatedRecordIsRefused(t *testing.T) {
 		wire.Write(slices.Concat(record, record))
 		if got, err := io.ReadAll(b); string(got) != "once" || !errors.Is(err, errBadRecord) {
 			t.Errorf("%x: a repeated record gave %q, %v", version, got, err)
+		}
+	}
+}
+
+func TestCBCTakesPaddingOfAnyLengthButOnlyIfItIsSound(t *testing.T) {
+	a, _, _ := twins(tls.VersionTLS12, tls.TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA)
+	c, additional := a.out.cbc, func(size int) []byte { return make([]byte, 13+size%2) }
+	for padding := range maxPadding + 1 {
+		content := make([]byte, 2*aes.BlockSize-(macSize+padding+1)%aes.BlockSize)
+		for wrong := -1; wrong < padding; wrong++ {
+			text := slices.Concat(content, c.sign(additional(len(content)), content), bytes.Repeat([]byte{byte(padding)}, padding+1))
+			if wrong >= 0 {
+				text[len(content)+macSize+wrong]++
+			}
+			iv := make([]byte, aes.BlockSize)
+			cipher.NewCBCEncrypter(c.block, iv).CryptBlocks(text, text)
+			if got, err := c.open(slices.Concat(iv, text), additional); (err == nil) != (wrong < 0) || err == nil && !bytes.Equal(got, content) {
+				t.Fatalf("%d bytes of padding, of which number %d is wrong: %x, %v", padding, wrong, got, err)
+			}
 		}
 	}
 }
@@ -249,7 +263,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add(byte(typeHandshake), []byte{newSessionTicket, 0, 0, 1, 0, newSessionTicket, 0xff}, []byte{})
 	f.Add(byte(typeAlert), []byte{1}, []byte{23, 3, 3, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, kind byte, content, junk []byte) {
-		for version, suite := range oneOfEach {
+		for suite, version := range oneOfEach {
 			a, b, wire := twins(version, suite)
 			wire.Write(append(a.seal(nil, kind, content[:min(len(content), maxContent)]), junk...))
 			if got, _ := io.ReadAll(b); len(got) > 0 && !bytes.HasPrefix(content, got) {

@@ -160,6 +160,7 @@ var connectionKinds = map[string]*tls.Config{
 	"TCP":              nil,
 	"TLS 1.2 AES":      {MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}},
 	"TLS 1.2 ChaCha20": {MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256}},
+	"TLS 1.2 CBC":      {MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA}},
 	"TLS 1.3":          {},
 }
 
@@ -581,15 +582,46 @@ func TestMarksOutliveAnHeirThatGotNoneOfItsOwnConfirmed(t *testing.T) {
 	p.want("new")
 }
 
-func TestAnOldCipherIsResetAndCounted(t *testing.T) {
+// crossAWrite has a request arrive between a write's mark and the write, and loses the request's own mark.
+func (p *crashPhone) crossAWrite() (request []byte) {
+	p.setFate(unconfirmedMark)
+	p.r.Send(p.notice("old"))
+	p.awaitMark("the write", writing3Segments)
+	var write chan struct{}
+	p.r.backup.locked(func() { write = p.r.backup.confirm[p.port] })
+	p.setFate(lostMark)
+	request = p.Register()
+	p.send(request)
+	p.awaitRequest()
+	close(write)
+	return request
+}
+
+func TestAWriteAcknowledgesNothingThatNoMarkHas(t *testing.T) {
 	r := newCrashRig(t)
 	if r == nil {
 		return
 	}
-	p := r.newPhone("phone", &tls.Config{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA}})
+	crossed, spared := r.newPhone("crossed", &tls.Config{}), r.newPhone("spared", nil)
+	spared.crossAWrite()
+	spared.awaitMark("the request", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	r.backup.locked(func() { close(r.backup.confirm[spared.port]) })
+	spared.want("old")
+	request := crossed.crossAWrite()
+	time.Sleep(lull)
 	r.takeOver(r.crash(), func() {})
-	p.send(ping)
-	p.wantResetFor(oldCipher)
+	crossed.want("old")
+	crossed.wantAnswered(request)
+}
+
+func TestAMarkedConnectionIsToldThatItsMessageIsTooLarge(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	p.send(append(bytes.Replace(p.Register(), []byte("Content-Length: 0"), []byte("Content-Length: 40000"), 1), make([]byte, 8000)...))
+	p.wantStatus(513)
 }
 
 func TestBytesThatOnlyTheDeadHolderHadEndInAReset(t *testing.T) {
@@ -598,18 +630,32 @@ func TestBytesThatOnlyTheDeadHolderHadEndInAReset(t *testing.T) {
 		return
 	}
 	p := r.newPhone("phone", &tls.Config{})
-	p.setFate(unconfirmedMark)
-	r.Send(p.notice("old"))
-	p.awaitMark("the write", writing3Segments)
-	var write chan struct{}
-	r.backup.locked(func() { write = r.backup.confirm[p.port] })
-	p.setFate(lostMark)
+	var left []marks.Mark // As a holder without the kernel's gate can leave them.
+	r.backup.locked(func() { left = slices.Collect(maps.Values(r.backup.marks)) })
 	p.send(p.Register())
-	p.awaitRequest()
-	close(write) // It acknowledges the request.
-	p.want("old")
-	r.takeOver(r.crash(), func() {})
+	(&client{Conn: p.tcp, t: t}).awaitAcknowledged()
+	r.crash()
+	r.takeOver(left, func() {})
 	p.wantResetFor(missedBytes)
+}
+
+func TestAPhoneThatBacksOffAfterAnOutageIsNotTakenForAGap(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	left := r.crash()
+	for i := range left {
+		left[i].Age += time.Minute
+	}
+	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 }) // Its next try is far off.
+	request := p.Register()
+	p.send(request)
+	r.takeOver(left, func() {})
+	time.Sleep(2*gapCheckEvery + time.Second)
+	r.path.lose(p.port, nil)
+	p.wantAnswered(request)
 }
 
 func TestAKilledHoldersKernelResetsNothing(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stayline/internal/base/rawconn"
-	"stayline/internal/cluster/gate"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
 )
@@ -32,7 +31,7 @@ func (a *arrival) restore(t *Transport) (err error) {
 	dialer := t.dialer()
 	if a.Kept && t.cfg.Backups != nil {
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
-			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, gate.AcknowledgeOnly(a.TCP.Next.Receive)) })
+			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, restriction(a.TCP.Next.Receive, len(a.TCP.Unacknowledged))) })
 			return t.control(network, address, raw)
 		}
 	}
@@ -96,8 +95,8 @@ func (a *arrival) resume(c *stream) obstacle {
 	return ""
 }
 
-// watchForGap resets a connection whose last holder acknowledged bytes that no mark has. The gate prevents that for
-// bare ACKs, but a write may carry the ACK of bytes that came after its mark was made. Nobody has them any more.
+// watchForGap resets a connection whose last holder acknowledged bytes that no mark has, as one can
+// that lacks the kernel's gate or has much to send. Nobody has them any more.
 func watchForGap(c *stream, check int) {
 	time.AfterFunc(gapCheckEvery, func() {
 		switch misses := c.wire.missesBytes(); {

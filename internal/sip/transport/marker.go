@@ -22,7 +22,7 @@ const answerTime = 5 * time.Millisecond
 const maxAsked = 256
 
 // marker keeps a stream's state as one consistent parcel, and has the backup confirm it. The peer is sent nothing,
-// and no bare ACK covers anything, that a confirmed mark lacks. So an heir needs no word from the peer to go on,
+// and no ACK covers anything, that a confirmed mark lacks. So an heir needs no word from the peer to go on,
 // and no record number can protect two texts.
 type marker struct {
 	stream *stream
@@ -96,7 +96,7 @@ func (m *marker) renew() {
 }
 
 func (m *marker) schedule() {
-	if m.id != 0 && m.stale && !m.scheduled && m.stream.resumable() {
+	if m.id != 0 && m.stale && !m.scheduled {
 		m.scheduled = true
 		time.AfterFunc(answerTime, m.markInput)
 	}
@@ -131,9 +131,8 @@ func (m *marker) sending(packets []sip.Packet, data []byte) error {
 	if secure := c.secure(); secure != nil {
 		m.secure.Out = secure.Output()
 	}
-	if c.watch.writing(packets); c.resumable() {
-		c.wire.stage(data)
-	}
+	c.watch.writing(packets)
+	c.wire.stage(data)
 	wait := m.mark()
 	m.mu.Unlock()
 	return wait()
@@ -161,17 +160,13 @@ func (m *marker) mark() (wait func() error) {
 	switch {
 	case m.closed:
 		return func() error { return net.ErrClosed }
-	case c.site.backup == nil || !c.kept.Load() || !c.wire.repairable() || m.id != 0 && !c.resumable():
+	case c.site.backup == nil || !c.kept.Load() || !c.wire.repairable():
 		return func() error { return nil }
 	case m.id == 0:
 		m.id = rand.Uint64() | 1
 	}
 	p := m.parcel()
-	if c.resumable() {
-		p.TCP = c.wire.state(m.offset)
-	} else {
-		p.Obstacle = oldCipher
-	}
+	p.TCP = c.wire.state(m.offset)
 	data, _ := p.encode()
 	confirmed := c.site.backup.Put(marks.Mark{Connection: m.id, Rank: int64(m.urge), Data: data})
 	m.serial, m.stale = m.serial+1, false
@@ -190,7 +185,7 @@ func (m *marker) mark() (wait func() error) {
 func (m *marker) confirm(serial uint64, offset uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if serial > m.confirmed && !m.closed && m.stream.resumable() {
+	if serial > m.confirmed && !m.closed {
 		m.confirmed = serial
 		m.stream.wire.acknowledgeOnly(offset)
 	}
@@ -218,7 +213,7 @@ func (m *marker) pack() parcel {
 func (m *marker) marked() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.id != 0 && m.stream.resumable()
+	return m.id != 0
 }
 
 // close removes the mark unless it is for an heir, and returns marked.
@@ -228,5 +223,5 @@ func (m *marker) close(inherited bool) bool {
 	if m.closed = true; m.id != 0 && !inherited {
 		m.stream.site.backup.Forget(m.id)
 	}
-	return m.id != 0 && m.stream.resumable()
+	return m.id != 0
 }

@@ -108,17 +108,18 @@ func TestWhatThePhoneHasNotReadMovesToo(t *testing.T) {
 	}
 }
 
-func TestAnOldCipherStaysBehind(t *testing.T) {
+func TestAnOldCipherMovesToo(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
 	r := newRig(t, someIP(), withCertificate(t, "server.test"))
-	old := r.dialTLS(&tls.Config{MaxVersion: tls.VersionTLS12, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA}})
-	if r.Movable(r.greet(old).Flow) || !r.Movable(r.greet(r.dial("tcp")).Flow) {
-		t.Error("the wrong one is said to be movable")
+	old := r.dialTLS(connectionKinds["TLS 1.2 CBC"].Clone())
+	ok := r.greet(old)
+	if !r.Movable(ok.Flow) {
+		t.Error("it is said not to be movable")
 	}
-	r.pass(func() {})
-	old.wantReset()
+	r.pass(func() {}).Send(ok)
+	old.wantStatus(200)
 }
 
 func TestAConnectionToACarrierIsPacked(t *testing.T) {

@@ -45,7 +45,7 @@ type obstacle string
 
 const (
 	noBackup    obstacle = "no_backup"
-	oldCipher   obstacle = "cipher"
+	oldCipher   obstacle = "cipher" // Of a server that runs another release.
 	farBehind   obstacle = "behind"
 	noSocket    obstacle = "socket"
 	overLimit   obstacle = "limit"

@@ -24,7 +24,7 @@ type reader struct {
 	// unread is the start of the next message. Bytes are only ever added, so messages and marks may share them.
 	unread []byte
 	lines  int  // Line ends since the last message.
-	timed  bool // The deadline for the rest of a message runs.
+	timed  bool // The deadline for the rest of a message or a TLS record runs.
 }
 
 // run returns why the stream cannot be read any more.
@@ -43,9 +43,12 @@ func (r *reader) run() error {
 // fill reads from the socket at most once.
 func (r *reader) fill() (err error) {
 	c := r.stream
-	if len(r.unread) > 0 && !r.timed {
+	switch halfway := len(r.unread) > 0 || c.secure().Buffered(); {
+	case halfway && !r.timed:
 		r.timed = true
 		_ = c.wire.SetReadDeadline(time.Now().Add(messageTimeout))
+	case !halfway && r.timed: // It was a TLS record without text.
+		r.clearDeadline()
 	}
 	if secure := c.secure(); secure != nil {
 		r.unread, err = secure.Receive(r.unread)
@@ -55,9 +58,7 @@ func (r *reader) fill() (err error) {
 		r.unread = slices.Grow(r.unread, readAhead)
 	}
 	n, err := c.conn.Read(r.unread[len(r.unread):cap(r.unread)])
-	if r.unread = r.unread[:len(r.unread)+n]; n > 0 {
-		return nil // crypto/tls reports its error again.
-	}
+	r.unread = r.unread[:len(r.unread)+n]
 	return err
 }
 
@@ -69,6 +70,7 @@ func (r *reader) deliver() error {
 		size, err := messageSize(r.unread)
 		if fault, bad := errors.AsType[*sip.Malformed](err); bad {
 			// The next message's start is unknown, so the connection ends, once the refusal has had time to leave.
+			c.wire.ending.Store(true)
 			c.site.t.refuse(fault, c.flow)
 			_ = c.wire.SetReadDeadline(time.Now().Add(time.Second))
 			_, _ = io.CopyN(io.Discard, c.wire, 1<<20)

@@ -140,19 +140,16 @@ func (c *stream) run() {
 	}
 }
 
-// secure returns nil for plain TCP, and for a cipher that stays with crypto/tls.
+// secure returns nil for plain TCP.
 func (c *stream) secure() *tlsrecord.Conn {
 	secure, _ := c.conn.(*tlsrecord.Conn)
 	return secure
 }
 
-// resumable reports whether the state above TCP can be taken out.
-func (c *stream) resumable() bool { return c.flow.Transport == sip.TCP || c.secure() != nil }
-
 func (c *stream) movable() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.conn != nil && c.wire.repairable() && c.resumable()
+	return c.conn != nil && c.wire.repairable()
 }
 
 // close may be called many times. Nothing that is still queued, here or in the kernel, is sent afterwards.

@@ -20,7 +20,8 @@ const (
 	stallLimit, lastWayLimit = 10 * time.Second, 30 * time.Second
 	// silenceLimit is for an idle connection, whose peer has by then missed six keep-alives.
 	silenceLimit = 55 * time.Second
-	// kernelLimit keeps the kernel from giving a connection up, since it holds against the peer what the gate has dropped.
+	// kernelLimit keeps the kernel from giving a connection up after some unanswered keep-alives, since it knows neither
+	// of an outage nor whether the peer has another flow.
 	kernelLimit = 24 * time.Hour
 )
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -141,5 +142,36 @@ func TestAStalledConnectionFailsSoonIfItsPacketHasAnotherWay(t *testing.T) {
 	}
 	if time.Sleep(2 * time.Second); !r.Connected(only.flow) {
 		t.Error("the only way to a phone was closed as soon")
+	}
+}
+
+func TestTheKernelDoesNotGiveAConnectionUp(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	socket := r.streamOf(p.flow).wire
+	time.Sleep(lull) // For the ACK of the answer.
+	nettest.Must(t, socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 2}))
+	r.path.lose(p.port, everything)
+	time.Sleep(6 * time.Second)
+	r.path.lose(p.port, nil)
+	request := p.Register()
+	p.send(request)
+	p.wantAnswered(request)
+}
+
+func TestAConnectionThatStallsInsideATLSRecordIsReset(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, someIP(), withCertificate(t, "server.test"))
+	stalled, idle := r.dialTLS(&tls.Config{}), r.dialTLS(&tls.Config{})
+	r.greet(stalled)
+	flow := r.greet(idle).Flow
+	_, err := stalled.Conn.(*tls.Conn).NetConn().Write([]byte{23, 3, 3, 0, 100, 1})
+	nettest.Must(t, err)
+	stalled.wantReset()
+	if time.Sleep(time.Second); !r.Connected(flow) {
+		t.Error("an idle connection was reset")
 	}
 }

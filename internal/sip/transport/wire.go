@@ -40,7 +40,8 @@ type wire struct {
 	written, read atomic.Uint32
 	unanswered    atomic.Bool // Something has been read since the last write.
 	frozen        atomic.Bool
-	receipt       receipt // Only the reading goroutine uses it.
+	ending        atomic.Bool // What comes is thrown away, and gets no mark.
+	receipt       receipt     // Only the reading goroutine uses it.
 	// usable is held for each read and write, and alone while the socket is in repair mode.
 	usable sync.RWMutex
 
@@ -102,12 +103,30 @@ func (w *wire) state(received uint32) tcprepair.State {
 	return w.start.At(sip.Sequence{Send: w.start.Next.Send + w.staged, Receive: received}, w.tail).After(time.Since(w.since))
 }
 
-// acknowledgeOnly has the gate drop the socket's resets, and its bare ACKs for anything past an offset. A dropped
-// ACK is not repeated until the peer asks again, so the kernel is told to delay them.
+// acknowledgeOnly has the gate drop the socket's resets, and its ACKs for anything past an offset. A dropped bare ACK
+// is not repeated until the peer asks again, so the kernel is told to delay them. Data that the gate has dropped is
+// still queued, and setting TCP_NODELAY sends it.
 func (w *wire) acknowledgeOnly(offset uint32) {
+	priority := restriction(offset, len(w.tail))
+	if w.ending.Load() {
+		priority = priority.Loose()
+	}
 	_ = rawconn.Control(w.raw, func(fd int) error {
-		return errors.Join(setPriority(fd, gate.AcknowledgeOnly(offset)), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
+		return errors.Join(
+			setPriority(fd, priority), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+			unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
+		)
 	})
+}
+
+// restriction lets data pass while much is under way. TCP takes each drop for congestion, and a connection that is
+// busy both ways would nearly stop (journal/bug-phones-write-acknowledges-unmarked-bytes.md).
+func restriction(offset uint32, underWay int) gate.Priority {
+	const busy = 8 << 10
+	if underWay > busy {
+		return gate.AcknowledgeOnly(offset).Loose()
+	}
+	return gate.AcknowledgeOnly(offset)
 }
 
 // acknowledge sends the ACK that the kernel has been delaying, if there is one.
@@ -197,7 +216,7 @@ func (w *wire) excused(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) && c.kept.Load() && c.watch.running() && c.site.ctx.Err() == nil && c.site.t.excusesPeers()
 }
 
-// Write is for crypto/tls, whose bytes need no mark.
+// Write is for the TLS handshake, whose bytes need no mark.
 func (w *wire) Write(p []byte) (int, error) {
 	w.stage(p)
 	return w.send(p)

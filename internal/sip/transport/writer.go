@@ -166,11 +166,7 @@ func (w *writer) write(packets []sip.Packet) (err error) {
 		return err
 	}
 	_ = c.wire.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if c.resumable() {
-		_, err = c.wire.send(data)
-	} else {
-		_, err = c.conn.Write(data)
-	}
+	_, err = c.wire.send(data)
 	// A mark holds back the ACKs of a phone or a carrier from here on.
 	if err == nil && (registered || c.marker.marked() && !w.registering.Load()) {
 		c.wire.hush.end()

@@ -56,6 +56,7 @@ type incarnation struct {
 	transport *transport.Transport
 	marks     *marks.Service
 	session   store.Session
+	guard     *auth.Guard
 
 	loop       *loop.Real // Runs server and trunks.
 	server     *server.Server
@@ -177,12 +178,15 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		Log: in.node.ledger, Self: in.self.Incarnation, Run: rand.Uint64() | 1, Uptime: func() time.Duration { return time.Since(began) }, OnFenced: in.end,
 	})
 	guard := auth.NewGuard(in.node.secret, in.self.Incarnation)
-	guard.Log = in.log
+	guard.Log, in.guard = in.log, guard
+	guard.Sources = func(phone auth.Caller, done func([]netip.AddrPort)) {
+		registrar.Sources(session, in.directory(), phone, done)
+	}
 	dns := trunk.NewDNS(in.ctx, net.DefaultResolver)
 
 	in.registrar = registrar.New(registrar.Config{
 		Loop: in.registrarLoop, Ledger: session, Store: root, Directory: in.directory, Guard: guard, Send: in.transport.Send, Flows: in.transport,
-		Rand: newRand(), Log: in.log,
+		Seated: in.onSeated, Rand: newRand(), Log: in.log,
 	})
 	in.wireLamps(session, guard)
 	in.trunks = trunk.New(trunk.Config{

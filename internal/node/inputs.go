@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	sipgo "github.com/emiago/sipgo/sip"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -15,8 +14,6 @@ import (
 	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 	"stayline/internal/sip"
-	"stayline/internal/sip/lamps"
-	"stayline/internal/sip/transport"
 )
 
 // How much may already wait on a loop when each kind of input is dropped. New calls go first, so that an
@@ -36,19 +33,6 @@ func offer(to *loop.Real, kind string, backlog int, f func()) {
 	if !to.Offer(f, backlog) {
 		shed.WithLabelValues(kind).Inc()
 	}
-}
-
-// offerFairly is offer for requests from anyone, of which no one source may have more than share waiting.
-func offerFairly(to *loop.Real, kind string, backlog int, sources *transport.Backlog, share int, flow sip.Flow, f func()) (taken bool) {
-	source := flow.Remote.Addr()
-	if sources.Enter(source, share) {
-		if to.Offer(func() { sources.Leave(source); f() }, backlog) {
-			return true
-		}
-		sources.Leave(source)
-	}
-	shed.WithLabelValues(kind).Inc()
-	return false
 }
 
 // setView is called under the node's lock.
@@ -135,27 +119,6 @@ func (in *incarnation) onGateReopen(shutAt clock.Boot) {
 	})
 }
 
-func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow, at time.Time) {
-	in.received.Add(1)
-	request, _ := message.(*sipgo.Request)
-	switch {
-	case request != nil && request.Method == sipgo.REGISTER:
-		offerFairly(in.registrarLoop, "register", registerBacklog, &in.registering, registerBacklog/2, flow, func() { in.registrar.Handle(request, flow) })
-	case lamps.Takes(message) && request != nil:
-		offerFairly(in.lampLoop, "lamp", lampBacklog, &in.watching, lampBacklog/2, flow, func() { in.lamps.Receive(message, flow) })
-	case lamps.Takes(message):
-		offer(in.lampLoop, "lamp", lampBacklog, func() { in.lamps.Receive(message, flow) })
-	case request != nil && in.server.Screen(request, flow, at):
-	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
-		taken := offerFairly(in.loop, "new", newCallBacklog, &in.calling, newCallBacklog/2, flow, func() { in.server.Receive(message, flow, at) })
-		if !taken && flow.Transport != sip.UDP && request.IsInvite() { // Nobody repeats it on a connection.
-			in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
-		}
-	default:
-		offer(in.loop, "message", messageBacklog, func() { in.server.Receive(message, flow, at) })
-	}
-}
-
 func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 	if message.Lamps != nil {
 		offer(in.lampLoop, "lamp", 2*lampBacklog, func() { in.lamps.FromPeer(from, *message.Lamps) })
@@ -176,5 +139,5 @@ func (in *incarnation) onReport(report media.Report) {
 }
 
 func (in *incarnation) onFlowFailed(packet sip.Packet) {
-	offer(in.loop, "message", messageBacklog, func() { in.server.FlowFailed(packet) })
+	in.loop.Post(func() { in.server.FlowFailed(packet) }) // Nothing repeats it, and the loop itself sent the packet.
 }

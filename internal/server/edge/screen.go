@@ -48,7 +48,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 
 func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
 	emergency := call.IsEmergency(dir, request)
-	if tenant := claimedTenant(dir, request); tenant != "" && !emergency && !signed(request) && e.Queue.Sheds(id, tenant) {
+	if tenant := claimedTenant(dir, request); tenant != "" && !emergency && !auth.Signed(request) && e.Queue.Sheds(id, tenant) {
 		e.SendSIP(admission.Refusal(request, flow, false))
 		return true
 	}
@@ -86,10 +86,6 @@ func (e *Edge) back(request *sipgo.Request, flow sip.Flow) sip.Flow {
 		return byVia
 	}
 	return flow
-}
-
-func signed(request *sipgo.Request) bool {
-	return len(sip.Values(request, "Proxy-Authorization")) > 0 || len(sip.Values(request, "Authorization")) > 0
 }
 
 // NoteSent is called for each message that leaves from the server's addresses. It reads only the start line.

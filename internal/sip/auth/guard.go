@@ -34,6 +34,8 @@ var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 type Guard struct {
 	// Log, if set, gets a line for each wrong password, in the form that packaging/fail2ban.conf matches.
 	Log *slog.Logger
+	// Sources is for Recall. It reads where a phone is registered from, and calls done from any goroutine.
+	Sources func(phone Caller, done func([]netip.AddrPort))
 
 	mu       sync.Mutex
 	nonces   *nonces
@@ -81,6 +83,11 @@ func claimedAccount(dir directory.Directory, request *sipgo.Request) account {
 
 func (a *account) exists() bool { return a.phone.Extension != "" }
 
+// attempt gives each unknown domain allowances of its own, as a tenant has. No tenant's name holds a slash.
+func (a *account) attempt(flow sip.Flow) attempt {
+	return attempt{caller: Caller{Tenant: cmp.Or(a.Tenant, "/"+a.domain), Extension: a.Extension}, source: flow.Remote}
+}
+
 // Check returns who sent a request that is outside any dialog, or else the challenge or refusal to send.
 // An unknown domain, an unknown extension and a wrong password all get the same answers.
 func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Request, flow sip.Flow) (Caller, *sip.Packet) {
@@ -118,7 +125,7 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	if !fresh {
 		return challenge(true)
 	}
-	attempt := attempt{caller: claimed.Caller, source: flow.Remote}
+	attempt := claimed.attempt(flow)
 	if !g.throttle.allows(now, attempt) {
 		refusals.WithLabelValues("throttled").Inc()
 		return refuse(sipgo.StatusForbidden, "Too Many Wrong Passwords", sipgo.NewHeader("Retry-After", "60"))
@@ -144,7 +151,12 @@ func (g *Guard) Check(now time.Time, dir directory.Directory, request *sipgo.Req
 	return claimed.Caller, nil
 }
 
-// Trust says that the phone proved itself from source to an earlier server, so that others' guessing
+// Signed reports whether a request has any credentials.
+func Signed(request *sipgo.Request) bool {
+	return len(sip.Values(request, asProxy.response)) > 0 || len(sip.Values(request, asRegistrar.response)) > 0
+}
+
+// Trust says that the phone proved itself from source to another server, so that others' guessing
 // does not hold it up here.
 func (g *Guard) Trust(phone Caller, source netip.AddrPort) {
 	g.mu.Lock()

@@ -250,3 +250,48 @@ func TestPhoneThatHidesItsFromIsKnownByAnotherHeader(t *testing.T) {
 		b.want(b.check(p, invite()), "acme/100")
 	}
 }
+
+func TestUnknownDomainsHaveAllowancesLikeTenants(t *testing.T) {
+	b := newBench(t)
+	guess := func(domain string) string {
+		p := phone("777", "wrong", "198.51.100.66:5060")
+		p.Domain = domain
+		return b.login(p)
+	}
+	for range 10 {
+		guess("first.test")
+	}
+	b.want(guess("FIRST.test"), "403 Too Many Wrong Passwords")
+	b.want(guess("second.test"), "403 Forbidden")
+	b.want(guess("acme.test"), "403 Forbidden")
+}
+
+func TestGuessersLockOutNoPhoneThatIsRegisteredElsewhere(t *testing.T) {
+	b, reads := newBench(t), 0
+	working, neighbour := phone("100", "secret", "198.51.100.1:5060"), phone("101", "secret", "198.51.100.2:5060")
+	b.guard.Sources = func(who auth.Caller, done func([]netip.AddrPort)) {
+		reads++
+		done(map[string][]netip.AddrPort{"100": {working.Flow.Remote}, "101": {neighbour.Flow.Remote}}[who.Extension])
+	}
+	login := func(p *siptest.Phone) (answer string) {
+		b.check(p, p.Register())
+		data := p.Register()
+		check := func() { answer = b.check(p, data) }
+		if !b.guard.Recall(b.now, b.dir, siptest.Parse[*sipgo.Request](t, data), p.Flow, check) {
+			check()
+		}
+		return answer
+	}
+	for i := range 60 {
+		b.login(phone("100", "wrong", fmt.Sprintf("198.51.100.%d:5060", 10+i/10)))
+	}
+	for i := range 600 { // From behind the neighbour's NAT, at other extensions.
+		b.login(phone(strconv.Itoa(1000+i), "wrong", fmt.Sprintf("198.51.100.2:%d", 6000+i)))
+	}
+	for range 500 {
+		b.want(login(phone("100", "secret", "198.51.100.10:5060")), "403 Too Many Wrong Passwords")
+	}
+	b.want(fmt.Sprint(reads), "50")
+	b.want(login(working), "acme/100")
+	b.want(login(neighbour), "acme/101")
+}

@@ -17,6 +17,7 @@ type attempt struct {
 // scope picks the attempts that share one allowance of wrong passwords.
 type scope struct {
 	account, ip, port bool
+	reads             bool // It counts reads of the store instead.
 	burst             int
 	refill            time.Duration // One more wrong password is allowed after each.
 }
@@ -30,6 +31,12 @@ var (
 	anyFromIP     = scope{ip: true, burst: 500, refill: 200 * time.Millisecond}
 	accountAtAll  = scope{account: true, burst: 50, refill: 5 * time.Second}
 )
+
+// readScopes bound the reads of the store that refused attempts cause.
+var readScopes = []scope{
+	{reads: true, ip: true, port: true, burst: 50, refill: 200 * time.Millisecond},
+	{reads: true, burst: 1000, refill: time.Millisecond},
+}
 
 const throttleLimit = 1 << 17
 
@@ -53,7 +60,9 @@ func (t *throttle) key(s scope, a attempt) uint64 {
 		caller Caller
 		ip     netip.Addr
 		port   uint16
+		reads  bool
 	}
+	key.reads = s.reads
 	if s.account {
 		key.caller = a.caller
 	}
@@ -76,8 +85,21 @@ func (t *throttle) scopes(a attempt) []scope {
 	return []scope{accountFromIP, anyFromPort, anyFromIP, accountAtAll}
 }
 
-func (t *throttle) allows(now time.Time, a attempt) bool {
-	for _, s := range t.scopes(a) {
+func (t *throttle) allows(now time.Time, a attempt) bool { return t.hasRoom(now, t.scopes(a), a) }
+
+func (t *throttle) failed(now time.Time, a attempt) { t.charge(now, t.scopes(a), a) }
+
+// mayRead counts a read of the store for a refused attempt, if there is room for one.
+func (t *throttle) mayRead(now time.Time, a attempt) bool {
+	room := t.hasRoom(now, readScopes, a)
+	if room {
+		t.charge(now, readScopes, a)
+	}
+	return room
+}
+
+func (t *throttle) hasRoom(now time.Time, scopes []scope, a attempt) bool {
+	for _, s := range scopes {
 		if whole, owed := t.debts.Get(t.key(s, a)); owed && whole.Sub(now) > time.Duration(s.burst-1)*s.refill {
 			return false
 		}
@@ -85,8 +107,8 @@ func (t *throttle) allows(now time.Time, a attempt) bool {
 	return true
 }
 
-func (t *throttle) failed(now time.Time, a attempt) {
-	for _, s := range t.scopes(a) {
+func (t *throttle) charge(now time.Time, scopes []scope, a attempt) {
+	for _, s := range scopes {
 		key := t.key(s, a)
 		whole, _ := t.debts.Get(key)
 		if whole.Before(now) {

@@ -6,7 +6,7 @@
 // call's tenant, and after any loss they ask again.
 //
 //	call's owner ─► publisher ══► board ─► notifier ─► phone
-//	feature server ─► mailboxes ─► store ─► notifier ─► phone
+//	feature server ─► mailboxes ─► store, errands ─► notifier ─► phone
 package lamps
 
 import (
@@ -24,6 +24,7 @@ import (
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
+	"stayline/internal/sip/recent"
 	"stayline/internal/sip/registrar"
 )
 
@@ -37,6 +38,10 @@ type Store interface {
 	// PutMailbox deletes for an empty summary.
 	PutMailbox(key, summary string, done func(error))
 	Mailbox(key string, done func(summary string, err error))
+	// PutErrand deletes for a nil value.
+	PutErrand(key string, value []byte, done func(error))
+	// Errands returns a page of every server's, with the cursor of the next page or "".
+	Errands(cursor string, done func(values [][]byte, next string, err error))
 }
 
 // Guard authenticates a request, or returns its challenge or refusal.
@@ -67,24 +72,27 @@ type Service struct {
 	notifier  *notifier
 	dialogs   *subscriptions
 	mailboxes *mailboxes
+	errands   *errands
 	searches  *searches
 }
 
 // env is what the parts share.
 type env struct {
 	Config
-	view *cluster.View
+	view  *cluster.View
+	seats seats
 }
 
 // New returns a service that holds no address yet.
 func New(cfg Config, view *cluster.View) *Service {
-	e := &env{Config: cfg}
+	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *seat](keptSeats)}}
 	s := &Service{env: e}
 	s.publisher = newPublisher(cfg.Loop, s.send)
 	s.board = newBoard(cfg.Loop, s.send, func(phone Phone) { s.notifier.changed(topic{dialogEvent, phone}) }, func() { s.notifier.rereadMailboxes() })
 	s.notifier = newNotifier(e, s.board, func(sub *subscription) { s.dialogs.end(sub) }, func(sub *subscription) { s.dialogs.follow(sub) })
-	s.dialogs = newSubscriptions(e, s.notifier)
-	s.mailboxes = newMailboxes(e, s.publisher.mailboxChanged, s.send)
+	s.dialogs = newSubscriptions(e, s.notifier, s.send)
+	s.errands = &errands{env: e, send: s.send, open: map[Phone]*errand{}}
+	s.mailboxes = newMailboxes(e, s.publisher.mailboxChanged, s.errands)
 	s.searches = &searches{env: e, send: s.send, open: map[uint64]*search{}}
 	s.SetView(view)
 	return s
@@ -100,7 +108,8 @@ func (s *Service) send(to ident.Incarnation, message Message) {
 
 // SetView gives the service a newer view.
 func (s *Service) SetView(view *cluster.View) {
-	if before := s.env.view; before != nil {
+	before := s.env.view
+	if before != nil {
 		for ip, address := range before.Addresses {
 			if _, kept := view.Addresses[ip]; !kept && address.Holder == s.env.Self {
 				s.dialogs.purge(address)
@@ -110,6 +119,7 @@ func (s *Service) SetView(view *cluster.View) {
 	s.env.view = view
 	s.publisher.setView(view)
 	s.board.setView(view)
+	s.errands.setView(before)
 }
 
 // Hold starts to serve an address's subscriptions.
@@ -117,6 +127,11 @@ func (s *Service) Hold(address cluster.Address) { s.dialogs.hold(address) }
 
 // Release forgets them. They stay in the store for the next holder.
 func (s *Service) Release(ip netip.Addr) { s.dialogs.release(ip) }
+
+// Seated says which device a registration shows to have a flow through a NAT.
+func (s *Service) Seated(binding registrar.Binding) {
+	s.env.seats.note(binding.Flow, binding.SentBy, Phone{binding.Tenant, binding.Extension})
+}
 
 // Show publishes a change in a call that this server owns, or has just given up.
 func (s *Service) Show(call Call) { s.publisher.show(call) }
@@ -162,6 +177,8 @@ func (s *Service) FromPeer(from ident.Incarnation, m Message) {
 	case m.Answer != nil:
 		s.searches.answered(*m.Answer)
 	case m.Flash != nil:
-		s.dialogs.flash(*m.Flash)
+		s.dialogs.flash(from, *m.Flash)
+	case m.Flashed != nil:
+		s.errands.flashed(*m.Flashed)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/registrar"
 )
 
 const (
@@ -269,5 +270,48 @@ func TestNoLampStaysWrong(t *testing.T) {
 			}
 			w.want(fmt.Sprint("with seed ", seed, ", a lamp for ", lamp.target), lamp.shown, want)
 		}
+	}
+}
+
+func TestTwoKeysForOneColleagueBothFollowACall(t *testing.T) {
+	w := newWorld(t, 1)
+	desk := w.device("100", 1)
+	forgotten := desk.subscribe("dialog", "101")
+	w.Advance(soon)
+	first := desk.subscribe("dialog", "101")
+	w.Advance(soon)
+	second := desk.subscribe("dialog", "101")
+	delete(desk.watches, forgotten.CallID)
+	w.Advance(soon)
+	w.want("the stored subscriptions", len(w.stored[addressOf(1)]), 2)
+	w.services[2].Show(talking("a", 1, "101"))
+	w.Advance(soon)
+	w.want("the lamps", first.shown+" "+second.shown, "confirmed confirmed")
+}
+
+func TestLampsDoNotGoToTheNextPhoneOnANATsPort(t *testing.T) {
+	for _, heir := range []bool{false, true} {
+		w := newWorld(t, 1)
+		desk := w.device("100", 1)
+		port := desk.Flow
+		desk.private = "192.168.1.10:5060"
+		lamp := desk.subscribe("dialog", "101")
+		w.Advance(soon)
+		holder := ident.Incarnation(1)
+		if heir {
+			holder = 2
+			w.move(1, holder, true)
+		}
+		w.services[holder].Seated(registrar.Binding{Tenant: "beta", Extension: "700", Flow: port, SentBy: "another"})
+		w.Advance(time.Second)
+		w.services[3].Show(talking("a", 1, "101"))
+		w.Advance(10 * time.Second)
+		w.want("the lamp at the old port", lamp.shown, idle)
+
+		delete(w.devices, port.Remote) // The first phone is still there, behind another port.
+		desk.Flow.Remote = netip.MustParseAddrPort("198.51.100.1:6000")
+		w.devices[desk.Flow.Remote] = desk
+		w.Advance(5 * time.Second)
+		w.want("the lamp at the new port", lamp.shown, "confirmed")
 	}
 }

@@ -6,12 +6,10 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
-	"stayline/internal/base/ident"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/recent"
-	"stayline/internal/sip/registrar"
 )
 
 const keptRequests = 1 << 14
@@ -20,13 +18,13 @@ const keptRequests = 1 << 14
 type mailboxes struct {
 	env     *env
 	publish func(Phone)
-	send    func(to ident.Incarnation, message Message)
+	errands *errands
 	// stored says whether each request has been, so that a late copy does not undo a later request.
 	stored *recent.Map[string, bool]
 }
 
-func newMailboxes(e *env, publish func(Phone), send func(ident.Incarnation, Message)) *mailboxes {
-	return &mailboxes{env: e, publish: publish, send: send, stored: recent.New[string, bool](keptRequests)}
+func newMailboxes(e *env, publish func(Phone), errands *errands) *mailboxes {
+	return &mailboxes{env: e, publish: publish, errands: errands, stored: recent.New[string, bool](keptRequests)}
 }
 
 func hasMailbox(dir directory.Directory, mailbox Phone) bool {
@@ -62,33 +60,22 @@ func (m *mailboxes) notified(request *sipgo.Request, flow sip.Flow) {
 		if summary == emptySummary {
 			summary = ""
 		}
+		var failed error // The store answers in order.
+		errand := m.errands.store(mailbox, func(err error) { e.Loop.Post(func() { failed = err }) })
 		e.Store.PutMailbox(mailboxKey(dir, mailbox), summary, func(err error) {
 			e.Loop.Post(func() {
-				if err != nil {
+				if cmp.Or(err, failed) != nil {
+					m.errands.cancel(errand)
 					e.unavailable(replier, flow)
 					return
 				}
 				m.stored.Put(key, true)
 				m.publish(mailbox)
-				m.flash(mailbox)
+				m.errands.begin(errand)
 				e.Send(replier.Reply(sipgo.StatusOK, "OK"))
 			})
 		})
 	}
-}
-
-// flash reaches the mailbox's own devices, many of which expect to be told without subscribing.
-func (m *mailboxes) flash(mailbox Phone) {
-	m.env.Locate(mailbox, func(contacts []registrar.Contact, _ error) {
-		m.env.Loop.Post(func() {
-			for _, contact := range contacts {
-				flow := contact.Flows[0]
-				if holder := m.env.view.Addresses[flow.Local.Addr()].Holder; m.env.view.Live(holder) {
-					m.send(holder, Message{Flash: &flash{mailbox, contact.URI, flow}})
-				}
-			}
-		})
-	})
 }
 
 // unavailable is for a request that could not be stored. Over UDP its sender repeats it, and a later copy may succeed.

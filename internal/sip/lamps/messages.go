@@ -46,6 +46,8 @@ type Message struct {
 	Question *question `cbor:"3,keyasint,omitempty"`
 	Answer   *answer   `cbor:"4,keyasint,omitempty"`
 	Flash    *flash    `cbor:"5,keyasint,omitempty"`
+	// Flashed gives a Flash back once its device has answered, or has a subscription that will tell it.
+	Flashed *flash `cbor:"6,keyasint,omitempty"`
 }
 
 // watch asks for news of more tenants. One with no tenants Before it begins a session.
@@ -84,4 +86,6 @@ type flash struct {
 	Phone   Phone    `cbor:"1,keyasint"`
 	Contact string   `cbor:"2,keyasint"`
 	Flow    sip.Flow `cbor:"3,keyasint"`
+	Device  string   `cbor:"4,keyasint,omitempty"`
+	Ticket  uint64   `cbor:"5,keyasint,omitempty"` // The same in each repeat.
 }

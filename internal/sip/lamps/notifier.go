@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -44,11 +45,22 @@ type delivery struct {
 	urgent      bool // It is in the queue of changes.
 	// last is the Subscription-State of a NOTIFY that is to be the last.
 	last string
+	// askers wait for the answer to a NOTIFY that nobody subscribed to.
+	askers []asker
 
 	client txn.Client // Its Seq is 0 while none is under way.
 	data   []byte
 	repeat loop.Timer
 }
+
+// asker is a server that has an errand.
+type asker struct {
+	server ident.Incarnation
+	ticket uint64
+	answer func()
+}
+
+func (d *delivery) unasked() bool { return len(d.askers) > 0 }
 
 // lamp is a topic and those who watch it here.
 type lamp struct {
@@ -94,12 +106,12 @@ func (n *notifier) attach(sub *subscription) (l *lamp, isNew bool) {
 	return l, isNew
 }
 
-// add takes a new subscription. It replaces one that the same device made before it restarted.
+// add takes a new subscription. One just like it is for a second key, or is from before a restart and will get 481.
 func (n *notifier) add(sub *subscription) {
 	l, isNew := n.attach(sub)
 	for _, old := range slices.Clone(l.watchers) {
-		if old != sub && sub.held != nil && old.Subscriber == sub.Subscriber && old.Flow == sub.Flow && old.Dialog.Target == sub.Dialog.Target && old.Event == sub.Event {
-			n.finish(old)
+		if old != sub && old.held != nil && old.Subscriber == sub.Subscriber && old.Flow == sub.Flow && old.Dialog.Target == sub.Dialog.Target && old.Event == sub.Event {
+			n.confirm(old)
 		}
 	}
 	if isNew || l.state == "" {
@@ -139,15 +151,14 @@ func (n *notifier) terminate(sub *subscription, reason string) {
 	n.confirm(sub)
 }
 
-func (n *notifier) tellOnce(sub *subscription) {
-	sub.last = "active" // As senders of such NOTIFYs have always written.
-	n.attach(sub)
-	n.changed(sub.Topic)
-}
-
-func (n *notifier) subscribed(t topic, flow sip.Flow) bool {
-	l := n.lamps[t]
-	return l != nil && slices.ContainsFunc(l.watchers, func(sub *subscription) bool { return sub.Flow == flow && sub.last == "" })
+// find returns the first of a topic's watchers that matches, or nil.
+func (n *notifier) find(t topic, matches func(*subscription) bool) *subscription {
+	if l := n.lamps[t]; l != nil {
+		if i := slices.IndexFunc(l.watchers, matches); i >= 0 {
+			return l.watchers[i]
+		}
+	}
+	return nil
 }
 
 func (n *notifier) finish(sub *subscription) {
@@ -202,6 +213,9 @@ func (n *notifier) read(l *lamp) {
 			default:
 				l.state = cmp.Or(summary, emptySummary)
 				for _, sub := range l.watchers {
+					if sub.unasked() && sub.sent != l.state { // Outside a dialog no phone can tell that a late copy is old.
+						n.abandon(sub)
+					}
 					n.hurry(sub)
 				}
 			}
@@ -300,7 +314,9 @@ func (n *notifier) notify(sub *subscription) {
 // transmit goes on after a time-out, against RFC 6665 §4.2.2. The fault may have been ours, and the phone would not
 // notice until its next refresh that its lamp is dead.
 func (n *notifier) transmit(sub *subscription) {
-	n.Send(sip.Packet{Flow: sub.Flow, Data: sub.data})
+	if !n.seats.lost(&sub.terms) { // Its phone is looked for all the same.
+		n.Send(sip.Packet{Flow: sub.Flow, Data: sub.data})
+	}
 	sub.repeat.Start(n.Loop, sub.client.Deadline().Sub(n.Loop.Now()), func() {
 		switch action := sub.client.Tick(n.Loop.Now()); {
 		case action != txn.TimedOut:
@@ -327,17 +343,28 @@ func (n *notifier) answered(res *sipgo.Response) {
 	case sub == nil || !sub.client.Matches(res):
 	case res.IsProvisional():
 		sub.client.Provisional()
+	case sub.unasked() && sub.sent != sub.lamp.state:
+		n.confirm(sub)
 	case sub.last != "":
+		for _, a := range sub.askers {
+			if !passing(res) {
+				a.answer()
+			}
+		}
 		n.drop(sub)
 	case res.IsSuccess():
 		n.abandon(sub)
 		if sub.shown = sub.sent; sub.shown != sub.lamp.state {
 			n.hurry(sub)
 		}
-	case res.IsServerError() && res.StatusCode != sipgo.StatusNotImplemented || res.StatusCode == sipgo.StatusRequestTimeout,
-		sub.Dialog.Seq == 1: // The first may have overtaken our 200.
+	case passing(res), sub.Dialog.Seq == 1: // The first may have overtaken our 200.
 		n.retryLater(sub, txn.T2)
 	default:
 		n.finish(sub)
 	}
+}
+
+// passing reports whether a refusal may not hold for a later NOTIFY.
+func passing(res *sipgo.Response) bool {
+	return res.IsServerError() && res.StatusCode != sipgo.StatusNotImplemented || res.StatusCode == sipgo.StatusRequestTimeout
 }

@@ -13,6 +13,8 @@ import (
 // pageSize keeps an heir's reading from holding up the calls' commands.
 const pageSize = 500
 
+const errandPrefix = "errand/"
+
 var errSuperseded = errors.New("the address has a later epoch")
 
 // Ledger is the Store of a real server.
@@ -52,13 +54,7 @@ func (l Ledger) Subscriptions(address cluster.Address, cursor string, done func(
 			done(nil, "", err)
 			return
 		}
-		ledger.Ask(l.Session, ledger.Usual, &ledger.ListNotes{Prefix: subscriptionsOf(address), From: cursor, Limit: pageSize}, func(page ledger.NotePage, err error) {
-			values := make([][]byte, len(page.Notes))
-			for i, note := range page.Notes {
-				values[i] = note.Value
-			}
-			done(values, page.Next, err)
-		})
+		l.page(subscriptionsOf(address), cursor, done)
 	}
 	if cursor == "" {
 		ledger.Submit(l.Session, ledger.Usual, new(epochOf(address)), list)
@@ -80,5 +76,25 @@ func (l Ledger) Mailbox(key string, done func(string, error)) {
 		} else {
 			done(string(page.Notes[0].Value), err)
 		}
+	})
+}
+
+// PutErrand implements Store.
+func (l Ledger) PutErrand(key string, value []byte, done func(error)) {
+	l.put(ledger.Hold{}, ledger.Note{Key: errandPrefix + key, Value: value}, done)
+}
+
+// Errands implements Store.
+func (l Ledger) Errands(cursor string, done func([][]byte, string, error)) {
+	l.page(errandPrefix, cursor, done)
+}
+
+func (l Ledger) page(prefix, cursor string, done func([][]byte, string, error)) {
+	ledger.Ask(l.Session, ledger.Usual, &ledger.ListNotes{Prefix: prefix, From: cursor, Limit: pageSize}, func(page ledger.NotePage, err error) {
+		values := make([][]byte, len(page.Notes))
+		for i, note := range page.Notes {
+			values[i] = note.Value
+		}
+		done(values, page.Next, err)
 	})
 }

@@ -57,6 +57,8 @@ type terms struct {
 	Interval   time.Duration   `cbor:"7,keyasint"`
 	// Epoch is the address's when the subscription was made. Each later one raises CSeq and version by 65,536.
 	Epoch ident.Epoch `cbor:"8,keyasint"`
+	// SentBy tells its device from the next that a NAT gives the flow.
+	SentBy string `cbor:"9,keyasint,omitempty"`
 }
 
 type subscription struct {
@@ -84,13 +86,14 @@ type holding struct {
 type subscriptions struct {
 	*env
 	notifier *notifier
+	send     func(to ident.Incarnation, message Message)
 	held     map[netip.Addr]*holding
 	counts   map[Phone]int // By subscriber.
 	writing  int
 }
 
-func newSubscriptions(e *env, n *notifier) *subscriptions {
-	return &subscriptions{env: e, notifier: n, held: map[netip.Addr]*holding{}, counts: map[Phone]int{}}
+func newSubscriptions(e *env, n *notifier, send func(ident.Incarnation, Message)) *subscriptions {
+	return &subscriptions{env: e, notifier: n, send: send, held: map[netip.Addr]*holding{}, counts: map[Phone]int{}}
 }
 
 func (s *subscriptions) hold(address cluster.Address) {
@@ -230,6 +233,7 @@ func (s *subscriptions) subscribe(request *sipgo.Request, flow sip.Flow) {
 		if asked.Epoch = held.Epoch; held.Fixed {
 			asked.Interval = min(asked.Interval, fixedInterval)
 		}
+		s.seats.note(flow, asked.SentBy, asked.subscriber())
 		s.accept(held, sub, asked, request)
 	}
 }
@@ -242,14 +246,14 @@ func (s *subscriptions) accept(held *holding, sub *subscription, asked terms, re
 	}
 	next := sub.terms
 	next.Dialog.Target, next.Dialog.NextRemote, next.Flow, next.Credential = asked.Dialog.Target, asked.Dialog.NextRemote, asked.Flow, asked.Credential
-	next.Interval = max(next.Interval, asked.Interval)
+	next.Interval, next.SentBy = max(next.Interval, asked.Interval), asked.SentBy
 	grant := func() {
 		if sub.terms = next; isNew {
 			s.notifier.add(sub)
 		}
 		s.grant(sub, asked.Interval, request)
 	}
-	unchanged := next.Dialog.Target == sub.Dialog.Target && next.Flow == sub.Flow && next.Interval == sub.Interval && next.Credential == sub.Credential
+	unchanged := next.Dialog.Target == sub.Dialog.Target && next.Flow == sub.Flow && next.Interval == sub.Interval && next.Credential == sub.Credential && next.SentBy == sub.SentBy
 	if asked.Interval == 0 || !isNew && unchanged {
 		grant()
 		return
@@ -300,6 +304,7 @@ func readTerms(dir directory.Directory, caller auth.Caller, request *sipgo.Reque
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q%q%q%q", caller.Tenant, caller.Extension, request.CallID().Value(), request.From().Params.GetOr("tag", ""), event))
 	t := terms{
 		Dialog: dialog.Accept(request, fmt.Sprintf("%s%x", tagPrefix, sum[:10])), Event: event, Subscriber: caller.Extension, Credential: caller.Credential, Flow: flow,
+		SentBy:   registrar.SentBy(request, flow),
 		Topic:    topic{sip.Event(request), Phone{caller.Tenant, sip.User(request.To().Address)}},
 		Interval: min(time.Duration(sip.Expires(request, &sipgo.ContactHeader{}, uint32(longestInterval/time.Second)))*time.Second, longestInterval),
 	}
@@ -380,17 +385,40 @@ func newFlow(t *terms, contacts []registrar.Contact) (flow sip.Flow, moved bool)
 	return same[0], true
 }
 
-// flash sends one NOTIFY outside any dialog.
-func (s *subscriptions) flash(f flash) {
-	dir, mailbox := s.Directory(), topic{summaryEvent, f.Phone}
-	if s.held[f.Flow.Local.Addr()] == nil || s.notifier.subscribed(mailbox, f.Flow) {
+// flash tells a device of its mailbox outside any dialog. One such NOTIFY is under way on a flow at a time.
+func (s *subscriptions) flash(from ident.Incarnation, f flash) {
+	mailbox, answer := topic{summaryEvent, f.Phone}, func() { s.send(from, Message{Flashed: &f}) }
+	if held := s.held[f.Flow.Local.Addr()]; held == nil || !held.loaded {
 		return
 	}
+	if s.notifier.find(mailbox, func(sub *subscription) bool { return sub.Flow == f.Flow && sub.last == "" }) != nil {
+		answer()
+		return
+	}
+	sub := s.notifier.find(mailbox, func(sub *subscription) bool {
+		return sub.Flow == f.Flow && sub.unasked() && sub.Dialog.Target == f.Contact
+	})
+	if sub == nil {
+		sub = s.unasked(f)
+		s.notifier.attach(sub)
+	}
+	if i := slices.IndexFunc(sub.askers, func(a asker) bool { return a.server == from }); i < 0 || sub.askers[i].ticket != f.Ticket {
+		sub.askers = append(slices.DeleteFunc(sub.askers, func(a asker) bool { return a.server == from }), asker{from, f.Ticket, answer})
+		s.notifier.changed(mailbox)
+	}
+}
+
+func (s *subscriptions) unasked(f flash) *subscription {
+	dir := s.Directory()
 	tenant, _ := dir.Tenant(f.Phone.Tenant)
 	phone, _ := dir.Phone(f.Phone.Tenant, f.Phone.Extension)
 	id, uri := fmt.Sprintf("%s%016x", tagPrefix, s.Rand.Uint64()), "<sip:"+f.Phone.Extension+"@"+tenant.Domain+">"
-	s.notifier.tellOnce(&subscription{terms: terms{
-		Dialog: dialog.Dialog{CallID: id, LocalTag: id, Local: uri, Remote: uri, Target: f.Contact},
-		Topic:  mailbox, Event: summaryEvent, Subscriber: f.Phone.Extension, Credential: auth.CredentialOf(phone), Flow: f.Flow,
-	}})
+	return &subscription{
+		terms: terms{
+			Dialog: dialog.Dialog{CallID: id, LocalTag: id, Local: uri, Remote: uri, Target: f.Contact},
+			Topic:  topic{summaryEvent, f.Phone}, Event: summaryEvent, Subscriber: f.Phone.Extension, Credential: auth.CredentialOf(phone),
+			Flow: f.Flow, SentBy: s.seats.of(f.Flow, f.Phone),
+		},
+		delivery: delivery{last: "active"}, // As senders of such NOTIFYs have always written.
+	}
 }

@@ -46,6 +46,7 @@ type world struct {
 
 	stored    map[netip.Addr]map[string][]byte
 	mailboxes map[string]string
+	errands   map[string][]byte
 	writes    int
 }
 
@@ -65,8 +66,8 @@ func addressOf(n ident.Incarnation) netip.Addr { return netip.AddrFrom4([4]byte{
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
 		Loop: looptest.New(), t: t, rand: rand.New(rand.NewPCG(seed, 0)), services: map[ident.Incarnation]*Service{}, devices: map[netip.AddrPort]*device{},
-		stored: map[netip.Addr]map[string][]byte{}, mailboxes: map[string]string{},
-		view: &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
+		stored: map[netip.Addr]map[string][]byte{}, mailboxes: map[string]string{}, errands: map[string][]byte{},
+		view: &cluster.View{Last: servers, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
 	w.provision(provisioning())
 	for n := ident.Incarnation(1); n <= servers; n++ {
@@ -99,7 +100,7 @@ func (w *world) newService(n ident.Incarnation) *Service {
 		Self: n, Loop: w.Loop, Store: w, Directory: func() directory.Directory { return w.dir }, Guard: auth.NewGuard(keys.Secret{}, n),
 		Rand: w.rand, Log: slog.New(slog.DiscardHandler),
 		Send: func(p sip.Packet) {
-			if d := w.devices[p.Flow.Remote]; d != nil {
+			if d := w.devices[p.Flow.Remote]; d != nil && !d.deaf {
 				w.carry(n, func() { d.receive(p.Data) })
 			}
 		},
@@ -111,7 +112,7 @@ func (w *world) newService(n ident.Incarnation) *Service {
 			var contacts []registrar.Contact
 			for _, d := range w.devices {
 				if d.Extension == phone.Extension {
-					contacts = append(contacts, registrar.Contact{URI: d.contact, Flows: []sip.Flow{d.Flow}})
+					contacts = append(contacts, registrar.Contact{URI: d.contact, Device: d.contact, Flows: append(slices.Clone(d.deadFlows), d.Flow)})
 				}
 			}
 			done(contacts, nil)
@@ -121,7 +122,7 @@ func (w *world) newService(n ident.Incarnation) *Service {
 
 // move gives a server's addresses to another. With lost, the first is fenced and silent.
 func (w *world) move(from, to ident.Incarnation, lost bool) {
-	w.view = &cluster.View{Servers: maps.Clone(w.view.Servers), Addresses: maps.Clone(w.view.Addresses)}
+	w.view = &cluster.View{Last: servers, Servers: maps.Clone(w.view.Servers), Addresses: maps.Clone(w.view.Addresses)}
 	w.view.Servers[from] = cluster.Server{Incarnation: from, Fenced: lost}
 	for _, address := range w.view.SortedAddresses() {
 		if address.Holder == from {
@@ -171,6 +172,21 @@ func (w *world) Mailbox(mailbox string, done func(string, error)) {
 	w.After(delay, func() { done(summary, nil) })
 }
 
+func (w *world) PutErrand(key string, value []byte, done func(error)) {
+	if w.errands[key] = value; value == nil {
+		delete(w.errands, key)
+	}
+	w.After(delay, func() { done(nil) })
+}
+
+func (w *world) Errands(_ string, done func([][]byte, string, error)) {
+	var values [][]byte
+	for _, key := range slices.Sorted(maps.Keys(w.errands)) {
+		values = append(values, w.errands[key])
+	}
+	w.After(delay, func() { done(values, "", nil) })
+}
+
 // device is a phone or a feature server. It checks that each NOTIFY follows the last.
 type device struct {
 	siptest.Phone
@@ -180,6 +196,10 @@ type device struct {
 	notifies int
 	// unasked is the body of the last NOTIFY outside any subscription.
 	unasked string
+	deaf    bool
+	private string // The address in its Via, if it is behind a NAT.
+	// deadFlows are registered, and newer than its own.
+	deadFlows []sip.Flow
 }
 
 type watching struct {
@@ -227,6 +247,9 @@ func (d *device) start(s *watching) *watching {
 // ask sends the next request, and copies of it until it is answered.
 func (d *device) ask(s *watching) {
 	text := string(s.Request(s.method, s.target, append(s.lines, "Contact: <"+d.contact+">")...))
+	if d.private != "" {
+		text = strings.Replace(text, s.Flow.Remote.String()+";branch", d.private+";branch", 1)
+	}
 	if s.tag != "" {
 		text = strings.Replace(text, ">\r\nCall-ID", ">;tag="+s.tag+"\r\nCall-ID", 1)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/ledger"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/auth"
 	"stayline/internal/store/replica"
 )
 
@@ -28,6 +29,19 @@ func Lookup(session *ledger.Session, dir directory.Directory, tenant, extension 
 			contacts[i].Flows = append(contacts[i].Flows, binding.Flow)
 		}
 		done(contacts, cmp.Or(refused, err))
+	})
+}
+
+// Sources is Lookup for a Guard. It gives none if the store cannot be read.
+func Sources(session *ledger.Session, dir directory.Directory, phone auth.Caller, done func([]netip.AddrPort)) {
+	Lookup(session, dir, phone.Tenant, phone.Extension, func(contacts []Contact, _ error) {
+		var sources []netip.AddrPort
+		for _, contact := range contacts {
+			for _, flow := range contact.Flows {
+				sources = append(sources, flow.Remote)
+			}
+		}
+		done(sources)
 	})
 }
 

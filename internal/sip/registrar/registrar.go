@@ -52,8 +52,10 @@ type Config struct {
 	Guard     *auth.Guard
 	Send      func(sip.Packet)
 	Flows     Flows // Nil where there are no sockets.
-	Rand      *rand.Rand
-	Log       *slog.Logger
+	// Seated, if set, gets each binding whose device is the last to have had its flow through a NAT.
+	Seated func(Binding)
+	Rand   *rand.Rand
+	Log    *slog.Logger
 }
 
 // Registrar serves REGISTER on the addresses that one incarnation holds. Its methods are called on its loop.

@@ -83,15 +83,19 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 		one.Tenant, one.Extension, one.Credential, one.Interval = who.Tenant, who.Extension, who.Credential, interval
 		one.CallID, one.CSeq, one.StoredAt = req.callID, req.cseq, now
 		one.UserAgent = strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")
-		if via := message.Via(); !isSource(via.Host, via.Port, flow) {
-			if one.NAT = true; flow.Transport == sip.UDP {
-				one.SentBy = shortHash(via.SentBy())
-			}
-		}
+		one.NAT, one.SentBy = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow), SentBy(message, flow)
 		req.contacts = append(req.contacts, one)
 		req.outbound = req.outbound || one.RegID != "" && sip.HasOption(message, "Supported", "outbound")
 	}
 	return req, nil
+}
+
+// SentBy tells apart the devices to which a NAT gives one UDP flow in turn. It is "" for any other flow.
+func SentBy(request *sipgo.Request, flow sip.Flow) string {
+	if via := request.Via(); flow.Transport == sip.UDP && !isSource(via.Host, via.Port, flow) {
+		return shortHash(via.SentBy())
+	}
+	return ""
 }
 
 var tooManyDevices = &refusal{code: sipgo.StatusForbidden, reason: "Too Many Devices"}

@@ -35,6 +35,9 @@ func (r *Registrar) sit(e *entry, seen time.Time) {
 			present.ousted = true
 		}
 	}
+	if !e.seat.ousted && r.cfg.Seated != nil {
+		r.cfg.Seated(e.Binding)
+	}
 }
 
 func (e *entry) ousted() bool { return e.seat != nil && e.seat.ousted }

@@ -174,6 +174,9 @@ func TestAPhoneThatGetsAnothersPortEndsItsBindings(t *testing.T) {
 		if err != nil || !slices.EqualFunc(bindings, extensions, func(b registrar.Binding, extension string) bool { return b.Extension == extension }) {
 			t.Fatalf("want the bindings of %v: %v, %v", extensions, bindings, err)
 		}
+		if !slices.Contains(extensions, w.seated) {
+			t.Fatalf("the port is said to be %q's, and not one of %v's", w.seated, extensions)
+		}
 	}
 	register("100", "10.0.0.8:5060")
 	register("101", "10.0.0.8:5060") // A second line.

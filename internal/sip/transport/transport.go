@@ -77,7 +77,8 @@ type Config struct {
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.
 	MaxConnections int
 	Gate           gate.Gate
-	// OnMessage gets each message with the time of its arrival at the machine.
+	// OnMessage gets each message with the time of its arrival at the machine. It alone may block, for a message on a
+	// connection, which is then read no further.
 	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
 	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was acknowledged.
 	OnFlowFailed func(sip.Packet)

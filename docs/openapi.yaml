@@ -225,6 +225,11 @@ components:
           type:
             - array
             - "null"
+        former_tenants:
+          additionalProperties:
+            format: date-time
+            type: string
+          type: object
         routes:
           items:
             $ref: "#/components/schemas/Route"
@@ -1269,6 +1274,8 @@ components:
             - array
             - "null"
         emergency_webhook:
+          type: string
+        emergency_webhook_secret:
           type: string
         groups:
           items:

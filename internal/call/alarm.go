@@ -17,8 +17,11 @@ import (
 	"stayline/internal/sip/txn"
 )
 
-// alarmTime is how long a call stays in the store for the sake of its alarm.
-const alarmTime = txn.Timeout
+// How long the desks and the webhook are tried. The call stays in the store meanwhile, so that an heir goes on.
+const (
+	deskTime  = txn.Timeout
+	AlertTime = 10 * time.Minute
+)
 
 // Alert tells a tenant that one of its phones has called an emergency number.
 type Alert struct {
@@ -61,7 +64,7 @@ func newAlarm(dir directory.Directory, id ident.CallID, caller routing.Party, ta
 	case !caller.Withheld: // The tenant has put somebody else through.
 		alert.Extension, alert.Callback = shown.Number, shown.Number
 	}
-	return &alarm{Alert: alert, Desks: desks, Webhook: tenant.EmergencyWebhook != "", Until: now.Add(alarmTime)}
+	return &alarm{Alert: alert, Desks: desks, Webhook: tenant.EmergencyWebhook != "", Until: now.Add(deskTime)}
 }
 
 // The methods below do nothing for a call without an alarm.
@@ -95,6 +98,9 @@ func (a *alarm) settle(s *step) (over bool) {
 				s.Locate(Phone{Tenant: a.Alert.Tenant, Extension: desk})
 			}
 		}
+	}
+	if !s.Now.Before(a.Until) {
+		a.Desks, a.Until = nil, a.Alert.At.Add(AlertTime)
 	}
 	return len(a.Desks) == 0 && !a.Webhook || !s.Now.Before(a.Until)
 }

@@ -151,7 +151,7 @@ func (c *call) Summary() cluster.CallSummary {
 	r := &c.Record
 	summary := cluster.CallSummary{
 		Tenant: r.Tenant, From: r.From, To: r.To, SIPCallID: r.SIPCallID, StartedAt: r.StartedAt,
-		Answered: r.AnsweredAt != nil, Ended: c.Recorded,
+		Answered: r.AnsweredAt != nil, Ended: c.Recorded, Others: c.othersSummaries(),
 	}
 	// A takeover is planned around the first ends, so those that are talking come first.
 	legs := slices.Clone(c.Legs)

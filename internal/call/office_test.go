@@ -40,8 +40,9 @@ func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 		later(found)
 	}
 	if effects.Alert != nil {
-		w.alerts = append(w.alerts, *effects.Alert)
-		later(call.Alerted{})
+		if w.alerts = append(w.alerts, *effects.Alert); !w.webhookDown {
+			later(call.Alerted{})
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package call
 import (
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/leg"
+	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
 )
@@ -14,4 +16,20 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 	}
 	party, _ := route(dir, caller, req)
 	return party.Tenant
+}
+
+// othersSummaries describes the call to each other tenant that has a leg in it, as its record will.
+func (c *call) othersSummaries() (all []cluster.CallSummary) {
+	for _, reached := range c.Record.Reached {
+		summary, takesPart := cluster.CallSummary{Tenant: reached.Tenant, From: reached.From, To: reached.To, StartedAt: reached.At, Ended: c.Recorded}, false
+		for _, l := range c.Legs {
+			if l.Party.Tenant == reached.Tenant && l.State != leg.Clearing && !summary.Answered {
+				summary.SIPCallID, summary.Answered, takesPart = l.CallID, l.Life.Answered(), true
+			}
+		}
+		if takesPart {
+			all = append(all, summary)
+		}
+	}
+	return all
 }

@@ -47,8 +47,10 @@ type world struct {
 	gone    map[ident.CallID]bool
 	records []*records.Record
 	alerts  []call.Alert
-	saves   int
-	port    uint16
+	// webhookDown leaves every alert unconfirmed.
+	webhookDown bool
+	saves       int
+	port        uint16
 	// down is set between a crash and the adoption. What is sent to the cluster is then lost.
 	down    bool
 	crashed time.Time

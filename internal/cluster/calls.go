@@ -46,6 +46,16 @@ type CallSummary struct {
 	Answered  bool      `cbor:"6,keyasint,omitempty"`
 	Ended     bool      `cbor:"7,keyasint,omitempty"` // Its record is written; its ends are being cleared.
 	Ends      []End     `cbor:"8,keyasint"`
+	// Others has the call as it looks to each other tenant that has a leg in it. They have no Ends.
+	Others []CallSummary `cbor:"9,keyasint,omitempty"`
+}
+
+// For returns the call as one tenant sees it, or false if that has no part in it.
+func (s CallSummary) For(tenant string) (CallSummary, bool) {
+	if i := slices.IndexFunc(s.Others, func(other CallSummary) bool { return other.Tenant == tenant }); i >= 0 {
+		return s.Others[i], true
+	}
+	return s, s.Tenant == tenant
 }
 
 // End says where one end of a call meets the cluster.

@@ -36,7 +36,7 @@ func (o office) FindRinging(phone lamps.Phone, done func(ident.CallID)) {
 func (o office) Alert(alert call.Alert, done func()) {
 	tenant, _ := o.directory().Tenant(alert.Tenant)
 	go func() {
-		if tenant.EmergencyWebhook == "" || alarm.Post(o.ctx, o.log, tenant.EmergencyWebhook, alert) {
+		if tenant.EmergencyWebhook == "" || alarm.Post(o.ctx, o.log, alarm.Receiver{URL: tenant.EmergencyWebhook, Secret: tenant.EmergencyWebhookSecret}, alert) {
 			done()
 		}
 	}()

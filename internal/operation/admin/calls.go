@@ -35,6 +35,15 @@ func callOf(view *cluster.View, owned cluster.Owned) api.Call {
 	}
 }
 
+// liveFor returns a call as a tenant sees it, or whole for "". It reports false if that has no part in it, or none since a time.
+func liveFor(owned cluster.Owned, tenant string, since time.Time) (cluster.Owned, bool) {
+	takesPart := true
+	if tenant != "" {
+		owned.Summary, takesPart = owned.Summary.For(tenant)
+	}
+	return owned, takesPart && !owned.Summary.Ended && !owned.Summary.StartedAt.Before(since)
+}
+
 // callsAPI lists, traces and ends live calls.
 type callsAPI struct {
 	Ledger       replica.Log
@@ -58,8 +67,9 @@ func (s *callsAPI) listCalls(ctx context.Context, in *callsInput) (api.Page[api.
 		return api.Page[api.Call]{}, err
 	}
 	pick := func(owned cluster.Owned) (api.Call, bool) {
+		owned, live := liveFor(owned, tenant, since)
 		call := callOf(view, owned)
-		return call, !owned.Summary.Ended && !call.StartedAt.Before(since) && (tenant == "" || call.Tenant == tenant) && (in.Node == "" || string(call.Owner) == in.Node) &&
+		return call, live && (in.Node == "" || string(call.Owner) == in.Node) &&
 			in.Search.in(string(call.ID), call.SIPCallID, call.Tenant, call.From, call.To)
 	}
 	return s.scanCalls(ctx, in, pick)
@@ -121,7 +131,8 @@ func (s *callsAPI) owned(ctx context.Context, id ident.CallID) (cluster.Owned, e
 		return cluster.Owned{}, err
 	}
 	owned, err := found.Calls[0].Owned()
-	if bound := grantOf(ctx).Tenant; err == nil && (owned.Summary.Ended || owned.Summary.StartedAt.Before(since) || bound != "" && bound != owned.Summary.Tenant) {
+	owned, live := liveFor(owned, grantOf(ctx).Tenant, since)
+	if err == nil && !live {
 		return owned, noSuchCall(id)
 	}
 	return owned, err

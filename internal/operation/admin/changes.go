@@ -20,6 +20,7 @@ import (
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
+	"stayline/internal/records"
 	"stayline/internal/store"
 )
 
@@ -70,6 +71,7 @@ type provisioningAPI struct {
 	Store        store.Client
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
+	Records      records.Reader
 	peers        *peers
 	tokens       *tokens
 }
@@ -104,6 +106,10 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 			return err
 		}
 		return allow(snapshot)
+	}
+	change, err := s.datingNamesakes(ctx, change)
+	if err != nil {
+		return api.Changed{}, err
 	}
 	outcome, err := s.Provisioning.Apply(ctx, change, options)
 	if err == nil && outcome.Diff.Deleted > 0 {

@@ -65,6 +65,9 @@ func (h *harness) CompleteUntil(context.Context) (time.Time, error) { return tim
 
 func (h *harness) List(_ context.Context, q records.Query) (page records.Page, _ error) {
 	for _, r := range h.records {
+		if q.Tenant != "" {
+			r = r.For(q.Tenant)
+		}
 		if (q.Tenant == "" || q.Tenant == r.Tenant) && (q.ID == "" || q.ID == r.ID) && !r.EndedAt.Before(q.Since) && (q.Until.IsZero() || r.EndedAt.Before(q.Until)) {
 			page.Records = append(page.Records, r)
 		}
@@ -98,7 +101,7 @@ func newHarness(t *testing.T) *harness {
 	var addresses []string
 	var members cluster.Members
 	for i := 1; i <= 3; i++ {
-		node := &testNode{hungUp: make(chan ident.CallID, 1), address: netip.MustParseAddr(fmt.Sprint(network, 10+i))}
+		node := &testNode{hungUp: make(chan ident.CallID, 8), address: netip.MustParseAddr(fmt.Sprint(network, 10+i))}
 		endpoint := ident.Endpoint{AddrPort: netip.MustParseAddrPort(fmt.Sprint(network, i, ":7400"))}
 		var join store.Txn
 		node.Server, join = h.view.Load().Join(cluster.Server{Name: ident.NodeName(fmt.Sprint("s", i)), Endpoint: endpoint, KernelGate: true, Steady: true})

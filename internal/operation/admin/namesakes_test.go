@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"stayline/internal/operation/admin/api"
+	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
 
@@ -27,4 +28,24 @@ func TestANamesakeSeesNoCallThatBeganBeforeItsTime(t *testing.T) {
 	if seen := must(client.Records(t.Context())); len(seen) != 1 || seen[0].ID != "own" {
 		t.Errorf("its packed records are %v", seen)
 	}
+}
+
+func TestANamesakeSeesNoRecordOfATenantWhoseDeletionWasNotDated(t *testing.T) {
+	h := newHarness(t)
+	h.records = []records.Record{{ID: "theirs", Tenant: "gone", StartedAt: time.Now().Add(-time.Minute), EndedAt: time.Now()}}
+	must(h.client.Change(t.Context(), directory.Change{Phones: []directory.PhoneRow{{Tenant: "gone", Domain: "gone.example", Extension: "100", Password: "x"}}}))
+	h.records = append(h.records, records.Record{ID: "own", Tenant: "gone", StartedAt: time.Now(), EndedAt: time.Now()})
+	client, _ := h.issue(api.Grant{Name: "gone", Tenant: "gone"})
+	h.expect(client, "theirs", []exchange{{"GET /v1/records", "", 200, "own"}})
+}
+
+func TestARestoreKeepsANamesakesRecordsApart(t *testing.T) {
+	old, restored := newHarness(t), newHarness(t)
+	theirs := records.Record{ID: "theirs", Tenant: "acme", StartedAt: time.Now().Add(-time.Minute), EndedAt: time.Now()}
+	must(old.text(old.client, "DELETE", "/v1/tenants/acme", ""))
+	must(old.text(old.client, "PUT", "/v1/tenants/acme", `{"domain":"acme.example"}`))
+	must(restored.client.Change(t.Context(), directory.Change{File: must(api.Fetch[directory.File](t.Context(), old.client, api.Request{Path: "/v1/export/complete"}))}))
+	restored.records = []records.Record{theirs, {ID: "own", Tenant: "acme", StartedAt: time.Now(), EndedAt: time.Now()}}
+	client, _ := restored.issue(api.Grant{Name: "acme", Tenant: "acme"})
+	restored.expect(client, "theirs", []exchange{{"GET /v1/records", "", 200, "own"}})
 }

@@ -133,7 +133,7 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 		func(ctx context.Context, in *L) (T, error) { return c.get(ctx, ref(*in)) })
 	handle(r, route{pattern: "PUT " + path, summary: "Add or replace one " + one, access: c.writers},
 		func(ctx context.Context, in *Put) (api.Changed, error) {
-			return c.put(ctx, ref(*in), (*in).thing(), func(*directory.Snapshot) error { return nil })
+			return c.put(ctx, ref(*in), (*in).thing(), nil, func(*directory.Snapshot) error { return nil })
 		})
 	handle(r, route{pattern: "PATCH " + path, summary: "Change some fields of one " + one + "; null clears a field", access: c.writers},
 		func(ctx context.Context, in *Patch) (api.Changed, error) {
@@ -169,9 +169,18 @@ func (c collection[T]) list(ctx context.Context, in *thingsInput) (api.Page[T], 
 			break
 		}
 		thing, _ := snapshot.Get(ref)
-		page.Items, after = append(page.Items, thing.(T)), ref.Cursor()
+		page.Items, after = append(page.Items, shownTo(ctx, thing).(T)), ref.Cursor()
 	}
 	return page, nil
+}
+
+// shownTo keeps a webhook's URL, which may hold a credential, from a tenant's token.
+func shownTo(ctx context.Context, thing any) any {
+	if tenant, is := thing.(directory.Tenant); is && grantOf(ctx).Tenant != "" {
+		tenant.EmergencyWebhook = ""
+		return tenant
+	}
+	return thing
 }
 
 // find hides other tenants' things from a tenant's token.
@@ -192,19 +201,19 @@ func (c collection[T]) get(ctx context.Context, ref directory.Ref) (thing T, err
 	if err != nil {
 		return thing, err
 	}
-	return found.(T), nil
+	return shownTo(ctx, found).(T), nil
 }
 
 // wrapping is the part of a problem's path that put added around the request's body.
 var wrapping = regexp.MustCompile(`^file\.\w+\.0(\.(phones|groups|numbers)\.0)?`)
 
 // put replaces the thing, unless the condition refuses the version that it would change.
-func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, condition func(*directory.Snapshot) error) (api.Changed, error) {
+func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, cleared []string, condition func(*directory.Snapshot) error) (api.Changed, error) {
 	file, err := c.file(ref, thing)
 	if err != nil {
 		return api.Changed{}, err
 	}
-	change := directory.Change{File: file, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
+	change := directory.Change{File: file, Cleared: cleared, MoveNumbers: ref.Kind == directory.KindNumber} // It names this one number and its tenant.
 	changed, err := c.apply(ctx, change, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
 		if err := condition(snapshot); err != nil || ref.Kind == directory.KindTenant || len(file.Tenants) == 0 {
 			return err

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/webhook"
 	"stayline/internal/call"
 )
 
@@ -20,7 +21,6 @@ const (
 	patience  = 5 * time.Second
 	firstWait = 250 * time.Millisecond
 	lastWait  = 15 * time.Second
-	giveUp    = 10 * time.Minute
 )
 
 var client = http.Client{
@@ -29,13 +29,16 @@ var client = http.Client{
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
 
+// Receiver is a tenant's webhook. Without a secret, what it is sent is not signed.
+type Receiver struct{ URL, Secret string }
+
 // Post sends an alert as JSON until the receiver takes it, and reports whether it did.
-func Post(ctx context.Context, log *slog.Logger, webhook string, alert call.Alert) bool {
-	ctx, cancel := context.WithTimeout(ctx, giveUp)
+func Post(ctx context.Context, log *slog.Logger, to Receiver, alert call.Alert) bool {
+	ctx, cancel := context.WithTimeout(ctx, call.AlertTime)
 	defer cancel()
 	body, _ := json.Marshal(alert) // It has only strings and a time.
 	for wait := firstWait; ; wait = min(2*wait, lastWait) {
-		err := post(ctx, webhook, string(alert.Call), body)
+		err := post(ctx, to, string(alert.Call), body)
 		if err == nil {
 			return true
 		}
@@ -49,12 +52,15 @@ func Post(ctx context.Context, log *slog.Logger, webhook string, alert call.Aler
 	}
 }
 
-func post(ctx context.Context, webhook, id string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhook, bytes.NewReader(body))
+func post(ctx context.Context, to Receiver, id string, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
 	request.Header = http.Header{"Content-Type": {"application/json"}, "Idempotency-Key": {id}}
+	if to.Secret != "" {
+		webhook.Sign(request.Header, to.Secret, id, body)
+	}
 	response, err := client.Do(request)
 	if err != nil {
 		return err

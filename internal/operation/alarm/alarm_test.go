@@ -1,7 +1,11 @@
 package alarm
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -24,7 +28,23 @@ func TestAlertIsRepeatedUntilItIsTaken(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if !Post(t.Context(), slog.New(slog.DiscardHandler), receiver.URL, want) || tries.Load() < 2 {
+	if !Post(t.Context(), slog.New(slog.DiscardHandler), Receiver{URL: receiver.URL}, want) || tries.Load() < 2 {
 		t.Errorf("not delivered after %d tries", tries.Load())
+	}
+}
+
+func TestAlertIsSigned(t *testing.T) {
+	const secret = "a secret that is long enough"
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		mac := hmac.New(sha256.New, []byte(secret))
+		mac.Write([]byte("c." + r.Header.Get("Webhook-Timestamp") + "." + string(body)))
+		if r.Header.Get("Webhook-Id") != "c" || r.Header.Get("Webhook-Signature") != "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)) {
+			t.Errorf("it does not verify: %v", r.Header)
+		}
+	}))
+	defer receiver.Close()
+	if !Post(t.Context(), slog.New(slog.DiscardHandler), Receiver{receiver.URL, secret}, call.Alert{Call: "c"}) {
+		t.Error("not delivered")
 	}
 }

@@ -25,6 +25,8 @@ type Change struct {
 	Numbers []NumberRow `json:"numbers,omitempty"`
 	// Delete removes things. A tenant takes its phones, groups, numbers and routes with it.
 	Delete []Ref `json:"delete,omitempty"`
+	// Cleared names fields that File omits on purpose. They do not stay, though they otherwise would.
+	Cleared []string `json:"-"`
 }
 
 // PhoneRow adds a phone or changes its credentials, and creates its tenant if need be.
@@ -95,7 +97,7 @@ type Difference struct {
 func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	rows := len(change.Phones) + len(change.Numbers)
 	e := &edit{base: s, writes: make(map[string][]byte, rows), named: make(map[string]struct{}, rows), tenants: map[string]Tenant{}}
-	e.moveNumbers, e.restored = change.MoveNumbers || change.Prune, change.Restored
+	e.moveNumbers, e.restored, e.cleared = change.MoveNumbers || change.Prune, change.Restored, change.Cleared
 	e.file(change.File, change.Prune)
 	for i, row := range change.Phones {
 		e.phoneRow(place{list: "phones", index: i}, row)
@@ -150,6 +152,15 @@ type edit struct {
 	problems Problems
 
 	moveNumbers, restored bool
+	cleared               []string
+}
+
+// kept returns the old value of a field that is omitted, unless the change clears it.
+func (e *edit) kept(field, old string) string {
+	if slices.Contains(e.cleared, field) {
+		return ""
+	}
+	return old
 }
 
 func (e *edit) fail(at place, field, message string, args ...any) {

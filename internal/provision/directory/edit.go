@@ -15,6 +15,11 @@ import (
 )
 
 func (e *edit) file(file File, prune bool) {
+	for name, at := range file.FormerTenants {
+		if e.match(place{"file.former_tenants", 0}, "name", name, text); at.After(e.base.DeletedAt(name)) {
+			e.writes[Ref{Kind: kindDeleted, Name: name}.key()] = codec.Encode(at)
+		}
+	}
 	for i, tenant := range file.Tenants {
 		at := place{"file.tenants", i}
 		settings := tenant.settings()
@@ -25,7 +30,11 @@ func (e *edit) file(file File, prune bool) {
 		if len(settings.Allow) == 0 {
 			settings.Allow = nil
 		}
-		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), old.Domain)
+		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), e.kept("domain", old.Domain))
+		settings.EmergencyWebhookSecret = cmp.Or(settings.EmergencyWebhookSecret, e.kept("emergency_webhook_secret", old.EmergencyWebhookSecret))
+		if settings.EmergencyWebhook == "" {
+			settings.EmergencyWebhookSecret = ""
+		}
 		e.tenant(at, settings)
 		e.music(at, settings.Music, file.Audio)
 		e.tenantParts(at, tenant)
@@ -36,7 +45,7 @@ func (e *edit) file(file File, prune bool) {
 	for i, trunk := range file.Trunks {
 		at := place{"file.trunks", i}
 		if old, exists := e.base.Trunk(trunk.Name); exists {
-			trunk.Password = cmp.Or(trunk.Password, old.Password)
+			trunk.Password = cmp.Or(trunk.Password, e.kept("password", old.Password))
 		}
 		trunk.Transport = strings.ToLower(trunk.Transport)
 		e.checkTrunk(at, trunk)
@@ -111,7 +120,9 @@ func (p Phone) hashes(tenant Tenant) (ha1, ha1SHA256 string) {
 // keepCredentials keeps the user name and realm along with the hashes, which depend on them.
 func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
 	old, _ := e.base.Phone(tenant.Name, phone.Extension)
-	if old.HA1 == "" && old.HA1SHA256 == "" {
+	// The three are forms of one password, so none stays without the others.
+	cleared := slices.ContainsFunc(e.cleared, func(field string) bool { return field == "password" || field == "ha1" || field == "ha1_sha256" })
+	if cleared || old.HA1 == "" && old.HA1SHA256 == "" {
 		if phone.Forward == nil || phone.Forward.Always == "" {
 			e.fail(at, "password", "phone %s of %s needs a password or ha1", phone.Extension, tenant.Name)
 		}
@@ -119,7 +130,7 @@ func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
 	}
 	oldTenant, _ := e.base.Tenant(tenant.Name)
 	user, realm := cmp.Or(old.AuthUser, old.Extension), cmp.Or(old.Realm, oldTenant.Domain)
-	if cmp.Or(phone.AuthUser, user) != user || cmp.Or(phone.Realm, realm) != realm {
+	if cmp.Or(phone.AuthUser, e.kept("auth_user", user), phone.Extension) != user || cmp.Or(phone.Realm, e.kept("realm", realm), tenant.Domain) != realm {
 		e.fail(at, "password", "a new auth_user or realm needs the password again, since only its hash is kept")
 	}
 	phone.AuthUser, phone.Realm, phone.HA1, phone.HA1SHA256 = old.AuthUser, old.Realm, old.HA1, old.HA1SHA256

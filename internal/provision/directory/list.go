@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 )
 
 // TenantPhone is a phone in a listing.
@@ -27,6 +28,9 @@ func (s *Snapshot) Get(ref Ref) (any, bool) {
 		return nil, false
 	}
 	switch thing := s.thing(ref).(type) {
+	case Tenant:
+		thing.EmergencyWebhookSecret = ""
+		return thing, true
 	case Phone:
 		return TenantPhone{ref.Tenant, thing.withoutSecrets()}, true
 	case Group:
@@ -148,17 +152,30 @@ func (s *Snapshot) exportThings(complete bool) File {
 			tenant.Numbers = append(tenant.Numbers, number.Bare())
 		}
 		if !complete {
+			tenant.EmergencyWebhookSecret = ""
 			for j, phone := range tenant.Phones {
 				tenant.Phones[j] = phone.withoutSecrets()
 			}
 		}
 	}
-	if !complete {
+	if complete {
+		file.FormerTenants = s.formerTenants()
+	} else {
 		for i := range file.Trunks {
 			file.Trunks[i].Password = ""
 		}
 	}
 	return file
+}
+
+func (s *Snapshot) formerTenants() (former map[string]time.Time) {
+	for ref := range s.Refs(kindDeleted, "", "") {
+		if former == nil {
+			former = map[string]time.Time{}
+		}
+		former[ref.Name] = s.DeletedAt(ref.Name).UTC()
+	}
+	return former
 }
 
 // changedFields names the fields in which two things of one type differ.

@@ -17,6 +17,8 @@ type File struct {
 	Emergency []Emergency `yaml:"emergency,omitempty" json:"emergency,omitempty"`
 	// Audio holds music by name, as 8 kHz mono 16-bit little-endian samples in base64.
 	Audio map[string]string `yaml:"audio,omitempty" json:"audio,omitempty"`
+	// FormerTenants says when a tenant of each name was last deleted. A later one of that name sees no call from before.
+	FormerTenants map[string]time.Time `yaml:"former_tenants,omitempty" json:"former_tenants,omitempty"`
 }
 
 // Destination is an extension or ring group of the tenant ("100"), a number to dial as the tenant would
@@ -47,6 +49,8 @@ type Tenant struct {
 	// EmergencyNotify lists the extensions that get a message about each emergency call, and EmergencyWebhook is a URL that does.
 	EmergencyNotify  []string `yaml:"emergency_notify,omitempty" json:"emergency_notify,omitempty"`
 	EmergencyWebhook string   `yaml:"emergency_webhook,omitempty" json:"emergency_webhook,omitempty"`
+	// EmergencyWebhookSecret signs what the webhook is sent. It stays if omitted, and goes with the webhook.
+	EmergencyWebhookSecret string `yaml:"emergency_webhook_secret,omitempty" json:"emergency_webhook_secret,omitempty"`
 
 	Phones  []Phone  `yaml:"phones,omitempty" json:"phones,omitempty"`
 	Groups  []Group  `yaml:"groups,omitempty" json:"groups,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"stayline/internal/base/webhook"
 	"stayline/internal/provision/hours"
 )
 
@@ -100,6 +101,9 @@ func (e *edit) checkEmergencySettings(at place, t Tenant) {
 	}
 	if t.EmergencyWebhook == "" {
 		return
+	}
+	if secret := t.EmergencyWebhookSecret; secret != "" && (len(secret) < webhook.MinSecret || !text.fits(secret)) {
+		e.fail(at, "emergency_webhook_secret", "emergency_webhook_secret must have at least %d characters, and at most 255 bytes; `openssl rand -hex 32` makes one", webhook.MinSecret)
 	}
 	hook, err := url.Parse(t.EmergencyWebhook)
 	if err == nil && text.fits(t.EmergencyWebhook) && hook.Hostname() != "" {

@@ -3,9 +3,6 @@ package sink
 import (
 	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +10,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/webhook"
 	"stayline/internal/records"
 	"stayline/internal/store"
 )
@@ -28,7 +25,6 @@ import (
 const (
 	webhookPatience = 15 * time.Second
 	webhookParallel = 32
-	minSecret       = 16
 	// refusalsForGood is how often in a row the receiver must refuse a record before that is set aside.
 	refusalsForGood = 3
 )
@@ -36,7 +32,7 @@ const (
 // Webhook posts each record as JSON, signed with a secret that the receiver shares.
 type Webhook struct {
 	url    string
-	secret []byte
+	secret string
 	client http.Client
 	store  store.Client
 	// refusedBytes is the size of the records that are set aside.
@@ -51,10 +47,10 @@ type Webhook struct {
 
 // NewWebhook returns a sink for one URL. Until ctx ends, it also resends what an operator asks for.
 func NewWebhook(ctx context.Context, url, secret string, client store.Client) (*Webhook, error) {
-	if len(secret) < minSecret {
-		return nil, fmt.Errorf("a webhook's secret has at least %d characters; `openssl rand -hex 32` makes one", minSecret)
+	if len(secret) < webhook.MinSecret {
+		return nil, fmt.Errorf("a webhook's secret has at least %d characters; `openssl rand -hex 32` makes one", webhook.MinSecret)
 	}
-	w := &Webhook{url: url, secret: []byte(secret), store: client, taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
+	w := &Webhook{url: url, secret: secret, store: client, taken: map[ident.CallID]bool{}, refusals: map[ident.CallID]int{}, client: http.Client{
 		Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: webhookParallel, IdleConnTimeout: time.Minute},
 		Timeout:   webhookPatience,
 		// Following one would turn the POST into a GET, whose success would pass for a delivery.
@@ -191,12 +187,8 @@ func (w *Webhook) post(ctx context.Context, record records.Record) error {
 	if err != nil {
 		return err
 	}
-	timestamp, mac := strconv.FormatInt(time.Now().Unix(), 10), hmac.New(sha256.New, w.secret)
-	fmt.Fprintf(mac, "%s.%s.%s", record.ID, timestamp, body)
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Webhook-Id", string(record.ID))
-	request.Header.Set("Webhook-Timestamp", timestamp)
-	request.Header.Set("Webhook-Signature", "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+	webhook.Sign(request.Header, w.secret, string(record.ID), body)
 	response, err := w.client.Do(request)
 	if err != nil {
 		return errors.Unwrap(err) // Without the URL, which may hold a credential.

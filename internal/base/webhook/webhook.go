@@ -1,0 +1,24 @@
+// Package webhook signs what is posted to somebody's receiver.
+package webhook
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// MinSecret is the length of the shortest secret that is accepted.
+const MinSecret = 16
+
+// Sign adds the headers by which a receiver that shares the secret knows a body to be ours, and recent.
+func Sign(header http.Header, secret, id string, body []byte) {
+	timestamp, mac := strconv.FormatInt(time.Now().Unix(), 10), hmac.New(sha256.New, []byte(secret))
+	fmt.Fprintf(mac, "%s.%s.%s", id, timestamp, body)
+	header.Set("Webhook-Id", id)
+	header.Set("Webhook-Timestamp", timestamp)
+	header.Set("Webhook-Signature", "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+}

@@ -1,0 +1,42 @@
+package call_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stayline/internal/call"
+)
+
+func TestALiveCallShowsEachTenantItsOwnPart(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		w.connect(w.phone("101"), "3125550702", w.carrier("first"))
+		summary := w.calls()[0].machine.Summary()
+		other, found := summary.For("next")
+		expect(w, "the other's view", fmt.Sprintln(found, other.Tenant, other.From, other.To, other.Answered, other.SIPCallID != summary.SIPCallID),
+			"true next "+reception+" +13125550702 true true\n")
+	})
+}
+
+func TestAnHeirGoesOnWithAnAlertForTenMinutes(t *testing.T) {
+	for _, hungUp := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(office)
+			w.webhookDown = true
+			a, _ := w.connect(w.phone("101"), "911", w.carrier("first"))
+			if hungUp {
+				a.HangUp()
+			}
+			w.wait(call.AlertTime - time.Minute)
+			before := len(w.alerts)
+			w.takeOver()
+			w.wait(time.Second)
+			expect(w, "the heir's alerts", len(w.alerts)-before, 1)
+			if !hungUp {
+				a.HangUp()
+			}
+			expect(w, "that the call is cleared", w.until(2*time.Minute, func() bool { return len(w.stored) == 0 }), true)
+		})
+	}
+}

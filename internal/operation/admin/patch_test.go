@@ -1,0 +1,23 @@
+package admin
+
+import "testing"
+
+func TestNullClearsASecretOrIsRefused(t *testing.T) {
+	h := newHarness(t)
+	const phone, hook = "/v1/tenants/acme/phones/100", `"emergency_webhook":"https://hook.example"`
+	h.expect(h.client, "hush", []exchange{
+		{"PATCH " + phone, `{"password":null}`, 422, "needs a password"},
+		{"PATCH " + phone, `{"auth_user":"ann","password":"y"}`, 200, `"updated":1`},
+		{"PATCH " + phone, `{"auth_user":null}`, 422, "needs the password again"},
+		{"PATCH " + phone, `{"password":"z","ha1":null}`, 200, `"updated":1`},
+		{"PATCH " + phone, `{"forward":{"always":"+12025550123"}}`, 200, `"fields":["forward"]`},
+		{"PATCH " + phone, `{"Password":null}`, 200, `"fields":["ha1","ha1_sha256"]`},
+		{"PATCH /v1/trunks/main", `{"username":null,"password":null}`, 200, `"fields":["username","password"]`},
+		{"PATCH /v1/tenants/acme", `{"domain":null,"max_calls":5}`, 422, "domain"},
+		{"PATCH /v1/tenants/acme", `{` + hook + `,"emergency_webhook_secret":"hush"}`, 422, "16 characters"},
+		{"PATCH /v1/tenants/acme", `{` + hook + `,"emergency_webhook_secret":"hush, and long enough"}`, 200, `"updated":1`},
+		{"GET /v1/tenants/acme", "", 200, hook}, {"GET /v1/tenants", "", 200, hook}, {"GET /v1/export", "", 200, hook},
+		{"PUT /v1/tenants/acme", `{` + hook + `}`, 200, `"updated":0`},
+		{"PATCH /v1/tenants/acme", `{"emergency_webhook_secret":null}`, 200, `"fields":["emergency_webhook_secret"]`},
+	})
+}

@@ -115,6 +115,10 @@ var broken = []doctored{
 	{"no record", scenario.MissingRecords, func(y *story) { y.observed.Records = slices.Delete(y.observed.Records, 2, 3) }},
 	{"answered call recorded as unanswered", scenario.MissingRecords, func(y *story) { y.observed.Records[2].AnsweredAt = nil }},
 	{"two records", scenario.DuplicateRecords, func(y *story) { y.observed.Records = append(y.observed.Records, y.observed.Records[0]) }},
+	{"overbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 61.1) }},
+	{"underbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 58.9) }},
+	{"billed for a fault after hanging up in it", scenario.WrongBills, func(y *story) { y.hangUp(12, 13.1) }},
+	{"not billed for the time before a fault", scenario.WrongBills, func(y *story) { y.hangUp(12, 4.9) }},
 	{"record of no call", scenario.DuplicateRecords, func(y *story) {
 		y.observed.Records = append(y.observed.Records, records.Record{ID: "c9", SIPCallID: "sip9"})
 	}},
@@ -196,7 +200,7 @@ func TestMissedGoalsAreOnlyReported(t *testing.T) {
 		{"bystander's gap", scenario.BystanderGap, func(y *story) { y.gap(bystanderEnd, 10, 10.1) }},
 		{"slow set-up", scenario.SetupP99, func(y *story) { y.calls[1].Setup = time.Second }},
 		{"503 during a takeover", scenario.RefusedShare, func(y *story) { y.refuse(10.1, 503) }},
-		{"overbilled", scenario.RecordError, func(y *story) { y.observed.Records[0].BillableMS += 1001 }},
+		{"time in doubt is not billed", scenario.RecordError, func(y *story) { y.hangUp(18, 10) }},
 	} {
 		y := newStory(t)
 		tc.doctor(y)

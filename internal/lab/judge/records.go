@@ -1,10 +1,6 @@
 package judge
 
-import (
-	"time"
-
-	"stayline/internal/lab/scenario"
-)
+import "stayline/internal/lab/scenario"
 
 // judgeRecords matches the records to the endpoints' own list of calls.
 func (j *judge) judgeRecords() {
@@ -31,16 +27,4 @@ func (j *judge) judgeRecords() {
 		}
 	}
 	j.traffic.Records = len(j.observed.Records)
-}
-
-func (j *judge) judgeBill(c *call) {
-	var talked time.Duration
-	if c.Answered != 0 {
-		if c.Ended == 0 || c.Joined {
-			return // Stuck, or billed on in the call that it joined.
-		}
-		talked = c.Ended.Sub(c.Answered)
-	}
-	billed := time.Duration(c.records[0].BillableMS) * time.Millisecond
-	j.worst(scenario.RecordError, (billed - talked).Abs(), "%v ended at %v after %v, and was billed for %v", c, c.Ended, talked.Round(time.Millisecond), billed)
 }

@@ -153,3 +153,8 @@ func (y *story) reboot(phone int) {
 }
 
 func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observed, y.events) }
+
+// hangUp ends call 1, and bills it until another time.
+func (y *story) hangUp(seconds, billedUntil float64) {
+	y.calls[1].Ended, y.observed.Records[0].BillableMS = at(seconds), at(billedUntil).Sub(y.calls[1].Answered).Milliseconds()
+}

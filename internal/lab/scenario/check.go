@@ -89,7 +89,7 @@ func (c *checker) figures(field string, limits map[Figure]float64, known []Figur
 		at := field + "." + string(name)
 		c.require(slices.Contains(known, name), at, "is an unknown field; %s takes %v", field, known)
 		within(c, at, limits[name], 0, 1e12)
-		always := name == MissingReinvites || name == NeedlessReinvites
+		always := name == WrongBills || name == MissingReinvites || name == NeedlessReinvites
 		c.require(!always || limits[name] == 0, at, "is always 0")
 	}
 }

@@ -19,6 +19,7 @@ const (
 	BystanderReregisters     Figure = "bystander_reregisters"
 	MissingRecords           Figure = "missing_records"
 	DuplicateRecords         Figure = "duplicate_records"
+	WrongBills               Figure = "wrong_bills"
 	MissingReinvites         Figure = "missing_reinvites"
 	NeedlessReinvites        Figure = "needless_reinvites"
 	WrongRefusals            Figure = "wrong_refusals"
@@ -39,11 +40,11 @@ const (
 var PassFigures = []Figure{
 	MinCallsHit, SilenceMax, DrainGapUnder, LostSavedCalls, DoubleOwners, StaleActionsAccepted, ActionsAfterLease,
 	DoubleRegistrations, DialogErrors, StuckCalls, UnreachableRegistrations, BystanderReregisters, MissingRecords,
-	DuplicateRecords, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
+	DuplicateRecords, WrongBills, MissingReinvites, NeedlessReinvites, WrongRefusals, FalseTakeovers,
 }
 
 // ZeroUnlessLimited are the figures whose limit is 0 in a scenario that gives none.
-var ZeroUnlessLimited = []Figure{MissingReinvites, NeedlessReinvites, FalseTakeovers}
+var ZeroUnlessLimited = []Figure{WrongBills, MissingReinvites, NeedlessReinvites, FalseTakeovers}
 
 // GoalFigures are only reported.
 var GoalFigures = []Figure{SilenceP99, SilenceWorst, BystanderGap, SetupP99, RefusedShare, RecordError}

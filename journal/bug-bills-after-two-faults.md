@@ -24,3 +24,11 @@
 **Test.** Any change makes a seed play differently, so each cause has a story: the two in `internal/sim/twofaults_test.go`, and the last three in `internal/call/presence_test.go`. The judge has no new excuse.
 
 **Cost.** After an outage of 0.5 s or more every call is saved once, as most were before.
+
+## Three later seeds
+
+| Seed | Cause | What was done |
+|---|---|---|
+| Harsh 8801080 | The owner learnt at the end of a long outage that an end had outlived it, put the save off for 250 ms, and was lost. | That save is now made at once. It costs up to two more writes for each call after an outage of over 1.5 s. `TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat` tests it. |
+| Harsh 8801546 | The owner was cut off again in the instant in which the outage ended, with the only anchor that had heard the end. | The judge was wrong: it took that instant for a time in which a report could be saved. It now wants the way to the store open for as long as one write may take. |
+| Drains 8901404 | An end that ignores OPTIONS muted, and hung up 1.2 s later. The first copy of its BYE was lost. | The cluster gets the same packets from an end that hangs up as it falls silent and loses two copies, so that time is in doubt. The judge allowed for this around a fault, and now also for a lost BYE. |

@@ -48,6 +48,7 @@ func (s faults) adopted(e Adopted) {
 				s.On(l).Recovery().Interrupt(o)
 			}
 			if e.isLocal(l) && l.Life.Missing && l.State == leg.Up { // Its audio may spare it a re-INVITE.
+				l.Life.Spare()
 				s.Reports = append(s.Reports, l.Audio.Anchor)
 			}
 			l.Place.Counted = true

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -294,5 +295,43 @@ func TestEchoThatOurByeFollowsOutlivesACrash(t *testing.T) {
 		w.await("our BYE", func() bool { return a.State == calltest.Down })
 		w.crash(gap)
 		w.endsAt(a, went)
+	})
+}
+
+func TestSilentPhoneGetsNoReinviteFromItsOwnServerAfterALongOutage(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		w.local = []netip.Addr{desk.Flow.Local.Addr()}
+		w.crash(18 * time.Second)
+		w.wait(40 * time.Second)
+		expect(w, "the re-INVITEs", a.Reinvites, 0)
+		a.HangUp()
+		w.endsAt(a, w.now)
+	})
+}
+
+// Its audio spares it a re-INVITE after the outage, and so nothing has shown that its BYE would get through.
+func TestEndThatIgnoresOptionsAndMutesLongAfterAnOutageIsBilledToItsBye(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		w.garble = func(data []byte) []byte {
+			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
+				return nil
+			}
+			return data
+		}
+		a, _ := w.connect(desk, outside, w.carrier("first"))
+		for _, muted := range []bool{false, true, false} {
+			desk.silent = muted
+			w.wait(6 * time.Second)
+		}
+		w.suspend(9 * time.Second)
+		w.wait(20 * time.Second)
+		desk.silent = true
+		w.wait(6 * time.Second)
+		a.HangUp()
+		w.endsAt(a, w.now)
 	})
 }

@@ -38,9 +38,10 @@ type anchor struct {
 	reportAt time.Duration
 	greeted  bool // The first packet under this epoch has been reported.
 	flowing  bool // By its last report.
-	// servedAt is when it last heard the end while a report could have been saved.
-	servedAt time.Duration
-	removed  bool // By its owner.
+	// servedAt is when it last heard the end, with a report's way to the store open for as long as a write may take.
+	// That way has been open since servedFrom.
+	servedAt, servedFrom time.Duration
+	removed              bool // By its owner.
 }
 
 func newRelay(in *incarnation) *relay {
@@ -139,7 +140,9 @@ func (r *relay) hear(a *anchor) bool {
 			a.beganAt = w.now
 		}
 		a.heard, a.heardAt, a.Learnt.Source, a.packets = true, w.now, source, a.packets+1
-		if owner := w.incarnations[a.Owner]; r.in.serving() && owner.serving() && w.store.hasMajority() {
+		if owner := w.incarnations[a.Owner]; !r.in.serving() || !owner.serving() || !w.store.hasMajority() {
+			a.servedFrom = w.now
+		} else if w.now-a.servedFrom >= lateCommit {
 			a.servedAt = w.now
 		}
 	}

@@ -50,3 +50,21 @@ func TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter(t *testing.T) {
 		})
 	}
 }
+
+// The end's anchor has heard it all through the outage. It is lost with the owner, and the end leaves before an heir hears it.
+func TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, _ := s.call(s.alice, bob, s.bob)
+		owner := s.owner()
+		s.loseMajority(9 * time.Second)
+		s.pause(time.Second)
+		s.await(time.Minute, owner.open)
+		s.pause(100 * time.Millisecond)
+		w.faults.strike(Fault{Kind: Crash}, owner.node)
+		caller.Drop(trace.HungUp)
+		if billed, lasted := s.billed(caller), caller.End.Ended.Sub(caller.Answered); billed < lasted-billingError {
+			s.broken("%v were billed for %v", billed, lasted)
+		}
+	})
+}

@@ -59,6 +59,9 @@ func (s Inbox) Take(e Received) bool {
 }
 
 func (s Inbox) response(res *sipgo.Response, e Received) {
+	if s.Unwanted.response(s.Side, res) {
+		return
+	}
 	method := res.CSeq().MethodName
 	if res.StatusCode == sipgo.StatusTrying {
 		s.Life.Trying()

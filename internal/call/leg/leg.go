@@ -7,6 +7,7 @@
 //	Session   what has been offered and answered (package session), with Timer and Reinvite
 //	In, Out   the INVITE from the end and ours to it, while one is pending; Ack outlives Out
 //	Queue     our other requests; Replies are our answers to the end's
+//	Unwanted  the BYEs to other forks that have answered
 //	Audio     the anchor
 //	Life      what is known of the end (package liveness)
 //
@@ -70,11 +71,12 @@ type Leg struct {
 	Audio    Audio            `cbor:"69,keyasint,omitzero"`
 	Life     liveness.End     `cbor:"64,keyasint"`
 
-	In      *Incoming `cbor:"22,keyasint,omitempty"`
-	Out     *Outgoing `cbor:"23,keyasint,omitempty"`
-	Ack     Ack       `cbor:"24,keyasint,omitzero"`
-	Queue   Queue     `cbor:"25,keyasint,omitempty"`
-	Replies Replies   `cbor:"71,keyasint,omitzero"`
+	In       *Incoming `cbor:"22,keyasint,omitempty"`
+	Out      *Outgoing `cbor:"23,keyasint,omitempty"`
+	Ack      Ack       `cbor:"24,keyasint,omitzero"`
+	Queue    Queue     `cbor:"25,keyasint,omitempty"`
+	Replies  Replies   `cbor:"71,keyasint,omitzero"`
+	Unwanted Unwanted  `cbor:"79,keyasint,omitempty"`
 	// NeedsBye is set while the end believes in the dialog and we have not yet sent it BYE.
 	NeedsBye    bool        `cbor:"8,keyasint,omitempty"`
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`
@@ -162,7 +164,7 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
-	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue) == 0 && !l.NeedsBye && l.Life.Bill == nil
+	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && l.Life.Bill == nil
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.
@@ -171,7 +173,7 @@ func (l *Leg) Saved() { l.savedSeq = l.Seq }
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {
 	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.allocateAt, l.Path.Deadline(), l.probeAt, l.Life.Deadline(),
-		l.In.deadline(), l.Out.deadline(), l.Queue.deadline())
+		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline())
 }
 
 func (l *Leg) datagrams() bool { return l.Path.Flow.Transport == sip.UDP }

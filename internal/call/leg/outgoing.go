@@ -174,7 +174,7 @@ func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 		s.dismiss(res, flow, s.Next) // A copy of the INVITE came after its CANCEL, or after the end had forgotten it.
 	case !res.IsSuccess():
 	case tag != s.RemoteTag || !answered:
-		s.dismiss(res, flow, s.Next) // A second fork beyond a proxy answered.
+		s.Unwanted.add(s, res, flow) // A second fork beyond a proxy answered.
 	default:
 		s.Ack.send(s, seq)
 	}

@@ -77,7 +77,9 @@ func showsEnd(res *sipgo.Response) bool {
 // settleNews acts on what has been learnt of the end in this step.
 func (s Presence) settleNews() {
 	news := s.Life.TakeNews()
-	s.SaveSoon = s.SaveSoon || news.Save && s.Life.Answered() && !s.Call.Status().Recorded
+	if s.Life.Answered() && !s.Call.Status().Recorded {
+		s.Save, s.SaveSoon = s.Save || news.Found, s.SaveSoon || news.Save
+	}
 	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back) {
 		s.Ack.send(s.Side, s.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
 	}

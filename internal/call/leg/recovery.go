@@ -230,6 +230,9 @@ func (s Recovery) RestartTimers() {
 	if r := s.Queue.head(); r != nil {
 		restart(&r.Timer)
 	}
+	for _, f := range s.Unwanted {
+		restart(&f.Timer)
+	}
 	if least := s.Now.Add(txn.Timeout); !s.Timer.Due.IsZero() && !s.Timer.Ours && least.After(s.Timer.Due) {
 		s.Timer.Due = least
 	}

@@ -27,6 +27,7 @@ func (s Side) Tick() {
 	s.In.tick(s)
 	s.Out.tick(s)
 	s.Queue.tick(s)
+	s.Unwanted.tick(s)
 	s.Presence().tickSession()
 	s.Route().tick()
 	s.offers().tick()

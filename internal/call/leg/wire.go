@@ -144,16 +144,6 @@ func (t *Turn) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
 	}
 }
 
-// dismiss is the turn's, but a carrier's unwanted 200 has its ACK and BYE sent to the address that it names.
-func (s Side) dismiss(res *sipgo.Response, flow sip.Flow, next func() uint32) {
-	d := dialog.Answered(res)
-	hop, literal := sip.UDP.Literal(d.NextHop().Address(sip.UDP))
-	if literal && res.IsSuccess() && !s.IsPhone() && flow.Transport == sip.UDP && s.Route().mayUse(hop) {
-		flow.Remote = hop
-	}
-	s.Turn.dismiss(res, flow, next)
-}
-
 // declining returns the answer to the offer in an unwanted 200, if that made one (RFC 3261 §13.2.2.4). It lets no audio
 // pass, so its address and key are never used, and every copy is the same.
 func (t *Turn) declining(res *sipgo.Response, flow sip.Flow) txn.Content {

@@ -11,7 +11,8 @@ import (
 // to OPTIONS shows only that the way is open, and a 200 is an echo rather than proof:
 //
 //   - It does not bring back an end that is missing or unresponsive. That takes its audio, or a re-INVITE. After a short
-//     outage it does, since a copy of any BYE is still to come.
+//     outage it does, since a copy of any BYE is still to come. It also does for a phone that is local to its heir,
+//     once that copy would have come.
 //   - It counts towards a bill unless the stack is caught out. If a bill rests on an echo when the dialog is over, one
 //     more OPTIONS tests whether that gets a 200 too.
 
@@ -41,6 +42,8 @@ func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
 	case echo == Accepted && !b.gone():
 		e.Echoed = q.at
 	}
+	copiesOver := e.Back.Add(byeCopies)
+	spared := e.probes.spared && echo == Accepted && e.Touch == Interrupted && !due && copiesOver.Sub(e.LostAt) < txn.Timeout
 	switch there := e.Flowing || q.at.Sub(e.Seen) < closeEnough || !e.Answered(); {
 	case b != nil && b.Over:
 		b.Over = false
@@ -52,9 +55,11 @@ func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
 	case echo == Unknown || echo == Unreached:
 		e.Insist()
 		return true
-	case there || echo == Accepted && (e.Touch == InTouch || e.Touch == Interrupted && !e.Missing && !due):
+	case there || echo == Accepted && (e.Touch == InTouch || e.Touch == Interrupted && !e.Missing && !due), spared && !q.at.Before(copiesOver):
 		q.answered = true
 		e.regainTouch(q.at)
+	case spared:
+		e.probes.againAt = copiesOver
 	default:
 		e.probes.insisting = true
 		return true

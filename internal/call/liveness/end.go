@@ -95,6 +95,8 @@ type audio struct {
 type News struct {
 	// Save says that a new owner would give a different bill without the change.
 	Save bool
+	// Found says that the end has outlived a long outage, which an heir would leave out of its bill.
+	Found bool
 	// Returned says that the end is back in touch, or no longer Missing.
 	Returned bool
 }
@@ -135,7 +137,7 @@ func (e *End) talking() bool {
 // prove is the one way in which Seen rises.
 func (e *End) prove(at time.Time) {
 	if e.Seen = latest(e.Seen, at); e.Missing && at.After(e.Back) {
-		e.Missing, e.news = false, News{Save: true, Returned: true}
+		e.Missing, e.news = false, News{Save: true, Found: true, Returned: true}
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	reportGrace = 300 * time.Millisecond
 	// probePatience allows for one lost copy of a probe or of its answer.
 	probePatience = 3 * txn.T1
+	// byeCopies is how long after an outage the next copy of a BYE may take.
+	byeCopies = txn.T2 + txn.T1
 	// Some ends answer OPTIONS for any dialog, so now and then the probe is a re-INVITE.
 	probesPerReinvite = 10
 )
@@ -34,6 +36,8 @@ type probes struct {
 	overdueAt      time.Time
 	sinceFlowing   bool // One has been made since FlowedUntil was set.
 	restUntil      time.Time
+	spared         bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
+	againAt        time.Time     // When to ask again, after such a 200 that came too soon.
 	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
 
@@ -46,7 +50,7 @@ type question struct {
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (e *End) Asked(seq uint32, now time.Time) {
 	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
-	e.probes.sinceFlowing = true
+	e.probes.sinceFlowing, e.probes.againAt = true, time.Time{}
 	if e.probes.insisting && e.Bill == nil {
 		e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, true, now.Add(probePatience)
 	}
@@ -75,6 +79,9 @@ func (e *End) Refused(now time.Time) {
 // LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it.
 func (e *End) LeaveAlone(now time.Time) { e.probes.restUntil = now.Add(probePaused) }
 
+// Spare is for a missing phone that is local to its heir, and so is to get no re-INVITE if anything else can tell.
+func (e *End) Spare() { e.probes.spared = true }
+
 // NextProbe returns when the end is to be asked whether it is there. A sparing caller is short of CSeqs.
 func (e *End) NextProbe(sparing bool) time.Time {
 	if e.Touch == InTouch {
@@ -86,6 +93,8 @@ func (e *End) NextProbe(sparing bool) time.Time {
 func (e *End) probeDue(sparing bool) time.Time {
 	asked := e.probes.last.at
 	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back) || e.probes.last.answered); {
+	case e.Missing && !e.probes.againAt.IsZero():
+		return e.probes.againAt
 	case untried && (e.Missing || !e.Flowing && (e.quiet() || !e.audio.expected)):
 		return latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
@@ -106,7 +115,7 @@ func (e *End) probeWait(sparing bool) time.Duration {
 		return probePaused
 	case e.probes.waited > 0 || !e.quiet():
 		return ProbeAfter
-	case e.Pauses:
+	case e.Pauses && e.Touch == InTouch: // Else its audio alone would date its BYE.
 		return probePaused
 	}
 	return media.StoppedAfter

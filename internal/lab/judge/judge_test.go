@@ -118,7 +118,7 @@ var broken = []doctored{
 	{"overbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 61.1) }},
 	{"underbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 58.9) }},
 	{"billed for a fault after hanging up in it", scenario.WrongBills, func(y *story) { y.hangUp(12, 13.1) }},
-	{"not billed for the time before a fault", scenario.WrongBills, func(y *story) { y.hangUp(12, 4.9) }},
+	{"not billed for the time before a fault", scenario.WrongBills, func(y *story) { y.hangUp(12, 4.5) }},
 	{"record of no call", scenario.DuplicateRecords, func(y *story) {
 		y.observed.Records = append(y.observed.Records, records.Record{ID: "c9", SIPCallID: "sip9"})
 	}},
@@ -231,7 +231,8 @@ func TestVerdicts(t *testing.T) {
 		{"silence and a lost call under safety_only", judge.Pass, func(y *story) {
 			y.scenario.Faults[0].Expect = scenario.SafetyOnly
 			y.gap(movedEnd, 11, 29)
-			y.calls[1].Lost, y.calls[1].Ended = "patience", at(29)
+			y.calls[1].Lost = "patience"
+			y.hangUp(29, 29)
 		}},
 		{"second fault starts the limit again", judge.Pass, func(y *story) {
 			y.scenario.Faults[1].Expect = scenario.SurviveCalls

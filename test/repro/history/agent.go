@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -25,8 +26,9 @@ type agent struct {
 	server                         netip.AddrPort
 	udp                            *net.UDPConn
 	outward                        func(func())
-	tcp                            bool
-	stream                         chan string // Nil while there is no connection.
+	tcp, tls, srtp, strict         bool
+	streams                        map[netip.AddrPort]chan string // A carrier's connections.
+	stream                         chan string                    // Nil while there is no connection.
 	sentBy                         string
 	binding                        *leg
 	busy                           bool
@@ -47,7 +49,11 @@ func (a *agent) open() *agent {
 	a.legs, a.clients, a.replies = map[string]*leg{}, map[string]*transaction{}, map[string]*message{}
 	if a.tcp {
 		a.sentBy = a.ip.String() + ":5060"
-		spawn(a.connect)
+		if a.streams = map[netip.AddrPort]chan string{}; a.carrier() {
+			go a.accept()
+		} else {
+			spawn(a.connect)
+		}
 		return a
 	}
 	a.udp = listen(a.ip, a.carrier())
@@ -103,7 +109,7 @@ func listen(ip netip.Addr, wellKnown bool) *net.UDPConn {
 func (a *agent) connect() {
 	for ; ; sleep(time.Second) {
 		world.Unlock()
-		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: a.ip.AsSlice()}, Timeout: 3 * time.Second}).Dial("tcp4", a.server.String())
+		conn, err := a.dial()
 		world.Lock()
 		if err != nil {
 			continue
@@ -117,20 +123,29 @@ func (a *agent) connect() {
 		}()
 		spawn(func() { a.register() })
 		world.Unlock()
-		a.read(bufio.NewReader(conn))
+		why := a.read(bufio.NewReader(conn), a.server)
 		world.Lock()
-		a.binding.note("reset", 0)
+		a.binding.note("reset", why.Error())
 		a.stream = nil
 		close(stream)
 		conn.Close()
 	}
 }
 
-func (a *agent) read(r *bufio.Reader) {
+func (a *agent) dial() (net.Conn, error) {
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: a.ip.AsSlice()}, Timeout: 3 * time.Second, KeepAlive: -1}
+	if !a.tls {
+		return dialer.Dial("tcp4", a.server.String())
+	}
+	// The cluster's certificate is the run's own.
+	return tls.DialWithDialer(dialer, "tcp4", a.server.Addr().String()+":5061", &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12 + uint16(rand.IntN(2))})
+}
+
+func (a *agent) read(r *bufio.Reader, from netip.AddrPort) error {
 	for head := ""; ; {
 		line, err := r.ReadString('\n')
 		if err != nil {
-			return
+			return err
 		}
 		if head += line; line != "\r\n" {
 			continue
@@ -138,10 +153,10 @@ func (a *agent) read(r *bufio.Reader) {
 		m := parse(strings.TrimLeft(head, "\r\n"))
 		body := make([]byte, number(m.get("Content-Length")))
 		if _, err := io.ReadFull(r, body); err != nil {
-			return
+			return err
 		}
 		head, m.body = "", string(body)
-		a.receive(m, a.server)
+		a.receive(m, from)
 	}
 }
 
@@ -158,8 +173,12 @@ func (a *agent) send(l *leg, m *message, to netip.AddrPort) {
 		a.outward(func() { _, _ = a.udp.WriteToUDPAddrPort(data, to) })
 		return
 	}
+	stream := a.stream
+	if a.carrier() {
+		stream = a.streamTo(to)
+	}
 	select {
-	case a.stream <- m.String():
+	case stream <- m.String():
 	default:
 	}
 }
@@ -171,6 +190,13 @@ func (a *agent) receive(m *message, from netip.AddrPort) {
 		return
 	}
 	l := a.legs[m.get("Call-ID")]
+	if m.status() == 0 && m.method() == "REGISTER" {
+		l = a.binding
+	}
+	if m.status() == 0 && (l != nil && !l.gone || l == nil && tagOf(m.get("To")) == "") && a.challenged(nil, m) {
+		l.log("challenged", m, from)
+		return
+	}
 	if l == nil && m.status() == 0 && m.method() == "INVITE" && tagOf(m.get("To")) == "" {
 		l = a.ring(m)
 	}
@@ -186,6 +212,8 @@ func (a *agent) receive(m *message, from netip.AddrPort) {
 		}
 	case reply != nil:
 		a.send(l, reply, from)
+	case m.method() == "REGISTER":
+		a.registrar(m)
 	case l != nil:
 		l.serve(m)
 	case m.method() == "OPTIONS" && tagOf(m.get("To")) == "":
@@ -211,12 +239,13 @@ func (t *transaction) response(m *message) {
 		if t.sent.method() == "INVITE" && t.sent.body != "" {
 			t.leg.learn(m)
 		}
+		t.leg.prack(t.sent, m)
 	default:
 		t.final = m
 	}
 }
 
-func (a *agent) respond(l *leg, m *message, status int, body string) *message {
+func (a *agent) respond(l *leg, m *message, status int, body string, more ...header) *message {
 	r := &message{first: fmt.Sprintf("SIP/2.0 %d Reply", status), body: body}
 	for _, h := range m.headers {
 		if h.name == "To" && tagOf(h.value) == "" && l != nil {
@@ -226,7 +255,7 @@ func (a *agent) respond(l *leg, m *message, status int, body string) *message {
 			r.headers = append(r.headers, h)
 		}
 	}
-	if status < 300 {
+	if r.headers = append(r.headers, more...); status < 300 && m.method() != "REGISTER" {
 		r.headers = append(r.headers, a.introduce(body)...)
 	}
 	if l != nil {
@@ -237,6 +266,9 @@ func (a *agent) respond(l *leg, m *message, status int, body string) *message {
 }
 
 func (a *agent) transport() string {
+	if a.tls {
+		return "TLS"
+	}
 	if a.tcp {
 		return "TCP"
 	}
@@ -281,7 +313,7 @@ func (l *leg) exchange(m *message, each func(*transaction)) *transaction {
 }
 
 func (a *agent) register() bool {
-	t := a.binding.request("REGISTER", "", nil, header{"Expires", "120"})
+	t := a.binding.request("REGISTER", "", nil, header{"Expires", fmt.Sprint(*expires)})
 	a.binding.note("registered", t.status())
 	return t.status() == 200
 }

@@ -34,11 +34,17 @@ type audio struct {
 	sequence uint16
 	count    uint32
 	seen     map[uint64]bool
+	ssrcs    map[uint32]bool
+
+	ours, theirs, former *srtp // Nil without SRTP.
 }
 
 var talkers sync.Map
 
 func (l *leg) port() netip.AddrPort {
+	if *surgeRate > 0 {
+		return netip.AddrPortFrom(l.agent.ip, uint16(2000+l.ID%10000*2))
+	}
 	if l.conn == nil {
 		l.openAudio()
 	}
@@ -50,7 +56,10 @@ func (l *leg) openAudio() {
 	l.closeAudio()
 	conn := listen(l.agent.ip, false)
 	l.mu.Lock()
-	l.conn, l.ssrc, l.sequence = conn, rand.Uint32(), uint16(rand.Uint32())
+	l.conn, l.ssrc, l.sequence = conn, rand.Uint32(), uint16(rand.IntN(60000))
+	if l.has("wrap") {
+		l.sequence = -uint16(250 + rand.IntN(600))
+	}
 	l.mu.Unlock()
 	go func() {
 		for buffer := make([]byte, 1500); ; {
@@ -58,11 +67,28 @@ func (l *leg) openAudio() {
 			if err != nil {
 				return
 			}
-			if n == 172 {
-				l.hear(buffer[12:])
+			if n == 172 || n == 182 {
+				l.hear(buffer[:n])
 			}
 		}
 	}()
+}
+
+// newStream changes the SSRC and the numbers, and keeps the port.
+func (l *leg) newStream() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ssrc, l.sequence = rand.Uint32(), uint16(rand.IntN(30000))
+}
+
+// forgetRollovers has SRTP go on in rollover 0 both ways, as linphone does.
+func (l *leg) forgetRollovers() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ours != nil && l.theirs != nil {
+		clear(l.ours.highest)
+		clear(l.theirs.highest)
+	}
 }
 
 func (l *leg) closeAudio() {
@@ -84,9 +110,25 @@ func extend(spells *[]*spell, speaker int, now float64) *spell {
 	return (*spells)[len(*spells)-1]
 }
 
-func (l *leg) hear(payload []byte) {
+func (l *leg) hear(packet []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.ours != nil || len(packet) != 172 {
+		refusal := l.theirs.open(packet)
+		if refusal == unreadable {
+			refusal = l.former.open(packet)
+		}
+		if refusal != 0 {
+			extend(&l.Heard, refusal, stamp())
+			return
+		}
+		if l.ssrcs == nil {
+			l.ssrcs = map[uint32]bool{}
+		}
+		l.ssrcs[binary.BigEndian.Uint32(packet[8:])] = true
+		l.SSRCs = len(l.ssrcs)
+	}
+	payload := packet[12:]
 	if binary.BigEndian.Uint32(payload) != magic {
 		extend(&l.Heard, music, stamp())
 		return
@@ -110,7 +152,7 @@ func (l *leg) aim(anchor netip.AddrPort) {
 }
 
 func (l *leg) talk(on bool) {
-	if on && !l.over {
+	if on && !l.over && *surgeRate == 0 {
 		l.port()
 		talkers.Store(l, nil)
 	} else {
@@ -138,7 +180,11 @@ func speak() {
 				binary.BigEndian.PutUint32(packet[16:], uint32(l.ID))
 				binary.BigEndian.PutUint32(packet[20:], l.count)
 				binary.BigEndian.PutUint64(packet[24:], uint64(time.Now().UnixMilli()))
-				_, _ = l.conn.WriteToUDPAddrPort(packet, l.anchor)
+				out := packet
+				if l.ours != nil {
+					out = l.ours.protect(packet)
+				}
+				_, _ = l.conn.WriteToUDPAddrPort(out, l.anchor)
 				extend(&l.Spoke, l.ID, stamp())
 			}
 			return true

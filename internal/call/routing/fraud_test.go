@@ -8,7 +8,7 @@ import (
 
 func TestTheBarJudgesTheNumberThatTheCarrierReads(t *testing.T) {
 	for _, c := range []struct{ country, dialled, want string }{
-		{"1", "+101133199001234", ""}, {"1", "+119005550123", ""}, {"1", "011101133199001234", ""}, {"1", "+10101234567", ""}, {"1", "9115550123", ""},
+		{"1", "+101133199001234", ""}, {"1", "+119005550123", ""}, {"1", "011101133199001234", ""}, {"1", "+10101234567", ""},
 		{"1", "+13035550199", "+13035550199"},
 		{"44", "+44033199001234", ""}, {"44", "+440033199001234", ""}, {"44", "+4409098790000", ""}, {"44", "+4402079460999", ""},
 		{"39", "+390033199001234", ""}, {"39", "+390612345678", "+390612345678"}, {"34", "+340033199001234", ""},
@@ -24,6 +24,24 @@ func TestTheBarJudgesTheNumberThatTheCarrierReads(t *testing.T) {
 			}
 			if target := Dial(dir, "t", c.dialled); (target.Kind == Trunks) != (c.want != "") || c.want != "" && target.Name != c.want {
 				t.Errorf("%+v on a trunk with %s: %+v", c, format, target)
+			}
+		}
+	}
+}
+
+func TestAServicesDigitsGoOutOnlyBehindTheCountryCode(t *testing.T) {
+	for format, sent := range map[string]bool{"national": false, "e164": true, "+e164": true} {
+		dir, err := directory.Build(directory.File{
+			Tenants: []directory.Tenant{{Name: "t", Domain: "t.test"}},
+			Trunks:  []directory.Trunk{{Name: "carrier", Host: "carrier.test", NumberFormat: format}},
+			Routes:  []directory.Route{{Prefix: "+", Trunks: []string{"carrier"}}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, dialled := range []string{"9115550123", "+13112000012"} {
+			if target := Dial(dir, "t", dialled); (target.Kind == Trunks) != sent {
+				t.Errorf("%s on a trunk with %s: %+v", dialled, format, target)
 			}
 		}
 	}

@@ -70,7 +70,7 @@ func (p plan) e164(dialled string) (number string, whole bool) {
 	return "+" + digits, whole && len(digits) >= minDigits && digits[0] != '0' && len(digits) <= maxDigits
 }
 
-// misreads reports whether a number of the plan's country has, after the country code, what is a prefix or a service there. No
+// misreads reports whether a number of the plan's country has, after the country code, what is a prefix there. No
 // subscriber has such a number, and a carrier would dial another: +1 011 33 goes to France, and +1 1 900 to a premium line.
 func (p plan) misreads(number string) bool {
 	rest, home := strings.CutPrefix(number, "+"+p.country)
@@ -83,7 +83,17 @@ func (p plan) misreads(number string) bool {
 	return strings.HasPrefix(p.national+rest, p.international) || p.national == "0" && strings.HasPrefix(rest, "0")
 }
 
-var americanPrefix = regexp.MustCompile(`^(?:[01]|\d11)`)
+var (
+	americanPrefix  = regexp.MustCompile(`^[01]`)
+	americanService = regexp.MustCompile(`^\+1\d11`)
+)
+
+// misreadBy reports whether a trunk's carrier would dial another number than this. One that is sent without its country code
+// may also stop at a service's three digits, such as 911.
+func misreadBy(trunk directory.Trunk, number string) bool {
+	p := planOf(trunk.CountryCode, "", "")
+	return p.misreads(number) || p.country == northAmerica && trunk.NumberFormat == "national" && americanService.MatchString(number)
+}
 
 // FromTrunk returns a number that a carrier wrote, in E.164; or unchanged, if it is not a public number.
 func FromTrunk(trunk directory.Trunk, written string) string {

@@ -197,7 +197,7 @@ func (r router) outside(tenant, number string, trunks []string) Target {
 	target := Target{Tenant: tenant, Name: number}
 	trunks = slices.DeleteFunc(slices.Clone(trunks), func(name string) bool {
 		trunk, _ := r.dir.Trunk(name)
-		return planOf(trunk.CountryCode, "", "").misreads(number)
+		return misreadBy(trunk, number)
 	})
 	switch t, _ := r.dir.Tenant(tenant); {
 	case barred(t, number):

@@ -14,9 +14,18 @@ import (
 
 const root = "../.."
 
+// shows says when a bug's test fails; bugs.txt explains the words.
+type shows string
+
+const (
+	always    shows = "always"
+	sometimes shows = "sometimes"
+	large     shows = "large"
+)
+
 type bug struct {
 	name    string
-	always  bool
+	shows   shows
 	command []string
 }
 
@@ -30,13 +39,13 @@ func openBugs(t *testing.T) (bugs []bug) {
 		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
 			continue
 		}
-		if len(words) < 2 || words[1] != "always" && words[1] != "sometimes" {
-			t.Fatalf("bugs.txt: the line %q must give a name and then always or sometimes", line)
+		if len(words) < 2 || !slices.Contains([]shows{always, sometimes, large}, shows(words[1])) {
+			t.Fatalf("bugs.txt: the line %q must give a name and then always, sometimes or large", line)
 		}
 		if len(words) == 2 {
 			words = append(words, "test/repro/"+words[0])
 		}
-		bugs = append(bugs, bug{words[0], words[1] == "always", words[2:]})
+		bugs = append(bugs, bug{words[0], shows(words[1]), words[2:]})
 	}
 	return bugs
 }

@@ -4,6 +4,7 @@ package open_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,12 +21,15 @@ import (
 )
 
 const (
-	coresEach = 4
-	limitEach = 5 * time.Minute
+	coresEach  = 4
+	limitEach  = 5 * time.Minute
+	limitLarge = 45 * time.Minute
 )
 
-// shown matches what a script or a Go test prints when its bug shows.
-var shown = regexp.MustCompile(`(?m)^(BUG: |\s*--- FAIL: ).*`)
+var onlyLarge = flag.Bool("large", false, "run the tests that need the whole machine, in place of the others")
+
+// shown matches what a script, the lab or a Go test prints when its bug shows.
+var shown = regexp.MustCompile(`(?m)^(BUG: |FAILED |\s*--- FAIL: ).*`)
 
 func TestOpenBugsStillShow(t *testing.T) {
 	if os.Geteuid() != 0 {
@@ -33,29 +37,40 @@ func TestOpenBugsStillShow(t *testing.T) {
 	}
 	environment, shares := builtOnce(t), sharesOfCores(t)
 	for _, b := range openBugs(t) {
+		if (b.shows == large) != *onlyLarge {
+			continue
+		}
 		t.Run(b.name, func(t *testing.T) {
+			if b.shows == large {
+				b.expectFailure(t, environment, limitLarge, b.command)
+				return
+			}
 			t.Parallel()
 			cores := <-shares
 			defer func() { shares <- cores }()
-			ctx, cancel := context.WithTimeout(t.Context(), limitEach)
-			defer cancel()
-			command := exec.CommandContext(ctx, "taskset", append([]string{"-c", cores}, b.command...)...)
-			command.Dir, command.Env, command.WaitDelay = root, environment, 30*time.Second
-			command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // A script then removes its namespaces and mounts.
-			output, err := command.CombinedOutput()
-			switch {
-			case err == nil && b.always:
-				t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the README:\n%s", b.journal(), output)
-			case err == nil:
-				t.Log("did not show this time")
-			case command.ProcessState == nil:
-				t.Error(err)
-			case shown.Match(output):
-				t.Logf("failed as expected: %.300s", shown.Find(output))
-			default:
-				t.Logf("failed before it could show the bug (%v):\n%s", err, output)
-			}
+			b.expectFailure(t, environment, limitEach, append([]string{"taskset", "-c", cores}, b.command...))
 		})
+	}
+}
+
+func (b bug) expectFailure(t *testing.T, environment []string, limit time.Duration, words []string) {
+	ctx, cancel := context.WithTimeout(t.Context(), limit)
+	defer cancel()
+	command := exec.CommandContext(ctx, words[0], words[1:]...)
+	command.Dir, command.Env, command.WaitDelay = root, environment, 30*time.Second
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // A script then removes its namespaces and mounts.
+	output, err := command.CombinedOutput()
+	switch {
+	case err == nil && b.shows == always:
+		t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the README:\n%s", b.journal(), output)
+	case err == nil:
+		t.Log("did not show this time")
+	case command.ProcessState == nil:
+		t.Error(err)
+	case shown.Match(output):
+		t.Logf("failed as expected: %.300s", shown.Find(output))
+	default:
+		t.Logf("failed before it could show the bug (%v):\n%s", err, output)
 	}
 }
 

@@ -104,7 +104,7 @@ components:
       additionalProperties: false
       properties:
         complete_until:
-          description: No more records can appear with an end before this. Ask before listing them.
+          description: Every call that ended before this has its record. Ask before listing them. Only a restore, or an old disk that returns after members force, adds older ones.
           format: date-time
           type: string
       required:
@@ -2239,7 +2239,7 @@ paths:
       summary: List numbers
   /v1/numbers/{name}:
     delete:
-      description: A tenant's token sees only that tenant.
+      description: Not for a tenant's token.
       operationId: delete-v1-numbers-by-name
       parameters:
         - in: path

@@ -139,7 +139,11 @@ func addCollection[L locator, Put withBody[T], Patch withBody[mergePatch], T any
 		func(ctx context.Context, in *Patch) (api.Changed, error) {
 			return c.patch(ctx, ref(*in), (*in).thing())
 		})
-	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: c.writers},
+	deleters := c.writers
+	if c.kind == directory.KindNumber { // Only the operator adds and removes numbers.
+		deleters = operators
+	}
+	handle(r, route{pattern: "DELETE " + path, summary: "Delete one " + one, access: deleters},
 		func(ctx context.Context, in *L) (api.Changed, error) { return c.delete(ctx, ref(*in)) })
 }
 
@@ -238,9 +242,6 @@ func (c collection[T]) put(ctx context.Context, ref directory.Ref, thing T, clea
 
 func (c collection[T]) delete(ctx context.Context, ref directory.Ref) (api.Changed, error) {
 	return c.apply(ctx, directory.Change{Delete: []directory.Ref{ref}}, provision.Options{Allow: func(snapshot *directory.Snapshot) error {
-		if grantOf(ctx).Tenant != "" && ref.Kind == directory.KindNumber {
-			return refuse(http.StatusForbidden, "only the operator adds and removes numbers")
-		}
 		_, err := find(ctx, snapshot, ref)
 		return err
 	}})

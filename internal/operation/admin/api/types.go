@@ -145,7 +145,7 @@ type TrunkState struct {
 
 // Completeness says how far the call records are final.
 type Completeness struct {
-	Until time.Time `json:"complete_until" doc:"No more records can appear with an end before this. Ask before listing them."`
+	Until time.Time `json:"complete_until" doc:"Every call that ended before this has its record. Ask before listing them. Only a restore, or an old disk that returns after members force, adds older ones."`
 }
 
 // Changed is the outcome of a change of the provisioning.

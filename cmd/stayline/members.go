@@ -46,7 +46,7 @@ func init() {
 		func(m api.Member) bool {
 			return m.LacksRecords == "" && (member.Role(m.Role) == member.Leader || member.Role(m.Role) == member.Follower)
 		})
-	memberCommand(members, "remove NAME", "Remove a member, dead or alive, once the others hold its call records", http.MethodDelete,
+	memberCommand(members, "remove NAME", "Remove a member, dead or alive, once the others hold its call records, or a dead server", http.MethodDelete,
 		func(m api.Member) bool { return m.Role == "" })
 	members.AddCommand(forceCommand(), giveUpCommand())
 }

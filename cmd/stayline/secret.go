@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/setup"
@@ -46,10 +46,15 @@ func secretStep(parent *cobra.Command, use, short string, step func(*cobra.Comma
 			return badInput(err)
 		}
 		defer client.Close()
+		before := secret
 		if secret, err = step(cmd, secret); err != nil {
 			return badInput(err)
 		}
-		if err := checkUnderstood(cmd.Context(), client, secret); err != nil {
+		status, err := client.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if err := checkUnderstood(status.Nodes, before, secret); err != nil {
 			return err
 		}
 		if err := setup.ReplaceSecret(node.SecretFile, secret); err != nil {
@@ -61,20 +66,35 @@ func secretStep(parent *cobra.Command, use, short string, step func(*cobra.Comma
 	parent.AddCommand(cmd)
 }
 
-// checkUnderstood refuses a step that would cut this node off from another.
-func checkUnderstood(ctx context.Context, client *api.Client, secret keys.Secret) error {
-	status, err := client.Status(ctx)
-	if err != nil {
-		return err
+// checkUnderstood refuses a step that would cut this node off from another, now or at the next step.
+func checkUnderstood(nodes []api.Node, before, after keys.Secret) error {
+	var ours []string
+	for _, secret := range after.Accepted() {
+		ours = append(ours, secret.Fingerprint())
 	}
-	for _, node := range status.Nodes {
+	var (
+		differs ident.NodeName
+		shared  bool
+	)
+	for _, node := range nodes {
 		if node.Self == nil {
-			return fmt.Errorf("%s does not answer, so its secret is unknown; start it, or remove it from the cluster", node.Name)
+			return fmt.Errorf("%s does not answer, so its secret is unknown; start it or, if it is gone for good, run `stayline members remove %[1]s`", node.Name)
 		}
 		theirs := node.Self.Secrets
-		if !slices.Contains(theirs, secret.Fingerprint()) || !slices.ContainsFunc(secret.Accepted(), func(s keys.Secret) bool { return s.Fingerprint() == theirs[0] }) {
-			return fmt.Errorf("%s has not been restarted with the step before; nothing was changed", node.Name)
+		switch {
+		case len(theirs) == 0 || !slices.Contains(theirs, ours[0]) || !slices.Contains(ours, theirs[0]):
+			return fmt.Errorf("%s has not been restarted with the step before, or was given another new secret; nothing was changed", node.Name)
+		case !node.Self.Reseals && after.Storing()[0] != after.Founding():
+			return fmt.Errorf("%s runs an earlier build, which could not read what is stored under the new secret; upgrade it first", node.Name)
+		case len(theirs) > 1 && slices.Contains(ours, theirs[1]):
+			shared = true
+		case len(theirs) > 1:
+			differs = node.Name
 		}
+	}
+	// A node that has a new secret already may be given any other, which is how a slip is mended.
+	if differs != "" && !shared && len(before.Accepted()) == 1 && len(ours) > 1 {
+		return fmt.Errorf("%s accepts another secret beside the one in use; give every node the same new one, or finish the last change there; nothing was changed", differs)
 	}
 	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"syscall"
 	"testing"
 
+	"stayline/internal/base/keys"
 	"stayline/internal/base/nettest"
+	"stayline/internal/operation/admin/api"
 )
 
 func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
@@ -38,4 +40,38 @@ func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
 	o.run("list phones --dir c --token-file new.token", 0, "acme")
 	o.run("list phones --dir c --token-file old.token", 1, "another cluster")
 	stop()
+}
+
+func TestAStepWithAnotherNewSecretIsRefusedOrMended(t *testing.T) {
+	running := func(secrets ...keys.Secret) (nodes []api.Node) {
+		for _, secret := range secrets {
+			self := &api.Self{Reseals: true}
+			for _, accepted := range secret.Accepted() {
+				self.Secrets = append(self.Secrets, accepted.Fingerprint())
+			}
+			nodes = append(nodes, api.Node{Name: "s1", Self: self})
+		}
+		return nodes
+	}
+	old, next := keys.NewSecret(), keys.NewSecret()
+	right, _ := old.Accept(next)
+	odd, _ := old.Accept(keys.NewSecret())
+	if checkUnderstood(running(right, right, old), old, odd) == nil {
+		t.Error("a second new secret is accepted")
+	}
+	nettest.Must(t, checkUnderstood(running(right, odd, old), old, right))
+	mended, err := odd.Accept(next)
+	if err != nil || mended != right {
+		t.Fatal("the right secret does not replace the odd one:", err)
+	}
+	nettest.Must(t, checkUnderstood(running(right, odd, odd), odd, mended))
+	using, _ := right.Use()
+	if checkUnderstood(running(using, right), right, odd) == nil {
+		t.Error("a secret that another node uses is replaced")
+	}
+	mixed := running(right, right)
+	nettest.Must(t, checkUnderstood(mixed, right, using))
+	if mixed[1].Self.Reseals = false; checkUnderstood(mixed, right, using) == nil {
+		t.Error("the new secret is used beside an earlier build")
+	}
 }

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -15,6 +17,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/logbuffer"
 	"stayline/internal/node"
+	"stayline/internal/operation/doctor"
 )
 
 func init() {
@@ -33,6 +36,10 @@ func init() {
 			options.Level = threshold
 			cfg, err := config.Load(path)
 			if err != nil {
+				return badInput(err)
+			}
+			// A file that cannot be read may yet appear, so only what is wrong in one keeps the node from being restarted.
+			if err := doctor.CheckContents(cfg); err != nil && !errors.As(err, new(*fs.PathError)) {
 				return badInput(err)
 			}
 			ctx, leave := serveSignals(cmd.Context())

@@ -138,6 +138,7 @@ type View struct {
 	Members   Members
 	Last      ident.Incarnation // The newest incarnation ever made.
 	lastRev   store.Revision
+	gone      []ident.NodeName
 }
 
 // Fenced reports whether the incarnation is known to be fenced. One that is newer than the view is not.
@@ -194,7 +195,12 @@ func (v *View) With(rev store.Revision, changes []store.Entry) (*View, error) {
 }
 
 func (v *View) apply(entry store.Entry) (err error) {
-	switch {
+	switch name, marksGone := strings.CutPrefix(entry.Key, gonePrefix); {
+	case marksGone:
+		v.gone = slices.DeleteFunc(slices.Clone(v.gone), func(other ident.NodeName) bool { return string(other) == name })
+		if !entry.Deleted {
+			v.gone = append(v.gone, ident.NodeName(name))
+		}
 	case entry.Deleted:
 		maps.DeleteFunc(v.Servers, func(_ ident.Incarnation, s Server) bool { return s.Key() == entry.Key })
 		maps.DeleteFunc(v.Addresses, func(_ netip.Addr, a Address) bool { return a.Key() == entry.Key })

@@ -21,6 +21,9 @@ func (v *View) Join(server Server) (Server, store.Txn) {
 		},
 		Urgent: true,
 	}
+	if slices.Contains(v.gone, server.Name) {
+		txn.Then = append(txn.Then, store.Op{Key: gonePrefix + string(server.Name), Delete: true})
+	}
 	for _, earlier := range v.SortedServers() {
 		if earlier.Name == server.Name && !earlier.Fenced {
 			fence := Fence(earlier)

@@ -50,6 +50,8 @@ type node struct {
 	routers      address.Routers // Nil unless addresses move by BGP.
 	page         *warden.Page    // Nil unless the node is a server.
 
+	joined bool // It has had an incarnation.
+
 	// mu orders the views that the running incarnation is given.
 	mu              sync.Mutex
 	view            atomic.Pointer[cluster.View]
@@ -160,6 +162,13 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 	if err := n.keepTime(ctx, group); err != nil {
 		return err
 	}
+	if err := n.view.Load().AddressClash(n.cfg); err != nil {
+		return mistake{err}
+	}
+	group.Go(func() error {
+		n.provisioning.Reseal(ctx)
+		return nil
+	})
 	if _, err := ledger.AwaitOpen(ctx, n.ledger); err != nil {
 		return err
 	}

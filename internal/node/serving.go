@@ -74,6 +74,16 @@ func (n *node) catchUp(ctx context.Context) {
 func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server, error) {
 	view, err := n.awaitView(ctx, 0)
 	for err == nil {
+		if free, err := n.mayJoin(ctx, view); err != nil {
+			return server, err
+		} else if !free {
+			clock.Pause(ctx, rejoinPause)
+			view = n.view.Load()
+			if ctx.Err() != nil {
+				return server, ctx.Err()
+			}
+			continue
+		}
 		server.Limping = n.limping.Load()
 		joined, txn := view.Join(server)
 		result, failed := n.store.Do(ctx, txn)
@@ -83,6 +93,7 @@ func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server,
 			clock.Pause(ctx, rejoinPause)
 			view, err = n.view.Load(), ctx.Err()
 		case result.OK:
+			n.joined = true
 			_, err = n.awaitView(ctx, result.Rev-1)
 			return joined, err
 		default:

@@ -18,8 +18,8 @@ func (n *node) mirror(ctx context.Context) error {
 			fail(fmt.Errorf("the cluster's state is unreadable: %w", err))
 			return
 		}
-		if listed, renamed := view.Members.Renamed(cluster.Member{Name: n.cfg.Name, Endpoint: n.cfg.Endpoint}); renamed && n.cfg.Member {
-			fail(fmt.Errorf("name: the member at %v is called %s, not %s; write that name again, or first run `stayline members remove %[2]s`", n.cfg.Endpoint, listed, n.cfg.Name))
+		if err := n.checkListing(view.Members); err != nil {
+			fail(err)
 			return
 		}
 		n.mu.Lock()
@@ -40,7 +40,7 @@ func (n *node) mirror(ctx context.Context) error {
 // limps must not lead the store either.
 func (n *node) noteAilments(ctx context.Context, view *cluster.View) {
 	latest, found := view.Latest(n.cfg.Name)
-	if !found {
+	if !found || latest.Endpoint != n.cfg.Endpoint {
 		return
 	}
 	n.cutOff.Store(latest.CutOff)

@@ -30,6 +30,8 @@ type Options struct {
 	Allow func(*directory.Snapshot) error
 	// Progress, if set, is told how many of the change's chunks are stored.
 	Progress func(done, total int)
+
+	reseal bool // Every chunk is written anew.
 }
 
 // Apply makes a change. If the change itself is wrong, the error is directory.Problems.
@@ -123,12 +125,16 @@ func (p *Provisioning) write(ctx context.Context, base *loaded, next *directory.
 	}
 	for _, chunk := range next.Table() {
 		id, kept := replaced[chunk]
-		if !kept {
+		if kept && !options.reseal {
+			delete(replaced, chunk)
+		} else {
 			id = chunkID(rand.Uint64())
 			fresh[id] = chunk
 		}
-		delete(replaced, chunk)
 		m.Chunks = append(m.Chunks, id)
+	}
+	if options.reseal || base.Sealed == p.sealer.name {
+		m.Sealed = p.sealer.name
 	}
 	noteLitter := func(chunks []chunkID) store.Op {
 		return store.Op{Key: fmt.Sprintf("%s%016x", litterPrefix, change), Value: codec.Encode(litter{m.Version, chunks})}

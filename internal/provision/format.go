@@ -36,6 +36,8 @@ type manifest struct {
 	Chunks  []chunkID `cbor:"2,keyasint"`
 	// Recent names the latest changes, so that a writer whose switch timed out can tell whether it applied.
 	Recent []uint64 `cbor:"3,keyasint"`
+	// Sealed is the name of the sealer of every chunk, if that is known to be one.
+	Sealed string `cbor:"4,keyasint,omitempty"`
 	rev    store.Revision
 }
 
@@ -58,17 +60,27 @@ type litter struct {
 	Chunks []chunkID `cbor:"2,keyasint"`
 }
 
-type sealer struct{ aead cipher.AEAD }
+type sealer struct {
+	aeads []cipher.AEAD // The first seals.
+	name  string        // Empty while that is the founding secret's.
+}
 
-func newSealer(secret keys.Secret) sealer {
-	// These fail only for a key of the wrong length, and for a cipher other than AES.
-	block, _ := aes.NewCipher(secret.Founding().Derive("provisioning"))
-	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return sealer{aead}
+func newSealer(secret keys.Secret) (s sealer) {
+	storing := secret.Storing()
+	for _, secret := range storing {
+		// These fail only for a key of the wrong length, and for a cipher other than AES.
+		block, _ := aes.NewCipher(secret.Derive("provisioning"))
+		aead, _ := cipher.NewGCMWithRandomNonce(block)
+		s.aeads = append(s.aeads, aead)
+	}
+	if storing[0] != secret.Founding() {
+		s.name = storing[0].Fingerprint()
+	}
+	return s
 }
 
 func (s sealer) seal(id chunkID, chunk *table.Chunk) []byte {
-	return codec.Encode(s.aead.Seal(nil, nil, chunk.Bytes(), []byte(id.key())))
+	return codec.Encode(s.aeads[0].Seal(nil, nil, chunk.Bytes(), []byte(id.key())))
 }
 
 func (s sealer) open(entry store.Entry) (*table.Chunk, error) {
@@ -76,9 +88,10 @@ func (s sealer) open(entry store.Entry) (*table.Chunk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", entry.Key, err)
 	}
-	data, err := s.aead.Open(sealed[:0], nil, sealed, []byte(entry.Key))
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or sealed with another cluster's secret: %w", entry.Key, err)
+	for _, aead := range s.aeads {
+		if data, err := aead.Open(nil, nil, sealed, []byte(entry.Key)); err == nil {
+			return table.ParseChunk(data)
+		}
 	}
-	return table.ParseChunk(data)
+	return nil, fmt.Errorf("%s is damaged, or sealed with another cluster's secret", entry.Key)
 }

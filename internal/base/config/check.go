@@ -82,6 +82,10 @@ func (c *checker) addresses(n Node) {
 		c.require(!slices.Contains(a.Own[:i], ip), path, "%s is listed twice; remove one", ip)
 		c.require(a.Mode != ModeLoopback || ip.IsLoopback(), path, "%s is outside 127.0.0.0/8; use the mode arp, hook or fixed", ip)
 		c.require(a.Mode == ModeFixed || ip != n.Endpoint.Addr(), path, "%s is the node's own address, which must not move; use a spare one, or the mode fixed", ip)
+		for _, member := range n.Members {
+			c.require(a.Mode == ModeFixed || member.Name == n.Name || ip != member.Endpoint.Addr(), path,
+				"%s is the own address of the member %s, and must not move; use a spare one", ip, member.Name)
+		}
 	}
 	for ip, public := range a.Public {
 		c.require(slices.Contains(a.Own, ip), "addresses.public", "%s is not listed under addresses.own", ip)

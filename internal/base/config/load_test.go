@@ -57,6 +57,7 @@ func TestMistakesNameTheLineAndTheFix(t *testing.T) {
 		":4: endpoint must be an IP address and a port":        swap("192.0.2.1:7400", "192.0.2.1"),
 		":12: each item of own must be an IP address":          swap("2.101", "2.301"),
 		":12: addresses.own.0: 192.0.2.1 is the node's own":    swap("2.101", "2.1"),
+		":13: addresses.own.0: 192.0.2.101 is the own address": swap("addresses:", "  - {name: s2, endpoint: \"192.0.2.101:7400\"}\naddresses:"),
 		":9: addresses.mode: write arp, bgp, hook":             swap("arp", "vrrp"),
 		":8: addresses.interface: name the interface":          swap("  interface: eth0\n", ""),
 		":7: members.0.endpoint: s1 at 192.0.2.2:7400 clashes": swap(`"192.0.2.1:7400"`, `"192.0.2.2:7400"`),

@@ -19,13 +19,25 @@ func (s Secret) Accepted() []Secret {
 	return []Secret{{key: s.key}, {key: s.other}}
 }
 
-// Founding returns the cluster's first secret. What is stored, and the ids of calls, go on following from it. It lets
-// nobody talk to a node once it is retired.
+// Founding returns the cluster's first secret. The ids of calls go on following from it. It lets nobody
+// talk to a node once it is retired.
 func (s Secret) Founding() Secret {
 	if s.founding == (key{}) {
 		return Secret{key: s.key}
 	}
 	return Secret{key: s.founding}
+}
+
+// Storing returns the secret under which to seal what is stored, and then every other that may have sealed some of it.
+func (s Secret) Storing() []Secret {
+	if s.former == "" {
+		return append([]Secret{s.Founding()}, s.Accepted()...)
+	}
+	all := s.Accepted()
+	for former := range slices.Chunk([]byte(s.former), len(s.key)) {
+		all = append(all, Secret{key: key(former)})
+	}
+	return append(all, s.Founding())
 }
 
 // ClusterID tells clusters apart. It outlasts changes of the secret, and gives nothing away.
@@ -34,13 +46,12 @@ func (s Secret) ClusterID() string { return hex.EncodeToString(s.Founding().Deri
 // Fingerprint names the secret in use without giving it away.
 func (s Secret) Fingerprint() string { return hex.EncodeToString(s.Derive("fingerprint")[:6]) }
 
-// Accept is the first step.
+// Accept is the first step. It replaces a new secret that is not in use yet.
 func (s Secret) Accept(next Secret) (Secret, error) {
 	switch {
-	case next.key == s.other && !s.switched:
-	case s.other != key{}:
+	case s.switched:
 		return s, errors.New("another change of the secret is under way; finish it first")
-	case next.key == s.key || next.key == s.founding:
+	case next.key != s.other && slices.Contains(s.Storing(), Secret{key: next.key}):
 		return s, errors.New("that secret has been used here already; `stayline secret new` makes one")
 	}
 	s.other = next.key
@@ -53,6 +64,7 @@ func (s Secret) Use() (Secret, error) {
 		return s, errors.New("no new secret is accepted; run `stayline secret accept` first")
 	}
 	if !s.switched {
+		s.former += string(s.key[:])
 		s.key, s.other, s.founding, s.switched = s.other, s.key, s.Founding().key, true
 	}
 	return s, nil

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +30,8 @@ type Secret struct {
 	other    key
 	switched bool
 	founding key // Zero until the first change.
+	// former has every key that was once in use, one after another. It is empty if only an earlier build has changed the secret.
+	former string
 }
 
 type key [32]byte
@@ -48,12 +51,15 @@ func Parse(text string) (Secret, error) {
 		if !labelled {
 			label, digits = "", label
 		}
-		into := map[string]*key{"": &s.key, "next": &s.other, "previous": &s.other, "founding": &s.founding}[label]
+		into := map[string]*key{"": &s.key, "next": &s.other, "previous": &s.other, "founding": &s.founding, "former": new(key)}[label]
 		raw, err := hex.DecodeString(digits)
 		if err != nil || len(raw) != len(s.key) || into == nil || labelled == (i == 0) {
 			return s, fmt.Errorf("a cluster secret is %d hexadecimal digits", 2*len(s.key))
 		}
 		*into, s.switched = key(raw), s.switched || label == "previous"
+		if label == "former" {
+			s.former += string(raw)
+		}
 	}
 	return s, nil
 }
@@ -84,6 +90,9 @@ func (s Secret) Reveal() string {
 	}
 	if s.founding != (key{}) {
 		text += fmt.Sprintf("\nfounding %x", s.founding)
+	}
+	for former := range slices.Chunk([]byte(s.former), len(s.key)) {
+		text += fmt.Sprintf("\nformer %x", former)
 	}
 	return text
 }

@@ -102,7 +102,7 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
 	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
-	s.members = &membersAPI{Members: cfg.Members}
+	s.members = &membersAPI{Members: cfg.Members, peers: others}
 	return s
 }
 

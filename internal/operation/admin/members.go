@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store/member"
 )
@@ -20,6 +22,7 @@ type Members interface {
 // membersAPI changes the store's members.
 type membersAPI struct {
 	Members Members
+	peers   *peers
 }
 
 func (s *membersAPI) listMembers(ctx context.Context, _ *none) (api.Page[api.Member], error) {
@@ -35,10 +38,30 @@ func (s *membersAPI) admitMember(ctx context.Context, in *named) (*none, error) 
 	return nil, s.Members.Readmit(ctx, ident.NodeName(in.Name))
 }
 
+// retireMember also stops expecting a server back that does not answer, whether or not it is a member.
 func (s *membersAPI) retireMember(ctx context.Context, in *named) (*none, error) {
-	err := s.Members.Retire(ctx, ident.NodeName(in.Name))
-	if errors.Is(err, member.ErrRefused) {
+	name := ident.NodeName(in.Name)
+	view, err := s.peers.freshView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := roster(view)
+	at := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == name })
+	dead := view.Gone(name) || at >= 0 && nodes[at].Server && !s.answers(ctx, nodes[at])
+	if !dead || at >= 0 && nodes[at].Member {
+		err = s.Members.Retire(ctx, name)
+	}
+	switch {
+	case errors.Is(err, member.ErrRefused):
 		err = refuse(http.StatusConflict, "%v", err)
+	case err == nil && dead:
+		_, err = s.peers.Store.Do(ctx, cluster.MarkGone(name))
 	}
 	return nil, err
+}
+
+func (s *membersAPI) answers(ctx context.Context, node api.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	return node.Admin != "" && s.peers.nodes.At(node.Admin).Do(ctx, api.Request{Path: "/v1/self"}, nil) == nil
 }

@@ -64,6 +64,7 @@ func roster(view *cluster.View) []api.Node {
 			})
 		}
 	}
+	maps.DeleteFunc(nodes, func(name ident.NodeName, n api.Node) bool { return !n.Member && view.Gone(name) })
 	return slices.SortedFunc(maps.Values(nodes), func(a, b api.Node) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name)) // s2 before s10.
 	})

@@ -1,16 +1,26 @@
 package doctor
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"os/exec"
 	"os/user"
+	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
+	"stayline/internal/base/config"
 	"stayline/internal/operation/setup"
+	"stayline/internal/records/sink"
+	"stayline/internal/sip/transport"
+	"stayline/internal/store/memory"
 )
 
 // files opens what the node reads, as the user that it runs as. Root, who usually runs doctor, could read anything.
@@ -23,13 +33,73 @@ func (e *exam) files(configFile string) {
 	}
 	reader, err := e.serviceUser(configFile)
 	if err == nil {
-		err = openAs(reader, paths)
+		err = runAs(reader, func() error { return errors.Join(readAll(paths), e.ownsData(), e.findsHook()) })
 	}
 	if err != nil {
-		e.note(Failure, check, "%v; the node cannot start again until the user that it runs as can read this", err)
+		e.note(Failure, check, "%v; the node cannot start again until the user that it runs as can use this", err)
+	} else if err := CheckContents(e.node); err != nil {
+		e.note(Failure, check, "%v; the node cannot start again until this is mended", err)
 	} else {
 		e.note(OK, check, "the user %s can read the node's files", reader.Username)
 	}
+}
+
+// CheckContents reads the files that a node's settings name as the node would, and sends nothing.
+func CheckContents(node config.Node) (err error) {
+	if node.Server {
+		err = transport.CheckRoots(node.SIP.TLSCA)
+	}
+	if err == nil && node.Member {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		_, err = sink.Open(ctx, node.Records, memory.New())
+	}
+	return err
+}
+
+func readAll(paths []string) error {
+	var errs []error
+	for _, path := range paths {
+		if path != "" {
+			_, err := os.ReadFile(path)
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// ownsData names the first of a member's files that cannot be written, as after a copy that root made.
+func (e *exam) ownsData() error {
+	top, _ := os.ReadDir(e.node.DataDir) // The node makes it if it is missing.
+	for _, entry := range top {
+		if !e.node.Member || entry.Name() != "store" && !strings.HasPrefix(entry.Name(), "records.db") {
+			continue
+		}
+		if err := filepath.WalkDir(filepath.Join(e.node.DataDir, entry.Name()), func(path string, entry fs.DirEntry, _ error) error {
+			switch name := filepath.Base(path); {
+			case name == "aside" && entry.IsDir():
+				return fs.SkipDir
+			case strings.HasPrefix(name, "force"): // An order, which is only looked for.
+				return nil
+			}
+			if err := unix.Faccessat(unix.AT_FDCWD, path, unix.R_OK|unix.W_OK, unix.AT_EACCESS); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *exam) findsHook() error {
+	if a := e.node.Addresses; e.node.Server && a.Mode == config.ModeHook {
+		if _, err := exec.LookPath(a.Hook[0]); err != nil {
+			return fmt.Errorf("addresses.hook: %w", err)
+		}
+	}
+	return nil
 }
 
 // serviceUser is the owner of the data directory or, before the first start, the package's user.
@@ -50,21 +120,15 @@ func (e *exam) serviceUser(configFile string) (*user.User, error) {
 	return user.Current()
 }
 
-func openAs(reader *user.User, paths []string) error {
+func runAs(reader *user.User, use func() error) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // Never unlocked, so the thread ends with the identity that it took.
-		var errs []error
+		var err error
 		if os.Geteuid() == 0 && reader.Uid != "0" {
-			errs = append(errs, assume(reader))
+			err = assume(reader)
 		}
-		for _, path := range paths {
-			if path != "" {
-				_, err := os.ReadFile(path)
-				errs = append(errs, err)
-			}
-		}
-		result <- errors.Join(errs...)
+		result <- errors.Join(err, use())
 	}()
 	return <-result
 }

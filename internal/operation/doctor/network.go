@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"slices"
 	"syscall"
 	"time"
@@ -90,12 +89,6 @@ func (e *exam) addresses() {
 	if _, err := bgp.ReadPassword(a.BGP); err != nil {
 		e.note(Failure, check, "%v; mend addresses.bgp.password_file", err)
 		return
-	}
-	if a.Mode == config.ModeHook {
-		if _, err := exec.LookPath(a.Hook[0]); err != nil {
-			e.note(Failure, check, "%v; mend addresses.hook", err)
-			return
-		}
 	}
 	var first, last uint16
 	ephemeral, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")

@@ -52,14 +52,16 @@ type Roster struct {
 	Members []config.Member
 }
 
-// Extend plans further nodes, with the settings that must be the same as an existing node's.
+// Extend plans further nodes, with an existing node's settings.
 func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.Node, error) {
-	template := config.Node{Member: member || o.MembersOnly, Members: roster.Members, Lease: like.Lease, SIP: like.SIP, Media: like.Media, HEP: like.HEP}
-	if template.Member {
-		if !like.Member {
-			return nil, errors.New("invite a member from a member, whose settings for records it needs")
-		}
-		template.Records = like.Records
+	template := like // Every setting is copied, but for those that are each machine's own.
+	template.Member, template.Members = member || o.MembersOnly, roster.Members
+	template.DataDir, template.SecretFile, template.Addresses = "", "", config.Addresses{}
+	switch {
+	case !template.Member:
+		template.Records = config.Records{}
+	case !like.Member:
+		return nil, errors.New("invite a member from a member, whose settings for records it needs")
 	}
 	if like.Addresses.Mode == config.ModeBGP && o.Hook == "" && !o.Fixed && !o.MembersOnly {
 		old := like.Addresses.BGP

@@ -63,10 +63,11 @@ func TestAnInvitationMakesEachMachineItsNode(t *testing.T) {
 }
 
 func TestExtendFollowsTheCluster(t *testing.T) {
-	like := config.Node{SIP: config.SIP{Port: 5080}, Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"move", "-q"}}}
+	like := config.Node{MaxCalls: 500, KernelGate: config.GateOptional, SIP: config.SIP{Port: 5080}, Addresses: config.Addresses{Mode: config.ModeHook, Hook: []string{"move", "-q"}}}
 	roster := Roster{Names: []ident.NodeName{"s1", "s3"}, IPs: []netip.Addr{netip.MustParseAddr("192.0.2.1")}}
 	nodes, err := Extend(Options{Machines: []string{"10.0.0.4"}, Addresses: []string{"192.0.2.2"}}, like, false, roster)
-	if err != nil || nodes[0].Name != "s2" || nodes[0].Member || nodes[0].SIP.Port != 5080 || len(nodes[0].Addresses.Hook) != 2 {
+	if err != nil || nodes[0].Name != "s2" || nodes[0].Member || nodes[0].SIP.Port != 5080 || len(nodes[0].Addresses.Hook) != 2 ||
+		nodes[0].MaxCalls != 500 || nodes[0].KernelGate != config.GateOptional {
 		t.Errorf("%+v, %v", nodes, err)
 	}
 	if _, err := Extend(Options{Machines: []string{"10.0.0.4"}, Addresses: []string{"192.0.2.1"}}, like, false, roster); err == nil {

@@ -17,11 +17,18 @@ const sealedMark = 0xff
 
 // sealer keeps SRTP keys off the members' disks. Other values stay plain, since the log compresses those.
 // Its nonces are long enough to be drawn at random for every save in a cluster's life.
-type sealer struct{ aead cipher.AEAD }
+type sealer struct {
+	aead   cipher.AEAD
+	others []cipher.AEAD // They open what was saved around a change of the secret.
+}
 
 func newSealer(secret keys.Secret) sealer {
-	aead, _ := chacha20poly1305.NewX(secret.Founding().Derive("stored calls")) // It fails only for a key of another length.
-	return sealer{aead}
+	var all []cipher.AEAD
+	for _, secret := range secret.Storing() {
+		aead, _ := chacha20poly1305.NewX(secret.Derive("stored calls")) // It fails only for a key of another length.
+		all = append(all, aead)
+	}
+	return sealer{all[0], all[1:]}
 }
 
 func (s sealer) seal(id ident.CallID, value []byte) []byte {
@@ -42,5 +49,11 @@ func (s sealer) open(id ident.CallID, stored []byte) ([]byte, error) {
 	case len(stored) < head:
 		return nil, errors.New("a sealed value is cut short")
 	}
-	return s.aead.Open(nil, stored[1:head], stored[head:], []byte(id))
+	value, err := s.aead.Open(nil, stored[1:head], stored[head:], []byte(id))
+	for _, other := range s.others {
+		if err != nil {
+			value, err = other.Open(nil, stored[1:head], stored[head:], []byte(id))
+		}
+	}
+	return value, err
 }

@@ -26,3 +26,21 @@ func TestOnlyTheClusterOpensACallsKeys(t *testing.T) {
 		t.Error("a value from before the sealing does not open:", err)
 	}
 }
+
+func TestACallsKeysFollowAChangeOfTheSecret(t *testing.T) {
+	old := keys.NewSecret()
+	accepting, _ := old.Accept(keys.NewSecret())
+	using, _ := accepting.Use()
+	retired, _ := using.Retire()
+	value := codec.Encode(media.SRTP{Suite: sdp.DefaultSuite, LocalKey: "the key itself"})
+	opens := func(opener, saver keys.Secret) bool {
+		opened, _ := newSealer(opener).open("a", newSealer(saver).seal("a", value))
+		return bytes.Equal(opened, value)
+	}
+	if !opens(accepting, using) || !opens(retired, old) {
+		t.Error("a call is lost in the change")
+	}
+	if opens(old, retired) {
+		t.Error("the retired secret opens a new call")
+	}
+}

@@ -58,6 +58,7 @@ type Self struct {
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
 	Troubles     []Trouble      `json:"troubles,omitempty"`
+	Reseals      bool           `json:"reseals,omitempty" hidden:"true" doc:"Its build opens what is stored under a later secret than the first."`
 	Secrets      []string       `json:"secrets" doc:"The fingerprint of the cluster secret that it uses and, during a change, of the other that it accepts."`
 }
 

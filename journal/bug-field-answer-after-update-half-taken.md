@@ -1,11 +1,13 @@
-# A 200 after an early UPDATE was only half taken
+# A new description in the 200 after an early UPDATE was half taken
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that checked a record of calls against the promises and had written none of the code.
 
-**How it showed.** A carrier played ringback after an UPDATE that was `sendonly`, or had another codec, and named its gateway in the 200 OK. The answered call had audio one way, or none.
+**How it showed.** A carrier moved to a ringback server by an UPDATE that was `sendonly` or had another codec, and named its gateway in the 200. The call had audio one way or none.
 
-**Cause.** `Outgoing.takeAnswer` reads that description as an answer to our answer to the UPDATE, and not to the offer in the INVITE.
+**Cause.** The fix for a repeated answer read every description after an UPDATE against what that had agreed.
 
-It is open.
+**Fix.** One that cannot be such an answer is read against the INVITE's offer, and a re-INVITE then confirms the session.
 
-**Test.** `test/repro/field-answer-after-update-half-taken`.
+**Test.** `TestNewDescriptionAfterAnEarlyUpdateMayAnswerTheInvite`. The script is `test/repro/field-answer-after-update-half-taken`.
+
+**Cost.** One re-INVITE in such a call.

@@ -1,11 +1,13 @@
-# A codec that the phone lacked was accepted
+# A codec that the phone lacked was accepted beside its re-INVITE without SDP
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that checked a record of calls against the promises and had written none of the code.
 
-**How it showed.** A carrier's change to G.729 crossed a phone's re-INVITE without SDP, and got 200. The call stayed up, silent both ways.
+**How it showed.** The carrier got 200 for G.729, and the call stayed up in silence.
 
-**Cause.** The offer in our 200 becomes the phone's `Local` before it is answered. `Session.Wants` is then nil, which `Session.Answer` takes for no peer.
+**Cause.** Our 200 offered the phone only the carrier's new codec. Until the ACK the phone then had no agreed codec, which passed for having no peer, so anything was accepted.
 
-It is open.
+**Fix.** An offer in a 200 cannot be refused, so it always keeps a codec that is in use.
 
-**Test.** `test/repro/field-codec-accepted-beside-late-offer`.
+**Test.** `TestChangeOfCodecThatCrossesAReinviteWithoutAnOfferIsRefused`. The script is `test/repro/field-codec-accepted-beside-late-offer`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# A re-INVITE that crossed a change of codec by UPDATE hung
+# A re-INVITE that crossed an UPDATE to another codec hung for 25 s
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that checked a record of calls against the promises and had written none of the code.
 
-**How it showed.** A carrier changed codec by UPDATE as the phone refreshed. The phone's re-INVITE got no final response for 25 s, in which the carrier could not play its audio.
+**How it showed.** The phone's re-INVITE got no final response, and the carrier could not play its audio meanwhile.
 
-**Cause.** The carrier leads and so is not asked to change, and the phone cannot be asked while its own re-INVITE waits.
+**Cause.** The carrier led with its new codec and so was not asked. The phone could not be asked while its own re-INVITE waited.
 
-It is open.
+**Fix.** An end that leads is asked after all if its peer has an offer waiting.
 
-**Test.** `test/repro/field-update-crosses-reinvite`.
+**Test.** `TestReinviteThatCrossesAnUpdateToAnotherCodecIsAnswered`. The script is `test/repro/field-update-crosses-reinvite`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
 # A hold in a replaced dialog got no response
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that checked a record of calls against the promises and had written none of the code.
 
-**How it showed.** With fixed addresses, a phone that had held once was given a new dialog after a crash. Its first re-INVITE there was never answered.
+**How it showed.** With fixed addresses, a phone that had held before a crash was given a new dialog. Its next re-INVITE was never answered.
 
-**Cause.** `Replacement.changeDialog` keeps `Replies.Finished`, so a re-INVITE of the new dialog is taken for a copy of the one with the same CSeq in the old.
+**Cause.** The CSeqs of the old dialog's finished re-INVITEs were kept, so the new one passed for a copy.
 
-It is open.
+**Fix.** A new dialog forgets all of the old one's replies.
 
-**Test.** `test/repro/history-hold-ignored-in-new-dialog`.
+**Test.** `TestAReplacingDialogCountsTheEndsRequestsAfresh`. The script is `test/repro/history-hold-ignored-in-new-dialog`.
+
+**Cost.** None.

@@ -77,6 +77,7 @@ func (b *billing) noteEnd(why routing.Failure, at time.Time) {
 	r := &b.Record
 	switch r.Cause, r.EndedAt = why.Cause, at; {
 	case why == pickedUp:
+		r.Status = sipgo.StatusOK
 	case b.answered():
 		r.HungUpBy = cmp.Or(r.HungUpBy, hungUpByServer)
 	default:
@@ -124,7 +125,11 @@ func codecOf(l *leg.Leg) string {
 	if len(agreed) == 0 || !l.Life.Answered() {
 		return ""
 	}
-	name, _, _ := strings.Cut(agreed[0].Format(), "/")
+	codec := agreed[0]
+	if sent := l.Audio.Codec; sent != nil && agreed.Has(*sent) {
+		codec = *sent
+	}
+	name, _, _ := strings.Cut(codec.Format(), "/")
 	return plainText(name)
 }
 

@@ -30,12 +30,16 @@ func (b bridge) AddLeg(state leg.State, party routing.Party, way path.Path) *leg
 
 func (b bridge) End(why routing.Failure, at time.Time) { b.s.end(why, at) }
 
-// Departed lets only a transferor go without ending the call.
+// Departed lets only a transferor, or a target that is not connected yet, go without ending the call.
 func (b bridge) Departed(l *leg.Leg, why routing.Failure, at time.Time) {
 	s := b.s
 	if s.Transfer != nil && s.Transfer.By == l.ID {
 		s.leave(l)
 		s.Save = true
+		return
+	}
+	if (transfers{s}).target() == l {
+		transfers{s}.failed(routing.NoAnswer)
 		return
 	}
 	if why == routing.Completed && (transfers{s}).leftUnaware(l, at) {

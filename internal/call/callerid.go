@@ -3,7 +3,6 @@ package call
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -204,7 +203,7 @@ func diversionsOf(req *sipgo.Request, caller auth.Caller) (values []string) {
 				continue
 			}
 			if privacy.Asked(req).History && !privacy.Hidden(value) {
-				value = strings.ReplaceAll(value, ";privacy=off", "") + ";privacy=full"
+				value = privacy.Hide(value)
 			}
 			values = append(values, value)
 		}

@@ -7,7 +7,9 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/media"
 )
 
 const pcmu, pcma, g729, keypad = "0 PCMU/8000", "8 PCMA/8000", "18 G729/8000", "101 telephone-event/8000"
@@ -148,5 +150,65 @@ func TestHoldThatFirstShowsInAnAnswerIsAHold(t *testing.T) {
 		a.Hold(false)
 		w.talks(a, b)
 		expect(w, "the order after the resume", w.specOf(a).Holds, false)
+	})
+}
+
+func TestNewDescriptionAfterAnEarlyUpdateMayAnswerTheInvite(t *testing.T) {
+	for _, ringback := range []string{"RTP/AVP 8", "RTP/AVP 0\r\na=sendonly"} {
+		scripted(t, func(w *world) {
+			desk, carrier := w.phone("100"), w.carrier("first")
+			desk.Codecs, carrier.Codecs = []string{pcmu, pcma}, []string{pcmu, pcma}
+			a := desk.Dial(outside)
+			b := w.rings(carrier)
+			b.Progress(true)
+			w.wait(time.Second)
+			b.Audio = nextPort(b.Audio)
+			b.Request(sipgo.UPDATE, "", audioAt(b, ringback))
+			w.wait(time.Second)
+			b.Audio, carrier.Codecs = nextPort(b.Audio), []string{pcmu}
+			b.RespondWith(200, audioAt(b, "RTP/AVP 0"))
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestRecordNamesTheCodecThatWasSent(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, other := w.phone("100"), w.phone("101")
+		desk.Codecs, other.Codecs = []string{pcmu, pcma, keypad}, []string{pcma, pcmu, keypad}
+		a, _ := w.connect(desk, "101", other)
+		w.unreported = true
+		for _, payload := range []uint8{8, 101} {
+			w.feed(w.calls()[0], call.Reported{Report: media.Report{Anchor: a.Server.Anchor, At: w.now, Heard: true, Packets: 9, PayloadType: payload}})
+		}
+		a.HangUp()
+		expect(w, "the codec", w.recordOf(a).Codec, "PCMA")
+	})
+}
+
+func TestReinviteThatCrossesAnUpdateToAnotherCodecIsAnswered(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		desk.Codecs = []string{pcmu, pcma}
+		a, b := w.connect(desk, outside, carrier)
+		desk.Codecs, carrier.Codecs, a.Last = []string{pcmu}, []string{pcma}, 0
+		b.Update()
+		a.Reinvite()
+		desk.Codecs, carrier.Codecs = []string{pcmu, pcma}, []string{pcmu, pcma}
+		w.wait(3 * time.Second)
+		expect(w, "the response", a.Last, 200)
+		w.talks(a, b)
+	})
+}
+
+func TestChangeOfCodecThatCrossesAReinviteWithoutAnOfferIsRefused(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		b.ReinviteWith(audioAt(b, "RTP/AVP 18"))
+		w.wait(latency / 2)
+		a.ReinviteWith("")
+		w.wait(10 * time.Second)
+		expect(w, "the response", b.Last, 488)
+		w.talks(a, b)
 	})
 }

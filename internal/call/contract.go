@@ -148,7 +148,10 @@ type (
 	// Alerted says that the webhook has taken Effects.Alert.
 	Alerted struct{}
 	// JoinFailed answers an Effects.Join whose other call could not be had.
-	JoinFailed struct{}
+	JoinFailed struct {
+		// NoDialog says that the call exists, but that neither it nor any that took a leg from it has the dialog.
+		NoDialog bool
+	}
 )
 
 func (Invited) isEvent()    {}
@@ -211,6 +214,8 @@ type Machine interface {
 	// leg moves into other. Both calls are saved in one
 	// transaction, and from then on messages for other's id go to whichever of the two Claims them.
 	Join(env *Env, other Machine) (own, others Effects)
+	// Seeks is false if Join is for a dialog that other does not have. A call that took a leg from other may have it.
+	Seeks(other Machine) bool
 	// Absorbed lists the calls from which Join took a leg.
 	Absorbed() []ident.CallID
 	// Claims reports whether the message belongs to one of the call's legs.

@@ -145,7 +145,7 @@ func (d *dialler) prepareInvites(s *step) {
 		if l.State != leg.Preparing || unready(l) {
 			continue
 		}
-		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, waiting.Party), Hops: d.Hops}
+		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops}
 		if d.branchOf(l).Target.Emergency {
 			out.Location = d.Location.at(l).Document
 		}
@@ -236,10 +236,21 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 		}
 	}
 	s.Hunt, s.Save, winner.Place.Branch = nil, true, 0
-	if s.Transfer != nil {
-		transfers{s}.made()
+	if s.Transfer == nil {
+		s.connect(s.leg(d.For), winner)
+		return
 	}
-	s.connect(s.leg(d.For), winner)
+	s.Transfer.Answered(winner.ID, s.Now)
+	transfers{s}.connectTarget()
+}
+
+// caller returns the waiting party, as it is to be shown.
+func (d *dialler) caller(s *step) routing.Party {
+	party := s.leg(d.For).Party
+	if s.Transfer != nil && s.Transfer.Withheld {
+		party.Withheld, party.KeepsName = true, false
+	}
+	return party
 }
 
 // huntLegs is the call as its hunt sees it. It implements hunt.Legs.
@@ -323,7 +334,7 @@ func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
 }
 
 func (s huntLegs) Reached(target *routing.Target) {
-	caller := s.leg(s.Hunt.For).Party
+	caller := s.Hunt.caller(s.step)
 	if target.Number != "" && target.Tenant != "" && target.Tenant != s.Record.Tenant {
 		s.Record.Reach(reached(s.Directory, caller, *target, s.Now))
 	}

@@ -2,8 +2,12 @@ package call_test
 
 import (
 	"testing"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/sip"
 )
 
 func TestAReplacingDialogLeavesFromWhereTheTrunkIsRegisteredByThen(t *testing.T) {
@@ -28,5 +32,31 @@ func TestAReplacingDialogLeavesFromWhereTheTrunkIsRegisteredByThen(t *testing.T)
 		w.strike(crashFixed)
 		w.await("the replacing INVITE", func() bool { return lastRequest(w, carrier, sipgo.INVITE).GetHeader("Replaces") != nil })
 		expect(w, "its sender", lastRequest(w, carrier, sipgo.INVITE).Via().Host, registeredAt)
+	})
+}
+
+func TestAReplacingDialogCountsTheEndsRequestsAfresh(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Local, desk.flows, desk.Headers = address(1), []sip.Flow{{Local: address(1), Remote: desk.Flow.Remote}}, "Supported: replaces\r\n"
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		for _, on := range []bool{true, false} {
+			b.Hold(on)
+			w.wait(time.Second)
+		}
+		desk.OnRequest = func(req *sipgo.Request) (int, string) {
+			if req.IsInvite() && req.CallID().Value() == b.ID {
+				return sipgo.StatusRequestPending, ""
+			}
+			return 0, ""
+		}
+		w.strike(crashFixed)
+		w.await("the replacing INVITE", func() bool { return len(desk.Calls) > 1 })
+		fresh := desk.Calls[1]
+		fresh.Answer()
+		b.State = calltest.Down
+		w.talks(a, fresh)
+		fresh.Hold(true)
+		w.holds(fresh, a)
 	})
 }

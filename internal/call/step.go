@@ -79,7 +79,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
 	case JoinFailed:
-		transfers{s}.joinFailed()
+		transfers{s}.joinFailed(e)
 	case FoundRinging:
 		s.Pickup.found(s, e.Call)
 	case Alerted:

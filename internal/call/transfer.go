@@ -38,6 +38,9 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	if s.notify(sipgo.StatusTrying); t.Stage() == transfer.Joining {
 		s.askJoin()
 	} else {
+		if number, withheld := routing.CutWithholding(s.Directory, l.Party.Tenant, t.To); withheld {
+			t.To, t.Withheld = number, true
+		}
 		s.startHunt(peer, routing.Dial(s.Directory, l.Party.Tenant, t.To), transferHops, nil)
 	}
 	return reply
@@ -50,11 +53,22 @@ func (s transfers) replacedBy(t *transfer.Transfer) *leg.Leg {
 
 func (s transfers) joining() bool { return s.Transfer != nil && s.Transfer.Stage() == transfer.Joining }
 
-// askJoin asks, or asks again, for the consultation call if a transfer waits for one.
+// askJoin asks, or asks again, for the consultation call if a transfer waits for one. One that waits for a codec gets its
+// full time again.
 func (s transfers) askJoin() {
 	if s.joining() {
 		s.out.Join = s.Transfer.AwaitJoin(s.Now)
+	} else if target := s.target(); target != nil {
+		s.Transfer.Answered(target.ID, s.Now)
 	}
+}
+
+// target returns the leg that has answered a transfer which is not made yet, or nil.
+func (s transfers) target() *leg.Leg {
+	if s.Transfer == nil {
+		return nil
+	}
+	return s.leg(s.Transfer.Target)
 }
 
 // transferor returns its leg, if it is still in the call.
@@ -69,21 +83,74 @@ func (s transfers) notify(status int) {
 }
 
 func (s transfers) tick() {
-	if s.Transfer != nil && txn.Expired(&s.Transfer.Until, s.Now) {
-		s.joinFailed()
-	}
-}
-
-func (s transfers) joinFailed() {
-	if s.Pickup != nil {
-		s.end(s.Pickup.failure(), s.Now)
-	} else if s.joining() {
+	switch t := s.Transfer; {
+	case t == nil:
+	case !txn.Expired(&t.Until, s.Now):
+		s.connectTarget()
+	case t.AsksAgain(s.Now):
+		s.out.Join = t.Other
+	case s.joining() || s.target() != nil:
 		s.failed(routing.Unavailable)
 	}
 }
 
+func (s transfers) joinFailed(e JoinFailed) {
+	switch {
+	case s.Pickup != nil:
+		s.end(s.Pickup.failure(), s.Now)
+	case s.joining() && e.NoDialog:
+		s.failed(noSuchCall)
+	case s.joining():
+		s.failed(routing.Unavailable)
+	}
+}
+
+// connectTarget makes the transfer, once its target has answered and audio can pass.
+func (s transfers) connectTarget() {
+	target := s.target()
+	if target == nil {
+		return
+	}
+	switch transferee := s.leg(s.Transfer.For); matchCodecs(transferee, target, s.Now) {
+	case matched:
+		s.made()
+		s.connect(transferee, target)
+	case unmatchable:
+		s.failed(routing.Incompatible)
+	}
+}
+
+type match uint8
+
+const (
+	matching match = iota
+	matched
+	unmatchable
+)
+
+// matchCodecs has the transferee asked to take a codec of the target's, and then the other way round. What an end has
+// named so far does not tell, since most answers name only the codec in use.
+func matchCodecs(transferee, target *leg.Leg, now time.Time) match {
+	a, b, until, result := &transferee.Session, &target.Session, now.Add(JoinTime), matched
+	if a.Remote.Known() && b.Remote.Known() && a.Codecs().Shared(b.Codecs()) == nil {
+		// An end whose 200 has an offer can take no other before our ACK.
+		if !a.Try(b.Wants(), now, until) || !target.Ack.Waiting() && !b.Try(a.Wants(), now, until) {
+			return matching
+		}
+		result = unmatchable
+	}
+	a.EndTrial()
+	b.EndTrial()
+	return result
+}
+
 // failed returns the transferee to the transferor, whose phone rings again if it has hung up.
 func (s transfers) failed(failure routing.Failure) {
+	if target := s.target(); target != nil {
+		s.leave(target)
+	}
+	s.leg(s.Transfer.For).Session.EndTrial()
+	s.Transfer.Target, s.Transfer.Withheld, s.Transfer.Patience = 0, false, time.Time{}
 	switch t := s.Transfer; {
 	case s.transferor() != nil:
 		s.notify(failure.Status)
@@ -122,7 +189,17 @@ func (s transfers) made() {
 	if l := s.transferor(); l != nil {
 		s.leave(l)
 	}
-	s.Transfer = nil
+	s.Transfer, s.Save = nil, true
+}
+
+func (c *call) Seeks(machine Machine) bool {
+	var wanted transfer.Replaces
+	if c.Pickup != nil {
+		wanted = c.Pickup.Replaces
+	} else if c.Transfer != nil {
+		wanted = c.Transfer.Replaces
+	}
+	return wanted.Ours == "" || machine.(*call).findLeg(func(l *leg.Leg) bool { return wanted.Matches(&l.Dialog) }) != nil
 }
 
 func (c *call) Join(env *Env, machine Machine) (own, others Effects) {
@@ -141,11 +218,23 @@ func (s transfers) join(o transfers) {
 	t := s.Transfer
 	replaced := o.replacedBy(t)
 	if !o.mayGiveAway(replaced, t.Party) || int(s.LastLeg)+len(o.Legs) > maxLegs {
-		s.failed(routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists})
+		s.failed(noSuchCall)
 		return
 	}
+	target := o.peer(replaced)
+	if o.Hunt == nil { // Both calls stay as they are until audio can pass.
+		switch matchCodecs(s.leg(t.For), target, s.Now) {
+		case matching:
+			t.Other = o.Record.ID
+			t.PutOffJoin(s.Now)
+			return
+		case unmatchable:
+			s.failed(routing.Incompatible)
+			return
+		}
+	}
 	s.Record.Absorb(&o.Record)
-	target, known := o.peer(replaced), o.Record.For(t.Party.Tenant)
+	known := o.Record.For(t.Party.Tenant)
 	if replaced.ID != callerLeg {
 		known.To = known.From
 	}

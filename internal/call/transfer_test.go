@@ -175,3 +175,17 @@ func TestTransferToARingingCallThatWasDialledWithoutAnOffer(t *testing.T) {
 		w.talks(a, c)
 	})
 }
+
+func TestRecordsOfAPickupAndOfABusyNeighbour(t *testing.T) {
+	scripted(t, func(w *world) {
+		a := w.carrier("first").Dial(reception)
+		w.rings(w.phone("100"))
+		picker := w.phone("101").Dial("*8")
+		w.talks(a, picker)
+		expect(w, "the pickup's status", w.recordOf(picker).Status, 200)
+		a.HangUp()
+		r := *w.recordOf(a)
+		r.Reached, r.Legs = []records.Reached{{Tenant: "next"}}, append(r.Legs, records.Leg{Tenant: "next", Status: 486})
+		expect(w, "the neighbour's cause", r.For("next").Cause, "busy")
+	})
+}

@@ -168,6 +168,8 @@ type Report struct {
 	Packets uint32        `cbor:"7,keyasint,omitempty"`
 	Lost    uint32        `cbor:"8,keyasint,omitempty"`
 	Jitter  time.Duration `cbor:"9,keyasint,omitempty"`
+	// PayloadType is that of the last of those packets.
+	PayloadType uint8 `cbor:"21,keyasint,omitempty"`
 }
 
 // Flowing reports whether the end's audio was still coming.

@@ -32,6 +32,9 @@ func (r *Record) Absorb(other *Record) {
 	}
 }
 
+// busyStatuses are the refusals that have the cause busy.
+var busyStatuses = []int{486, 600, 603}
+
 // For returns the record as one of its tenants sees it: with its own legs and transfers only, and as an inbound
 // call if another tenant's call reached it. So each leg is in one tenant's records, and none learns of another's phones.
 func (r Record) For(tenant string) Record {
@@ -54,6 +57,9 @@ func (r Record) For(tenant string) Record {
 	case r.AnsweredAt == nil:
 	case view.BillableMS == 0:
 		view.Cause, view.Status, view.Codec, view.HungUpBy = "no_answer", 0, "", "" // Somebody else took it.
+		if len(view.Legs) > 0 && !slices.ContainsFunc(view.Legs, func(l Leg) bool { return !slices.Contains(busyStatuses, l.Status) }) {
+			view.Cause, view.Status = "busy", view.Legs[0].Status
+		}
 	case r.AnsweredAt.After(at.At):
 		view.AnsweredAt = r.AnsweredAt
 	default: // It was transferred here.

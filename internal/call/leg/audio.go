@@ -33,6 +33,8 @@ type Audio struct {
 	Sending media.Sending `cbor:"8,keyasint,omitzero"`
 	// Music is what a phone's peer hears while the phone holds: that of the phone's tenant, which need not be the call's.
 	Music *string `cbor:"9,keyasint,omitempty"`
+	// Codec is the one in which the end last sent speech.
+	Codec *sdp.Codec `cbor:"20,keyasint,omitempty"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 }
@@ -79,6 +81,10 @@ func (a *Audio) Report(s Side, r media.Report) {
 	if before := a.Sending; s.State != Clearing {
 		s.Save = a.Sending.Take(r.Sent, ident.Epoch(s.Seq>>16)) || s.Save
 		s.SaveSoon = s.SaveSoon || a.Sending != before
+	}
+	offered := s.Session.Local.Codecs // The end sends under our numbers.
+	if i := slices.IndexFunc(offered, func(c sdp.Codec) bool { return c.Type == r.PayloadType && c.Voice() }); i >= 0 && r.Packets > 0 {
+		a.Codec = new(offered[i])
 	}
 	a.Quality.Packets += uint64(r.Packets)
 	a.Quality.Lost += uint64(r.Lost)

@@ -44,8 +44,11 @@ func (e *early) replaced(d sdp.Description) bool {
 func (o *Outgoing) takeAnswer(s Side, d sdp.Description) bool {
 	offer, version, old := o.Offer, o.Version, s.Session.Remote
 	updated := old.Known() && slices.Contains(o.Early.Updated, s.RemoteTag)
-	if updated {
-		offer, version = s.Session.Local, s.Session.Origin.Version
+	// A description that cannot answer what an UPDATE has agreed is an answer to the INVITE's own offer.
+	local := &s.Session.Local
+	reverts := updated && offer.Known() && (d.Codecs.Shared(local.Codecs) == nil || d.Direction|local.Direction.Mirror() != d.Direction)
+	if updated && !reverts {
+		offer, version = *local, s.Session.Origin.Version
 	}
 	if offer.Crypto.Suite == "" {
 		d.Crypto = sdp.Crypto{} // As the session keeps it.
@@ -53,6 +56,7 @@ func (o *Outgoing) takeAnswer(s Side, d sdp.Description) bool {
 	taken := (!updated || !o.Early.replaced(d)) && s.offers().takeAnswer(offer, version, d)
 	if taken {
 		o.Early.replace(old, s.Session.Remote)
+		s.Reinvite.Wanted = s.Reinvite.Wanted || reverts // The end may still hold us to our answer to the UPDATE.
 	}
 	return taken || updated && d.Known()
 }

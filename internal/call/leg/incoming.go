@@ -234,6 +234,9 @@ func (in *Incoming) settleReinvite(s Side) {
 	case in.Exchange.Delayed():
 		offer := s.offers().reoffer()
 		offer.Direction = sdp.SendRecv // RFC 6337 §5.3.
+		if inUse := s.Session.Codecs(); offer.Codecs.Shared(inUse) == nil {
+			offer.Codecs = offer.Codecs.With(inUse) // The end cannot refuse this offer.
+		}
 		s.Session.SetLocal(offer, s.Rand)
 		s.Save = true
 	case s.offers().takeOffer(in.Offer):

@@ -96,8 +96,11 @@ func (s offers) mustChange() bool {
 	if !s.Session.Mismatches(s.wanted()) {
 		return false
 	}
+	if s.Session.Tried(s.Now) != nil {
+		return true
+	}
 	peer := s.Call.Peer(s.Leg)
-	follows := s.Session.Leads && !peer.Session.Leads && peer.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
+	follows := s.Session.Leads && !peer.Session.Leads && !peer.In.waits() && peer.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
 	return peer.Out == nil && !follows
 }
 

@@ -22,10 +22,13 @@ const (
 // outdated reports whether the end has no audio until it accepts a re-INVITE.
 func (s offers) outdated() bool { return s.Session.Outdated(s.Advertised(s.Audio.Anchor)) }
 
-// wanted returns the codecs that the end must fit: those of its peer's waiting offer, or else of its session.
+// wanted returns the codecs that the end must fit: those of its trial, of its peer's waiting offer, or else of that
+// peer's session.
 func (s offers) wanted() sdp.Codecs {
 	switch peer := s.Call.Peer(s.Leg); {
-	case peer == nil || peer.State != Up:
+	case s.Session.Tried(s.Now) != nil:
+		return s.Session.Tried(s.Now)
+	case peer == nil || peer.State != Up || peer.Session.Tried(s.Now) != nil:
 		return nil
 	case peer.In != nil && peer.In.Offer.Known():
 		return peer.In.Offer.Codecs

@@ -146,7 +146,7 @@ func (l *Leg) CallsBackFrom(old *Leg) bool {
 
 func (r *Replacement) changeDialog(s Side, fresh dialog.Dialog) {
 	r.FirstCallID, r.Tries, fresh.Seq = cmp.Or(r.FirstCallID, s.CallID), 0, s.Seq
-	s.Dialog, s.Queue, s.Replies.Kept, s.Save = fresh, nil, nil, true
+	s.Dialog, s.Queue, s.Replies, s.Save = fresh, nil, Replies{}, true
 	s.Call.DialogReplaced(s.Leg)
 }
 

@@ -33,9 +33,9 @@ func (p Party) String() string {
 	return cmp.Or(p.Extension, p.Number)
 }
 
-// ShownName returns its name, unless that is to be hidden.
+// ShownName returns its name, unless that is to be hidden. Carriers that know no name give the number in its place.
 func (p Party) ShownName() string {
-	if p.Nameless || p.Withheld && !p.KeepsName {
+	if p.Nameless || p.Withheld && (!p.KeepsName || digitsIn(p.Name) >= minDigits || p.Number != "" && strings.Contains(p.Name, p.Number)) {
 		return ""
 	}
 	return p.Name
@@ -60,6 +60,9 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 	case target.Emergency:
 		return emergencyIdentity(dir, party, phone, target.Tenant)
 	case party.Feature && !inside && !strings.HasPrefix(party.Number, "+"): // It calls for an extension, or for nobody.
+		if named, _ := dir.Phone(party.Tenant, party.Number); named.Withhold {
+			party.Withheld, party.KeepsName = true, false
+		}
 		public := PublicNumber(dir, party.Tenant, party.Number, target)
 		return Identity{public, party.ShownName(), party.Withheld || public == "", cmp.Or(target.Number, public)}
 	case party.Extension == "":
@@ -98,16 +101,19 @@ func PublicNumber(dir directory.Directory, tenant, extension string, to Target) 
 
 // unmistakable returns an extension that no carrier could take for a public number, and otherwise "". A tenant chooses its extensions.
 func unmistakable(extension string) string {
-	digits := 0
-	for _, r := range extension {
+	if digitsIn(extension) >= minDigits || strings.Contains(extension, "+") {
+		return ""
+	}
+	return extension
+}
+
+func digitsIn(text string) (digits int) {
+	for _, r := range text {
 		if unicode.IsDigit(r) {
 			digits++
 		}
 	}
-	if digits >= minDigits || strings.Contains(extension, "+") {
-		return ""
-	}
-	return extension
+	return digits
 }
 
 // CutWithholding takes off a code by which a caller hides its number for one call: *67 in North America, #31#

@@ -3,6 +3,7 @@
 package transfer
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
@@ -57,6 +58,12 @@ type Transfer struct {
 	// Consultation is that call once it is joined.
 	Consultation ident.CallID `cbor:"9,keyasint,omitempty"`
 	Recall       bool         `cbor:"10,keyasint,omitempty"`
+	// Target is the leg that has answered, while it and the transferee have yet to agree on a codec, by Until.
+	Target leg.ID `cbor:"11,keyasint,omitempty"`
+	// Withheld hides the transferee's number from the target.
+	Withheld bool `cbor:"12,keyasint,omitempty"`
+	// Patience is set if Until is only when to ask for the consultation call again. It is then the end of the wait.
+	Patience time.Time `cbor:"13,keyasint,omitzero"`
 }
 
 // Read returns the transfer that a REFER asks for, with its reply. The caller fills in For. It is nil if the reply is
@@ -105,8 +112,28 @@ func (t *Transfer) Stage() Stage {
 
 // AwaitJoin starts the wait for the consultation call anew, and returns that.
 func (t *Transfer) AwaitJoin(now time.Time) ident.CallID {
-	t.Until = now.Add(JoinTime)
+	t.Until, t.Patience = now.Add(JoinTime), time.Time{}
 	return t.Other
+}
+
+// PutOffJoin has the consultation call asked for again in a moment, within the same wait.
+func (t *Transfer) PutOffJoin(now time.Time) {
+	const moment = 50 * time.Millisecond
+	t.Until, t.Patience = now.Add(moment), cmp.Or(t.Patience, t.Until)
+}
+
+// AsksAgain reports, once Until has passed, whether that was the end of such a moment.
+func (t *Transfer) AsksAgain(now time.Time) bool {
+	again := now.Before(t.Patience)
+	if again {
+		t.Until, t.Patience = t.Patience, time.Time{}
+	}
+	return again
+}
+
+// Answered starts the wait for the target and the transferee to agree on a codec, or starts it anew.
+func (t *Transfer) Answered(target leg.ID, now time.Time) {
+	t.Target, t.Until, t.Patience = target, now.Add(JoinTime), time.Time{}
 }
 
 // Joined notes that the consultation call has given its legs.

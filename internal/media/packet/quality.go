@@ -49,3 +49,6 @@ func (q *Quality) Take() (received, lost uint32, jitter time.Duration) {
 	q.received, q.expected = 0, 0
 	return received, lost, q.jitter
 }
+
+// PayloadType returns that of the last packet.
+func (q *Quality) PayloadType() uint8 { return q.payloadType }

@@ -60,5 +60,6 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	}
 	a.flowing = report.Flowing()
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()
+	report.PayloadType = a.quality.PayloadType()
 	return report, true
 }

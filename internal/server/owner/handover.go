@@ -29,7 +29,7 @@ func (o *Owner) Empty() bool { return len(o.calls)+o.offers == 0 }
 func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 	o.tellMoves(c)
 	// Of two calls that each ask for the other, one has to stay.
-	if heir != o.Self && (c.joining == "" || o.Draining() || heir < o.Self) {
+	if heir != o.Self && (c.joining == nil || o.Draining() || heir < o.Self) {
 		c.heir = heir
 		o.wake(c)
 		o.run(c)

@@ -1,23 +1,42 @@
 package owner
 
 import (
+	"slices"
+	"time"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 )
 
-// startJoining brings the other call of an attended transfer to this server. It asks for as long as the call waits.
+// joining is the search for the other call of an attended transfer or a pickup. A dialog's tag names the call in which
+// it began. If it is no longer there, it is in one of those that took a leg from that call.
+type joining struct {
+	// tried begins with the call that the tag names. Its last is being asked for.
+	tried   []ident.CallID
+	until   time.Time
+	failure call.JoinFailed
+}
+
+func (j *joining) other() ident.CallID { return j.tried[len(j.tried)-1] }
+
+// startJoining brings the other call to this server. It asks for as long as the call waits.
 func (o *Owner) startJoining(c *hosted, other ident.CallID) {
 	o.stopJoining(c)
 	if other == c.id || o.joins[other] != nil {
 		c.queue = append(c.queue, call.JoinFailed{})
 		return
 	}
-	c.joining, o.joins[other] = other, c
-	until := o.Now().Add(call.JoinTime)
+	c.joining = &joining{until: o.Now().Add(call.JoinTime)}
+	o.seek(c, other)
+}
+
+func (o *Owner) seek(c *hosted, other ident.CallID) {
+	j := c.joining
+	j.tried, o.joins[other] = append(j.tried, other), c
 	var ask func()
 	ask = func() {
-		if o.Now().After(until) {
+		if o.Now().After(j.until) {
 			o.stopJoining(c)
 			return
 		}
@@ -27,17 +46,42 @@ func (o *Owner) startJoining(c *hosted, other ident.CallID) {
 	ask()
 }
 
-func (o *Owner) stopJoining(c *hosted) {
-	delete(o.joins, c.joining)
-	c.joining = ""
+func (o *Owner) stopSeeking(c *hosted) {
+	if c.joining != nil && o.joins[c.joining.other()] == c {
+		delete(o.joins, c.joining.other())
+	}
 	c.joinWait.Stop()
+}
+
+func (o *Owner) stopJoining(c *hosted) {
+	o.stopSeeking(c)
+	c.joining = nil
+}
+
+// seekFurther goes on to the next call that may have the dialog, or else fails the join.
+func (o *Owner) seekFurther(c *hosted) {
+	j := c.joining
+	o.stopSeeking(c)
+	o.Store.Takers(j.tried[0], func(takers []ident.CallID, _ error) { // After an error there are none.
+		if c.joining != j {
+			return
+		}
+		if i := slices.IndexFunc(takers, func(id ident.CallID) bool {
+			return id != c.id && o.joins[id] == nil && !slices.Contains(j.tried, id)
+		}); i >= 0 {
+			o.seek(c, takers[i])
+			o.run(c)
+			return
+		}
+		o.stopJoining(c)
+		o.feed(c, j.failure)
+	})
 }
 
 // FailJoin tells the call that waits for another, if any does, that the other is over.
 func (o *Owner) FailJoin(other ident.CallID) {
 	if c := o.joins[other]; c != nil {
-		o.stopJoining(c)
-		o.feed(c, call.JoinFailed{})
+		o.seekFurther(c)
 	}
 }
 
@@ -47,8 +91,16 @@ func (o *Owner) tryJoin(idle *hosted) {
 	if waiting := o.joins[idle.id]; waiting != nil {
 		c = waiting
 	}
-	other := o.calls[c.joining]
+	if c.joining == nil || o.joins[c.joining.other()] != c {
+		return
+	}
+	other := o.calls[c.joining.other()]
 	if other == nil || !c.joinable() || !other.joinable() {
+		return
+	}
+	if !c.machine.Seeks(other.machine) {
+		c.joining.failure.NoDialog = true
+		o.seekFurther(c)
 		return
 	}
 	o.stopJoining(c)

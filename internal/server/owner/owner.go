@@ -33,6 +33,7 @@ type Store interface {
 	Claim(claims []callstore.Claim, done func([]callstore.Claimed, error))
 	FenceLedger(inc ident.Incarnation, done func(ledger.Fenced, error))
 	Find(id ident.CallID, done func(cluster.Head, error))
+	Takers(id ident.CallID, done func([]ident.CallID, error))
 }
 
 // Config is what an Owner needs.
@@ -105,7 +106,7 @@ type hosted struct {
 	untraced []*peer.SIP // Received while the loop was behind, and left for the next step to trace.
 	saveDue  bool
 	heir     ident.Incarnation // The server to which the call is handed once it is idle.
-	joining  ident.CallID
+	joining  *joining          // Nil unless it waits for another call.
 	shown    lamps.Call
 
 	admitting // admitting.go

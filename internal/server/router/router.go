@@ -123,6 +123,8 @@ func (r *Router) Route(message peer.ToOwner) {
 	case message.Answer != nil: // A new owner asks for itself.
 	case message.SIP != nil && message.SIP.Caller != nil:
 		r.Admit(message)
+	case message.YieldTo != 0: // The server that asks must itself learn if the call is over.
+		r.LookUp(message)
 	case known && message.Hops == 0 && r.lookups[message.Call] == nil:
 		r.Tell(owner, message)
 	default:

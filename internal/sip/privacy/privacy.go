@@ -34,8 +34,8 @@ func Asked(req *sipgo.Request) (wish Wish) {
 	levels := tokens(req, "Anonymity")
 	for _, value := range append(sip.Values(req, "Remote-Party-ID"), sip.Values(req, "RPID-Privacy")...) {
 		for _, party := range sip.Items(value) {
-			if role := parameter(party, "party"); role == "" || role == "calling" {
-				levels = append(levels, strings.Split(parameter(party, "privacy"), ",")...)
+			if roles := values(party, "party"); len(roles) == 0 || slices.Contains(roles, "calling") {
+				levels = append(levels, values(party, "privacy")...)
 			}
 		}
 	}
@@ -71,8 +71,18 @@ func Claimed(req *sipgo.Request) sipgo.Uri {
 
 // Hidden reports whether the value of a Diversion header asks that its number or name be hidden (RFC 5806 §4).
 func Hidden(diversion string) bool {
-	number, name := hides(parameter(diversion, "privacy"))
-	return number || name
+	return slices.ContainsFunc(values(diversion, "privacy"), func(level string) bool {
+		number, name := hides(level)
+		return number || name
+	})
+}
+
+var privacyParameter = regexp.MustCompile(`(?i)\s*;\s*privacy\s*=\s*("[^"]*"|[^;]*)`)
+
+// Hide returns the value of a Diversion header that asks for all to be hidden, whatever it asked before.
+func Hide(diversion string) string {
+	end := strings.LastIndexByte(diversion, '>') + 1
+	return diversion[:end] + privacyParameter.ReplaceAllString(diversion[end:], "") + ";privacy=full"
 }
 
 func hides(level string) (number, name bool) {
@@ -88,13 +98,15 @@ func tokens(req *sipgo.Request, name string) []string {
 
 var parameters = regexp.MustCompile(`(?:^|;)\s*([\w-]+)\s*=\s*"?([^;"]*)`)
 
-// parameter reads one of those that follow an address, in lower case.
-func parameter(value, name string) string {
+// values reads a parameter among those that follow an address, in lower case and as often as it is there.
+func values(value, name string) (found []string) {
 	value = strings.ToLower(value[strings.LastIndexByte(value, '>')+1:])
 	for _, match := range parameters.FindAllStringSubmatch(value, -1) {
 		if match[1] == name {
-			return strings.TrimSpace(match[2])
+			for item := range strings.SplitSeq(match[2], ",") {
+				found = append(found, strings.TrimSpace(item))
+			}
 		}
 	}
-	return ""
+	return found
 }

@@ -58,8 +58,8 @@ func (c Codec) Is(other Codec) bool {
 	return strings.EqualFold(c.Format(), other.Format())
 }
 
-// voice is false for the payloads that only accompany speech: DTMF (RFC 4733) and comfort noise.
-func (c Codec) voice() bool { return !c.named("telephone-event") && !c.named("CN") }
+// Voice is false for the payloads that only accompany speech: DTMF (RFC 4733) and comfort noise.
+func (c Codec) Voice() bool { return !c.named("telephone-event") && !c.named("CN") }
 
 func (c Codec) named(name string) bool {
 	own, _, _ := strings.Cut(c.Format(), "/")
@@ -85,7 +85,7 @@ func (list Codecs) Without(other Codecs) Codecs {
 // Shared returns those of the codecs that other has too, or nil if none of them carries speech.
 func (list Codecs) Shared(other Codecs) Codecs {
 	shared := slices.DeleteFunc(slices.Clone(list), func(c Codec) bool { return !other.Has(c) })
-	if !slices.ContainsFunc(shared, Codec.voice) {
+	if !slices.ContainsFunc(shared, Codec.Voice) {
 		return nil
 	}
 	return shared
@@ -96,7 +96,7 @@ func (list Codecs) Shared(other Codecs) Codecs {
 func (list Codecs) Understands(sent Codecs) bool {
 	for _, codec := range sent {
 		same := func(c Codec) bool { return c.Type == codec.Type && c.Is(codec) }
-		if !slices.ContainsFunc(list, same) && (codec.voice() || list.Has(codec)) {
+		if !slices.ContainsFunc(list, same) && (codec.Voice() || list.Has(codec)) {
 			return false
 		}
 	}

@@ -66,7 +66,8 @@ type Session struct {
 	// Unoffered are the codecs of the end's last offer that its answers have left out only because our offers did.
 	Unoffered sdp.Codecs `cbor:"8,keyasint,omitempty"`
 	// Leads says that the end has changed to codecs that its peer does not use yet, so the peer is asked to follow.
-	Leads bool `cbor:"9,keyasint,omitempty"`
+	Leads bool  `cbor:"9,keyasint,omitempty"`
+	Trial Trial `cbor:"20,keyasint,omitzero"`
 }
 
 // Site is where our descriptions tell the end to send, and the source of their keys and identifiers.

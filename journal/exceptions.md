@@ -15,9 +15,8 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | An emergency call waits while the store cannot write, though its server has a lease. | **Open.** It could be sent on unsaved and recorded later. That would be a stated exception to P1 and P6. |
 | A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
 | A TCP or TLS connection is reset if its server and its backup die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Open** for two losses, which a second backup would close. Backups are also chosen without regard to racks, so one power cut can do this. Losing every copy is unavoidable. |
-| The same for TLS 1.2 with CBC. | **Open.** Either carry that cipher's state, or refuse it. |
-| The same for bytes that were acknowledged but in no mark (`gap`), for a phone 96 KB behind, and at the heir's limit on connections. | **Open** for the first two: hold back every acknowledgement until its mark is confirmed, and mark more. The last is capacity. |
-| A drain resets a connection in its handshake, and after 20 s or 30 s drops calls that still ring on one that cannot move. | **Open.** It closes with the rows on ringing calls and on CBC. |
+| The same for bytes that were acknowledged but in no mark (`gap`) while over 8 KB were on their way to the peer, and at the heir's limit on connections. | **Open** for [the first](bug-phones-write-acknowledges-unmarked-bytes.md). The last is capacity. |
+| A drain resets a connection in its handshake, and after 20 s or 30 s drops calls that still ring on one that cannot move. | **Open.** It closes with the rows on ringing calls. |
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
 | A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
@@ -67,5 +66,5 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 
 ## Not under default settings
 
-These need a choice by the operator, so they are not judged here: `fixed` addresses, which lose the calls of phones behind NAT; a hook's delay and its late requests; `kernel_gate: optional`; HEP, which is not encrypted; and `sslmode=disable`.
+These need a choice by the operator, so they are not judged here: `fixed` addresses, which [must lose](reach-of-phones.md) the calls of phones behind NAT; a hook's delay and its late requests; `kernel_gate: optional`; HEP, which is not encrypted; and `sslmode=disable`.
 `stayline cluster up` sets the gate to `optional`, and is for one machine only.

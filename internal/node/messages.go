@@ -6,6 +6,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/loop"
+	"stayline/internal/call"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
@@ -46,7 +47,7 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 	case to.offer(flow, handle):
 	case flow.Transport == sip.UDP:
 		shed.WithLabelValues(to.kind).Inc()
-	case to.sources == &in.calling && request.IsInvite():
+	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), request):
 		shed.WithLabelValues(to.kind).Inc()
 		in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
 	default:

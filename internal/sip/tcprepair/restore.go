@@ -78,6 +78,11 @@ func (state State) complete(fd int) error {
 	if err = errors.Join(err, s.err); err != nil {
 		return err
 	}
+	if size := len(state.Unacknowledged); size > len(state.Unsent()) { // They must all fit.
+		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, size); err != nil {
+			return err
+		}
+	}
 	// In repair mode the bytes count as sent, so the peer may acknowledge them, and otherwise gets them again.
 	for rest := state.Unacknowledged[len(state.Unsent()):]; len(rest) > 0; {
 		n, err := unix.Write(fd, rest)

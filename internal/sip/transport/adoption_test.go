@@ -614,6 +614,37 @@ func TestAWriteAcknowledgesNothingThatNoMarkHas(t *testing.T) {
 	crossed.wantAnswered(request)
 }
 
+func TestAPhoneThatIsFarBehindOutlivesACrash(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	const notices = 300
+	send := func() {
+		for range notices {
+			r.Send(p.notice("old"))
+		}
+	}
+	send() // The kernel gives a connection that has been busy a larger buffer.
+	for range notices {
+		p.want("old")
+	}
+	r.path.lose(p.port, everything)
+	send()
+	p.awaitMark("many writes", func(p parcel) bool { return p.Obstacle != "" || len(p.TCP.Unacknowledged) > 20000 })
+	time.Sleep(lull)
+	left := r.crash()
+	r.path.lose(p.port, nil)
+	r.takeOver(left, func() {})
+	r.Send(p.notice("new"))
+	for data := []byte(nil); !bytes.Contains(data, []byte("new")); {
+		var err error
+		data, err = p.next(patience)
+		nettest.Must(t, err)
+	}
+}
+
 func TestAMarkedConnectionIsToldThatItsMessageIsTooLarge(t *testing.T) {
 	r := newCrashRig(t)
 	if r == nil {

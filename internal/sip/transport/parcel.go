@@ -12,8 +12,9 @@ import (
 	"stayline/internal/sip/tlsrecord"
 )
 
-// maxParcel bounds a connection's state. One that is further behind is reset instead.
-const maxParcel = 96 << 10
+// maxParcel fits one message between servers. It holds a full sendBuffer, the write that waits for that, maxUnhandled
+// and half a message.
+const maxParcel = 208 << 10
 
 // parcel is all that the next holder of an address needs to go on with a connection. A holder that is alive
 // packs one when the address leaves. Against a crash it keeps one on a backup server, as the connection's mark.

@@ -19,7 +19,11 @@ import (
 	"stayline/internal/sip/tcprepair"
 )
 
-const gatePoll = 20 * time.Millisecond
+const (
+	gatePoll = 20 * time.Millisecond
+	// sendBuffer, which the kernel doubles, keeps what the peer may lack within a parcel. The rest waits in the writer.
+	sendBuffer = 32 << 10
+)
 
 var (
 	errGateClosed = errors.New("the gate is closed")
@@ -59,6 +63,7 @@ func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
+	_ = conn.SetWriteBuffer(sendBuffer)
 	_ = rawconn.Control(raw, func(fd int) error {
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelLimit.Milliseconds()))
 	})
@@ -160,6 +165,7 @@ func (w *wire) freeze() {
 	w.usable.Lock()
 	defer w.usable.Unlock()
 	_ = rawconn.Control(w.raw, tcprepair.Deafen)
+	_ = w.SetWriteBuffer(2 * sendBuffer) // No ACK makes room any more for what the writer still has.
 	w.frozen.Store(true)
 	_ = w.SetReadDeadline(time.Now())
 }

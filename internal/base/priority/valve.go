@@ -30,6 +30,7 @@ type Valve struct {
 	mu            sync.Mutex
 	width, credit int
 	waiting       []admission
+	working       bool // What the last turn admitted is not all done, so nothing may pass it.
 	narrowUntil   time.Time
 }
 
@@ -48,7 +49,7 @@ func NewValve() *Valve {
 func (v *Valve) Pass(cost int) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.waiting) > 0 || v.credit <= 0 {
+	if len(v.waiting) > 0 || v.working || v.credit <= 0 {
 		return false
 	}
 	if v.credit -= cost; v.credit < v.width/2 {
@@ -95,6 +96,9 @@ func (v *Valve) Run(ctx context.Context) {
 		for _, admitted := range v.take(began.Sub(ended), time.Since(began)-turn) {
 			admitted.work()
 		}
+		v.mu.Lock()
+		v.working = false
+		v.mu.Unlock()
 	}
 }
 
@@ -124,6 +128,7 @@ func (v *Valve) take(idle, late time.Duration) []admission {
 		v.credit -= v.waiting[count].cost
 	}
 	admitted := v.waiting[:count]
+	v.working = count > 0
 	if v.waiting = v.waiting[count:]; len(v.waiting) == 0 {
 		v.waiting = nil
 	}

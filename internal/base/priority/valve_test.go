@@ -89,3 +89,18 @@ func lateTurns(t *testing.T) {
 		t.Errorf("after a long wait %d went through", got)
 	}
 }
+
+func TestNothingPassesWorkThatHasBeenAdmittedAndIsNotDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v, finish := NewValve(), make(chan struct{})
+		v.Queue(1, func() { <-finish })
+		go v.Run(t.Context())
+		if time.Sleep(2 * turn); v.Pass(1) {
+			t.Error("new work went ahead")
+		}
+		close(finish)
+		if synctest.Wait(); !v.Pass(1) {
+			t.Error("new work waits for nothing")
+		}
+	})
+}

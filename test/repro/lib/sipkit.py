@@ -142,7 +142,7 @@ def digest(f: dict[str, str], password: str, method: str, body: str) -> str:
 class Audio:
     """One RTP port with a stream and a voice of its own. The voice is in the payload, so a relay may rewrite the header."""
 
-    voices = itertools.count(1)
+    voices = itertools.cycle(range(1, 256))
 
     def __init__(self, ip: str) -> None:
         self.socket = bound(ip)

@@ -21,6 +21,8 @@ const (
 	ClockLead = 2 * time.Second
 	// firstFlight is how many segments a new socket may surely send without an ACK (RFC 6928 allows 10).
 	firstFlight = 4
+	// backlogBuffer takes all that a peer may lack, which a new socket's buffer does not.
+	backlogBuffer = 208 << 10
 )
 
 // Unsent returns the bytes that Restore leaves for its caller to write first. So they go at once, where the
@@ -78,10 +80,13 @@ func (state State) complete(fd int) error {
 	if err = errors.Join(err, s.err); err != nil {
 		return err
 	}
-	if size := len(state.Unacknowledged); size > len(state.Unsent()) { // They must all fit.
-		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, size); err != nil {
+	if len(state.Unacknowledged) > len(state.Unsent()) {
+		if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, backlogBuffer); err != nil {
 			return err
 		}
+		// Their ACK echoes the last holder's clock, and so seems ClockLead late. Before Linux 6.15 this is refused, and
+		// what the peer lacks is repeated some seconds later.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(time.Second.Milliseconds()))
 	}
 	// In repair mode the bytes count as sent, so the peer may acknowledge them, and otherwise gets them again.
 	for rest := state.Unacknowledged[len(state.Unsent()):]; len(rest) > 0; {

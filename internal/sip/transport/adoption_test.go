@@ -630,7 +630,12 @@ func TestAPhoneThatIsFarBehindOutlivesACrash(t *testing.T) {
 	for range notices {
 		p.want("old")
 	}
-	r.path.lose(p.port, everything)
+	time.Sleep(lull)
+	arrived := 0
+	r.path.lose(p.port, func(s segment) bool { // The phone gets the start of the rest, and its ACKs are lost.
+		arrived += len(s.data)
+		return !s.toPhone || arrived > 3000
+	})
 	send()
 	p.awaitMark("many writes", func(p parcel) bool { return p.Obstacle != "" || len(p.TCP.Unacknowledged) > 20000 })
 	time.Sleep(lull)

@@ -15,6 +15,9 @@ const (
 	// an ACK, so the peer has as long to send again what is missing as it has for the rest of any message.
 	gapCheckEvery = messageTimeout / 2
 	gapChecks     = 4
+	// backlogProbe is when a peer is made to say how much it has of bytes that count as sent, once the network has
+	// followed the address. The kernel would wait 3 s, repeat bytes that the peer has, and take all that time for a round trip.
+	backlogProbe = 250 * time.Millisecond
 )
 
 // arrival is a connection of the address's last holder, on its way to being served here.
@@ -86,6 +89,9 @@ func (a *arrival) resume(c *stream) obstacle {
 		time.AfterFunc(min(time.Since(a.since), longestBackOff), func() { watchForGap(c, 1) })
 	}
 	unsent := a.TCP.Unsent()
+	if len(unsent) < len(a.TCP.Unacknowledged) {
+		time.AfterFunc(backlogProbe, func() { c.wire.missesBytes() })
+	}
 	t.group.Go(func() {
 		if _, err := c.wire.send(unsent); err != nil {
 			c.close()

@@ -12,8 +12,7 @@ import (
 	"stayline/internal/sip/tlsrecord"
 )
 
-// maxParcel fits one message between servers. It holds a full sendBuffer, the write that waits for that, maxUnhandled
-// and half a message.
+// maxParcel fits one message between servers. It holds maxUnacknowledged, maxUnhandled and half a message.
 const maxParcel = 208 << 10
 
 // parcel is all that the next holder of an address needs to go on with a connection. A holder that is alive

@@ -207,11 +207,8 @@ func (w *watch) info() (info unix.TCPInfo) {
 
 // trim drops the flights that the peer has, and returns how many bytes that is, and whether it lacks any.
 func (w *watch) trim() (acknowledged uint32, owes bool) {
-	written, waiting := w.wire.written.Load(), 0
-	_ = rawconn.Control(w.wire.raw, func(fd int) (err error) {
-		waiting, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		return err
-	})
+	written := w.wire.written.Load()
+	waiting := w.wire.waiting()
 	acknowledged = written - uint32(waiting)
 	for len(w.flights) > 0 && int32(w.flights[0].end-acknowledged) <= 0 {
 		w.flights[0], w.flights = flight{}, w.flights[1:]

@@ -21,8 +21,9 @@ import (
 
 const (
 	gatePoll = 20 * time.Millisecond
-	// sendBuffer, which the kernel doubles, keeps what the peer may lack within a parcel. The rest waits in the writer.
-	sendBuffer = 32 << 10
+	// maxUnacknowledged keeps what the peer may lack within a parcel. The kernel's own buffer is no firm bound.
+	maxUnacknowledged = 96 << 10
+	roomPoll          = 2 * time.Millisecond
 )
 
 var (
@@ -63,7 +64,6 @@ func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
-	_ = conn.SetWriteBuffer(sendBuffer)
 	_ = rawconn.Control(raw, func(fd int) error {
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(kernelLimit.Milliseconds()))
 	})
@@ -83,6 +83,33 @@ func (w *wire) sequence() sip.Sequence {
 func (w *wire) stage(data []byte) {
 	w.trim()
 	w.tail, w.staged = append(w.tail, data...), w.staged+uint32(len(data))
+}
+
+// waiting returns how many of the bytes that have been written the peer has not acknowledged.
+func (w *wire) waiting() (bytes int) {
+	_ = rawconn.Control(w.raw, func(fd int) (err error) {
+		bytes, err = unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+		return err
+	})
+	return bytes
+}
+
+// awaitRoom returns once so many more bytes may be staged. It fails if the peer takes none for writeTimeout. A frozen
+// socket gets no more ACKs, and so does not wait.
+func (w *wire) awaitRoom(size int) error {
+	began := time.Now()
+	waiting, since := w.waiting(), began
+	for waiting > 0 && waiting+size > maxUnacknowledged && !w.frozen.Load() {
+		if !clock.Pause(w.stream.site.ctx, min(max(roomPoll, time.Since(began)/10), gatePoll)) {
+			return net.ErrClosed
+		}
+		if now := w.waiting(); now < waiting || w.excused(os.ErrDeadlineExceeded) {
+			waiting, since = now, time.Now()
+		} else if time.Since(since) > writeTimeout {
+			return os.ErrDeadlineExceeded
+		}
+	}
+	return nil
 }
 
 // trim drops from tail what the peer has acknowledged. A write between its two readings makes it drop less.
@@ -165,7 +192,6 @@ func (w *wire) freeze() {
 	w.usable.Lock()
 	defer w.usable.Unlock()
 	_ = rawconn.Control(w.raw, tcprepair.Deafen)
-	_ = w.SetWriteBuffer(2 * sendBuffer) // No ACK makes room any more for what the writer still has.
 	w.frozen.Store(true)
 	_ = w.SetReadDeadline(time.Now())
 }

@@ -162,6 +162,9 @@ func (w *writer) write(packets []sip.Packet) (err error) {
 		}
 		data = append(data, piece...)
 	}
+	if err := c.wire.awaitRoom(len(data)); err != nil {
+		return err
+	}
 	if err := c.marker.sending(packets, data); err != nil {
 		return err
 	}

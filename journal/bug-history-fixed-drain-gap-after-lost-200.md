@@ -1,11 +1,13 @@
-# One lost 200 cut the audio in a drain
+# One lost 200 in a drain with fixed addresses cut the audio for half a second
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that checked a record of calls against the promises and had written none of the code.
 
-**How it showed.** With fixed addresses, a phone accepted its new anchor in a drain and sent there. The first copy of its 200 was lost, and the other end heard nothing for 510 ms.
+**How it showed.** The phone accepted its new anchor and sent there. Its 200 was lost, and the carrier heard nothing until the re-INVITE was repeated.
 
-**Cause.** The onward anchor gets no orders until that 200 has reached the owner.
+**Cause.** The new anchor got its orders only once the 200 had reached the owner.
 
-It is open.
+**Fix.** It is opened before it is offered, and passes audio on but sends none. The peer's anchor takes audio from both meanwhile.
 
-**Test.** `test/repro/history-fixed-drain-gap-after-lost-200`.
+**Test.** `TestOnwardAnchorPassesAudioBeforeItsOfferIsKnownToBeAccepted` and `TestAudioOfThePeersOnwardAnchorIsDelivered`. The script is `test/repro/history-fixed-drain-gap-after-lost-200`.
+
+**Cost.** Two more orders for each end that moves. A holder of the last release drops that audio, as before.

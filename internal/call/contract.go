@@ -141,6 +141,8 @@ type (
 	}
 	// Refused says that the caller has had 503, because the call was not admitted in time.
 	Refused struct{}
+	// Withheld says that the messages for the end of an anchor still wait for its audio to be cut.
+	Withheld struct{ Anchor netip.AddrPort }
 	// HangUp is an operator's order.
 	HangUp struct{}
 	// FoundRinging answers Effects.FindRinging. Call is empty if none rings.
@@ -169,6 +171,7 @@ func (AnchorLost) isEvent() {}
 func (Resumed) isEvent()    {}
 func (Unreached) isEvent()  {}
 func (Refused) isEvent()    {}
+func (Withheld) isEvent()   {}
 func (HangUp) isEvent()     {}
 func (JoinFailed) isEvent() {}
 func (Alerted) isEvent()    {}
@@ -201,8 +204,8 @@ type Effects struct {
 	Join ident.CallID
 	// Yields says that in this Join the call that asked gave its leg to the other.
 	Yields bool
-	// FindRinging asks for the call that has rung longest at a phone or group, or in the tenant if there is no extension.
-	FindRinging *Phone
+	// FindRinging asks for the one of the wanted calls that has rung longest.
+	FindRinging *lamps.Search
 	// Alert is for the tenant's emergency webhook.
 	Alert *Alert
 }

@@ -37,10 +37,12 @@ type dialler struct {
 	Diversions []string `cbor:"5,keyasint,omitempty"`
 	Signed     *signed  `cbor:"6,keyasint,omitempty"`
 	Location   location `cbor:"7,keyasint,omitzero"`
+	// Since is when the hunt began.
+	Since time.Time `cbor:"8,keyasint,omitzero"`
 }
 
 func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
-	s.Hunt = &dialler{For: waiting.ID, Hops: hops, Diversions: diversions}
+	s.Hunt = &dialler{For: waiting.ID, Hops: hops, Diversions: diversions, Since: s.Now}
 	s.Hunt.Start(huntLegs{s}.world(), target)
 }
 

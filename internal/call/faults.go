@@ -177,6 +177,12 @@ func (s faults) withdrawLateTransfer() {
 	transfers(s).failed(routing.Unavailable)
 }
 
+func (s faults) withheld(e Withheld) {
+	if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Anchor == e.Anchor && l.State == leg.Clearing }); l != nil {
+		l.Queue.Prolong(s.Now)
+	}
+}
+
 // allowForStall restarts timers that were not served, as when a save waited for the store. No copy of a message
 // went out in that time, so its running out says nothing about the end.
 func (s faults) allowForStall(event Event) {

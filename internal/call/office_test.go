@@ -13,7 +13,6 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
-	"stayline/internal/sip/lamps"
 )
 
 // office adds a feature server, and what goes with one, to the usual provisioning.
@@ -31,9 +30,7 @@ func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 	if wanted := effects.FindRinging; wanted != nil {
 		var found call.FoundRinging
 		for _, h := range w.calls() {
-			if slices.ContainsFunc(h.machine.Dialogs(), func(d lamps.Dialog) bool {
-				return d.Early && d.Incoming && d.Phone.Tenant == wanted.Tenant && slices.Contains([]string{"", d.Phone.Extension, d.Group}, wanted.Extension)
-			}) {
+			if slices.ContainsFunc(h.machine.Dialogs(), wanted.Matches) {
 				found.Call = h.id
 			}
 		}

@@ -86,7 +86,8 @@ func (p *pickup) settle(s *step) {
 		s.end(routing.Unavailable, s.Now)
 	case !p.askAt.IsZero():
 	case p.Other == "":
-		s.out.FindRinging, p.askAt = &p.Wanted, s.Now.Add(askAgain)
+		s.out.FindRinging = &lamps.Search{Phone: lamps.Phone(p.Wanted), Picker: s.leg(callerLeg).Party.Extension}
+		p.askAt = s.Now.Add(askAgain)
 	case s.leg(callerLeg).Audio.Anchor.IsValid():
 		s.out.Join, s.Save, p.askAt = p.Other, s.Save || !s.Admitted, s.Now.Add(askAgain)
 	}
@@ -172,6 +173,10 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 		if l.Calling() {
 			start := strings.LastIndexByte(l.Local, '<')
 			d.CallID, d.PhoneTag, d.Group = l.CallID, l.RemoteTag, c.Hunt.groupOf(l)
+			if waiting := c.leg(c.Hunt.For).Party; waiting.Tenant == l.Party.Tenant {
+				d.For = waiting.Extension
+			}
+			d.Since = c.Hunt.Since.UnixMilli()
 			d.Caller, d.CallerName = strings.Trim(l.Local[start:], "<>"), strings.Trim(l.Local[:start], `" `)
 		}
 		dialogs = append(dialogs, d)

@@ -76,6 +76,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 		faults{s}.unreached(e)
 	case Refused:
 		faults{s}.refused()
+	case Withheld:
+		faults{s}.withheld(e)
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
 	case JoinFailed:

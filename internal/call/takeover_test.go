@@ -508,3 +508,25 @@ func TestLeavingALostFixedAnchorWaitsForNoSaveAndOutlivesTheHeir(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestOnwardAnchorPassesAudioBeforeItsOfferIsKnownToBeAccepted(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		before, server := [2]netip.AddrPort{a.Server.Anchor, b.Server.Anchor}, w.view.Servers[1]
+		server.Draining, w.home = true, address(3)
+		w.view.Servers[1] = server
+		w.lose("SIP/2.0 200")
+		w.handOver()
+		w.wait(100 * time.Millisecond)
+		specs := w.calls()[0].anchors
+		for i, c := range []*calltest.Call{a, b} {
+			onward, open := w.anchorOf(c)
+			delivered := slices.ContainsFunc(specs, func(s media.Spec) bool {
+				return s.Anchor == before[1-i] && s.Anchor == onward.Peer && s.PeerOnward == onward.Anchor && !s.Mute
+			})
+			expect(w, "audio by the onward anchor", open && delivered && onward.Anchor != before[i], true)
+		}
+		w.garble = nil
+		w.talks(a, b)
+	})
+}

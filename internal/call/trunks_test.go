@@ -91,3 +91,24 @@ func TestEmergencyCallWhoseOfferCannotBeReadIsAskedForAPlainOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAChallengedReinviteOfATakeoverWaitsForAnotherTurn(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		var times []time.Time
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			if !req.IsInvite() {
+				return 0, ""
+			}
+			if times = append(times, w.now); req.GetHeader("Authorization") == nil {
+				return sipgo.StatusUnauthorized, "WWW-Authenticate: Digest realm=\"first\", nonce=\"n\"\r\n"
+			}
+			return 0, ""
+		}
+		w.takeOver()
+		w.talks(a, b)
+		expect(w, "the re-INVITEs", len(times), 2)
+		expect(w, "the time between them", times[1].Sub(times[0]), 2*latency+w.Pace("", w.now).Sub(w.now))
+	})
+}

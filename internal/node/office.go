@@ -29,8 +29,8 @@ type office struct{ *incarnation }
 
 func (o office) Show(shown lamps.Call) { o.lampLoop.Post(func() { o.lamps.Show(shown) }) }
 
-func (o office) FindRinging(phone lamps.Phone, done func(ident.CallID)) {
-	o.lampLoop.Post(func() { o.lamps.FindRinging(phone, done) })
+func (o office) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
+	o.lampLoop.Post(func() { o.lamps.FindRinging(wanted, done) })
 }
 
 func (o office) Alert(alert call.Alert, done func()) {

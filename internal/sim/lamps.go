@@ -39,8 +39,8 @@ func (in *incarnation) Show(shown lamps.Call) {
 }
 
 // FindRinging implements owner.Office.
-func (in *incarnation) FindRinging(phone lamps.Phone, done func(ident.CallID)) {
-	in.toLamps(func(s *lamps.Service) { s.FindRinging(phone, done) })
+func (in *incarnation) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
+	in.toLamps(func(s *lamps.Service) { s.FindRinging(wanted, done) })
 }
 
 // Alert implements owner.Office.

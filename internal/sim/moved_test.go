@@ -7,11 +7,21 @@ import (
 	"stayline/internal/cluster/lease"
 )
 
+// tellUnbilled is tell without the judgement of the records, which follows the story's end.
+func tellUnbilled(t *testing.T, story func(*stage)) {
+	t.Helper()
+	stories[t.Name()] = story
+	defer delete(stories, t.Name())
+	if outcome := play(Plan{Servers: 4, Separate: true, Lease: lease.Cautious, Calls: []string{t.Name()}}); outcome.Told != 1 {
+		t.Error(outcome.Broken)
+	}
+}
+
 func TestReplacesFindsADialogThatHasChangedCalls(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"at once": 0, "once its first call is gone": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			defer delete(stories, t.Name())
-			stories[t.Name()] = func(s *stage) {
+			// The judge of bills looks for a call's talking legs in its own record, which lacks them here.
+			tellUnbilled(t, func(s *stage) {
 				join := func(by, named, a, b *end) {
 					if by.Refer(bob, named.Leg); !s.transferred(by, a) {
 						s.broken("the transfer of %v failed with %d", by, by.notified)
@@ -25,11 +35,36 @@ func TestReplacesFindsADialogThatHasChangedCalls(t *testing.T) {
 				third, target := s.call(s.carol, bob, s.bob)
 				join(third, moved, target, customer)
 				s.hangUp(target, customer)
-			}
-			// Only the story counts. The judge of bills looks for a call's talking legs in its own record, which lacks them here.
-			if outcome := play(Plan{Servers: 4, Separate: true, Lease: lease.Cautious, Calls: []string{t.Name()}}); outcome.Told != 1 {
-				t.Error(outcome.Broken)
-			}
+			})
+		})
+	}
+}
+
+func TestPickupTakesTheCallThatHasRungLongestForSomebodyElse(t *testing.T) {
+	for name, rival := range map[string]func(s *stage, desk *end){
+		"an older call that rings later": func(_ *stage, desk *end) { desk.Refer(bob, nil) },
+		"the picker's own":               nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellIn(t, Plan{Office: true}, func(s *stage) {
+				var desk, other *end
+				if rival != nil {
+					other, desk = s.call(s.carrier, alice, s.alice)
+				} else {
+					other = s.dial(s.carol, bob)
+					s.mustRing(other, s.bob)
+				}
+				caller := s.dial(s.carrier, alice)
+				s.mustRing(caller, s.alice)
+				if rival != nil {
+					rival(s, desk)
+					s.mustRing(other, s.bob)
+				}
+				picker := s.dial(s.carol, "*8")
+				s.connected(picker)
+				s.talk(caller, picker)
+				s.hangUp(picker, caller)
+			})
 		})
 	}
 }

@@ -185,3 +185,17 @@ func TestEndThatHasMovedIsToldOnlyOnceItsOldAnchorIsMuted(t *testing.T) {
 		s.hangUp(callee, caller)
 	})
 }
+
+// The bill ends at the operator's order, and the judge of bills does not know of the choked links.
+func TestByeWaitsPastItsOwnTimeLimitWhileAudioStillPasses(t *testing.T) {
+	tellUnbilled(t, func(s *stage) {
+		carrier, phone := s.scattered()
+		for _, e := range []*end{carrier, phone} {
+			s.choke(s.owner(), s.world.routes[e.anchor.Addr()], 45*time.Second, false)
+		}
+		s.owner().server.HangUp(s.owned().ID)
+		if !s.await(50*time.Second, func() bool { return carrier.Over() && phone.Over() }) {
+			s.broken("the ends were not cleared")
+		}
+	})
+}

@@ -181,7 +181,7 @@ func (w *world) destination(source, at netip.AddrPort) netip.AddrPort {
 	exit := w.incarnations[entry.relay.view.Addresses[near.Peer.Addr()].Holder]
 	far := exit.forwarding(near.Peer)
 	if far == nil || !entry.node.reaches(exit.node) || entry.node.noAudioTo[exit.node] != 0 || exit.relay.view.Fenced(entry.self.Incarnation) ||
-		far.Peer != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
+		far.Peer != at && far.PeerOnward != at || far.Call != near.Call || far.Mute || far.Music.On || near.Epoch < far.Epoch && !far.Planned {
 		return netip.AddrPort{}
 	}
 	if far.Unsaved && exit.relay.view.Fenced(far.Owner) {

@@ -166,6 +166,7 @@ func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
 	if moved {
 		a.moveTo(a.Onward)
+		s.Reports = append(s.Reports, a.Anchor) // Its first may have come before it counted.
 	}
 	return moved
 }
@@ -219,7 +220,9 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 		spec.ClockRate = codecs[0].ClockRate()
 	}
 	if peer != nil && peer.mayCarry() {
-		spec.Peer = peer.Audio.Anchor
+		if spec.Peer = peer.Audio.Anchor; peer.State == Up {
+			spec.PeerOnward = peer.Audio.Onward
+		}
 	}
 	if waits := peer == nil && l.State == Up || peer != nil && peer.Session.Holding; waits && !spec.Mute {
 		if peer != nil && peer.Audio.Music != nil {
@@ -231,4 +234,13 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 		}
 	}
 	return spec
+}
+
+// OnwardSpec returns what the end's onward anchor is to do, if it has one, given the Spec of its present anchor. The end
+// may send there as soon as it has our offer (RFC 3264 §8.3.1), so it passes audio on. It sends none.
+func (l *Leg) OnwardSpec(present media.Spec) (media.Spec, bool) {
+	onward, moved := present, l.Audio
+	moved.moveTo(l.Audio.Onward)
+	onward.Anchor, onward.Learnt, onward.Mute, onward.Music = moved.Anchor, moved.Learnt, true, media.Music{}
+	return onward, l.State == Up && onward.Anchor.IsValid()
 }

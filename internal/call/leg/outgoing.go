@@ -43,6 +43,8 @@ type Outgoing struct {
 	Fresh *dialog.Dialog `cbor:"17,keyasint,omitempty"`
 	// withAck says that an earlier INVITE's ACK was sent along with it.
 	withAck bool
+	// paced says that it has waited for its carrier's turn, as its answer to a challenge then does too.
+	paced bool
 
 	// The rest is for a first INVITE, which is one with a URI.
 	URI   string `cbor:"5,keyasint,omitempty"`
@@ -117,6 +119,20 @@ func (o *Outgoing) open(s Side) {
 func (o *Outgoing) start(s Side) {
 	o.Client = s.wire().begin(sipgo.INVITE, o.Seq)
 	o.send(s)
+}
+
+// startInTurn leaves the first copy to the timer if the carrier's turn is yet to come. A session refresh does not wait.
+func (o *Outgoing) startInTurn(s Side) {
+	turn := s.Now
+	if o.paced {
+		turn = txn.Earliest(s.Trunks.Pace(s.Trunk, s.Now), s.Timer.Due)
+	}
+	if !turn.After(s.Now) {
+		o.start(s)
+		return
+	}
+	o.Client = s.wire().begin(sipgo.INVITE, o.Seq)
+	o.Next, o.Interval, o.Expires = turn, o.Interval/2, turn.Add(txn.Timeout)
 }
 
 func (o *Outgoing) send(s Side) {
@@ -194,7 +210,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 		(o.Credentials.answer(res, s.TrunkOf(s.Leg), o.dialog(s.Leg).URI(), o.content(s.Leg, "").Body) || o.first() && s.Timer.Raise(res)):
 		s.Queue.withdraw()
 		o.Seq, o.RSeq, o.Forks, o.Early, s.Save = s.Next(), 0, nil, early{}, s.Save || o.first() || o.replacing()
-		o.start(s)
+		o.startInTurn(s)
 	case o.replacing():
 		s.Out = nil
 		s.Replacement.answered(s, o, res)

@@ -56,6 +56,28 @@ func (q *Queue) deadline() time.Time {
 	return time.Time{}
 }
 
+// Prolong gives the request in flight its full time again.
+func (q *Queue) Prolong(now time.Time) {
+	if r := q.head(); r != nil && !r.Expires.IsZero() {
+		r.Expires = now.Add(txn.Timeout)
+	}
+}
+
+// inherit prepares the queue for a new owner. A digit is saved with its CSeq before it is sent, so one that has none
+// has never left. One in flight stays as a copy, while the end can still tell it for one (RFC 3261 §17.2.2). Other
+// requests go again under the new epoch, since the end may have seen a higher CSeq than the stored one.
+func (q *Queue) inherit(s Side) {
+	q.drop(sipgo.OPTIONS)
+	r := q.head()
+	if !q.inFlight() {
+		return
+	}
+	recent := r.Expires.Sub(s.Now) > txn.Timeout/2
+	if r.Method != sipgo.INFO || !recent || s.Recovery().mayGoUnheard() {
+		q.withdraw()
+	}
+}
+
 // withdraw gives up the request in flight, of which no copy may follow a higher CSeq. What must arrive goes again
 // under a new number. A digit sent twice is worse than one lost.
 func (q *Queue) withdraw() {
@@ -80,7 +102,7 @@ func (q *Queue) settle(s Side) {
 	if r.Method == sipgo.CANCEL {
 		r.Seq = s.Out.Seq
 	} else {
-		r.Seq = s.Next()
+		r.Seq, s.Save = s.Next(), s.Save || r.Method == sipgo.INFO
 	}
 	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.

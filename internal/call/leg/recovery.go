@@ -84,9 +84,7 @@ func (s Recovery) TakeOver(raised ident.Epoch) {
 			out.GiveUp = s.Now.Add(PhonePatience)
 		}
 	}
-	// What is left goes again under the new epoch, since the end may have seen a higher CSeq than the stored one.
-	s.Queue.drop(sipgo.INFO, sipgo.OPTIONS)
-	s.Queue.withdraw()
+	s.Queue.inherit(s.Side)
 }
 
 // mayGoUnheard reports whether the end's 200 would never reach an heir, because its fixed address or its
@@ -227,9 +225,7 @@ func (s Recovery) RestartTimers() {
 	if s.Out != nil {
 		restart(&s.Out.Timer)
 	}
-	if r := s.Queue.head(); r != nil {
-		restart(&r.Timer)
-	}
+	s.Queue.Prolong(s.Now)
 	for _, f := range s.Unwanted {
 		restart(&f.Timer)
 	}

@@ -70,6 +70,7 @@ func (s offers) settle() {
 		return // Only an end without audio is worth withdrawing a request for.
 	}
 	out := &Outgoing{withAck: s.Ack.Repeat, BeforeAck: in != nil && in.Kind != Reinvite && s.Reinvite.Refusals < maxEarlyRefusals}
+	out.paced, s.Reinvite.Turn = !s.Reinvite.Turn.IsZero(), time.Time{}
 	s.Ack.repeat(s.Side)
 	out.Offer = s.reoffer()
 	s.Audio.offerOnward(s.Side, &out.Offer)

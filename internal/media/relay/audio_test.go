@@ -304,3 +304,11 @@ func TestAnAnchorOfWhichNoHeirKnowsStopsWithItsOwner(t *testing.T) {
 	}
 	a.misses(b)
 }
+
+func TestAudioOfThePeersOnwardAnchorIsDelivered(t *testing.T) {
+	s := newSite(t)
+	a, b := s.call(s.server(), s.server(), func(a, b *media.Spec) {
+		b.Peer, b.PeerOnward = netip.AddrPortFrom(a.Anchor.Addr(), a.Anchor.Port()+2), a.Anchor
+	})
+	a.reaches(b)
+}

@@ -105,7 +105,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 		if a.accept(e, w) {
 			result = accepted
 		}
-	case e.From != a.orders.peer:
+	case e.From != a.orders.peer && e.From != a.spec.PeerOnward:
 		notPeer.Inc()
 	case a.outdates(e) || w.leftBehind(e):
 		olderEpoch.Inc()

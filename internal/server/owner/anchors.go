@@ -100,7 +100,7 @@ func (o *Owner) install(c *hosted, a *anchor) {
 	if a.ticket != 0 && !c.reinstall.Running() {
 		c.reinstall.Start(o.Loop, answerTime, func() {
 			o.reinstall(c, func(a *anchor) bool { return a.ticket != 0 })
-			o.logSlowMuting(c)
+			o.noteSlowMuting(c)
 		})
 	}
 }

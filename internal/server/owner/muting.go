@@ -39,9 +39,9 @@ func (c *hosted) withFormer(specs []media.Spec) []media.Spec {
 	for _, a := range c.anchors {
 		listed := func(spec media.Spec) bool { return spec.Anchor == a.spec.Anchor }
 		succeeds := func(spec media.Spec) bool { return sameEnd(spec, a.spec) }
-		if (!a.spec.Mute || a.ticket != 0) && !slices.ContainsFunc(specs, listed) && slices.ContainsFunc(specs, succeeds) {
+		if (!a.spec.Mute || a.spec.Peer.IsValid() || a.ticket != 0) && !slices.ContainsFunc(specs, listed) && slices.ContainsFunc(specs, succeeds) {
 			muted := a.spec
-			muted.Mute, muted.Peer, muted.Music = true, netip.AddrPort{}, media.Music{}
+			muted.Mute, muted.Peer, muted.PeerOnward, muted.Music = true, netip.AddrPort{}, netip.AddrPort{}, media.Music{}
 			specs = append(specs, muted)
 		}
 	}
@@ -56,7 +56,9 @@ func (o *Owner) tellMuted(c *hosted) {
 		}
 		dry := o.Addresses.Holds(a.source.Addr())
 		if source := c.anchorAt(a.source); source != nil {
-			dry = source.ticket == 0 && source.spec.Peer != a.spec.Anchor
+			dry = !slices.ContainsFunc(c.anchors, func(other *anchor) bool {
+				return (other == source || sameEnd(other.spec, source.spec)) && (other.ticket != 0 || other.spec.Peer == a.spec.Anchor)
+			})
 		}
 		former := func(other *anchor) bool { return other != a && other.ticket != 0 && sameEnd(other.spec, a.spec) }
 		if (dry || a.ticket == 0) && !slices.ContainsFunc(c.anchors, former) || !a.spec.Mute {
@@ -96,14 +98,18 @@ func (o *Owner) stopWithholding(c *hosted, a *anchor) {
 	}
 }
 
-// logSlowMuting is called each answerTime while an order has no answer.
-func (o *Owner) logSlowMuting(c *hosted) {
-	for _, a := range c.anchors {
+// noteSlowMuting is called each answerTime while an order has no answer. It keeps the call from giving up the messages
+// that wait, since that would remove their anchor and so let them go.
+func (o *Owner) noteSlowMuting(c *hosted) {
+	for _, a := range slices.Clone(c.anchors) {
 		if !a.unconfirmed || o.Outages.Suspended() {
 			continue
 		}
 		if a.waited += answerTime; a.waited > slowMuting && a.waited <= slowMuting+answerTime {
 			o.Log.Warn("a holder has not confirmed that an end is muted", "call", c.id, "epoch", c.epoch, "anchor", a.spec.Anchor)
+		}
+		if len(a.withheld) > 0 && a.waited > slowMuting && a.waited%slowMuting < answerTime && o.runs(c) {
+			o.feed(c, call.Withheld{Anchor: a.spec.Anchor})
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Office is what a tenant sees of its calls from outside them. No method blocks, and each calls done from any goroutine.
 type Office interface {
 	Show(lamps.Call)
-	FindRinging(phone lamps.Phone, done func(ident.CallID))
+	FindRinging(wanted lamps.Search, done func(ident.CallID))
 	// Alert calls done once the tenant's webhook has taken it.
 	Alert(alert call.Alert, done func())
 }
@@ -19,9 +19,6 @@ type Office interface {
 // show tells the lamps if the call's phones have changed.
 func (o *Owner) show(c *hosted, dialogs []lamps.Dialog) {
 	if !slices.Equal(dialogs, c.shown.Dialogs) {
-		if c.shown.Since == 0 {
-			c.shown.Since = o.Now().UnixMilli()
-		}
 		c.shown.ID, c.shown.Epoch, c.shown.Dialogs = c.id, c.epoch, dialogs
 		o.Office.Show(c.shown)
 	}
@@ -36,7 +33,7 @@ func (o *Owner) stopShowing(c *hosted) {
 
 func (o *Owner) askOffice(effects call.Effects, later func(call.Event)) {
 	if wanted := effects.FindRinging; wanted != nil {
-		o.Office.FindRinging(lamps.Phone(*wanted), func(id ident.CallID) { later(call.FoundRinging{Call: id}) })
+		o.Office.FindRinging(*wanted, func(id ident.CallID) { later(call.FoundRinging{Call: id}) })
 	}
 	if effects.Alert != nil {
 		o.Office.Alert(*effects.Alert, func() { later(call.Alerted{}) })

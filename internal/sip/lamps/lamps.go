@@ -136,9 +136,8 @@ func (s *Service) Seated(binding registrar.Binding) {
 // Show publishes a change in a call that this server owns, or has just given up.
 func (s *Service) Show(call Call) { s.publisher.show(call) }
 
-// FindRinging calls done with the call that has rung longest at a phone, or at any phone of the tenant if the
-// extension is empty. It gives "" if there is none.
-func (s *Service) FindRinging(phone Phone, done func(ident.CallID)) { s.searches.start(phone, done) }
+// FindRinging calls done with the one of the wanted calls that has rung longest, or with "".
+func (s *Service) FindRinging(wanted Search, done func(ident.CallID)) { s.searches.start(wanted, done) }
 
 // Takes reports whether a message is for Receive.
 func Takes(message sipgo.Message) bool {

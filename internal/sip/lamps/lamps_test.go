@@ -30,7 +30,7 @@ func talking(id ident.CallID, epoch ident.Epoch, extensions ...string) Call {
 func ringing(id ident.CallID, extension string, since int64) Call {
 	call := talking(id, 1, extension)
 	d := &call.Dialogs[0]
-	call.Since, d.Early, d.Incoming, d.CallID, d.PhoneTag, d.Caller, d.CallerName = since, true, true, "c", `"<t>`, "sip:+1@a", "A & B\x00\xff"
+	d.Since, d.Early, d.Incoming, d.CallID, d.PhoneTag, d.Caller, d.CallerName = since, true, true, "c", `"<t>`, "sip:+1@a", "A & B\x00\xff"
 	return call
 }
 
@@ -211,7 +211,7 @@ func TestSearchFindsTheCallThatHasRungLongest(t *testing.T) {
 	w.services[3].Show(talking("answered", 1, "103"))
 	for wanted, want := range map[Phone]ident.CallID{{"acme", ""}: "early", {"acme", "101"}: "late", {"acme", "103"}: "", {"beta", ""}: ""} {
 		got := ident.CallID("no answer")
-		w.services[3].FindRinging(wanted, func(id ident.CallID) { got = id })
+		w.services[3].FindRinging(Search{Phone: wanted}, func(id ident.CallID) { got = id })
 		w.Advance(soon)
 		w.want(fmt.Sprint("the call for ", wanted), got, want)
 	}

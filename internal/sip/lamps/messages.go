@@ -24,6 +24,9 @@ type Dialog struct {
 	Caller     string `cbor:"7,keyasint,omitempty"` // A URI, as the phone itself is shown it.
 	CallerName string `cbor:"8,keyasint,omitempty"`
 	Group      string `cbor:"9,keyasint,omitempty"` // Through which it is rung.
+	// Since is when the call began to ring, in Unix milliseconds, and For the extension of the same tenant that waits.
+	Since int64  `cbor:"10,keyasint,omitempty"`
+	For   string `cbor:"11,keyasint,omitempty"`
 }
 
 func (d Dialog) rings() bool { return d.Early && d.Incoming }
@@ -35,8 +38,6 @@ type Call struct {
 	Dialogs []Dialog     `cbor:"3,keyasint,omitempty"`
 	// Left says that the owner has given the call up, and that another may show it next.
 	Left bool `cbor:"4,keyasint,omitempty"`
-	// Since is when it began, in Unix milliseconds.
-	Since int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Message is what one server's lamps say to another's. It has one of its parts, and may be lost.
@@ -68,10 +69,16 @@ type news struct {
 	Mailboxes []Phone `cbor:"6,keyasint,omitempty"` // Those that have changed in the store.
 }
 
-// question asks for a call that rings an extension, or any of a tenant if that is empty.
+// Search is for a call that rings a phone or group, or any of a tenant if the extension is empty. It passes over the
+// picker's own calls.
+type Search struct {
+	Phone  Phone  `cbor:"2,keyasint"`
+	Picker string `cbor:"3,keyasint,omitempty"`
+}
+
 type question struct {
 	Ticket uint64 `cbor:"1,keyasint"`
-	Phone  Phone  `cbor:"2,keyasint"`
+	Search
 }
 
 // answer has the call that has rung longest, if any does.

@@ -159,15 +159,18 @@ func (p *publisher) setView(view *cluster.View) {
 func (p *publisher) answer(q question) answer {
 	best := answer{Ticket: q.Ticket}
 	for id := range p.byTenant[q.Phone.Tenant] {
-		if call := p.calls[id]; slices.ContainsFunc(call.Dialogs, q.matches) {
-			best = best.or(answer{q.Ticket, id, call.Since})
+		dialogs := p.calls[id].Dialogs
+		if i := slices.IndexFunc(dialogs, q.Matches); i >= 0 {
+			best = best.or(answer{q.Ticket, id, dialogs[i].Since})
 		}
 	}
 	return best
 }
 
-func (q question) matches(d Dialog) bool {
-	return d.rings() && d.Phone.Tenant == q.Phone.Tenant && (q.Phone.Extension == "" || d.Phone == q.Phone || d.Group == q.Phone.Extension)
+// Matches reports whether the dialog is of a call that the search is for.
+func (s Search) Matches(d Dialog) bool {
+	return d.rings() && d.Phone.Tenant == s.Phone.Tenant && (d.For == "" || d.For != s.Picker) &&
+		(s.Phone.Extension == "" || d.Phone == s.Phone || d.Group == s.Phone.Extension)
 }
 
 // or returns the answer whose call has rung longer.

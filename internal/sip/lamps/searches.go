@@ -25,7 +25,7 @@ type search struct {
 	finish  func()
 }
 
-func (s *searches) start(phone Phone, done func(ident.CallID)) {
+func (s *searches) start(wanted Search, done func(ident.CallID)) {
 	s.tickets++
 	asked, ticket := &search{}, s.tickets
 	s.open[ticket], asked.finish = asked, func() {
@@ -37,7 +37,7 @@ func (s *searches) start(phone Phone, done func(ident.CallID)) {
 	for _, server := range s.env.view.SortedServers() {
 		if s.env.view.Live(server.Incarnation) {
 			asked.waiting++
-			s.send(server.Incarnation, Message{Question: &question{ticket, phone}})
+			s.send(server.Incarnation, Message{Question: &question{ticket, wanted}})
 		}
 	}
 }

@@ -23,7 +23,7 @@ type Schedule struct {
 	NeedsTurn bool `cbor:"3,keyasint,omitempty"`
 	// Refusals counts those in a row.
 	Refusals int `cbor:"4,keyasint,omitempty"`
-	// Turn is the carrier's turn that it last took.
+	// Turn is the carrier's turn that the next one has taken.
 	Turn time.Time `cbor:"5,keyasint,omitzero"`
 }
 
@@ -32,6 +32,7 @@ func (s *Schedule) Hurry() {
 	if s.Wanted, s.NeedsTurn = true, false; s.NotBefore.Equal(s.Turn) {
 		s.NotBefore = time.Time{}
 	}
+	s.Turn = time.Time{}
 }
 
 // Waiting reports whether no re-INVITE may be sent yet.

@@ -522,7 +522,7 @@ func TestOnwardAnchorPassesAudioBeforeItsOfferIsKnownToBeAccepted(t *testing.T) 
 		for i, c := range []*calltest.Call{a, b} {
 			onward, open := w.anchorOf(c)
 			delivered := slices.ContainsFunc(specs, func(s media.Spec) bool {
-				return s.Anchor == before[1-i] && s.Anchor == onward.Peer && s.PeerOnward == onward.Anchor && !s.Mute
+				return onward.Peer == before[1-i] && s.Anchor == onward.Peer && s.PeerOnward == onward.Anchor && !s.Mute
 			})
 			expect(w, "audio by the onward anchor", open && delivered && onward.Anchor != before[i], true)
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** A live call's summary had only the caller's tenant.
 
-**Fix.** The summary also has the call as it looks to each other tenant with a leg in it. `TestATenantIsSentNothingOfAnother` plants marked names and numbers in one tenant, and searches the answer to every operation for them.
+**Fix.** The summary also has the call as it looks to each other tenant with a leg in it. `TestATenantIsSentNothingOfAnother` plants marked names and numbers in one tenant, and searches the answer to every operation for them. `test/repro/api-tenant-is-sent-marks` searches the lists during real calls.
 
 **Test.** `TestALiveCallShowsEachTenantItsOwnPart` and `TestATenantSeesAndEndsACallFromAnotherTenant`. The script is `test/repro/api-tenant-blind-to-call-from-tenant`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Both count only calls without a record. `drain` still waits for the others.
 
-**Test.** `TestACallThatHasEndedIsNotCountedButHoldsUpADrain` and `TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls`.
+**Test.** `TestACallThatHasEndedIsNotCountedButHoldsUpADrain` and `TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls`. The script is `test/repro/page-counts-ended-calls`.
 
 **Cost.** The count looks at each call.

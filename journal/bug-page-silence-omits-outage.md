@@ -8,6 +8,6 @@
 
 **Fix.** The account takes it from the lost server's last heartbeat, where that is over a second earlier.
 
-**Test.** `TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls`.
+**Test.** `TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls`. The script is `test/repro/page-silence-omits-outage`.
 
 **Cost.** None.

@@ -1,11 +1,13 @@
-# A search misses a call that was forwarded to another tenant's number
+# A search missed a call that went on to another tenant
 
-**Found by** a model that tested the operator's tools and had written none of the code.
+**Found by** a model that tested the operator's tools and had written none of it.
 
-**How it showed.** `records --search` with the number to which a call had been forwarded found nothing, since that number was another tenant's.
+**How it showed.** `records --search NUMBER` did not find a call that was forwarded or transferred to that number, if it was another tenant's.
 
-**Cause.** `listRecords` searches the legs, which have the other tenant's extension, but neither `Reached` nor `Transfers`.
+**Cause.** The search read the legs, which have that tenant's extension, and neither the transfers nor the tenants that the call reached.
 
-It is open.
+**Fix.** It reads those too.
 
-**Test.** The script is `test/repro/records-search-misses-hosted-target`.
+**Test.** `TestASearchFindsEveryPartyOfARecord`. The script is `test/repro/records-search-misses-hosted-target`.
+
+**Cost.** None.

@@ -61,7 +61,6 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | What is stored stays sealed under the first secret after a change of secret. | **Open.** Step 3 should seal it anew. |
 | A phone's own realm is visible in its challenge. | **Unavoidable.** Digest needs the realm, and the imported hash fixes it. |
 | A hidden caller's number is only in the trace, which is in one server's memory. | No leak, but a loss: a malicious caller cannot be named later without HEP. **Open.** A field for operators alone would close it. |
-| The emergency webhook is not signed, and its URL is shown to the tenant. | **Open.** Sign it as the records' webhook is. |
 
 ## Not under default settings
 

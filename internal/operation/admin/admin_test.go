@@ -362,3 +362,16 @@ func TestACallThatHasEndedIsNotCountedButHoldsUpADrain(t *testing.T) {
 	}
 	h.expect(h.client, "!", []exchange{{"POST /v1/nodes/s1/drain", "", 200, `"calls":2`}})
 }
+
+func TestASearchFindsEveryPartyOfARecord(t *testing.T) {
+	h := newHarness(t)
+	h.records = []records.Record{{
+		ID: "r1", Tenant: "acme", EndedAt: time.Now(), Reached: []records.Reached{{Tenant: "beta", From: "+12025550100", To: "+12025550200"}},
+		Transfers: []records.Transfer{{Tenant: "beta", By: "777", To: "888"}},
+	}}
+	client, _ := h.issue(api.Grant{Name: "acme", Tenant: "acme"})
+	for _, party := range []string{"beta", "2025550100", "2025550200", "777", "888"} {
+		h.expect(h.client, "!", []exchange{{"GET /v1/records?q=" + party, "", 200, "r1"}})
+	}
+	h.expect(client, "r1", []exchange{{"GET /v1/records?q=beta", "", 200, "[]"}, {"GET /v1/records?q=777", "", 200, "[]"}})
+}

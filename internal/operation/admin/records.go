@@ -98,8 +98,7 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 			return page, err
 		}
 		matches := slices.DeleteFunc(found.Records, func(r records.Record) bool {
-			return r.StartedAt.Before(query.begunSince) || !in.Search.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) &&
-				!slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return in.Search.in(leg.Party, leg.SIPCallID) })
+			return r.StartedAt.Before(query.begunSince) || !in.Search.inRecord(&r)
 		})
 		// Only a whole batch has a cursor, so one that does not fit is read again in halves.
 		if len(matches) > in.Limit {
@@ -115,6 +114,14 @@ func (s *recordsAPI) listRecords(ctx context.Context, in *recordsInput) (api.Pag
 		}
 		query.Cursor, query.Limit = found.Next, min(4*query.Limit, api.MaxPage)
 	}
+}
+
+// inRecord looks at every party. A tenant's record has been narrowed already, so its search tells it nothing of another.
+func (q search) inRecord(r *records.Record) bool {
+	return q.in(string(r.ID), r.SIPCallID, r.Tenant, r.From, r.FromName, r.To) ||
+		slices.ContainsFunc(r.Legs, func(leg records.Leg) bool { return q.in(leg.Party, leg.SIPCallID) }) ||
+		slices.ContainsFunc(r.Transfers, func(t records.Transfer) bool { return q.in(t.By, t.To) }) ||
+		slices.ContainsFunc(r.Reached, func(at records.Reached) bool { return q.in(at.Tenant, at.From, at.FromName, at.To) })
 }
 
 func (s *recordsAPI) listPacked(ctx context.Context, in *packedInput) (api.Page[[]byte], error) {

@@ -32,3 +32,14 @@
 | Harsh 8801080 | The owner learnt at the end of a long outage that an end had outlived it, put the save off for 250 ms, and was lost. | That save is now made at once. It costs up to two more writes for each call after an outage of over 1.5 s. `TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat` tests it. |
 | Harsh 8801546 | The owner was cut off again in the instant in which the outage ended, with the only anchor that had heard the end. | The judge was wrong: it took that instant for a time in which a report could be saved. It now wants the way to the store open for as long as one write may take. |
 | Drains 8901404 | An end that ignores OPTIONS muted, and hung up 1.2 s later. The first copy of its BYE was lost. | The cluster gets the same packets from an end that hangs up as it falls silent and loses two copies, so that time is in doubt. The judge allowed for this around a fault, and now also for a lost BYE. |
+
+## Fresh seeds
+
+From seed 9500000 on, 30,000 usual and 6,000 harsh seeds passed. Of 6,000 with drains, four failed.
+
+| Seed | Cause | Fix and test |
+|---|---|---|
+| 9501305, 19.5 s too long | A silent phone's connection and BYE were lost in one move of its address. A second move came before the next probe, and the loss was dated from that. | The first move since the end was heard from counts. Two rows of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`. |
+| 9500477, 5.5 s short | That fix's first form ignored a late request between the moves. | The second of those rows. |
+| 9503105, 2.6 s short | A talking end that had missed one probe was never asked again, and so stayed out of touch. | It is asked every 10 s. `TestTalkingEndThatHasMissedAProbeIsAskedAgain`. |
+| 9504694, 1.5 s too long | Over a blocked link, only the detour of a BYE's third copy got through. | Each detour takes the first copy. `TestEveryDetourOfAByeHasTheTimeOfItsFirstCopy`. |

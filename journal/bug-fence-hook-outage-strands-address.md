@@ -1,11 +1,13 @@
-# An outage of the cloud's API takes a working address out of service
+# A working address went round the servers while every hook failed
 
-**Found by.** A model that tested fencing, takeover and the moving of addresses, and had written none of it.
+**Found by** a model that tested takeovers and had written none of the code.
 
-**How it showed.** A crashed server started again while every hook failed. Its address was sent home, and then went round all the servers. Its phones could neither call nor answer, except in the few seconds in which the server that the network delivers to held it.
+**How it showed.** A crashed server came back while the cloud's API was down. Its address was sent home, and its phones could neither call nor answer until the API was back.
 
-**Cause.** `Mover.SendHome` hands an address on though the holder's own hook is failing. The `Giver` reads no SIP. When the address comes back to the `Giver`, that counts as a new tenure whose hook fails, so it is given up again.
+**Cause.** Back at its giver, to which the network still delivered it, the address began a new tenure. The hook failed there too, so it was given up again.
 
-It is open.
+**Fix.** An address that its new holder cannot draw goes back to its giver. That keeps it if messages arrive, whatever the hook says, and sends no working address home while its own hook fails.
 
-**Test.** `test/repro/fence-hook-outage-strands-address`.
+**Test.** `TestAnAddressThatIsBackWithItsGiverIsKeptThoughTheHookFails`. The script is `test/repro/fence-hook-outage-strands-address`.
+
+**Cost.** The one attempt to go home still interrupts the address's signalling for as long as its home takes to give it up, which is over 1 s. A giver at which nothing arrives keeps it for 15 s.

@@ -1,11 +1,13 @@
-# Old refusals keep an address on a server whose audio is blocked
+# An address that had once been given up twice was never moved for blocked audio again
 
-**Found by.** A model that tested fencing, takeover and the moving of addresses, and had written none of it.
+**Found by** a model that tested takeovers and had written none of the code.
 
-**How it showed.** Two calls were quiet for 10 s, so their address moved away and back. After 30 s of talk the server's audio ports were blocked, and the calls stayed silent beside a healthy server.
+**How it showed.** Long after an address had moved away and back, its server's audio ports were blocked. The calls stayed silent beside a healthy server.
 
-**Cause.** `Address.Refusals` is reset only by a move that is no refusal, and never by the address being served. At 2, `health.Serving` only names the trouble.
+**Cause.** The count of holders in a row that had given the address up was never reset by its being served.
 
-It is open.
+**Fix.** A holder that has had the address for 15 s, and gets messages and audio at it, counts from 0.
 
-**Test.** `test/repro/fence-old-refusals-keep-deaf-address`.
+**Test.** `TestAnAddressThatHasBeenServedSinceItsRefusalsIsGivenUpAgain`. The script is `test/repro/fence-old-refusals-keep-deaf-address`, in which the silence is now 2.7 s.
+
+**Cost.** None. The count is reset in the holder's memory, since a write would change the revision by which the address is held.

@@ -191,7 +191,7 @@ func (s *Server) reconcile() {
 // sendHome gives inherited addresses back, unless a takeover is under way.
 func (s *Server) sendHome() {
 	if s.outages.Leased() && !s.takeover.Active() {
-		s.mover.SendHome()
+		s.mover.SendHome(s.serving.Faulty())
 	}
 }
 

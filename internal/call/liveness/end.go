@@ -76,7 +76,8 @@ type End struct {
 
 	lostHere       bool      // This owner set LostAt.
 	unresponsiveAt time.Time // When this owner last found it Unresponsive.
-	movedAt        time.Time // When its connection last changed servers.
+	movedAt        time.Time // When its connection changed servers.
+	requestedAt    time.Time // When its last request came, however late that may have been.
 	audio          audio
 	probes         probes
 	news           News
@@ -201,7 +202,12 @@ func (e *End) InterruptReports(o Outage) {
 }
 
 // MoveConnection notes that the end's address has been handed on, which its connection may not have outlived.
-func (e *End) MoveConnection(at time.Time) { e.movedAt = at }
+// Of the moves since it was last heard from, the first may have been the fatal one.
+func (e *End) MoveConnection(at time.Time) {
+	if !e.movedAt.After(latest(e.Known(), e.requestedAt)) {
+		e.movedAt = at
+	}
+}
 
 // Disconnect notes that a message found no connection to the end. Unless a move explains that, nothing says when it was lost.
 func (e *End) Disconnect(now time.Time) {
@@ -279,7 +285,7 @@ func (e *End) dates(a Arrival) bool {
 // Requested takes a new request of the end's, other than ACK and BYE. An end sends an ACK, or the copy of a request,
 // even after it has hung up.
 func (e *End) Requested(a Arrival) {
-	e.Rerouted = e.Rerouted && a.Late
+	e.Rerouted, e.requestedAt = e.Rerouted && a.Late, a.At
 	if e.dates(a) && !e.Bill.gone() {
 		e.showed(a.At)
 	}

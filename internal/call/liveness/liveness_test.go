@@ -108,6 +108,19 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.bye(22, true)
 			s.audio(18, 22)
 		}},
+		{"the first of two moves, either of which may have cost its connection", 10, func(s *story) {
+			s.MoveConnection(at(10))
+			s.MoveConnection(at(28))
+			s.Disconnect(at(30))
+			s.clear(31)
+		}},
+		{"the second of two moves, with a request between them", 28, func(s *story) {
+			s.MoveConnection(at(10))
+			s.Requested(Arrival{At: at(12), Late: true})
+			s.MoveConnection(at(28))
+			s.Disconnect(at(30))
+			s.clear(31)
+		}},
 		{"a probe that it answers as the call ends", 60, func(s *story) { s.outage(20, 30); s.clear(60); s.answers(60) }},
 	} {
 		s := &story{End: &End{}}
@@ -179,5 +192,18 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 		if c.tell(s); s.NextProbe(false).Sub(at(c.due)).Abs() > time.Millisecond {
 			t.Errorf("%s: asked at %v, not %v s", c.name, s.NextProbe(false).Sub(start), c.due)
 		}
+	}
+}
+
+func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true)
+	s.outage(20, 21)
+	s.ask(21)
+	s.audio(25, 25)
+	s.audio(30, 30)
+	if next := s.NextProbe(false); !next.Equal(at(21).Add(probePaused)) {
+		t.Errorf("it is asked at %v", next.Sub(start))
 	}
 }

@@ -87,6 +87,9 @@ func (e *End) NextProbe(sparing bool) time.Time {
 	if e.Touch == InTouch {
 		return latest(e.probeDue(sparing), e.probes.restUntil)
 	}
+	if asked := e.probes.last.at; !sparing && !asked.IsZero() && e.Seen.After(asked) { // Its audio does not bring it back in touch.
+		return txn.Earliest(e.probeDue(sparing), asked.Add(probePaused))
+	}
 	return e.probeDue(sparing)
 }
 

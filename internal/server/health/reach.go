@@ -3,7 +3,6 @@ package health
 import (
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -25,6 +24,8 @@ const (
 	doubtProbes  = 4
 	cutOffProbes = 15
 	cutOffEnds   = 3
+	// maxFar is more than one drain brings.
+	maxFar = 1 << 15
 	// arrivalTime is how long the network may take to follow an address that has been announced.
 	arrivalTime = time.Second
 )
@@ -83,6 +84,10 @@ type Reach struct {
 	doubtedAt  time.Time
 	// awaited are the calls whose INVITE has passed since touchedAt. The first response or ACK ends a round trip.
 	awaited map[connectedCall]bool
+	// far are the ends that have never signalled with the address from which they are asked. followed says that audio
+	// has come since the last of them was noted.
+	far      map[netip.AddrPort]bool
+	followed bool
 	// travelling is when each address was last known not to have been drawn here yet.
 	travelling map[netip.Addr]time.Time
 	survey     survey // survey.go
@@ -128,9 +133,10 @@ func (r *Reach) NoteInvite(id ident.CallID, flow sip.Flow) {
 func (r *Reach) NoteFarEnd(flow sip.Flow) {
 	if own := r.Addresses.Usable(netip.Addr{}); len(own) > 0 && flow.Transport == sip.UDP {
 		flow.Local = netip.AddrPortFrom(own[0], flow.Local.Port())
-		if t := r.addTarget(flow, maxTargets); t != nil {
-			t.far = true
+		if r.addTarget(flow, maxTargets); r.far == nil || len(r.far) >= maxFar {
+			r.far = map[netip.AddrPort]bool{}
 		}
+		r.far[flow.Remote], r.followed = true, false
 	}
 }
 
@@ -169,14 +175,14 @@ func (r *Reach) Probe() {
 	}
 	// The relay is asked only when the answer matters.
 	bridging := (answering == 0 || len(r.unanswered) >= cutOffProbes) && r.Bridging()
-	hearing := sync.OnceValue(r.Hearing)
+	r.followed = r.followed || len(r.far) > 0 && r.Hearing()
 	mustAnswer := func(w *target) bool {
 		// A connection dies in a takeover, and its phone may be slow to come back. The idle phones of an inherited
 		// address may be why it was handed on.
 		address := r.View.Addresses[w.flow.Local.Addr()]
 		// A NAT lets no probe through from a fixed address to which only its phone's audio has moved.
 		return w.answers || !r.tested && (bridging || address.Home == r.Name) && (w.flow.Transport == sip.UDP || address.Planned || address.Epoch == 1) &&
-			(!w.far || !hearing())
+			(!r.far[w.flow.Remote] || !r.followed)
 	}
 	// While others answer, an end that stays silent has gone away.
 	r.targets = slices.DeleteFunc(r.targets, func(w *target) bool {

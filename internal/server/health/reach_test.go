@@ -236,3 +236,16 @@ func TestPhonesThatComeBackOnNewConnectionsAreNoCut(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHeirOfAFixedDrainIsNotCutOffWhenItsCallFallsQuiet(t *testing.T) {
+	p, audio := newProber(t, 0), true
+	p.connected, p.bridging, p.Hearing = false, true, func() bool { return audio }
+	p.loop.Advance(5 * time.Second)
+	p.NoteFarEnd(sip.Flow{Local: netip.MustParseAddrPort("192.0.2.2:5060"), Remote: netip.MustParseAddrPort("198.51.100.1:5060")})
+	p.loop.Advance(2 * time.Second)
+	audio = false
+	p.NoteInvite("call", sip.Flow{Local: netip.AddrPortFrom(p.Addresses.Usable(netip.Addr{})[0], 5060), Remote: netip.MustParseAddrPort("198.51.100.1:5060")}) // The call asks its end.
+	if p.loop.Advance(10 * time.Second); p.saidCutOff {
+		t.Error("it said that it was cut off")
+	}
+}

@@ -67,8 +67,8 @@ type ServingConfig struct {
 	ReachJudges func(time.Duration) bool
 	// Arrived tells an address's giver that it has been drawn.
 	Arrived func(cluster.Address)
-	// GiveUp passes a held address to another server.
-	GiveUp func(ip netip.Addr, heir ident.Incarnation)
+	// GiveUp passes a held address to another server, and says how many holders in a row have then done so.
+	GiveUp func(ip netip.Addr, heir ident.Incarnation, refusals int)
 	Raise  func(trouble.Kind, string)
 }
 
@@ -91,7 +91,11 @@ type tenure struct {
 	invitedAt, drawnInvite time.Time // The first INVITE from it, and the first since it was drawn.
 	probed                 []netip.AddrPort
 	heard                  bool
-	failedAt               time.Time
+	// refusals is the address's count, until this server has served it for proofSpan.
+	refusals int
+	// returned says that it is back with its giver, which the network may never have left.
+	returned bool
+	failedAt time.Time
 	// noted is the last failure that an order met, or that a look at its audio found.
 	noted               error
 	notedAt, listenedAt time.Time
@@ -106,6 +110,9 @@ func NewServing(cfg ServingConfig) *Serving {
 func (s *Serving) Sound() bool {
 	return !s.View.Servers[s.Self].Unfit && s.faultSince.IsZero() && s.Now().Sub(s.gaveUpAt) >= s.rest
 }
+
+// Faulty reports whether something fails here now. If that is the hook, an address that is sent home would fail there too.
+func (s *Serving) Faulty() bool { return !s.faultSince.IsZero() }
 
 // NoteInvite is called for each INVITE that is sent from an address.
 func (s *Serving) NoteInvite(ip netip.Addr) {
@@ -159,9 +166,9 @@ func (s *Serving) Unproven(ip netip.Addr) bool {
 }
 
 func (s *Serving) tenureOf(ip netip.Addr) *tenure {
-	t, epoch := s.tenures[ip], s.View.Addresses[ip].Epoch
-	if t == nil || t.epoch != epoch {
-		t = &tenure{epoch: epoch, since: s.Now()}
+	t, address := s.tenures[ip], s.View.Addresses[ip]
+	if t == nil || t.epoch != address.Epoch {
+		t = &tenure{epoch: address.Epoch, since: s.Now(), refusals: address.Refusals, returned: address.Giver == s.Self}
 		s.tenures[ip] = t
 	}
 	return t
@@ -171,7 +178,7 @@ func (s *Serving) tenureOf(ip netip.Addr) *tenure {
 func (s *Serving) Check() {
 	if !s.Outages.Leased() || !s.View.Live(s.Self) || s.Outages.thawing() { // Nothing could be sent or read, so the waits begin again.
 		for _, t := range s.tenures {
-			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard}
+			*t = tenure{epoch: t.epoch, since: s.Now(), heard: t.heard, refusals: t.refusals, returned: t.returned}
 		}
 		return
 	}
@@ -191,7 +198,7 @@ func (s *Serving) Check() {
 func (s *Serving) check(address cluster.Address) error {
 	if !s.View.Reachable(address.IP) { // That is no fault of this server, whose mode cannot draw the address.
 		if heir := s.Plan.Relief(address); heir != 0 {
-			s.GiveUp(address.IP, heir)
+			s.GiveUp(address.IP, heir, address.Refusals+1)
 		}
 		return nil
 	}
@@ -210,6 +217,12 @@ func (s *Serving) check(address cluster.Address) error {
 	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
 		return fault
 	}
+	if t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.
+		if t.heard && address.Giver != 0 {
+			s.Arrived(address)
+		}
+		return fault
+	}
 	if heir := s.Plan.Relief(address); heir != 0 {
 		s.giveUp(address.IP, heir, fault)
 	} else if errors.Is(fault, errSlow) || errors.Is(fault, errSilent) {
@@ -226,8 +239,10 @@ func (s *Serving) listen(address cluster.Address, t *tenure) {
 	t.listenedAt = s.Now()
 	length, ends := s.Silence(address.IP)
 	switch length = min(length, s.Now().Sub(t.drawnAt)); {
+	case length < deafTime && t.heard && s.Now().Sub(t.drawnAt) > proofSpan:
+		t.refusals = 0
 	case ends < deafEnds || length < deafTime || s.ReachJudges(length):
-	case address.Refusals < silentTries && !address.Fixed:
+	case t.refusals < silentTries && !address.Fixed:
 		s.NoteFailure(address.IP, errDeaf)
 	default:
 		s.Raise(Unserved, fmt.Sprintf("%s is not served: %v", address.IP, errDeaf))
@@ -247,7 +262,7 @@ func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 		if orphaned && address.Refusals == 0 && s.Now().Sub(t.since) > max(drawTime, 2*s.slowestDraw) {
 			return errSlow
 		}
-	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && address.Refusals < silentTries:
+	case s.Unproven(address.IP) && !t.drawnInvite.IsZero() && t.refusals < silentTries:
 		if min(s.Now().Sub(t.drawnAt), s.Now().Sub(t.invitedAt)) > answerTime && s.Now().Sub(t.drawnInvite) > unfitAfter {
 			return errSilent
 		}
@@ -264,7 +279,7 @@ func (s *Serving) giveUp(ip netip.Addr, heir ident.Incarnation, fault error) {
 	}
 	s.gaveUpAt = s.Now()
 	s.Log.Warn("giving up an address that is not served", "address", ip, "to", s.View.Servers[heir].Name, "error", fault)
-	s.GiveUp(ip, heir)
+	s.GiveUp(ip, heir, s.tenureOf(ip).refusals+1)
 }
 
 // publish names the fault, and keeps the server's entry in line with it.

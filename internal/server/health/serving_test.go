@@ -1,6 +1,7 @@
 package health
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) 
 		outages.SetLeased(true)
 		s := NewServing(ServingConfig{
 			Env: env, Outages: outages, Addresses: drawn{}, Service: drawn{}, Raise: func(trouble.Kind, string) {},
-			Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 }, GiveUp: func(netip.Addr, ident.Incarnation) { gaveUp = true },
+			Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 }, GiveUp: func(netip.Addr, ident.Incarnation, int) { gaveUp = true },
 		})
 		loop.Every(clock, ProbeEvery, s.Check)
 		for i := range 2 * c.phones {
@@ -57,5 +58,47 @@ func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) 
 		if clock.Advance(2 * answerTime); gaveUp != c.givesUp {
 			t.Errorf("%s, it gave up: %t", name, gaveUp)
 		}
+	}
+}
+
+// serving runs a Serving for one address, from which a message has come, and notes the Refusals with which it gives that up.
+func serving(address cluster.Address, cfg ServingConfig) (clock *looptest.Loop, refusals *[]int) {
+	clock, view, refusals := looptest.New(), parttest.View(2), new([]int)
+	address.IP, address.Home, address.Holder, address.Epoch, address.Planned = netip.MustParseAddr("192.0.2.1"), "lost", 1, 3, true
+	view.Addresses = map[netip.Addr]cluster.Address{address.IP: address}
+	cfg.Env = parttest.Env(clock, view, 1, parttest.Dead)
+	cfg.Outages, cfg.Addresses, cfg.Raise = NewOutages(cfg.Env, nil), drawn{}, func(trouble.Kind, string) {}
+	cfg.Outages.SetLeased(true)
+	cfg.Stored, cfg.ReachJudges = func() bool { return true }, func(time.Duration) bool { return false }
+	cfg.GiveUp = func(_ netip.Addr, _ ident.Incarnation, n int) { *refusals = append(*refusals, n) }
+	s := NewServing(cfg)
+	s.NoteAnswer(sip.Flow{Local: netip.AddrPortFrom(address.IP, 5060)})
+	loop.Every(clock, ProbeEvery, s.Check)
+	return clock, refusals
+}
+
+func TestAnAddressThatHasBeenServedSinceItsRefusalsIsGivenUpAgain(t *testing.T) {
+	silence := time.Duration(0)
+	clock, refusals := serving(cluster.Address{Refusals: silentTries}, ServingConfig{
+		Service: drawn{}, Silence: func(netip.Addr) (time.Duration, int) { return silence, deafEnds },
+	})
+	clock.Advance(2 * proofSpan)
+	silence = deafTime
+	if clock.Advance(2 * giveUpAfter); len(*refusals) == 0 || (*refusals)[0] != 1 {
+		t.Errorf("it was given up with the counts %v", *refusals)
+	}
+}
+
+// denied is a Service whose hook fails.
+type denied struct{ drawn }
+
+func (denied) Drawn(netip.Addr) bool { return false }
+func (denied) Mend(netip.Addr) error { return errors.New("denied") }
+
+func TestAnAddressThatIsBackWithItsGiverIsKeptThoughTheHookFails(t *testing.T) {
+	arrived := false
+	clock, refusals := serving(cluster.Address{Giver: 1}, ServingConfig{Service: denied{}, Arrived: func(cluster.Address) { arrived = true }})
+	if clock.Advance(2 * proofSpan); len(*refusals) > 0 || !arrived {
+		t.Errorf("it was given up %d times; arrived: %t", len(*refusals), arrived)
 	}
 }

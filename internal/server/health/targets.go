@@ -30,7 +30,6 @@ type target struct {
 	askedAt   time.Time
 	missed    int
 	roundTrip time.Duration
-	far       bool // It has never signalled with the address from which it is asked.
 	answers   bool // It has answered a probe. Some ends ignore them.
 }
 

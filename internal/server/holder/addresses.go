@@ -55,8 +55,8 @@ type Addresses struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given map[netip.Addr]ident.Epoch
-	// refused has the addresses that are being given up, or last were, because they were not served.
-	refused map[netip.Addr]bool
+	// refused has the addresses that are being given up, or last were, because they were not served, with their new Refusals.
+	refused map[netip.Addr]int
 	// home is the result of Home under homeView, which is nil once the held addresses have changed.
 	home     netip.Addr
 	homeView *cluster.View
@@ -73,7 +73,7 @@ type heldAddress struct {
 
 // NewAddresses returns Addresses that hold nothing yet.
 func NewAddresses(cfg AddressesConfig) *Addresses {
-	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]bool{}}
+	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]int{}}
 }
 
 // Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
@@ -149,7 +149,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	case !address.Planned:
 		address.SettledRev = address.Rev
 	}
-	if address.Refusals++; !planned || !a.refused[address.IP] {
+	if address.Refusals = a.refused[address.IP]; !planned {
 		address.Refusals = 0
 	}
 	switch {

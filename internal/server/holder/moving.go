@@ -54,13 +54,14 @@ func NewMover(addresses *Addresses, connections Connections) *Mover {
 	return &Mover{Env: addresses.Env, addresses: addresses, connections: connections, departures: map[netip.Addr]*departure{}, invites: map[connectedCall]time.Time{}}
 }
 
-// SendHome gives inherited addresses back to the servers that brought them.
-func (m *Mover) SendHome() {
+// SendHome gives inherited addresses back to the servers that brought them. With keepWorking, it gives only those that
+// serve nobody here.
+func (m *Mover) SendHome(keepWorking bool) {
 	home := func(address cluster.Address) ident.Incarnation {
 		inc, _ := m.Plan.Home(address)
 		return inc
 	}
-	if m.MoveOne(home, func(ip netip.Addr) bool { return m.Now().Sub(m.sentHomeAt) >= moveEvery && m.Lull(ip) }) {
+	if m.MoveOne(home, func(ip netip.Addr) bool { return !keepWorking && m.Now().Sub(m.sentHomeAt) >= moveEvery && m.Lull(ip) }) {
 		m.sentHomeAt = m.Now()
 	}
 }
@@ -84,8 +85,8 @@ func (m *Mover) MoveOne(heirOf func(cluster.Address) ident.Incarnation, ready fu
 }
 
 // GiveUp hands over a held address that is not served here. Its calls are silent, so it waits for no other.
-func (m *Mover) GiveUp(ip netip.Addr, heir ident.Incarnation) {
-	m.addresses.refused[ip] = true
+func (m *Mover) GiveUp(ip netip.Addr, heir ident.Incarnation, refusals int) {
+	m.addresses.refused[ip] = refusals
 	m.handAddress(m.View.Addresses[ip], heir)
 }
 

@@ -71,6 +71,9 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 		return 0
 	}
 	heir := p.view.Servers[p.Without(address.Holder).heirs[address.IP]]
+	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && !giver.Draining && !giver.Unfit && !giver.CutOff {
+		heir = giver // The network still delivers it there.
+	}
 	// A draining server would hand the address straight back to a holder that is fit.
 	if heir.Unfit || heir.CutOff || heir.Mode == config.ModeFixed && heir.Name != address.Home || heir.Draining && !p.view.Servers[address.Holder].Unfit {
 		return 0

@@ -143,6 +143,7 @@ func (r *Router) Detour() {
 			}
 		}
 	}
+	r.takeFirstByes(stuck)
 	for _, k := range slices.Backward(stuck) {
 		others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
 			return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to
@@ -150,6 +151,23 @@ func (r *Router) Detour() {
 		if len(others) > 0 {
 			k.message.Hops = 1
 			r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
+		}
+	}
+}
+
+// takeFirstByes replaces each copy of a BYE by the first that is kept. That one's own detour may have failed, and it dates the hang-up.
+func (r *Router) takeFirstByes(stuck []kept) {
+	copies := map[ident.CallID][]*kept{}
+	for i, k := range stuck {
+		if k.message.SIP.Message.CSeq().MethodName == sipgo.BYE {
+			copies[k.message.Call] = append(copies[k.message.Call], &stuck[i])
+		}
+	}
+	for i := 0; i < len(r.kept) && len(copies) > 0; i++ {
+		for _, k := range copies[r.kept[i].message.Call] {
+			if repeats(k.message, r.kept[i].message) {
+				k.message = r.kept[i].message
+			}
 		}
 	}
 }

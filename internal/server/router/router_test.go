@@ -88,3 +88,24 @@ func TestAnUnansweredRequestFromAConnectionIsKeptUntilItsSenderGivesUp(t *testin
 		}
 	}
 }
+
+func TestEveryDetourOfAByeHasTheTimeOfItsFirstCopy(t *testing.T) {
+	r := newRig()
+	r.View.Servers[lost] = cluster.Server{Incarnation: lost}
+	var detoured []time.Time
+	r.SendPeer = func(to ident.Incarnation, message peer.Message) {
+		if to == heir {
+			detoured = append(detoured, message.ToOwner.SIP.At)
+		}
+	}
+	bye, first := sipgo.NewRequest(sipgo.BYE, sipgo.Uri{Host: "call"}), r.Now()
+	bye.AppendHeader(&sipgo.CSeqHeader{SeqNo: 1, MethodName: sipgo.BYE})
+	for range 2 {
+		r.Tell(lost, peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: bye, At: r.Now()}})
+		r.loop.Advance(DetourAfter)
+		r.Detour()
+	}
+	if !slices.Equal(detoured, []time.Time{first, first}) {
+		t.Errorf("the detours are dated %v, and the first copy %v", detoured, first)
+	}
+}

@@ -47,6 +47,7 @@ type wire struct {
 	frozen        atomic.Bool
 	ending        atomic.Bool // What comes is thrown away, and gets no mark.
 	receipt       receipt     // Only the reading goroutine uses it.
+	backOff       backOff     // Likewise.
 	// usable is held for each read and write, and alone while the socket is in repair mode.
 	usable sync.RWMutex
 
@@ -208,6 +209,7 @@ func (w *wire) Read(p []byte) (int, error) {
 		case inner == nil:
 			w.read.Add(uint32(n))
 			w.receipt.note(int(fd), n == len(p), &w.stream.site.t.pauses)
+			w.backOff.note(w.stream.site.t, w.receipt.newest)
 		case !errors.Is(inner, unix.EAGAIN):
 		case frozen:
 			inner = errFrozen

@@ -33,13 +33,11 @@ type target struct {
 	answers   bool // It has answered a probe. Some ends ignore them.
 }
 
-// addTarget returns nil if the end is one already, or if there are limit.
-func (r *Reach) addTarget(flow sip.Flow, limit int) *target {
+// addTarget does nothing if the end is one already, or if there are limit.
+func (r *Reach) addTarget(flow sip.Flow, limit int) {
 	if len(r.targets) < limit && r.sendsFrom(flow.Local.Addr()) && !slices.ContainsFunc(r.targets, func(t *target) bool { return t.flow.Remote == flow.Remote }) {
 		r.targets = slices.Insert(r.targets, 0, &target{flow: flow, callID: fmt.Sprintf("reach-%016x", r.Rand.Uint64())})
-		return r.targets[0]
 	}
-	return nil
 }
 
 // sampleTargets has room beyond maxTargets, since all of those may be the ones that have gone.

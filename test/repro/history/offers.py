@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""offers.py [SECONDS] has ends with random codecs make random offers, and checks after each that both can play what the other may send."""
+"""offers.py [SECONDS] has ends with random codecs make random offers and transfers, and checks after each that both can play what the other may send."""
 
 import itertools
 import random
@@ -7,6 +7,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import quote
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from lib import field_kit as f
@@ -24,13 +25,18 @@ def some(codecs: f.Codecs) -> f.Codecs:
     return chosen | {n: name for n, name in codecs.items() if (n, name) not in voices}
 
 
+class Story(list[str]):
+    keypad = True  # Every end so far has it.
+
+
 class End:
     """It answers with all that it shares or, if `single`, with the first. While it `insists` it has only the codecs of its last offer."""
 
-    def __init__(self, name: str, story: list[str]) -> None:
+    def __init__(self, name: str, story: Story, sure: f.Codecs = f.PCMU) -> None:
         self.name, self.story, self.single, self.insists = name, story, random.random() < 0.5, random.random() < 0.2
-        self.all = some(STATIC | {random.choice([96, 97]): "iLBC/8000"}) | f.PCMU | ({random.choice([101, 101, 100]): "telephone-event/8000"} if random.random() < 0.85 else {})
+        self.all = some(STATIC | {random.choice([96, 97]): "iLBC/8000"}) | sure | ({random.choice([101, 101, 100]): "telephone-event/8000"} if random.random() < 0.85 else {})
         self.codecs, self.mine, self.theirs, self.way, self.version, self.pending, self.asked = self.all, "", "", 0, 0, False, 0
+        story.keypad = story.keypad and len(f.speech(self.all)) < len(self.all)
         self.say(f"has {self.all}, single {self.single}, insists {self.insists}")
 
     def say(self, text: str) -> None:
@@ -52,8 +58,6 @@ class End:
         return self.mine if voices else ""
 
     def serve(self, m: k.Message) -> bool:
-        if m.method != "INVITE" or m["Call-ID"] != self.d.call_id:
-            return False
         self.asked += 1
         if self.pending:
             self.say("gives 491")
@@ -103,6 +107,9 @@ class End:
         return {n: name for n, name in f.codecs_in(self.theirs).items() if name in f.codecs_in(self.mine).values()}
 
 
+ENDS = dict[str, End]()
+
+
 def wrong(a: End, b: End) -> str:
     if a.d.bye:
         return "the call is ended"
@@ -111,43 +118,83 @@ def wrong(a: End, b: End) -> str:
     sends, plays = a.may_send(), f.codecs_in(b.mine).items()
     if not f.speech(sends) or next(iter(f.speech(sends).items())) not in plays:
         return "speech cannot be played"
-    keypad = all("telephone-event/8000" in end.all.values() for end in (a, b))
-    return "keypad is lost" if keypad and not (sends.items() - f.speech(sends).items()) & plays else ""
+    return "keypad is lost" if a.story.keypad and not (sends.items() - f.speech(sends).items()) & plays else ""
 
 
-def calls(line: k.Line) -> list[tuple[str, list[str]]]:
-    found, ends = list[tuple[str, list[str]]](), list[End]()
-    for endpoint, side in (line.phone, 0), (line.carrier, 1):
-        f.intercept(endpoint, lambda m, side=side: bool(k.tag_of(m["To"])) and ends[side].serve(m))  # type: ignore[misc]
+def settled(a: End, b: End) -> str:
+    k.poll(lambda: time.sleep(0.1) or not (wrong(a, b) or wrong(b, a)), 6)
+    return wrong(a, b) or wrong(b, a)
+
+
+def pick_up(end: End, d: k.Dialog) -> bool:
+    end.d, ENDS[d.call_id] = d, end
+    if body := end.answer(d.invite.body):
+        f.accept(d, body)
+    else:
+        d.end.respond(d.invite, 488)
+    return bool(body)
+
+
+def connect(a: End, d: k.Dialog, b: End, to: k.Endpoint) -> bool:
+    a.d, ENDS[d.call_id] = d, a
+    a.mine = a.describe(a.all, 0)
+    d.sdp = lambda: a.mine  # type: ignore[method-assign]
+    attempt = k.Attempt(d, to)
+    if answered := pick_up(b, attempt.arrives()):
+        a.theirs = attempt.answered().body
+    return answered
+
+
+def transfer(phone: k.Phone, a: End, b: End, third: k.Phone) -> str:
+    """Either b and the target can talk afterwards, or a and b still can."""
+    c, own, uri = End("target", a.story, {}), End("consultation", a.story, {}), f"sip:{third.user}@{third.domain}"
+    attended = random.random() < 0.5 and connect(own, phone.towards(third.user), c, third)
+    if attended:
+        uri += "?Replaces=" + quote(f"{own.d.call_id};to-tag={k.tag_of(own.d.remote)};from-tag={k.tag_of(own.d.local)}")
+        time.sleep(0.2)
+    a.say(f"transfers, attended {attended}, and gets {a.d.request('REFER', [('Refer-To', f'<{uri}>')]).status}")
+    if not attended:
+        pick_up(c, k.need(lambda: third.calls, 5, "no target rang").pop())
+    result = k.poll(lambda: [m.body.strip() for m in a.d.got("NOTIFY") if " 100 " not in m.body], 15)
+    a.say(f"is told {result}")
+    if not result:
+        trouble = "no result"
+    elif " 200 " in result[0]:
+        trouble = settled(b, c)
+    else:
+        trouble = settled(a, b) or (settled(own, c) if attended else "")
+    if attended:
+        own.d.hang_up()
+    return trouble and f"after a transfer: {trouble}"
+
+
+def calls(line: k.Line, third: k.Line) -> list[tuple[str, list[str]]]:
+    found = list[tuple[str, list[str]]]()
+    for endpoint in line.phone, line.carrier, third.phone:
+        f.intercept(endpoint, lambda m: m.method == "INVITE" and bool(k.tag_of(m["To"])) and ENDS[m["Call-ID"]].serve(m))
     while time.time() < STOP:
-        story = list[str]()
-        a, b = ends[:] = End("phone", story), End("carrier", story)
-        a.d = line.outbound()
-        a.mine = a.describe(a.all, 0)
-        a.d.sdp = lambda a=a: a.mine  # type: ignore[misc]
-        attempt = k.Attempt(a.d, line.carrier)
-        b.d = attempt.arrives()
-        f.accept(b.d, b.answer(b.d.invite.body))
-        a.theirs, trouble = attempt.answered().body, ""
-        for _ in range(8):
-            time.sleep(0.3)
+        story, trouble = Story(), ""
+        a, b = End("phone", story), End("carrier", story)
+        connect(a, line.outbound(), b, line.carrier)
+        time.sleep(0.3)
+        for _ in range(random.choice([0, 1, 8])):
             with ThreadPoolExecutor(2) as pool:
                 trouble = max(pool.map(End.act, random.sample([a, b], random.choice([1, 1, 2]))))
             asked = a.asked + b.asked
-            if not k.poll(lambda a=a, b=b: time.sleep(0.1) or not (wrong(a, b) or wrong(b, a)), 6):  # type: ignore[misc]
-                trouble = trouble or wrong(a, b) or wrong(b, a)
-            if trouble := trouble or ("re-INVITEs without end" if a.asked + b.asked - asked > 8 else ""):
-                found.append((trouble + (" (an end insists)" if a.insists or b.insists else ""), list(story)))
+            if trouble := trouble or settled(a, b) or ("re-INVITEs without end" if a.asked + b.asked - asked > 8 else ""):
                 break
-        a.d.hang_up()
+            time.sleep(0.3)
+        if trouble := trouble or transfer(line.phone, a, b, third.phone):
+            found.append((trouble + (" (an end insists)" if a.insists or b.insists else ""), list(story)))
+        b.d.hang_up()
     return found
 
 
 with f.office() as office:
-    lines = [office.line() for _ in range(20)]
+    lines = [office.line() for _ in range(40)]
     office.open()
     with ThreadPoolExecutor(len(lines)) as pool:
-        findings = [finding for each in pool.map(calls, lines) for finding in each]
+        findings = [finding for each in pool.map(calls, lines[::2], lines[1::2]) for finding in each]
 for rule in sorted({rule for rule, _ in findings}):
     stories = sorted((story for name, story in findings if name == rule), key=len)
     print(len(stories), rule, *("\n    ".join(["", *story]) + "\n" for story in stories[:2]))

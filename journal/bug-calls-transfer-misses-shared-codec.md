@@ -1,11 +1,13 @@
-# An attended transfer drops the caller, or leaves the colleague deaf, though both have PCMU
+# An attended transfer missed a codec that both ends had
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** A carrier on G.729 was handed to a colleague who had answered the consultation with G.722. Both had PCMU. Either both got BYE, or the colleague took PCMU and the carrier went on with G.729.
+**How it showed.** A carrier used G.729 and a colleague G.722, and both had PCMU. The transfer cut the caller off or left the colleague deaf. After the first fix for codecs in transfers, it failed with 488.
 
-**Cause.** `offers.wanted` has only the codecs in use, and not those that an end has named. After one refusal `RefusesChange` stays set, although the peer's codecs have changed since.
+**Cause.** Each end was offered only the codecs that the other was using.
 
-It is open.
+**Fix.** If the transferee refuses the target's codecs, the target is offered all that the transferee has named, and G.711. The transferee is then asked for the one that the target took.
 
-**Test.** The script is `test/repro/calls-transfer-misses-shared-codec`.
+**Test.** `TestTransferFindsACodecThatNeitherEndUses`. The script is `test/repro/calls-transfer-misses-shared-codec`.
+
+**Cost.** Up to three re-INVITEs before such a transfer is made.

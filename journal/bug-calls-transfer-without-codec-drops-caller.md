@@ -10,4 +10,4 @@
 
 **Test.** `TestTransferIsMadeOnlyOnceAudioCanPass`, which puts a crash or a loss at each step, and `TestTransferWhoseTargetLeavesBeforeItIsConnected`. The script is `test/repro/calls-transfer-without-codec-drops-caller`.
 
-**Cost.** Such a transfer takes one or two more round trips. Two ends that share only a third codec, which neither uses, still cannot be connected.
+**Cost.** Such a transfer takes one or two more round trips.

@@ -1,11 +1,13 @@
-# A re-INVITE that crosses the other end's UPDATE hangs
+# A refresh that crossed the other end's UPDATE hung
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** A carrier changed codec by UPDATE while the phone sent a session refresh. The refresh had no final response after 10 s, and the carrier could not play the phone's audio.
+**How it showed.** The re-INVITE got no final response for 25 s.
 
-**Cause.** `offers.mustChange` leaves the end that `Leads` alone, and its peer cannot be asked while its own re-INVITE waits. `settleReinvite` sees such a deadlock only if both ends have a re-INVITE waiting.
+**Cause.** It is that of [a re-INVITE that crosses an UPDATE](bug-field-update-crosses-reinvite.md), which another model found at the same time.
 
-It is open.
+**Fix.** The same: an end that leads is asked after all if its peer has an offer waiting.
 
-**Test.** The script is `test/repro/field-refresh-crossing-update-hangs`.
+**Test.** `TestReinviteThatCrossesAnUpdateToAnotherCodecIsAnswered`. The script is `test/repro/field-refresh-crossing-update-hangs`.
+
+**Cost.** None.

@@ -76,3 +76,16 @@ func TestTransferWhoseTargetLeavesBeforeItIsConnected(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferFindsACodecThatNeitherEndUses(t *testing.T) {
+	const g722 = "9 G722/8000"
+	scripted(t, func(w *world) {
+		desk, colleague, carrier := w.phone("100"), w.phone("101"), w.carrier("first")
+		desk.Codecs, colleague.Codecs, carrier.Codecs = []string{g729, g722}, []string{g722, pcmu}, []string{g729, pcmu}
+		a, b := w.connect(carrier, reception, desk)
+		consultation, c := w.connect(desk, "101", colleague)
+		b.TransferTo(consultation)
+		w.notified(b, "200")
+		w.talks(a, c)
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/call/transfer"
+	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/txn"
 )
 
@@ -128,13 +129,19 @@ const (
 	unmatchable
 )
 
-// matchCodecs has the transferee asked to take a codec of the target's, and then the other way round. What an end has
-// named so far does not tell, since most answers name only the codec in use.
+// matchCodecs has the transferee asked to take a codec of the target's, and then the target to take any that the
+// transferee may have. If that is one which the transferee does not use, it is asked once more. What an end has named so
+// far does not tell, since most answers name only the codec in use.
 func matchCodecs(transferee, target *leg.Leg, now time.Time) match {
 	a, b, until, result := &transferee.Session, &target.Session, now.Add(JoinTime), matched
 	if a.Remote.Known() && b.Remote.Known() && a.Codecs().Shared(b.Codecs()) == nil {
-		// An end whose 200 has an offer can take no other before our ACK.
-		if !a.Try(b.Wants(), now, until) || !target.Ack.Waiting() && !b.Try(a.Wants(), now, until) {
+		if !a.Try(b.Wants(), now, until) {
+			return matching
+		}
+		if b.Tried(now) == nil && !target.Ack.Waiting() { // An end whose 200 has an offer can take no other before our ACK.
+			b.Try(a.Wants().With(a.Named().With(sdp.Codecs{sdp.PCMU, sdp.PCMA}).Without(b.Wants())), now, until)
+		}
+		if b.Mismatches(b.Tried(now)) {
 			return matching
 		}
 		result = unmatchable

@@ -110,6 +110,9 @@ func (o *Outages) thawing() bool {
 	return o.Now().Sub(o.thawedAt) < WakeEvery
 }
 
+// catchingUp reports whether an outage has only just ended, so that the server and the ends still have its work before them.
+func (o *Outages) catchingUp() bool { return o.Now().Sub(o.backAt) < runOn }
+
 // JustBack reports whether ends had not been heard for a whole retransmission interval yet, now or when the present
 // outage began. Besides this server's own outages it counts others, that ended at the given times.
 func (o *Outages) JustBack(others ...time.Time) bool {

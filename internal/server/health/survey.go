@@ -52,7 +52,7 @@ func (r *Reach) surveyRound() {
 	s.running = true
 	r.Loop.After(surveyEvery, r.surveyRound)
 	before := s.received
-	if s.received = r.Received(); s.received-before > crowded && !s.failed() {
+	if s.received = r.Received(); (s.received-before > crowded || r.Outages.catchingUp()) && !s.failed() {
 		s.rounds, s.limit = 0, 0
 	}
 	if r.askNext(func(t *target) bool { return t.answers }, probeRest) == nil && s.rounds == 0 {

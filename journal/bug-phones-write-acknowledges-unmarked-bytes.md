@@ -10,10 +10,12 @@ On a starved machine both waits are long. The old runs were not traced, but this
 **Fix.** The gate drops every segment of a marked socket that acknowledges anything but the marked offset. The kernel keeps the dropped data, and the next confirmed mark has it sent. The audit's excuse is gone.
 
 **Test.** `TestAWriteAcknowledgesNothingThatNoMarkHas`. `TestBytesThatOnlyTheDeadHolderHadEndInAReset` now makes its gap from an outdated mark.
+Two audits of 4 minutes ran afterwards, with 4 servers on 3 cores. Seed 316, with 20 kills, power cuts, blips and freezes, adopted 1,125 connections and broke none; it failed on one short bill. Seed 309, with two long outages, kept every promise and had no `gap`.
+Its 104 broken connections were excused, and its logs show five addresses that [had no backup left](bug-phones-holder-and-backup-lost.md) after those outages.
 
 **Cost.** A write that crosses the peer's bytes waits for one more mark, which follows within 5 ms. TCP takes the drop for congestion and narrows its window. This was not measured.
 
-**What is left.** While over 8 KB are on their way to the peer, data passes as before, so a crash within that millisecond can still cost a busy trunk or a phone its connection. Dropping there would shrink the window again and again, and hold up every call of that trunk.
+**[What is left](bug-phones-busy-connection-gap.md).** While over 8 KB are on their way to the peer, data passes as before, so a crash within that millisecond can still cost a busy trunk or a phone its connection. Dropping there would shrink the window again and again, and hold up every call of that trunk.
 
 **What failed.** The first try had the gate write the marked offset into the ACK field of each segment, which costs no wait and has no such limit. Linux 7.3 refuses rules that change a packet in a user namespace (`EPERM`), and the gate has to work in one, as its tests do. That was given up.
 

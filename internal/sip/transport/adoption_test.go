@@ -583,9 +583,9 @@ func TestMarksOutliveAnHeirThatGotNoneOfItsOwnConfirmed(t *testing.T) {
 }
 
 // crossAWrite has a request arrive between a write's mark and the write, and loses the request's own mark.
-func (p *crashPhone) crossAWrite() (request []byte) {
+func (p *crashPhone) crossAWrite(packet sip.Packet) (request []byte) {
 	p.setFate(unconfirmedMark)
-	p.r.Send(p.notice("old"))
+	p.r.Send(packet)
 	p.awaitMark("the write", writing3Segments)
 	var write chan struct{}
 	p.r.backup.locked(func() { write = p.r.backup.confirm[p.port] })
@@ -603,11 +603,11 @@ func TestAWriteAcknowledgesNothingThatNoMarkHas(t *testing.T) {
 		return
 	}
 	crossed, spared := r.newPhone("crossed", &tls.Config{}), r.newPhone("spared", nil)
-	spared.crossAWrite()
+	spared.crossAWrite(spared.notice("old"))
 	spared.awaitMark("the request", func(p parcel) bool { return len(p.Unhandled) > 0 })
 	r.backup.locked(func() { close(r.backup.confirm[spared.port]) })
 	spared.want("old")
-	request := crossed.crossAWrite()
+	request := crossed.crossAWrite(crossed.notice("old"))
 	time.Sleep(lull)
 	r.takeOver(r.crash(), func() {})
 	crossed.want("old")

@@ -1,11 +1,13 @@
-# A drain to servers with fixed addresses silences calls
+# Draining the last server that could move addresses silenced its calls
 
-**Found by.** A model that tested fencing, takeover and the moving of addresses, and had written none of it.
+**Found by** a model that tested takeovers and had written none of the code.
 
-**How it showed.** The last server in `arp` mode was drained beside two in `fixed` mode. The calls of its phones on TCP and behind NAT stayed silent. With all three in `fixed` mode the gap was 40 ms.
+**How it showed.** A server in `arp` mode was drained beside two in `fixed` mode. Calls of its phones on TCP or behind NAT stayed silent.
 
-**Cause.** `View.Leaving` is true only for a fixed address. So the drain hands a floating one to a server that cannot draw it without first moving the ends' audio. The re-INVITEs then leave from another address.
+**Cause.** Only a fixed address counted as leaving, which is what has a drain move the ends while the address still works.
 
-It is open.
+**Fix.** An address also leaves when no server that stays can draw it.
 
-**Test.** `test/repro/fence-drain-to-fixed-silences-calls`.
+**Test.** `TestAFloatingAddressIsLeavingIfNoHeirCanDrawIt`. The script is `test/repro/fence-drain-to-fixed-silences-calls`.
+
+**Cost.** Such a drain takes 4 s longer, as one with fixed addresses does.

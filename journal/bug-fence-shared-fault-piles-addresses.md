@@ -1,11 +1,13 @@
-# The first server to recover from a shared fault gets every address
+# The first server to recover from a shared fault was given every address
 
-**Found by.** A model that tested fencing, takeover and the moving of addresses, and had written none of it.
+**Found by** a model that tested takeovers and had written none of the code.
 
-**How it showed.** Six servers lost their carrier, or their BGP sessions, together. One was back a moment before the rest, and 15 s later it held all 12 addresses.
+**How it showed.** A switch took all ports down for 3 s, and one came back 0.4 s before the rest. That server held all 12 addresses 15 s later.
 
-**Cause.** `health.Serving` counts a fault's second from its start, though no server could relieve it then. So each gives all its addresses up as soon as one is fit, and then rests for 20 s. Nothing bounds what that one is given.
+**Cause.** The second for which a fault must last counted from its start, although no server could have helped then.
 
-It is open.
+**Fix.** It counts from when another server can take the address.
 
-**Test.** `test/repro/fence-shared-fault-piles-addresses`.
+**Test.** `TestAFaultThatAllSharedCountsFromWhenAnotherServerRecovers`. The script is `test/repro/fence-shared-fault-piles-addresses`.
+
+**Cost.** A server that does not recover with the others keeps its addresses for 1 s more. One that recovers over 1 s ahead of all others still gets their addresses, since those are silent meanwhile.

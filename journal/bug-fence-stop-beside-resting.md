@@ -1,11 +1,13 @@
-# A server does not drain to one that rests after giving an address up
+# A server did not drain while the only other was resting
 
-**Found by.** A model that tested fencing, takeover and the moving of addresses, and had written none of it.
+**Found by** a model that tested takeovers and had written none of the code.
 
-**How it showed.** The only other server had its interface down for 1.5 s. SIGTERM 1 s after that ended in a takeover of all 20 calls. It is a variant of [the stop beside a server that is set aside](bug-fence-stop-beside-aside.md).
+**How it showed.** One of two servers had given an address up for a fault that was over. The other got SIGTERM, and its calls were taken over as after a crash.
 
-**Cause.** `health.Serving` keeps a server `Unfit` for 5 to 75 s after it gives an address up, even when its fault is visibly over. The drain counts such a server as gone, and waits only for one that is set aside.
+**Cause.** A server stays unfit for 5 to 75 s after it gives an address up, and a drain takes an unfit server for none.
 
-It is open.
+**Fix.** The rest ends when no other server is left, and a drain waits 1 s for that.
 
-**Test.** `test/repro/fence-stop-beside-resting`.
+**Test.** `TestADrainGivesAnUnfitServerTimeToEndItsRest`. The script is `test/repro/fence-stop-beside-resting`.
+
+**Cost.** The last fit server takes 1 s longer to stop beside one that really is unfit.

@@ -1,11 +1,16 @@
-# An end that had gone was billed until a later outage
+# An end that had gone without a BYE was billed until a later outage
 
-**Found by** a model that tested calls against the promises and had written none of the code.
+**Found by** a model that tested the cluster with a recorded load and had written none of it.
 
-**How it showed.** A muted end went without a BYE. An outage of 2 s came 20 s later and replaced nobody. The bill was 20 s too long, and right without the outage.
+**How it showed.** A muted end vanished, and 20 s later the store was down for 2 s. The bill was 20 s too long.
 
-**Cause.** A fault presumes an end that was in touch present until then, even if it never shows itself again. The manual lists that error only for a lost owner.
+**Cause.** An end that is in touch is presumed to be there until a fault, because it has sent no BYE. That held even when it turned out to send nothing at all.
 
-It is open.
+**Fix.** The presumption is dropped if the end is on UDP, the way to it is known, and it has said nothing by the time that its bill closes.
 
-**Test.** `test/repro/history-vanished-end-billed-to-outage`.
+**Test.** `TestSilentEndThatWentWithoutAWordIsNotBilledUntilALaterOutage`. The script is `test/repro/history-vanished-end-billed-to-outage`.
+
+**Cost.** A silent end that loses its power in the same fault is billed only to its last probe.
+
+**What is left.** After a fault of over 32 s, or on a connection, an end that hung up properly may be just as silent, so the presumption stays. So it does if a proxy answers for the end.
+Dropping it there would bill every such end up to 30 s short, to spare the rare one that vanished in the 30 s before the fault.

@@ -335,3 +335,23 @@ func TestEndThatIgnoresOptionsAndMutesLongAfterAnOutageIsBilledToItsBye(t *testi
 		w.endsAt(a, w.now)
 	})
 }
+
+func TestSilentEndThatWentWithoutAWordIsNotBilledUntilALaterOutage(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		w.wait(2 * time.Second)
+		carrier.silent = true
+		w.wait(1500 * time.Millisecond)
+		went := w.now
+		b.State, carrier.Off = calltest.Down, true
+		w.wait(8 * time.Second)
+		w.suspend(2 * time.Second)
+		w.wait(6 * time.Second)
+		a.HangUp()
+		w.wait(40 * time.Second)
+		if billed := w.records[0].EndedAt; billed.After(went) || went.Sub(billed) > 1600*time.Millisecond {
+			t.Errorf("it is billed until %v after it went", billed.Sub(went))
+		}
+	})
+}

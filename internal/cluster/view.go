@@ -159,9 +159,23 @@ func (v *View) Reachable(ip netip.Addr) bool {
 	return !address.Fixed && v.Servers[address.Holder].Mode != config.ModeFixed || v.Servers[address.Holder].Name == address.Home
 }
 
-// Leaving reports whether the address is fixed and its server is draining: it still works, but its ends must move.
+// Leaving reports whether the address's server is draining and no heir can draw it: it still works, but its ends must move.
 func (v *View) Leaving(ip netip.Addr) bool {
-	return v.Reachable(ip) && v.Addresses[ip].Fixed && v.Servers[v.Addresses[ip].Holder].Draining
+	address := v.Addresses[ip]
+	return v.Servers[address.Holder].Draining && v.Reachable(ip) && (address.Fixed || v.onlyFixedStay())
+}
+
+// onlyFixedStay reports whether there are servers to take a draining one's work, and none of them moves addresses.
+func (v *View) onlyFixedStay() (only bool) {
+	for _, server := range v.Servers {
+		if server.Fenced || server.Draining || server.Unfit || server.Limping {
+			continue
+		}
+		if only = server.Mode == config.ModeFixed; !only {
+			break
+		}
+	}
+	return only
 }
 
 // Advertised returns the address to write in SIP and SDP for a service address.

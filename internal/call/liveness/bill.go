@@ -45,7 +45,10 @@ type Bill struct {
 	Due   time.Time `cbor:"3,keyasint"` // When all waiting stops.
 	// Over says that the dialog is over at the end's side, so that OPTIONS can test its stack.
 	Over bool `cbor:"4,keyasint,omitempty"`
+	// Spoke says that the end, or a proxy for it, has said anything since it left.
+	Spoke bool `cbor:"5,keyasint,omitempty"`
 
+	direct  bool      // It would have had our requests.
 	testDue time.Time // When that test is given up.
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
@@ -78,7 +81,7 @@ func (e *End) HungUp(a Arrival) {
 	if b == nil {
 		return
 	}
-	b.Until, b.Over = txn.Earliest(b.Until, a.At), true
+	b.Until, b.Over, b.Spoke = txn.Earliest(b.Until, a.At), true, true
 	denied := b.Stage == Denied
 	if b.advance(Gone); e.dates(a) && !denied {
 		e.prove(a.At)
@@ -124,7 +127,7 @@ func (e *End) Cleared() {
 	if e.Touch == InTouch && !e.Rerouted || e.Echoed.Before(b.Until) {
 		e.prove(b.Until)
 	}
-	b.Over = true
+	b.Over, b.Spoke = true, true
 	b.advance(Gone)
 }
 
@@ -134,7 +137,7 @@ func (e *End) Disowned() {
 	if b == nil {
 		return
 	}
-	if b.Over = true; e.Touch == InTouch && !e.Rerouted {
+	if b.Over, b.Spoke = true, true; e.Touch == InTouch && !e.Rerouted {
 		b.advance(Denied)
 	} else {
 		b.advance(Gone)
@@ -152,6 +155,7 @@ func (e *End) Vanished() {
 type Ways struct {
 	Anchor bool // Its anchor's address is in service.
 	End    bool // The end has a connection, or needs none.
+	Direct bool // It needs none, and the way to it is known.
 }
 
 // Inquiry says what an open bill needs now.
@@ -170,6 +174,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	b := e.Bill
 	proved := b.Until.Sub(e.Seen) < closeEnough
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
+	b.direct = ways.Direct
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	awaitsCopy := b.awaitsCopy(now)
@@ -217,6 +222,11 @@ func (e *End) review(now time.Time, ways Ways) {
 // Close ends the bill, and returns the time until which the end is billed. One that never showed that it had the
 // answer is billed nothing.
 func (e *End) Close() time.Time {
+	// An end that had hung up in the fault would still be repeating its BYE, or answer. This one went without a word, so
+	// the lack of a BYE before the fault shows nothing.
+	if e.Bill.direct && !e.Bill.Spoke && !e.Rerouted && e.Back.Sub(e.LostAt) < txn.Timeout {
+		e.Presumed = false
+	}
 	until, known := e.Bill.Until, e.Known()
 	switch e.Bill = nil; {
 	case !e.Confirmed():

@@ -34,6 +34,9 @@ func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
 	if q.seq != seq { // An earlier owner asked.
 		return false
 	}
+	if b != nil {
+		b.Spoke = true
+	}
 	switch {
 	case echo == Unknown:
 		e.prove(e.Echoed)

@@ -3,6 +3,7 @@
 package drain
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const (
 	batch     = 50
 	// leaveTime is how long a fixed address goes on carrying audio while its ends answer their re-INVITEs.
 	leaveTime = 4 * time.Second
+	// wakeTime is how long an unfit server may take to end its rest, when it finds no other left.
+	wakeTime = time.Second
 )
 
 // Calls are the calls that the server owns.
@@ -38,6 +41,7 @@ type Drain struct {
 	calls      Calls
 	addresses  Addresses
 	emptySince time.Time
+	begunAt    time.Time
 }
 
 // New returns the Drain of a server's calls and addresses.
@@ -55,7 +59,10 @@ func (d *Drain) Begin() bool {
 	}
 	holds := slices.ContainsFunc(d.View.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == d.Self || a.Giver == d.Self })
 	// A server that is only set aside takes work again when it finds no other left.
-	awaitsOne := slices.ContainsFunc(d.View.SortedServers(), func(s cluster.Server) bool { return s.Aside && !s.Fenced && !s.Unfit })
+	d.begunAt = cmp.Or(d.begunAt, d.Now())
+	awaitsOne := slices.ContainsFunc(d.View.SortedServers(), func(s cluster.Server) bool {
+		return !s.Fenced && (s.Aside && !s.Unfit || s.Unfit && !s.Draining && d.Now().Sub(d.begunAt) < wakeTime)
+	})
 	return d.alone() && !awaitsOne || !holds && d.calls.Empty()
 }
 

@@ -61,3 +61,14 @@ func TestTheAddressesOfAServerThatIsCutOffWaitForNoCall(t *testing.T) {
 		t.Errorf("%d addresses have moved", l.moves)
 	}
 }
+
+func TestADrainGivesAnUnfitServerTimeToEndItsRest(t *testing.T) {
+	d := draining(2, &load{calls: 1})
+	d.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: true}
+	if d.Begin() {
+		t.Error("it did not wait")
+	}
+	if d.Loop.(*looptest.Loop).Advance(wakeTime); !d.Begin() {
+		t.Error("it goes on waiting")
+	}
+}

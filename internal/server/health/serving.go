@@ -33,7 +33,8 @@ const (
 	// The audio ports are taken for blocked when deafEnds have stopped together, and no other has been heard for deafTime.
 	deafEnds, deafTime = 3, 1500 * time.Millisecond
 	// A server that has given an address up asks for work again after firstRest, and four times as late each further
-	// time within forgiveAfter. Nothing shows that a hook is mended, so for the first quarter of that it stays unfit.
+	// time within forgiveAfter. Nothing shows that a hook is mended, so for the first quarter of that it stays unfit,
+	// unless no other server is left.
 	firstRest, lastRest, forgiveAfter = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
 )
 
@@ -206,6 +207,12 @@ func (s *Serving) check(address cluster.Address) error {
 	if s.listen(address, t); fault == nil && s.Now().Sub(t.notedAt) < unfitAfter {
 		fault = t.noted
 	}
+	if fault != nil && t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.
+		if t.heard && address.Giver != 0 {
+			s.Arrived(address)
+		}
+		return fault
+	}
 	if t.failedAt = cmp.Or(t.failedAt, s.Now()); fault == nil {
 		t.failedAt = time.Time{}
 		if fault = s.overdue(address, t); fault == nil {
@@ -214,13 +221,10 @@ func (s *Serving) check(address cluster.Address) error {
 			}
 			return nil
 		}
-	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
+	} else if s.Plan.Relief(address) == 0 { // The others may share the fault, and so recover from it together.
+		t.failedAt = time.Time{}
 		return fault
-	}
-	if t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.
-		if t.heard && address.Giver != 0 {
-			s.Arrived(address)
-		}
+	} else if s.Now().Sub(t.failedAt) < giveUpAfter {
 		return fault
 	}
 	if heir := s.Plan.Relief(address); heir != 0 {
@@ -288,8 +292,10 @@ func (s *Serving) publish(fault error) {
 		s.faultSince = time.Time{}
 	}
 	self := s.View.Servers[s.Self]
+	stays := func(o cluster.Server) bool { return o.Incarnation != s.Self && !o.Fenced && !o.Draining }
+	resting := s.Now().Sub(s.gaveUpAt) < s.rest/4 && slices.ContainsFunc(s.View.SortedServers(), stays)
 	// One that joins as unfit follows an incarnation whose writes hung.
-	unfit := fault != nil && s.Now().Sub(s.faultSince) >= unfitAfter || s.Now().Sub(s.gaveUpAt) < s.rest/4 ||
+	unfit := fault != nil && s.Now().Sub(s.faultSince) >= unfitAfter || resting ||
 		self.Unfit && (fault != nil || !s.Stored())
 	if unfit && fault != nil {
 		s.Raise(Unserved, fault.Error())

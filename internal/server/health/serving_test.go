@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
+	"stayline/internal/server/part"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/sip"
 )
@@ -62,11 +63,14 @@ func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) 
 }
 
 // serving runs a Serving for one address, from which a message has come, and notes the Refusals with which it gives that up.
-func serving(address cluster.Address, cfg ServingConfig) (clock *looptest.Loop, refusals *[]int) {
+func serving(address cluster.Address, cfg ServingConfig, inspect func(*part.Env)) (clock *looptest.Loop, refusals *[]int) {
 	clock, view, refusals := looptest.New(), parttest.View(2), new([]int)
 	address.IP, address.Home, address.Holder, address.Epoch, address.Planned = netip.MustParseAddr("192.0.2.1"), "lost", 1, 3, true
 	view.Addresses = map[netip.Addr]cluster.Address{address.IP: address}
 	cfg.Env = parttest.Env(clock, view, 1, parttest.Dead)
+	if inspect != nil {
+		inspect(cfg.Env)
+	}
 	cfg.Outages, cfg.Addresses, cfg.Raise = NewOutages(cfg.Env, nil), drawn{}, func(trouble.Kind, string) {}
 	cfg.Outages.SetLeased(true)
 	cfg.Stored, cfg.ReachJudges = func() bool { return true }, func(time.Duration) bool { return false }
@@ -81,7 +85,7 @@ func TestAnAddressThatHasBeenServedSinceItsRefusalsIsGivenUpAgain(t *testing.T) 
 	silence := time.Duration(0)
 	clock, refusals := serving(cluster.Address{Refusals: silentTries}, ServingConfig{
 		Service: drawn{}, Silence: func(netip.Addr) (time.Duration, int) { return silence, deafEnds },
-	})
+	}, nil)
 	clock.Advance(2 * proofSpan)
 	silence = deafTime
 	if clock.Advance(2 * giveUpAfter); len(*refusals) == 0 || (*refusals)[0] != 1 {
@@ -97,8 +101,26 @@ func (denied) Mend(netip.Addr) error { return errors.New("denied") }
 
 func TestAnAddressThatIsBackWithItsGiverIsKeptThoughTheHookFails(t *testing.T) {
 	arrived := false
-	clock, refusals := serving(cluster.Address{Giver: 1}, ServingConfig{Service: denied{}, Arrived: func(cluster.Address) { arrived = true }})
+	clock, refusals := serving(cluster.Address{Giver: 1}, ServingConfig{Service: denied{}, Arrived: func(cluster.Address) { arrived = true }}, nil)
 	if clock.Advance(2 * proofSpan); len(*refusals) > 0 || !arrived {
 		t.Errorf("it was given up %d times; arrived: %t", len(*refusals), arrived)
+	}
+}
+
+func TestAFaultThatAllSharedCountsFromWhenAnotherServerRecovers(t *testing.T) {
+	var env *part.Env
+	clock, refusals := serving(cluster.Address{}, ServingConfig{Service: denied{}}, func(e *part.Env) { env = e })
+	setUnfit := func(unfit bool) {
+		env.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: unfit}
+		env.SetView(env.View)
+	}
+	setUnfit(true)
+	clock.Advance(3 * giveUpAfter)
+	setUnfit(false)
+	if clock.Advance(giveUpAfter / 2); len(*refusals) > 0 {
+		t.Error("it gave the address up at once")
+	}
+	if clock.Advance(giveUpAfter); len(*refusals) == 0 {
+		t.Error("it keeps the address")
 	}
 }

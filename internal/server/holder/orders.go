@@ -116,7 +116,7 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 		// Another owner's Install or Remove is not passed on: it could overtake a newer one.
 		order.AddressEpoch = address.Epoch
 		o.SendPeer(address.Holder, peer.Message{ToHolder: &order})
-		if address.Fixed && order.Owner == o.Self && order.Send != nil && isInvite(*order.Send) && o.View.Leaving(order.IP) {
+		if order.Owner == o.Self && order.Send != nil && isInvite(*order.Send) && o.View.Leaving(order.IP) {
 			o.OnFarInvite(order.Send.Flow)
 		}
 	}

@@ -1,11 +1,13 @@
-# An UPDATE after a refused change of codec leaves audio one way
+# An end that had refused one change of codec was not asked for the next
 
-**Found by** a model that tested calls and carriers and had written none of the code.
+**Found by** a model that tested the latest fixes and had written none of them.
 
-**How it showed.** A carrier's re-INVITE for PCMA got 488. Its UPDATE with PCMU alone then got 200, and the phone went on with G.729.
+**How it showed.** A carrier was refused PCMA, and then narrowed its codecs to PCMU by UPDATE. The phone went on sending G.729.
 
-**Cause.** The peer's `RefusesChange` is cleared by a re-INVITE (`offers.takeInvite`), but not by an UPDATE that fits a codec in use.
+**Cause.** The phone's refusal was remembered until the carrier's next re-INVITE, whatever else changed.
 
-It is open.
+**Fix.** It is forgotten once the offer that it concerned has had its 488, and whenever the other end's codecs change.
 
-**Test.** The script is `test/repro/field-update-after-refusal-leaves-one-way`.
+**Test.** `TestAnEndThatRefusedOneChangeIsAskedForTheNext`. The script is `test/repro/field-update-after-refusal-leaves-one-way`.
+
+**Cost.** None.

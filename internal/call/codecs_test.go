@@ -212,3 +212,18 @@ func TestChangeOfCodecThatCrossesAReinviteWithoutAnOfferIsRefused(t *testing.T) 
 		w.talks(a, b)
 	})
 }
+
+func TestAnEndThatRefusedOneChangeIsAskedForTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		desk.Codecs, carrier.Codecs = []string{g729, pcmu}, []string{g729, pcmu}
+		a, b := w.connect(desk, outside, carrier)
+		b.ReinviteWith(audioAt(b, "RTP/AVP 8"))
+		w.wait(time.Second)
+		expect(w, "the response", b.Last, 488)
+		carrier.Codecs = []string{pcmu}
+		b.Update()
+		w.wait(time.Second)
+		w.talks(a, b)
+	})
+}

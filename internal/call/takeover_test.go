@@ -530,3 +530,19 @@ func TestOnwardAnchorPassesAudioBeforeItsOfferIsKnownToBeAccepted(t *testing.T) 
 		w.talks(a, b)
 	})
 }
+
+func TestCallerWhoseAnswerGoesToAnAddressThatItsLegHasLeftIsAskedAgain(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		desk.Flow.Local, desk.flows[0].Local, w.home = address(3), address(3), address(3)
+		a := carrier.DialWith(reception, "")
+		b := w.rings(desk)
+		server := w.view.Servers[1]
+		server.Draining = true
+		w.view.Servers[1] = server
+		w.lose("CSeq: 1 ACK")
+		b.Answer()
+		w.wait(3 * time.Second)
+		expect(w, "audio", w.hears(a, b) && w.hears(b, a), true)
+	})
+}

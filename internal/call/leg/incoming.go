@@ -248,6 +248,7 @@ func (in *Incoming) settleReinvite(s Side) {
 			return
 		}
 	case peer.Session.RefusesChange || peer.State != Up:
+		peer.Session.RefusesChange = false // It has refused only this offer's codecs.
 		in.Finish(s, sipgo.StatusNotAcceptableHere)
 		return
 	default:

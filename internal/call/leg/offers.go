@@ -2,6 +2,7 @@ package leg
 
 import (
 	"net/netip"
+	"slices"
 	"strconv"
 	"time"
 
@@ -115,6 +116,9 @@ func (s offers) takeOffer(offer sdp.Description) bool {
 
 func (s offers) agree(offer, answer sdp.Description) {
 	s.Save = s.Save || !offer.Equal(&s.Session.Remote) || !answer.Equal(&s.Session.Local)
+	if peer := s.Call.Peer(s.Leg); peer != nil && !slices.Equal(offer.Codecs, s.Session.Remote.Codecs) {
+		peer.Session.RefusesChange = false // What it refused is no longer what is wanted of it.
+	}
 	if s.Out.first() {
 		s.Out.Early.noteOffer(s.Leg, offer)
 	}

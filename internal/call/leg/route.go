@@ -261,6 +261,10 @@ func (s Route) settleLeaving() {
 			s.takeTrunkFlow()
 		}
 	}
+	if in := s.In; in != nil && in.Accepted() && !s.Session.Remote.Known() && s.Path.Flow.Local != from {
+		// The ACK with the answer goes to the address that we have left, and nothing would tell us if that were lost.
+		in.AckInDoubt, in.grace = true, s.Now.Add(ackGrace)
+	}
 	if s.Path.Flow.Local != from || s.Audio.Onward.IsValid() && s.mayLeave() || s.redirected() {
 		s.Reinvite.Wanted = true
 	}

@@ -14,9 +14,11 @@ The invitation copied a list of settings, which had not kept up.
 
 It copies everything, and then clears what is each machine's own.
 
+That broke a script which appended `kernel_gate: optional` after `join`, as users of the last release had to, since the setting was then there twice. A node's file may now repeat a plain setting with the same value.
+
 ## Tests
 
-`TestExtendFollowsTheCluster`.
+`TestExtendFollowsTheCluster` and `TestASettingMayBeAppendedAgainWithTheSameValue`.
 
 ## Cost
 

@@ -50,6 +50,11 @@ func TestOneNameAndOneAddressBelongToOneMachine(t *testing.T) {
 	refused(serve("s9", ip(0, 9), like.Endpoint.Addr()), "is the own address of the node s4")
 	refused(serve("s9", like.Addresses.Own[0], ip(9, 1)), "is a service address of s4")
 
+	serve("s9", ip(0, 9), ip(9, 1)) // Its file lists only s1.
+	if findings, _ := o.command("doctor --config other.yaml").Output(); !strings.Contains(string(findings), "round trip to s3") {
+		t.Errorf("doctor does not go by the present members:\n%s", findings)
+	}
+
 	o.run("members remove s4 --dir c", 1, "s4 is not a member")
 	_ = syscall.Kill(o.state().Nodes[3].PID, syscall.SIGKILL)
 	o.await("s4 is down", func() bool { return s4().State == "down" })

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/cluster/warden"
 	"stayline/internal/ledger"
 	"stayline/internal/ledger/opening"
+	"stayline/internal/provision"
 	"stayline/internal/records/archive"
 	"stayline/internal/records/sink"
 	"stayline/internal/store/member"
@@ -33,7 +34,8 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 	}
 	voter, err := member.Start(ctx, member.Config{
 		Store: n.store, Founders: n.founders(), DataDir: n.cfg.DataDir, Archive: records, Ledger: local, Log: n.log,
-		Seats: member.SeatBook{Dir: n.cfg.SeatsDir(), Cluster: n.secret.ClusterID()},
+		Seats:  member.SeatBook{Dir: n.cfg.SeatsDir(), Cluster: n.secret.ClusterID()},
+		Intact: provision.Intact(n.secret),
 		Serve: func(mux *http.ServeMux) {
 			n.time.Serve(mux)
 			serveFormat(mux)

@@ -9,6 +9,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"fmt"
+	"strings"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/keys"
@@ -94,4 +95,16 @@ func (s sealer) open(entry store.Entry) (*table.Chunk, error) {
 		}
 	}
 	return nil, fmt.Errorf("%s is damaged, or sealed with another cluster's secret", entry.Key)
+}
+
+// Intact returns a check of the store's entries, which fails for a chunk that does not open.
+func Intact(secret keys.Secret) func(store.Entry) bool {
+	s := newSealer(secret)
+	return func(entry store.Entry) bool {
+		if !strings.HasPrefix(entry.Key, chunkPrefix) {
+			return true
+		}
+		_, err := s.open(entry)
+		return err == nil
+	}
 }

@@ -34,8 +34,8 @@ func TestARetiredSecretOpensNothingThatIsStored(t *testing.T) {
 		found, err := client.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: chunkPrefix, Prefix: true}}})
 		nettest.Must(t, err)
 		for _, entry := range found.Pages[0].Entries {
-			if _, err := newSealer(current).open(entry); err == nil {
-				t.Fatalf("the retired secret opens %s", entry.Key)
+			if Intact(current)(entry) || !Intact(retired)(entry) {
+				t.Fatalf("the retired secret opens %s, or the new one does not", entry.Key)
 			}
 		}
 		current = retired

@@ -23,7 +23,7 @@ const (
 // Load reads a node's file, fills in the defaults and checks it. Relative paths start at the file's folder.
 func Load(path string) (Node, error) {
 	var node Node
-	source, err := yamlfile.Load(path, &node)
+	source, err := yamlfile.LoadSettings(path, &node)
 	if err != nil {
 		return Node{}, err
 	}

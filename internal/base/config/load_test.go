@@ -70,3 +70,9 @@ func TestMistakesNameTheLineAndTheFix(t *testing.T) {
 		}
 	}
 }
+
+func TestASettingMayBeAppendedAgainWithTheSameValue(t *testing.T) {
+	if node, err := load(t, "max_calls: 500\n"+good+"max_calls: 500\r\n"); err != nil || node.MaxCalls != 500 {
+		t.Errorf("%+v, %v", node, err)
+	}
+}

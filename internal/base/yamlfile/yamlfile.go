@@ -42,10 +42,32 @@ var lineInError = regexp.MustCompile(`(?s)line (\d+): ([^\n]*)`)
 
 // Load decodes the file's one document into target, a pointer. An unknown field is an error.
 func Load(path string, target any) (*Source, error) {
+	return load(path, target, func(text []byte) []byte { return text })
+}
+
+// LoadSettings is Load for a file to which scripts append. A top-level setting may be given again with the same value.
+func LoadSettings(path string, target any) (*Source, error) {
+	return load(path, target, func(text []byte) []byte {
+		seen := map[string]bool{}
+		return plainSetting.ReplaceAllFunc(text, func(line []byte) []byte {
+			setting := string(bytes.TrimSpace(line))
+			if seen[setting] {
+				return nil // The line stays, so that later ones keep their numbers.
+			}
+			seen[setting] = true
+			return line
+		})
+	})
+}
+
+var plainSetting = regexp.MustCompile(`(?m)^\w+: \w+[ \r]*$`)
+
+func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, &Error{File: path, Message: errors.Unwrap(err).Error()}
 	}
+	text = tidy(text)
 	source := &Source{path: path, text: text}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)

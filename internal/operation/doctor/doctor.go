@@ -56,7 +56,7 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	free := e.ports()
 	e.openFiles()
 	e.disk()
-	e.roundTrips(ctx)
+	e.roundTrips(ctx, e.nodes(ctx, client))
 	if node.Server {
 		e.kernelGate(free)
 		e.addresses()
@@ -66,6 +66,17 @@ func Examine(ctx context.Context, configFile string, node config.Node, client *a
 	e.troubles()
 	e.provisioning(ctx, own)
 	return e.findings
+}
+
+// nodes asks any other node while this one does not run, since the members in its file may have been replaced.
+func (e *exam) nodes(ctx context.Context, client *api.Client) []api.Node {
+	if e.running != nil {
+		return e.status.Nodes
+	}
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	status, _ := client.Status(ctx) // Without it, the file's members are tried.
+	return status.Nodes
 }
 
 // troubles passes on what the running nodes have found themselves. This node's own need no store.

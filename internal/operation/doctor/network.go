@@ -16,6 +16,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/lease"
+	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/setup"
 )
 
@@ -108,10 +109,10 @@ const (
 )
 
 // roundTrips times TCP handshakes, which the other kernel answers even before its node has started.
-func (e *exam) roundTrips(ctx context.Context) {
+func (e *exam) roundTrips(ctx context.Context, nodes []api.Node) {
 	members := map[ident.NodeName]string{}
 	var names []ident.NodeName
-	for _, node := range e.status.Nodes {
+	for _, node := range nodes {
 		if node.Member {
 			members[node.Name], names = node.Admin, append(names, node.Name)
 		}

@@ -202,7 +202,7 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 		return b.resume(false), nil
 	}
 	// The proof is gone once the seat is, and the join may fail after that.
-	b.found.spare = b.found.spare || supersedes(leader, seats, term, b.found.history(b.self))
+	b.found.spare = b.found.spare || !errors.Is(b.ended, errOutvoted) && supersedes(leader, seats, term, b.found.history(b.self))
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}

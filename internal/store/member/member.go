@@ -22,6 +22,7 @@ import (
 	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/probe"
 	"stayline/internal/store/replica/voter"
@@ -40,6 +41,8 @@ type Config struct {
 	Ledger *voter.State
 	// LedgerRetain is voter.Config's Retain.
 	LedgerRetain int
+	// Intact, if set, checks a value of the root by itself. That tells which of two copies that differ is the damaged one.
+	Intact func(store.Entry) bool
 	// Serve, if set, adds further methods to the probe port.
 	Serve func(*http.ServeMux)
 	// History is how long the store keeps past changes at least, and half of the most: 90 s if 0.
@@ -71,7 +74,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	m, mux := &Member{site: s, greeter: newGreeter(s), cancel: cancel}, http.NewServeMux()
 	m.root = m.supervisor(mux, "root", "/member/exchange", rootOrder(s.dir), config.Log)
-	root := &rootLog{supervisor: m.root, archive: config.Archive, history: cmp.Or(config.History, defaultHistory)}
+	root := &rootLog{supervisor: m.root, archive: config.Archive, intact: config.Intact, history: cmp.Or(config.History, defaultHistory)}
 	m.root.raftLog, m.root.dirs = root, rootDirs
 	askSize.Serve(mux, root.answerSize)
 	askDigest.Serve(mux, root.answerDigest)

@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -86,8 +88,13 @@ func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
 		})
 	}
 	s.Up(1)
-	_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")}, grpc.WaitForReady(true))
-	nettest.Must(t, err)
+	storetest.Eventually(t, "the node answers a read", func() bool {
+		_, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("filler")}, grpc.WaitForReady(true))
+		if !errors.Is(err, rpctypes.ErrGRPCLeaderChanged) { // By that a member tells its client to ask again.
+			nettest.Must(t, err)
+		}
+		return err == nil
+	})
 	for range 2 {
 		s.Stop(1)
 		s.Up(1)

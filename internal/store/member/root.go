@@ -23,6 +23,7 @@ import (
 
 	"stayline/internal/base/durable"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 	"stayline/internal/store/probe"
 )
 
@@ -31,6 +32,7 @@ type rootLog struct {
 	*supervisor
 	logs    []*supervisor // Both.
 	archive Archive
+	intact  func(store.Entry) bool
 	history time.Duration
 }
 

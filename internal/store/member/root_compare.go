@@ -35,7 +35,14 @@ const (
 	digestPage      = 64
 )
 
-type digest [sha256.Size]byte
+type digest struct {
+	Sum [sha256.Size]byte `cbor:"1,keyasint"`
+	// Flawed says that a value fails its own check. Such a copy outvotes nobody, however many were made of it.
+	Flawed bool `cbor:"2,keyasint,omitempty"`
+}
+
+// errOutvoted proves less than other damage does: the two that agree may have one flaw, copied from one to the other.
+var errOutvoted = fmt.Errorf("%w: its database differs", errBroken)
 
 // vouching is what the comparisons of one run have found.
 type vouching struct {
@@ -118,6 +125,8 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 		case errors.Is(err, errBroken):
 			r.damage.Store(&err)
 			return
+		case errors.Is(err, errFlawed):
+			pause = max(time.Second, 10*time.Since(began))
 		case r.withheld() == "":
 			pause = compareEvery
 		default:
@@ -126,7 +135,8 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 	}
 }
 
-// compare returns nil if another voter holds the same, and errBroken if none does and two agree with each other.
+// compare returns nil if another voter holds the same or none holds better. It returns errBroken if two others agree
+// against it, or if it is flawed and the others can do without it.
 func (r *raftServer) compare(ctx context.Context) error {
 	others := membersOf(slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == r.id() }))
 	if len(others) == 0 {
@@ -137,16 +147,24 @@ func (r *raftServer) compare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	differing := map[digest][]string{}
+	answers, differing := map[cluster.Member]digest{}, map[digest][]string{}
 	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+comparePatience*time.Duration(r.Backend().Size()>>20)/(quota>>20), rev) {
-		if theirs == own {
+		if theirs == own && !own.Flawed {
 			return nil
 		}
-		differing[theirs] = append(differing[theirs], string(member.Name))
+		if answers[member] = theirs; !theirs.Flawed && theirs.Sum != own.Sum {
+			differing[theirs] = append(differing[theirs], string(member.Name))
+		}
+	}
+	switch {
+	case len(answers) > 0 && len(differing) == 0:
+		return nil // No better copy is known.
+	case len(answers) > 0 && own.Flawed:
+		return r.giveWay(ctx, answers)
 	}
 	for _, names := range differing {
 		if len(names) > 1 {
-			return fmt.Errorf("%w: at revision %d its database differs from those of %s", errBroken, rev, strings.Join(names, " and "))
+			return fmt.Errorf("%w from those of %s at revision %d", errOutvoted, strings.Join(names, " and "), rev)
 		}
 	}
 	for _, names := range differing {
@@ -160,6 +178,34 @@ func (r *raftServer) compare(ctx context.Context) error {
 		return nil
 	}
 	return errors.New("no other member has that revision")
+}
+
+var errFlawed = errors.New("a value in its database is damaged")
+
+// giveWay is for a flawed copy beside a sound one. It is given up once a sound member leads, from which the next is
+// copied, and the others are a majority. Flawed members go one at a time, so that they stay one.
+func (r *raftServer) giveWay(ctx context.Context, answers map[cluster.Member]digest) error {
+	if doubt := errFlawed.Error() + ", and it waits until the others can do without it"; r.doubt.Swap(&doubt) == nil {
+		r.log.log.Error("this member's copy of the store is damaged")
+	}
+	all, soundLeader, first := voters(r.seats()), false, true
+	for _, s := range all {
+		switch theirs, answered := answers[s.Member]; {
+		case !answered:
+		case theirs.Flawed:
+			first = first && r.id() < s.ID
+		case leads(r):
+			handing, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
+			r.transfer(handing, s.ID)
+			cancel()
+		case s.ID == r.leaderID():
+			soundLeader = true
+		}
+	}
+	if soundLeader && first && len(answers) >= store.Majority(len(all)) {
+		return fmt.Errorf("%w: %w", errBroken, errFlawed)
+	}
+	return errFlawed
 }
 
 // cannotCompare reports whether a member runs a build that gives no digests.
@@ -208,7 +254,7 @@ func (r *raftServer) hashKeys(ctx context.Context, rev int64) (digest, error) {
 	for asked := time.Now(); r.KV().Rev() < rev && time.Since(asked) < quickPatience && ctx.Err() == nil; {
 		clock.Pause(ctx, time.Millisecond)
 	}
-	hash := sha256.New()
+	hash, flawed := sha256.New(), false
 	for from := []byte{0}; ; {
 		page, err := r.KV().Range(ctx, from, []byte{}, mvcc.RangeOptions{Rev: rev, Limit: digestPage})
 		if err != nil {
@@ -218,14 +264,15 @@ func (r *raftServer) hashKeys(ctx context.Context, rev int64) (digest, error) {
 			_, _ = fmt.Fprintln(hash, len(kv.Key), len(kv.Value), kv.ModRevision, kv.CreateRevision, kv.Version, kv.Lease)
 			hash.Write(kv.Key)
 			hash.Write(kv.Value)
+			flawed = flawed || r.log.intact != nil && !r.log.intact(store.Entry{Key: string(kv.Key), Value: kv.Value})
 		}
 		if len(page.KVs) < digestPage {
-			return digest(hash.Sum(nil)), nil
+			return digest{[sha256.Size]byte(hash.Sum(nil)), flawed}, nil
 		}
 		// A damaged key must not lead back.
 		next := append(slices.Clone(page.KVs[digestPage-1].Key), 0)
 		if slices.Compare(next, from) <= 0 {
-			return digest(hash.Sum(nil)), nil
+			return digest{[sha256.Size]byte(hash.Sum(nil)), flawed}, nil
 		}
 		from = next
 	}

@@ -26,6 +26,9 @@ import (
 // Patience bounds every wait of a test. It is long, for the sake of busy machines.
 const Patience = 40 * time.Second
 
+// CheckedKey may hold only CheckedValue, so that a member can tell by itself when that is damaged.
+const CheckedKey, CheckedValue = "checked", "a value that its member can check"
+
 // Site is what the nodes of one test cluster share. They are numbered from 1, on a loopback network of their own.
 type Site struct {
 	Dir      string
@@ -101,6 +104,7 @@ func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive mem
 	})
 	return member.Start(ctx, member.Config{
 		Store: client, Founders: s.founders(), Seats: member.SeatBook{Dir: s.SeatsDir}, DataDir: s.DataDir(i), Archive: archive, Ledger: ledger, LedgerRetain: s.Retain, History: s.History, Log: log,
+		Intact: func(entry store.Entry) bool { return entry.Key != CheckedKey || string(entry.Value) == CheckedValue },
 	})
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	redialAfter  = 25 * time.Millisecond
 	linkPatience = time.Second
+	// snapshotPatience gives up on a member that takes no more of a snapshot.
+	snapshotPatience = 10 * time.Second
 	// maxQueued messages wait for a member. Raft sends again what is dropped.
 	maxQueued = 2 * maxInflightAppends
 )
@@ -210,15 +212,30 @@ func (ls *links) streamSnapshot(l *link, m *raftpb.Message) error {
 		return err
 	}
 	defer context.AfterFunc(l.ctx, conn.Close)()
+	if err := conn.GiveUpAfter(snapshotPatience); err != nil {
+		conn.Close()
+		return err
+	}
+	conn.Write(wire.Frame{Kind: wire.Raft, Body: message})
+	return sendFile(l.ctx, conn, file, &ls.appended)
+}
+
+// sendFile closes the connection. A snapshot that went slower than the log grows could be too old on arrival, every time.
+func sendFile(ctx context.Context, conn *wire.Conn, file io.Reader, appended *atomic.Int64) error {
 	pacer := wire.NewPacer(conn)
 	defer pacer.Close()
-	conn.Write(wire.Frame{Kind: wire.Raft, Body: message})
+	keepingUp := allowance{appended: appended, counted: appended.Load()}
 	for chunk := make([]byte, wire.ChunkSize); ; {
 		size, err := file.Read(chunk)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if err := pacer.Write(l.ctx, wire.Frame{Kind: wire.Chunk, Body: chunk[:size]}); err != nil {
+		if frame := (wire.Frame{Kind: wire.Chunk, Body: chunk[:size]}); keepingUp.spend(size) {
+			err = conn.Send(frame)
+		} else {
+			err = pacer.Write(ctx, frame)
+		}
+		if err != nil {
 			return err
 		}
 		if size == 0 {

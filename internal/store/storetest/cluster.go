@@ -27,7 +27,10 @@ import (
 const Patience = 40 * time.Second
 
 // CheckedKey may hold only CheckedValue, so that a member can tell by itself when that is damaged.
-const CheckedKey, CheckedValue = "checked", "a value that its member can check"
+const (
+	CheckedKey   = "checked"
+	CheckedValue = "a value that its member can check"
+)
 
 // Site is what the nodes of one test cluster share. They are numbered from 1, on a loopback network of their own.
 type Site struct {

@@ -355,3 +355,19 @@ func TestSilentEndThatWentWithoutAWordIsNotBilledUntilALaterOutage(t *testing.T)
 		}
 	})
 }
+
+// The heir's BYE gets 481, since the phone has accepted the lost owner's.
+func TestSilentLocalPhoneWhoseOwnerIsLostAsItIsClearedIsBilledInFull(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.local = []netip.Addr{desk.Flow.Local.Addr()}
+		w.wait(10 * time.Second)
+		ended := w.now
+		b.HangUp()
+		w.until(time.Second, func() bool { return a.State == calltest.Down })
+		w.crash(gap)
+		w.endsAt(a, ended)
+	})
+}

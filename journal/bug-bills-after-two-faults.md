@@ -43,3 +43,13 @@ From seed 9500000 on, 30,000 usual and 6,000 harsh seeds passed. Of 6,000 with d
 | 9500477, 5.5 s short | That fix's first form ignored a late request between the moves. | The second of those rows. |
 | 9503105, 2.6 s short | A talking end that had missed one probe was never asked again, and so stayed out of touch. | It is asked every 10 s. `TestTalkingEndThatHasMissedAProbeIsAskedAgain`. |
 | 9504694, 1.5 s too long | Over a blocked link, only the detour of a BYE's third copy got through. | Each detour takes the first copy. `TestEveryDetourOfAByeHasTheTimeOfItsFirstCopy`. |
+
+From seed 9700000 on, 40,000 usual, 8,000 harsh and 4,000 drain seeds were played. Five failed:
+
+| Seed | What became of it |
+|---|---|
+| Drains 9702097, 7.5 s short | An end had muted and answered a probe, which nothing saved, so an heir took it for one that always talks. That is now saved, for one more write for each end that pauses. `TestThatAnEndPausesIsSaved`. |
+| Harsh 9706600 | A fault in [the fix for late transfers](bug-history-old-refer-carried-out.md), mended. |
+| 9702598 | [A request overtakes an older one](bug-sim-request-overtaken.md). |
+| 9718318, 1.02 s too long | **Open.** The BYE came as its server froze, and three more faults followed within 1.5 s. It is not traced further. |
+| Harsh 9703789, 1.09 s short | **Open**, and not traced. |

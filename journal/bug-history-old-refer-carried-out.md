@@ -12,4 +12,4 @@
 
 **Cost.** One write for each such request.
 
-**Later.** A REFER was also carried out late when the store stalled for 33 s and the leases held: it was accepted at once, and its 202 waited for the save. The call now fails a transfer whose 202 left over 31.5 s after the REFER came, before anybody is rung for it. The test is `TestReferThatIsSavedAfterItsSenderGaveUpRingsNobody`.
+**Later.** A REFER was also carried out late when the store stalled for 33 s and the leases held: it was accepted at once, and its 202 waited for the save. The call now fails a transfer whose 202 left 32 s after the REFER came, before anybody is rung for it. A margin of 0.5 s failed three harsh seeds, whose phones had the 202 in time. The test is `TestReferThatIsSavedAfterItsSenderGaveUpRingsNobody`.

@@ -165,7 +165,7 @@ func (s faults) anchorLost(e AnchorLost) {
 // withdrawLateTransfer fails a transfer whose 202 waited for the store until its phone had given the REFER up. Nobody
 // has been rung for it yet.
 func (s faults) withdrawLateTransfer() {
-	late := !s.referredAt.IsZero() && s.env.SentAt.Sub(s.referredAt) > txn.Timeout-txn.T1
+	late := !s.referredAt.IsZero() && s.env.SentAt.Sub(s.referredAt) >= txn.Timeout
 	if s.referredAt = (time.Time{}); !late || s.Transfer == nil {
 		return
 	}

@@ -2,9 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"net/netip"
-
-	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/sip"
@@ -13,7 +10,7 @@ import (
 type dialog struct {
 	toTag    string
 	highest  uint32
-	endedVia netip.AddrPort // From where it was sent BYE, if it was.
+	ended    bool // It was sent BYE.
 	requests map[uint32]string
 }
 
@@ -45,8 +42,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	earlier, repeated := d.requests[m.Sequence]
 	switch {
 	case m.Method == "BYE" && w.street.over(m.SIPCallID): // It gets 481 whatever its number.
-	case m.Method == "BYE" && d.endedVia.IsValid(): // A stateless answer to a stray response cannot know of the first.
-	case m.Method == string(sipgo.OPTIONS) && d.endedVia.IsValid() && d.endedVia != packet.Flow.Local: // A probe that was given up, held up on the way to another address.
+	case m.Method == "BYE" && d.ended: // A stateless answer to a stray response cannot know of the first.
 	case repeated && earlier != request:
 		w.fail("%v uses CSeq %d for a second request, %s", in, m.Sequence, m.Method)
 	case m.Method == "INVITE" && m.ToTag == "": // It is in no dialog.
@@ -55,7 +51,7 @@ func (j *judge) sent(in *incarnation, packet sip.Packet) {
 	}
 	d.requests[m.Sequence], d.highest = request, max(d.highest, m.Sequence)
 	if m.Method == "BYE" {
-		d.endedVia = packet.Flow.Local
+		d.ended = true
 	}
 }
 

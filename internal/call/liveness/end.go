@@ -173,7 +173,9 @@ func (e *End) regainTouch(at time.Time) {
 	if at.After(e.FlowedUntil) {
 		e.FlowedUntil = time.Time{}
 	}
-	e.Pauses = e.Pauses || e.quiet() && at.After(e.StoppedAt)
+	if !e.Pauses && e.quiet() && at.After(e.StoppedAt) {
+		e.Pauses, e.news.Save = true, true
+	}
 	e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, false, time.Time{}
 }
 

@@ -207,3 +207,14 @@ func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
 		t.Errorf("it is asked at %v", next.Sub(start))
 	}
 }
+
+func TestThatAnEndPausesIsSaved(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true)
+	s.audio(5, 6)
+	s.TakeNews()
+	if s.answers(6); !s.TakeNews().Save {
+		t.Error("an heir would take it for one that always talks")
+	}
+}

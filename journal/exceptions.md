@@ -37,7 +37,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A lost 200 or BYE shifts a bill by its repeat. | **Unavoidable.** A copy carries no time of first sending. |
 | A silent end that goes without a BYE is billed up to 30 s short, or up to 32 s long if its owner is lost too. | Some error is **unavoidable**, since only a probe finds it. Its size is **open**: it is the probes' interval. The long bill also bends the rule that time in doubt is not billed. |
 | An end hangs up as its owner is lost just after an outage, or just after it first muted. | **Unavoidable.** The first is now one write long. In the second nothing tells a mute from a hang-up. |
-| Several faults within seconds have rarely given other errors in a bill. | **Open.** [The bills' entry](bug-bills-after-two-faults.md) lists the seeds. |
+| Several faults within seconds have rarely given other errors in a bill. | **Open.** [The bills' entry](bug-bills-in-a-run-of-faults.md) lists the seeds. |
 | A call is billed for an outage that it lived through in silence. | A choice. `silent_ms` lets the operator take it off. |
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |

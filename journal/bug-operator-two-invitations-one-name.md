@@ -18,7 +18,7 @@ Reserving names in `invite` would not have covered files that are copied by hand
 
 ## Tests
 
-`TestOneNameAndOneAddressBelongToOneMachine`.
+`TestOneNameAndOneAddressBelongToOneMachine`. The script's new machines now use the mode `loopback`, like its founders. In the mode `hook` they lacked the privilege to add their address, and a server now gives such an address up, so the control failed too.
 
 ## Cost
 

@@ -155,9 +155,12 @@ func TestCalleeIsNotRungOnForACallerWhoseConnectionIsGone(t *testing.T) {
 	})
 }
 
-func TestDigitsThatWaitAtACrashArriveOnce(t *testing.T) {
+func TestDigitsThatWaitAtACrashArriveOnce(t *testing.T) { digitsThroughEachCrash(t, sip.UDP) }
+
+func digitsThroughEachCrash(t *testing.T, transport sip.Transport) {
 	script := func(w *world) {
 		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = transport, transport
 		a, _ := w.connect(w.carrier("first"), reception, desk)
 		for digit := range 3 {
 			a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", fmt.Sprint(digit))

@@ -1,0 +1,11 @@
+# A phone that is local to its call's new owner sometimes gets a re-INVITE
+
+**Open.**
+
+**Found by** the lab.
+
+**How it shows.** In `blocked-ports`, seed 13891, on 6 cores, one end in 2,752 calls got a re-INVITE from the server that held its address and its anchor. The call went on. `random-faults`, seed 137763, had six at the last release.
+
+**What was tried.** One cause, the test of a silent phone after an outage, is fixed. `busy-programs`, seed 138556, which had this fault too, passed in one run since.
+
+**Test.** `stayline lab run scenarios/blocked-ports.yaml --seed 13891`.

@@ -1,0 +1,11 @@
+# Ordinary numbers are barred as premium ones
+
+**Found by** a model that tested the bar on premium numbers and had written none of it.
+
+**How it showed.** A tenant with no `allow` gets 403 for ordinary numbers of its own country: `0118 496 0123` in Reading, `01 555 0123` in Dublin, and `900 123 456`, which is free in Spain. The neighbouring codes reach the carrier. What these ranges are is from the model's knowledge, and was not checked against a regulator's plan.
+
+**Cause.** `costly` in routing/numbers.go has `+44118` and `+35315`. Those are short codes, dialled with no national prefix, and after a country code the same digits are area codes. Its `+3490` takes in 900.
+
+It is open. Until it is fixed, put the prefix in the tenant's `allow`, which also lets the premium numbers under it through.
+
+**Test.** `test/repro/calls-ordinary-numbers-barred-as-premium`.

@@ -31,7 +31,7 @@
 |---|---|---|
 | Harsh 8801080 | The owner learnt at the end of a long outage that an end had outlived it, put the save off for 250 ms, and was lost. | That save is now made at once. It costs up to two more writes for each call after an outage of over 1.5 s. `TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat` tests it. |
 | Harsh 8801546 | The owner was cut off again in the instant in which the outage ended, with the only anchor that had heard the end. | The judge was wrong: it took that instant for a time in which a report could be saved. It now wants the way to the store open for as long as one write may take. |
-| Drains 8901404 | An end that ignores OPTIONS muted, and hung up 1.2 s later. The first copy of its BYE was lost. | The cluster gets the same packets from an end that hangs up as it falls silent and loses two copies, so that time is in doubt. The judge allowed for this around a fault, and now also for a lost BYE. |
+| Drains 8901404 | An end that ignores OPTIONS muted, and hung up 1.2 s later. The first copy of its BYE was lost. | The cluster gets the same packets from an end that hangs up as it falls silent and loses two copies, so that time is in doubt. The judge allowed for this around a fault, and now also for such an end's lost BYE. |
 
 ## Fresh seeds
 

@@ -18,3 +18,10 @@ An earlier run of that seed lost a call as `expired`. That did not recur in thre
 The outage and its recovery last 18 s, so an end whose refresh falls due as it begins hangs up before any server may send.
 
 **Cost.** A silent local phone counts as missing for 4.5 s after a long outage, and nobody is rung for it meanwhile. One that also ignores OPTIONS still gets a re-INVITE, since nothing else can tell whether it is there.
+
+## Later runs
+
+| What showed | Cause | Fix and test |
+|---|---|---|
+| `cascade`, seed 4532: the run's last call was billed 5.5 s short | The lab's own fault. It stopped 21 ms after a silent carrier had got BYE, before the 200 had left. The cluster rightly billed to that end's last answer. | The endpoints stay for 2 s after their last call. It has no test of its own. |
+| `blocked-ports`, seed 13891: one local phone got a re-INVITE | The owner's link to the phone's server was blocked, so it found the phone unresponsive, and saved that. | An heir blames the lost owner if that was in the last 5 s, so that a 200 to OPTIONS is enough. `TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite`. |

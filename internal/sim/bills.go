@@ -183,7 +183,7 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 		}
 	}
 	trouble, found := j.troubleAt(e, left)
-	if !found && e.Cause != trace.RemoteBye && j.lostCopy("BYE", e) && e.muted && left-e.mutedAt < probeTime {
+	if !found && e.Cause != trace.RemoteBye && j.lostCopy("BYE", e) && e.party.Quirks.IgnoresOptions && e.muted && left-e.mutedAt < probeTime {
 		return min(left, e.mutedAt) // Nothing tells that from a hang-up whose BYE was lost twice.
 	} else if !found {
 		return left

@@ -218,3 +218,17 @@ func TestThatAnEndPausesIsSaved(t *testing.T) {
 		t.Error("an heir would take it for one that always talks")
 	}
 }
+
+// The old owner's link to the phone's server was blocked, so the answers never reached it.
+func TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite(t *testing.T) {
+	for lost, reinvite := range map[float64]bool{22: false, 40: true} {
+		s := &story{End: &End{}}
+		s.CalleeAnswered(start)
+		s.ignoresReinvite(18)
+		s.inherit()
+		s.LeaveAlone(at(lost))
+		if s.ask(lost); s.Probed(s.seq, Accepted, false) != reinvite {
+			t.Errorf("with the owner lost at %v s, it gets a re-INVITE: %t", lost, !reinvite)
+		}
+	}
+}

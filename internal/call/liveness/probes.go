@@ -76,8 +76,13 @@ func (e *End) Refused(now time.Time) {
 	}
 }
 
-// LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it.
-func (e *End) LeaveAlone(now time.Time) { e.probes.restUntil = now.Add(probePaused) }
+// LeaveAlone spares an end its probes while its server is busy with a takeover that did not touch it. If it has only
+// just left one unanswered, the answer may not have reached the owner that was lost.
+func (e *End) LeaveAlone(now time.Time) {
+	if e.probes.restUntil = now.Add(probePaused); e.Touch == Unresponsive && now.Sub(e.LostAt) < longestHoldUp {
+		e.Touch = Interrupted
+	}
+}
 
 // Spare is for a missing phone that is local to its heir, and so is to get no re-INVITE if anything else can tell.
 func (e *End) Spare() { e.probes.spared = true }

@@ -130,6 +130,7 @@ const (
 
 // worker watches over a running share.
 type worker struct {
+	busyAt   time.Time // When it last had a call, or had yet to settle.
 	config   *Config
 	world    *ua.World
 	network  *link.Network
@@ -164,10 +165,16 @@ func (w *worker) watch(due time.Time) {
 	w.world.Loop.After(watchEvery, func() { w.watch(next) })
 }
 
-// over ends a lone share as soon as it has settled. One of several stays, since its edges carry the others' calls.
+// linger lets the last call's answers leave, each a round trip late. The cluster bills a silent end by them.
+const linger = 2 * time.Second
+
+// over ends a lone share once it has settled. One of several stays, since its edges carry the others' calls.
 func (w *worker) over(now time.Time) bool {
 	alone := w.config.Shares == 1 || w.config.Share >= len(w.config.Population.Trunks)
-	return alone && w.traffic.Settled() || now.After(w.config.Start.Add(w.config.Scenario.Length()))
+	if !w.traffic.Settled() {
+		w.busyAt = now
+	}
+	return alone && now.Sub(w.busyAt) > linger || now.After(w.config.Start.Add(w.config.Scenario.Length()))
 }
 
 func (w *worker) report(final bool) {

@@ -6,6 +6,6 @@
 
 **Cause.** [An earlier fix](bug-records-cut-off-sender-keeps-role.md) gives a packet 3 s to be acknowledged. A kernel whose listen queue is full drops packets too, and the sender opens 32 connections at once. One timeout ends the batch, though other posts succeed. The sender then yields to another member, which does not know what was taken.
 
-It is open.
+**Fix.** A request whose packets were dropped is tried again, as long as the receiver has answered another of its batch in the last 15 s. The 400 records now come in 21 s, and none twice. The first attempt asked for an answer since that request began, and failed 2 of 6 runs against a real queue of one. A sender that is cut off in the middle of a batch yields up to 15 s later.
 
-**Test.** `test/repro/records-serial-webhook-starved`.
+**Test.** `TestAReceiverWithAFullQueueIsNotTakenForUnreachable`. The script is `test/repro/records-serial-webhook-starved`.

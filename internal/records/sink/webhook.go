@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ type Webhook struct {
 	store  store.Client
 	// refusedBytes is the size of the records that are set aside.
 	refusedBytes atomic.Int64
+	// answeredAt is when the receiver last answered in this batch.
+	answeredAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// taken holds the records of an unfinished batch that the receiver has confirmed.
@@ -84,6 +87,7 @@ func (r refusal) ofRecord() bool {
 // with it or the receiver takes another record just before and after.
 func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	w.keepOnly(batch)
+	w.answeredAt.Store(nil)
 	refused, err := w.postAll(ctx, batch)
 	if err != nil {
 		return err
@@ -166,7 +170,7 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	if taken {
 		return 0, nil
 	}
-	err := w.post(ctx, record)
+	err := w.postInTurn(ctx, record)
 	if answer, refused := errors.AsType[refusal](err); refused && !answer.ofAll() {
 		return answer, nil
 	} else if err != nil {
@@ -176,6 +180,17 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	defer w.mu.Unlock()
 	w.taken[record.ID] = true
 	return 0, nil
+}
+
+// postInTurn tries again for as long as the receiver's machine drops this request's packets while it answers others. Its queue
+// of connections is then full, and the way to it works.
+func (w *Webhook) postInTurn(ctx context.Context, record records.Record) error {
+	for {
+		err := w.post(ctx, record)
+		if last := w.answeredAt.Load(); !errors.Is(err, syscall.ETIMEDOUT) || last == nil || time.Since(*last) > webhookPatience {
+			return err
+		}
+	}
 }
 
 func (w *Webhook) post(ctx context.Context, record records.Record) error {
@@ -194,6 +209,7 @@ func (w *Webhook) post(ctx context.Context, record records.Record) error {
 		return errors.Unwrap(err) // Without the URL, which may hold a credential.
 	}
 	defer response.Body.Close()
+	w.answeredAt.Store(new(time.Now()))
 	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // So that the connection can be used again.
 	if response.StatusCode/100 != 2 {
 		return refusal(response.StatusCode)

@@ -6,6 +6,6 @@
 
 **Cause.** `noteServer` in `internal/sip/tlsrecord/handshake.go` looks for the server's random only in the first record, even if that is an alert. Without the random, the connection used to stay with crypto/tls. Now the handshake returns an error. By the code, a ServerHello whose first record ends before the random does fails in the same way.
 
-It is open.
+**Fix.** The random is read from the start of the server's handshake, whatever records that came in and whatever stood before it.
 
-**Test.** The script is `test/repro/trunks-tls-warning-before-hello`.
+**Test.** `TestTheServersHelloMayFollowAWarningOrComeInPieces`. The script is `test/repro/trunks-tls-warning-before-hello`.

@@ -14,8 +14,8 @@ import (
 	"slices"
 )
 
-// The server's random follows the headers of its first record and message, and the version.
-const randomAt, randomSize = headerSize + 4 + 2, 32
+// The server's random follows the header of its first message, and the version.
+const randomAt, randomSize = 4 + 2, 32
 
 // Server does a server's handshake.
 func Server(conn net.Conn, config *tls.Config) (*Conn, error) {
@@ -47,14 +47,14 @@ func handshake(conn net.Conn, config *tls.Config, client bool) (*Conn, error) {
 	agreed := secure.ConnectionState()
 	state := State{Version: agreed.Version, Suite: agreed.CipherSuite, Partial: tap.buffer}
 	suite, known := suites[state.Suite]
-	if !known || tap.serverRandom == nil {
+	if !known || len(tap.hello) < randomAt+randomSize {
 		return nil, fmt.Errorf("tls: cannot take the keys of %s from this handshake", tls.CipherSuiteName(state.Suite))
 	}
 	if state.Version == tls.VersionTLS13 {
 		state.In, state.Out = Keys{Secret: secrets["CLIENT_TRAFFIC_SECRET_0"].secret}, Keys{Secret: secrets["SERVER_TRAFFIC_SECRET_0"].secret}
 	} else {
 		master := secrets["CLIENT_RANDOM"]
-		state.In, state.Out = suite.expandMaster(master.secret, master.clientRandom, tap.serverRandom)
+		state.In, state.Out = suite.expandMaster(master.secret, master.clientRandom, tap.hello[randomAt:][:randomSize])
 	}
 	if client {
 		state.In, state.Out = state.Out, state.In
@@ -65,11 +65,10 @@ func handshake(conn net.Conn, config *tls.Config, client bool) (*Conn, error) {
 // tap gives crypto/tls one record at a time, so that it reads nothing past the handshake.
 type tap struct {
 	net.Conn
-	client       bool
-	buffer       []byte
-	record       []byte // What is left of the present one.
-	spoken       bool   // The server's first record has passed.
-	serverRandom []byte
+	client bool
+	buffer []byte
+	record []byte // What is left of the present one.
+	hello  []byte // The start of the server's handshake, whatever records it came in.
 }
 
 func (t *tap) Read(p []byte) (n int, err error) {
@@ -94,10 +93,9 @@ func (t *tap) Write(p []byte) (int, error) {
 }
 
 func (t *tap) noteServer(record []byte) {
-	if !t.spoken && record[0] == typeHandshake && len(record) >= randomAt+randomSize {
-		t.serverRandom = slices.Clone(record[randomAt:][:randomSize])
+	if record[0] == typeHandshake && len(t.hello) < randomAt+randomSize {
+		t.hello = append(t.hello, record[headerSize:]...)
 	}
-	t.spoken = true
 }
 
 // keyLog takes the lines of RFC 9850, by label.

@@ -6,6 +6,6 @@
 
 **Cause.** `fromFeatureServer` in `internal/sip/auth/trunks.go` does not ask whether the server serves the claimed phone's tenant. [The fix that added it](bug-trunks-tcp-feature-server-challenged.md) accepts its cost because the address could already act for the tenant, which is not so here.
 
-It is open.
+**Fix.** Only a server that serves the claimed phone's tenant is believed.
 
-**Test.** The script is `test/repro/phones-taken-for-other-tenants-feature-server`.
+**Test.** `TestAPhoneIsNotTakenForAnotherTenantsFeatureServer`. The script is `test/repro/phones-taken-for-other-tenants-feature-server`.

@@ -240,6 +240,12 @@ func TestFeatureServerOnAConnectionMayUseAPhonesName(t *testing.T) {
 	b.want(b.check(desk, desk.Invite("101")), "407 stale=false")
 }
 
+func TestAPhoneIsNotTakenForAnotherTenantsFeatureServer(t *testing.T) {
+	b, desk := newBench(t), phone("100", "other", "203.0.113.20:40002")
+	desk.Domain, desk.Flow.Transport = "moved.test", sip.TCP
+	b.want(b.check(desk, desk.Invite("101")), "407 stale=false")
+}
+
 func TestPhoneThatHidesItsFromIsKnownByAnotherHeader(t *testing.T) {
 	for _, line := range []string{`P-Preferred-Identity: "A, B" <sip:100@acme.test>`, "Remote-Party-ID: <sip:100@acme.test>;privacy=full"} {
 		b, p := newBench(t), phone("100", "secret", office)

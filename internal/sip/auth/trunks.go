@@ -72,6 +72,6 @@ func (g *Guard) fit(trunk *directory.Trunk, flow sip.Flow) int {
 // whose port says nothing. A phone at the same address has logged in on its own connection by then.
 func (g *Guard) fromFeatureServer(dir directory.Directory, name string, claimed Caller, flow sip.Flow) bool {
 	trunk, _ := dir.Trunk(name)
-	return trunk.IsFeatureServer() && flow.Transport != sip.UDP && flow.Transport == sip.ParseTransport(trunk.Transport) &&
+	return slices.Contains(trunk.Serves, claimed.Tenant) && flow.Transport != sip.UDP && flow.Transport == sip.ParseTransport(trunk.Transport) &&
 		!g.throttle.knowsFlow(attempt{caller: claimed, source: flow.Remote})
 }

@@ -6,6 +6,6 @@
 
 **Cause.** `costly` in routing/numbers.go has `+44118` and `+35315`. Those are short codes, dialled with no national prefix, and after a country code the same digits are area codes. Its `+3490` takes in 900.
 
-It is open. Until it is fixed, put the prefix in the tenant's `allow`, which also lets the premium numbers under it through.
+**Fix.** Numbers of the length that Reading's, Dublin's and Spain's free ones have are ordinary. The short codes and the longer premium numbers with the same first digits stay barred.
 
-**Test.** `test/repro/calls-ordinary-numbers-barred-as-premium`.
+**Test.** `TestOrdinaryNumbersThatBeginLikePremiumOnesAreNotBarred`. The script is `test/repro/calls-ordinary-numbers-barred-as-premium`.

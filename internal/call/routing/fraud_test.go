@@ -83,3 +83,13 @@ func TestTheRegisteredContactIsNoDialledNumber(t *testing.T) {
 		t.Errorf("a forwarded call goes to %q", tenant)
 	}
 }
+
+func TestOrdinaryNumbersThatBeginLikePremiumOnesAreNotBarred(t *testing.T) {
+	for _, c := range []struct{ country, ordinary, premium string }{
+		{"44", "+441184960123", "+44118118"}, {"353", "+35315550123", "+3531550123456"}, {"34", "+34900123456", "+34905123456"},
+	} {
+		if tenant := (directory.Tenant{CountryCode: c.country}); barred(tenant, c.ordinary) || !barred(tenant, c.premium) || !barred(directory.Tenant{}, c.ordinary) {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -137,10 +137,13 @@ var costly = strings.Fields(`
 	+3190 +3290 +3389 +34803 +34806 +34807 +3490 +3989 +4190 +439 +449 +4487 +4470 +44118
 	+49900 +49137 +49118 +35315 +6119 +64900`)
 
+// ordinary matches the numbers that only begin like costly ones: those of Reading and Dublin, and Spain's free ones.
+var ordinary = regexp.MustCompile(`^\+(?:44118\d{7}|35315\d{6}|34900\d{6})$`)
+
 func barred(tenant directory.Tenant, number string) bool {
 	starts := func(prefix string) bool { return strings.HasPrefix(number, prefix) }
 	if !starts("+") || slices.ContainsFunc(tenant.Allow, starts) {
 		return false
 	}
-	return !starts("+"+cmp.Or(tenant.CountryCode, northAmerica)) || slices.ContainsFunc(costly, starts)
+	return !starts("+"+cmp.Or(tenant.CountryCode, northAmerica)) || slices.ContainsFunc(costly, starts) && !ordinary.MatchString(number)
 }

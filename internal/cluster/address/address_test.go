@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/google/nftables"
 	"github.com/mdlayher/arp"
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
@@ -223,6 +225,22 @@ func TestStaleAddressesAreRemovedAtStart(t *testing.T) {
 	l.incarnation()
 	if l.has(service.String()) || !l.has("192.0.2.1") {
 		t.Fatalf("stale address kept: %v; own address kept: %v", l.has(service.String()), l.has("192.0.2.1"))
+	}
+}
+
+func TestANodeWithoutPrivilegesServesOnlyAnAddressThatIsLocalAlready(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	newLAN(t)
+	runtime.LockOSThread() // The thread ends with the test.
+	nettest.Must(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]))
+	d := device{name: "near"}
+	if added, err := d.restore(netip.MustParseAddr("192.0.2.1")); added || err != nil {
+		t.Errorf("the operator's own address: added %t, %v", added, err)
+	}
+	if _, err := d.restore(service); err == nil {
+		t.Error("an address that is not there passed")
 	}
 }
 

@@ -68,10 +68,16 @@ func (d *device) add(ip netip.Addr) (added bool, err error) {
 
 // restore is add for an address that is guarded already.
 func (d *device) restore(ip netip.Addr) (added bool, err error) {
-	if err = d.change(netlink.AddrAdd, ip); errors.Is(err, unix.EEXIST) {
+	if err = d.change(netlink.AddrAdd, ip); errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EPERM) && isLocal(ip) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// isLocal reports whether the machine takes the address's packets already. The kernel refuses a node without privileges before it looks.
+func isLocal(ip netip.Addr) bool {
+	routes, err := netlink.RouteGet(ip.AsSlice())
+	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
 }
 
 // renew starts the address's lifetime again.

@@ -128,6 +128,30 @@ func TestASecondCutAmongThreeServersIsMended(t *testing.T) {
 	})
 }
 
+func TestTheServerThatTwoFaultsHaveInCommonIsReplaced(t *testing.T) {
+	for spared := range 3 {
+		t.Run(fmt.Sprint("spared=", spared), func(t *testing.T) {
+			tellIn(t, Plan{}, func(s *stage) {
+				nodes := s.world.nodes
+				healthy, victim, other := nodes[spared], nodes[(spared+1)%3], nodes[(spared+2)%3]
+				s.pause(2 * steadyAfter)
+				s.cutApart(victim, other)
+				s.pause(10 * time.Second)
+				if s.replaced(1)[0] == victim {
+					victim, other = other, victim
+				}
+				s.block(&healthy.noAudioTo, victim)
+				before := healthy.current
+				s.pause(10 * time.Second)
+				if healthy.current != before || !victim.limping {
+					s.broken("%s has bad links to %s and %s, and was not the one replaced", victim.name, other.name, healthy.name)
+				}
+				s.recovers()
+			})
+		})
+	}
+}
+
 func TestStarvationOfAllReplacesNobody(t *testing.T) {
 	across(t, func(s *stage, a, b *end) {
 		for _, n := range s.world.nodes {

@@ -101,7 +101,8 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 	if len(vitals.Unconnected) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(vitals.Links)), troubled) {
 		return health
 	}
-	for _, peer := range slices.Sorted(maps.Keys(working(l.View))) {
+	workers := working(l.View)
+	for _, peer := range slices.Sorted(maps.Keys(workers)) {
 		quality, fault := vitals.Links[peer], cluster.LinkFault("")
 		switch {
 		case quality.Bad && quality.Loss >= deadLoss:
@@ -117,12 +118,17 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 		if slices.Contains(vitals.Unconnected, peer) && !quality.PeerStarved {
 			health.Links = append(health.Links, cluster.BadLink{Peer: peer, Fault: cluster.NoSignalling})
 		}
-		if quality.Loss >= shakyLoss {
-			health.Shaky++
-		}
 	}
 	if len(health.Links) == 0 {
 		return cluster.LinkHealth{}
+	}
+	for peer, quality := range vitals.Links {
+		// A link to a server that is set aside replaces nobody, but is a hint like any other: that server may have
+		// gone for this one's fault, and may keep the marks that an heir must fetch.
+		_, works := workers[peer]
+		if aside := l.View.Live(peer) && l.View.Servers[peer].Limping; (works || aside) && quality.Loss >= shakyLoss {
+			health.Shaky++
+		}
 	}
 	health.SlowStore = l.SlowStore()
 	return health

@@ -6,6 +6,8 @@
 
 **How it shows.** Two servers are killed at once, and one was the backup of the other's address. That address's TCP and TLS connections are reset. Calls keep their audio, and a phone rings again once it has reconnected.
 
+The same happens, after a wait of 3 s, if the backup lives but the heir is cut off from it. An heir asks for marks directly, and never by way of a third server. The lab showed that when [the wrong server was replaced](bug-second-fault-replaces-healthy-server.md).
+
 **Cause.** A connection's TLS keys and offsets are in the memory of two servers. They are kept off every disk on purpose, so with both gone nobody can go on.
 
 **What was considered.** Nothing was built. With *k* backups, the loss of *k* + 1 servers does the same, and the scenario freezes three at once. So only a copy on every server makes it pass for certain.

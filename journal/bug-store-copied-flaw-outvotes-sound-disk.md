@@ -18,7 +18,7 @@ A copied flaw in any other value can still outvote the sound disk. Files that we
 
 ## Tests
 
-`TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk`.
+`TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk`. What is still open is shown by `TestTwoCopiesOfAFlawOutsideTheProvisioningDoNotOutvoteASoundDisk`, under the build tag `open`.
 
 ## Cost
 

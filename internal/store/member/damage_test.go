@@ -109,7 +109,10 @@ func (s *site) valueAt(i int, key string) (value string) {
 
 // A learner copies its leader's database, flaws and all.
 func TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk(t *testing.T) {
-	const key, value = storetest.CheckedKey, storetest.CheckedValue
+	twoCopiesOfOneFlaw(t, storetest.CheckedKey, storetest.CheckedValue)
+}
+
+func twoCopiesOfOneFlaw(t *testing.T, key, value string) {
 	s := newSite(t, 3)
 	storetest.Do(t, s.client, storetest.Put(key, value))
 	for i := 1; i <= 3; i++ {

@@ -10,4 +10,4 @@
 
 **Test.** `TestASinkCountsAsFailingWhileAnotherMemberTriesIt`. The script is `test/repro/records-stuck-alert-never-fires`.
 
-**Cost.** None.
+**Cost.** The gauge no longer shows which member sends. The script `api-webhook-outage-sets-records-aside` had waited for the first sender's gauge to clear, and now waits for another member's to rise. Nobody else has checked that change.

@@ -85,7 +85,7 @@ type env struct {
 
 // New returns a service that holds no address yet.
 func New(cfg Config, view *cluster.View) *Service {
-	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *seat](keptSeats)}}
+	e := &env{Config: cfg, seats: seats{recent.New[sip.Flow, *registrar.Occupant](keptSeats)}}
 	s := &Service{env: e}
 	s.publisher = newPublisher(cfg.Loop, s.send)
 	s.board = newBoard(cfg.Loop, s.send, func(phone Phone) { s.notifier.changed(topic{dialogEvent, phone}) }, func() { s.notifier.rereadMailboxes() })
@@ -128,9 +128,9 @@ func (s *Service) Hold(address cluster.Address) { s.dialogs.hold(address) }
 // Release forgets them. They stay in the store for the next holder.
 func (s *Service) Release(ip netip.Addr) { s.dialogs.release(ip) }
 
-// Seated says which device a registration shows to have a flow through a NAT.
+// Seated says which device a registration shows to have a UDP flow.
 func (s *Service) Seated(binding registrar.Binding) {
-	s.env.seats.note(binding.Flow, binding.SentBy, Phone{binding.Tenant, binding.Extension})
+	s.env.seats.note(binding.Flow, binding.Sign())
 }
 
 // Show publishes a change in a call that this server owns, or has just given up.

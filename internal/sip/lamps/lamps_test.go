@@ -290,19 +290,23 @@ func TestTwoKeysForOneColleagueBothFollowACall(t *testing.T) {
 }
 
 func TestLampsDoNotGoToTheNextPhoneOnANATsPort(t *testing.T) {
-	for _, heir := range []bool{false, true} {
+	const private = "192.168.1.10:5060"
+	for _, c := range []struct {
+		heir        bool
+		first, next string // An empty one is the public address.
+	}{{false, private, "another"}, {true, private, "another"}, {false, private, ""}, {true, private, ""}, {false, "", "another"}, {true, "", "another"}} {
 		w := newWorld(t, 1)
 		desk := w.device("100", 1)
 		port := desk.Flow
-		desk.private = "192.168.1.10:5060"
+		desk.private = c.first
 		lamp := desk.subscribe("dialog", "101")
 		w.Advance(soon)
 		holder := ident.Incarnation(1)
-		if heir {
+		if c.heir {
 			holder = 2
 			w.move(1, holder, true)
 		}
-		w.services[holder].Seated(registrar.Binding{Tenant: "beta", Extension: "700", Flow: port, SentBy: "another"})
+		w.services[holder].Seated(registrar.Binding{Tenant: "beta", Extension: "700", Flow: port, SentBy: c.next})
 		w.Advance(time.Second)
 		w.services[3].Show(talking("a", 1, "101"))
 		w.Advance(10 * time.Second)

@@ -233,7 +233,9 @@ func (s *subscriptions) subscribe(request *sipgo.Request, flow sip.Flow) {
 		if asked.Epoch = held.Epoch; held.Fixed {
 			asked.Interval = min(asked.Interval, fixedInterval)
 		}
-		s.seats.note(flow, asked.SentBy, asked.subscriber())
+		sign := registrar.SignOf(request, flow, asked.subscriber().Tenant, asked.Subscriber)
+		asked.SentBy = sign.SentBy
+		s.seats.note(flow, sign)
 		s.accept(held, sub, asked, request)
 	}
 }
@@ -304,7 +306,6 @@ func readTerms(dir directory.Directory, caller auth.Caller, request *sipgo.Reque
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q%q%q%q", caller.Tenant, caller.Extension, request.CallID().Value(), request.From().Params.GetOr("tag", ""), event))
 	t := terms{
 		Dialog: dialog.Accept(request, fmt.Sprintf("%s%x", tagPrefix, sum[:10])), Event: event, Subscriber: caller.Extension, Credential: caller.Credential, Flow: flow,
-		SentBy:   registrar.SentBy(request, flow),
 		Topic:    topic{sip.Event(request), Phone{caller.Tenant, sip.User(request.To().Address)}},
 		Interval: min(time.Duration(sip.Expires(request, &sipgo.ContactHeader{}, uint32(longestInterval/time.Second)))*time.Second, longestInterval),
 	}

@@ -45,8 +45,9 @@ type Binding struct {
 	Sequence  sip.Sequence `cbor:"14,keyasint,omitzero"`
 	// Credential is the password under which it was made. The binding ends when that changes.
 	Credential auth.Credential `cbor:"15,keyasint,omitempty"`
-	// SentBy is a hash of the address in its Via, if it is on UDP and that is not its source.
+	// SentBy and Both are its Sign's.
 	SentBy string `cbor:"16,keyasint,omitempty"`
+	Both   bool   `cbor:"17,keyasint,omitempty"`
 }
 
 // Stored returns the bindings of one extension, newest first, as the ledger keeps them.
@@ -100,7 +101,7 @@ func (b *Binding) provisioned(dir directory.Directory) bool {
 // covers reports whether the stored binding already says all that a REGISTER asks for.
 func (b *Binding) covers(asked *Binding) bool {
 	return b.ID == asked.ID && b.URI == asked.URI && b.Flow == asked.Flow && b.Interval == asked.Interval &&
-		b.Credential == asked.Credential && b.SentBy == asked.SentBy && !drifted(b.Sequence, asked.Sequence)
+		b.Credential == asked.Credential && b.SentBy == asked.SentBy && b.Both == asked.Both && !drifted(b.Sequence, asked.Sequence)
 }
 
 // drifted reports whether a NAT might no longer pass a segment with the stored numbers. Linux takes a

@@ -33,7 +33,7 @@ func (r *Registrar) Handle(message *sipgo.Request, flow sip.Flow) {
 		r.cfg.Send(*challenge)
 		return
 	}
-	req, fault := readRequest(now, message, flow, who)
+	req, fault := readRequest(now, message, flow, who, r.recognise(flow, SignOf(message, flow, who.Tenant, who.Extension)))
 	p := r.phones[req.path]
 	req.Replier = sip.NewReplier(message, flow)
 	if fault != nil {

@@ -52,7 +52,7 @@ type Config struct {
 	Guard     *auth.Guard
 	Send      func(sip.Packet)
 	Flows     Flows // Nil where there are no sockets.
-	// Seated, if set, gets each binding whose device is the last to have had its flow through a NAT.
+	// Seated, if set, gets each binding whose device is the last to have had its UDP flow.
 	Seated func(Binding)
 	Rand   *rand.Rand
 	Log    *slog.Logger
@@ -108,7 +108,7 @@ type phone struct {
 type entry struct {
 	Binding
 	phone   *phone
-	seat    *seat // Nil without SentBy.
+	seat    *seat // Nil unless it is on UDP.
 	index   int   // In Registrar.entries.
 	expires time.Time
 	upkeep  time.Time // When its flow next needs attention.

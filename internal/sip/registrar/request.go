@@ -56,7 +56,7 @@ type refusal struct {
 	headers []sipgo.Header
 }
 
-func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.Caller) (*request, *refusal) {
+func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.Caller, sign Sign) (*request, *refusal) {
 	req := &request{path: pathOf(who.Tenant, who.Extension), transaction: transactionOf(message, flow)}
 	for _, option := range sip.Options(message, "Require") {
 		if option != "outbound" {
@@ -67,7 +67,6 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 	if len(contacts) > MaxBindings {
 		return req, tooManyDevices
 	}
-	agent := strings.Join(sip.Values(message, "User-Agent"), " ")
 	for _, contact := range contacts {
 		interval := min(time.Duration(sip.Expires(message, contact, uint32(MaxInterval/time.Second)))*time.Second, MaxInterval)
 		if contact.Address.Wildcard {
@@ -82,20 +81,12 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 		}
 		one.Tenant, one.Extension, one.Credential, one.Interval = who.Tenant, who.Extension, who.Credential, interval
 		one.CallID, one.CSeq, one.StoredAt = req.callID, req.cseq, now
-		one.UserAgent = strings.ToValidUTF8(agent[:min(len(agent), maxAgent)], "")
-		one.NAT, one.SentBy = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow), SentBy(message, flow)
+		one.UserAgent, one.SentBy, one.Both = sign.Agent, sign.SentBy, sign.Both
+		one.NAT = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow)
 		req.contacts = append(req.contacts, one)
 		req.outbound = req.outbound || one.RegID != "" && sip.HasOption(message, "Supported", "outbound")
 	}
 	return req, nil
-}
-
-// SentBy tells apart the devices to which a NAT gives one UDP flow in turn. It is "" for any other flow.
-func SentBy(request *sipgo.Request, flow sip.Flow) string {
-	if via := request.Via(); flow.Transport == sip.UDP && !isSource(via.Host, via.Port, flow) {
-		return shortHash(via.SentBy())
-	}
-	return ""
 }
 
 var tooManyDevices = &refusal{code: sipgo.StatusForbidden, reason: "Too Many Devices"}

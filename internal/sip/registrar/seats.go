@@ -6,12 +6,10 @@ import (
 	"stayline/internal/sip"
 )
 
-// seat is the device behind one UDP flow through a NAT. When a phone is switched off, the NAT may give its port to
-// another, which would then be sent the first one's calls. The two differ in the private address in their Via,
-// while the lines of one phone, and the phones behind one proxy, share theirs.
+// seat has the bindings of the device behind one UDP flow, so that the next device there is not sent its calls.
 type seat struct {
 	flow    sip.Flow
-	sentBy  string
+	device  Occupant
 	since   time.Time // When it was last known to have the flow.
 	entries int
 	ousted  bool // Another device has the flow, so the sweep removes these bindings.
@@ -20,13 +18,14 @@ type seat struct {
 // sit gives an entry the seat of its binding, and ousts the earlier of two devices on one flow.
 func (r *Registrar) sit(e *entry, seen time.Time) {
 	r.rise(e)
-	if e.SentBy == "" {
+	if e.Flow.Transport != sip.UDP {
 		return
 	}
 	present := r.seats[e.Flow]
-	if e.seat = present; present == nil || present.sentBy != e.SentBy {
-		e.seat = &seat{flow: e.Flow, sentBy: e.SentBy, ousted: present != nil && seen.Before(present.since)}
+	if e.seat = present; present == nil || !present.device.Made(e.Sign()) {
+		e.seat = &seat{flow: e.Flow, ousted: present != nil && seen.Before(present.since)}
 	}
+	e.seat.device.Learn(e.Sign())
 	if e.seat.entries++; seen.After(e.seat.since) {
 		e.seat.since = seen
 	}
@@ -38,6 +37,14 @@ func (r *Registrar) sit(e *entry, seen time.Time) {
 	if !e.seat.ousted && r.cfg.Seated != nil {
 		r.cfg.Seated(e.Binding)
 	}
+}
+
+// recognise completes a request's sign, so that an heir can tell from the bindings alone which are one device's.
+func (r *Registrar) recognise(flow sip.Flow, sign Sign) Sign {
+	if present := r.seats[flow]; present != nil && present.device.Made(sign) {
+		return present.device.Complete(sign)
+	}
+	return sign
 }
 
 func (e *entry) ousted() bool { return e.seat != nil && e.seat.ousted }

@@ -68,7 +68,8 @@ func newWorld(t *testing.T) *world {
 	for i := range phones {
 		tenant.Phones = append(tenant.Phones, directory.Phone{Extension: strconv.Itoa(100 + i), Password: "secret"})
 	}
-	dir, err := directory.Build(directory.File{Tenants: []directory.Tenant{tenant}})
+	other := directory.Tenant{Name: "beta", Domain: "beta.test", Phones: []directory.Phone{{Extension: "500", Password: "secret"}}}
+	dir, err := directory.Build(directory.File{Tenants: []directory.Tenant{tenant, other}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 const (
 	// maxPendingBytes is some three million records. Past it no call is admitted, or the members would run out of memory.
+	// Servers stop ordinary calls sooner: see Reserve.
 	maxPendingBytes = 2 << 30
 	// maxAddedBytes is how much may be pending before AddRecords is refused.
 	maxAddedBytes = 32 << 20

@@ -45,7 +45,7 @@ var (
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),
 		query[GetPhone, Phone](), query[ListPhones, PhonePage](), query[ListNotices, Notices](),
 		query[ListChanges, Changes](), query[FindOldest, Oldest](), query[Count, Census](), early(query[GetStatus, Status]()),
-		query[ListNotes, NotePage](),
+		query[ListNotes, NotePage](), query[GetBacklog, Backlog](),
 	}
 	tags = tagsOf(commands, queries)
 )

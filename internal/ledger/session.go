@@ -41,6 +41,7 @@ type SessionConfig struct {
 	Uptime func() time.Duration
 	// OnFenced is called when the ledger refuses the incarnation, which must then end whatever the root store says.
 	OnFenced func()
+	Reserve  *Reserve // Optional.
 }
 
 // Session is one incarnation's way to the ledger. It puts requests together in batches, and has each command applied at
@@ -60,6 +61,9 @@ func NewSession(ctx context.Context, cfg SessionConfig) *Session {
 	}
 	return s
 }
+
+// Crowded reports whether only emergency calls may be admitted.
+func (s *Session) Crowded() bool { return s.cfg.Reserve != nil && s.cfg.Reserve.Reached() }
 
 // Submit never blocks, and is done with the command when it returns. It calls done once, from any goroutine, with the
 // true outcome; done must not block. After store.ErrFenced or store.ErrClosed the outcome is not known.

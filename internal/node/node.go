@@ -42,6 +42,7 @@ type node struct {
 	log          *slog.Logger
 	store        *etcd.Client
 	ledger       *replicaclient.Client
+	reserve      ledger.Reserve
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
 	archive      *archive.Archive              // Likewise.
 	provisioning *provision.Provisioning
@@ -173,6 +174,10 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		return err
 	}
 	if n.cfg.Server {
+		group.Go(func() error {
+			n.reserve.Watch(ctx, n.ledger)
+			return nil
+		})
 		return n.serve(ctx)
 	}
 	<-ctx.Done()

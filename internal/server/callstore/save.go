@@ -26,7 +26,7 @@ type Write struct {
 	Record  *records.Record // Stored in the same step, if there is one.
 	Done    bool            // Nothing is kept of the call but its id, against a repeated INVITE.
 	Count   bool            // Asks for Saved.Counts.
-	Insist  bool            // An admission is tried again too.
+	Insist  bool            // An admission is tried again too, and may use the ledger's reserve.
 }
 
 // Saved is the outcome of one Write.
@@ -40,12 +40,17 @@ type Saved struct {
 // Save applies all the writes or none. An admission may fail. Any other write is tried until the ledger answers, which it
 // does with ErrTaken if an earlier try was applied.
 func (s *Store) Save(writes []Write, done func([]Saved, error)) {
+	insist := writes[0].Insist || writes[0].Was.Admitted()
+	if !insist && s.ledger.Crowded() {
+		s.refuse(writes[0].Owned.ID, done)
+		return
+	}
 	command, saves := &ledger.Save{Writes: make([]ledger.Write, len(writes))}, make([]Saved, len(writes))
 	for i, w := range writes {
 		w.Owned.Serial, w.Owned.Seen = w.Was.serial, s.env.View.Rev
 		command.Writes[i], saves[i] = s.prepare(w)
 	}
-	s.send(command, writes[0].Insist || writes[0].Was.Admitted(), func(answer ledger.Saved, err error) {
+	s.send(command, insist, func(answer ledger.Saved, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -54,6 +59,17 @@ func (s *Store) Save(writes []Write, done func([]Saved, error)) {
 			saves[i].complete(writes[i], command.Writes[i], answer.Serial, answer.Counts[i])
 		}
 		done(saves, nil)
+	})
+}
+
+// refuse fails an admission without trying it. The INVITE may be a copy of one that another server has admitted.
+func (s *Store) refuse(id ident.CallID, done func([]Saved, error)) {
+	s.Find(id, func(head cluster.Head, err error) {
+		if err == nil && !head.Gone {
+			done(nil, ErrTaken)
+		} else {
+			done(nil, store.ErrBusy)
+		}
 	})
 }
 

@@ -1,11 +1,13 @@
-# A hold by UPDATE can get 488 while its end has yet to follow a change of codec
+# A hold got 488 while its end had yet to follow a change of codec
 
-**Open.**
+**Found by** `test/repro/history/offers.py`, which makes random offers, holds and transfers.
 
-**Found by** `test/repro/history/offers.py`, which makes random offers, holds and transfers. It showed once.
+**How it showed.** One end had changed its codec, and the other held before it had had the re-INVITE that would make it follow. The hold got 488, by UPDATE and by re-INVITE alike.
 
-**How it shows.** One end has changed its codec, and the other holds by UPDATE before it has had the re-INVITE that would make it follow. The hold gets 488, and the call goes on as it was.
+**Cause.** An offer was judged only against the codecs of the peer, which had moved on.
 
-**What was tried.** Nothing was built.
+**Fix.** While the two share no codec, an offer of one that the end already uses is accepted. The end is asked to follow afterwards.
 
-**Test.** `test/repro/history/offers.py`.
+**Test.** `TestHoldIsAcceptedWhileItsEndHasYetToFollowAChangeOfCodec`.
+
+**Cost.** None.

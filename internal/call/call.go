@@ -72,7 +72,7 @@ func (c *call) Deadline() time.Time {
 	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline())
 	for _, l := range c.Legs {
 		if next = txn.Earliest(next, l.Deadline()); l.Calling() {
-			next = txn.Earliest(next, l.Place.Vigil.Until)
+			next = txn.Earliest(next, l.Place.Vigil.Until, l.Place.Vigil.Round)
 		}
 	}
 	if c.Hunt != nil {
@@ -112,6 +112,7 @@ func (c *call) Claims(m sipgo.Message) bool { return c.legOf(m) != nil }
 // connect has two legs hear each other.
 func (c *call) connect(a, b *leg.Leg) {
 	c.Pair, a.Session.RefusesChange, b.Session.RefusesChange = [2]LegID{a.ID, b.ID}, false, false
+	c.Emergency = c.Emergency || b.Place.Emergency
 }
 
 // takeLeg gives a leg that comes from another call its place in this one.

@@ -112,7 +112,7 @@ func (p *presentation) identity(l *leg.Leg) (fields txn.Fields) {
 // purpose says what was dialled, and for whom.
 func (p *presentation) purpose(l *leg.Leg) (fields txn.Fields) {
 	if p.target.Emergency {
-		return fields.With("Priority", "emergency") + p.hunt.Location.at(l).fields(provisionedLocation(p.dir, p.caller))
+		return fields.With("Priority", "emergency") + p.hunt.Location.at(l, provisionedLocation(p.dir, p.caller)).fields()
 	}
 	if p.target.Number != "" && !p.carrier {
 		fields = fields.With("P-Called-Party-ID", nameAddress(p.target.Label, p.uri(p.target.Number))) // RFC 7315 §4.2.

@@ -227,3 +227,28 @@ func TestAnEndThatRefusedOneChangeIsAskedForTheNext(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+func TestHoldIsAcceptedWhileItsEndHasYetToFollowAChangeOfCodec(t *testing.T) {
+	for name, hold := range map[string]func(*calltest.Call){"UPDATE": (*calltest.Call).Update, "re-INVITE": (*calltest.Call).Reinvite} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk, carrier := w.phone("100"), w.carrier("first")
+				desk.Codecs, carrier.Codecs = []string{pcmu, pcma}, []string{pcmu}
+				a, b := w.connect(desk, outside, carrier)
+				desk.OnRequest = func(*sipgo.Request) (int, string) { return 500, "Retry-After: 5\r\n" }
+				carrier.Codecs = []string{pcma}
+				b.Update()
+				w.wait(time.Second)
+				desk.OnRequest, desk.Codecs, a.Holding = nil, []string{pcmu}, true
+				hold(a)
+				desk.Codecs = []string{pcmu, pcma}
+				w.wait(time.Second)
+				expect(w, "the response", a.Last, 200)
+				expect(w, "that the holder is heard", w.hears(b, a), false)
+				w.wait(6 * time.Second)
+				a.Hold(false)
+				w.talks(a, b)
+			})
+		})
+	}
+}

@@ -149,7 +149,7 @@ func (d *dialler) prepareInvites(s *step) {
 		}
 		out := &leg.Outgoing{Fields: d.present(&s.Turn, l, d.caller(s)), Hops: d.Hops}
 		if d.branchOf(l).Target.Emergency {
-			out.Location = d.Location.at(l).Document
+			out.Location = d.Location.at(l, "").Document
 		}
 		out.Prepare(s.On(l), waiting)
 		d.Gathered()
@@ -166,7 +166,7 @@ func (d *dialler) releaseInvites(s *step) {
 		l.Out.Release(s.On(l))
 		b := d.branchOf(l)
 		if b.Target.Emergency {
-			l.Place.Vigil.Until = s.Now.Add(emergencyToRing)
+			l.Place.Vigil = startVigil(s.Now)
 		}
 		if b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
 			l.Out.GiveUp = s.Now.Add(hostPatience)
@@ -201,8 +201,8 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		d.Divert(huntLegs{s}.world(), l.Place.Branch, routing.Dial(s.Directory, l.Party.Tenant, sip.User(contacts[0].Address)), "deflection")
 		return
 	}
-	if l.Out.Location != nil && d.Location.shed(l, res.StatusCode) {
-		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow})
+	if shed := d.Location.at(l, provisionedLocation(s.Directory, d.caller(s))).shedFor(res.StatusCode); b.Target.Emergency && shed != routing.ShedNothing {
+		b.Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: shed})
 	}
 	failure := routing.FromStatus(res.StatusCode)
 	pinned := func(f sip.Flow) bool { return f.Local == l.Path.Flow.Local }
@@ -220,9 +220,7 @@ func (d *dialler) failed(s *step, l *leg.Leg, failure routing.Failure, failOver 
 }
 
 func (d *dialler) won(s *step, winner *leg.Leg) {
-	if d.branchOf(winner).Target.Emergency {
-		s.Emergency = true
-	}
+	winner.Place.Emergency = d.branchOf(winner).Target.Emergency // The last release did not mark the legs that it rang.
 	s.limitLength(winner)
 	d.close(s, winner)
 }
@@ -291,6 +289,7 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 	}
 	b, flow := s.Hunt.Branches[branch], attempt.Flow
 	l := s.add(branch, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, path.Path{Flow: flow})
+	l.Place.Emergency, l.Place.Shed = b.Target.Emergency, attempt.Shed
 	var host string
 	if b.Target.Kind == routing.URI {
 		host, _ = hostOf(b.Target.Name)

@@ -8,6 +8,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/calltest"
+	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 )
 
@@ -52,11 +53,111 @@ func TestEmergencyCallKeepsASlowHostWhileItTriesTheNext(t *testing.T) {
 		first.Calls[0].Answer()
 		w.talks(a, first.Calls[0])
 		expect(w, "the spare's calls", len(spare.Calls), 1)
-
-		a = desk.Dial("911")
-		w.wait(time.Minute)
-		w.refused(a, 503, "unreachable")
 	})
+}
+
+func TestEmergencyCallWaitsOnItsLastHostWhileThatLives(t *testing.T) {
+	for name, prepare := range map[string]func(*world, *end){
+		"it repeats its response": func(*world, *end) {},
+		"it answers only probes": func(w *world, host *end) {
+			host.Off = true
+			w.view.Trunks = map[string]cluster.Trunk{"first": {Hosts: []cluster.TrunkHost{{Remote: host.Flow.Remote, Health: cluster.HostUp}}}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				host := w.carrier("first")
+				host.OnCall = (*calltest.Call).Trying
+				a := w.phone("100").Dial("911")
+				w.wait(time.Second)
+				prepare(w, host)
+				w.wait(5 * time.Minute)
+				host.Off = false
+				host.Calls[0].Answer()
+				w.talks(a, host.Calls[0])
+			})
+		})
+	}
+}
+
+func TestEmergencyCallDoesNotWaitOnADeadHost(t *testing.T) {
+	for name, respond := range map[string]func(*calltest.Call){"100": (*calltest.Call).Trying, "180": (*calltest.Call).Ring} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				host := w.carrier("first")
+				host.OnCall = respond
+				a := w.phone("100").Dial("911")
+				w.wait(time.Second)
+				host.Off, host.Calls[0].State = true, calltest.Down
+				w.wait(time.Minute)
+				expect(w, "the status", a.Status, 503)
+			})
+		})
+	}
+}
+
+func TestEmergencyCallIsNotRefusedForItsLocation(t *testing.T) {
+	const document = "Content-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n\r\n<presence/>"
+	description := "Content-Type: application/sdp\r\n\r\n" + offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n")
+	for name, c := range map[string]struct{ own, want string }{
+		"provisioned": {"", "<https://lis.test/acme> | "},
+		"a reference": {"<https://lis.test/own>", "<https://lis.test/own> | "},
+		"a document":  {"<cid:here@a>", "<cid:here@a> | <https://lis.test/acme> | "},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(withSpare)
+				desk, hosts := w.phone("101"), []*end{w.carrier("first"), w.carrier("second")}
+				desk.Headers = "Content-Type: multipart/mixed;boundary=b\r\n"
+				if c.own != "" {
+					desk.Headers += "Geolocation: " + c.own + "\r\n"
+				}
+				for _, host := range hosts {
+					host.OnRequest = func(req *sipgo.Request) (int, string) {
+						if calltest.Header(req, "Geolocation") != "" {
+							return 424, ""
+						}
+						return 486, ""
+					}
+				}
+				w.refused(desk.DialWith("911", "--b\r\n"+description+"\r\n--b\r\n"+document+"\r\n--b--\r\n"), 486, "busy")
+				for _, host := range hosts {
+					var got []string
+					for _, invite := range host.Requests(sipgo.INVITE) {
+						got = append(got, calltest.Header(invite, "Geolocation"))
+					}
+					expect(w, "the locations", strings.Join(got, " | "), c.want)
+				}
+			})
+		})
+	}
+}
+
+func TestTransferToAnEmergencyNumberLiftsTheLimitsOnlyWhileItStands(t *testing.T) {
+	for name, made := range map[string]bool{"made": true, "failed": false} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(func(f *directory.File) { f.Tenants[0].MaxCallSeconds = 30 })
+				caller, desk, carrier := w.phone("100"), w.phone("101"), w.carrier("first")
+				if caller.Codecs = []string{pcmu}; !made {
+					carrier.Codecs = []string{pcma}
+				}
+				a, b := w.connect(caller, "101", desk)
+				b.Transfer("911")
+				c := w.rings(carrier)
+				w.wait(40 * time.Second)
+				expect(w, "the call while it rings", a.State, calltest.Up)
+				c.Answer()
+				w.wait(40 * time.Second)
+				if made {
+					w.talks(a, c)
+				} else {
+					expect(w, "the call", a.State, calltest.Down)
+					expect(w, "the cause", w.recordOf(a).Cause, "max_length")
+				}
+			})
+		})
+	}
 }
 
 func TestEmergencyCallIsNotRefusedForItsBody(t *testing.T) {

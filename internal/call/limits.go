@@ -88,9 +88,10 @@ func (s *step) limitLength(l *leg.Leg) {
 	}
 }
 
-// lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never.
+// lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never. It waits while
+// the call is being put through to an emergency service.
 func (c *call) lengthLimit() time.Time {
-	if c.Emergency || c.Ended {
+	if c.Emergency || c.Ended || c.findLeg(func(l *leg.Leg) bool { return l.Place.Emergency && l.State != leg.Clearing }) != nil {
 		return time.Time{}
 	}
 	limit := c.Until

@@ -2,7 +2,6 @@ package call
 
 import (
 	"cmp"
-	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -28,8 +27,6 @@ type location struct {
 	References []string      `cbor:"1,keyasint,omitempty"` // Values of Geolocation.
 	Document   *leg.Document `cbor:"2,keyasint,omitempty"`
 	Routing    string        `cbor:"3,keyasint,omitempty"`
-	// RefusedBy is the last host that would not take the Document.
-	RefusedBy netip.AddrPort `cbor:"4,keyasint,omitzero"`
 }
 
 func locationIn(req *sipgo.Request) (l location) {
@@ -70,22 +67,24 @@ func provisionedLocation(dir directory.Directory, caller routing.Party) string {
 	return ""
 }
 
-// at returns what a leg's host is told.
-func (l location) at(to *leg.Leg) *location {
-	if to.Path.Flow.Remote == l.RefusedBy {
+// at returns what a leg's host is told. That is the provisioned reference if nothing of the caller's own is left.
+func (l location) at(to *leg.Leg, provisioned string) *location {
+	switch to.Place.Shed {
+	case routing.ShedAll:
+		return &location{}
+	case routing.ShedDocument:
 		l.Document = nil
+	}
+	if l.Document == nil && len(l.References) == 0 && provisioned != "" {
+		l.References = []string{"<" + provisioned + ">"}
 	}
 	return &l
 }
 
-// fields gives the provisioned reference if the caller gave nothing.
-func (l *location) fields(provisioned string) txn.Fields {
+func (l *location) fields() txn.Fields {
 	values := slices.Clone(l.References)
 	if l.Document != nil {
 		values = slices.Insert(values, 0, "<cid:"+url.PathEscape(l.Document.ID)+">")
-	}
-	if len(values) == 0 && provisioned != "" {
-		values = []string{"<" + provisioned + ">"}
 	}
 	if len(values) == 0 {
 		return ""
@@ -93,13 +92,15 @@ func (l *location) fields(provisioned string) txn.Fields {
 	return txn.Fields("").With("Geolocation", strings.Join(values, ", ")).With("Geolocation-Routing", cmp.Or(l.Routing, "yes"))
 }
 
-// shed drops the document for a host whose refusal may be due to it, and reports whether it did. A call without a location is
-// better than none.
-func (l *location) shed(by *leg.Leg, status int) bool {
-	refusals := []int{sipgo.StatusBadRequest, sipgo.StatusRequestEntityTooLarge, sipgo.StatusUnsupportedMediaType, statusBadLocation, sipgo.StatusNotAcceptableHere, sipgo.StatusMessageTooLarge}
-	if l.Document == nil || !slices.Contains(refusals, status) {
-		return false
+// shedFor returns what to leave out for a host whose refusal may be due to this location. A call without one is better than none.
+func (l *location) shedFor(status int) routing.Shed {
+	ofHeader := []int{sipgo.StatusBadRequest, statusBadLocation, sipgo.StatusMessageTooLarge}
+	ofBody := []int{sipgo.StatusRequestEntityTooLarge, sipgo.StatusUnsupportedMediaType, sipgo.StatusNotAcceptableHere}
+	switch {
+	case l.Document != nil && slices.Contains(slices.Concat(ofHeader, ofBody), status):
+		return routing.ShedDocument
+	case len(l.References) > 0 && slices.Contains(ofHeader, status):
+		return routing.ShedAll
 	}
-	l.RefusedBy = by.Path.Flow.Remote
-	return true
+	return routing.ShedNothing
 }

@@ -1,44 +1,65 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
+	"stayline/internal/cluster"
 	"stayline/internal/sip/txn"
 )
 
 // A host that has responded to an emergency call may still be dead, or stuck. Cancelling could lose a call that is
-// merely slow, or its place in a queue. So the next host is tried beside it, and the first answer wins.
+// merely slow, or its place in a queue. So the next host is tried beside it, the first answer wins, and only a host
+// that gives no sign of life is given up.
 const (
 	// emergencyToRing and emergencyToAnswer are how long a host has the call to itself.
 	emergencyToRing   = 8 * time.Second
 	emergencyToAnswer = 45 * time.Second
-	// emergencyLastWait more without ringing, and the host is given up.
-	emergencyLastWait = 52 * time.Second
+	// A host is looked at every vigilRound. It is asked from its roundsToAsk'th quiet round on, and given up at roundsToLive.
+	vigilRound                = 10 * time.Second
+	roundsToAsk, roundsToLive = 3, 6
 )
+
+func startVigil(now time.Time) leg.Vigil {
+	return leg.Vigil{Until: now.Add(emergencyToRing), Round: now.Add(vigilRound)}
+}
 
 // keepVigil moves on each of the hunt's emergency legs whose time has come.
 func (d *dialler) keepVigil(s *step) {
 	for _, l := range s.Legs {
 		v := &l.Place.Vigil
-		if d == nil || !l.Calling() || !txn.Expired(&v.Until, s.Now) {
+		if d == nil || !l.Calling() {
 			continue
 		}
-		if v.Overdue {
+		v.Overdue = txn.Expired(&v.Until, s.Now) || v.Overdue
+		if !txn.Expired(&v.Round, s.Now) {
+			continue
+		}
+		v.Round = s.Now.Add(vigilRound)
+		switch quiet := l.Out.CountQuiet(s.On(l)); {
+		case quiet >= roundsToLive && !answersProbes(s.View, l):
 			d.failed(s, l, routing.Unavailable, true)
-		} else if v.Overdue = true; !v.Rang {
-			v.Until = s.Now.Add(emergencyLastWait)
+		case quiet >= roundsToAsk:
+			l.Out.Ask(s.On(l))
 		}
 	}
 }
 
+// answersProbes covers a host that ignores copies of an INVITE.
+func answersProbes(view *cluster.View, l *leg.Leg) bool {
+	return slices.ContainsFunc(view.Trunks[l.Trunk].Hosts, func(host cluster.TrunkHost) bool {
+		return host.Remote == l.Path.Flow.Remote && host.Health == cluster.HostUp
+	})
+}
+
 // noteRinging does nothing for a leg without a vigil.
 func noteRinging(v *leg.Vigil, now time.Time) {
-	if v.Until.IsZero() || v.Rang {
+	if v.Round.IsZero() || v.Rang {
 		return
 	}
-	if v.Rang, v.Until = true, now.Add(emergencyToAnswer); v.Overdue {
-		v.Until = time.Time{}
+	if v.Rang = true; !v.Overdue {
+		v.Until = now.Add(emergencyToAnswer)
 	}
 }

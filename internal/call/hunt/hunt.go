@@ -65,8 +65,9 @@ type Tree struct {
 
 // Attempt is a call to one host of a trunk, or of the branch's URI if Trunk is empty.
 type Attempt struct {
-	Trunk string   `cbor:"1,keyasint,omitempty"`
-	Flow  sip.Flow `cbor:"2,keyasint"`
+	Trunk string       `cbor:"1,keyasint,omitempty"`
+	Flow  sip.Flow     `cbor:"2,keyasint"`
+	Shed  routing.Shed `cbor:"3,keyasint,omitempty"`
 }
 
 // Branch is one target.
@@ -145,7 +146,7 @@ func (b *Branch) takeLastResort(w World) {
 		}
 		for _, flow := range flows {
 			if !slices.ContainsFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote }) {
-				b.Extra = append(b.Extra, Attempt{trunk, flow})
+				b.Extra = append(b.Extra, Attempt{Trunk: trunk, Flow: flow})
 			}
 		}
 	}

@@ -249,8 +249,10 @@ func (in *Incoming) settleReinvite(s Side) {
 		}
 	case peer.Session.RefusesChange || peer.State != Up:
 		peer.Session.RefusesChange = false // It has refused only this offer's codecs.
-		in.Finish(s, sipgo.StatusNotAcceptableHere)
-		return
+		if !s.offers().takeBehind(in.Offer) {
+			in.Finish(s, sipgo.StatusNotAcceptableHere)
+			return
+		}
 	default:
 		return
 	}

@@ -102,6 +102,9 @@ type Place struct {
 	// Until is the end of the longest call that the tenant who pays for the leg may make.
 	Until time.Time `cbor:"40,keyasint,omitzero"`
 	Vigil Vigil     `cbor:"41,keyasint,omitzero"`
+	// Emergency says that it leads to an emergency service, and Shed what its INVITE leaves out of the caller's location.
+	Emergency bool         `cbor:"42,keyasint,omitempty"`
+	Shed      routing.Shed `cbor:"43,keyasint,omitempty"`
 }
 
 // Vigil is the wait for the host of an emergency call to ring, and then to answer.
@@ -110,6 +113,8 @@ type Vigil struct {
 	Rang  bool      `cbor:"2,keyasint,omitempty"`
 	// Overdue says that the next host is tried beside it.
 	Overdue bool `cbor:"3,keyasint,omitempty"`
+	// Round is when to see next whether the host lives.
+	Round time.Time `cbor:"4,keyasint,omitzero"`
 }
 
 // New returns a leg of the given call, which has the given epoch.

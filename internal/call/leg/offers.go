@@ -88,7 +88,20 @@ func (s offers) takeAtOnce(offer sdp.Description) bool {
 		return true
 	}
 	peer := s.Call.Peer(s.Leg)
-	return s.takeAhead(offer, peer, peer.Session.Named())
+	return s.takeAhead(offer, peer, peer.Session.Named()) || s.takeBehind(offer)
+}
+
+// takeBehind answers an end that has yet to follow its peer's change of codec, with the codecs that it still uses. No audio
+// is lost by that, and it is asked to follow afterwards.
+func (s offers) takeBehind(offer sdp.Description) bool {
+	if s.State != Up || s.Session.Codecs().Shared(s.Call.Peer(s.Leg).Session.Wants()) != nil {
+		return false
+	}
+	answer, ok := s.Session.Answer(s.site(), offer, session.Peer{Codecs: s.Session.Local.Codecs, Ptime: s.Session.Local.Ptime})
+	if ok {
+		s.agree(offer, answer)
+	}
+	return ok
 }
 
 // mustChange reports whether the end is to be asked for other codecs now. They change at one end at a time, or the two

@@ -65,6 +65,8 @@ type Outgoing struct {
 	Forks []fork `cbor:"30,keyasint,omitempty"`
 	// Early is what has been negotiated in its early dialogs, beyond their present sessions.
 	Early early `cbor:"40,keyasint,omitzero"`
+	// quiet counts the calls of CountQuiet since the end's last sign of life.
+	quiet int
 }
 
 func (o *Outgoing) first() bool     { return o != nil && o.URI != "" }
@@ -106,6 +108,22 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 func (o *Outgoing) Release(s Side) {
 	o.Phase = Sent
 	o.start(s)
+}
+
+// CountQuiet is for a first INVITE that is watched at intervals. It returns how many in a row have had no response or audio.
+func (o *Outgoing) CountQuiet(s Side) int {
+	if o.quiet++; s.Life.Audible(s.Now) {
+		o.quiet = 0
+	}
+	return o.quiet
+}
+
+// Ask repeats a first INVITE that has had a response. An end that has it repeats that (RFC 3261 §17.2.1), and one that has
+// restarted takes the call anew.
+func (o *Outgoing) Ask(s Side) {
+	if o.Proceeding {
+		o.send(s)
+	}
 }
 
 // open numbers and sends an INVITE in an established dialog. It does not wait in the queue.
@@ -239,7 +257,7 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 		o.Expires = expires // Only a ringing phone may take its time.
 		return
 	}
-	o.GiveUp = time.Time{}
+	o.GiveUp, o.quiet = time.Time{}, 0
 	if res.StatusCode == sipgo.StatusTrying || s.State == Clearing {
 		return
 	}

@@ -14,6 +14,16 @@ var habit = regexp.MustCompile(`^(?:(?:\*\d\d#?|#\d\d#)?[089]{0,2}|[089]{1,2}(?:
 // maxEmergencyDigits keeps ordinary numbers from costing any lookups.
 const maxEmergencyDigits = 6
 
+// Shed is how much of the caller's location an emergency call leaves out, for a host that has refused more.
+type Shed uint8
+
+// Each leaves out more than the one before.
+const (
+	ShedNothing Shed = iota
+	ShedDocument
+	ShedAll
+)
+
 // IsEmergency reports whether a tenant's phone has dialled an emergency number. It is cheap, for a server in overload.
 func IsEmergency(dir directory.Directory, tenant, dialled string) bool {
 	t, _ := dir.Tenant(tenant)

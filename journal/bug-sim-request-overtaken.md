@@ -1,12 +1,15 @@
-# With fixed addresses, a request can reach an end after a newer one
+# With fixed addresses, a request could reach an end after a newer one
 
 **Found by** seeds 330265 and 9702598 of the simulation.
 
-**How it shows.** A call gives a request up and sends a newer one from another service address, as when a fixed address has just returned. The older one is still on its way to its own holder, and leaves after the newer.
-The end refuses it with 500, and the call no longer waits for it. No call was lost in either seed.
+**How it showed.** A call gave a request up and sent a newer one from another service address. The older one was still on its way to its own holder, and left after the newer. No call was lost.
 
-**Cause.** Requests keep their order only on the way to one holder.
+**Cause.** Requests kept their order only on the way to one holder.
 
-**What was tried.** Nothing was built. The owner would have to hear from the first holder that it has sent or dropped the older request, before it sends from another address. That holder may be the one that is lost.
+**Fix.** When an end's next request is for another holder, the owner first asks the last one for an answer, which follows all that it was given. A holder that is fenced sends nothing, and is not asked.
 
-**Test.** `go test ./internal/sim -run 'TestSeeds$' -first 9702598 -seeds 1`, for as long as no change makes that seed play differently.
+**Test.** `TestRequestWaitsForTheHolderOfTheOneBeforeIt`. Seed 9702598 plays the same story, and passes.
+
+**Cost.** One round trip between servers when an end changes its address, and a new kind of order. A holder of the last release does not answer it, which costs 1 s in a rolling upgrade.
+
+**What remains.** The wait ends after 1 s, since a broken link may be why the end moved, and its audio may depend on the request. A request that a link holds for longer cannot be called back. To the end it is a datagram that the network delayed, which RFC 3261 §12.2.2 has it refuse.

@@ -77,8 +77,9 @@ type Message struct {
 	sip.Packet
 	// Anchor is the end's. The message may tell the end that it hears nothing more, so it follows any order to that effect.
 	Anchor netip.AddrPort
-	// Repeated marks a request that the call sends again when its address moves.
+	// Repeated marks a request that the call sends again when its address moves. It follows the earlier ones of its Leg.
 	Repeated bool
+	Leg      ID
 }
 
 // Effects are what legs ask of their call's owner. Package call describes them.

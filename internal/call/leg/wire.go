@@ -49,7 +49,7 @@ func (w wire) sendCopy(d *dialog.Dialog, r dialog.Request) {
 	if w.Path.Lookup.Pending && d.RemoteTag != "" {
 		return // A proxy that is not in the dialog would refuse it. It is sent once the next hop is known.
 	}
-	m.Repeated = true
+	m.Repeated, m.Leg = true, w.ID
 	w.Messages = append(w.Messages, m)
 }
 

@@ -50,7 +50,9 @@ type ToHolder struct {
 	Remove   *netip.AddrPort `cbor:"8,keyasint,omitempty"`
 	Allocate *call.LegID     `cbor:"9,keyasint,omitempty"`
 	Ask      *netip.AddrPort `cbor:"20,keyasint,omitempty"`
-	// Ticket comes back in the answer to Install or Allocate. An Install without one gets no answer.
+	// Flush asks only for an answer, which shows that the orders before it have been carried out.
+	Flush bool `cbor:"21,keyasint,omitempty"`
+	// Ticket comes back in the answer to Install, Allocate or Flush. An Install without one gets no answer.
 	Ticket uint64 `cbor:"10,keyasint,omitempty"`
 	// Repeated says that the owner sends the packet again when the address moves, so that it need not follow the address.
 	Repeated bool `cbor:"11,keyasint,omitempty"`

@@ -112,7 +112,7 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 		part.Dropped.WithLabelValues("holder").Inc()
 	case address.Epoch < order.AddressEpoch || address.Holder == o.Self || !o.View.Live(address.Holder):
 		return false
-	case order.Owner == o.Self || order.Send != nil || order.Allocate != nil:
+	case order.Owner == o.Self || order.Send != nil || order.Allocate != nil || order.Flush:
 		// Another owner's Install or Remove is not passed on: it could overtake a newer one.
 		order.AddressEpoch = address.Epoch
 		o.SendPeer(address.Holder, peer.Message{ToHolder: &order})
@@ -145,6 +145,8 @@ func (o *Orders) obey(order peer.ToHolder) {
 	case order.Allocate != nil:
 		anchor, err := o.allocate(order.IP)
 		o.answer(order, anchor, err)
+	case order.Flush:
+		o.answer(order, netip.AddrPort{}, nil)
 	}
 }
 

@@ -162,6 +162,8 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 	if asked, ok := c.takeAllocation(answer.Ticket); ok {
 		asked.cancel()
 		o.feed(c, call.Anchored{Leg: asked.leg, Anchor: answer.Anchor, Err: refusal})
+	} else if l := c.findLane(func(l *lane) bool { return l.ticket == answer.Ticket }); l != nil {
+		o.flushed(c, l)
 	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
 		a.ticket = 0
 		o.tellMuted(c)

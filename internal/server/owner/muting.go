@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"stayline/internal/call"
-	"stayline/internal/cluster/peer"
 	"stayline/internal/media"
 )
 
@@ -68,7 +67,7 @@ func (o *Owner) tellMuted(c *hosted) {
 }
 
 func (c *hosted) withholds() bool {
-	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 })
+	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 }) || c.findLane(func(l *lane) bool { return l.ticket != 0 }) != nil
 }
 
 func (o *Owner) sendToEnd(c *hosted, message call.Message) {
@@ -79,12 +78,7 @@ func (o *Owner) sendToEnd(c *hosted, message call.Message) {
 		}
 		return
 	}
-	packet := message.Packet
-	packet.Call = c.id
-	if o.Trace != nil {
-		o.Trace(c.id, max(c.epoch, 1), packet.Flow, true, packet.Data)
-	}
-	o.Orders.Submit(o.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet, Repeated: message.Repeated}))
+	o.sendInOrder(c, message)
 }
 
 func (o *Owner) stopWithholding(c *hosted, a *anchor) {
@@ -93,7 +87,14 @@ func (o *Owner) stopWithholding(c *hosted, a *anchor) {
 	for _, message := range withheld {
 		o.sendToEnd(c, message)
 	}
-	if len(withheld) > 0 && c.heir != 0 {
+	if len(withheld) > 0 {
+		o.handOverSoon(c)
+	}
+}
+
+// handOverSoon goes on with a handover that may have waited for the call's messages.
+func (o *Owner) handOverSoon(c *hosted) {
+	if c.heir != 0 {
 		o.Loop.Post(func() { o.run(c) })
 	}
 }

@@ -108,6 +108,7 @@ type hosted struct {
 	heir     ident.Incarnation // The server to which the call is handed once it is idle.
 	joining  *joining          // Nil unless it waits for another call.
 	shown    lamps.Call
+	lanes    []*lane // order.go
 
 	admitting // admitting.go
 	anchoring // anchors.go

@@ -1,11 +1,13 @@
-# An emergency call was refused while its trunk moved
+# An emergency call was refused while its trunk moved to a new address
 
-**Found by** a model that tested the cluster with a recorded load and had written none of it.
+**Found by** a model that checked its record of requests against the promises and had written none of the code.
 
-**How it showed.** With fixed addresses, the server of a registering trunk was stopped, or killed. Until the carrier had answered the REGISTER from the new address, 911 got 503, while an ordinary call at the same moment waited and was connected.
+**How it showed.** With fixed addresses, 911 got 503 just after the trunk's server had stopped, while an ordinary call waited a second and was connected.
 
-**Cause.** An emergency call leaves at once from the trunk's new address, and the carrier refuses that with 403. `takeLastResort`, which waits up to 4 s for a trunk that is moving, leaves emergency calls out, so nothing tries the trunk again.
+**Cause.** An emergency call leaves at once, even from an address that the carrier does not know yet. The wait for a moving trunk, and the last try after it, left emergency calls out.
 
-It is open.
+**Fix.** They get that wait too. An attempt does not count as a try of its host if it was made while the trunk moved, or if it got 403 from an address that the trunk has since left. The second rule holds for any call.
 
-**Test.** `test/repro/trunks-emergency-refused-while-trunk-moves`, also with `--kill`.
+**Test.** `TestEmergencyCallIsTriedAgainOnceItsTrunkHasRegistered`. The script is `test/repro/trunks-emergency-refused-while-trunk-moves`.
+
+**Cost.** A refusal can take 4 s longer while a trunk moves.

@@ -168,7 +168,11 @@ func (d *dialler) releaseInvites(s *step) {
 		if b.Target.Emergency {
 			l.Place.Vigil = startVigil(s.Now)
 		}
-		if b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
+		early := b.Target.Emergency && huntLegs{s}.moving(l.Trunk)
+		if early {
+			b.Forget(l.Trunk, l.Path.Flow)
+		}
+		if early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
 			l.Out.GiveUp = s.Now.Add(hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
 			l.Out.GiveUp = s.Now.Add(leg.PhonePatience)
@@ -208,6 +212,7 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 	pinned := func(f sip.Flow) bool { return f.Local == l.Path.Flow.Local }
 	if res.StatusCode == sipgo.StatusForbidden && l.Trunk != "" && !slices.ContainsFunc(s.Trunks.Flows(l.Trunk), pinned) {
 		failure = routing.Unavailable // The trunk moved meanwhile: the carrier refused our old address, not the call.
+		b.Forget(l.Trunk, l.Path.Flow)
 	}
 	d.failed(s, l, failure, routing.FailsOver(res.StatusCode))
 }
@@ -326,9 +331,14 @@ func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
 	return flows
 }
 
-func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
+func (s huntLegs) moving(trunk string) bool {
 	spec, _ := s.Directory.Trunk(trunk)
-	if record, known := s.View.Trunks[trunk]; known && (!s.View.Reachable(record.IP) || spec.Register && record.Registering()) {
+	record, known := s.View.Trunks[trunk]
+	return known && (!s.View.Reachable(record.IP) || spec.Register && record.Registering())
+}
+
+func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
+	if s.moving(trunk) {
 		return nil, true
 	}
 	return path.Reachable(s.View, s.Trunks.AllFlows(trunk)), false

@@ -248,3 +248,24 @@ func TestOnlyARealEmergencyCallLiftsTheRules(t *testing.T) {
 		w.refused(picker.Dial("911"), 403, "incompatible")
 	})
 }
+
+func TestEmergencyCallIsTriedAgainOnceItsTrunkHasRegistered(t *testing.T) {
+	for name, refusal := range map[string]int{"refused": 403, "unknown": 404} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(func(f *directory.File) { f.Trunks[0].Register = true })
+				carrier, record := w.carrier("first"), cluster.Trunk{IP: w.home.Addr()}
+				w.view.Trunks = map[string]cluster.Trunk{"first": record}
+				carrier.OnRequest = func(*sipgo.Request) (int, string) { return refusal, "" }
+				a := w.phone("100").Dial("911")
+				w.wait(time.Second)
+				expect(w, "the attempts that did not wait", len(carrier.Requests(sipgo.INVITE)), 1)
+				record.Registered, carrier.OnRequest = true, nil
+				w.view.Trunks["first"] = record
+				b := w.rings(carrier)
+				b.Answer()
+				w.talks(a, b)
+			})
+		})
+	}
+}

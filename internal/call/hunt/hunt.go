@@ -121,6 +121,11 @@ func (b *Branch) Restart(now time.Time) {
 // Retry has an attempt made once more, before any other.
 func (b *Branch) Retry(attempt Attempt) { b.Extra = slices.Insert(b.Extra, 0, attempt) }
 
+// Forget has a host tried once more as a last resort, since the attempt left from an address that it may not have known.
+func (b *Branch) Forget(trunk string, flow sip.Flow) {
+	b.Tried = slices.DeleteFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote })
+}
+
 // HasMore reports whether there is another host or trunk to try.
 func (b *Branch) HasMore() bool {
 	return len(b.Extra)+len(b.Flows) > 0 || b.Next < len(b.Target.Trunks)
@@ -134,7 +139,7 @@ func (b *Branch) stop() {
 // takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
 // any trunk that is moving.
 func (b *Branch) takeLastResort(w World) {
-	if b.HasMore() || b.LastResort || b.Target.Emergency || b.Next == 0 || b.Next != len(b.Target.Trunks) {
+	if b.HasMore() || b.LastResort || b.Next == 0 || b.Next != len(b.Target.Trunks) {
 		return
 	}
 	b.movedBy = cmp.Or(b.movedBy, w.Now.Add(moveTime))

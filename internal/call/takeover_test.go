@@ -546,3 +546,16 @@ func TestCallerWhoseAnswerGoesToAnAddressThatItsLegHasLeftIsAskedAgain(t *testin
 		expect(w, "audio", w.hears(a, b) && w.hears(b, a), true)
 	})
 }
+
+func TestEndWithoutAudioIsAskedEverySecond(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		a, b := w.connect(w.phone("100"), outside, carrier)
+		carrier.Off = true
+		w.feed(w.calls()[0], call.AnchorLost{Anchor: b.Server.Anchor})
+		w.wait(3900 * time.Millisecond)
+		carrier.Off = false
+		w.wait(time.Second)
+		expect(w, "that audio is back within 5 s", w.hears(a, b) && w.hears(b, a), true)
+	})
+}

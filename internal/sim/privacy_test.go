@@ -199,3 +199,20 @@ func TestByeWaitsPastItsOwnTimeLimitWhileAudioStillPasses(t *testing.T) {
 		}
 	})
 }
+
+// The slow holder still bridges the carrier to the transferor, so the target's anchor cannot vouch for the silence.
+func TestHangUpWaitsForASlowHolderThatHasMissedATransfer(t *testing.T) {
+	tellUnbilled(t, func(s *stage) {
+		carrier, transferor := s.scattered()
+		transferor.Refer(bob, nil)
+		target := s.mustRing(carrier, s.bob)
+		s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], time.Second, false)
+		target.Answer()
+		s.pause(100 * time.Millisecond)
+		s.owner().server.HangUp(s.owned().ID)
+		if !s.await(2*time.Second, carrier.Over) {
+			s.broken("the carrier was not cleared")
+		}
+		s.pause(time.Second)
+	})
+}

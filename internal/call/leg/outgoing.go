@@ -16,6 +16,9 @@ import (
 	"stayline/internal/sip/txn"
 )
 
+// silentCopies is the longest wait between the copies of a re-INVITE without which its end has no audio.
+const silentCopies = 2 * txn.T1
+
 // Phase is how far a first INVITE of ours has come.
 type Phase uint8
 
@@ -361,6 +364,9 @@ func (o *Outgoing) tick(s Side) {
 	}
 	switch action {
 	case txn.Resend:
+		if s.State == Up && s.offers().outdated() && o.Interval > silentCopies {
+			o.Interval, o.Next = silentCopies, s.Now.Add(silentCopies)
+		}
 		o.send(s)
 		s.Route().check()
 	case txn.TimedOut:

@@ -39,6 +39,7 @@ type anchor struct {
 	spec         media.Spec
 	addressEpoch ident.Epoch // Of the holder that was last sent the spec; 0 if none was.
 	ticket       uint64      // Of the Install that has no answer yet, else 0.
+	rebridging   bool        // Its holder may still bridge it to a peer that spec no longer names.
 	muting                   // muting.go
 }
 
@@ -165,7 +166,7 @@ func (o *Owner) answered(c *hosted, answer peer.Answer) {
 	} else if l := c.findLane(func(l *lane) bool { return l.ticket == answer.Ticket }); l != nil {
 		o.flushed(c, l)
 	} else if a := c.anchorAt(answer.Anchor); a != nil && a.ticket == answer.Ticket {
-		a.ticket = 0
+		a.ticket, a.rebridging = 0, false
 		o.tellMuted(c)
 		if refusal != nil {
 			o.Log.Warn("an anchor could not be opened", "call", c.id, "epoch", c.epoch, "anchor", answer.Anchor, "error", refusal)

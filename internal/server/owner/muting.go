@@ -27,8 +27,11 @@ type muting struct {
 func (a *anchor) noteOrder(spec media.Spec) {
 	open := !a.spec.Mute && (a.spec.Anchor.IsValid() || spec.Epoch > 1)
 	if open && spec.Mute && !a.unconfirmed {
-		a.unconfirmed, a.source = true, a.spec.Peer
+		if a.unconfirmed = true; !a.rebridging {
+			a.source = a.spec.Peer
+		}
 	}
+	a.rebridging = a.rebridging || a.spec.Peer.IsValid() && a.spec.Peer != spec.Peer
 }
 
 func sameEnd(a, b media.Spec) bool { return a.Remote.IsValid() && a.Remote == b.Remote }

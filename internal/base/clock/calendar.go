@@ -31,8 +31,12 @@ func NewCalendar() *Calendar {
 }
 
 // Now returns the date and time.
-func (c *Calendar) Now() time.Time {
-	elapsed := time.Since(c.start)
+func (c *Calendar) Now() time.Time { return c.after(time.Since(c.start)) }
+
+// At returns the date and time of a moment at which time.Now was read, however long ago that was.
+func (c *Calendar) At(reading time.Time) time.Time { return c.after(reading.Sub(c.start)) }
+
+func (c *Calendar) after(elapsed time.Duration) time.Time {
 	return c.start.Add(elapsed + c.correction.Load().at(elapsed)).Round(0)
 }
 

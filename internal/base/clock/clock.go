@@ -19,6 +19,12 @@ func BootNow() Boot {
 	return Boot(ts.Nano())
 }
 
+// Time returns the date and time of the reading. A pause within the call makes it later, and never earlier.
+func (b Boot) Time() time.Time {
+	age := BootNow().Sub(b)
+	return Now().Add(-age)
+}
+
 // Add returns the reading d later.
 func (b Boot) Add(d time.Duration) Boot { return b + Boot(d) }
 

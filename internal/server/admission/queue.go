@@ -28,11 +28,13 @@ const (
 	longestWait = Patience - time.Second
 	// maxWaiting bounds the queue in a stall. Past it the busiest tenant's oldest call is refused.
 	maxWaiting = 4096
-	// Overload begins once the queue has grown for growingTicks in a row and a call has waited for standingWait.
-	// It ends when nothing has been refused for calmTime.
+	// Overload begins once the queue has grown for growingTicks in a row and a call has waited for standingWait,
+	// unless it may be a burst. It ends when nothing has been refused for calmTime.
 	growingTicks = 3
 	standingWait = 150 * time.Millisecond
 	calmTime     = 2 * time.Second
+	// In a burst up to burstSize calls wait, for up to burstTime. A queue within relapseTime of an overload is none.
+	burstSize, burstTime, relapseTime = 500, time.Second, 30 * time.Second
 	// remembered calls' fates are kept, at least, for their retransmissions.
 	remembered = 1 << 15
 )
@@ -77,9 +79,9 @@ type Queue struct {
 	// refusals are the latest, oldest first, for the next holder of an address.
 	refusals []refusal
 
-	tickedAt   time.Time
-	overloaded bool
-	refusedAt  time.Time
+	tickedAt                time.Time
+	overloaded              bool
+	refusedAt, overloadedAt time.Time
 	// growing counts the ticks with finished set-ups at which more calls waited than at the one before: lastWaiting.
 	growing, lastWaiting int
 }
@@ -211,10 +213,15 @@ func (q *Queue) tick(now time.Time) {
 		}
 		q.lastWaiting = q.tenants.waiting
 	}
-	if q.growing >= growingTicks && now.Sub(q.tenants.oldest(now)) > standingWait {
+	waited := now.Sub(q.tenants.oldest(now))
+	burst := q.tenants.waiting <= burstSize && waited <= burstTime && now.Sub(q.overloadedAt) > relapseTime
+	if q.growing >= growingTicks && waited > standingWait && !burst {
 		q.overloaded, q.refusedAt = true, now
 	} else if now.Sub(q.refusedAt) > calmTime {
 		q.overloaded = false
+	}
+	if q.overloaded {
+		q.overloadedAt = now
 	}
 	q.window.adjust(now, q.overloaded)
 	q.tenants.age(q.overloaded)

@@ -154,6 +154,27 @@ func TestAStallOrABurstRefusesNothing(t *testing.T) {
 	}
 }
 
+// A paging group, a dialler's batch or a carrier's retries after a fault come so.
+func TestABurstThatOutlastsSeveralTicksRefusesNothing(t *testing.T) {
+	for _, capacity := range []int{250, 400, 700} {
+		for _, lasting := range []time.Duration{400 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+			s := newServer(capacity, 5*time.Millisecond)
+			steady, burst := s.offer("steady", 20, 10*time.Second), s.offer("burst", 500/lasting.Seconds(), lasting)
+			if s.loop.Advance(time.Minute); len(steady.refusals)+len(burst.refusals) > 0 {
+				t.Errorf("at %d a second, 500 calls in %v had %d refused, and others %d", capacity, lasting, len(burst.refusals), len(steady.refusals))
+			}
+		}
+	}
+}
+
+func TestASlightOverloadThatLastsMakesNoLastingQueue(t *testing.T) {
+	s := newServer(400, 5*time.Millisecond)
+	calls := s.offer("steady", 520, 10*time.Minute)
+	if s.loop.Advance(11 * time.Minute); p99(calls.refusals) > 100*time.Millisecond || slices.Max(calls.setups) > longestWait {
+		t.Errorf("it refused in %v at p99, and set up in %v at worst", p99(calls.refusals), slices.Max(calls.setups))
+	}
+}
+
 func TestAStoreThatBecomesSlowCostsCallsOnlyForAMoment(t *testing.T) {
 	s := newServer(3000, 5*time.Millisecond)
 	calls := s.offer("steady", 1500, time.Minute)

@@ -97,6 +97,8 @@ type tenure struct {
 	// returned says that it is back with its giver, which the network may never have left.
 	returned bool
 	failedAt time.Time
+	// hasFailed says that its draw took longer than the network needs.
+	hasFailed bool
 	// noted is the last failure that an order met, or that a look at its audio found.
 	noted               error
 	notedAt, listenedAt time.Time
@@ -207,6 +209,7 @@ func (s *Serving) check(address cluster.Address) error {
 	if s.listen(address, t); fault == nil && s.Now().Sub(t.notedAt) < unfitAfter {
 		fault = t.noted
 	}
+	t.hasFailed = t.hasFailed || fault != nil
 	if fault != nil && t.returned && t.drawnAt.IsZero() && (t.heard || s.Now().Sub(t.since) < proofSpan) { // It works without the hook.
 		if t.heard && address.Giver != 0 {
 			s.Arrived(address)
@@ -256,8 +259,9 @@ func (s *Serving) listen(address cluster.Address, t *tenure) {
 // overdue finds the faults that no step reports.
 func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 	if t.drawnAt.IsZero() && s.Service.Drawn(address.IP) {
-		t.drawnAt = s.Now()
-		s.slowestDraw = max(s.slowestDraw, s.Now().Sub(t.since))
+		if t.drawnAt = s.Now(); !t.hasFailed {
+			s.slowestDraw = max(s.slowestDraw, s.Now().Sub(t.since))
+		}
 	}
 	switch {
 	case t.drawnAt.IsZero():

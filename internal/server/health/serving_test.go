@@ -124,3 +124,36 @@ func TestAFaultThatAllSharedCountsFromWhenAnotherServerRecovers(t *testing.T) {
 		t.Error("it keeps the address")
 	}
 }
+
+// hook is a Service whose hook fails, runs or has succeeded, as the test says.
+type hook struct {
+	drawn
+	failure error
+	done    bool
+}
+
+func (h *hook) Drawn(netip.Addr) bool { return h.done }
+func (h *hook) Mend(netip.Addr) error { return h.failure }
+
+func TestTheTimeInWhichAHookFailedGivesTheNextNoLonger(t *testing.T) {
+	var env *part.Env
+	service := &hook{failure: errors.New("denied")}
+	clock, refusals := serving(cluster.Address{}, ServingConfig{
+		Service: service, Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 },
+	}, func(e *part.Env) { env = e })
+	env.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: true}
+	env.SetView(env.View)
+	clock.Advance(time.Minute)
+	*service = hook{done: true}
+	clock.Advance(time.Second)
+
+	*service = hook{}
+	env.View.Servers[2] = cluster.Server{Incarnation: 2}
+	for ip := range env.View.Addresses {
+		env.View.Addresses[ip] = cluster.Address{IP: ip, Home: "lost", Holder: 1, Epoch: 5}
+	}
+	env.SetView(env.View)
+	if clock.Advance(drawTime + 3*ProbeEvery); len(*refusals) == 0 {
+		t.Error("it keeps a lost server's address while its hook hangs")
+	}
+}

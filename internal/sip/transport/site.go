@@ -165,7 +165,8 @@ func (s *site) readDatagrams() {
 		if err != nil {
 			continue
 		}
-		at := clock.Now().Add(-stamps.age(stampIn(control[:controlSize]), time.Now(), clock.BootNow()))
+		read := time.Now() // One reading gives both the age and the date, so that a pause here cannot come between them.
+		at := clock.Node.At(read).Add(-stamps.age(stampIn(control[:controlSize]), read, clock.BootNow()))
 		s.mu.Lock()
 		s.heard.Put(from, clock.Now())
 		s.mu.Unlock()

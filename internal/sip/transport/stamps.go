@@ -96,7 +96,7 @@ func (r *receipt) note(fd int, more bool, pauses *pauses) {
 	r.oldest, r.newest, r.more = now, now, more
 	if from, to := pauses.last(now); r.drainedAt == 0 || r.drainedAt < to {
 		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			r.newest = now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+			r.newest = clock.BootNow().Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
 		}
 		if r.oldest = r.newest; r.newest < to {
 			r.oldest = min(from, r.newest)
@@ -113,7 +113,7 @@ func (r *receipt) arrival(followed bool) time.Time {
 	case r.newest == 0: // It came in a parcel.
 		return clock.Now()
 	case followed || r.more:
-		return clock.Now().Add(r.oldest.Sub(clock.BootNow()))
+		return r.oldest.Time()
 	}
-	return clock.Now().Add(r.newest.Sub(clock.BootNow()))
+	return r.newest.Time()
 }

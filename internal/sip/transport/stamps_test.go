@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"runtime"
 	"testing"
 	"time"
 
@@ -52,6 +53,30 @@ func TestAStepOfTheWallClockMakesNoDatagramOlder(t *testing.T) {
 		before, after := s.age(wall.Add(-step-waited), wall, now), s.age(wall.Add(-waited), wall, now)
 		if before != waited || after != waited {
 			t.Errorf("around a step of %v, datagrams are %v and %v old", step, before, after)
+		}
+	}
+}
+
+// The collections stop the reader at any instruction, also between its readings of two clocks.
+func TestAReaderThatIsInterruptedDatesNoDatagramBeforeItsSending(t *testing.T) {
+	const datagrams, clockError = 1 << 15, 20 * time.Microsecond
+	r := newRig(t, someIP(), Config{})
+	c := r.dial("udp")
+	request := bytes.ReplaceAll(c.Register(), []byte("REGISTER"), []byte("OPTIONS"))
+	go func() {
+		for t.Context().Err() == nil {
+			runtime.Stack(make([]byte, 1<<16), true)
+		}
+	}()
+	for range datagrams / 32 {
+		sent := clock.Now()
+		for range 32 {
+			c.send(request)
+		}
+		for range 32 {
+			if early := sent.Sub(await(t, r.arrivals).at); early > clockError {
+				t.Fatalf("it arrived %v before it was sent", early)
+			}
 		}
 	}
 }

@@ -133,8 +133,8 @@ func (c *call) Anchors() []media.Spec {
 			spec := l.Spec(c.peer(l), c.Music)
 			spec.Call, spec.Epoch = c.Record.ID, c.Epoch
 			specs = append(specs, spec)
-			if onward, offered := l.OnwardSpec(spec); offered {
-				specs = append(specs, onward)
+			if spare, has := l.SpareSpec(spec); has {
+				specs = append(specs, spare)
 			}
 		}
 	}

@@ -61,6 +61,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Bill != nil)
 		}); l != nil {
 			l.Audio.Report(s.On(l), e.Report)
+		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Left(e.Anchor) }); l != nil {
+			l.Audio.ReportOfFormer(s.On(l), e.Report)
 		}
 	case FlowFailed:
 		faults{s}.flowFailed(e)

@@ -531,6 +531,35 @@ func TestOnwardAnchorPassesAudioBeforeItsOfferIsKnownToBeAccepted(t *testing.T) 
 	})
 }
 
+// Such an end sends to wherever audio last came from, which is its old anchor until we have its 200.
+func TestEndsThatLatchOntoTheirOldAnchorsInADrainAreHeardAndToldAgain(t *testing.T) {
+	for _, latches := range []bool{true, false} {
+		play(t, crashFixed, -1, func(w *world) {
+			ends := []*end{w.phone("100"), w.carrier("first")}
+			a, b := w.connect(ends[0], outside, ends[1])
+			calls, before, server := []*calltest.Call{a, b}, [2]netip.AddrPort{a.Server.Anchor, b.Server.Anchor}, w.view.Servers[1]
+			server.Draining, w.home = true, address(3)
+			w.view.Servers[1] = server
+			if latches {
+				ends[0].latched, ends[1].latched = before[0], before[1]
+			}
+			w.handOver()
+			w.wait(500 * time.Millisecond)
+			for i := range calls {
+				to, _ := w.anchorOf(calls[1-i])
+				passed := slices.ContainsFunc(w.calls()[0].anchors, func(s media.Spec) bool { return s.Anchor == before[i] && s.Mute && s.Peer == to.Anchor })
+				expect(w, "audio by the old anchor", passed && to.PeerOnward == before[i] && to.Anchor != before[1-i] && !to.Mute, true)
+			}
+			w.wait(time.Second)
+			ends[0].latched, ends[1].latched = netip.AddrPort{}, netip.AddrPort{}
+			w.wait(2 * time.Second)
+			expect(w, "a second re-INVITE", [2]bool{a.Reinvites > 1, b.Reinvites > 1}, [2]bool{latches, latches})
+			expect(w, "the anchors", len(w.calls()[0].anchors), 2)
+			w.talks(a, b)
+		})
+	}
+}
+
 func TestCallerWhoseAnswerGoesToAnAddressThatItsLegHasLeftIsAskedAgain(t *testing.T) {
 	play(t, crashFixed, -1, func(w *world) {
 		desk, carrier := w.phone("100"), w.carrier("first")

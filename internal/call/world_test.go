@@ -85,6 +85,8 @@ type end struct {
 	flows []sip.Flow
 	// silent ends send no audio.
 	silent bool
+	// latched is an anchor to which the end sends in place of the one that it was told.
+	latched netip.AddrPort
 	// hidden phones are behind a NAT, which admits only their flows.
 	hidden bool
 	// broken is a flow that loses everything.
@@ -482,7 +484,7 @@ func (w *world) hear(h *hosted, spec media.Spec) *anchor {
 	}
 	for _, e := range w.ends {
 		if !e.Off && !e.silent && slices.ContainsFunc(e.Calls, func(c *calltest.Call) bool {
-			return c.State == calltest.Up && c.Server.Anchor == spec.Anchor && !c.Held
+			return c.State == calltest.Up && cmp.Or(e.latched, c.Server.Anchor) == spec.Anchor && !c.Held
 		}) {
 			a.heardAt = w.now
 		}

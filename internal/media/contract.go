@@ -26,7 +26,7 @@ type Spec struct {
 	Learnt Learnt `cbor:"8,keyasint"`
 	// Peer is the anchor to which the end's audio goes; unset discards it. An anchor delivers only its Peer's audio.
 	Peer netip.AddrPort `cbor:"9,keyasint"`
-	// PeerOnward is an anchor that has been offered to the peer's end in place of Peer. Its audio is delivered too.
+	// PeerOnward is an anchor that has been offered to the peer's end in place of Peer, or that it has just left. Its audio is delivered too.
 	PeerOnward netip.AddrPort `cbor:"22,keyasint,omitzero"`
 	// Mute sends no RTP to the end.
 	Mute  bool  `cbor:"10,keyasint,omitempty"`

@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type Audio struct {
 	Codec *sdp.Codec `cbor:"20,keyasint,omitempty"`
 
 	allocateAt time.Time // When to ask for an anchor again.
+	former     former
 }
 
 // Quality sums up an anchor's reports.
@@ -95,6 +97,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 
 // settle asks for a phone's anchor at its own server, and for a carrier's at the owner.
 func (a *Audio) settle(s Side) {
+	a.former.settle(s)
 	if !a.allocateAt.After(s.Now) {
 		a.AskAgain()
 	}
@@ -165,6 +168,7 @@ func (a *Audio) offerOnward(s Side, offer *sdp.Description) {
 func (a *Audio) moveOnward(s Side, offer sdp.Description) bool {
 	moved := a.Onward.IsValid() && offer.RTP == s.Advertised(a.Onward)
 	if moved {
+		a.former = former{anchor: a.Anchor, askAt: s.Now.Add(formerAskEvery)}
 		a.moveTo(a.Onward)
 		s.Reports = append(s.Reports, a.Anchor) // Its first may have come before it counted.
 	}
@@ -221,7 +225,7 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	}
 	if peer != nil && peer.mayCarry() {
 		if spec.Peer = peer.Audio.Anchor; peer.State == Up {
-			spec.PeerOnward = peer.Audio.Onward
+			spec.PeerOnward = peer.Audio.spare()
 		}
 	}
 	if waits := peer == nil && l.State == Up || peer != nil && peer.Session.Holding; waits && !spec.Mute {
@@ -236,11 +240,14 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 	return spec
 }
 
-// OnwardSpec returns what the end's onward anchor is to do, if it has one, given the Spec of its present anchor. The end
-// may send there as soon as it has our offer (RFC 3264 §8.3.1), so it passes audio on. It sends none.
-func (l *Leg) OnwardSpec(present media.Spec) (media.Spec, bool) {
-	onward, moved := present, l.Audio
-	moved.moveTo(l.Audio.Onward)
-	onward.Anchor, onward.Learnt, onward.Mute, onward.Music = moved.Anchor, moved.Learnt, true, media.Music{}
-	return onward, l.State == Up && onward.Anchor.IsValid()
+// spare is the end's onward anchor or else its former one, if it has either.
+func (a *Audio) spare() netip.AddrPort { return cmp.Or(a.Onward, a.former.anchor) }
+
+// SpareSpec returns what the end's spare anchor is to do, if it has one, given the Spec of its present anchor. The end
+// may send to an onward one as soon as it has our offer (RFC 3264 §8.3.1), so it passes audio on. It sends none.
+func (l *Leg) SpareSpec(present media.Spec) (media.Spec, bool) {
+	spare, moved := present, l.Audio
+	moved.moveTo(l.Audio.spare())
+	spare.Anchor, spare.Learnt, spare.Mute, spare.Music = moved.Anchor, moved.Learnt, true, media.Music{}
+	return spare, l.State == Up && spare.Anchor.IsValid()
 }

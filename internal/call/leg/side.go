@@ -104,7 +104,7 @@ func (s Side) Leave() {
 		s.In.Finish(s, sipgo.StatusRequestTerminated)
 	}
 	s.Queue.drop(sipgo.INFO, sipgo.OPTIONS, sipgo.REFER)
-	s.State, s.Reinvite = Clearing, session.Schedule{}
+	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}
 	s.probeAt, s.Timer.Due, s.Audio.allocateAt = time.Time{}, time.Time{}, time.Time{}
 	s.noteChange()
 }

@@ -59,7 +59,7 @@ func TestAStepOfTheWallClockMakesNoDatagramOlder(t *testing.T) {
 
 // The collections stop the reader at any instruction, also between its readings of two clocks.
 func TestAReaderThatIsInterruptedDatesNoDatagramBeforeItsSending(t *testing.T) {
-	const datagrams, clockError = 1 << 15, 20 * time.Microsecond
+	const datagrams, clockError = 1 << 16, 20 * time.Microsecond
 	r := newRig(t, someIP(), Config{})
 	c := r.dial("udp")
 	request := bytes.ReplaceAll(c.Register(), []byte("REGISTER"), []byte("OPTIONS"))

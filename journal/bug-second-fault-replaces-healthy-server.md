@@ -11,7 +11,7 @@ That choice was also the costly one. s2 could not reach s1's port, so it had mad
 **Fix.** Loss on the audio link to a server that is set aside now counts in the hint that breaks a tie. Such a link still replaces nobody by itself. No format changes, and old and new servers reach one verdict from what is published.
 
 **A wrong guess.** The connections seemed to hang without being reset. The phones' traces show otherwise: the heir gave up on the marks after 3 s, and the quick phones registered again within 4 s of that. The slow ones came from 30 s later on.
-That an heir which is cut off from the backup must reset connections [stays open](bug-phones-holder-and-backup-lost.md).
+An heir that is cut off from one backup [now asks another](bug-phones-holder-and-backup-lost.md).
 
 **Test.** `TestTheServerThatTwoFaultsHaveInCommonIsReplaced` in `internal/sim`. Two of its three cases fail without the fix. The scenario then passed four runs of four on that seed. In one, the servers had joined in the order that used to fail.
 In another, the port was blocked on the server that the cut had spared, so both had two bad links. The one with the open port went, and no call was lost.

@@ -17,7 +17,7 @@ So such a phone needs a second flow, which is its own setting, or addresses that
 
 | Exception | Why |
 |---|---|
-| A holder and its backup are lost together. | That is two crashes. Calls keep their audio. It is [an open bug](bug-phones-holder-and-backup-lost.md) all the same, since a scenario fails on it. |
+| A holder and [all three of its backups](bug-phones-holder-and-backup-lost.md) are lost together. | That is four crashes. Calls keep their audio. |
 | A holder crashes after 5 s in which it could reach no other server's port for marks. | That is a second fault, and `stayline_sip_addresses_without_backup` shows it. Waiting on would make the phones unreachable without any crash. |
 | The heir is at its limit on connections. | That is capacity: it has no file for the socket. |
 | A drain resets a connection in its handshake. | No registration has been answered on it. |

@@ -17,13 +17,10 @@ const backupPatience = 80 * time.Millisecond
 // openSIP starts the transport, and the marks by which its connections outlive this server.
 func (in *incarnation) openSIP(closers *[]func()) (err error) {
 	cfg := in.node.cfg
-	in.marks, err = marks.Start(in.ctx, marks.Config{
-		Self: in.self, TLS: in.node.store.TLS(), Store: in.session, Leased: in.gate.Open, Log: in.log,
+	in.marks = in.node.shelf.Start(in.ctx, marks.Config{
+		Self: in.self, Store: in.session, Leased: in.gate.Open, Log: in.log,
 		Patience: max(backupPatience, cfg.Lease/2),
 	})
-	if err != nil {
-		return err
-	}
 	defer func() { *closers = append(*closers, in.marks.Close) }() // After the transport, which uses it.
 
 	settings := transport.Config{

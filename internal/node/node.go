@@ -28,6 +28,7 @@ import (
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records/archive"
+	"stayline/internal/sip/marks"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	replicaclient "stayline/internal/store/replica/client"
@@ -50,6 +51,7 @@ type node struct {
 	time         *agree.Keeper
 	routers      address.Routers // Nil unless addresses move by BGP.
 	page         *warden.Page    // Nil unless the node is a server.
+	shelf        *marks.Shelf    // Likewise.
 
 	joined bool // It has had an incarnation.
 
@@ -178,6 +180,10 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 			n.reserve.Watch(ctx, n.ledger)
 			return nil
 		})
+		if n.shelf, err = marks.Listen(ctx, n.cfg.Endpoint, n.store.TLS(), n.log); err != nil {
+			return err
+		}
+		defer n.shelf.Close()
 		return n.serve(ctx)
 	}
 	<-ctx.Done()

@@ -9,14 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/base/clock"
-	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
-	"stayline/internal/store"
 )
 
 const (
+	// backups is how many an address has, so that its connections outlive the loss of that many servers at once.
+	backups = 3
 	// reviewEvery is how soon the end of a rest is acted on.
 	reviewEvery = 100 * time.Millisecond
 	// A server that fails as a backup is not tried again for a rest, which doubles while it goes on failing.
@@ -29,17 +28,17 @@ const (
 	leasePoll = 2 * time.Millisecond
 )
 
-// appointer decides which server is a tenure's backup, and has the store name it. It is one goroutine.
+// appointer decides which servers are a tenure's backups, and has the store name them. It is one goroutine.
 type appointer struct {
 	tenure *Tenure
 	cfg    Config
-	// named is the link whose replica the store names, and next the one that is to take its place. Either may be nil.
-	named, next  *link
-	failingSince time.Time // Zero while named works.
-	adoptedAt    time.Time // Zero until the tenure has the marks of all that it inherits.
-	entered      bool      // The store's entry is this tenure's, though it may name no backup.
-	serial       uint64
-	rests        map[ident.Incarnation]rest
+	// named are the links whose replicas the store names, and next those that are to join them.
+	named, next []*link
+	failing     map[*link]time.Time // Since when each named one has been late or broken.
+	adoptedAt   time.Time           // Zero until the tenure has the marks of all that it inherits.
+	entered     bool                // The store's entry is this tenure's, though it may name no backup.
+	serial      uint64
+	rests       map[ident.Incarnation]rest
 }
 
 type rest struct {
@@ -48,122 +47,148 @@ type rest struct {
 }
 
 func newAppointer(t *Tenure) *appointer {
-	return &appointer{tenure: t, cfg: t.service.cfg, rests: map[ident.Incarnation]rest{}}
+	return &appointer{tenure: t, cfg: t.service.cfg, failing: map[*link]time.Time{}, rests: map[ident.Incarnation]rest{}}
 }
 
 func (a *appointer) run(ctx context.Context) {
 	unprotected.Inc()
-	defer func() {
-		if a.named == nil {
-			unprotected.Dec()
-		}
-	}()
+	defer func() { unprotected.Sub(float64(count(len(a.named) == 0))) }()
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
-	for ctx.Err() == nil {
+	for adopted := a.tenure.adopted; ctx.Err() == nil; {
 		view := a.tenure.service.latest.Load()
 		a.review(ctx, view.View)
-		var namedSlow, namedBroken, nextSlow, nextBroken, nextFilled, adopted <-chan struct{}
-		if a.named != nil && a.failingSince.IsZero() {
-			namedSlow, namedBroken = a.named.slow, a.named.ctx.Done()
-		}
-		if a.next != nil {
-			nextSlow, nextBroken, nextFilled = a.next.slow, a.next.ctx.Done(), a.next.filled
-		}
-		if a.adoptedAt.IsZero() { // A replica named now would lack connections that the last holder's has.
-			nextFilled, adopted = nil, a.tenure.adopted
-		}
 		select {
 		case <-ctx.Done():
 		case <-review.C:
 		case <-view.outdated:
+		case <-a.tenure.linkChanged:
 		case <-adopted:
-			a.adoptedAt = time.Now()
-		case <-nextFilled:
-			next := a.next
-			a.next = nil
-			a.name(ctx, next)
-		case <-nextSlow:
-			a.dropNext(ctx)
-		case <-nextBroken:
-			a.dropNext(ctx)
-		case <-namedSlow:
-			a.doubtNamed(ctx)
-		case <-namedBroken:
-			a.doubtNamed(ctx)
+			a.adoptedAt, adopted = time.Now(), nil
 		}
 	}
 }
 
-// doubtNamed has review look for another backup. Phones wait meanwhile: the fault may be this server's own
-// link, and its heir will then need the marks.
-func (a *appointer) doubtNamed(ctx context.Context) {
-	a.failingSince = time.Now()
-	a.rest(ctx, a.named)
-}
-
-func (a *appointer) dropNext(ctx context.Context) {
-	a.rest(ctx, a.next)
-	a.next.fail(errSlow)
-	a.tenure.leave(a.next)
-	a.next = nil
-}
-
-// review lets go of a backup that is fenced or has failed for too long, and starts to fill a better one.
+// review starts to fill the backups that are wanted, and has the store name those that are to be waited for.
 func (a *appointer) review(ctx context.Context, view *cluster.View) {
-	for _, l := range [...]*link{a.named, a.next} {
-		if l != nil && view.Fenced(l.id.Backup) {
-			l.fail(errFenced)
-			a.tenure.leave(l) // An heir's view is newer, and shows the fence too.
+	a.noteFailures(ctx, view)
+	wanted := a.choose(view)
+	a.next = slices.DeleteFunc(a.next, func(l *link) bool {
+		unwanted := !slices.Contains(wanted, l.id.Backup) || a.workingAmong(a.named, l.id.Backup) != nil
+		if unwanted {
+			l.dismiss()
+		}
+		return unwanted
+	})
+	for _, inc := range wanted {
+		if a.working(inc) == nil {
+			a.serial++
+			a.next = append(a.next, openLink(ctx, a.tenure, view.Servers[inc], a.serial))
 		}
 	}
-	switch {
-	case a.named == nil:
-	case view.Fenced(a.named.id.Backup):
-		a.name(ctx, nil)
-	case !a.named.late.Load() && !a.named.broken():
-		a.failingSince = time.Time{}
-	case !a.failingSince.IsZero() && time.Since(a.failingSince) > longestWait:
-		a.name(ctx, nil)
+	if a.adoptedAt.IsZero() { // A replica named now would lack connections that the last holder's have.
+		return
 	}
+	kept := a.keep(view, wanted)
+	same := len(kept) == len(a.named) && !slices.ContainsFunc(kept, func(l *link) bool { return !slices.Contains(a.named, l) })
+	if !same || !a.entered && !a.awaitsFirst(view) {
+		a.name(ctx, kept)
+	}
+}
+
+// noteFailures gives a rest to each backup that has begun to fail, and drops it unless the store names it.
+func (a *appointer) noteFailures(ctx context.Context, view *cluster.View) {
 	maps.DeleteFunc(a.rests, func(_ ident.Incarnation, r rest) bool { return time.Since(r.until) > lastRest })
-	best, found := a.choose(view)
-	if found && a.next == nil && (a.named == nil || a.named.id.Backup != best.Incarnation || !a.failingSince.IsZero()) {
-		a.serial++
-		a.next = openLink(ctx, a.tenure, best, a.serial)
+	for _, l := range slices.Concat(a.named, a.next) {
+		if view.Fenced(l.id.Backup) {
+			l.fail(errFenced)
+		}
+		switch {
+		case !l.late.Load() && !l.broken():
+			delete(a.failing, l)
+		case slices.Contains(a.next, l):
+			a.rest(ctx, l)
+			l.fail(errSlow)
+			a.tenure.leave(l)
+			a.next = slices.DeleteFunc(a.next, func(other *link) bool { return other == l })
+		case a.failing[l].IsZero():
+			a.rest(ctx, l)
+			a.failing[l] = time.Now()
+		}
 	}
-	if !a.entered && !a.adoptedAt.IsZero() && !a.awaitsFirst(view) {
-		a.name(ctx, nil)
+}
+
+// working returns a server's link that is not failing, if it has one.
+func (a *appointer) working(inc ident.Incarnation) *link {
+	return a.workingAmong(slices.Concat(a.named, a.next), inc)
+}
+
+func (a *appointer) workingAmong(links []*link, inc ident.Incarnation) *link {
+	for _, l := range links {
+		if l.id.Backup == inc && a.failing[l].IsZero() {
+			return l
+		}
 	}
+	return nil
+}
+
+// keep returns the links that the store should name. A backup that is no longer wanted stays until its successor is full.
+// Phones wait for failing ones while no other works: the fault may be this server's own link, and its heir will
+// then need the marks.
+func (a *appointer) keep(view *cluster.View, wanted []ident.Incarnation) (kept []*link) {
+	for _, inc := range wanted {
+		if l := a.working(inc); l.filled.Load() {
+			kept = append(kept, l)
+		}
+	}
+	for _, l := range a.named {
+		if len(kept) < len(wanted) && a.failing[l].IsZero() && !slices.Contains(kept, l) {
+			kept = append(kept, l)
+		}
+	}
+	if len(kept) > 0 {
+		return kept
+	}
+	return slices.DeleteFunc(slices.Clone(a.named), func(l *link) bool {
+		return view.Fenced(l.id.Backup) || !a.failing[l].IsZero() && time.Since(a.failing[l]) > longestWait
+	})
 }
 
 // awaitsFirst reports whether phones should wait on for the tenure's first backup. A server that is slow to get one
 // may be about to be replaced, and its heir will then need the marks that the store still names.
 func (a *appointer) awaitsFirst(view *cluster.View) bool {
-	for _, keeper := range [...]ident.Incarnation{a.tenure.inherited.Backup, a.tenure.inherited.Holder} {
-		if view.Live(keeper) && keeper != a.cfg.Self.Incarnation {
+	for _, k := range a.tenure.inherited.keepers(view) {
+		if view.Live(k.Incarnation) && k.Incarnation != a.cfg.Self.Incarnation {
 			return time.Since(a.adoptedAt) < longestWait
 		}
 	}
-	return a.next != nil && time.Since(a.adoptedAt) < firstWait
+	return len(a.next) > 0 && time.Since(a.adoptedAt) < firstWait
 }
 
 // choose prefers a server that stays, then one that is not the address's home and so its next holder, then a steady
 // one. Among equals it spreads the addresses by rendezvous hashing, so that a server which comes or goes changes few backups.
-func (a *appointer) choose(view *cluster.View) (best cluster.Server, found bool) {
-	var bestScore []uint64
+// Since phones wait for the slowest, a server that leaves or limps is only ever the sole backup.
+func (a *appointer) choose(view *cluster.View) (best []ident.Incarnation) {
+	scores, most := map[ident.Incarnation][]uint64{}, backups
 	for inc, server := range view.Servers {
-		if server.Fenced || inc == a.cfg.Self.Incarnation || time.Now().Before(a.rests[inc].until) {
+		if !server.Fenced && server.Mode == "" { // It runs c33e5c9, which as an heir would not compare replicas.
+			most = 1
+		}
+		if server.Fenced || inc == a.cfg.Self.Incarnation || time.Now().Before(a.rests[inc].until) && a.working(inc) == nil {
 			continue
 		}
 		sum := sha256.Sum256(append(a.tenure.address.IP.AsSlice(), server.Name...))
-		score := []uint64{count(!server.Draining && !server.Limping), count(server.Name != a.tenure.address.Home), count(server.Steady), binary.BigEndian.Uint64(sum[:])}
-		if slices.Compare(score, bestScore) > 0 {
-			best, bestScore = server, score
+		scores[inc] = []uint64{count(stays(server)), count(server.Name != a.tenure.address.Home), count(server.Steady), binary.BigEndian.Uint64(sum[:])}
+	}
+	for _, inc := range slices.SortedFunc(maps.Keys(scores), func(x, y ident.Incarnation) int { return slices.Compare(scores[y], scores[x]) }) {
+		if len(best) == 0 || len(best) < most && stays(view.Servers[inc]) {
+			best = append(best, inc)
 		}
 	}
-	return best, bestScore != nil
+	return best
 }
+
+func stays(server cluster.Server) bool { return !server.Draining && !server.Limping }
 
 func count(condition bool) uint64 {
 	if condition {
@@ -182,75 +207,29 @@ func (a *appointer) rest(ctx context.Context, l *link) {
 	a.cfg.Log.Warn("a backup of connections is failing", "address", l.id.IP, "backup", l.id.Backup, "reason", cmp.Or(context.Cause(l.ctx), errSlow))
 }
 
-// name has the store name a link's replica, or none, and then lets the last one go. If that fails, the address is
+// name has the store name these links' replicas, and then lets the others go. If that fails, the address is
 // no longer this server's: the links stay, so that nothing more is confirmed without them, and name returns when
 // the tenure ends.
-func (a *appointer) name(ctx context.Context, l *link) {
-	var id replicaID
-	if l != nil {
-		id = l.id
+func (a *appointer) name(ctx context.Context, links []*link) {
+	held, self := a.tenure.address, a.cfg.Self
+	keepers, others := []keeper{{Incarnation: self.Incarnation, Endpoint: self.Endpoint}}, []ident.Incarnation{}
+	for _, l := range links {
+		keepers, others = append(keepers, keeper{l.id.Backup, l.endpoint, l.id.Serial}), append(others, l.id.Backup)
 	}
-	if !a.write(ctx, id) {
+	next := roster{replicaID: replicaID{IP: held.IP, Epoch: held.Epoch, Holder: held.Holder}}.with(keepers)
+	if !a.tenure.record(ctx, next) {
 		<-ctx.Done()
 		return
 	}
-	if a.named != nil {
-		a.named.dismiss()
+	for _, l := range a.named {
+		if !slices.Contains(links, l) {
+			l.dismiss()
+			delete(a.failing, l)
+		}
 	}
-	unprotected.Add(float64(count(l == nil)) - float64(count(a.named == nil)))
-	a.named, a.failingSince, a.entered = l, time.Time{}, true
+	unprotected.Add(float64(count(len(links) == 0)) - float64(count(len(a.named) == 0)))
+	a.named, a.entered = links, true
+	a.next = slices.DeleteFunc(a.next, func(l *link) bool { return slices.Contains(links, l) })
 	a.tenure.enter()
-	a.cfg.Log.Info("connections have a new backup", "address", a.tenure.address.IP, "epoch", a.tenure.address.Epoch, "backup", id.Backup)
-}
-
-// write first shows that the server hears the store and has its lease: one that is about to be replaced would
-// spoil the marks that its heir needs. Until then it could send nothing to a phone anyway.
-func (a *appointer) write(ctx context.Context, id replicaID) bool {
-	held := a.tenure.address
-	for {
-		stored, rev := read[cluster.Address](ctx, a.cfg.Store, held.Key())
-		// An heir that a fence names holds the address before the store shows that, or even the last heir.
-		inherited := held.From != 0 && rev != 0 && stored.Epoch < held.Epoch
-		if !inherited && (stored.Holder != held.Holder || stored.Epoch != held.Epoch) {
-			return false
-		}
-		for !a.cfg.Leased() && clock.Pause(ctx, leasePoll) {
-			continue
-		}
-		result := submit(ctx, a.cfg.Store, store.Txn{
-			If: []store.Cond{{Key: held.Key(), Rev: rev}}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(id)}},
-		})
-		if result.OK || result.Err != nil {
-			return result.Err == nil
-		}
-	}
-}
-
-// read returns the zero value for a key that is missing or cannot be read.
-func read[T any](ctx context.Context, session store.Session, key string) (value T, rev store.Revision) {
-	result := submit(ctx, session, store.Txn{Reads: []store.Query{{Key: key}}})
-	if result.Err != nil || len(result.Pages[0].Entries) == 0 {
-		return value, 0
-	}
-	entry := result.Pages[0].Entries[0]
-	if decoded, err := codec.Decode[T](entry.Value); err == nil {
-		value = decoded
-	}
-	return value, entry.Rev
-}
-
-// submit gives up when ctx ends. Phones wait for each, so it is urgent.
-func submit(ctx context.Context, session store.Session, txn store.Txn) store.Result {
-	if ctx.Err() != nil {
-		return store.Result{Err: ctx.Err()}
-	}
-	done := make(chan store.Result, 1)
-	txn.Urgent = true
-	session.Submit(txn, func(result store.Result) { done <- result })
-	select {
-	case result := <-done:
-		return result
-	case <-ctx.Done():
-		return store.Result{Err: ctx.Err()}
-	}
+	a.cfg.Log.Info("connections have a new backup", "address", held.IP, "epoch", held.Epoch, "backup", next.Backup, "all", others)
 }

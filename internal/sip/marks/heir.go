@@ -1,77 +1,119 @@
 package marks
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/ident"
-	"stayline/internal/cluster"
 )
 
 const (
-	// fetchTime bounds the wait for a backup that does not answer and is not fenced.
+	// fetchTime bounds the wait for keepers that do not answer and are not fenced.
 	fetchTime  = 3 * time.Second
 	fetchRetry = 20 * time.Millisecond
 )
 
 // ErrNoBackup says that the last holder left no marks that are safe to use.
-var ErrNoBackup = errors.New("the address had no backup, or that was lost too")
+var ErrNoBackup = errors.New("the address had no backup, or those were lost too")
 
-// lookUp finds the replica that the last holder left. That holder can send nothing any more.
+// offer is a keeper's answer to an heir: the first batch of its sealed replica, or an error.
+type offer struct {
+	keeper keeper
+	from   channel
+	first  batch
+	err    error
+}
+
+// lookUp finds the replicas that the last holder left. That holder can send nothing any more.
 func (t *Tenure) lookUp(ctx context.Context) {
 	defer close(t.lookedUp)
-	// Holders in between have sent nothing, or the entry would be theirs.
-	if id, _ := read[replicaID](ctx, t.service.cfg.Store, storeKey(t.address.IP)); id.Epoch < t.address.Epoch {
-		t.inherited = id
+	// Holders in between have sent nothing new, or the entry would be theirs.
+	if left, _ := read[roster](ctx, t.service.cfg.Store, storeKey(t.address.IP)); left.Epoch < t.address.Epoch {
+		t.inherited = left
 	}
 }
 
 // Inherit calls each with the last holder's marks, highest rank first. A mark may come twice.
 func (t *Tenure) Inherit(ctx context.Context, each func(Mark)) error {
 	<-t.lookedUp
-	ctx, cancel := context.WithTimeoutCause(ctx, fetchTime, ErrNoBackup)
-	defer cancel()
-	var err error
-	for keeper, found := t.keeper(); found; keeper, found = t.keeper() {
-		if err = t.fetch(ctx, keeper, each); err == nil {
+	left := t.inherited
+	for began := time.Now(); ; {
+		err := t.fetch(ctx, &left, each)
+		if err == nil {
 			return nil
 		}
-		if !clock.Pause(ctx, fetchRetry) {
-			break
+		if !slices.ContainsFunc(left.keepers(t.service.view()), t.lives) || time.Since(began) > fetchTime || !clock.Pause(ctx, fetchRetry) {
+			return errors.Join(ErrNoBackup, err)
 		}
 	}
-	return errors.Join(ErrNoBackup, err)
 }
 
-// keeper returns the live server to ask for the inherited marks. The heir of a planned move may be the backup too,
-// and if it then dies, only the server that gave the address away has them.
-func (t *Tenure) keeper() (cluster.Server, bool) {
-	view := t.service.view()
-	for _, inc := range [...]ident.Incarnation{t.inherited.Backup, t.inherited.Holder} {
-		if view.Live(inc) {
-			return view.Servers[inc], true
-		}
-	}
-	return cluster.Server{}, false
-}
+func (t *Tenure) lives(k keeper) bool { return t.service.view().Live(k.Incarnation) }
 
-func (t *Tenure) fetch(ctx context.Context, keeper cluster.Server, each func(Mark)) error {
+// fetch takes the oldest replica that is offered, which has every confirmed mark. A backup that makes no offer may
+// have a still older one, so it is first struck from the roster. The holder's own is never older than another.
+func (t *Tenure) fetch(ctx context.Context, left *roster, each func(Mark)) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	t.service.workers.Go(func() { // A backup that died with the holder is fenced a moment later.
-		for clock.Pause(ctx, fetchRetry) && t.service.view().Live(keeper.Incarnation) {
-			continue
-		}
-		hangUp()
+	offers, err := t.collect(ctx, *left)
+	if len(offers) == 0 {
+		return cmp.Or(err, errNoReplica)
+	}
+	known := slices.DeleteFunc(slices.Clone(left.Keepers), func(k keeper) bool {
+		return k.Incarnation != left.Holder && !slices.ContainsFunc(offers, func(o offer) bool { return o.keeper == k })
 	})
-	c, err := t.service.dial(ctx, keeper, hello{Replica: t.inherited, Heir: true})
-	for err == nil {
-		var next batch
-		if err = c.Decode(&next); err != nil || next.Final {
-			break
+	if len(known) < len(left.Keepers) {
+		if !t.record(ctx, left.with(known)) {
+			return errSuperseded
 		}
+		*left = left.with(known)
+	}
+	return slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.first.Number, b.first.Number) }).accept(each)
+}
+
+// collect asks every keeper, fenced or not. Once one has offered, it waits only for live backups, and only with patience.
+func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err error) {
+	silent := slices.Clone(left.keepers(t.service.view()))
+	answers := make(chan offer, len(silent))
+	for _, k := range silent {
+		t.service.workers.Go(func() { answers <- t.ask(ctx, k, left.at(k)) })
+	}
+	awaited := func(k keeper) bool { return len(offers) == 0 || k.Incarnation != left.Holder && t.lives(k) }
+	var impatient <-chan time.Time
+	for view := t.service.latest.Load(); slices.ContainsFunc(silent, awaited); view = t.service.latest.Load() {
+		select {
+		case answer := <-answers:
+			silent = slices.DeleteFunc(silent, func(k keeper) bool { return k == answer.keeper })
+			if err = errors.Join(err, answer.err); answer.err == nil {
+				if offers = append(offers, answer); impatient == nil {
+					impatient = time.After(t.service.cfg.Patience)
+				}
+			}
+		case <-view.outdated:
+		case <-impatient:
+			return offers, err
+		}
+	}
+	return offers, err
+}
+
+func (t *Tenure) ask(ctx context.Context, k keeper, id replicaID) offer {
+	o := offer{keeper: k}
+	if o.from, o.err = t.service.dial(ctx, k.Endpoint, hello{Replica: id, Heir: true, Compares: true}); o.err == nil {
+		o.first, o.err = o.from.nextBatch()
+	}
+	return o
+}
+
+// accept passes on the whole replica.
+func (o offer) accept(each func(Mark)) (err error) {
+	if o.first.Number != 0 {
+		err = o.from.Encode(o.first.Number)
+	}
+	for next := o.first; err == nil && !next.Final; next, err = o.from.nextBatch() {
 		for _, mark := range next.Marks {
 			each(mark)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
 
@@ -23,16 +24,17 @@ var (
 
 // link carries a tenure's marks to one replica. Once broken, it stays so.
 type link struct {
-	tenure *Tenure
-	id     replicaID
-	ctx    context.Context // Ends when the link breaks.
-	fail   context.CancelCauseFunc
-	// filled is closed when the replica has every mark that has been confirmed.
-	filled    chan struct{}
+	tenure   *Tenure
+	id       replicaID
+	endpoint ident.Endpoint
+	ctx      context.Context // Ends when the link breaks.
+	fail     context.CancelCauseFunc
+	// filled is set when the replica has every mark that has been confirmed.
+	filled    atomic.Bool
 	confirmed atomic.Uint64
 	// Each of these has room for one signal, and one goroutine that waits for it.
-	unsent, unconfirmed, progress, slow chan struct{}
-	// late is set from a signal on slow until the mark that was waited for is confirmed.
+	unsent, unconfirmed, progress chan struct{}
+	// late is set while a mark has waited too long.
 	late atomic.Bool
 
 	mu   sync.Mutex
@@ -59,17 +61,17 @@ func (l *link) await(signal chan struct{}) bool {
 func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) *link {
 	l := &link{
 		tenure: t, id: replicaID{IP: t.address.IP, Holder: t.address.Holder, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
-		filled: make(chan struct{}), unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
-		slow: make(chan struct{}, 1),
+		endpoint: to.Endpoint, unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
 	}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
-	t.service.workers.Go(func() { l.run(to) })
+	context.AfterFunc(l.ctx, func() { signal(t.linkChanged) })
+	t.service.workers.Go(l.run)
 	return l
 }
 
-func (l *link) run(to cluster.Server) {
+func (l *link) run() {
 	service := l.tenure.service
-	c, err := service.dial(l.ctx, to, hello{Replica: l.id})
+	c, err := service.dial(l.ctx, l.endpoint, hello{Replica: l.id})
 	if err != nil {
 		l.fail(err)
 		return
@@ -91,7 +93,8 @@ func (l *link) fill() {
 			}
 		}
 		if rest = rest[len(part):]; len(rest) == 0 {
-			close(l.filled)
+			l.filled.Store(true)
+			signal(l.tenure.linkChanged)
 			return
 		}
 	}
@@ -116,7 +119,7 @@ func (l *link) queued() uint64 {
 
 // dismiss tells the backup to drop its replica, if it still listens.
 func (l *link) dismiss() {
-	l.tenure.leave(l)
+	defer l.tenure.leave(l) // Afterwards, so that a link which joins only now is never filled.
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.next.Final = true
@@ -155,7 +158,7 @@ func (l *link) watch(patience time.Duration) {
 	for l.await(l.unconfirmed) {
 		for due, waited := l.queued(), time.Duration(0); l.confirmed.Load() < due; waited += nudgeEvery {
 			if waited >= patience && !l.late.Swap(true) {
-				signal(l.slow)
+				signal(l.tenure.linkChanged)
 			}
 			if waited > 0 {
 				signal(l.unsent)

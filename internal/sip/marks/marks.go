@@ -1,25 +1,24 @@
-// Package marks keeps, in another server's memory, what the heir of an address needs to go on with its TCP and TLS
+// Package marks keeps, in other servers' memory, what the heir of an address needs to go on with its TCP and TLS
 // connections. That is one mark for each connection, whose content is the transport's affair.
 //
-// An heir may use a mark only if the holder can have sent nothing that the mark lacks. Four rules see to that:
+// An heir may use a mark only if nobody can have sent anything that the mark lacks. Five rules see to that:
 //
-//   - The store names at most one backup for an address. An heir asks only that backup, and only if it is not fenced.
-//     Failing that it asks the holder that named the backup, which is alive after a planned move.
+//   - The store names the backups of an address. An heir asks only those, and the holder that named them.
+//     A node answers for its fenced incarnations too.
 //   - A holder confirms no mark before it has replaced the store's entry with its own. So if it dies first, the
 //     earlier holder's marks are still good for the next.
 //   - A holder confirms a mark only once every backup has it that the store names, or may come to name. It goes on
-//     without a backup only after the store has stopped naming it, or has fenced it.
+//     without a backup only after the store has stopped naming it.
 //   - A backup or a holder confirms nothing more once an heir has asked it.
+//   - Replicas can differ in marks that were not confirmed, and an heir sends what those hold. So it uses a replica
+//     only once the store names none that may be older.
 //
 // Marks hold keys. They pass between servers under mutual TLS, and never reach the store or a disk.
 package marks
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
-	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +26,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -88,25 +86,22 @@ func (e entry) aged() Mark {
 // Config is one incarnation's settings.
 type Config struct {
 	Self  cluster.Server
-	TLS   *tls.Config
 	Store store.Session
 	// Leased reports whether the server may act now.
 	Leased func() bool
-	// Patience is how long a backup may take to confirm a mark before another is sought.
+	// Patience is how long a backup may take to confirm a mark before it is done without, and to answer an heir.
 	Patience time.Duration
 	Log      *slog.Logger
 }
 
-// Service is one incarnation's part as the holder, the backup and the heir of addresses.
+// Service is one incarnation's part as the holder and the heir of addresses.
 type Service struct {
 	cfg     Config
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
 	latest  atomic.Pointer[sight]
-	backup  backup
-	// tenures has each *Tenure, by its tenureKey, until keepTime after its end.
-	tenures sync.Map
+	shelf   *Shelf
 }
 
 // sight is a view, and the signal that there is a newer one.
@@ -115,22 +110,13 @@ type sight struct {
 	outdated chan struct{}
 }
 
-// Start listens on the server's Marks port.
-func Start(ctx context.Context, cfg Config) (*Service, error) {
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", cfg.Self.Endpoint.For(ident.Marks).String())
-	if err != nil {
-		return nil, err
-	}
-	s := &Service{cfg: cfg, backup: backup{copies: map[netip.Addr][]*replica{}}}
+// Start begins the node's next incarnation, which other holders may then choose as a backup.
+func (shelf *Shelf) Start(ctx context.Context, cfg Config) *Service {
+	s := &Service{cfg: cfg, shelf: shelf}
 	s.latest.Store(&sight{&cluster.View{}, make(chan struct{})})
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	s.workers.Go(func() {
-		<-s.ctx.Done()
-		_ = listener.Close()
-	})
-	s.workers.Go(func() { s.accept(listener) })
-	s.workers.Go(func() { s.backup.tidy(s.ctx, s.view) })
-	return s, nil
+	shelf.service.Store(s)
+	return s
 }
 
 // SetView gives the service a newer view. It must have a view before it is told to hold an address of that view.
@@ -140,7 +126,7 @@ func (s *Service) SetView(view *cluster.View) {
 
 func (s *Service) view() *cluster.View { return s.latest.Load().View }
 
-// Close returns when the port is free.
+// Close ends the incarnation's part. The shelf keeps its marks.
 func (s *Service) Close() {
 	s.cancel()
 	s.workers.Wait()

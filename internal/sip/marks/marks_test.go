@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/nettest"
@@ -63,11 +64,19 @@ func (s *keyValues) apply(txn store.Txn) store.Result {
 	return result
 }
 
+// node is a server's process.
+type node struct{ *Service }
+
+func (n node) Close() {
+	n.Service.Close()
+	n.shelf.Close()
+}
+
 // world is servers 1 to n, of which the first holds the address.
 type world struct {
 	t        testing.TB
 	store    *keyValues
-	services map[ident.Incarnation]*Service
+	services map[ident.Incarnation]node
 	view     cluster.View
 	address  cluster.Address
 	tenure   *Tenure
@@ -77,19 +86,21 @@ type world struct {
 
 // newWorld's servers wait for a backup for as long as limit.
 func newWorld(t testing.TB, n int, limit time.Duration) *world {
-	w := &world{t: t, store: &keyValues{entries: map[string]store.Entry{}}, services: map[ident.Incarnation]*Service{}}
+	w := &world{t: t, store: &keyValues{entries: map[string]store.Entry{}}, services: map[ident.Incarnation]node{}}
 	w.view.Servers, w.view.Last = map[ident.Incarnation]cluster.Server{}, ident.Incarnation(n)
 	secret, ip := keys.NewSecret(), nettest.Loopback24(t).Addr()
 	for inc := ident.Incarnation(1); inc <= w.view.Last; inc++ {
 		ip = ip.Next()
 		self := cluster.Server{Incarnation: inc, Name: ident.NodeName(fmt.Sprint("s", inc)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
+		self.Mode = config.ModeARP
 		secure, err := secret.TLS(string(self.Name), ip)
 		nettest.Must(t, err)
 		w.view.Servers[inc] = self
-		w.services[inc], err = Start(t.Context(), Config{
-			Self: self, TLS: secure, Store: w.store, Leased: func() bool { return !w.lapsed.Load() }, Patience: limit, Log: slog.New(slog.DiscardHandler),
-		})
+		shelf, err := Listen(t.Context(), self.Endpoint, secure, slog.New(slog.DiscardHandler))
 		nettest.Must(t, err)
+		w.services[inc] = node{shelf.Start(t.Context(), Config{
+			Self: self, Store: w.store, Leased: func() bool { return !w.lapsed.Load() }, Patience: limit, Log: shelf.log,
+		})}
 		t.Cleanup(w.services[inc].Close)
 	}
 	w.pass(1, 1)
@@ -127,12 +138,12 @@ func (w *world) beginAdopting(address cluster.Address) {
 	w.tenure, w.end = w.services[address.Holder].Hold(ctx, address), end
 }
 
-// awaitBackup returns the replica that the store names for the present holder, once it is on a server that suits.
+// awaitBackup returns the first replica that the store names for the present holder, once it is on a server that suits.
 func (w *world) awaitBackup(suits func(ident.Incarnation) bool) *replica {
 	w.t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if id, _ := read[replicaID](w.t.Context(), w.store, storeKey(serviceIP)); id.Epoch == w.address.Epoch && suits(id.Backup) {
-			if r := w.services[id.Backup].backup.find(id); r != nil {
+			if r := w.services[id.Backup].shelf.find(id); r != nil {
 				return r
 			}
 		}
@@ -239,23 +250,6 @@ func TestALostBackupIsReplaced(t *testing.T) {
 	w.wantInherited("untouched", "fresh")
 }
 
-func TestAFencedBackupIsNeitherWaitedForNorAsked(t *testing.T) {
-	w := newWorld(t, 3, patience)
-	w.put(1, "stale")
-	frozen := w.awaitBackup(anyServer)
-	w.store.writable.Lock()
-	defer w.store.writable.Unlock()
-	frozen.mu.Lock()
-	confirmed := w.put(1, "fresh")
-	w.change(frozen.id.Backup, func(s *cluster.Server) { s.Fenced = true })
-	w.wantConfirmed(confirmed)
-	frozen.mu.Unlock()
-	w.end()
-	w.change(1, func(s *cluster.Server) { s.Fenced = true })
-	w.pass(2+3-frozen.id.Backup, 2)
-	w.wantInherited()
-}
-
 func TestAHolderWithoutItsLeaseKeepsItsBackup(t *testing.T) {
 	w := newWorld(t, 3, patience)
 	w.wantConfirmed(w.put(1, "before"))
@@ -278,7 +272,7 @@ func TestADrainingBackupIsReplacedWithoutAGap(t *testing.T) {
 	w.store.writable.Lock()
 	w.change(draining.id.Backup, func(s *cluster.Server) { s.Draining = true })
 	w.wantConfirmed(w.put(2, "meanwhile"))
-	if marks := draining.seal(); len(marks) != 2 {
+	if marks, _ := draining.seal(); len(marks) != 2 {
 		t.Errorf("the backup that the store names has %v", marks)
 	}
 	w.store.writable.Unlock()
@@ -346,13 +340,13 @@ func TestMarksSkipNoHolderThatHasSent(t *testing.T) {
 	w.wantInherited()
 }
 
-func TestTheHomeOfAnAddressIsNotItsBackup(t *testing.T) {
+func TestTheHomeOfAnAddressIsNotItsFirstBackup(t *testing.T) {
 	w := newWorld(t, 3, patience)
 	for epoch, home := range []ident.Incarnation{2, 3} {
 		w.end()
 		w.hold(cluster.Address{IP: serviceIP, Holder: 1, Epoch: ident.Epoch(epoch + 2), From: 2, Home: w.view.Servers[home].Name})
-		if got := w.awaitBackup(anyServer).id.Backup; got == home {
-			t.Errorf("the backup is %d, to which the address goes next", got)
+		if got := w.awaitBackups(2)[0].id.Backup; got == home {
+			t.Errorf("the first backup is %d, to which the address goes next", got)
 		}
 	}
 }

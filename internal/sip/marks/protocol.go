@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
-	"stayline/internal/cluster"
-	"stayline/internal/store"
 )
 
 const (
@@ -21,12 +19,15 @@ const (
 
 // A connection to a backup begins with a hello. Then a holder sends batches, and the backup answers each with
 // its Number. Or the backup sends batches to an heir, of which the last is Final.
+// Each has the Number of the replica's last change, except from c33e5c9.
 type hello struct {
 	Replica replicaID
 	Heir    bool
+	// Compares says that the heir will answer the first batch with its Number if it wants the rest.
+	Compares bool
 }
 
-// replicaID names the marks that one holder has sent over one connection. The store holds it for the heir.
+// replicaID names the marks that one holder has sent over one connection.
 type replicaID struct {
 	IP     netip.Addr        `cbor:"1,keyasint"`
 	Epoch  ident.Epoch       `cbor:"2,keyasint"`
@@ -36,12 +37,6 @@ type replicaID struct {
 	// Holder tells apart the epochs of an address that was retired and brought back, which begin at 1 again.
 	Holder ident.Incarnation `cbor:"5,keyasint"`
 }
-
-// storeKey holds the replicaID that an heir may use. Its Backup is 0 if there is none.
-func storeKey(ip netip.Addr) string { return "marks/" + ip.String() }
-
-// Retire returns what goes with the deletion of a service address, so that no later heir finds its marks.
-func Retire(ip netip.Addr) store.Op { return store.Op{Key: storeKey(ip), Delete: true} }
 
 type batch struct {
 	Number uint64
@@ -63,11 +58,18 @@ func newChannel(ctx context.Context, conn *tls.Conn) channel {
 	return channel{gob.NewEncoder(conn), gob.NewDecoder(conn), conn}
 }
 
-func (s *Service) dial(ctx context.Context, to cluster.Server, greeting hello) (channel, error) {
-	dialer := tls.Dialer{Config: s.cfg.TLS, NetDialer: &net.Dialer{
+// nextBatch is for an heir, whose keeper may have frozen or lost its machine.
+func (c channel) nextBatch() (next batch, err error) {
+	_ = c.SetReadDeadline(time.Now().Add(dialTime))
+	err = c.Decode(&next)
+	return next, err
+}
+
+func (s *Service) dial(ctx context.Context, to ident.Endpoint, greeting hello) (channel, error) {
+	dialer := tls.Dialer{Config: s.shelf.tls, NetDialer: &net.Dialer{
 		Timeout: dialTime, LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.cfg.Self.Endpoint.Addr(), 0)),
 	}}
-	conn, err := dialer.DialContext(ctx, "tcp4", to.Endpoint.For(ident.Marks).String())
+	conn, err := dialer.DialContext(ctx, "tcp4", to.For(ident.Marks).String())
 	if err != nil {
 		return channel{}, err
 	}

@@ -3,13 +3,10 @@ package marks
 import (
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
-	"stayline/internal/base/clock"
-	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
 
@@ -19,9 +16,15 @@ type Tenure struct {
 	address cluster.Address
 	// lookedUp is closed once inherited has the last holder's entry in the store, which this one overwrites.
 	lookedUp  chan struct{}
-	inherited replicaID
+	inherited roster
 	// adopted is closed once the tenure has a mark of its own for each connection that goes on.
 	adopted chan struct{}
+	// linkChanged has room for one signal, that a link is full, late or broken.
+	linkChanged chan struct{}
+
+	// recording is held for each write of the store's entry. superseded says that one of the tenure's own has begun.
+	recording  sync.Mutex
+	superseded bool
 
 	mu    sync.Mutex
 	marks table
@@ -35,31 +38,25 @@ type Tenure struct {
 	waiting []waiter // In order of number.
 }
 
-type tenureKey struct {
-	ip    netip.Addr
-	epoch ident.Epoch
-}
-
 type waiter struct {
 	number    uint64
 	since     time.Time
 	confirmed chan struct{}
 }
 
-// Hold keeps a backup for an address until ctx ends. Adopted must follow.
+// Hold keeps backups for an address until ctx ends. Adopted must follow.
 func (s *Service) Hold(ctx context.Context, address cluster.Address) *Tenure {
-	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), adopted: make(chan struct{}), marks: table{}}
+	t := &Tenure{service: s, address: address, lookedUp: make(chan struct{}), adopted: make(chan struct{}), linkChanged: make(chan struct{}, 1), marks: table{}}
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(s.ctx, cancel)
-	key := tenureKey{address.IP, address.Epoch}
-	s.tenures.Store(key, t)
+	key := replicaID{IP: address.IP, Epoch: address.Epoch, Holder: address.Holder}
+	s.shelf.tenures.Store(key, t)
 	s.workers.Go(func() {
 		defer stop()
 		defer cancel()
 		t.lookUp(ctx)
 		newAppointer(t).run(ctx)
-		clock.Pause(s.ctx, keepTime)
-		s.tenures.CompareAndDelete(key, t)
+		time.AfterFunc(keepTime, func() { s.shelf.tenures.CompareAndDelete(key, t) })
 	})
 	return t
 }
@@ -137,12 +134,12 @@ func (t *Tenure) enter() {
 	t.release()
 }
 
-// seal returns the marks, which include every one that has been or will be confirmed.
-func (t *Tenure) seal() []Mark {
+// seal returns the marks, which include every one that has been or will be confirmed, and the number of their last change.
+func (t *Tenure) seal() ([]Mark, uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sealed = true
-	return t.marks.list()
+	return t.marks.list(), t.last
 }
 
 // release ends the wait for the marks that every link has confirmed.

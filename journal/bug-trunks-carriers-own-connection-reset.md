@@ -4,8 +4,10 @@
 
 **How it showed.** A carrier on TCP or TLS opened a connection to our Contact for its holds, digits and BYEs. After the trunk's server had lost power, its next request there drew a reset and no response. Under load that lost a BYE and a refresh, and an end that holds in this way hangs up after 32 s.
 
-**Cause.** A connection gets a mark only once it has been sent a request or a provisional response (`servesCall`). One that has had only final responses stays a stranger, so the heir knows nothing of it.
+**Cause.** A connection got a mark only once it had been sent a request or a provisional response (`servesCall`). One that had had only final responses stayed a stranger, so the heir knew nothing of it.
 
-It is open.
+**Fix.** Any message of a call gives its connection a mark. A connection from a trunk's host gets one before its first byte is read, since the carrier may use it for a call's next request whatever it has carried so far.
 
-**Test.** `test/repro/trunks-carriers-own-connection-reset`.
+**Test.** `TestAConnectionThatHasHadOnlyFinalResponsesOutlivesACrash` and `TestACarriersFirstRequestOutlivesACrash`. The script is `test/repro/trunks-carriers-own-connection-reset`.
+
+**Cost.** A carrier's first message on a new connection waits for one mark. At the limit on connections, an idle one from a trunk's host no longer gives way as a stranger's does.

@@ -31,6 +31,13 @@ const (
 	fitsName
 )
 
+// IsCarrier reports whether a flow's source fits any trunk.
+func (g *Guard) IsCarrier(dir directory.Directory, flow sip.Flow) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(dir.Trunks(), func(trunk directory.Trunk) bool { return g.fit(&trunk, flow) != fitsNot })
+}
+
 // trunkAt returns the trunk that fits the request's source best, and whether more than the IP address fits.
 func (g *Guard) trunkAt(dir directory.Directory, request *sipgo.Request, flow sip.Flow) (name string, exact bool) {
 	named, _ := url.PathUnescape(request.Recipient.UriParams.GetOr(TrunkParam, ""))

@@ -164,7 +164,7 @@ var connectionKinds = map[string]*tls.Config{
 	"TLS 1.3":          {},
 }
 
-func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
+func (r *crashRig) connect(name string, secure *tls.Config) *crashPhone {
 	port := uint16(sipPort)
 	if secure != nil {
 		port = tlsPort
@@ -180,6 +180,11 @@ func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
 	}
 	p := &crashPhone{client: newClient(r.t, conn), r: r, name: name, tcp: tcp}
 	p.port = p.Flow.Remote.Port()
+	return p
+}
+
+func (r *crashRig) newPhone(name string, secure *tls.Config) *crashPhone {
+	p := r.connect(name, secure)
 	p.send(p.Register())
 	request := p.awaitRequest()
 	p.flow = request.flow

@@ -119,6 +119,12 @@ func (c *stream) dial(name string) (net.Conn, error) {
 // serve reads until the connection ends or is frozen.
 func (c *stream) serve(conn net.Conn) {
 	c.begin(conn)
+	// A carrier may send a call's next request on any connection that it has, and never sends it twice.
+	if t := c.site.t; !c.dialled && t.cfg.IsCarrier != nil && t.cfg.IsCarrier(c.flow) {
+		if t.quota.keep(c); c.marker.sending(nil, nil) == nil && c.marker.marked() {
+			c.wire.hush.end()
+		}
+	}
 	c.run()
 }
 

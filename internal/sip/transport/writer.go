@@ -59,7 +59,7 @@ func (w *writer) sendOwedPong() {
 // enqueue reports whether the connection took the packet.
 func (w *writer) enqueue(packet sip.Packet) bool {
 	c := w.stream
-	if servesCall(packet.Data) {
+	if packet.Call != "" || servesCall(packet.Data) {
 		c.site.t.quota.called(c)
 	}
 	limit := maxQueuedStranger

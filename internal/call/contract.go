@@ -67,6 +67,11 @@ type (
 	Allocation = leg.Allocation
 	// Outage is a time in which a fault kept ends from the cluster.
 	Outage = liveness.Outage
+	// Lapse is a time in which an address lay with a server that was lost.
+	Lapse struct {
+		IP netip.Addr
+		Outage
+	}
 	// Message is a packet for an end.
 	Message = leg.Message
 )
@@ -120,6 +125,8 @@ type (
 		LastAlive time.Time
 		// Back is when the ends could reach the cluster again, if that was before the step.
 		Back time.Time
+		// Lapses are those of the call's addresses, whether or not the old owner saved them.
+		Lapses []Lapse
 	}
 	// Moved says that an address used by an end has a new holder or is no longer reachable, while the call
 	// keeps its owner. Unless the move was planned and the address is reachable, the end gets a re-INVITE.

@@ -37,6 +37,7 @@ func (s faults) adopted(e Adopted) {
 		s.FaultAt = o.From
 		s.noteSilence(o)
 		for _, l := range s.Legs {
+			s.catchUp(l, e.Lapses, o)
 			// The old owner may have given an end on a leaving address a Contact of its own, and not saved that.
 			if s.View.Leaving(l.Path.Flow.Local.Addr()) {
 				l.Life.Reroute()
@@ -64,6 +65,23 @@ func (s faults) adopted(e Adopted) {
 		s.end(routing.ServerLost, s.Now)
 	}
 	transfers(s).askJoin()
+}
+
+// catchUp tells a leg of the faults that struck its addresses before its owner's loss, and that were not saved.
+func (s faults) catchUp(l *leg.Leg, lapses []Lapse, loss Outage) {
+	back := l.Life.Back
+	for _, lapse := range lapses {
+		if l.State != leg.Up || !lapse.From.Before(loss.From) || !back.Before(lapse.From) || l.Life.Seen.After(lapse.To) {
+			continue
+		}
+		if lapse.IP == l.Audio.Anchor.Addr() {
+			l.Life.InterruptReports(lapse.Outage)
+			s.noteSilence(lapse.Outage)
+		}
+		if lapse.IP == l.Path.Flow.Local.Addr() {
+			l.Life.Interrupt(lapse.Outage, lapse.To)
+		}
+	}
 }
 
 // isLocal reports whether the new owner held both of a phone's addresses before the fault.
@@ -105,6 +123,7 @@ func (s faults) unreached(e Unreached) {
 			if s.Reports = append(s.Reports, l.Audio.Anchor); l.Life.BrokeOffIn(o) {
 				s.noteSilence(o)
 			}
+			l.Life.InterruptReports(o)
 		}
 		if slices.Contains(e.IPs, l.Path.Flow.Local.Addr()) && !l.Life.Seen.After(o.To) {
 			s.On(l).Recovery().Interrupt(o)

@@ -72,6 +72,7 @@ func New(cfg Config, view *cluster.View) *Server {
 	s.wire(cfg)
 	s.takeover.NoteFences()
 	s.reach.NoteView()
+	s.router.Detour()
 
 	loop.Every(cfg.Loop, callstore.HeartbeatEvery, s.heartbeat.Beat)
 	loop.Every(cfg.Loop, takeover.AheadLifetime, s.takeover.ForgetListsAhead)
@@ -105,11 +106,13 @@ func (s *Server) wire(cfg Config) {
 	s.takeover = takeover.New(env, takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve, Expect: service.Expect,
-		Fenced: func(inc ident.Incarnation) { s.router.Gap(inc) },
+		Fenced: s.fenced,
 		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },
 	})
-	s.addresses = holder.NewAddresses(holder.AddressesConfig{Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover})
+	s.addresses = holder.NewAddresses(holder.AddressesConfig{
+		Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover, AbsentUntil: func() time.Time { return s.absence.Until() },
+	})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
 	if cfg.Received == nil {
 		cfg.Received = func() uint64 { return 0 }
@@ -175,6 +178,14 @@ type waryService struct {
 func (w waryService) Expect(ip netip.Addr) {
 	if !w.outages.Unsettled() {
 		w.Service.Expect(ip)
+	}
+}
+
+// fenced follows another server's fence. What it could not pass on to this one is lost with it.
+func (s *Server) fenced(inc ident.Incarnation) {
+	s.router.Gap(inc)
+	if since := s.links.BlockedSince(inc); !since.IsZero() {
+		s.owner.Unreached(inc, call.Outage{From: since, To: s.env.Now()})
 	}
 }
 

@@ -61,12 +61,12 @@ func (j *judge) audit() {
 // heard, and shares nothing with package liveness. A leg may end with the call, its transfer or its BYE.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
-	var billed []int64
+	var legs []records.Leg
 	for _, leg := range record.Legs {
 		// A transfer's target that gave up in an outage is rung again by the same INVITE.
 		for _, e := range slices.Backward(j.world.street.ends) {
 			if e.SIPCallID == leg.SIPCallID && e.Answered != 0 {
-				ends, billed = append(ends, e), append(billed, leg.BillableMS)
+				ends, legs = append(ends, e), append(legs, leg)
 				break
 			}
 		}
@@ -81,6 +81,9 @@ func (j *judge) checkBills(record records.Record) {
 	var left, known, latest []time.Duration
 	for _, e := range ends {
 		left, known, latest = append(left, e.left()), append(known, j.knownUntil(e, record)), append(latest, j.leftBy(e))
+	}
+	for _, at := range j.joinedAway(record) { // The leg that went on in another call left this one then.
+		left, known, latest = append(left, at), append(known, at), append(latest, at)
 	}
 	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
@@ -98,7 +101,10 @@ func (j *judge) checkBills(record records.Record) {
 		if _, troubled := j.troubleAt(e, e.left()); e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
 			end.from = min(j.knownUntil(e, record), ending.from)
 		}
-		j.checkBill(e, billed[i], j.answering(e), end)
+		if !e.Caller && !j.bridged(e) { // It answered too late, and never was in the call.
+			end.from = 0
+		}
+		j.checkBill(e, legs[i].BillableMS, j.answering(e), end)
 	}
 }
 
@@ -111,6 +117,19 @@ func (j *judge) checkBill(what any, ms int64, start, end span) {
 	}
 }
 
+// joinedAway returns when the call was joined to another as its consultation, if it was. It ends then, however long our
+// BYE takes.
+func (j *judge) joinedAway(record records.Record) (times []time.Duration) {
+	for _, other := range j.records {
+		for _, transfer := range other.Transfers {
+			if transfer.Consultation == record.ID {
+				times = append(times, transfer.At.Sub(epoch))
+			}
+		}
+	}
+	return times
+}
+
 func secondLast(times []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(times))[max(0, len(times)-2)]
 }
@@ -119,7 +138,8 @@ func (e *end) transferredIn(record records.Record) bool {
 	return slices.ContainsFunc(record.Transfers, func(t records.Transfer) bool { return t.By == e.party.User })
 }
 
-func (e *end) left() time.Duration { return sinceStart(e.End.Ended) }
+// left returns when the end's part in its call was over.
+func (e *end) left() time.Duration { return cmp.Or(e.dismissedAt, sinceStart(e.End.Ended)) }
 
 // answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. If a fault
 // came before a caller's ACK could be saved, the call counts from the first packet that a surviving anchor heard.
@@ -128,8 +148,13 @@ func (j *judge) answering(e *end) span {
 	start := span{at, at}
 	if !e.Caller {
 		start.to = cmp.Or(e.confirmedAt, e.left())
+		for _, r := range j.readings[readingKey{e.DialogID(), "200"}] {
+			if !r.by.stoppedBy(start.to) {
+				start.to = min(start.to, r.at)
+			}
+		}
 	}
-	if trouble, found := j.troubleAt(e, start.to+unsavedTime); found && e.Caller {
+	if trouble, found := j.troubleAt(e, at+j.timeToSave(e, at)); found && e.Caller {
 		start.to = trouble.to
 		for a := range j.anchorsOf(e) {
 			if a.removed && a.beganAt >= at {
@@ -138,6 +163,17 @@ func (j *judge) answering(e *end) span {
 		}
 	}
 	return start
+}
+
+// timeToSave returns how long it may take until a sign that the caller gives at the given time is in the store.
+func (j *judge) timeToSave(e *end, at time.Duration) time.Duration {
+	w := j.world
+	slow := slices.ContainsFunc(w.holdUps, func(began time.Duration) bool { return (began - at).Abs() < lateCommit }) ||
+		slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return b.from < at && at < b.to })
+	if slow || j.lostCopy("ACK", e) {
+		return unsavedTime
+	}
+	return e.party.rtt + listenEvery
 }
 
 // lostCopy reports whether the network has lost a request of the end's dialog.
@@ -175,24 +211,15 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 			left = min(left, transfer.At.Sub(epoch))
 		}
 	}
-	for _, other := range j.records { // A consultation ends with its transfer, however long our BYE takes.
-		for _, transfer := range other.Transfers {
-			if transfer.Consultation == record.ID {
-				left = min(left, transfer.At.Sub(epoch))
-			}
-		}
+	for _, at := range j.joinedAway(record) {
+		left = min(left, at)
 	}
 	trouble, found := j.troubleAt(e, left)
-	if !found && e.Cause != trace.RemoteBye && j.lostCopy("BYE", e) && e.party.Quirks.IgnoresOptions && e.muted && left-e.mutedAt < probeTime {
-		return min(left, e.mutedAt) // Nothing tells that from a hang-up whose BYE was lost twice.
-	} else if !found {
+	if !found {
 		return left
 	}
 	known := trouble.from
-	if e.Cause == trace.RemoteBye { // The trouble may have held our BYE back.
-		return known
-	}
-	if e.muted && e.mutedAt < known && known-e.mutedAt < probeTime { // Nothing tells that from a hang-up.
+	if e.muted && e.mutedAt < known && known-e.mutedAt < probeTime && !j.showedSince(e, e.mutedAt, known-unsavedTime) { // Nothing tells that from a hang-up.
 		known = e.mutedAt
 	}
 	for a := range j.anchorsOf(e) {
@@ -202,6 +229,21 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 		}
 	}
 	return min(known, left)
+}
+
+// showedSince reports whether a server read the end's 200 to a re-INVITE or to OPTIONS between the two times.
+func (j *judge) showedSince(e *end, from, to time.Duration) bool {
+	return slices.ContainsFunc(j.readings[readingKey{e.DialogID(), "200"}], func(r reading) bool { return r.at > from+media.StoppedAfter && r.at < to })
+}
+
+// bridged reports whether any server was ever ordered to pass another end's audio to the end, once it had answered.
+func (j *judge) bridged(e *end) bool {
+	for _, in := range j.world.incarnations {
+		if in.relay.bridgedAt[e.Stream.Local()] >= sinceStart(e.Answered) {
+			return true
+		}
+	}
+	return false
 }
 
 // anchorsOf yields the anchors that have heard the end, on any server.
@@ -215,28 +257,4 @@ func (j *judge) anchorsOf(e *end) iter.Seq[*anchor] {
 			}
 		}
 	}
-}
-
-// troubleAt returns the run of faults, with the recovery from each, that kept the end from the cluster at the given time.
-func (j *judge) troubleAt(e *end, at time.Duration) (trouble span, found bool) {
-	spans := slices.Clone(j.world.faults.spans)
-	for _, outage := range j.outages { // For so long after one, a BYE may still be a late copy.
-		spans = append(spans, span{outage.from, outage.to - recoveryTime + txn.T2 + txn.T1})
-	}
-	for _, moved := range j.world.moves[e.Server().Addr()] { // So it may at an address's new holder.
-		spans = append(spans, span{moved, moved + txn.T2 + txn.T1})
-	}
-	if s := e.party.stream; s != nil {
-		spans = append(spans, s.gaps...)
-	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
-	for _, next := range spans {
-		switch {
-		case next.from <= trouble.to:
-			trouble.to = max(trouble.to, next.to)
-		case next.from <= at:
-			trouble = next
-		}
-	}
-	return trouble, at <= trouble.to
 }

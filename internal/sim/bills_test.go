@@ -191,3 +191,37 @@ func TestAnswerThatWaitsForTheStoreIsBilledFromWhenItLeaves(t *testing.T) {
 		s.expectBill(caller, caller, 200*time.Millisecond)
 	})
 }
+
+// A planned move loses no more than one copy of a BYE, so the next that comes is not in doubt.
+func TestSilentEndThatHangsUpJustAfterAPlannedMoveIsBilledToItsBye(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, w.routes[callee.Server().Addr()].node)
+		s.pause(3 * time.Second)
+		if len(w.moves[callee.Server().Addr()]) == 0 {
+			s.broken("the address has not moved")
+		}
+		callee.muted = true
+		s.hold(callee, caller, false)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}
+
+func TestCalleeThatAnswersInAnOutageIsBilledFromItsFirst200(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller := s.dial(s.alice, outside)
+		callee := s.mustRing(caller, s.carrier)
+		s.loseMajority(8 * time.Second)
+		s.pause(time.Second)
+		callee.Answer()
+		s.connected(caller)
+		s.talk(caller, callee)
+		s.hangUp(callee, caller)
+		if billed, lasted := s.billed(callee), callee.End.Ended.Sub(callee.Answered); (billed - lasted).Abs() > 200*time.Millisecond {
+			s.broken("%v were billed for %v", billed, lasted)
+		}
+	})
+}

@@ -171,7 +171,7 @@ func (c *connection) reset() {
 
 // brokeAt returns the start of the first fault since the connection last brought a message, or else that time.
 func (c *connection) brokeAt() time.Duration {
-	for _, fault := range c.party.stage.world.faults.spans {
+	for _, fault := range c.party.stage.world.faults.blows {
 		if fault.to > c.heardAt {
 			return fault.from
 		}

@@ -54,7 +54,7 @@ func TestCallWhoseServerStallsAsItIsAdmittedGetsOneAnswer(t *testing.T) {
 func (s *stage) cutEnds(d time.Duration) {
 	w := s.world
 	w.faults.unheard, w.faults.unhearing = w.nodes, w.nodes
-	w.faults.spans = append(w.faults.spans, span{w.now - time.Second, w.now + d + recoveryTime}) // The last probe is that old.
+	w.faults.noteBlow(span{w.now - time.Second, w.now + d + recoveryTime}, w.nodes...) // The last probe is that old.
 	w.after(d, func() { w.faults.unheard, w.faults.unhearing = nil, nil })
 }
 

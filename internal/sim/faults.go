@@ -129,9 +129,9 @@ func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choic
 type faults struct {
 	world    *world          // Nil until the calls begin.
 	times    []time.Duration // When each fault so far struck.
-	spans    []span          // From then until the cluster should be over it.
-	pending  int             // The faults that have not begun or not been repaired.
-	lastAt   time.Duration   // When a fault last began or ended.
+	blows    []*blow
+	pending  int           // The faults that have not begun or not been repaired.
+	lastAt   time.Duration // When a fault last began or ended.
 	drained  bool
 	versions map[ident.NodeName]uint64
 	// unheard nodes reach no end, and unhearing ones are reached by none. Only stories set them.
@@ -172,8 +172,21 @@ func (f *faults) repair(after time.Duration, fix func()) {
 func (f *faults) strike(fault Fault, n *node) {
 	w := f.world
 	w.note("FAULT %s for %v at %s", fault.Kind, fault.For, n.name)
-	f.times, f.spans = append(f.times, w.now), append(f.spans, span{w.now, w.now + fault.For + recoveryTime})
-	f.lastAt = w.now
+	f.times, f.lastAt = append(f.times, w.now), w.now
+	victims := []*node{n}
+	switch fault.Kind {
+	case Election, MemberChange:
+		victims = nil
+	case Drain:
+		if !w.plan.Fixed {
+			victims = nil
+		}
+	case BlockedLink:
+		victims = append(victims, pick(w.rand, w.nodes[:w.plan.Servers]...))
+	case NoMajority, Blackout, LostMembers, PowerCut:
+		victims = w.nodes
+	}
+	f.noteBlow(span{w.now, w.now + fault.For + recoveryTime}, victims...)
 	switch fault.Kind {
 	case Crash:
 		f.crash(n, fault.For)
@@ -202,8 +215,7 @@ func (f *faults) strike(fault Fault, n *node) {
 		f.drained = true
 		f.drain(n, n.current, fault.For)
 	case BlockedLink:
-		other := pick(w.rand, w.nodes[:w.plan.Servers]...)
-		f.block(n, other, fault.For)
+		f.block(n, victims[1], fault.For)
 	case Election:
 		w.store.elect()
 	case MemberChange:
@@ -267,6 +279,7 @@ func (f *faults) drain(n *node, in *incarnation, downFor time.Duration) {
 			f.repair(500*time.Millisecond, func() {
 				if !in.loop.ended {
 					f.world.note("%s is drained and stops", in)
+					f.noteBlow(span{f.world.now, f.world.now + downFor + recoveryTime}, n) // It strikes only what it could not give away.
 					in.leave()
 					n.crash()
 					f.repair(downFor, n.restart)

@@ -24,6 +24,7 @@ import (
 	"stayline/internal/sip/lamps"
 	"stayline/internal/sip/registrar"
 	"stayline/internal/sip/trunk"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -65,8 +66,10 @@ type incarnation struct {
 	links       map[ident.Incarnation]*link
 	connections map[sip.Flow]*connection
 	succession  cluster.Succession
-	lookups     int  // Of phones.
-	stalled     bool // It has asked to be replaced.
+	readAt      time.Time     // No two messages are read at one time.
+	lastSeenAt  time.Duration // When the judge last found it alive and not fenced.
+	lookups     int           // Of phones.
+	stalled     bool          // It has asked to be replaced.
 }
 
 func (in *incarnation) String() string {
@@ -144,6 +147,9 @@ func (in *incarnation) end() {
 		in.node.main.later(rejoinPause, in.node.join)
 	}
 }
+
+// stoppedBy reports whether it had died, or had been fenced, by the given time.
+func (in *incarnation) stoppedBy(at time.Duration) bool { return in.lastSeenAt < at }
 
 func (in *incarnation) open() bool { return in.node.boot() < in.until && in.world.now >= in.shutUntil }
 
@@ -274,6 +280,7 @@ func (r *relay) Bridging() bool {
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 	in.trunks.Release(ip)
 	delete(in.held, ip)
+	in.world.judge.noteUnserved(ip)
 	in.world.moves[ip] = append(in.world.moves[ip], in.world.now)
 	maps.DeleteFunc(in.connections, func(flow sip.Flow, _ *connection) bool { return flow.Local.Addr() == ip })
 	in.relay.Release(ip, heir)
@@ -285,6 +292,7 @@ func (in *incarnation) announce(ip netip.Addr) {
 	in.renewer.later(in.world.delay(20*time.Millisecond), func() {
 		if in.held[ip] && in.open() && in.node.draws(ip) {
 			in.world.routes[ip] = in
+			in.world.judge.noteServed(ip, in)
 			in.resetInherited(ip)
 		}
 	})
@@ -326,7 +334,8 @@ func (in *incarnation) sendOnceOpen(c *connection, data []byte, giveUp time.Dura
 
 func (in *incarnation) receive(data []byte, flow sip.Flow) {
 	in.renewer.do(func() {
-		at := in.renewer.Now()
+		at := txn.Latest(in.renewer.Now(), in.readAt.Add(time.Nanosecond))
+		in.readAt = at
 		message, err := sip.Parse(data)
 		request, _ := message.(*sipgo.Request)
 		switch {
@@ -334,6 +343,7 @@ func (in *incarnation) receive(data []byte, flow sip.Flow) {
 		case err != nil:
 			in.world.fail("an endpoint's message does not parse: %v", err)
 		case request == nil || request.Method == sipgo.REGISTER || !in.server.Screen(request, flow, at):
+			in.world.judge.read(in, message)
 			in.loop.do(func() { in.handle(message, flow, at) })
 		}
 	})

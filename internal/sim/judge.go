@@ -2,8 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
+	"strconv"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
@@ -24,14 +28,37 @@ type judge struct {
 	quiet map[ident.Incarnation]bool
 	ownership
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
-	dialogs map[string]*dialog
-	byes    map[string]bye  // By Call-ID, the last copy to reach a server.
-	taken   map[string]bool // The transactions whose request has reached its end, which knows any further copy.
-	records []records.Record
+	dialogs  map[string]*dialog
+	byes     map[string]bye  // By Call-ID, the last copy to reach a server.
+	taken    map[string]bool // The transactions whose request has reached its end, which knows any further copy.
+	readings map[readingKey][]reading
+	records  []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
-	finished  bool
+	// servers has who last served each address, unserved since when nobody has, and gaps the times in which that can
+	// make a message late.
+	servers  map[netip.Addr]*incarnation
+	unserved map[netip.Addr]time.Duration
+	gaps     map[netip.Addr][]span
+	finished bool
+}
+
+// reading is a server's taking of one copy of an end's message from its socket.
+type reading struct {
+	by *incarnation
+	at time.Duration
+}
+
+// readingKey has a request's method or a response's status.
+type readingKey struct{ callID, kind string }
+
+func (j *judge) read(by *incarnation, message sipgo.Message) {
+	key := readingKey{message.CallID().Value(), string(message.CSeq().MethodName)}
+	if response, ok := message.(*sipgo.Response); ok {
+		key.kind = strconv.Itoa(response.StatusCode)
+	}
+	j.readings[key] = append(j.readings[key], reading{by, j.world.now})
 }
 
 type bye struct {
@@ -50,6 +77,8 @@ func (j *judge) open(w *world) {
 		world: w, quiet: map[ident.Incarnation]bool{},
 		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}, offered: map[ident.CallID]bool{}},
 		dialogs:   map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
+		readings: map[readingKey][]reading{},
+		servers:  map[netip.Addr]*incarnation{}, unserved: map[netip.Addr]time.Duration{}, gaps: map[netip.Addr][]span{},
 	}
 	w.newThread().every(watchEvery, j.watch)
 }
@@ -116,6 +145,12 @@ func (j *judge) watch() {
 			j.outages = append(j.outages, span{from: w.now - watchEvery})
 		}
 		j.excusedAt, j.outages[len(j.outages)-1].to = w.now, w.now+recoveryTime
+	}
+	j.followBlows()
+	for _, n := range w.nodes {
+		if in := n.current; in != nil && !in.loop.ended && w.store.view.Live(in.self.Incarnation) {
+			in.lastSeenAt = w.now
+		}
 	}
 	w.store.core.Advance(watchEvery)
 	w.street.checkPrivacy()

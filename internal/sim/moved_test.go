@@ -3,25 +3,12 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"stayline/internal/cluster/lease"
 )
-
-// tellUnbilled is tell without the judgement of the records, which follows the story's end.
-func tellUnbilled(t *testing.T, story func(*stage)) {
-	t.Helper()
-	stories[t.Name()] = story
-	defer delete(stories, t.Name())
-	if outcome := play(Plan{Servers: 4, Separate: true, Lease: lease.Cautious, Calls: []string{t.Name()}}); outcome.Told != 1 {
-		t.Error(outcome.Broken)
-	}
-}
 
 func TestReplacesFindsADialogThatHasChangedCalls(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"at once": 0, "once its first call is gone": 5 * time.Second} {
 		t.Run(name, func(t *testing.T) {
-			// The judge of bills looks for a call's talking legs in its own record, which lacks them here.
-			tellUnbilled(t, func(s *stage) {
+			tell(t, func(s *stage) {
 				join := func(by, named, a, b *end) {
 					if by.Refer(bob, named.Leg); !s.transferred(by, a) {
 						s.broken("the transfer of %v failed with %d", by, by.notified)

@@ -23,6 +23,7 @@ func (mover) Movable(sip.Flow) bool { return true }
 
 func (m mover) Pack(ip netip.Addr, done func(parcels [][]byte)) {
 	var parcels [][]byte
+	m.in.world.judge.noteUnserved(ip)
 	for _, flow := range slices.SortedFunc(maps.Keys(m.in.connections), func(a, b sip.Flow) int { return a.Remote.Compare(b.Remote) }) {
 		if flow.Local.Addr() == ip {
 			m.in.connections[flow].packedBy = m.in

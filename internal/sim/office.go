@@ -89,7 +89,9 @@ func busyLamp(s *stage) {
 func pickUp(s *stage) {
 	caller := s.dial(s.carrier, alice)
 	away := s.mustRing(caller, s.alice)
+	rangAt := s.dialledAt
 	picker := s.dial(s.carol, "**"+alice)
+	s.tooSlow = func() bool { return picker.Status == 404 && s.world.slowSince(rangAt) } // Word of the ringing was still on its way.
 	s.connected(picker)
 	s.connected(caller)
 	s.talk(caller, picker)

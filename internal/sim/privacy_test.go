@@ -43,6 +43,14 @@ func (s *stage) scattered() (carrier, phone *end) {
 	return carrier, phone
 }
 
+// dismiss has the operator hang up the call of the given ends.
+func (s *stage) dismiss(ends ...*end) {
+	s.owner().server.HangUp(s.owned().ID)
+	for _, e := range ends {
+		e.dismissedAt = s.world.now
+	}
+}
+
 func (s *stage) handTo(n *node) {
 	s.owner().server.FromPeer(n.current.self.Incarnation, peer.Message{ToOwner: &peer.ToOwner{Call: s.owned().ID, YieldTo: n.current.self.Incarnation}})
 	s.pause(time.Second)
@@ -186,14 +194,13 @@ func TestEndThatHasMovedIsToldOnlyOnceItsOldAnchorIsMuted(t *testing.T) {
 	})
 }
 
-// The bill ends at the operator's order, and the judge of bills does not know of the choked links.
 func TestByeWaitsPastItsOwnTimeLimitWhileAudioStillPasses(t *testing.T) {
-	tellUnbilled(t, func(s *stage) {
+	tell(t, func(s *stage) {
 		carrier, phone := s.scattered()
 		for _, e := range []*end{carrier, phone} {
 			s.choke(s.owner(), s.world.routes[e.anchor.Addr()], 45*time.Second, false)
 		}
-		s.owner().server.HangUp(s.owned().ID)
+		s.dismiss(carrier, phone)
 		if !s.await(50*time.Second, func() bool { return carrier.Over() && phone.Over() }) {
 			s.broken("the ends were not cleared")
 		}
@@ -202,14 +209,14 @@ func TestByeWaitsPastItsOwnTimeLimitWhileAudioStillPasses(t *testing.T) {
 
 // The slow holder still bridges the carrier to the transferor, so the target's anchor cannot vouch for the silence.
 func TestHangUpWaitsForASlowHolderThatHasMissedATransfer(t *testing.T) {
-	tellUnbilled(t, func(s *stage) {
+	tell(t, func(s *stage) {
 		carrier, transferor := s.scattered()
 		transferor.Refer(bob, nil)
 		target := s.mustRing(carrier, s.bob)
 		s.choke(s.owner(), s.world.routes[carrier.anchor.Addr()], time.Second, false)
 		target.Answer()
 		s.pause(100 * time.Millisecond)
-		s.owner().server.HangUp(s.owned().ID)
+		s.dismiss(carrier, target)
 		if !s.await(2*time.Second, carrier.Over) {
 			s.broken("the carrier was not cleared")
 		}

@@ -26,7 +26,9 @@ type relay struct {
 	view     *cluster.View
 	anchors  map[netip.AddrPort]*anchor
 	reserved map[netip.AddrPort]time.Duration // Until when.
-	opened   []*anchor                        // All, for the judge.
+	// bridgedAt has, by an end's port, when its anchor was last joined to another.
+	bridgedAt map[netip.AddrPort]time.Duration
+	opened    []*anchor // All, for the judge.
 }
 
 type anchor struct {
@@ -38,14 +40,14 @@ type anchor struct {
 	reportAt time.Duration
 	greeted  bool // The first packet under this epoch has been reported.
 	flowing  bool // By its last report.
-	// servedAt is when it last heard the end, with a report's way to the store open for as long as a write may take.
+	// servedAt is when it last heard the end, with a report's way to the store open for as long as a write then took.
 	// That way has been open since servedFrom.
 	servedAt, servedFrom time.Duration
 	removed              bool // By its owner.
 }
 
 func newRelay(in *incarnation) *relay {
-	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}}
+	r := &relay{in: in, anchors: map[netip.AddrPort]*anchor{}, reserved: map[netip.AddrPort]time.Duration{}, bridgedAt: map[netip.AddrPort]time.Duration{}}
 	in.renewer.every(listenEvery, r.listen)
 	return r
 }
@@ -95,6 +97,9 @@ func (r *relay) Install(spec media.Spec) error {
 		return media.ErrStale
 	}
 	r.in.world.note("%s installs %v -> %v for %v epoch %d mute=%v music=%v", r.in, spec.Anchor, spec.Peer, spec.Remote, spec.Epoch, spec.Mute, spec.Music.On)
+	if spec.Peer.IsValid() && !spec.Mute {
+		r.bridgedAt[spec.Remote] = r.in.world.now
+	}
 	a.Spec, a.greeted = spec, a.greeted && a.Epoch == spec.Epoch && a.Owner == spec.Owner
 	return nil
 }
@@ -142,7 +147,7 @@ func (r *relay) hear(a *anchor) bool {
 		a.heard, a.heardAt, a.Learnt.Source, a.packets = true, w.now, source, a.packets+1
 		if owner := w.incarnations[a.Owner]; !r.in.serving() || !owner.serving() || !w.store.hasMajority() {
 			a.servedFrom = w.now
-		} else if w.now-a.servedFrom >= lateCommit {
+		} else if w.now-a.servedFrom >= lateCommit || !w.slowSince(a.servedFrom) && w.now-a.servedFrom > listenEvery {
 			a.servedAt = w.now
 		}
 	}

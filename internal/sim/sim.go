@@ -144,6 +144,11 @@ func (w *world) delay(worst time.Duration) time.Duration {
 	return w.between(100*time.Microsecond, time.Millisecond)
 }
 
+// slowSince reports whether a write or a message between servers may have been held up since the given time.
+func (w *world) slowSince(at time.Duration) bool {
+	return max(w.store.stalled, w.store.ledgerStalled) > at || len(w.holdUps) > 0 && w.holdUps[len(w.holdUps)-1]+lateCommit > at
+}
+
 // logHandler traces a server's log, and takes an error in it for a failure.
 type logHandler struct {
 	world *world

@@ -34,7 +34,11 @@ type stage struct {
 	rivals []*end
 	// aside is a call that goes on while the story is busy with another.
 	aside [2]*end
-	over  bool
+	// dialledAt is when the story last placed a call.
+	dialledAt time.Duration
+	// tooSlow, if a story sets it, reports whether delays have rightly cost it a race against its own timing.
+	tooSlow func() bool
+	over    bool
 }
 
 // curtain unwinds a story.
@@ -118,14 +122,23 @@ func (s *stage) hope(happened bool, what string) {
 	if happened {
 		return
 	}
-	if !s.world.disturbed() {
+	if !s.struckSince(s.dialledAt) && (s.tooSlow == nil || !s.tooSlow()) {
 		s.broken("without a fault, this did not happen: %s", what)
 	}
 	s.world.note("story %d ends early, without: %s", s.tenant, what)
 	panic(curtain{})
 }
 
+// struckSince reports whether a fault, or the recovery from one, has been under way since the given time. The brief lets
+// new calls be refused then, and ringing ones be dropped.
+func (s *stage) struckSince(at time.Duration) bool {
+	w := s.world
+	return slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return b.to >= at }) ||
+		slices.ContainsFunc(w.street.ends, func(e *end) bool { return e.party.stage == s && w.judge.troubleIn(e, span{at, w.now}) })
+}
+
 func (s *stage) dial(from *party, number string) *end {
+	s.dialledAt = s.world.now
 	e, user := &end{party: from}, from.User
 	if from == s.carrier {
 		user, number = outside, numberOf(s.tenant, number)

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
+	"stayline/internal/records"
 )
 
 // Stories lists the kinds of call.
@@ -89,6 +90,9 @@ func (s *stage) survivor(callees ...*end) *end {
 
 func huntGroup(s *stage) {
 	caller := s.dial(s.alice, hunt)
+	s.tooSlow = func() bool { // Lost packets and slow writes can use up the group's second for each member.
+		return s.world.plan.Rough && slices.ContainsFunc(s.world.judge.records, func(r records.Record) bool { return r.SIPCallID == caller.SIPCallID && r.Cause == "no_answer" })
+	}
 	callee := s.mustRing(caller, s.carol)
 	callee.Answer()
 	s.connected(caller)
@@ -117,7 +121,7 @@ func glare(s *stage) {
 // blindTransfer must leave the customer with one of the two phones, whatever happens.
 func blindTransfer(s *stage, react func(*end)) {
 	customer, transferor := s.call(s.carrier, alice, s.alice)
-	transferor.Refer(bob, nil)
+	transferor.refer(bob, nil)
 	concluded := func() bool { return transferor.notified != 0 || transferor.Over() }
 	var rung []*end
 	for e := s.ring(s.bob, concluded); e != nil; e = s.ring(s.bob, concluded) {
@@ -143,11 +147,14 @@ func blindTransfer(s *stage, react func(*end)) {
 	s.leaveFailedTransfer(transferor, customer)
 }
 
-// leaveFailedTransfer has the transferor hang up. If a fault or a lost packet has kept from the cluster that it knew of
-// the failure, it may be rung back instead, and that call must work.
+// leaveFailedTransfer has the transferor hang up. If the cluster may not know that it had the NOTIFY of the
+// failure, it may be rung back instead, and that call must work.
 func (s *stage) leaveFailedTransfer(transferor, customer *end) {
 	phone := transferor.party
-	s.hangUpUntil(transferor, customer, func() bool { return customer.Over() || s.world.disturbed() && len(phone.offered) > 0 })
+	s.hangUpUntil(transferor, customer, func() bool { return customer.Over() || len(phone.offered) > 0 })
+	if len(phone.offered) > 0 && !s.world.judge.mayMissConfirmation(transferor) {
+		s.broken("%v is rung back, though it had confirmed that its transfer failed", transferor)
+	}
 	for !customer.Over() {
 		back := s.ring(phone, customer.Over)
 		if back == nil {
@@ -167,6 +174,13 @@ func (s *stage) leaveFailedTransfer(transferor, customer *end) {
 	}
 }
 
+// mayMissConfirmation reports whether the end had no NOTIFY of its transfer's result, or its 200 to that was lost or came
+// too close to a fault to be saved. The cluster then gets the same from one that hangs up in ignorance.
+func (j *judge) mayMissConfirmation(e *end) bool {
+	lost := func(d *datagram) bool { return d.lost && d.from == e.party && d.at == e.notifiedAt }
+	return e.notified == 0 || slices.ContainsFunc(j.world.street.datagrams, lost) || j.troubleIn(e, span{e.notifiedAt, e.notifiedAt + e.party.rtt + unsavedTime})
+}
+
 // mayRingAgain reports whether a fixed address has been lost, or an outage has outlasted a callee's memory of its INVITE.
 func (s *stage) mayRingAgain() bool {
 	w := s.world
@@ -174,9 +188,18 @@ func (s *stage) mayRingAgain() bool {
 		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
 }
 
-// transferFailed is a broken promise unless the REFER was lost with its connection.
+func (e *end) refer(to string, replaces *ua.Leg) {
+	e.referredAt = e.party.stage.world.now
+	e.Refer(to, replaces)
+}
+
+// transferFailed is a broken promise unless the REFER was lost with its connection, or an outage kept its answer back
+// for longer than its phone waits. It must then not be carried out.
 func (s *stage) transferFailed(transferor *end) {
-	if !transferor.severed {
+	outlasted := func(o span) bool {
+		return o.from < transferor.referredAt+2*lateCommit && o.to >= transferor.referredAt+ua.TransactionTimeout
+	}
+	if !transferor.severed && !slices.ContainsFunc(s.world.judge.outages, outlasted) {
 		s.broken("the transfer of %v failed with %d", transferor, transferor.notified)
 	}
 }
@@ -188,7 +211,7 @@ func attendedTransfer(s *stage) {
 	s.aside = [2]*end{transferor, customer}
 	consulting, target := s.call(s.alice, bob, s.bob)
 	s.aside = [2]*end{}
-	transferor.Refer(bob, consulting.Leg)
+	transferor.refer(bob, consulting.Leg)
 	if s.transferred(transferor, customer) {
 		transferor.HangUp(trace.Transferred)
 		s.talk(customer, target)

@@ -54,7 +54,10 @@ type end struct {
 	*ua.Leg
 	party       *party
 	anchor      netip.AddrPort
+	referredAt  time.Duration
 	notified    int
+	notifiedAt  time.Duration
+	dismissedAt time.Duration // When the operator hung its call up.
 	confirmedAt time.Duration
 	severed     bool
 	holding     bool // Its hold was accepted, and it has not asked to resume.
@@ -75,7 +78,7 @@ func (e *end) Changed() {
 // Notified leaves out the 503 that stands for a broken connection, since the REFER may have been accepted.
 func (e *end) Notified(status int) {
 	if e.severed = e.party.stream != nil && !e.party.stream.Up(); !e.severed {
-		e.notified = status
+		e.notified, e.notifiedAt = status, e.party.stage.world.now
 	}
 }
 

@@ -68,3 +68,49 @@ func TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat(t *testing.T
 		}
 	})
 }
+
+// The end's BYE dies with its holder. The owner is lost before it has heard of that, so only the heir can tell.
+func TestHeirKnowsOfTheFaultThatStruckAnEndBeforeItsOwnerWasLost(t *testing.T) {
+	for _, holding := range []bool{false, true} {
+		t.Run(fmt.Sprint(holding), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, bob, s.bob)
+				if holding {
+					s.hold(callee, caller, true)
+				}
+				s.pause(time.Second)
+				owner := s.owner()
+				for _, m := range w.store.mirrors {
+					m.busy = m.busy || m.node == owner.node
+				}
+				s.crashHolderOf(callee)
+				w.street.dropped = "BYE "
+				callee.HangUp(trace.HungUp)
+				s.pause(2 * time.Second)
+				w.faults.strike(Fault{Kind: Crash}, owner.node)
+				w.street.dropped = ""
+				s.billedToItsBye(callee)
+			})
+		})
+	}
+}
+
+// The BYE waits at a holder that reaches no other server, and is lost when that is replaced.
+func TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		holder := w.routes[callee.Server().Addr()].node
+		w.faults.noteBlow(span{w.now, w.now + 10*time.Second}, holder)
+		holder.noSignallingTo = map[*node]time.Duration{}
+		for _, n := range w.nodes[:w.plan.Servers] {
+			if n != holder {
+				holder.noSignallingTo[n], n.noSignallingTo = w.now, map[*node]time.Duration{holder: w.now}
+			}
+		}
+		callee.HangUp(trace.HungUp)
+		s.billedToItsBye(callee)
+	})
+}

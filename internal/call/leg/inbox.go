@@ -84,6 +84,9 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	}
 	s.answeredBy = e.Flow
 	s.Out.response(s.Side, res, e.Flow)
+	if s.Ours && res.IsSuccess() && res.To().Params.GetOr("tag", "") == s.RemoteTag {
+		s.Life.AnswerArrived(e.At)
+	}
 }
 
 // dialogFailed reports whether a response says that the end is gone or cannot be found (RFC 5057 §5.1).

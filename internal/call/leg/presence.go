@@ -18,7 +18,7 @@ type Presence struct{ Side }
 
 // settleProbe asks the end whether it is there, when it is out of touch or has given no sign for too long.
 func (s Presence) settleProbe() {
-	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding)
+	s.Life.ExpectAudio(s.Session.Remote.Direction == sdp.SendRecv && !s.Session.Holding, s.Now)
 	s.Life.Tick(s.Now)
 	if s.probeAt = (time.Time{}); s.State != Up || s.Unconfirmed() || !s.mayProbe() {
 		return
@@ -78,7 +78,7 @@ func showsEnd(res *sipgo.Response) bool {
 func (s Presence) settleNews() {
 	news := s.Life.TakeNews()
 	if s.Life.Answered() && !s.Call.Status().Recorded {
-		s.Save, s.SaveSoon = s.Save || news.Found, s.SaveSoon || news.Save
+		s.Save, s.SaveSoon = s.Save || news.SaveNow, s.SaveSoon || news.Save
 	}
 	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back) {
 		s.Ack.send(s.Side, s.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.

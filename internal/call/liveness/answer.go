@@ -36,6 +36,15 @@ func (e *End) CalleeAnswered(now time.Time) {
 	e.Answer, e.Seen = Answer{Given: now, Shown: now}, now
 }
 
+// AnswerArrived takes the arrival of any copy of a callee's 200. The first may have waited through a fault, or at
+// another server.
+func (e *End) AnswerArrived(at time.Time) {
+	if a := &e.Answer; at.Before(a.Given) {
+		e.news.Save = e.news.Save || a.Given.Sub(at) > closeEnough
+		a.Given, a.Shown = at, at
+	}
+}
+
 // CallerAnswered notes that the end is being sent its 200.
 func (e *End) CallerAnswered(now time.Time, earlyMedia bool) {
 	e.Answer, e.Seen = Answer{Given: now, EarlyMedia: earlyMedia, unsent: true}, now
@@ -55,7 +64,8 @@ func (e *End) Acknowledged(at time.Time) {
 	}
 	confirmed, start := e.Confirmed(), e.Start()
 	e.Answer.Shown = at
-	e.news.Save = e.news.Save || !confirmed || start.Sub(e.Start()) > closeEnough
+	e.news.SaveNow = e.news.SaveNow || !confirmed
+	e.news.Save = e.news.Save || start.Sub(e.Start()) > closeEnough
 }
 
 // UsedDialog takes a request, which shows that the end has had the answer but not since when. Unless a fault may have

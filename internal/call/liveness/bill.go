@@ -14,6 +14,8 @@ const (
 	endPatience = 4 * txn.T1
 	// byePatience outlasts a stalled holder or a broken link between servers, after which the end's own BYE may yet come.
 	byePatience = 2 * txn.T2
+	// fourthCopy is how long after a request its fourth copy is sent.
+	fourthCopy = 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy.
 	copySlack = 50 * time.Millisecond
 	// askAgain is when a question to an anchor is taken for lost.
@@ -87,6 +89,11 @@ func (e *End) HungUp(a Arrival) {
 		e.prove(a.At)
 		return
 	}
+	if denied && e.Touch == InTouch && !a.Late && !a.Stream && a.At.Sub(e.Seen) < fourthCopy {
+		// The 481 overtook it, so it is the second copy or the third. The middle halves the error.
+		e.prove(txn.Earliest(b.Until, a.At.Add(-2*txn.T1)))
+		return
+	}
 	if !a.Stream && !a.Detoured && !denied {
 		b.lateBye = a.At
 	}
@@ -104,10 +111,14 @@ func (e *End) HungUp(a Arrival) {
 // HungUpAgain takes a copy of the end's BYE. Only the second copy follows the one before it by T1, so that one was the
 // first, and dates the hang-up although it lay in a frozen server's socket.
 func (e *End) HungUpAgain(at time.Time) {
-	if b := e.Bill; b != nil && !b.lateBye.IsZero() && (at.Sub(b.lateBye)-txn.T1).Abs() < copySlack {
-		e.prove(b.lateBye)
-		b.lateBye = time.Time{}
+	b := e.Bill
+	if b == nil || b.lateBye.IsZero() || !at.After(b.lateBye) {
+		return
 	}
+	if (at.Sub(b.lateBye) - txn.T1).Abs() < copySlack {
+		e.prove(b.lateBye)
+	}
+	b.lateBye = time.Time{} // Copies that came in a bunch were dated when a frozen machine woke.
 }
 
 // awaitsCopy reports whether such a copy may be just behind a BYE that has waited long to be read.

@@ -69,8 +69,9 @@ type End struct {
 	Pauses    bool      `cbor:"13,keyasint,omitempty"`
 	// Rerouted says that its service address went away. An end that sends everything to its outbound proxy, whatever
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
-	Rerouted bool   `cbor:"9,keyasint,omitempty"`
-	Answer   Answer `cbor:"10,keyasint,omitzero"`
+	Rerouted   bool    `cbor:"9,keyasint,omitempty"`
+	Answer     Answer  `cbor:"10,keyasint,omitzero"`
+	Unanswered Request `cbor:"15,keyasint,omitzero"`
 	// Bill is set from when an answered end leaves the call until its length is final.
 	Bill *Bill `cbor:"11,keyasint,omitempty"`
 
@@ -86,6 +87,7 @@ type End struct {
 // audio is what this owner has had from the end's anchor.
 type audio struct {
 	expected bool      // The end's description says that it sends.
+	heldAt   time.Time // When it last said otherwise.
 	lastAt   time.Time // Of its last packet.
 	reportAt time.Time // The date of the last report.
 	brokeAt  time.Time // Of the last packet before its latest stop, even if the audio is back.
@@ -96,8 +98,9 @@ type audio struct {
 type News struct {
 	// Save says that a new owner would give a different bill without the change.
 	Save bool
-	// Found says that the end has outlived a long outage, which an heir would leave out of its bill.
-	Found bool
+	// SaveNow says that the difference has no bound: the end has shown that it has the answer, or has outlived a long
+	// outage.
+	SaveNow bool
 	// Returned says that the end is back in touch, or no longer Missing.
 	Returned bool
 }
@@ -124,7 +127,7 @@ func (e *End) knownWithoutEcho() time.Time {
 // stoppedBefore reports whether the end's audio stopped, for no reason that we know, so shortly before the given time
 // that nobody may have found out why. Something then did say that it had gone.
 func (e *End) stoppedBefore(at time.Time) bool {
-	return e.audio.expected && !e.Pauses && !e.Seen.After(e.StoppedAt) && at.Sub(e.StoppedAt) < stopChecked
+	return e.audio.expected && !e.Pauses && !e.Seen.After(e.StoppedAt) && at.Sub(e.StoppedAt) < stopChecked && e.audio.heldAt.Before(e.StoppedAt)
 }
 
 // quiet reports whether audio that the end has sent, and should be sending, has stopped.
@@ -138,7 +141,7 @@ func (e *End) talking() bool {
 // prove is the one way in which Seen rises.
 func (e *End) prove(at time.Time) {
 	if e.Seen = latest(e.Seen, at); e.Missing && at.After(e.Back) {
-		e.Missing, e.news = false, News{Save: true, Found: true, Returned: true}
+		e.Missing, e.news = false, News{Save: true, SaveNow: true, Returned: true}
 	}
 }
 
@@ -223,8 +226,9 @@ func (e *End) Disconnect(now time.Time) {
 func (e *End) Reroute() { e.Rerouted = true }
 
 // ExpectAudio says whether the end's description has it send audio. Otherwise its silence means nothing.
-func (e *End) ExpectAudio(expected bool) {
+func (e *End) ExpectAudio(expected bool, now time.Time) {
 	if e.audio.expected = expected; !expected {
+		e.audio.heldAt = now
 		e.audio.unheard, e.StoppedAt = false, time.Time{} // Its audio may be back after a hold, long before the next report.
 	}
 }

@@ -47,7 +47,7 @@ func (s *story) outage(from, to float64) {
 func (s *story) inherit() {
 	end, _ := codec.Decode[End](codec.Encode(s.End))
 	s.End = &end
-	s.ExpectAudio(true)
+	s.ExpectAudio(true, start)
 }
 
 func (s *story) bye(when float64, late bool) {
@@ -121,11 +121,36 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Disconnect(at(30))
 			s.clear(31)
 		}},
+		{"a late BYE whose next copy follows as only the second does", 22, func(s *story) { s.outage(20, 30); s.bye(22, true); s.HungUpAgain(at(22.5)) }},
+		{"copies that were read in a bunch, and the next by chance", 20, func(s *story) {
+			s.outage(20, 30)
+			s.bye(29, true)
+			s.HungUpAgain(at(29.001))
+			s.HungUpAgain(at(29.5))
+		}},
+		{"an outage just after it began to hold, in which it resumed", 20, func(s *story) {
+			s.audio(15, 15)
+			s.ExpectAudio(false, at(18))
+			s.audio(18, 18.5)
+			s.outage(20, 30)
+			s.ExpectAudio(false, at(30))
+			s.ExpectAudio(true, at(30))
+			s.bye(30, true)
+			s.audio(18, 30)
+		}},
+		{"its lost BYE just after it first muted, which its 481 overtook", 10.7, func(s *story) {
+			s.audio(9, 9)
+			s.audio(10, 10.5)
+			s.clear(11.3)
+			s.Disowned()
+			s.HungUp(Arrival{At: at(11.7)})
+		}},
+		{"an answer to an earlier owner's request", 12, func(s *story) { s.ask(12); s.inherit(); s.Responded(s.seq); s.clear(60) }},
 		{"a probe that it answers as the call ends", 60, func(s *story) { s.outage(20, 30); s.clear(60); s.answers(60) }},
 	} {
 		s := &story{End: &End{}}
 		s.CalleeAnswered(start)
-		s.ExpectAudio(true)
+		s.ExpectAudio(true, start)
 		if c.tell(s); s.Bill == nil {
 			t.Fatalf("%s: the end has not left", c.name)
 		}
@@ -178,7 +203,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 		{"audio flows", 40, func(s *story) { s.audio(10, 10) }},
 		{"audio stops", 10.2, func(s *story) { s.audio(10, 10.5) }},
 		{"audio stops again", 30, func(s *story) { s.audio(10, 10.5); s.answers(10.5); s.audio(20, 20.5) }},
-		{"a hold", 40, func(s *story) { s.audio(10, 10.5); s.ExpectAudio(false) }},
+		{"a hold", 40, func(s *story) { s.audio(10, 10.5); s.ExpectAudio(false, at(10.5)) }},
 		{"a short outage", 20.5, func(s *story) { s.outage(20, 20.2) }},
 		{"a short outage, and audio after it", 51, func(s *story) { s.outage(20, 20.2); s.audio(21, 21) }},
 		{"a long outage", 30, func(s *story) { s.outage(20, 30) }},
@@ -188,7 +213,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 	} {
 		s := &story{End: &End{}}
 		s.CalleeAnswered(start)
-		s.ExpectAudio(true)
+		s.ExpectAudio(true, start)
 		if c.tell(s); s.NextProbe(false).Sub(at(c.due)).Abs() > time.Millisecond {
 			t.Errorf("%s: asked at %v, not %v s", c.name, s.NextProbe(false).Sub(start), c.due)
 		}
@@ -198,7 +223,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
 	s := &story{End: &End{}}
 	s.CalleeAnswered(start)
-	s.ExpectAudio(true)
+	s.ExpectAudio(true, start)
 	s.outage(20, 21)
 	s.ask(21)
 	s.audio(25, 25)
@@ -211,7 +236,7 @@ func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
 func TestThatAnEndPausesIsSaved(t *testing.T) {
 	s := &story{End: &End{}}
 	s.CalleeAnswered(start)
-	s.ExpectAudio(true)
+	s.ExpectAudio(true, start)
 	s.audio(5, 6)
 	s.TakeNews()
 	if s.answers(6); !s.TakeNews().Save {

@@ -47,10 +47,16 @@ type question struct {
 	answered bool
 }
 
+// Request is the last that the end was sent. Its answer may reach the next owner.
+type Request struct {
+	Seq uint32    `cbor:"1,keyasint"`
+	At  time.Time `cbor:"2,keyasint"`
+}
+
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (e *End) Asked(seq uint32, now time.Time) {
 	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
-	e.probes.sinceFlowing, e.probes.againAt = true, time.Time{}
+	e.probes.sinceFlowing, e.probes.againAt, e.Unanswered = true, time.Time{}, Request{seq, now}
 	if e.probes.insisting && e.Bill == nil {
 		e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, true, now.Add(probePatience)
 	}
@@ -59,6 +65,11 @@ func (e *End) Asked(seq uint32, now time.Time) {
 // Responded takes a response that only the dialog can give. The end repeats it for each copy of our request, even
 // after it has hung up, so it shows only that the end was there when the request was made.
 func (e *End) Responded(seq uint32) {
+	if asked := e.Unanswered; asked.Seq == seq && !asked.At.IsZero() {
+		if e.Unanswered = (Request{}); e.probes.last.seq != seq && !e.Bill.gone() {
+			e.showed(asked.At)
+		}
+	}
 	for _, q := range []*question{&e.probes.last, &e.probes.previous} {
 		if q.seq == seq && !q.answered && !q.at.IsZero() && !e.Bill.gone() {
 			q.answered = true

@@ -91,7 +91,7 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 }
 
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
-	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.InheritedAt(flow.Local.Addr()))
+	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.MissedUntil(flow.Local.Addr()))
 	after := e.Absence.Before(at)
 	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after}}
 }

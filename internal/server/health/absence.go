@@ -90,3 +90,11 @@ func (a *Absence) Before(at time.Time) (absent call.Outage) {
 	}
 	return absent
 }
+
+// Until returns the end of the last absence, or of the last doubt whether there is one.
+func (a *Absence) Until() time.Time {
+	if a.Check(); a.outages.Suspended() {
+		return a.Now()
+	}
+	return txn.Latest(a.outages.backAt, a.unreached.To, a.doubt.To, a.reach.DoubtedAt())
+}

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	settleTime = 700 * time.Millisecond
 	// proofTime is the least that a server which was set aside must be without trouble. It outlasts any measurement.
 	proofTime = 5 * time.Second
+	// noticeTime is the longest that a connection between servers takes to be found blocked.
+	noticeTime = 3 * time.Second
 	// A link that loses shakyLoss hints at which end is at fault. One that loses deadLoss carries no speech.
 	shakyLoss, deadLoss = 0.06, 0.8
 )
@@ -60,10 +63,20 @@ type Links struct {
 	judged      *cluster.View
 	verdict     verdict
 	blamedSince time.Time
+	// unconnected has the servers that cannot be connected to, each with when that was found.
+	unconnected map[ident.Incarnation]time.Time
 }
 
 // NewLinks returns a Links that does nothing until Check.
 func NewLinks(cfg LinksConfig) *Links { return &Links{LinksConfig: cfg} }
+
+// BlockedSince returns from when a server may have been unable to pass the ends' messages on to this one, or zero.
+func (l *Links) BlockedSince(inc ident.Incarnation) time.Time {
+	if found, blocked := l.unconnected[inc]; blocked {
+		return found.Add(-noticeTime)
+	}
+	return time.Time{}
+}
 
 // Sound reports whether the server has no reason to refuse work.
 func (l *Links) Sound() bool {
@@ -78,6 +91,11 @@ func (l *Links) Check() {
 		return
 	}
 	vitals := l.Vitals()
+	unconnected := map[ident.Incarnation]time.Time{}
+	for _, inc := range vitals.Unconnected {
+		unconnected[inc] = cmp.Or(l.unconnected[inc], l.Now())
+	}
+	l.unconnected = unconnected
 	health := l.assess(vitals)
 	l.name(vitals, health)
 	if vitals.Starved || slices.ContainsFunc(health.Links, l.mayBeOwnFault) {

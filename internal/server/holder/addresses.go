@@ -16,6 +16,7 @@ import (
 	"stayline/internal/server/part"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/txn"
 	"stayline/internal/store"
 )
 
@@ -39,6 +40,9 @@ type Takeover interface {
 	Inherited(ip netip.Addr)
 }
 
+// An address that changes hands within seamless delays no message by more than one lost copy does.
+const seamless = 400 * time.Millisecond
+
 // AddressesConfig is what Addresses needs.
 type AddressesConfig struct {
 	*part.Env
@@ -46,6 +50,8 @@ type AddressesConfig struct {
 	Own      []cluster.Address
 	Service  Service
 	Takeover Takeover
+	// AbsentUntil returns the end of the last time in which this server may have missed the ends' messages.
+	AbsentUntil func() time.Time
 }
 
 // Addresses are the service addresses that the server holds.
@@ -55,6 +61,8 @@ type Addresses struct {
 	held map[netip.Addr]heldAddress
 	// given is the last epoch given up at each address. It is never held again, whatever becomes of the write.
 	given map[netip.Addr]ident.Epoch
+	// handovers has what the next holder is to be told of each address that is being given up, or last was.
+	handovers map[netip.Addr]cluster.Handover
 	// refused has the addresses that are being given up, or last were, because they were not served, with their new Refusals.
 	refused map[netip.Addr]int
 	// home is the result of Home under homeView, which is nil once the held addresses have changed.
@@ -67,13 +75,18 @@ type heldAddress struct {
 	confirmed bool
 	// inherited is when it came from another holder; zero for the first.
 	inherited time.Time
+	// missedUntil is the end of the last time in which earlier holders may have missed the ends' messages.
+	missedUntil time.Time
 	// wantedSince is when a planned move began to wait for a lull.
 	wantedSince time.Time
 }
 
 // NewAddresses returns Addresses that hold nothing yet.
 func NewAddresses(cfg AddressesConfig) *Addresses {
-	return &Addresses{AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]int{}}
+	return &Addresses{
+		AddressesConfig: cfg, held: map[netip.Addr]heldAddress{}, given: map[netip.Addr]ident.Epoch{}, refused: map[netip.Addr]int{},
+		handovers: map[netip.Addr]cluster.Handover{},
+	}
 }
 
 // Claim writes this server in as the holder of what is new, orphaned or no longer as configured.
@@ -149,8 +162,8 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 	case !address.Planned:
 		address.SettledRev = address.Rev
 	}
-	if address.Refusals = a.refused[address.IP]; !planned {
-		address.Refusals = 0
+	if address.Refusals, address.Handover = a.refused[address.IP], a.handovers[address.IP]; !planned {
+		address.Refusals, address.Handover = 0, cluster.Handover{}
 	}
 	switch {
 	case address.Fixed || heir.Mode != config.ModeHook:
@@ -165,8 +178,16 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 
 // give stops using the address before the write is sent, since the write may commit at any later time.
 func (a *Addresses) give(address cluster.Address, to ident.Incarnation) {
+	a.beginHandover(address.IP)
 	a.release(address.IP, to)
 	a.pass(address, to, true)
+}
+
+// beginHandover notes that some of the ends' messages to an address are no longer taken, unless that is known.
+func (a *Addresses) beginHandover(ip netip.Addr) {
+	if _, begun := a.handovers[ip]; !begun {
+		a.handovers[ip] = cluster.Handover{At: a.Now(), MissedUntil: txn.Latest(a.MissedUntil(ip), a.AbsentUntil())}
+	}
 }
 
 func (a *Addresses) release(ip netip.Addr, heir ident.Incarnation) {
@@ -199,8 +220,12 @@ func (a *Addresses) Hold() {
 func (a *Addresses) hold(address cluster.Address) {
 	held := heldAddress{epoch: address.Epoch}
 	if address.Epoch > 1 {
-		held.inherited = a.Now()
+		held.inherited, held.missedUntil = a.Now(), a.Now()
 	}
+	if address.Planned && !address.Fixed && address.Refusals == 0 && address.Giver == 0 && a.Now().Sub(address.Handover.At) < seamless {
+		held.missedUntil = address.Handover.MissedUntil
+	}
+	delete(a.handovers, address.IP)
 	a.held[address.IP], a.homeView = held, nil
 	delete(a.refused, address.IP)
 	a.Service.Hold(address)
@@ -227,6 +252,10 @@ func (a *Addresses) HoldsAny() bool { return len(a.held) > 0 }
 
 // InheritedAt returns when a held address came from another holder, or zero.
 func (a *Addresses) InheritedAt(ip netip.Addr) time.Time { return a.held[ip].inherited }
+
+// MissedUntil returns the end of the last time in which a held address's earlier holders may have missed the ends'
+// messages, or zero.
+func (a *Addresses) MissedUntil(ip netip.Addr) time.Time { return a.held[ip].missedUntil }
 
 func (a *Addresses) sorted() []netip.Addr {
 	return slices.SortedFunc(maps.Keys(a.held), netip.Addr.Compare)

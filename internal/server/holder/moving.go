@@ -99,6 +99,7 @@ func (m *Mover) handAddress(address cluster.Address, heir ident.Incarnation) {
 		m.addresses.give(address, heir)
 		return
 	}
+	m.addresses.beginHandover(address.IP)
 	m.tickets++
 	d := &departure{ip: address.IP, heir: heir, ticket: m.tickets}
 	m.departures[d.ip] = d

@@ -40,7 +40,7 @@ func newMover(parcels int) *mover {
 	}
 	env := parttest.Env(m.loop, view, leaver, m)
 	env.SendPeer = func(_ ident.Incarnation, message peer.Message) { m.shipments = append(m.shipments, *message.Shipment) }
-	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m}), m)
+	m.Mover = NewMover(NewAddresses(AddressesConfig{Env: env, Service: m, AbsentUntil: env.Now}), m)
 	m.orders = NewOrders(OrdersConfig{
 		Env: env, Addresses: m.addresses, Mover: m.Mover, SendSIP: func(packet sip.Packet) { m.sent = append(m.sent, packet.Flow.Transport) },
 	})

@@ -42,6 +42,8 @@ type replaying struct {
 	copies map[[sha256.Size]byte]*firstCopy
 	// reports has the last of each anchor from the present suspension, in which none can be sent.
 	reports map[netip.AddrPort]media.Report
+	// dueAt is when Detour should next be called. If that is long past, the server has stood still.
+	dueAt time.Time
 	// soleAt is when the server last passed on a message of which no other server has a copy.
 	soleAt time.Time
 }
@@ -135,6 +137,8 @@ func (r *Router) unanswered(k kept) bool {
 // Detour must be called every DetourAfter. The link to an owner may be blocked, and this server may be replaced for
 // that, so a request that has had no answer is also given to a third server.
 func (r *Router) Detour() {
+	r.forgetKept()
+	r.dueAt = r.Now().Add(DetourAfter)
 	var stuck []kept
 	for i := len(r.kept) - 1; i >= 0 && !r.kept[i].checked; i-- {
 		if k := &r.kept[i]; r.Now().Sub(k.at) >= DetourAfter {
@@ -172,8 +176,14 @@ func (r *Router) takeFirstByes(stuck []kept) {
 	}
 }
 
-// forgetKept lets nothing age in a suspension.
+// forgetKept lets nothing age in a suspension, or while the server stands still.
 func (r *Router) forgetKept() {
+	if still := r.Now().Sub(r.dueAt); !r.dueAt.IsZero() && still > DetourAfter {
+		for i := range r.kept {
+			r.kept[i].until = r.kept[i].until.Add(still)
+		}
+		r.dueAt = r.Now()
+	}
 	now := cmp.Or(r.Outages.SuspendedAt(), r.Now())
 	for len(r.kept) > 0 && (len(r.kept) > maxReplays || r.kept[0].to != 0 && r.kept[0].until.Before(now)) {
 		if k := r.kept[0]; k.to != 0 && k.message.SIP.Flow.Transport != sip.UDP && r.unanswered(k) {

@@ -109,3 +109,15 @@ func TestEveryDetourOfAByeHasTheTimeOfItsFirstCopy(t *testing.T) {
 		t.Errorf("the detours are dated %v, and the first copy %v", detoured, first)
 	}
 }
+
+// The link has dropped it, which the server hears only after a freeze, and before it hears that its lease ran out.
+func TestAMessageDoesNotAgeWhileItsServerStandsStill(t *testing.T) {
+	r := newRig()
+	r.Routes.Learn("call", heir, 2)
+	r.Detour()
+	r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: sipgo.NewResponse(sipgo.StatusOK, "OK"), Data: []byte("200"), At: r.Now()}})
+	r.loop.Advance(4 * ReplayTime)
+	if r.Gap(heir); len(r.sentTo) != 2 {
+		t.Errorf("it was sent to %v", r.sentTo)
+	}
+}

@@ -9,10 +9,15 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part"
+	"stayline/internal/sip/txn"
 )
+
+// keptLosses is more than can come between two saves of a call.
+const keptLosses = 32
 
 // loss is one fenced incarnation that is still in the view.
 type loss struct {
@@ -75,6 +80,7 @@ func (t *Takeover) NoteFences() {
 					l.addresses = append(l.addresses, address.IP)
 				}
 			}
+			t.recent = append(t.recent[max(0, len(t.recent)-keptLosses+1):], l)
 			// Whatever was planned for this server is now someone else's.
 			for _, other := range t.lost {
 				other.replanned = true
@@ -175,5 +181,22 @@ func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
 	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > callstore.HeartbeatEvery+part.QuickWrite {
 		return heartbeat.Add(callstore.HeartbeatEvery / 2)
 	}
+	if heartbeat.Sub(renewed) > txn.T1 { // It wrote that on waking, before it had seen that its lease was over.
+		return renewed
+	}
 	return heartbeat.Add(max(0, renewed.Sub(heartbeat)))
+}
+
+// Lapses returns the times in which addresses lay with a lost server. A call's owner may have been lost before it had
+// saved one, so its heir must know them too.
+func (t *Takeover) Lapses(ips []netip.Addr) (lapses []call.Lapse) {
+	for _, l := range t.recent {
+		for _, ip := range l.addresses {
+			if slices.Contains(ips, ip) {
+				from := cmp.Or(l.lastAlive, l.account.ReportedAt.Add(-l.account.Unheard))
+				lapses = append(lapses, call.Lapse{IP: ip, Outage: call.Outage{From: from, To: l.account.FencedAt}})
+			}
+		}
+	}
+	return lapses
 }

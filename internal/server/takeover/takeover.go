@@ -63,6 +63,7 @@ type Takeover struct {
 	ahead    map[ident.Incarnation]*listAhead // The suspected.
 	reported map[ident.Incarnation]report     // The reported, until they are fenced.
 	lost     map[ident.Incarnation]*loss      // The fenced, until they are removed.
+	recent   []*loss                          // The last few, also after that.
 	// final has the ledger's answer to the fence of each server in the view. That is nil while it is awaited.
 	final map[ident.Incarnation]*ledger.Fenced
 }

@@ -134,3 +134,11 @@ func TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls(t *testing.T) {
 		t.Errorf("%d calls were hit, after %v", account.Calls, account.Unheard)
 	}
 }
+
+func TestAHeartbeatFromAfterTheLeaseDoesNotDateALoss(t *testing.T) {
+	renewed := time.Unix(100, 0)
+	l := &loss{account: cluster.Takeover{ReportedAt: renewed.Add(time.Second), Unheard: time.Second}}
+	if at := l.stoppedAt(renewed.Add(time.Second)); !at.Equal(renewed) {
+		t.Errorf("it is taken to have worked for %v after its last renewal", at.Sub(renewed))
+	}
+}

@@ -3,6 +3,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -70,6 +71,9 @@ func Earliest(deadlines ...time.Time) time.Time {
 	}
 	return first
 }
+
+// Latest returns the last of the times.
+func Latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // Client is a request that waits for its final response (§17.1). Its user keeps the message, or writes it
 // again for each copy, and drops the Client when the final response comes.

@@ -86,7 +86,9 @@ def kill_and_wait(pid: int) -> None:
     """Returns once the process's ports are free."""
     with os.fdopen(os.pidfd_open(pid)) as ended:
         os.kill(pid, signal.SIGKILL)
-        select.select([ended], [], [], 10)
+        waiting = select.poll()  # select() takes no descriptor past 1023.
+        waiting.register(ended, select.POLLIN)
+        waiting.poll(10_000)
 
 
 @contextlib.contextmanager

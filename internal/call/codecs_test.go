@@ -252,3 +252,46 @@ func TestHoldIsAcceptedWhileItsEndHasYetToFollowAChangeOfCodec(t *testing.T) {
 		})
 	}
 }
+
+func TestPayloadNumbersAreMatchedAfterARefusal(t *testing.T) {
+	before, after := []string{"97 iLBC/8000"}, []string{"96 iLBC/8000"}
+	for name, renumber := range map[string]func(w *world, desk, carrier *end, a *calltest.Call){
+		"the peer refuses the new number": func(_ *world, desk, _ *end, a *calltest.Call) {
+			desk.OnRequest = func(*sipgo.Request) (int, string) { desk.Codecs = before; return 0, "" } // It takes the offer's.
+			a.Reinvite()
+		},
+		"the peer has refused something else": func(w *world, _, carrier *end, a *calltest.Call) {
+			carrier.OnRequest = nil
+			w.feed(w.calls()[0], call.AnchorLost{Anchor: a.Server.Anchor})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk, carrier := w.phone("100"), w.carrier("first")
+				desk.Codecs, carrier.Codecs = before, before
+				a, b := w.connect(desk, outside, carrier)
+				carrier.OnRequest = func(*sipgo.Request) (int, string) { return 488, "" }
+				w.takeOver()
+				desk.Codecs = after
+				renumber(w, desk, carrier, a)
+				w.wait(time.Second)
+				w.talks(a, b)
+				carrier.OnRequest = nil
+			})
+		})
+	}
+}
+
+func TestEndsThatCannotAgreeOnANumberAreNotAskedWithoutEnd(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		a, b := w.connect(desk, outside, carrier)
+		carrier.OnRequest = func(*sipgo.Request) (int, string) { return 488, "" }
+		desk.Codecs = []string{pcmu, "100 telephone-event/8000"}
+		a.Reinvite()
+		w.wait(20 * time.Second)
+		expect(w, "the INVITEs", [2]int{len(desk.Requests(sipgo.INVITE)), len(carrier.Requests(sipgo.INVITE))}, [2]int{1, 2})
+		w.talks(a, b)
+		carrier.OnRequest = nil
+	})
+}

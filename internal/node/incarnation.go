@@ -211,8 +211,8 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 			return health.Vitals{Vitals: in.relay.Vitals(), Unconnected: in.link.Unconnected()}
 		},
 		WasCutOff: in.wasCutOff, Secret: in.node.secret, Office: office{in},
-		Trace: func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte) {
-			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: in.loop.Now(), Sent: sent, Flow: flow, Data: message})
+		Trace: func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte) {
+			in.node.capture.Record(capture.Message{Call: id, Epoch: epoch, At: at, Sent: sent, Flow: flow, Data: message})
 		},
 		Locate: func(phone call.Phone, done func([]registrar.Contact, error)) {
 			registrar.Lookup(session, in.directory(), phone.Tenant, phone.Extension, done)

@@ -74,7 +74,7 @@ type Config struct {
 	Raise  func(trouble.Kind, string)
 	Office owner.Office
 	// Trace sees each message of a call that this server owns. It may be nil.
-	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
+	Trace func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte)
 }
 
 // Addresses serves the service addresses, and tells how that goes.

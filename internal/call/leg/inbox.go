@@ -79,7 +79,11 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Queue.response(s.Side, res)
 		return
 	}
-	if res.IsSuccess() && s.Calling() && s.Now.Sub(e.At) >= txn.Timeout {
+	sentAt := e.At
+	if e.Flow.Transport != sip.UDP { // It may have waited in its connection through the whole outage.
+		sentAt = txn.Earliest(sentAt, e.After.From)
+	}
+	if res.IsSuccess() && s.Calling() && s.Now.Sub(sentAt) >= txn.Timeout {
 		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
 	}
 	s.answeredBy = e.Flow

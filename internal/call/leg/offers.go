@@ -49,6 +49,9 @@ func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Des
 	if fits {
 		s.setRemote(s.Session.Remote)
 		s.exchanged(&before)
+		if peer := s.Call.Peer(s.Leg); peer != nil && s.Session.Codecs().Renumbers(before.Codecs()) {
+			peer.Session.RefusesChange = false // It has not been asked for these numbers.
+		}
 	}
 	return fits
 }
@@ -108,7 +111,7 @@ func (s offers) takeBehind(offer sdp.Description) bool {
 // could swap for ever.
 func (s offers) mustChange() bool {
 	if !s.Session.Mismatches(s.wanted()) {
-		return false
+		return s.misnumbered()
 	}
 	if s.Session.Tried(s.Now) != nil {
 		return true
@@ -116,6 +119,13 @@ func (s offers) mustChange() bool {
 	peer := s.Call.Peer(s.Leg)
 	follows := s.Session.Leads && !peer.Session.Leads && !peer.In.waits() && peer.Session.Mismatches(s.Session.Wants()) && s.Session.Codecs().Shared(s.wanted()) == nil
 	return peer.Out == nil && !follows
+}
+
+// misnumbered reports whether the end expects a codec under a number that its peer has refused. It is then offered the
+// peer's, which most ends take for their own.
+func (s offers) misnumbered() bool {
+	own, peer := &s.Session, s.Call.Peer(s.Leg)
+	return peer != nil && peer.State == Up && peer.Session.RefusesChange && !own.RefusesChange && own.Codecs().Renumbers(peer.Session.Local.Codecs)
 }
 
 // takeOffer answers an offer made in mid-call, if it can. A mere refresh changes nothing and needs no save.

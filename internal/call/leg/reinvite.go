@@ -137,6 +137,7 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 			s.Session.Local.Codecs = local.Codecs
 		}
 	}
+	s.Session.RefusesChange = s.Session.RefusesChange || s.misnumbered()
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}

@@ -105,7 +105,7 @@ func (o *Owner) trace(c *hosted, received *peer.SIP) {
 
 func (o *Owner) flushTrace(c *hosted) {
 	for _, received := range c.untraced {
-		o.Trace(c.id, max(c.epoch, 1), received.Flow, false, received.Text())
+		o.Trace(c.id, max(c.epoch, 1), received.At, received.Flow, false, received.Text())
 	}
 	c.untraced = slices.Delete(c.untraced, 0, len(c.untraced))
 }

@@ -2,9 +2,11 @@ package owner
 
 import (
 	"testing"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
@@ -40,5 +42,18 @@ func TestACallThatWaitsForItsSaveDropsOnlyWhatIsRepeated(t *testing.T) {
 	}
 	if !kept("BYE", sip.TCP) || !kept("CANCEL", sip.TLS) {
 		t.Error("a hang-up was dropped")
+	}
+}
+
+func TestReplayedMessageIsTracedUnderItsArrival(t *testing.T) {
+	env := parttest.Env(looptest.New(), parttest.View(1), 1, parttest.Dead)
+	var traced time.Time
+	trace := func(_ ident.CallID, _ ident.Epoch, at time.Time, _ sip.Flow, _ bool, _ []byte) { traced = at }
+	o, c := New(Config{Env: env, Outages: health.NewOutages(env, nil), Trace: trace}), &hosted{id: "call", machine: claiming{}, busy: true}
+	o.calls[c.id] = c
+	arrived, phone := env.Now().Add(-3*time.Second), siptest.Phone{Extension: "100", Domain: "acme.test", CallID: "c"}
+	o.Deliver(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: siptest.Parse[*sipgo.Request](t, phone.Request("INFO", "101")), At: arrived}})
+	if !traced.Equal(arrived) {
+		t.Errorf("a message of %v is traced at %v", arrived, traced)
 	}
 }

@@ -72,7 +72,7 @@ func (o *Owner) send(c *hosted, message call.Message) {
 	packet := message.Packet
 	packet.Call = c.id
 	if o.Trace != nil {
-		o.Trace(c.id, max(c.epoch, 1), packet.Flow, true, packet.Data)
+		o.Trace(c.id, max(c.epoch, 1), o.Now(), packet.Flow, true, packet.Data)
 	}
 	o.Orders.Submit(o.order(c, packet.Flow.Local.Addr(), peer.ToHolder{Send: &packet, Repeated: message.Repeated}))
 }

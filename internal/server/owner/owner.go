@@ -58,7 +58,7 @@ type Config struct {
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Trace sees each message of a call, on any goroutine. It may be nil.
-	Trace func(id ident.CallID, epoch ident.Epoch, flow sip.Flow, sent bool, message []byte)
+	Trace func(id ident.CallID, epoch ident.Epoch, at time.Time, flow sip.Flow, sent bool, message []byte)
 }
 
 // Owner has the calls that this server runs.

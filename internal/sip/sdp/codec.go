@@ -103,6 +103,11 @@ func (list Codecs) Understands(sent Codecs) bool {
 	return true
 }
 
+// Renumbers reports whether any of the codecs has another number in other.
+func (list Codecs) Renumbers(other Codecs) bool {
+	return !list.Understands(slices.DeleteFunc(slices.Clone(other), func(c Codec) bool { return !list.Has(c) }))
+}
+
 // With returns the codecs followed by those of more that they lack, and whose numbers are free.
 func (list Codecs) With(more Codecs) Codecs {
 	known := func(c Codec) bool {

@@ -1,11 +1,13 @@
-# A call on a TCP trunk is sent to a host of the carrier that does not have it
+# A call on a TCP trunk was sent to a host of the carrier that did not have it
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested phones and carriers and had written none of the code.
 
-**How it showed.** One of a carrier's two hosts answered OPTIONS with 503, as before maintenance, and went on serving its calls. After the loss of a fixed address, a saved call's re-INVITE went to the other host, whose 481 ended it. With floating addresses and no fault, our BYE went there once the first host had closed its connection.
+**How it showed.** A host answered OPTIONS with 503 for maintenance. The next re-INVITE or BYE that needed a new connection went to the carrier's other host, whose 481 ended the call.
 
-**Cause.** `trunkWay` in `call/leg/route.go` chooses among `Trunks.Flows`, which leaves out a host that is down or no longer in DNS. `path.Among` then takes the first of the others, and keeps the address of the dialog only for UDP.
+**Cause.** The way for a dialog was chosen among the hosts that take new calls.
 
-It is open.
+**Fix.** A leg stores the host with which its dialog began, and keeps to it. A trunk whose hosts all seem down still lends its address to the calls that are up.
 
-**Test.** The script is `test/repro/trunks-call-sent-to-carriers-other-host`.
+**Test.** `TestACallStaysWithItsHostWhenThatTakesNoNewCalls`. The script is `test/repro/trunks-call-sent-to-carriers-other-host`.
+
+**Cost.** A few more stored bytes for a carrier's leg on TCP or TLS.

@@ -168,7 +168,7 @@ func (d *dialler) releaseInvites(s *step) {
 		if b.Target.Emergency {
 			l.Place.Vigil = startVigil(s.Now)
 		}
-		early := b.Target.Emergency && huntLegs{s}.moving(l.Trunk)
+		early := b.Target.Emergency && s.TrunkMoves(l.Trunk)
 		if early {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
@@ -331,14 +331,8 @@ func (s huntLegs) Flows(trunk string, emergency bool) []sip.Flow {
 	return flows
 }
 
-func (s huntLegs) moving(trunk string) bool {
-	spec, _ := s.Directory.Trunk(trunk)
-	record, known := s.View.Trunks[trunk]
-	return known && (!s.View.Reachable(record.IP) || spec.Register && record.Registering())
-}
-
 func (s huntLegs) AllFlows(trunk string) (flows []sip.Flow, moving bool) {
-	if s.moving(trunk) {
+	if s.TrunkMoves(trunk) {
 		return nil, true
 	}
 	return path.Reachable(s.View, s.Trunks.AllFlows(trunk)), false

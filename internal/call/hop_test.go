@@ -11,6 +11,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip"
 )
@@ -281,5 +282,41 @@ func TestAUDPTrunksNextHopMayAskForTCPOrBeBehindANAT(t *testing.T) {
 				expect(w, "the way of the BYE", sent["BYE"].Flow, want)
 			})
 		}
+	}
+}
+
+// otherHosts is a carrier whose first host takes no new calls, or has left DNS.
+type otherHosts struct {
+	call.Trunks
+	healthy, all []sip.Flow
+}
+
+func (h otherHosts) Flows(string) []sip.Flow    { return h.healthy }
+func (h otherHosts) AllFlows(string) []sip.Flow { return h.all }
+
+func TestACallStaysWithItsHostWhenThatTakesNoNewCalls(t *testing.T) {
+	for _, state := range []string{"down", "no longer in DNS", "down, and the only one"} {
+		t.Run(state, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				carrier := w.carrier("first")
+				carrier.Flow.Transport = sip.TCP
+				b, a := w.connect(carrier, reception, w.phone("100"))
+				own, other := carrier.Flow, carrier.Flow
+				other.Remote = netip.MustParseAddrPort("198.51.100.99:5060")
+				hosts := map[string]otherHosts{
+					"down":                   {w, []sip.Flow{other}, []sip.Flow{other, own}},
+					"no longer in DNS":       {w, []sip.Flow{other}, []sip.Flow{other}},
+					"down, and the only one": {w, nil, []sip.Flow{own}},
+				}[state]
+				w.view.Trunks = map[string]cluster.Trunk{"first": {IP: own.Local.Addr()}}
+				sent, h, env := w.tapCarrier(carrier, other.Remote.Addr()), w.calls()[0], w.env()
+				env.Trunks = hosts
+				w.apply([]*hosted{h}, h.machine.Step(env, call.FlowFailed{Flow: own}))
+				a.HangUp()
+				w.clears(b)
+				expect(w, "where the BYE went", sent["BYE"].Flow.Remote, own.Remote)
+				expect(w, "that it may open a connection", sent["BYE"].Dial != "", true)
+			})
+		})
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
+	"stayline/internal/sip"
 )
 
 func TestTransferorWhoseByeCrossedTheFailureIsRungBack(t *testing.T) {
@@ -187,5 +189,20 @@ func TestRecordsOfAPickupAndOfABusyNeighbour(t *testing.T) {
 		r := *w.recordOf(a)
 		r.Reached, r.Legs = []records.Reached{{Tenant: "next"}}, append(r.Legs, records.Leg{Tenant: "next", Status: 486})
 		expect(w, "the neighbour's cause", r.For("next").Cause, "busy")
+	})
+}
+
+func TestTransferIsNotMadeToATargetWhoseAnswerLayInItsConnection(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, target := w.phone("100"), w.phone("101")
+		target.Flow.Transport, target.flows[0].Transport = sip.TCP, sip.TCP
+		a, b := w.connect(w.carrier("first"), reception, desk)
+		b.Transfer("101")
+		c := w.rings(target)
+		answer := w.intercept(target, c.Answer)
+		answer.Late, answer.After = true, call.Outage{From: w.now.Add(-40 * time.Second), To: w.now}
+		w.statuses(answer)
+		w.notified(b, "480")
+		w.talks(a, b)
 	})
 }

@@ -21,6 +21,9 @@ func (s Route) followDialog() {
 		return
 	}
 	p := &s.Path
+	if !p.Host.IsValid() && !s.datagrams() {
+		p.Host = s.hostAt(p.Flow.Remote)
+	}
 	switch remote, ok := s.hopOf(&s.Dialog); {
 	case s.datagrams():
 		if ok && s.needsConnection(&s.Dialog, remote) {
@@ -47,7 +50,7 @@ func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	if remote, literal := flow.Transport.Literal(name); literal {
 		return remote, s.mayUse(remote)
 	}
-	if s.onHost(flow.Remote.Addr()) && strings.EqualFold(hop.Address(sip.UDP), s.TrunkOf(s.Leg).Host) {
+	if s.onHost(flow.Remote.Addr()) && s.namesTrunk(d) {
 		return netip.AddrPort{}, false // Of the trunk's own hosts, this one has the dialog.
 	}
 	if lookup.Name != name {
@@ -55,6 +58,10 @@ func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 		s.askResolver()
 	}
 	return lookup.Remote, lookup.Remote.IsValid()
+}
+
+func (s Route) namesTrunk(d *dialog.Dialog) bool {
+	return strings.EqualFold(d.NextHop().Address(sip.UDP), s.TrunkOf(s.Leg).Host)
 }
 
 // needsConnection reports whether a hop beyond the end that we reach by UDP asks for TCP.
@@ -125,8 +132,18 @@ func (s Route) hosts() []sip.Flow {
 	return s.Trunks.AllFlows(s.Trunk)
 }
 
+// hostAt returns the trunk's host on the given machine, if it has one, and with the given port if it can.
+func (s Route) hostAt(remote netip.AddrPort) (host netip.AddrPort) {
+	for _, f := range s.hosts() {
+		if f.Remote == remote || !host.IsValid() && f.Remote.Addr() == remote.Addr() {
+			host = f.Remote
+		}
+	}
+	return host
+}
+
 func (s Route) onHost(ip netip.Addr) bool {
-	return slices.ContainsFunc(s.hosts(), func(f sip.Flow) bool { return f.Remote.Addr() == ip })
+	return ip == s.Path.Host.Addr() || s.hostAt(netip.AddrPortFrom(ip, 0)).IsValid()
 }
 
 // knownWayTo reports whether the hop is on the flow's own machine, on which we know a port that takes connections.

@@ -97,13 +97,22 @@ func (s Route) takeSpare() bool {
 	return found
 }
 
-// trunkWay leads from the trunk's address to the host that is nearest to the given one.
+// trunkWay leads from the trunk's address to the host that is nearest to the given one. A host keeps its dialogs even if it
+// takes no new calls, unless it is lost and they name only the trunk (RFC 3263 §4.3).
 func (s Route) trunkWay(near netip.AddrPort) (way path.Way, found bool) {
 	from := path.Path{Flow: sip.Flow{Transport: s.Path.Flow.Transport, Remote: near}}
-	if way.Flow, found = from.Among(s.safe(path.Reachable(s.View, s.Trunks.Flows(s.Trunk)))); way.Flow.Transport != sip.UDP {
-		way.Dial = sip.WithoutPort(s.TrunkOf(s.Leg).Host)
+	flows := s.Trunks.Flows(s.Trunk)
+	if _, known := s.View.Trunks[s.Trunk]; len(flows) == 0 && known && !s.TrunkMoves(s.Trunk) {
+		flows = s.hosts()
 	}
-	return way, found
+	if way.Flow, found = from.Among(s.safe(path.Reachable(s.View, flows))); !found || way.Flow.Transport == sip.UDP {
+		return way, found
+	}
+	if host := s.Path.Host; host.Addr() == near.Addr() && (!s.Path.Lost() || !s.namesTrunk(&s.Dialog)) {
+		way.Flow.Remote = host
+	}
+	way.Dial = sip.WithoutPort(s.TrunkOf(s.Leg).Host)
+	return way, true
 }
 
 // takeTrunkFlow moves the leg to its trunk's address, if that has one.

@@ -137,5 +137,12 @@ func (t *Turn) TrunkOf(l *Leg) directory.Trunk {
 	return trunk
 }
 
+// TrunkMoves reports whether a trunk has no address yet that its carrier knows.
+func (t *Turn) TrunkMoves(name string) bool {
+	trunk, _ := t.Directory.Trunk(name)
+	record, known := t.View.Trunks[name]
+	return known && (!t.View.Reachable(record.IP) || trunk.Register && record.Registering())
+}
+
 // noteChange asks for a save that nothing waits for. A call that is not admitted has its first still to come.
 func (t *Turn) noteChange() { t.SaveSoon = t.SaveSoon || t.Call.Status().Admitted }

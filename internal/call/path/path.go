@@ -47,6 +47,8 @@ type Path struct {
 	// way that the leg has left for it.
 	Hop   netip.AddrPort `cbor:"22,keyasint,omitzero"`
 	Entry Way            `cbor:"23,keyasint,omitzero"`
+	// Host is the one of the trunk's hosts with which such a carrier began the dialog, if any. It may since have left DNS.
+	Host netip.AddrPort `cbor:"24,keyasint,omitzero"`
 
 	search search
 }

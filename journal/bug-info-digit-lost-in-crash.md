@@ -1,15 +1,20 @@
-# Digits sent by INFO were lost in a crash
+# Digits sent by INFO were lost in a crash, or played twice
 
 **Found by** a model that read the manual against the brief and had written neither.
 
-**How it showed.** An heir dropped every digit that had been accepted and not yet confirmed by the other end.
+**How it showed.** An heir dropped every digit that had been accepted and not yet confirmed by the other end. After a first fix it still dropped the one in flight, for an end on TCP, TLS or a fixed address. An owner that lost only the end's holder repeated that digit at once, in a form that the end could take for a new one.
 
-**Cause.** It could not know which had been sent, and a digit played twice is worse than one lost.
+**Cause.** Nobody knew whether the digit had left, and a digit played twice is worse than one lost.
 
-**Fix.** A digit is saved with its CSeq before it leaves. An heir sends those that have none, and repeats the one in flight as a copy, which an end on UDP recognises.
+**Fix.** A digit is saved with its CSeq, its flow and the time before it leaves.
 
-**Test.** `TestDigitsThatWaitAtACrashArriveOnce`, with a crash at each step.
+- On UDP a copy keeps the first one's Via, so that the end knows it even from another address.
+- A connection keeps no finished transactions (RFC 3261 §17.2.2), but loses nothing either. Responses to INFO are replayed to an heir for 5 s, so one that has not come after a wait shows that the digit never left. Only then is it sent again, under the same CSeq.
 
-**Cost.** One more write for a digit that had to wait behind another request.
+**Test.** `TestDigitsThatWaitAtACrashArriveOnce` and `TestDigitsOnAConnectionArriveOnceThroughACrash` have a crash at each step. See also `TestDigitThatMayHaveArrivedOnAConnectionIsNotRepeated`, `TestDigitFromALostFixedAddressIsRepeatedAsTheSameTransaction` and `TestAnHeirIsGivenTheResponseToARecentDigit`.
 
-**What remains.** The one digit in flight is still dropped for an end on TCP or TLS or on a fixed address, and after an outage of over 16 s. There a copy can pass for a new request: a connection keeps no finished transactions (RFC 3261 §17.2.2), and another address makes another transaction. The heir cannot know whether the first left.
+**Cost.** One more write for a digit that had to wait behind another request. A digit that never left on a connection comes 1 s and twice the outage late, and the takeover's re-INVITE waits for it.
+
+**What remains.** The digit in flight is dropped if its connection dies with the server, or once it is older than the end's or the cluster's memory of it: 16 s on UDP, and 4 s on a connection. With a dead connection, "delivered, and the response lost" and "never sent" leave the same state on every surviving machine, and SIP has no question that tells them apart. The same holds once the end has forgotten the transaction. The 4 s could be longer, but a digit that comes 10 s late answers another prompt.
+
+Asking with a lower CSeq, which an end that had the digit must refuse, was rejected. It sends requests out of order, and many ends do not check.

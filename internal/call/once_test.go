@@ -154,29 +154,3 @@ func TestCalleeIsNotRungOnForACallerWhoseConnectionIsGone(t *testing.T) {
 		expect(w, "that the callee is cleared", w.until(121*time.Second, func() bool { return b.State == calltest.Down }), true)
 	})
 }
-
-func TestDigitsThatWaitAtACrashArriveOnce(t *testing.T) { digitsThroughEachCrash(t, sip.UDP) }
-
-func digitsThroughEachCrash(t *testing.T, transport sip.Transport) {
-	script := func(w *world) {
-		desk := w.phone("100")
-		desk.Flow.Transport, desk.flows[0].Transport = transport, transport
-		a, _ := w.connect(w.carrier("first"), reception, desk)
-		for digit := range 3 {
-			a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", fmt.Sprint(digit))
-			w.await("the response", func() bool { return a.Last == 200 })
-			a.Last = 0
-		}
-		w.wait(5 * time.Second)
-		var digits string
-		for _, info := range desk.Requests(sipgo.INFO) {
-			digits += string(info.Body())
-		}
-		expect(w, "the digits", digits, "012")
-	}
-	for at := range play(t, none, -1, script).steps {
-		for _, f := range []fault{crashUnsaved, crashSaved, crashSent, crashTwice} {
-			play(t, f, at, script)
-		}
-	}
-}

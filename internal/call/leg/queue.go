@@ -23,7 +23,8 @@ type request struct {
 	Content     txn.Content `cbor:"2,keyasint,omitzero"`
 	Credentials credentials `cbor:"3,keyasint,omitzero"`
 	// Fork is the early dialog that it belongs to, if the leg has since followed another.
-	Fork *dialog.Dialog `cbor:"4,keyasint,omitempty"`
+	Fork  *dialog.Dialog `cbor:"4,keyasint,omitempty"`
+	Digit *digit         `cbor:"5,keyasint,omitempty"`
 }
 
 // Add queues a request.
@@ -64,16 +65,11 @@ func (q *Queue) Prolong(now time.Time) {
 }
 
 // inherit prepares the queue for a new owner. A digit is saved with its CSeq before it is sent, so one that has none
-// has never left. One in flight stays as a copy, while the end can still tell it for one (RFC 3261 §17.2.2). Other
+// has never left. One in flight stays, if it cannot be played twice. Other
 // requests go again under the new epoch, since the end may have seen a higher CSeq than the stored one.
 func (q *Queue) inherit(s Side) {
 	q.drop(sipgo.OPTIONS)
-	r := q.head()
-	if !q.inFlight() {
-		return
-	}
-	recent := r.Expires.Sub(s.Now) > txn.Timeout/2
-	if r.Method != sipgo.INFO || !recent || s.Recovery().mayGoUnheard() {
+	if r := q.head(); q.inFlight() && !r.Digit.inherit(s) {
 		q.withdraw()
 	}
 }
@@ -102,7 +98,10 @@ func (q *Queue) settle(s Side) {
 	if r.Method == sipgo.CANCEL {
 		r.Seq = s.Out.Seq
 	} else {
-		r.Seq, s.Save = s.Next(), s.Save || r.Method == sipgo.INFO
+		r.Seq = s.Next()
+	}
+	if r.Method == sipgo.INFO {
+		r.Digit, s.Save = &digit{Flow: s.Path.Flow, At: s.Now}, true
 	}
 	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
@@ -166,6 +165,10 @@ func (q *Queue) tick(s Side) {
 		if r.probes(s.Leg) {
 			q.pop()
 			s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
+			return
+		}
+		if r.Digit.stranded(s, &r.Client) {
+			q.pop()
 			return
 		}
 		r.send(s)

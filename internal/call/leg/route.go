@@ -232,9 +232,9 @@ func (s Route) resendRequests() {
 		out.Insist(s.Now, transport)
 		out.send(s.Side)
 	}
-	if s.Queue.inFlight() {
-		s.Queue.head().Insist(s.Now, transport)
-		s.Queue.head().send(s.Side)
+	if r := s.Queue.head(); s.Queue.inFlight() && !r.Digit.putOff(s.Side, &r.Client) {
+		r.Insist(s.Now, transport)
+		r.send(s.Side)
 	}
 }
 

@@ -69,6 +69,11 @@ func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
 	if w.Out.first() && r.Seq == w.Out.Seq {
 		via.Address = w.Out.SentBy
 	}
+	if digit := w.Queue.digitAt(r.Seq); digit.inDoubt() {
+		way.Dial = "" // A new connection would say nothing of what the old one carried.
+	} else if digit != nil && digit.Flow.Transport == sip.UDP && flow.Transport == sip.UDP {
+		via = w.origin(digit.Flow) // It names the transaction (RFC 3261 §17.2.3).
+	}
 	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial, Spare: w.Route().hasSpare(flow)}, Anchor: w.Audio.Anchor}
 }
 

@@ -28,6 +28,7 @@ type unhandled []delivery
 type delivery struct {
 	data []byte
 	at   time.Time
+	keep time.Duration
 	// callID and cseq are how a response's headers end. They are nil if none is expected.
 	callID, cseq []byte
 }
@@ -40,8 +41,12 @@ type repeated struct {
 }
 
 func (u *unhandled) add(message sipgo.Message, data []byte) delivery {
-	d := delivery{data: data, at: time.Now()}
+	d := delivery{data: data, at: time.Now(), keep: handleTime}
+	if message.CSeq().MethodName == sipgo.INFO {
+		d.keep = repeatTime // An heir that sees no response sends the digit again.
+	}
 	if request, is := message.(*sipgo.Request); is && !request.IsAck() {
+		d.keep = txn.Timeout
 		d.callID = []byte(": " + request.CallID().Value() + "\r\n")
 		d.cseq = []byte(": " + strconv.FormatUint(uint64(request.CSeq().SeqNo), 10) + " " + string(request.Method) + "\r\n")
 	}
@@ -67,10 +72,7 @@ func (u *unhandled) answer(data []byte) {
 }
 
 func (u *unhandled) expire() {
-	*u = slices.DeleteFunc(*u, func(d delivery) bool {
-		age := time.Since(d.at)
-		return age > txn.Timeout || d.cseq == nil && age > handleTime
-	})
+	*u = slices.DeleteFunc(*u, func(d delivery) bool { return time.Since(d.at) > d.keep })
 }
 
 func (u *unhandled) list() (list []repeated) {

@@ -1,0 +1,110 @@
+package call_test
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"testing"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/sip"
+)
+
+func TestDigitsThatWaitAtACrashArriveOnce(t *testing.T) { digitsThroughEachCrash(t, sip.UDP) }
+
+func TestDigitsOnAConnectionArriveOnceThroughACrash(t *testing.T) { digitsThroughEachCrash(t, sip.TCP) }
+
+func digitsThroughEachCrash(t *testing.T, transport sip.Transport) {
+	script := func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = transport, transport
+		a, _ := w.connect(w.carrier("first"), reception, desk)
+		for digit := range 3 {
+			a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", fmt.Sprint(digit))
+			w.await("the response", func() bool { return a.Last == 200 })
+			a.Last = 0
+		}
+		w.wait(5 * time.Second)
+		var digits string
+		for _, info := range desk.Requests(sipgo.INFO) {
+			digits += string(info.Body())
+		}
+		expect(w, "the digits", digits, "012")
+	}
+	for at := range play(t, none, -1, script).steps {
+		for _, f := range []fault{crashUnsaved, crashSaved, crashSent, crashTwice} {
+			play(t, f, at, script)
+		}
+	}
+}
+
+// sendDigit has a carrier send the phone a digit, and returns the Via of each copy that the cluster sends on.
+func (w *world) sendDigit(desk *end, before func()) (vias *[]string) {
+	a, _ := w.connect(w.carrier("first"), reception, desk)
+	w.wait(time.Second)
+	before()
+	vias = new([]string)
+	w.delayed = func(data []byte) bool {
+		if bytes.HasPrefix(data, []byte("INFO ")) {
+			*vias = append(*vias, regexp.MustCompile("Via: .*").FindString(string(data)))
+		}
+		return false
+	}
+	a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", "5")
+	w.await("the digit", func() bool { return len(*vias) > 0 })
+	return vias
+}
+
+// A connection keeps no finished transactions, so a copy there could be played again.
+func TestDigitThatMayHaveArrivedOnAConnectionIsNotRepeated(t *testing.T) {
+	for name, fault := range map[string]func(w *world, desk *end, replay func()){
+		"its response is replayed": func(w *world, _ *end, replay func()) {
+			w.crash(gap)
+			w.wait(gap + time.Second)
+			replay()
+		},
+		"only its holder is lost": func(w *world, desk *end, replay func()) {
+			w.move(desk.Flow.Local.Addr())
+			w.wait(gap)
+			replay()
+		},
+		"it is too old for a replay": func(w *world, _ *end, _ func()) { w.crash(5 * time.Second) },
+		"its connection is reset": func(w *world, desk *end, _ func()) {
+			w.crash(gap)
+			desk.Flow.Connection++
+			desk.flows[0] = desk.Flow
+			w.after(gap+latency, func() { desk.Calls[0].Request(sipgo.OPTIONS, "", "") })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk := w.phone("100")
+				desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+				copies := w.sendDigit(desk, func() {})
+				response := w.intercept(desk, func() { w.wait(2 * latency) })
+				fault(w, desk, func() { w.feed(w.calls()[0], response) })
+				w.wait(20 * time.Second)
+				expect(w, "the copies", len(*copies), 1)
+				expect(w, "the re-INVITEs", desk.Calls[0].Reinvites, 1)
+			})
+		})
+	}
+}
+
+func TestDigitFromALostFixedAddressIsRepeatedAsTheSameTransaction(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		lost := w.view.Addresses[desk.Flow.Local.Addr()]
+		lost.Fixed = true
+		w.view.Addresses[lost.IP] = lost
+		vias := w.sendDigit(desk, func() { desk.Off = true })
+		w.wait(2 * latency)
+		desk.Off = false
+		w.strike(crashFixed)
+		w.wait(5 * time.Second)
+		expect(w, "the digits", len(desk.Requests(sipgo.INFO)), 1)
+		expect(w, "the last copy's Via", (*vias)[len(*vias)-1], (*vias)[0])
+	})
+}

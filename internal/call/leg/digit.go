@@ -1,0 +1,67 @@
+package leg
+
+import (
+	"time"
+
+	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
+)
+
+// replayedFor is the age of a request up to which any response to it is sure to be replayed to an heir, by the server that
+// has its connection or by that one's backup.
+const replayedFor = 4 * time.Second
+
+// digit is what is saved of an INFO before it first leaves. A digit that is played twice is worse than one lost, so a copy is
+// sent only if the end would know it for one, or cannot have had the first. The methods take nil for any other request.
+type digit struct {
+	Flow sip.Flow  `cbor:"1,keyasint"`
+	At   time.Time `cbor:"2,keyasint"`
+	// Inherited says that an owner which was lost may have sent it on the leg's connection.
+	Inherited bool `cbor:"3,keyasint,omitempty"`
+}
+
+// inherit reports whether a new owner can go on with the transaction. An end on UDP remembers it (RFC 3261 §17.2.2). A
+// connection does not, but neither does it lose anything: the response comes unless the request never left.
+func (d *digit) inherit(s Side) bool {
+	if d == nil {
+		return false
+	}
+	age := s.Now.Sub(d.At)
+	if d.Flow.Transport == sip.UDP {
+		return s.datagrams() && age < txn.Timeout/2
+	}
+	d.Inherited = true
+	return d.Flow == s.Path.Flow && age < replayedFor
+}
+
+func (d *digit) inDoubt() bool { return d != nil && d.Inherited }
+
+// putOff is for a copy after a fault, and reports whether that must first leave time for a response on the connection.
+// This may have to wait out a back-off of TCP's, which is at most about as long as the fault.
+func (d *digit) putOff(s Side, client *txn.Client) bool {
+	waits := d.inDoubt() || d != nil && !s.datagrams() && d.Flow == s.Path.Flow && !s.Path.Lost()
+	if waits {
+		client.Next = s.Now.Add(time.Second + 2*min(s.Now.Sub(d.At), replayedFor))
+	}
+	return waits
+}
+
+// stranded reports whether to give it up in place of a further copy. The responses to one from an address that the leg has left
+// may go there, and the leg's other requests must not wait for them.
+func (d *digit) stranded(s Side, client *txn.Client) bool {
+	switch {
+	case d == nil:
+		return false
+	case d.Inherited:
+		return d.Flow != s.Path.Flow || s.Path.Lost()
+	}
+	return d.Flow.Transport == sip.UDP && d.Flow.Local != s.Path.Flow.Local && client.Interval > 2*txn.T1
+}
+
+// digitAt returns the digit that is in flight under the CSeq, or nil.
+func (q *Queue) digitAt(seq uint32) *digit {
+	if !q.inFlight() || q.head().Seq != seq {
+		return nil
+	}
+	return q.head().Digit
+}

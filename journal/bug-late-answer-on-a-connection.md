@@ -6,8 +6,10 @@
 
 **Cause.** An answer that is over 32 s old is refused, but one that waits in its connection has no date.
 
-**Fix.** One that comes on a connection as an outage ends is dated from the start of that.
+**Fix.** Such a target gets a re-INVITE, and the transfer waits for the response.
 
-**Test.** `TestTransferIsNotMadeToATargetWhoseAnswerLayInItsConnection`.
+**Test.** `TestTargetWhoseAnswerLayInItsConnectionIsAskedBeforeTheTransferIsMade`.
 
-**Cost.** A target that answered late in such an outage is cleared too, and the caller stays with the transferor.
+**Cost.** One round trip.
+
+**What failed.** Dating the answer from the start of the outage failed the transfer of a target that had answered late in it, as harsh seed 91 showed.

@@ -109,7 +109,7 @@ func (s transfers) joinFailed(e JoinFailed) {
 // connectTarget makes the transfer, once its target has answered and audio can pass.
 func (s transfers) connectTarget() {
 	target := s.target()
-	if target == nil {
+	if target == nil || target.Ack.Overdue {
 		return
 	}
 	switch transferee := s.leg(s.Transfer.For); matchCodecs(transferee, target, s.Now) {

@@ -192,17 +192,23 @@ func TestRecordsOfAPickupAndOfABusyNeighbour(t *testing.T) {
 	})
 }
 
-func TestTransferIsNotMadeToATargetWhoseAnswerLayInItsConnection(t *testing.T) {
-	scripted(t, func(w *world) {
-		desk, target := w.phone("100"), w.phone("101")
-		target.Flow.Transport, target.flows[0].Transport = sip.TCP, sip.TCP
-		a, b := w.connect(w.carrier("first"), reception, desk)
-		b.Transfer("101")
-		c := w.rings(target)
-		answer := w.intercept(target, c.Answer)
-		answer.Late, answer.After = true, call.Outage{From: w.now.Add(-40 * time.Second), To: w.now}
-		w.statuses(answer)
-		w.notified(b, "480")
-		w.talks(a, b)
-	})
+func TestTargetWhoseAnswerLayInItsConnectionIsAskedBeforeTheTransferIsMade(t *testing.T) {
+	for _, gone := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			desk, target := w.phone("100"), w.phone("101")
+			target.Flow.Transport, target.flows[0].Transport = sip.TCP, sip.TCP
+			a, b := w.connect(w.carrier("first"), reception, desk)
+			b.Transfer("101")
+			c := w.rings(target)
+			answer := w.intercept(target, c.Answer)
+			answer.Late, answer.After = true, call.Outage{From: w.now.Add(-40 * time.Second), To: w.now}
+			if w.statuses(answer); !gone {
+				w.talks(a, c)
+				return
+			}
+			c.State = calltest.Down
+			w.notified(b, "480")
+			w.talks(a, b)
+		})
+	}
 }

@@ -28,6 +28,8 @@ type Ack struct {
 	// dies too. So once it may be Lost it is sent on each new connection, for as long as the end waits for it.
 	At   time.Time `cbor:"6,keyasint,omitzero"`
 	Lost bool      `cbor:"7,keyasint,omitempty"`
+	// Overdue says that the callee may have hung up for want of it. The response to a re-INVITE tells.
+	Overdue bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Waiting reports whether it lacks the answer that it must carry.

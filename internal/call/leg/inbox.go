@@ -79,14 +79,11 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Queue.response(s.Side, res)
 		return
 	}
-	sentAt := e.At
-	if e.Flow.Transport != sip.UDP { // It may have waited in its connection through the whole outage.
-		sentAt = txn.Earliest(sentAt, e.After.From)
-	}
-	if res.IsSuccess() && s.Calling() && s.Now.Sub(sentAt) >= txn.Timeout {
+	if res.IsSuccess() && s.Calling() && s.Now.Sub(e.At) >= txn.Timeout {
 		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
 	}
-	s.answeredBy = e.Flow
+	// On a connection it may have waited through the whole outage, with a BYE behind it.
+	s.answeredBy, s.answerOverdue = e.Flow, e.Flow.Transport != sip.UDP && txn.Due(e.After.From, s.Now.Add(-txn.Timeout))
 	s.Out.response(s.Side, res, e.Flow)
 	if s.Ours && res.IsSuccess() && res.To().Params.GetOr("tag", "") == s.RemoteTag {
 		s.Life.AnswerArrived(e.At)

@@ -282,7 +282,7 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 	s.establish(res)
 	s.Life.CalleeAnswered(s.Now)
-	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields}
+	s.Out, s.NeedsBye, s.Ack = nil, true, Ack{Seq: o.Seq, Credentials: o.Credentials.Fields, Overdue: s.answerOverdue}
 	s.Replacement.noteAbilities(res)
 	s.Queue.drop(sipgo.CANCEL)
 	s.Route().followDialog()
@@ -306,7 +306,7 @@ func (o *Outgoing) accepted(s Side, res *sipgo.Response) {
 	case !s.Session.Remote.Known():
 		s.Call.Failed(s.Leg, routing.Incompatible, false)
 	default:
-		s.State = Up
+		s.State, s.Reinvite.Wanted = Up, s.Reinvite.Wanted || s.Ack.Overdue
 		s.Timer.Renew(session.GrantedTimer(res), s.Now)
 		s.Call.Answered(s.Leg)
 	}

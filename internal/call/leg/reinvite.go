@@ -154,6 +154,7 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 
 // refused leaves the session as it was (RFC 3261 §14.1), which ends the call only if that has no audio.
 func (s offers) refused() {
+	s.Ack.Overdue = false
 	if s.outdated() {
 		if s.want(time.Second); s.Reinvite.Refusals >= 3 {
 			s.Call.Departed(s.Leg, routing.AudioLost, s.Now)

@@ -115,6 +115,8 @@ type Turn struct {
 
 	// answeredBy is the flow of the event, if that is a response to an INVITE.
 	answeredBy sip.Flow
+	// answerOverdue says that its sender may have stopped waiting for the ACK.
+	answerOverdue bool
 }
 
 // On returns a leg as it acts in this turn.

@@ -48,7 +48,9 @@ type transaction struct {
 func (a *agent) open() *agent {
 	a.legs, a.clients, a.replies = map[string]*leg{}, map[string]*transaction{}, map[string]*message{}
 	if a.tcp {
-		a.sentBy = a.ip.String() + ":5060"
+		if a.sentBy = a.ip.String() + ":5060"; a.tls && a.carrier() {
+			a.sentBy = a.ip.String() + ":5061"
+		}
 		if a.streams = map[netip.AddrPort]chan string{}; a.carrier() {
 			go a.accept()
 		} else {

@@ -130,7 +130,7 @@ func (l *leg) lamp(m *message) {
 }
 
 // group has a carrier call the three phones whose first is the nth.
-func (c *call) group(p *pair) {
+func (c *call) group(p *pair, prefix string) {
 	n := rand.IntN(*tenants)*100 + 3*rand.IntN(33)
 	members, from := phones[n:n+3], c.outsider()
 	for _, m := range members {
@@ -141,8 +141,10 @@ func (c *call) group(p *pair) {
 	for _, m := range members {
 		m.busy, c.phones, expected[m.number+"<"+from] = true, append(c.phones, m), c
 	}
-	c.legsAtOnce = true
-	if p.ends[0], p.ends[1] = c.dial(carriers[rand.IntN(len(carriers))], "caller", from, fmt.Sprintf("+1997%07d", n)); p.ends[1] != nil {
+	if c.legsAtOnce = true; prefix == "+1994" {
+		c.idle = members[0]
+	}
+	if p.ends[0], p.ends[1] = c.dial(carriers[rand.IntN(len(carriers))], "caller", from, fmt.Sprintf("%s%07d", prefix, n)); p.ends[1] != nil {
 		p.names = [2]string{from, p.ends[1].agent.user}
 	}
 	c.legsAtOnce = false
@@ -156,5 +158,43 @@ func (c *call) settled() bool {
 			left++
 		}
 	}
-	return left <= 1
+	return left <= 1 && (c.ready == nil || c.ready())
 }
+
+// callForHelp has a phone dial 911.
+func (c *call) callForHelp(p *pair, phone *agent) {
+	c.emergency, expected[phone.number], p.names = true, c, [2]string{phone.user, "911"}
+	if p.ends[0], p.ends[1] = c.dial(phone, "caller", phone.user, "911"); len(c.legs) > 0 {
+		c.legs[0].note("emergency", true)
+	}
+}
+
+// pickUp has a colleague take a carrier's call that rings a phone.
+func (c *call) pickUp(p *pair, phone *agent) {
+	picker, from := c.freePhone(phone.domain), c.outsider()
+	if picker == nil {
+		return
+	}
+	c.idle, c.legsAtOnce, expected[phone.number+"<"+from], p.names = phone, true, c, [2]string{from, picker.user}
+	picking := false
+	spawn(func() {
+		if sleep(between(0.3, 2)); len(c.legs) > 1 && !c.legs[1].over {
+			picking = true
+			c.dial(picker, "picker", picker.user, "**"+phone.user)
+			picking = false
+			c.legs[0].changed()
+		}
+	})
+	p.ends[0], p.ends[1] = c.dialThen(carriers[rand.IntN(len(carriers))], from, phone.number, func() bool { return !picking })
+	c.legsAtOnce = false
+}
+
+// dialThen is dial for a call whose answerer may learn of that after the caller.
+func (c *call) dialThen(a *agent, from, to string, ready func() bool) (caller, callee *leg) {
+	c.ready = ready
+	defer func() { c.ready = nil }()
+	return c.dial(a, "caller", from, to)
+}
+
+// inOrder has a carrier call a group that rings three phones for 3 s each, of which the first lets it ring.
+func (c *call) inOrder(p *pair, _ *agent) { c.group(p, "+1994") }

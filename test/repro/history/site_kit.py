@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import http.server
 import json
+import os
 import random
 import signal
 import subprocess
@@ -53,7 +54,7 @@ class Site(kit.Farm):
                 config["records"] = {"webhook_url": "http://127.0.0.1:8099/", "webhook_secret_file": "webhook-secret"}
                 threading.Thread(target=self.receive, args=[node], daemon=True).start()
             if node in self.servers:
-                config["sip"] = {"tls_cert": "cert.pem", "tls_key": "key.pem"}
+                config["sip"] = {"tls_cert": "cert.pem", "tls_key": "key.pem", "tls_ca": "cert.pem"}
                 config["addresses"] |= {"hook": {"hook": [str(self.folder / "hook"), self.prefix + "ends", node, self.endpoint(node)]},
                                         "bgp": {"bgp": {"as": 65001, "peer_as": 65000, "peers": [kit.PHONES]}}}.get(self.mode, {})
             file.write_text(json.dumps(config))
@@ -61,6 +62,7 @@ class Site(kit.Farm):
 
     def furnish(self) -> None:
         sh("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=sip.test", "-days", "90",
+           "-addext", f"subjectAltName=DNS:sip.test,IP:{kit.CARRIERS[2]}",
            "-keyout", self.folder / "key.pem", "-out", self.folder / "cert.pem")
         for name, text in (("webhook-secret", "sixteen-characters-or-more\n"), ("hook", fence_kit.HOOK)):
             (self.folder / name).write_text(text)
@@ -76,10 +78,22 @@ class Site(kit.Farm):
         if self.mode in ("hook", "bgp"):  # An address without a route is lost on the way, as beyond a real router.
             self.run("ends", "ip neigh add 10.98.0.250 lladdr 02:00:00:00:00:01 dev eth0")
             self.run("ends", "ip route add 203.0.113.0/24 via 10.98.0.250")
-        if self.mode == "bgp":
+        if self.mode == "bgp" and os.environ.get("HISTORY_ROUTER") == "frr":
+            self.start_frr()
+        elif self.mode == "bgp":
             peers = "".join(f"protocol bgp to_{node} from quick {{ neighbor {self.endpoint(node)} as 65001; }}\n" for node in self.servers)
             (self.folder / "bird.conf").write_text(fence_kit.BIRD.format(router=kit.PHONES) + peers)
             subprocess.Popen(self.on("ends", "bird", "-f", "-c", self.folder / "bird.conf", "-s", self.folder / "bird.ctl"), stderr=subprocess.DEVNULL)
+
+    def start_frr(self) -> None:
+        (folder := self.folder / "frr").mkdir()
+        folder.chmod(0o777)
+        peers = "".join(f" neighbor {self.endpoint(node)} remote-as 65001\n" for node in self.servers)
+        (folder / "conf").write_text(f"router bgp 65000\n bgp router-id {kit.PHONES}\n no bgp ebgp-requires-policy\n timers bgp 1 3\n{peers}")
+        for name, config in (("zebra", os.devnull), ("bgpd", folder / "conf")):
+            subprocess.Popen(self.on("ends", f"/usr/lib/frr/{name}", "-f", config, "-i", folder / f"{name}.pid", "-z", folder / "zebra", "--vty_socket", folder, "-P", "0"),
+                             stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            kit.k.need((folder / "zebra").exists, 10, "FRR did not start")
 
     def receive(self, node: str) -> None:
         """Plain HTTP is allowed only on loopback, so each member has a receiver in its own namespace."""

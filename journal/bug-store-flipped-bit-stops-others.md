@@ -14,7 +14,7 @@ etcd's database has no checksums, and members never compared theirs.
 
 A member that has read its disk answers no client until another voter gives the same hash of all keys and values at one revision, and compares again about every 20 s. One that differs from two that agree rejoins as a learner. If nobody can decide, the leader serves after 3 s. etcd's own hash was not used, because it holds a lock that stops writes for as long as it reads. Checksums in the values would have ruled out a rolling upgrade.
 
-A leader that is damaged while it runs can pass the damage to a learner before the next comparison, and the two would then outvote the sound member, whose files are set aside. A sole member has nobody to compare with.
+A leader that is damaged while it runs can pass the damage to a learner, which has [a fix of its own](bug-store-copied-flaw-outvotes-sound-disk.md). A sole member has nobody to compare with.
 
 ## Tests
 

@@ -14,7 +14,7 @@ Nothing on such a disk shows that others have joined.
 
 The notes of the seats, which are [outside `data_dir`](bug-operator-rollback-refuses-config.md), show it. A sole voter's disk does not start unless it knows every noted seat and has removed every other noted voter. `members force` overrules that.
 
-If the notes go back with the disk, as in an image of the whole machine, every byte is that of a cluster which still has one member and must start alone. No rule can tell the two apart, so P10 keeps that case.
+If the notes go back with the disk, as in an image of the whole machine, every byte is that of a cluster which still has one member and must start alone. That case [is open](bug-store-sole-founder-goes-back-whole.md).
 
 ## Tests
 

@@ -107,32 +107,3 @@ func (s *site) valueAt(i int, key string) (value string) {
 	return value
 }
 
-// A learner copies its leader's database, flaws and all.
-func TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk(t *testing.T) {
-	twoCopiesOfOneFlaw(t, storetest.CheckedKey, storetest.CheckedValue)
-}
-
-func twoCopiesOfOneFlaw(t *testing.T, key, value string) {
-	s := newSite(t, 3)
-	storetest.Do(t, s.client, storetest.Put(key, value))
-	for i := 1; i <= 3; i++ {
-		storetest.Eventually(t, "the node has the value", func() bool { return s.valueAt(i, key) == value })
-	}
-	s.Stop(1, 2, 3)
-	sound := s.raftDir(3)
-	for i := 1; i <= 2; i++ {
-		path := filepath.Join(s.raftDir(i), "member", "snap", "db")
-		file, err := os.ReadFile(path)
-		nettest.Must(t, err)
-		nettest.Must(t, os.WriteFile(path, bytes.ReplaceAll(file, []byte(value), []byte("A"+value[1:])), 0o600))
-	}
-	s.Launch(1, 2, 3)
-	for began := time.Now(); s.valueAt(1, key) != value || s.valueAt(2, key) != value; time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 4*storetest.Patience { // Members compare every 20 s.
-			t.Fatal("the flaw stays")
-		}
-	}
-	if s.raftDir(3) != sound {
-		t.Error("the sound disk was given up")
-	}
-}

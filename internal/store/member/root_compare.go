@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
 
 	"stayline/internal/base/clock"
@@ -21,27 +19,17 @@ import (
 	"stayline/internal/store/probe"
 )
 
-// etcd's database has no checksums, so members compare theirs: before one that has read its disk answers any client,
-// and then regularly.
+// etcd's database has no checksums, and a tally misses some damage, so members compare theirs: before one that has read
+// its disk answers any client, and then regularly.
 
 const (
-	// askDigest is answered with a hash of every key and value as of a revision.
-	askDigest probe.Method[store.Revision, digest] = "/member/digest"
-
 	compareEvery = 20 * time.Second
 	// compareShare keeps the comparisons of a large store to a small part of the time.
 	compareShare    = 200
 	comparePatience = time.Minute
-	digestPage      = 64
 )
 
-type digest struct {
-	Sum [sha256.Size]byte `cbor:"1,keyasint"`
-	// Flawed says that a value fails its own check. Such a copy outvotes nobody, however many were made of it.
-	Flawed bool `cbor:"2,keyasint,omitempty"`
-}
-
-// errOutvoted proves less than other damage does: the two that agree may have one flaw, copied from one to the other.
+// errOutvoted proves less than other damage does, since no check of its own has failed.
 var errOutvoted = fmt.Errorf("%w: its database differs", errBroken)
 
 // vouching is what the comparisons of one run have found.
@@ -121,7 +109,8 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 		switch {
 		case err == nil:
 			r.vouch()
-			pause = max(compareEvery, compareShare*time.Since(began))
+			pause = compareShare * time.Since(began)
+			r.awaitCopy(ctx, compareEvery-pause)
 		case errors.Is(err, errBroken):
 			r.damage.Store(&err)
 			return
@@ -135,8 +124,17 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 	}
 }
 
-// compare returns nil if another voter holds the same or none holds better. It returns errBroken if two others agree
-// against it, or if it is flawed and the others can do without it.
+// awaitCopy waits for up to so long, but only a second once the database is a copy, which has no say until it is compared.
+func (r *raftServer) awaitCopy(ctx context.Context, longest time.Duration) {
+	for began := time.Now(); time.Since(began) < longest; {
+		if !clock.Pause(ctx, time.Second) || r.tally.isCopied(r.Backend()) {
+			return
+		}
+	}
+}
+
+// compare returns nil if another voter holds the same or none holds better. It returns errBroken if two others that
+// are no copies agree against it, or if it is flawed and the others can do without it.
 func (r *raftServer) compare(ctx context.Context) error {
 	others := membersOf(slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == r.id() }))
 	if len(others) == 0 {
@@ -147,23 +145,44 @@ func (r *raftServer) compare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	answers, differing := map[cluster.Member]digest{}, map[digest][]string{}
+	answers := map[cluster.Member]digest{}
 	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+comparePatience*time.Duration(r.Backend().Size()>>20)/(quota>>20), rev) {
-		if theirs == own && !own.Flawed {
-			return nil
+		if answers[member] = theirs; own.confirmedBy(theirs) {
+			if r.vouch(); !own.Copied {
+				return nil
+			}
 		}
-		if answers[member] = theirs; !theirs.Flawed && theirs.Sum != own.Sum {
-			differing[theirs] = append(differing[theirs], string(member.Name))
+	}
+	var (
+		same, confirmed, likeFlawed = 0, false, false
+		differing, witnesses        = map[checksum][]string{}, map[checksum]int{}
+	)
+	for member, theirs := range answers {
+		switch {
+		case theirs.Sum == own.Sum:
+			same, confirmed, likeFlawed = same+1, confirmed || own.confirmedBy(theirs), likeFlawed || theirs.Flawed
+		case !theirs.Flawed:
+			if differing[theirs.Sum] = append(differing[theirs.Sum], string(member.Name)); !theirs.Copied {
+				witnesses[theirs.Sum]++
+			}
 		}
 	}
 	switch {
-	case len(answers) > 0 && len(differing) == 0:
+	case same == len(others):
+		r.tally.accept(rev, own.Sum)
+		return nil
+	case own.Flawed && len(differing) == 0 && len(answers) < len(others):
+		return errFlawed // A voter that has not answered may hold a sound copy.
+	case confirmed, len(answers) > 0 && len(differing) == 0:
 		return nil // No better copy is known.
 	case len(answers) > 0 && own.Flawed:
-		return r.giveWay(ctx, answers)
+		return r.giveWay(ctx, own, answers)
+	case own.Copied && likeFlawed:
+		r.tally.reject()
+		return errFlawed
 	}
-	for _, names := range differing {
-		if len(names) > 1 {
+	for sum, names := range differing {
+		if witnesses[sum] > 1 {
 			return fmt.Errorf("%w from those of %s at revision %d", errOutvoted, strings.Join(names, " and "), rev)
 		}
 	}
@@ -184,7 +203,7 @@ var errFlawed = errors.New("a value in its database is damaged")
 
 // giveWay is for a flawed copy beside a sound one. It is given up once a sound member leads, from which the next is
 // copied, and the others are a majority. Flawed members go one at a time, so that they stay one.
-func (r *raftServer) giveWay(ctx context.Context, answers map[cluster.Member]digest) error {
+func (r *raftServer) giveWay(ctx context.Context, own digest, answers map[cluster.Member]digest) error {
 	if doubt := errFlawed.Error() + ", and it waits until the others can do without it"; r.doubt.Swap(&doubt) == nil {
 		r.log.log.Error("this member's copy of the store is damaged")
 	}
@@ -194,6 +213,8 @@ func (r *raftServer) giveWay(ctx context.Context, answers map[cluster.Member]dig
 		case !answered:
 		case theirs.Flawed:
 			first = first && r.id() < s.ID
+		case theirs.Sum == own.Sum:
+			first = false // It has copied the flaw, and can learn that only from this member.
 		case leads(r):
 			handing, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
 			r.transfer(handing, s.ID)
@@ -214,66 +235,4 @@ func (r *raftServer) cannotCompare(ctx context.Context, member cluster.Member) b
 	defer cancel()
 	_, err := askDigest.Call(ctx, r.log.client.Probe(), member.Endpoint, -1)
 	return errors.Is(err, probe.ErrUnknownMethod)
-}
-
-func (l *rootLog) answerDigest(ctx context.Context, rev store.Revision) (digest, error) {
-	if r, runs := l.running().(*raftServer); runs {
-		return r.digest(ctx, rev)
-	}
-	return digest{}, errStopped
-}
-
-// digest reads a page at a time, so that no write waits for it, and ends before etcd closes its database.
-func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, error) {
-	type outcome struct {
-		sum digest
-		err error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	done := make(chan outcome, 1)
-	r.GoAttach(func() {
-		sum, err := r.hashKeys(ctx, int64(rev))
-		done <- outcome{sum, err}
-	})
-	select {
-	case o := <-done:
-		return o.sum, o.err
-	case <-r.StoppingNotify():
-		return digest{}, errStopped
-	case <-ctx.Done():
-		return digest{}, ctx.Err()
-	}
-}
-
-func (r *raftServer) hashKeys(ctx context.Context, rev int64) (digest, error) {
-	if rev <= 0 {
-		return digest{}, errors.New("no such revision")
-	}
-	// The member that asks may have applied the revision a moment sooner.
-	for asked := time.Now(); r.KV().Rev() < rev && time.Since(asked) < quickPatience && ctx.Err() == nil; {
-		clock.Pause(ctx, time.Millisecond)
-	}
-	hash, flawed := sha256.New(), false
-	for from := []byte{0}; ; {
-		page, err := r.KV().Range(ctx, from, []byte{}, mvcc.RangeOptions{Rev: rev, Limit: digestPage})
-		if err != nil {
-			return digest{}, err
-		}
-		for _, kv := range page.KVs {
-			_, _ = fmt.Fprintln(hash, len(kv.Key), len(kv.Value), kv.ModRevision, kv.CreateRevision, kv.Version, kv.Lease)
-			hash.Write(kv.Key)
-			hash.Write(kv.Value)
-			flawed = flawed || r.log.intact != nil && !r.log.intact(store.Entry{Key: string(kv.Key), Value: kv.Value})
-		}
-		if len(page.KVs) < digestPage {
-			return digest{[sha256.Size]byte(hash.Sum(nil)), flawed}, nil
-		}
-		// A damaged key must not lead back.
-		next := append(slices.Clone(page.KVs[digestPage-1].Key), 0)
-		if slices.Compare(next, from) <= 0 {
-			return digest{[sha256.Size]byte(hash.Sum(nil)), flawed}, nil
-		}
-		from = next
-	}
 }

@@ -36,12 +36,14 @@ import (
 type raftServer struct {
 	*etcdserver.EtcdServer
 	vouching
-	founding string
-	sole     bool        // It resumed as the only voter.
-	fresh    bool        // It started with a new disk.
-	forced   atomic.Bool // It was forced, and the store does not say so yet.
-	startRev store.Revision
-	strides  strides
+	founding  string
+	sole      bool        // It resumed as the only voter.
+	fresh     bool        // It started with a new disk.
+	forced    atomic.Bool // It was forced, and the store does not say so yet.
+	startRev  store.Revision
+	strides   strides
+	tally     *tally
+	savedMark mark // The tally's, when it started.
 	// seating counts the entries that a founder's new log begins with.
 	seating  uint64
 	failure  *failure
@@ -90,6 +92,7 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 	}
 	r.forced.Store(plan.alone)
 	r.startRev = store.Revision(r.KV().Rev())
+	r.tally, r.savedMark = openTally(plan.path, r.Backend(), plan.fresh && plan.founding == "")
 	if r.fresh {
 		r.ForceSnapshot() // See catchUpEntries.
 		r.vouch()
@@ -259,7 +262,7 @@ func (r *raftServer) remove(ctx context.Context, s seat) error {
 func (r *raftServer) duties() []func(context.Context) {
 	step := func(ctx context.Context, lastHeard learners) error { return r.log.reconcileOnce(ctx, r, lastHeard) }
 	return []func(context.Context){
-		r.followStrides, r.keepComparing, r.vouchIfLeading,
+		r.followStrides, r.runTally, r.keepComparing, r.vouchIfLeading,
 		func(ctx context.Context) { r.log.reconcile(ctx, r, step) },
 		func(ctx context.Context) { r.log.tidy(ctx, r) },
 	}

@@ -1,0 +1,117 @@
+package member_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"stayline/internal/base/nettest"
+	"stayline/internal/store/storetest"
+)
+
+// A learner copies its leader's database, flaws and all.
+
+const plainKey, plainValue = "other/key", "the value of a key that nothing checks"
+
+func siteWith(t *testing.T, key, value string) *site {
+	s := newSite(t, 3)
+	storetest.Do(t, s.client, storetest.Put(key, value))
+	for i := 1; i <= 3; i++ {
+		storetest.Eventually(t, "the node has the value", func() bool { return s.valueAt(i, key) == value })
+	}
+	return s
+}
+
+// flip changes a text in a node's database where it lies, so that a running node sees it too.
+func (s *site) flip(i int, text string) {
+	path := filepath.Join(s.raftDir(i), "member", "snap", "db")
+	var data []byte
+	storetest.Eventually(s.t, "the text is on the disk", func() bool {
+		data, _ = os.ReadFile(path)
+		return bytes.Contains(data, []byte(text))
+	})
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	nettest.Must(s.t, err)
+	defer func() { _ = file.Close() }()
+	for at := range data {
+		if bytes.HasPrefix(data[at:], []byte(text)) {
+			_, err = file.WriteAt([]byte{text[0] ^ 1}, int64(at))
+			nettest.Must(s.t, err)
+		}
+	}
+}
+
+func (s *site) awaitMended(key, value string, nodes ...int) {
+	began := time.Now()
+	for _, i := range nodes {
+		for ; s.valueAt(i, key) != value; time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > 4*storetest.Patience { // Members compare every 20 s.
+				s.t.Fatal("the flaw stays")
+			}
+		}
+	}
+}
+
+func TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		key, value, flipped string
+		tallied             bool
+	}{
+		"in a value with its own check": {storetest.CheckedKey, storetest.CheckedValue, storetest.CheckedValue, false},
+		"in any other value":            {plainKey, plainValue, plainValue, true},
+		"in a key":                      {plainKey, plainValue, plainKey, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := siteWith(t, c.key, c.value)
+			s.Stop(1, 2, 3)
+			sound := s.raftDir(3)
+			for i := 1; i <= 2; i++ {
+				if s.flip(i, c.flipped); !c.tallied {
+					nettest.Must(t, os.RemoveAll(filepath.Join(s.raftDir(i), "tally")))
+				}
+			}
+			s.Launch(1, 2, 3)
+			if s.awaitMended(c.key, c.value, 1, 2); s.raftDir(3) != sound {
+				t.Error("the sound disk was given up")
+			}
+		})
+	}
+}
+
+func TestAFlawThatALearnerCopiesIsMendedInBoth(t *testing.T) {
+	s := siteWith(t, plainKey, plainValue)
+	leader := s.Leader(t, s.client)
+	learner, third := leader%3+1, (leader+1)%3+1
+	sound := s.raftDir(third)
+	s.Stop(learner)
+	s.Wipe(t, learner)
+	time.Sleep(1500 * time.Millisecond) // etcd syncs its database each second, and must not be moving the page.
+	s.flip(leader, plainValue)
+	storetest.Eventually(t, "the leader has the flaw", func() bool {
+		s.write() // That ends etcd's cache of the last writes.
+		return s.valueAt(leader, plainKey) != plainValue
+	})
+	s.Up(learner)
+	if s.awaitMended(plainKey, plainValue, leader, learner); s.raftDir(third) != sound {
+		t.Error("the sound disk was given up")
+	}
+}
+
+func TestACopyIsNoSecondWitness(t *testing.T) {
+	s := siteWith(t, plainKey, plainValue)
+	s.Stop(1, 2, 3)
+	s.Wipe(t, 3)
+	s.flip(1, plainValue)
+	disks := [2]string{s.raftDir(1), s.raftDir(2)}
+	for _, disk := range disks {
+		nettest.Must(t, os.RemoveAll(filepath.Join(disk, "tally"))) // So nothing tells which of the two is right.
+	}
+	s.Launch(1, 2, 3)
+	s.AwaitVoting(3)
+	time.Sleep(5 * time.Second)
+	if disks != [2]string{s.raftDir(1), s.raftDir(2)} {
+		t.Error("a disk was given up on the word of one other and its copy")
+	}
+}

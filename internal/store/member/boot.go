@@ -23,8 +23,6 @@ const (
 	soleFounderWait = 1500 * time.Millisecond
 	// standBack is how long a member that failed to start leaves its place in a majority to another.
 	standBack = 2 * time.Second
-	// forceLeap puts a forced history's terms above all that the members left behind can have reached.
-	forceLeap = 1 << 20
 	// quickPatience is what a dead member, or a majority that has just been lost, costs a try.
 	quickPatience = 200 * time.Millisecond
 )
@@ -77,10 +75,14 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 		return b.besideMajority(ctx, own, leader, answers)
 	}
 	b.patience = quickPatience
-	switch {
-	case b.found.ID != 0 && b.force.given():
+	if b.found.ID != 0 && b.force.given() {
+		if err := b.raftLog.obey(b.found); err != nil {
+			return plan{}, err
+		}
 		b.log.Warn("store member starts as the only one, on the operator's order")
-		return b.resume(true), b.raftLog.spendVotes(b.found, b.found.state.GetTerm()+forceLeap)
+		return b.resume(true), nil
+	}
+	switch {
 	case b.found.Problem != nil && time.Since(b.began) > b.reread:
 		return plan{}, errReadAgain
 	case own.ID == 0:

@@ -2,13 +2,23 @@ package member
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
+	"stayline/internal/store/quorum"
 )
+
+// forceLeap puts a forced history's terms above all that the members left behind can have reached.
+const forceLeap = 1 << 20
 
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
 // this data directory, running or not, becomes the only one as soon as it finds no leader. Writes that it
@@ -21,6 +31,57 @@ func Force(dataDir string) error {
 		}
 	}
 	return nil
+}
+
+// obey follows the root, so that a force which that refuses leaves the ledger as it is.
+func (l *ledgerLog) obey(found *disk) error {
+	if l.root.running() == nil {
+		return errors.New("waiting for the root")
+	}
+	return l.spendVotes(found, found.state.GetTerm()+forceLeap)
+}
+
+// obey leaves the removal of the others to etcd, unless the member is a learner, which etcd would not promote.
+func (l *rootLog) obey(found *disk) error {
+	term := found.state.GetTerm() + forceLeap
+	switch own, seated := quorum.Find(found.Seats, found.ID); {
+	case !seated:
+		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")
+		l.log.Error("store member withdraws the operator's order", "because", refusal)
+		ledgerOrder(l.dir).clear()
+		l.force.clear()
+		return refusal
+	case !own.Learner:
+		return found.spendVotes(term, l.log)
+	}
+	entries, err := found.promotionAlone(term)
+	if err != nil {
+		return err
+	}
+	return found.save(&raftpb.HardState{Term: &term, Vote: new(uint64(found.ID)), Commit: entries[len(entries)-1].Index}, entries, l.log)
+}
+
+// promotionAlone returns the entries that follow the committed ones and make a learner the only member. They are saved
+// together, since a log that had only the first would pass for one of the others' history.
+func (d *disk) promotionAlone(term uint64) (entries []*raftpb.Entry, _ error) {
+	promotion, err := json.Marshal(membership.ConfigChangeContext{Member: membership.Member{ID: types.ID(d.ID)}, IsPromote: true})
+	if err != nil {
+		return nil, err
+	}
+	changes := []*raftpb.ConfChange{{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(d.ID)), Context: promotion}}
+	for _, s := range d.Seats {
+		if s.ID != d.ID {
+			changes = append(changes, &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(s.ID))})
+		}
+	}
+	for i, change := range changes {
+		data, err := proto.Marshal(change)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: new(d.Committed + 1 + uint64(i)), Data: data})
+	}
+	return entries, nil
 }
 
 // storeFork makes a forced member the only one in the list, and says where its history parts from the others'.

@@ -22,6 +22,8 @@ type raftLog interface {
 	// since an old disk may have forgotten such a vote. One forgotten in a later term is harmless: that candidate's
 	// log lacks the write, and any majority has a member that holds it.
 	spendVotes(found *disk, term uint64) error
+	// obey readies a disk to start as the only member, on the operator's order.
+	obey(found *disk) error
 	// join gives up the member's old seat and takes a new one as a learner. The old disk is set aside last, when a
 	// majority has committed that it no longer counts.
 	join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error)

@@ -102,6 +102,11 @@ func (d *disk) spendVotes(term uint64, log *slog.Logger) error {
 	if d.hasSpent(term) {
 		return nil
 	}
+	return d.save(&raftpb.HardState{Term: &term, Vote: new(uint64(d.ID)), Commit: d.state.Commit}, nil, log)
+}
+
+// save appends to a stopped member's log.
+func (d *disk) save(state *raftpb.HardState, entries []*raftpb.Entry, log *slog.Logger) error {
 	failure := newFailure()
 	return failure.guard(func() error {
 		log, dir := failure.logger(log), datadir.ToWALDir(d.Path)
@@ -114,7 +119,7 @@ func (d *disk) spendVotes(term uint64, log *slog.Logger) error {
 			return err
 		}
 		if _, _, _, err = file.ReadAll(); err == nil {
-			err = file.Save(&raftpb.HardState{Term: &term, Vote: new(uint64(d.ID)), Commit: d.state.Commit}, nil)
+			err = file.Save(state, entries)
 		}
 		return errors.Join(err, file.Close())
 	})

@@ -1,0 +1,81 @@
+package member_test
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/store/etcd"
+	"stayline/internal/store/member"
+	"stayline/internal/store/quorum"
+	"stayline/internal/store/storetest"
+)
+
+// lacking keeps its member a learner.
+type lacking struct{}
+
+func (lacking) Serve(*http.ServeMux)                           {}
+func (lacking) HeldBy(context.Context, []cluster.Member) error { return nil }
+func (lacking) Lacks() string                                  { return "it is copying" }
+
+func (s *site) seatsItself(i int) bool {
+	return slices.ContainsFunc(member.Seats(s.t.Context(), s.client, s.Member(i))[0], func(seat quorum.Seat) bool { return seat.Member == s.Member(i) })
+}
+
+func TestALearnerCanBeForced(t *testing.T) {
+	s := newSite(t, 3)
+	s.write()
+	s.Stop(3)
+	s.Wipe(t, 3)
+	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	s.Launch(3)
+	s.Archive = nil
+	storetest.Eventually(t, "it has both logs", func() bool {
+		seats := member.Seats(t.Context(), s.client, s.Member(3))
+		return len(seats[1]) == 3 && s.seatsItself(3) // Its name comes through the log.
+	})
+	s.Stop(3, 1, 2)
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Up(3)
+	s.expectAll()
+	s.Stop(3)
+	s.Up(3, 1, 2)
+	s.awaitRoles(3)
+	s.expectAll()
+}
+
+func TestAForceOfARemovedMemberIsWithdrawn(t *testing.T) {
+	s := newSite(t, 3)
+	s.write()
+	storetest.Eventually(t, "it has applied its removal", func() bool {
+		nettest.Must(t, s.operator().Retire(t.Context(), s.Member(3).Name))
+		s.awaitRoles(2)
+		storetest.Eventually(t, "it has stopped", func() bool { return strings.Contains(s.Nodes[3].Waiting(), "is retired") })
+		if !s.seatsItself(3) {
+			return true
+		}
+		// The others cut it off first, and such a disk can be forced.
+		nettest.Must(t, s.operator().Readmit(t.Context(), s.Member(3).Name))
+		s.awaitRoles(3)
+		return false
+	})
+	s.Stop(3, 1, 2)
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Launch(3)
+	storetest.Eventually(t, "the order is withdrawn", func() bool {
+		_, err := os.Stat(filepath.Join(s.DataDir(3), "store", "force"))
+		return err != nil
+	})
+	s.Up(1, 2)
+	s.write()
+	s.expectAll()
+	s.expectAside(1, false)
+	s.expectAside(2, false)
+}

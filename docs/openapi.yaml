@@ -1157,6 +1157,13 @@ components:
           type:
             - array
             - "null"
+        removed:
+          description: Nodes that were removed. A server with such a name would inherit that one's addresses.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
         revision:
           format: int64
           type: integer

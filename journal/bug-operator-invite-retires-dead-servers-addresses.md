@@ -1,12 +1,13 @@
-# An invited machine deleted a dead server's addresses
+# An invited machine got a removed server's name, and retired its addresses
 
-**Found by** a model that tested the store and the operator's tools and had written none of them.
+**Found by** a model that tested the store and had written none of it. `test/repro/operator-invite-retires-dead-servers-addresses` shows it.
 
-**How it showed.** A server died, and the operator did as the runbook says: `members remove s2`, then `invite` with a new IP address and a new service address. `invite` called the machine s2.
-About 10 s after it had started, the dead server's address was deleted from the cluster, and none of the phones that used it could call or be called.
+**How it showed.** After `members remove s2`, a plain `invite` named the next machine s2. The old addresses went home to it, it did not list them, and so they were deleted under their phones.
 
-**Cause.** `invite` takes the names in use from `status`, which leaves a removed server out. The addresses whose home is that name go to the new server, which does not list them and so retires them.
+**Cause.** An earlier fix took removed servers out of `status`, from which `invite` learns the names in use.
 
-It is open.
+**Fix.** The status lists those names under `removed`, and `invite` neither chooses nor accepts one. It also refuses to work from a status without a majority, which may lack names too.
 
-**Test.** `test/repro/operator-invite-retires-dead-servers-addresses`.
+**Test.** `TestOneNameAndOneAddressBelongToOneMachine`.
+
+**Cost.** One more field in the status. `invite` needs a majority.

@@ -1,11 +1,14 @@
-# A webhook with a rate limit is starved, and sent most records again
+# A webhook with a rate limit was starved, and sent most records again
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested the clients and had written none of the code. `test/repro/records-rate-limited-webhook-starved` shows it.
 
-**How it showed.** A receiver took 50 records a second and answered 429 to the rest. Of 1,000 waiting records, about 500 had arrived after 60 s, with 750 repeats and no fault. When it delayed the excess instead, all came once in 20 s.
+**How it showed.** A receiver that took 50 records a second and answered 429 to the rest got about 500 of 1,000 in a minute, with about 750 repeats.
 
-**Cause.** One 429 ends the batch (`postAll` in `sink/webhook.go`). `Archive.repeat` lengthens its pause to 5 s though each try delivers records. Progress is stored only for a whole batch, so the other members take the quick failures for neglect, and each starts the batch again.
+**Cause.** One 429 ended the batch, and the pause before the next try grew to 5 s. Progress was stored only for a whole batch, so each member that took over began it again.
 
-It is open.
+**Fix.** A receiver that answers 429 or 503 within 3 s of taking a record is tried again, one record at a time, after a pause that grows from 5 to 500 ms. A batch that fails for any reason stores how far it came.
+That also covers a limit by the minute, which looks like a series of outages.
 
-**Test.** The script is `test/repro/records-rate-limited-webhook-starved`.
+**Tests.** `TestAWebhookWithARateLimitIsSentAllItTakesOnce` and `TestAnOutageInABatchRepeatsFewOfItsRecords`.
+
+**Cost.** An outage that begins with 429 or 503 is reported up to 3 s later.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,9 @@ func TestOneNameAndOneAddressBelongToOneMachine(t *testing.T) {
 	o.await("s4 is down", func() bool { return s4().State == "down" })
 	o.run("members remove s4 --dir c", 0, "s4 is removed")
 	o.await("s4 is not listed", func() bool { return s4().Name == "" })
+	if said, _ := o.command(fmt.Sprintf("invite %v --addresses %v --config c/s1/node.yaml", ip(0, 9), ip(9, 1))).CombinedOutput(); !strings.HasPrefix(string(said), "s5 is") {
+		t.Errorf("a new machine would retire the addresses of s4: %.80s", said)
+	}
 	accept := o.command("secret accept --config c/s1/node.yaml")
 	accept.Stdin = strings.NewReader(o.run("secret new", 0, ""))
 	nettest.Must(t, accept.Run())

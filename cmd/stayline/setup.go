@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -91,6 +92,9 @@ func inviteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !status.Majority {
+			return errors.New("the store has no majority, so the names and addresses in use are not known")
+		}
 		options.Machines = machines
 		nodes, err := setup.Extend(*options, node, *member, rosterOf(status))
 		if err != nil {
@@ -103,6 +107,7 @@ func inviteCommand() *cobra.Command {
 }
 
 func rosterOf(status api.Status) (roster setup.Roster) {
+	roster.Names = slices.Clone(status.Removed)
 	for _, node := range status.Nodes {
 		roster.Names, roster.IPs = append(roster.Names, node.Name), append(roster.IPs, node.Addresses...)
 		admin, err := netip.ParseAddrPort(node.Admin)

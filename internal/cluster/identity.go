@@ -25,6 +25,11 @@ func (v *View) Gone(name ident.NodeName) bool {
 	return slices.Contains(v.gone, name) && (!found || latest.Fenced)
 }
 
+// AllGone lists the names for which Gone holds.
+func (v *View) AllGone() []ident.NodeName {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(v.gone)), func(name ident.NodeName) bool { return !v.Gone(name) })
+}
+
 // Namesake returns the live server that has a node's name at another endpoint.
 func (v *View) Namesake(node Member) (Server, bool) {
 	latest, found := v.Latest(node.Name)

@@ -231,11 +231,20 @@ func (in *incarnation) directory() directory.Directory { return in.node.provisio
 
 // drain asks the server to drain, and reports whether it has.
 func (in *incarnation) drain(ctx context.Context) bool {
-	drained := make(chan bool, 1)
-	in.loop.Post(func() { drained <- in.server.Drain() })
+	var drained bool
+	return in.ask(ctx, func() { drained = in.server.Drain() }) && drained
+}
+
+// ask runs a function on the server's loop, and reports whether it has. If not, it still may.
+func (in *incarnation) ask(ctx context.Context, f func()) bool {
+	done := make(chan struct{})
+	in.loop.Post(func() {
+		f()
+		close(done)
+	})
 	select {
-	case done := <-drained:
-		return done
+	case <-done:
+		return true
 	case <-in.ctx.Done():
 	case <-ctx.Done():
 	}

@@ -121,13 +121,24 @@ func (n *node) leave(ctx context.Context) {
 }
 
 // HangUp implements admin.Local.
-func (n *node) HangUp(id ident.CallID) bool {
+func (n *node) HangUp(ctx context.Context, id ident.CallID) bool {
 	running := n.running.Load()
-	if running != nil {
-		running.loop.Post(func() { running.server.HangUp(id) })
+	if running == nil {
+		return false
 	}
-	return running != nil
+	running.loop.Post(func() { running.server.HangUp(id) })
+	for {
+		var runs, unsaved bool
+		if !running.ask(ctx, func() { runs, unsaved = running.server.HangingUp(id) }) {
+			return false
+		}
+		if !unsaved || !clock.Pause(ctx, hangUpPoll) {
+			return runs && !unsaved
+		}
+	}
 }
+
+const hangUpPoll = 5 * time.Millisecond
 
 // Serving implements admin.Local.
 func (n *node) Serving() bool {

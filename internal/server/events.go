@@ -69,6 +69,9 @@ func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }
 // HangUp ends a call, wherever it runs.
 func (s *Server) HangUp(id ident.CallID) { s.router.Route(peer.ToOwner{Call: id, HangUp: true}) }
 
+// HangingUp is the owner's.
+func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owner.HangingUp(id) }
+
 // Drain marks the server as draining. It reports whether the server has nothing left, or nobody to give it to.
 func (s *Server) Drain() bool { return s.drain.Begin() && s.router.Settled() }
 

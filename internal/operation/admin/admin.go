@@ -64,8 +64,8 @@ type Config struct {
 
 // Local is the node's current incarnation. Its methods are called from any goroutine.
 type Local interface {
-	// HangUp reports false if the server does not own the call.
-	HangUp(id ident.CallID) bool
+	// HangUp reports true once the hang-up is stored, and false if the server does not own the call or no longer does.
+	HangUp(ctx context.Context, id ident.CallID) bool
 	// Serving reports whether the server holds a lease and serves its addresses.
 	Serving() bool
 }

@@ -149,7 +149,7 @@ func (s *callsAPI) hangUp(ctx context.Context, in *callInput) (none, error) {
 	for told := false; ; told = true {
 		owned, err := s.owned(ctx, in.ID)
 		if refusal, refused := errors.AsType[*api.Error](err); told && refused && refusal.Status == http.StatusNotFound {
-			return none{}, nil // The owner's answer was lost.
+			return none{}, nil // The call ended before its owner answered, or the answer was lost.
 		} else if err != nil {
 			return none{}, err
 		}
@@ -162,8 +162,8 @@ func (s *callsAPI) hangUp(ctx context.Context, in *callInput) (none, error) {
 	}
 }
 
-func (s *selfAPI) hangUpHere(_ context.Context, in *callInput) (none, error) {
-	if s.Local == nil || !s.Local.HangUp(in.ID) {
+func (s *selfAPI) hangUpHere(ctx context.Context, in *callInput) (none, error) {
+	if s.Local == nil || !s.Local.HangUp(ctx, in.ID) {
 		return none{}, noSuchCall(in.ID)
 	}
 	return none{}, nil

@@ -151,7 +151,11 @@ func (s *provisioningAPI) export(ctx context.Context, _ *none) (directory.File, 
 	if err != nil {
 		return directory.File{}, err
 	}
-	return snapshot.Export(false), nil
+	file := snapshot.Export(false)
+	for i, tenant := range file.Tenants {
+		file.Tenants[i] = shownTo(ctx, tenant).(directory.Tenant)
+	}
+	return file, nil
 }
 
 // exportComplete is a stream, since the music may be more than the node could hold a second time.

@@ -55,9 +55,9 @@ type testNode struct {
 	troubles     trouble.Board
 }
 
-func (n *testNode) HangUp(id ident.CallID) bool { n.hungUp <- id; return true }
-func (*testNode) Serving() bool                 { return true }
-func (n *testNode) admin() string               { return n.Endpoint.For(ident.Admin).String() }
+func (n *testNode) HangUp(_ context.Context, id ident.CallID) bool { n.hungUp <- id; return true }
+func (*testNode) Serving() bool                                    { return true }
+func (n *testNode) admin() string                                  { return n.Endpoint.For(ident.Admin).String() }
 
 func (n *testNode) waiting() string { return map[bool]string{true: "catching up"}[n.learning.Load()] }
 

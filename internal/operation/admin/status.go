@@ -90,7 +90,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 			view.Members.List = append(view.Members.List, cluster.Member(founder))
 		}
 	}
-	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view)}
+	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view), Removed: view.AllGone()}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup

@@ -143,3 +143,12 @@ func targetsOf(path string) (all []target) {
 	}
 	return all
 }
+
+func TestAReadOnlyTokenIsNotShownAWebhooksURL(t *testing.T) {
+	h := newHarness(t)
+	must(h.text(h.client, "PATCH", "/v1/tenants/acme", `{"emergency_webhook":"https://alerts.example/credential"}`))
+	client, _ := h.issue(api.Grant{Name: "reader", ReadOnly: true})
+	h.expect(client, "credential", []exchange{{"GET /v1/tenants", "", 200, "hidden"}, {"GET /v1/tenants/acme", "", 200, "hidden"}, {"GET /v1/export", "", 200, "hidden"}})
+	must(h.client.Change(t.Context(), directory.Change{File: must(api.Fetch[directory.File](t.Context(), client, api.Request{Path: "/v1/export"}))}))
+	h.expect(h.client, "hidden", []exchange{{"GET /v1/export", "", 200, "credential"}})
+}

@@ -178,13 +178,18 @@ func (c collection[T]) list(ctx context.Context, in *thingsInput) (api.Page[T], 
 	return page, nil
 }
 
-// shownTo keeps a webhook's URL, which may hold a credential, from a tenant's token.
+// shownTo keeps a webhook's URL, which may hold a credential, from a tenant's token and a read-only one.
 func shownTo(ctx context.Context, thing any) any {
-	if tenant, is := thing.(directory.Tenant); is && grantOf(ctx).Tenant != "" {
+	tenant, is := thing.(directory.Tenant)
+	switch grant := grantOf(ctx); {
+	case !is:
+		return thing
+	case grant.Tenant != "":
 		tenant.EmergencyWebhook = ""
-		return tenant
+	case grant.ReadOnly && tenant.EmergencyWebhook != "":
+		tenant.EmergencyWebhook = directory.Hidden
 	}
-	return thing
+	return tenant
 }
 
 // find hides other tenants' things from a tenant's token.

@@ -32,6 +32,9 @@ func (e *edit) file(file File, prune bool) {
 		}
 		settings.Domain = cmp.Or(strings.ToLower(settings.Domain), e.kept("domain", old.Domain))
 		settings.EmergencyWebhookSecret = cmp.Or(settings.EmergencyWebhookSecret, e.kept("emergency_webhook_secret", old.EmergencyWebhookSecret))
+		if settings.EmergencyWebhook == Hidden {
+			settings.EmergencyWebhook = cmp.Or(old.EmergencyWebhook, Hidden)
+		}
 		if settings.EmergencyWebhook == "" {
 			settings.EmergencyWebhookSecret = ""
 		}

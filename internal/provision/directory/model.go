@@ -183,3 +183,6 @@ func (t *Trunk) User() string {
 
 // Pinned reports whether the operator has chosen the trunk's service address.
 func (t *Trunk) Pinned() bool { return t.Address != "" && t.Address != AnyAddress }
+
+// Hidden stands for an EmergencyWebhook that the reader may not see. In a change it keeps the stored one.
+const Hidden = "(hidden)"

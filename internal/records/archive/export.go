@@ -31,6 +31,16 @@ type Sink interface {
 	Close()
 }
 
+// Interrupted is a failure of Deliver after the system has taken the batch's first records. They are not given again.
+type Interrupted struct {
+	Delivered int
+	Cause     error
+}
+
+func (i *Interrupted) Error() string { return i.Cause.Error() }
+
+func (i *Interrupted) Unwrap() error { return i.Cause }
+
 // progress is a sink's entry in the root store.
 type progress struct {
 	Delivered place          `cbor:"1,keyasint"`
@@ -115,12 +125,7 @@ func (e *exporter) export(ctx context.Context) error {
 		if mine {
 			began := time.Now()
 			if rev, err = e.deliver(ctx, rows, current, rev); err != nil {
-				e.stuckAt = new(current.Delivered)
-				// The way from here may be what is broken. A quick failure renews nothing, and so passes for neglect.
-				if _, ofNetwork := errors.AsType[*net.OpError](err); ofNetwork && rev != e.rev || time.Since(began) > exportNeglect {
-					current.By, e.yielded = "", true
-					_, _ = e.record(ctx, current, rev) // Failing that, the next delivery yields.
-				}
+				e.noteFailure(ctx, err, time.Since(began), rows, current, rev)
 				return err
 			}
 			current.Delivered, e.stuckAt = rows[len(rows)-1].Place, nil
@@ -129,6 +134,23 @@ func (e *exporter) export(ctx context.Context) error {
 		if result, err := e.record(ctx, current, rev); err != nil || mine && result.OK && !more {
 			return err
 		}
+	}
+}
+
+// noteFailure stores how far a delivery came, and gives the sink up if another member may do better.
+func (e *exporter) noteFailure(ctx context.Context, failure error, took time.Duration, rows []row, before progress, rev store.Revision) {
+	after := before
+	if part, is := errors.AsType[*Interrupted](failure); is && part.Delivered > 0 {
+		after.Delivered = rows[part.Delivered-1].Place
+		exported.WithLabelValues(e.sink.Name()).Add(float64(part.Delivered))
+	}
+	e.stuckAt = new(after.Delivered)
+	// The way from here may be what is broken. A quick failure that delivers nothing renews nothing, and so passes for neglect.
+	if _, ofNetwork := errors.AsType[*net.OpError](failure); ofNetwork && rev != e.rev || took > exportNeglect && (ofNetwork || after == before) {
+		after.By, e.yielded = "", true
+	}
+	if after != before {
+		_, _ = e.record(ctx, after, rev) // Failing that, the next delivery does it.
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/time/rate"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
@@ -362,4 +363,37 @@ func TestAPlaceInALostLedgerHoldsBackNoRecordOfTheNext(t *testing.T) {
 	storetest.Do(t, s.client, storetest.Put("archive/export/webhook", string(archive.ProgressIn("lost", afterAForce))))
 	s.write(5)
 	r.await(t, 5)
+}
+
+func TestAWebhookWithARateLimitIsSentAllItTakesOnce(t *testing.T) {
+	const count = 600
+	r, limit := newReceiver(t), rate.NewLimiter(100, 5)
+	s := newSite(t, func(config *archive.Config) { r.attach(t, config) })
+	r.refuse(func(int) int { return map[bool]int{false: http.StatusTooManyRequests}[limit.Allow()] })
+	s.write(count)
+	r.await(t, count)
+	if _, all := r.counts(); all > count+100 {
+		t.Errorf("%d records were taken %d times", count, all)
+	}
+}
+
+func TestAnOutageInABatchRepeatsFewOfItsRecords(t *testing.T) {
+	const count = 900
+	r := newReceiver(t)
+	s := newSite(t, func(config *archive.Config) { r.attach(t, config) })
+	r.refuse(func(int) int { return http.StatusBadGateway })
+	s.write(count)
+	time.Sleep(2 * time.Second) // So that they share a batch.
+	r.refuse(func(int) int { return map[bool]int{true: http.StatusBadGateway}[len(r.taken) >= count-100] })
+	r.await(t, count-100)
+	var refused atomic.Int32
+	r.refuse(func(int) int { refused.Add(1); return http.StatusBadGateway })
+	storetest.Eventually(t, "the sender has tried again", func() bool { return refused.Load() > 64 })
+	s.Stop(1, 2, 3)
+	r.refuse(func(int) int { return 0 })
+	s.Up(1, 2, 3)
+	r.await(t, count)
+	if _, all := r.counts(); all > count+400 {
+		t.Errorf("%d records were taken %d times", count, all)
+	}
 }

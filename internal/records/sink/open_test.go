@@ -1,6 +1,8 @@
 package sink_test
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,5 +44,13 @@ func TestARefusalNamesTheFileAndNotTheSecret(t *testing.T) {
 		if text := err.Error(); !strings.Contains(text, cause) || !strings.Contains(text, settings.PostgresURLFile+settings.WebhookSecretFile) || strings.Contains(text, "hush") {
 			t.Error(text)
 		}
+	}
+}
+
+// A node that ends with such an error is started again.
+func TestAMissingAuthorityIsAFileThatMayYetAppear(t *testing.T) {
+	_, err := sink.NewPostgres("postgres://billing:hush@127.0.0.1/calls?sslrootcert=/missing/ca.pem")
+	if !errors.As(err, new(*fs.PathError)) || !strings.Contains(err.Error(), "/missing/ca.pem") || strings.Contains(err.Error(), "hush") {
+		t.Error(err)
 	}
 }

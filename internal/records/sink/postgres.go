@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"regexp"
 	"strconv"
@@ -64,6 +65,9 @@ type Postgres struct {
 // NewPostgres takes a connection URL. It does not connect yet.
 func NewPostgres(url string) (*Postgres, error) {
 	config, err := pgx.ParseConfig(verifiedByDefault(url))
+	if unread, is := errors.AsType[*fs.PathError](err); is {
+		return nil, fmt.Errorf("a file that the URL names: %w", unread)
+	}
 	if err != nil || url == "" {
 		// The parser's own message may quote the password.
 		return nil, errors.New("not a PostgreSQL connection URL, such as postgres://USER:PASSWORD@HOST/DATABASE")

@@ -17,9 +17,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/webhook"
 	"stayline/internal/records"
+	"stayline/internal/records/archive"
 	"stayline/internal/store"
 )
 
@@ -28,6 +30,9 @@ const (
 	webhookParallel = 32
 	// refusalsForGood is how often in a row the receiver must refuse a record before that is set aside.
 	refusalsForGood = 3
+	// A receiver that asks for a pause within paceFor of taking a record is pacing its sender, and is not down.
+	paceFor                   = 3 * time.Second
+	shortestPace, longestPace = 5 * time.Millisecond, 500 * time.Millisecond
 )
 
 // Webhook posts each record as JSON, signed with a secret that the receiver shares.
@@ -40,10 +45,13 @@ type Webhook struct {
 	refusedBytes atomic.Int64
 	// answeredAt is when the receiver last answered in this batch.
 	answeredAt atomic.Pointer[time.Time]
+	// pacing lets one record at a time be tried again.
+	pacing sync.Mutex
 
 	mu sync.Mutex
 	// taken holds the records of an unfinished batch that the receiver has confirmed.
-	taken map[ident.CallID]bool
+	taken   map[ident.CallID]bool
+	takenAt time.Time
 	// refusals counts, for the others, how often it has refused them.
 	refusals map[ident.CallID]int
 }
@@ -90,7 +98,7 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	w.answeredAt.Store(nil)
 	refused, err := w.postAll(ctx, batch)
 	if err != nil {
-		return err
+		return &archive.Interrupted{Delivered: slices.IndexFunc(batch, func(record records.Record) bool { return !w.taken[record.ID] }), Cause: err}
 	}
 	witness := slices.IndexFunc(batch, func(record records.Record) bool { return w.taken[record.ID] })
 	var waiting error
@@ -170,7 +178,7 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	if taken {
 		return 0, nil
 	}
-	err := w.postInTurn(ctx, record)
+	err := w.postAtItsPace(ctx, record)
 	if answer, refused := errors.AsType[refusal](err); refused && !answer.ofAll() {
 		return answer, nil
 	} else if err != nil {
@@ -178,8 +186,35 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.taken[record.ID] = true
+	w.taken[record.ID], w.takenAt = true, time.Now()
 	return 0, nil
+}
+
+// postAtItsPace tries again while the receiver limits its rate. The first answers of a burst may all be refusals, so
+// one that is waiting for its turn gives the others time to be taken.
+func (w *Webhook) postAtItsPace(ctx context.Context, record records.Record) error {
+	began := time.Now()
+	err := w.postInTurn(ctx, record)
+	if !asksForPause(err) {
+		return err
+	}
+	w.pacing.Lock()
+	defer w.pacing.Unlock()
+	for pause := shortestPace; asksForPause(err) && (w.tookLately() || time.Since(began) < longestPace) && clock.Pause(ctx, pause); pause = min(2*pause, longestPace) {
+		err = w.postInTurn(ctx, record)
+	}
+	return err
+}
+
+func asksForPause(err error) bool {
+	answer, _ := errors.AsType[refusal](err)
+	return answer == http.StatusTooManyRequests || answer == http.StatusServiceUnavailable
+}
+
+func (w *Webhook) tookLately() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.takenAt) < paceFor
 }
 
 // postInTurn tries again for as long as the receiver's machine drops this request's packets while it answers others. Its queue

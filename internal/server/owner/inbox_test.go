@@ -57,3 +57,23 @@ func TestReplayedMessageIsTracedUnderItsArrival(t *testing.T) {
 		t.Errorf("a message of %v is traced at %v", arrived, traced)
 	}
 }
+
+func TestAHangUpIsUnsavedWhileItWaitsAndWhileItIsWritten(t *testing.T) {
+	env := parttest.Env(looptest.New(), parttest.View(1), 1, parttest.Dead)
+	o, c := New(Config{Env: env, Outages: health.NewOutages(env, nil)}), &hosted{id: "call", machine: claiming{}, busy: true}
+	o.calls[c.id] = c
+	expect := func(when string, wantRuns, wantUnsaved bool) {
+		if runs, unsaved := o.HangingUp(c.id); runs != wantRuns || unsaved != wantUnsaved {
+			t.Errorf("%s: runs %t, unsaved %t", when, runs, unsaved)
+		}
+	}
+	o.Deliver(peer.ToOwner{Call: c.id, HangUp: true})
+	c.busy = false
+	expect("in the queue", true, true)
+	c.begin()
+	expect("in its step", true, true)
+	c.busy = false
+	expect("after its save", true, false)
+	delete(o.calls, c.id)
+	expect("elsewhere", false, false)
+}

@@ -16,8 +16,9 @@ import (
 
 // Status is the cluster as one node sees it.
 type Status struct {
-	Nodes  []Node       `json:"nodes"`
-	Trunks []TrunkState `json:"trunks"`
+	Nodes   []Node           `json:"nodes"`
+	Trunks  []TrunkState     `json:"trunks"`
+	Removed []ident.NodeName `json:"removed,omitempty" doc:"Nodes that were removed. A server with such a name would inherit that one's addresses."`
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
 	Majority bool `json:"majority"`
 	Position

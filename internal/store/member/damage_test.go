@@ -106,4 +106,3 @@ func (s *site) valueAt(i int, key string) (value string) {
 	})
 	return value
 }
-

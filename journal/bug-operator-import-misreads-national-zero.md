@@ -6,6 +6,8 @@
 
 **Cause.** `unpunctuated` in `provision/source/source.go` drops `(0)` for every country, also where the zero belongs to the number, and keeps any other zero. Routing knows both rules, and the import asks neither.
 
-It is open.
+**Fix.** A 0 that is set off from the country code is dropped, in brackets or not, unless numbers of that country begin with one. Routing and the import share that list. A national number such as `(0)20 7946 0100` keeps its 0.
 
-**Test.** The script is `test/repro/operator-import-misreads-national-zero`.
+**Cost.** Burkina Faso is new on the list, so its tenants dial their numbers whole.
+
+**Test.** `TestTheNationalZeroIsDroppedOnlyWhereItIsNoPartOfTheNumber`. The script is `test/repro/operator-import-misreads-national-zero`.

@@ -26,14 +26,11 @@ func planOf(country, national, international string) plan {
 	if country = cmp.Or(country, northAmerica); country == northAmerica {
 		return plan{country, cmp.Or(national, "1"), cmp.Or(international, "011"), ""}
 	}
-	if !slices.Contains(withoutNationalPrefix, country) {
+	if !directory.DialledWhole(country) {
 		national = cmp.Or(national, "0")
 	}
 	return plan{country, national, cmp.Or(international, "00"), ""}
 }
-
-// withoutNationalPrefix lists countries whose numbers are always dialled whole. In Italy a leading 0 is part of one.
-var withoutNationalPrefix = strings.Fields("30 34 39 45 47 48 52 65 225 229 241 242 351 352 354 356 357 371 372 378 420 852 853 965 968 973 974")
 
 func tenantPlan(t directory.Tenant) plan {
 	p := planOf(t.CountryCode, t.NationalPrefix, t.InternationalPrefix)

@@ -152,12 +152,17 @@ func Numbers(path string) (*Source, error) {
 
 var (
 	punctuatedNumber = regexp.MustCompile(`^[+(]?(?:[\pZ().\p{Pd}]*\d){8,}$`)
-	punctuation      = regexp.MustCompile(`\(0\)|[\pZ().\p{Pd}]`) // The 0 of +44 (0)20 is for national calls only.
+	punctuation      = regexp.MustCompile(`[\pZ().\p{Pd}]`)
+	// nationalZero matches a 0 that is set off from a country code other than 1 and 7, as in +44 (0)20 and +44 020.
+	nationalZero = regexp.MustCompile(`^\+(2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(?:2[1-69]|3[578]|42|5[09]|6[7-9]|8[058]|9[679])\d)[\pZ(.\p{Pd}]+0`)
 )
 
 func unpunctuated(number string) string {
 	if !punctuatedNumber.MatchString(number) {
 		return number
+	}
+	if zero := nationalZero.FindStringSubmatch(number); zero != nil && !directory.ZeroInNumber(zero[1]) {
+		number = "+" + zero[1] + number[len(zero[0]):]
 	}
 	return punctuation.ReplaceAllString(number, "")
 }

@@ -196,3 +196,15 @@ func TestMusicOfAnyNameIsExportedSoThatItApplies(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNationalZeroIsDroppedOnlyWhereItIsNoPartOfTheNumber(t *testing.T) {
+	for written, want := range map[string]string{
+		"+44 (0)20 7946 0100": "+442079460100", "+44(020) 7946 0100": "+442079460100", "+44 020 7946 0100": "+442079460100", "+353-(0)1-555 0100": "+35315550100",
+		"+39 (0)6 5550 0100": "+390655500100", "+39 (06) 5550 0100": "+390655500100", "+39 06 5550 0100": "+390655500100", "+800 0123 4567": "+80001234567",
+		"+34 (0)91 555 01 00": "+34915550100", "+442 079 460 100": "+442079460100", "+1 011 33 1 5550 0100": "+101133155500100", "(0)20 7946 0100": "02079460100",
+	} {
+		if got := unpunctuated(written); got != want {
+			t.Errorf("%s is read as %s", written, got)
+		}
+	}
+}

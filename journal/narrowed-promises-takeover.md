@@ -12,7 +12,7 @@ that is cut off from the majority stops within its lease. A registration outlive
 | Bad links that many servers share replace nobody. | **Not promised.** No server has crashed or lost the majority. |
 | A server that is cut off from its phones is found only if ends answer OPTIONS. | **Mended in part:** the audio of three ends that stop together [now decides too](bug-fence-audio-ports-blocked.md). The rest is **not promised**, as no server has crashed. With fewer ends and no answers, a cut looks the same from the server as two muted phones. |
 | Calls that still ring 20 s into a drain may be dropped. | **Not promised.** Ringing calls may be dropped. |
-| A stop gives up its drain after 30 s. | What is left is taken over as after a crash, so no saved call is lost. `stayline drain` itself has no such limit, and the runbook uses it first. |
+| A stop gives up its drain after 30 s. | What is left is taken over as after a crash, so no saved call is lost. `stayline drain` empties a server without stopping it. |
 | A drain's gap is longer on a machine with no idle core, or to an heir that has just been cut off. | **No fix is possible.** Calls that no drain touches have the same gaps on such a machine. The second is the silence of that other fault. |
 | With fixed addresses, a drain's gap can include a write that is under way. | It passes 200 ms only if the store takes over 100 ms for a write, which is a second fault. |
 | An heir may announce an address that another then gets, for 1 s. | **Not promised.** An announcement is neither signalling nor audio. That server holds no epoch, sends nothing to an end, and passes what it gets to the holder. |

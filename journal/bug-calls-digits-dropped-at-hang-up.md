@@ -1,11 +1,13 @@
-# Digits that had been accepted were dropped at a hang-up
+# Digits that had got 200 were dropped when their sender hung up
 
-**Found by** a model that tested the cluster with a recorded load and had written none of it.
+**Found by** a model that checked its record of requests against the promises and had written none of the code.
 
-**How it showed.** A phone sent 1234 by INFO, got 200 for each and hung up. One of the carrier's responses was lost, and it got only 1.
+**How it showed.** Of four digits sent just before a BYE, the carrier got one, since its answer to the first was lost once.
 
-**Cause.** A digit gets its 200 once it is queued, and `Side.Leave` drops the queued INFOs of a leg that is cleared.
+**Cause.** A leg that was cleared dropped its waiting INFOs.
 
-It is open.
+**Fix.** They go ahead of the BYE. If one goes unanswered for 1.5 s, the rest are dropped.
 
-**Test.** `test/repro/calls-digits-dropped-at-hang-up`.
+**Test.** `TestDigitsArriveAheadOfTheirSendersHangUp`. The script is `test/repro/calls-digits-dropped-at-hang-up`.
+
+**Cost.** The BYE waits a round trip for each.

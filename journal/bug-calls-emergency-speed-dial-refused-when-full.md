@@ -1,11 +1,13 @@
-# A full server refused an extension that leads to 911
+# A full server refused an emergency call made through an extension
 
-**Found by** a model that tested the cluster with a recorded load and had written none of it.
+**Found by** a model that checked its record of requests against the promises and had written none of the code.
 
-**How it showed.** With every server at its `max_calls`, 911 was connected, but a group whose member is 911 got 503.
+**How it showed.** A group whose member is 911 got 503 at the node's `max_calls`, while 911 itself was connected.
 
-**Cause.** `routing.IsEmergency`, which admission asks, looks only at the digits that were dialled.
+**Cause.** Admission looked only at the digits that were dialled.
 
-It is open.
+**Fix.** It follows groups, forwards and opening hours, through at most 32 destinations.
 
-**Test.** `test/repro/calls-emergency-speed-dial-refused-when-full`.
+**Test.** `TestCallThatProvisioningSendsToAnEmergencyNumberIsOne`. The script is `test/repro/calls-emergency-speed-dial-refused-when-full`.
+
+**Cost.** Each new INVITE is routed before it is admitted. That was not measured.

@@ -1,11 +1,13 @@
-# A pickup without SDP was refused
+# A phone that calls without SDP could not pick up a call that came without SDP
 
-**Found by** a model that tested the cluster with a recorded load and had written none of it.
+**Found by** a model that checked its record of requests against the promises and had written none of the code.
 
-**How it showed.** A call that came without SDP rang, and a colleague's pickup without SDP got 488, though both had PCMU.
+**How it showed.** The pickup got 488.
 
-**Cause.** `mayShareCodec` is false when neither end has described itself.
+**Cause.** Each end's offer was made from the other's codecs, and neither had named any.
 
-It is open.
+**Fix.** Both are offered the common codecs. If they choose differently, one is asked to follow as in any call.
 
-**Test.** `test/repro/calls-pickup-without-offers-refused`.
+**Test.** `TestPickupWithoutAnOfferOfACallWithoutOne`. The script is `test/repro/calls-pickup-without-offers-refused`.
+
+**Cost.** None.

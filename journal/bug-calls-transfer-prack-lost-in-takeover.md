@@ -1,11 +1,13 @@
-# A transfer's target got no PRACK after a crash
+# After a crash, a transfer's target got no more PRACKs
 
-**Found by** a model that tested the cluster with a recorded load and had written none of it.
+**Found by** a model that checked its record of requests against the promises and had written none of the code.
 
-**How it showed.** A transfer's target had sent 183, 180 and 181 reliably when the owner was killed, 7 s later. Its next 183 got no PRACK, so it could not answer, and the transfer failed.
+**How it showed.** A carrier that had sent several reliable responses got no PRACK for its next, and the transfer failed.
 
-**Cause.** A reliable response without SDP asks for no save, so the stored RSeq was 1. The heir takes only the response with the next number.
+**Cause.** Only a reliable response with SDP was saved, so the heir waited for an RSeq that had come long before.
 
-It is open.
+**Fix.** Every reliable response of a transfer's target is saved before its PRACK.
 
-**Test.** `test/repro/calls-transfer-prack-lost-in-takeover`.
+**Test.** `TestTargetsReliableResponsesAreAcknowledgedThroughATakeover`. The script is `test/repro/calls-transfer-prack-lost-in-takeover`.
+
+**Cost.** One write for each.

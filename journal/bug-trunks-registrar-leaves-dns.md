@@ -1,11 +1,13 @@
-# A trunk does not register again when its registrar leaves DNS
+# A trunk did not register again when its registrar left DNS
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested phones and carriers and had written none of the code.
 
-**How it showed.** A carrier's name came to lead to another healthy host. Until the next refresh, minutes later, calls from the host that held the registration got our 403, and ours got the new host's. The trunk showed as registered.
+**How it showed.** Calls got 403 both ways until the next refresh, and `status` showed no trouble.
 
-**Cause.** `setHosts` in `sip/trunk/hosts.go` drops the host that holds the registration, and does not call `registerSoon`. Nor is the Contact removed from the old host.
+**Cause.** The host was dropped, and nothing asked for a new registration.
 
-It is open.
+**Fix.** The trunk registers with a listed host at once. The old one stays a host until its registration expires, so its calls are still taken.
 
-**Test.** The script is `test/repro/trunks-registrar-leaves-dns`.
+**Test.** `TestATrunkRegistersAnewWhenItsRegistrarLeavesDNS`. The script is `test/repro/trunks-registrar-leaves-dns`.
+
+**Cost.** The Contact is not removed at the old host, since that would remove the new registration where hosts share them.

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
@@ -12,10 +14,10 @@ import (
 	"stayline/internal/sip/privacy"
 )
 
-// IsEmergency reports whether an INVITE is for an emergency number.
-func IsEmergency(dir directory.Directory, req *sipgo.Request) bool {
+// IsEmergency reports whether an INVITE leads to an emergency number.
+func IsEmergency(dir directory.Directory, req *sipgo.Request, now time.Time) bool {
 	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
-	return routing.IsEmergency(dir, tenant.Name, sip.User(req.Recipient))
+	return routing.IsEmergency(dir, tenant.Name, sip.User(req.Recipient), now)
 }
 
 // Place returns the phone that a trunk's call will most likely ring.

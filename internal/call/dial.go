@@ -188,8 +188,8 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	}) == nil
 	switch {
 	case s.Transfer != nil:
-		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer.
-		s.Save = s.Save || p.EarlyMedia && p.Reliable
+		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
+		s.Save = s.Save || p.Reliable
 	case p.EarlyMedia && alone && s.leg(d.For).Session.Remote.Known():
 		s.Pair[1], d.Progress = l.ID, sipgo.StatusSessionInProgress
 	case p.EarlyMedia || p.Status != sipgo.StatusSessionInProgress:

@@ -108,3 +108,21 @@ func TestDigitFromALostFixedAddressIsRepeatedAsTheSameTransaction(t *testing.T) 
 		expect(w, "the last copy's Via", (*vias)[len(*vias)-1], (*vias)[0])
 	})
 }
+
+func TestDigitsArriveAheadOfTheirSendersHangUp(t *testing.T) {
+	for lostFor, want := range map[time.Duration]int{400 * time.Millisecond: 4, 3 * time.Second: 0} {
+		scripted(t, func(w *world) {
+			carrier := w.carrier("first")
+			a, b := w.connect(w.phone("100"), outside, carrier)
+			carrier.Off = true
+			w.after(lostFor, func() { carrier.Off = false })
+			for digit := range 4 {
+				a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", fmt.Sprint(digit))
+				w.wait(50 * time.Millisecond)
+			}
+			a.HangUp()
+			w.clears(b)
+			expect(w, "the digits", len(carrier.Requests(sipgo.INFO)), want) // An end that does not answer has its BYE without them.
+		})
+	}
+}

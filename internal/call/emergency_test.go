@@ -7,6 +7,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
@@ -267,5 +268,22 @@ func TestEmergencyCallIsTriedAgainOnceItsTrunkHasRegistered(t *testing.T) {
 				w.talks(a, b)
 			})
 		})
+	}
+}
+
+func TestCallThatProvisioningSendsToAnEmergencyNumberIsOne(t *testing.T) {
+	w := newWorld(t, none, -1)
+	w.provision(func(f *directory.File) {
+		acme := &f.Tenants[0]
+		acme.Phones[1].Forward = &directory.Forward{Always: "555"}
+		acme.Groups = append(acme.Groups,
+			directory.Group{Extension: "555", Members: []directory.Destination{"100", "911"}},
+			directory.Group{Extension: "556", Members: []directory.Destination{"100", "911"}, InOrder: true},
+			directory.Group{Extension: "557", Members: []directory.Destination{"911"}, Hours: &directory.Hours{TimeZone: "UTC", Open: []string{"mon 01:00-02:00"}, Closed: "100"}})
+	})
+	for number, want := range map[string]bool{"555": true, "101": true, "556": false, "557": false, "122": false} {
+		if call.IsEmergency(w.dir, request(t, "INVITE", number, "", "text/plain", ""), w.now) != want {
+			t.Errorf("%s is an emergency: %v", number, !want)
+		}
 	}
 }

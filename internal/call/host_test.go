@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -52,7 +53,7 @@ func TestPlaceAndEmergency(t *testing.T) {
 			t.Errorf("%s is placed at %v, %v", number, phone, ok)
 		}
 	}
-	if !call.IsEmergency(dir, request(t, "INVITE", "911", "", "text/plain", "")) || call.IsEmergency(dir, request(t, "INVITE", "100", "", "text/plain", "")) {
+	if !call.IsEmergency(dir, request(t, "INVITE", "911", "", "text/plain", ""), time.Time{}) || call.IsEmergency(dir, request(t, "INVITE", "100", "", "text/plain", ""), time.Time{}) {
 		t.Error("the wrong number is an emergency")
 	}
 }

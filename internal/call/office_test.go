@@ -320,3 +320,11 @@ func TestRecordSaysHowTheCallWentAndEnded(t *testing.T) {
 		near(w, "the silence", w.recordOf(a).SilentMS, 3*time.Second)
 	})
 }
+
+func TestPickupWithoutAnOfferOfACallWithoutOne(t *testing.T) {
+	scripted(t, func(w *world) {
+		a := w.carrier("first").DialWith(reception, "")
+		w.ringsOn(w.phone("100"))
+		w.pickUp(a, func() *calltest.Call { return w.phone("101").DialWith("**100", "") })
+	})
+}

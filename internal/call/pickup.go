@@ -147,10 +147,7 @@ func (p *pickup) join(own, ringing *step) {
 }
 
 func mayShareCodec(a, b *leg.Leg) bool {
-	if a.Session.Remote.Known() && b.Session.Remote.Known() {
-		return a.Session.Codecs().Shared(b.Session.Remote.Codecs) != nil
-	}
-	return a.Session.Remote.Known() || b.Session.Remote.Known()
+	return !a.Session.Remote.Known() || !b.Session.Remote.Known() || a.Session.Codecs().Shared(b.Session.Remote.Codecs) != nil
 }
 
 // groupOf returns the ring group of its own tenant through which a leg is being called, or "".

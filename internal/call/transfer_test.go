@@ -212,3 +212,21 @@ func TestTargetWhoseAnswerLayInItsConnectionIsAskedBeforeTheTransferIsMade(t *te
 		})
 	}
 }
+
+func TestTargetsReliableResponsesAreAcknowledgedThroughATakeover(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		_, b := w.connect(w.phone("100"), "101", w.phone("101"))
+		carrier.OnCall = (*calltest.Call).Trying
+		b.Transfer(outside)
+		c := w.rings(carrier)
+		for rseq := 1; rseq <= 4; rseq++ {
+			c.ProgressFromFork("far", rseq, map[bool]string{true: audioAt(c, "RTP/AVP 0")}[rseq == 1])
+			if w.wait(time.Second); rseq == 3 {
+				w.takeOver()
+			}
+		}
+		expect(w, "the last PRACK", calltest.Header(lastRequest(w, carrier, "PRACK"), "RAck"), "4 65537 INVITE")
+		c.Refuse(486, "")
+	})
+}

@@ -47,7 +47,7 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 	case to.offer(flow, handle):
 	case flow.Transport == sip.UDP:
 		shed.WithLabelValues(to.kind).Inc()
-	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), request):
+	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), request, in.loop.Now()):
 		shed.WithLabelValues(to.kind).Inc()
 		in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
 	default:

@@ -207,7 +207,11 @@ func (in *Incoming) Describe(s Side, peer *Leg) bool {
 	var d sdp.Description
 	ok := true
 	if theirs := &peer.Session; in.Exchange.Delayed() {
-		d = s.Session.Describe(o.site(), o.firstFrame(), theirs.Remote.Codecs.With(theirs.Local.Codecs), theirs.Remote.Ptime)
+		codecs := theirs.Remote.Codecs.With(theirs.Local.Codecs)
+		if len(codecs) == 0 { // It picks up a call that made no offer either.
+			codecs = sdp.Common
+		}
+		d = s.Session.Describe(o.site(), o.firstFrame(), codecs, theirs.Remote.Ptime)
 	} else if d, ok = o.answerTo(s.Session.Remote); !ok {
 		return false
 	}

@@ -167,6 +167,10 @@ func (q *Queue) tick(s Side) {
 			s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
 			return
 		}
+		if r.Method == sipgo.INFO && s.State == Clearing && r.Interval > 2*txn.T1 { // The BYE waits no longer.
+			q.drop(sipgo.INFO)
+			return
+		}
 		if r.Digit.stranded(s, &r.Client) {
 			q.pop()
 			return

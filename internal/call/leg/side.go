@@ -103,7 +103,9 @@ func (s Side) Leave() {
 	if s.In != nil && !s.In.Final() {
 		s.In.Finish(s, sipgo.StatusRequestTerminated)
 	}
-	s.Queue.drop(sipgo.INFO, sipgo.OPTIONS, sipgo.REFER)
+	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER); s.State != Up { // Digits have had their 200, and go ahead of a BYE.
+		s.Queue.drop(sipgo.INFO)
+	}
 	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}
 	s.probeAt, s.Timer.Due, s.Audio.allocateAt = time.Time{}, time.Time{}, time.Time{}
 	s.noteChange()

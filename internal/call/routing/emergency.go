@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"strings"
+	"time"
 
 	"stayline/internal/provision/directory"
 )
@@ -24,12 +25,26 @@ const (
 	ShedAll
 )
 
-// IsEmergency reports whether a tenant's phone has dialled an emergency number. It is cheap, for a server in overload.
-func IsEmergency(dir directory.Directory, tenant, dialled string) bool {
-	t, _ := dir.Tenant(tenant)
-	_, exact := dir.Emergency(dialled)
-	_, prefixed := tenantPlan(t).prefixedEmergency(dir, dialled)
-	return exact || prefixed && Dial(dir, tenant, dialled).Emergency
+// maxEmergencySteps bounds the destinations that IsEmergency follows.
+const maxEmergencySteps = 32
+
+// IsEmergency reports whether what a tenant's phone has dialled rings an emergency number at once, even through groups and
+// forwards. It is cheap, for a server in overload.
+func IsEmergency(dir directory.Directory, tenant, dialled string, now time.Time) bool {
+	targets := []Target{Dial(dir, tenant, dialled)}
+	for i := 0; i < len(targets); i++ {
+		target := targets[i].At(now)
+		if target.Emergency {
+			return true
+		}
+		for n, member := range target.Members {
+			if len(targets) > maxEmergencySteps || target.InOrder && n > 0 {
+				break
+			}
+			targets = append(targets, Follow(dir, target.Tenant, member))
+		}
+	}
+	return false
 }
 
 func emergencyTarget(tenant string, emergency directory.Emergency) Target {

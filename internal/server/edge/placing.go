@@ -101,7 +101,7 @@ func (e *Edge) Admit(invite peer.ToOwner) {
 	if !ok {
 		return
 	}
-	emergency, waited := call.IsEmergency(e.Directory(), request), e.Now().Sub(invite.SIP.At)
+	emergency, waited := call.IsEmergency(e.Directory(), request, e.Now()), e.Now().Sub(invite.SIP.At)
 	switch placed, passed := e.Routes.Placement(invite.Call); {
 	case e.Routes.Epoch(invite.Call) > 0: // A retransmission: the call has an owner, or had one.
 		invite.SIP.Caller = nil

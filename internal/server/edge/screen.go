@@ -47,7 +47,7 @@ func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (take
 }
 
 func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
-	emergency := call.IsEmergency(dir, request)
+	emergency := call.IsEmergency(dir, request, at)
 	if tenant := claimedTenant(dir, request); tenant != "" && !emergency && !auth.Signed(request) && e.Queue.Sheds(id, tenant) {
 		e.SendSIP(admission.Refusal(request, flow, false))
 		return true

@@ -24,6 +24,21 @@ const (
 type lookup struct {
 	host string // What has been asked for. Empty when it is time to ask again.
 	err  error
+	// listed are the hosts that it last gave. Nil before the first result.
+	listed []netip.AddrPort
+	// boundUntil is how long each host that has taken the registration may go on sending calls.
+	boundUntil map[netip.AddrPort]time.Time
+}
+
+func (l *line) noteBinding(remote netip.AddrPort, seconds uint32) {
+	if l.lookup.boundUntil == nil {
+		l.lookup.boundUntil = map[netip.AddrPort]time.Time{}
+	}
+	l.lookup.boundUntil[remote] = l.m.cfg.Loop.Now().Add(time.Duration(seconds) * time.Second)
+}
+
+func (l *line) unlisted(host cluster.TrunkHost) bool {
+	return l.lookup.listed != nil && !slices.Contains(l.lookup.listed, host.Remote)
 }
 
 // findHosts keeps the hosts that it has while DNS fails.
@@ -59,6 +74,8 @@ func (l *line) findHosts() {
 	})
 }
 
+// setHosts keeps a host that has left DNS for as long as it has our registration, since it may go on sending calls. Removing
+// that could remove the new one too, where the carrier's hosts share them.
 func (l *line) setHosts(remotes []netip.AddrPort) {
 	hosts := make([]cluster.TrunkHost, len(remotes))
 	for i, remote := range remotes {
@@ -66,7 +83,21 @@ func (l *line) setHosts(remotes []netip.AddrPort) {
 			hosts[i] = *l.host(remote)
 		}
 	}
-	l.record.Hosts = hosts
+	for _, old := range l.record.Hosts {
+		if slices.Contains(remotes, old.Remote) {
+			continue
+		}
+		if old.Registrar && !l.unlisted(old) {
+			l.noteBinding(old.Remote, l.seconds())
+			l.registerSoon()
+		}
+		if l.m.cfg.Loop.Now().Before(l.lookup.boundUntil[old.Remote]) {
+			hosts = append(hosts, old)
+		} else {
+			delete(l.lookup.boundUntil, old.Remote)
+		}
+	}
+	l.record.Hosts, l.lookup.listed = hosts, remotes
 }
 
 // host returns nil for a host that the trunk no longer has.

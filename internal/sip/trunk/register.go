@@ -80,10 +80,13 @@ func (l *line) registerSoon() {
 }
 
 func (l *line) registerIfDue() {
-	if l.asking || l.rest != nil || len(l.record.Hosts) == 0 || l.record.Contact == "" && len(l.record.Retired) == 0 {
+	if l.asking || l.rest != nil || l.record.Contact == "" && len(l.record.Retired) == 0 {
 		return
 	}
-	hosts := bestFirst(l.record.Hosts)
+	hosts := slices.DeleteFunc(bestFirst(l.record.Hosts), l.unlisted)
+	if len(hosts) == 0 {
+		return
+	}
 	a := &attempt{remote: hosts[l.failures%len(hosts)].Remote, contact: l.record.Contact, retired: slices.Clone(l.record.Retired)}
 	if l.apart && len(a.retired) > 0 {
 		a.contact = ""
@@ -183,6 +186,7 @@ func (l *line) registered(a *attempt, response *sipgo.Response) time.Duration {
 			granted = min(granted, seconds)
 		}
 	}
+	l.noteBinding(a.remote, granted)
 	return max(time.Duration(granted)*time.Second/2, time.Second)
 }
 

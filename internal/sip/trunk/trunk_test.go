@@ -326,3 +326,19 @@ func TestARateBelowTheNumberOfServersIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestATrunkRegistersAnewWhenItsRegistrarLeavesDNS(t *testing.T) {
+	spec := account
+	spec.Host, spec.RegisterSeconds = "carrier.test", 600
+	w := newWorld(t, false, spec)
+	w.minimum, w.dns = 600, []netip.AddrPort{primary}
+	w.Advance(time.Second)
+	w.dns = []netip.AddrPort{backup}
+	w.Advance(61 * time.Second)
+	if flows := w.managers[0].Flows("main"); w.last.Remote != backup || len(flows) != 2 || flows[0].Remote != backup {
+		t.Errorf("registered at %v, with the flows %v; the old host may still send calls", w.last.Remote, flows)
+	}
+	if w.Advance(11 * time.Minute); len(w.view.Trunks["main"].Hosts) != 1 {
+		t.Errorf("the hosts are still %v", w.view.Trunks["main"].Hosts)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/siptest"
 )
 
 func withSpare(f *directory.File) { office(f); f.Emergency[0].Trunks = []string{"first", "second"} }
@@ -282,7 +283,8 @@ func TestCallThatProvisioningSendsToAnEmergencyNumberIsOne(t *testing.T) {
 			directory.Group{Extension: "557", Members: []directory.Destination{"911"}, Hours: &directory.Hours{TimeZone: "UTC", Open: []string{"mon 01:00-02:00"}, Closed: "100"}})
 	})
 	for number, want := range map[string]bool{"555": true, "101": true, "556": false, "557": false, "122": false} {
-		if call.IsEmergency(w.dir, request(t, "INVITE", number, "", "text/plain", ""), w.now) != want {
+		phone := siptest.Phone{Extension: "102", Domain: "acme.test", CallID: "c"}
+		if call.IsEmergency(w.dir, siptest.Parse[*sipgo.Request](t, phone.Invite(number)), w.now) != want {
 			t.Errorf("%s is an emergency: %v", number, !want)
 		}
 	}

@@ -588,3 +588,29 @@ func TestEndWithoutAudioIsAskedEverySecond(t *testing.T) {
 		expect(w, "that audio is back within 5 s", w.hears(a, b) && w.hears(b, a), true)
 	})
 }
+
+// The lost owner could not reach the phone's server, and took the phone for unresponsive.
+func TestLocalPhoneInDoubtGetsNoReinviteThoughItIgnoresOptions(t *testing.T) {
+	for _, gone := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			desk.silent, w.local = true, []netip.Addr{desk.Flow.Local.Addr()}
+			a, b := w.connect(desk, outside, w.carrier("first"))
+			w.wait(2 * time.Second)
+			w.lose(" OPTIONS\r\n")
+			desk.Off = true
+			asked := false
+			w.delayed = func(data []byte) bool { asked = asked || strings.HasPrefix(string(data), "INVITE "); return false }
+			w.until(time.Minute, func() bool { return asked })
+			w.wait(2 * time.Second)
+			w.crash(gap)
+			w.wait(gap / 2)
+			if desk.Off = false; gone {
+				a.State = calltest.Down
+			}
+			w.wait(5 * time.Second)
+			expect(w, "the re-INVITEs", a.Reinvites, 0)
+			expect(w, "that the call is cleared", b.State == calltest.Down, gone)
+		})
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
@@ -220,6 +222,9 @@ func TestTargetsReliableResponsesAreAcknowledgedThroughATakeover(t *testing.T) {
 		carrier.OnCall = (*calltest.Call).Trying
 		b.Transfer(outside)
 		c := w.rings(carrier)
+		carrier.OnRequest = func(req *sipgo.Request) (int, string) {
+			return map[sipgo.RequestMethod]int{sipgo.PRACK: 200}[req.Method], ""
+		}
 		for rseq := 1; rseq <= 4; rseq++ {
 			c.ProgressFromFork("far", rseq, map[bool]string{true: audioAt(c, "RTP/AVP 0")}[rseq == 1])
 			if w.wait(time.Second); rseq == 3 {

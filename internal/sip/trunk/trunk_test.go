@@ -331,7 +331,7 @@ func TestATrunkRegistersAnewWhenItsRegistrarLeavesDNS(t *testing.T) {
 	spec := account
 	spec.Host, spec.RegisterSeconds = "carrier.test", 600
 	w := newWorld(t, false, spec)
-	w.minimum, w.dns = 600, []netip.AddrPort{primary}
+	w.grant, w.dns = "600", []netip.AddrPort{primary}
 	w.Advance(time.Second)
 	w.dns = []netip.AddrPort{backup}
 	w.Advance(61 * time.Second)

@@ -1,6 +1,7 @@
 package trunk_test
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -53,6 +54,7 @@ type world struct {
 	dead       map[netip.AddrPort]bool // Hosts that do not answer.
 	countFirst bool                    // The carrier refuses a new contact even in the request that removes the old.
 	minimum    uint32
+	grant      string               // The seconds that it grants; 20 if empty.
 	contacts   map[string]time.Time // Until when each is registered.
 	registers  []*sipgo.Request
 	last       sip.Flow // Of the last accepted REGISTER.
@@ -177,7 +179,7 @@ func (w *world) register(request *sipgo.Request, flow sip.Flow) (int, []sipgo.He
 		w.t.Errorf("two contacts at once: %v", next)
 	}
 	w.contacts, w.last = next, flow
-	return 200, []sipgo.Header{sipgo.NewHeader("Expires", "20")}
+	return 200, []sipgo.Header{sipgo.NewHeader("Expires", cmp.Or(w.grant, "20"))}
 }
 
 func (w *world) registered() []string {

@@ -8,4 +8,9 @@
 
 **What was tried.** Two causes are fixed: the test of a silent phone after an outage, and of one that only its lost owner had missed. Since then `blocked-ports` has passed that seed once, and so has `busy-programs`, seed 138556, which had this fault too. `random-faults` has not been run again.
 
+A third was found by reading. An owner that cannot reach a silent phone's server takes the phone for unresponsive, so its heir has to ask. If the phone ignored OPTIONS, a re-INVITE decided. A local phone now gets an empty INFO first, which
+`TestLocalPhoneInDoubtGetsNoReinviteThoughItIgnoresOptions` shows. A phone that accepts neither still gets the re-INVITE, since nothing else tells it from one that has gone.
+
+Before that change, 6,000 seeds of the simulation had 871 local phones and no such re-INVITE. 1,000 harsh ones had 110 and two, both after outages of over 5 s. `blocked-ports` with 150 calls, most ends ignoring OPTIONS and port 7404 blocked four times had 71 and none.
+
 **Test.** `stayline lab run scenarios/blocked-ports.yaml --seed 13891`.

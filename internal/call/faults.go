@@ -53,6 +53,9 @@ func (s faults) adopted(e Adopted) {
 				l.Life.Spare()
 				s.Reports = append(s.Reports, l.Audio.Anchor)
 			}
+			if e.isLocal(l) {
+				s.On(l).Presence().Spare()
+			}
 			l.Place.Counted = true
 			s.On(l).Recovery().TakeOver(raised)
 		}

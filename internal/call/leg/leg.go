@@ -81,9 +81,10 @@ type Leg struct {
 	NeedsBye    bool        `cbor:"8,keyasint,omitempty"`
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`
 
-	savedSeq uint32          // Seq, as of the last save that anything waited for.
-	probeAt  time.Time       // When the end is next asked whether it is there.
-	repaired [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
+	savedSeq    uint32          // Seq, as of the last save that anything waited for.
+	probeAt     time.Time       // When the end is next asked whether it is there.
+	sparedUntil time.Time       // Until when its next decisive probe is no re-INVITE.
+	repaired    [2]addressEpoch // The moves that the last takeover's re-INVITE covered.
 }
 
 // Place is what the call keeps with a leg. The leg itself reads none of it.

@@ -38,6 +38,19 @@ func (s Presence) settleProbe() {
 	}
 }
 
+// Spare is for a phone that is local to its heir, and so is to get no re-INVITE from the takeover.
+func (s Presence) Spare() { s.sparedUntil = s.Now.Add(10 * time.Second) }
+
+// askGently sends a spared end an empty INFO where OPTIONS has settled nothing, and reports whether it did. Only the dialog
+// can accept that. Any other outcome is left to a re-INVITE after all.
+func (s Presence) askGently() bool {
+	gently := s.State == Up && s.Now.Before(s.sparedUntil) && !s.Reinvite.Wanted
+	if s.sparedUntil = (time.Time{}); gently {
+		s.Queue.Add(sipgo.INFO, txn.Content{})
+	}
+	return gently
+}
+
 // mayProbe lets a probe go ahead of a re-INVITE that waits for its carrier's turn.
 func (s Presence) mayProbe() bool {
 	return s.Out == nil && len(s.Queue) == 0 && (!s.Reinvite.Wanted || s.Reinvite.Waiting() && !s.offers().outdated())
@@ -55,7 +68,8 @@ func (s Presence) probed(res *sipgo.Response) {
 		echo = liveness.Unreached
 	}
 	s.Save = s.Save || s.Life.HoldsBye() && res.IsSuccess() // Our BYE follows, after which an heir could not ask again.
-	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted) && s.State != Clearing && !s.Reinvite.Wanted {
+	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted) && s.State != Clearing && !s.Reinvite.Wanted &&
+		(echo == liveness.Unknown || !s.askGently()) {
 		s.offers().want(0)
 	}
 }

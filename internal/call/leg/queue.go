@@ -100,7 +100,7 @@ func (q *Queue) settle(s Side) {
 	} else {
 		r.Seq = s.Next()
 	}
-	if r.Method == sipgo.INFO {
+	if r.Method == sipgo.INFO && !r.probes(s.Leg) {
 		r.Digit, s.Save = &digit{Flow: s.Path.Flow, At: s.Now}, true
 	}
 	if r.Client = s.wire().begin(r.Method, r.Seq); r.probes(s.Leg) {
@@ -111,8 +111,10 @@ func (q *Queue) settle(s Side) {
 	r.send(s)
 }
 
-// probes reports whether it is an OPTIONS in a call. Some ends ignore that, so a re-INVITE asks in place of a copy.
-func (r *request) probes(l *Leg) bool { return r.Method == sipgo.OPTIONS && l.State == Up }
+// probes reports whether it is an OPTIONS or an empty INFO in a call. Some ends ignore those, so a re-INVITE asks in place of a copy.
+func (r *request) probes(l *Leg) bool {
+	return l.State == Up && (r.Method == sipgo.OPTIONS || r.Method == sipgo.INFO && len(r.Content.Body) == 0)
+}
 
 func (r *request) send(s Side) {
 	d, content := cmp.Or(r.Fork, &s.Dialog), r.Content
@@ -148,6 +150,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Call.End(routing.ServerLost, s.Now)
 	case r.Method == sipgo.OPTIONS:
 		s.Presence().probed(res)
+	case r.probes(s.Leg) && !res.IsSuccess():
+		s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE:
@@ -164,7 +168,7 @@ func (q *Queue) tick(s Side) {
 	case txn.Resend:
 		if r.probes(s.Leg) {
 			q.pop()
-			s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
+			s.Reinvite.Wanted = s.Life.Insist() && !s.Presence().askGently() || s.Reinvite.Wanted
 			return
 		}
 		if r.Method == sipgo.INFO && s.State == Clearing && r.Interval > 2*txn.T1 { // The BYE waits no longer.

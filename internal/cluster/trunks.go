@@ -42,6 +42,8 @@ type TrunkHost struct {
 	Registrar bool `cbor:"3,keyasint,omitempty"`
 	// Answered says that it has answered a probe, of any owner's.
 	Answered bool `cbor:"4,keyasint,omitempty"`
+	// Unlisted says that it has left DNS, and is kept only for the registration that it has.
+	Unlisted bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Health is what probes say of a host, best first.

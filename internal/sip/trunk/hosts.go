@@ -24,8 +24,6 @@ const (
 type lookup struct {
 	host string // What has been asked for. Empty when it is time to ask again.
 	err  error
-	// listed are the hosts that it last gave. Nil before the first result.
-	listed []netip.AddrPort
 	// boundUntil is how long each host that has taken the registration may go on sending calls.
 	boundUntil map[netip.AddrPort]time.Time
 }
@@ -35,10 +33,6 @@ func (l *line) noteBinding(remote netip.AddrPort, seconds uint32) {
 		l.lookup.boundUntil = map[netip.AddrPort]time.Time{}
 	}
 	l.lookup.boundUntil[remote] = l.m.cfg.Loop.Now().Add(time.Duration(seconds) * time.Second)
-}
-
-func (l *line) unlisted(host cluster.TrunkHost) bool {
-	return l.lookup.listed != nil && !slices.Contains(l.lookup.listed, host.Remote)
 }
 
 // findHosts keeps the hosts that it has while DNS fails.
@@ -81,23 +75,26 @@ func (l *line) setHosts(remotes []netip.AddrPort) {
 	for i, remote := range remotes {
 		if hosts[i].Remote = remote; l.host(remote) != nil {
 			hosts[i] = *l.host(remote)
+			hosts[i].Unlisted = false
 		}
 	}
 	for _, old := range l.record.Hosts {
 		if slices.Contains(remotes, old.Remote) {
 			continue
 		}
-		if old.Registrar && !l.unlisted(old) {
-			l.noteBinding(old.Remote, l.seconds())
+		if old.Registrar && !old.Unlisted {
 			l.registerSoon()
 		}
-		if l.m.cfg.Loop.Now().Before(l.lookup.boundUntil[old.Remote]) {
+		if (old.Registrar || old.Unlisted) && l.lookup.boundUntil[old.Remote].IsZero() { // An earlier owner registered there.
+			l.noteBinding(old.Remote, l.seconds())
+		}
+		if old.Unlisted = true; l.m.cfg.Loop.Now().Before(l.lookup.boundUntil[old.Remote]) {
 			hosts = append(hosts, old)
 		} else {
 			delete(l.lookup.boundUntil, old.Remote)
 		}
 	}
-	l.record.Hosts, l.lookup.listed = hosts, remotes
+	l.record.Hosts = hosts
 }
 
 // host returns nil for a host that the trunk no longer has.

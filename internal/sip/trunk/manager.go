@@ -137,7 +137,7 @@ func (m *Manager) Flows(name string) []sip.Flow {
 	}
 	var flows []sip.Flow
 	for _, host := range bestFirst(record.Hosts) {
-		if host.Health != cluster.HostDown {
+		if host.Health != cluster.HostDown && (host.Registrar || !host.Unlisted) {
 			flows = append(flows, m.flow(&spec, m.source(&spec, record.IP), host.Remote))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 )
@@ -83,7 +84,7 @@ func (l *line) registerIfDue() {
 	if l.asking || l.rest != nil || l.record.Contact == "" && len(l.record.Retired) == 0 {
 		return
 	}
-	hosts := slices.DeleteFunc(bestFirst(l.record.Hosts), l.unlisted)
+	hosts := slices.DeleteFunc(bestFirst(l.record.Hosts), func(host cluster.TrunkHost) bool { return host.Unlisted })
 	if len(hosts) == 0 {
 		return
 	}

@@ -335,7 +335,7 @@ func TestATrunkRegistersAnewWhenItsRegistrarLeavesDNS(t *testing.T) {
 	w.Advance(time.Second)
 	w.dns = []netip.AddrPort{backup}
 	w.Advance(61 * time.Second)
-	if flows := w.managers[0].Flows("main"); w.last.Remote != backup || len(flows) != 2 || flows[0].Remote != backup {
+	if flows := w.managers[0].AllFlows("main"); w.last.Remote != backup || len(flows) != 2 || flows[0].Remote != backup {
 		t.Errorf("registered at %v, with the flows %v; the old host may still send calls", w.last.Remote, flows)
 	}
 	if w.Advance(11 * time.Minute); len(w.view.Trunks["main"].Hosts) != 1 {

@@ -15,7 +15,7 @@ Its 104 broken connections were excused, and its logs show five addresses that [
 
 **Cost.** A write that crosses the peer's bytes waits for one more mark, which follows within 5 ms. TCP takes the drop for congestion and narrows its window. This was not measured.
 
-**[What is left](bug-phones-busy-connection-gap.md).** While over 8 KB are on their way to the peer, data passes as before, so a crash within that millisecond can still cost a busy trunk or a phone its connection. Dropping there would shrink the window again and again, and hold up every call of that trunk.
+**What was left.** While over 8 KB were on their way to the peer, data passed as before. That was [fixed later](bug-phones-busy-connection-gap.md), together with the narrowed window.
 
 **What failed.** The first try had the gate write the marked offset into the ACK field of each segment, which costs no wait and has no such limit. Linux 7.3 refuses rules that change a packet in a user namespace (`EPERM`), and the gate has to work in one, as its tests do. That was given up.
 

@@ -15,7 +15,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | An emergency call waits while the store cannot write, though its server has a lease. | **Open.** It could be sent on unsaved and recorded later. That would be a stated exception to P1 and P6. |
 | A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
 | A TCP or TLS connection is reset if its server and [all three backups](bug-phones-holder-and-backup-lost.md) die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Not promised**: the brief covers one crash. Backups are chosen without regard to racks, so one power cut of four servers can do this. |
-| The same for bytes that were acknowledged but in no mark (`gap`) while over 8 KB were on their way to the peer, and at the heir's limit on connections. | **Open** for [the first](bug-phones-write-acknowledges-unmarked-bytes.md). The last is capacity. |
+| The same at the heir's limit on connections. | That is capacity. |
 | A drain resets a connection in its handshake, and after 20 s or 30 s drops calls that still ring on one that cannot move. | **Open.** It closes with the rows on ringing calls. |
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |

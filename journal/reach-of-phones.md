@@ -26,5 +26,5 @@ So such a phone needs a second flow, which is its own setting, or addresses that
 
 ## Fixed since
 
-[CBC ciphers](bug-phones-cbc-connection-reset.md), [a phone that is far behind](bug-phones-far-behind-reset.md), and [bytes in the server's last millisecond](bug-phones-write-acknowledges-unmarked-bytes.md), which names what is left of that.
+[CBC ciphers](bug-phones-cbc-connection-reset.md), [a phone that is far behind](bug-phones-far-behind-reset.md), and [bytes in the server's last millisecond](bug-phones-write-acknowledges-unmarked-bytes.md), also [on a busy connection](bug-phones-busy-connection-gap.md).
 An emergency call that meets a full queue on a connection [now waits](bug-phones-full-inbox-drops-bye.md) and gets no 503.

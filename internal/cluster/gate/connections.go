@@ -44,12 +44,31 @@ const (
 	flagRST, flagACK, flagsOfECN = 0x04, 0x10, 0xc0
 )
 
-// newEqualBytes names a set that stands in for the comparison of two registers, which nftables lacks.
-func newEqualBytes(table *nftables.Table) *nftables.Set {
-	return &nftables.Set{
-		Table: table, Name: "equal-bytes", Concatenation: true,
-		KeyType: nftables.MustConcatSetType(nftables.TypeInetProto, nftables.TypeClassID),
+// ackRules drop the ACKs that a Priority forbids. They are on the IP output hook, where TCP simply keeps a dropped
+// segment for later. On the egress hook it would take each drop for congestion.
+type ackRules struct {
+	chain *nftables.Chain
+	// equal stands in for the comparison of two registers, which nftables lacks.
+	equal *nftables.Set
+}
+
+func newACKRules(name string) ackRules {
+	table := &nftables.Table{Name: name, Family: nftables.TableFamilyIPv4}
+	return ackRules{
+		&nftables.Chain{Table: table, Name: "acks", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityRaw},
+		&nftables.Set{Table: table, Name: "equal-bytes", Concatenation: true, KeyType: nftables.MustConcatSetType(nftables.TypeInetProto, nftables.TypeClassID)},
 	}
+}
+
+func (r ackRules) install(conn *nftables.Conn) error {
+	conn.AddTable(r.chain.Table)
+	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
+		return err
+	}
+	fill(conn, r.chain, append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
+		r.dropOtherACKs(isRestrictedBareACK(), 0), r.dropOtherACKs(isRestrictedBareACK(), 1),
+		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1))
+	return nil
 }
 
 // equalBytes pairs each byte with its place in either half of a Priority's offset.
@@ -64,7 +83,7 @@ func equalBytes() (elements []nftables.SetElement) {
 }
 
 // dropOtherACKs checks one of the two low bytes of the acknowledged offset, counted from the lowest.
-func (r ruleset) dropOtherACKs(among []expr.Any, place int) []expr.Any {
+func (r ackRules) dropOtherACKs(among []expr.Any, place int) []expr.Any {
 	return slices.Concat(among, []expr.Any{
 		&expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Offset: uint32(lastACKByteAt - place), Len: 1},
 		&expr.Meta{Key: expr.MetaKeyPRIORITY, Register: nextRegister},

@@ -105,12 +105,12 @@ func (k *kernel) cover(links []link) (mended bool, err error) {
 // intact reports whether the chains have rules, and the addresses their guards.
 func (k *kernel) intact() bool {
 	return k.commit(func() error {
-		chains := []string{gateChain}
+		chains := []*nftables.Chain{k.acks.chain, {Table: k.table, Name: gateChain}}
 		for _, l := range k.links {
-			chains = append(chains, l.chain())
+			chains = append(chains, &nftables.Chain{Table: k.table, Name: l.chain()})
 		}
-		for _, name := range chains {
-			if rules, err := k.conn.GetRules(k.table, &nftables.Chain{Name: name}); len(rules) == 0 {
+		for _, chain := range chains {
+			if rules, err := k.conn.GetRules(chain.Table, chain); len(rules) == 0 {
 				return cmp.Or[error](err, unix.ENOENT)
 			}
 		}

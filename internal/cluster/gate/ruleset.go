@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// All nodes in a network namespace share one table, whose rules never change:
+// All nodes in a network namespace share one table, and that of connections.go. Its rules never change:
 //
 //	chain egress-DEVICE:  jump gate
 //	chain gate:           for UDP, which is nearly every packet, the rule on @slots below
 //	                      unless the mark is ours, drop a reset from one of @addresses that answers no SYN, unless it is in @resetting
 //	                      unless the mark is ours, take the one that @addresses gives for the IP or ARP source
 //	                      unless the mark is ours, accept
-//	                      drop a bare ACK whose TTL is NoBareACKs, and the resets and ACKs that a Priority forbids
+//	                      drop a bare ACK whose TTL is NoBareACKs, and the resets that a Priority forbids
 //	                      if mark . (wall time rounded down to a slot) is in @slots, and mark is in @leased
 //	                        and not in @barred, accept
 //	                      drop
@@ -50,7 +50,8 @@ const (
 type ruleset struct {
 	table                            *nftables.Table
 	slots, leased, barred, addresses *nftables.Set
-	resetting, equal                 *nftables.Set
+	resetting                        *nftables.Set
+	acks                             ackRules
 }
 
 func newRuleset() ruleset {
@@ -59,7 +60,7 @@ func newRuleset() ruleset {
 		return &nftables.Set{Table: table, Name: name, HasTimeout: true, KeyType: nftables.TypeMark, KeyByteOrder: binaryutil.NativeEndian}
 	}
 	return ruleset{
-		table: table, equal: newEqualBytes(table),
+		table: table, acks: newACKRules(table.Name),
 		resetting: &nftables.Set{Table: table, Name: "resetting", HasTimeout: true, KeyType: nftables.TypeIPAddr},
 		slots: &nftables.Set{
 			Table: table, Name: "slots", HasTimeout: true, Concatenation: true,
@@ -79,10 +80,7 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 			return err
 		}
 	}
-	if err := conn.AddSet(r.equal, equalBytes()); err != nil {
-		return err
-	}
-	gate := r.fill(conn, &nftables.Chain{Name: gateChain},
+	gate := fill(conn, &nftables.Chain{Table: r.table, Name: gateChain},
 		append([]expr.Any{
 			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1},
 			&expr.Cmp{Register: register, Data: []byte{unix.IPPROTO_UDP}},
@@ -92,25 +90,22 @@ func (r ruleset) install(conn *nftables.Conn, links []link) error {
 		r.markBySource(unix.ETH_P_ARP, 14),
 		append(notOurs(), &expr.Verdict{Kind: expr.VerdictAccept}),
 		dropBareACKs(), dropResets(),
-		r.dropOtherACKs(isRestrictedBareACK(), 0), r.dropOtherACKs(isRestrictedBareACK(), 1),
-		r.dropOtherACKs(isStrictACK(), 0), r.dropOtherACKs(isStrictACK(), 1),
 		r.acceptLeased(),
 		[]expr.Any{&expr.Counter{}, &expr.Verdict{Kind: expr.VerdictDrop}},
 	)
 	for _, l := range links {
-		r.fill(conn, &nftables.Chain{
-			Name: l.chain(), Device: l.name, Type: nftables.ChainTypeFilter,
+		fill(conn, &nftables.Chain{
+			Table: r.table, Name: l.chain(), Device: l.name, Type: nftables.ChainTypeFilter,
 			Hooknum: nftables.ChainHookEgress, Priority: nftables.ChainPriorityRaw,
 		}, []expr.Any{&expr.Verdict{Kind: expr.VerdictJump, Chain: gate.Name}})
 	}
-	return nil
+	return r.acks.install(conn)
 }
 
-func (r ruleset) fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nftables.Chain {
-	chain.Table = r.table
+func fill(conn *nftables.Conn, chain *nftables.Chain, rules ...[]expr.Any) *nftables.Chain {
 	conn.FlushChain(conn.AddChain(chain))
 	for _, rule := range rules {
-		conn.AddRule(&nftables.Rule{Table: r.table, Chain: chain, Exprs: rule})
+		conn.AddRule(&nftables.Rule{Table: chain.Table, Chain: chain, Exprs: rule})
 	}
 	return chain
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/rawconn"
+	"stayline/internal/cluster/gate"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
 )
@@ -34,7 +35,7 @@ func (a *arrival) restore(t *Transport) (err error) {
 	dialer := t.dialer()
 	if a.Kept && t.cfg.Backups != nil {
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {
-			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, restriction(a.TCP.Next.Receive, len(a.TCP.Unacknowledged))) })
+			_ = rawconn.Control(raw, func(fd int) error { return setPriority(fd, gate.AcknowledgeOnly(a.TCP.Next.Receive)) })
 			return t.control(network, address, raw)
 		}
 	}

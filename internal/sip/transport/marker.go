@@ -98,7 +98,11 @@ func (m *marker) renew() {
 func (m *marker) schedule() {
 	if m.id != 0 && m.stale && !m.scheduled {
 		m.scheduled = true
-		time.AfterFunc(answerTime, m.markInput)
+		delay := answerTime
+		if m.stream.wire.waiting() > 0 { // The gate may be holding that back until this mark.
+			delay = 0
+		}
+		time.AfterFunc(delay, m.markInput)
 	}
 }
 
@@ -164,6 +168,7 @@ func (m *marker) mark() (wait func() error) {
 		return func() error { return nil }
 	case m.id == 0:
 		m.id = rand.Uint64() | 1
+		c.wire.pace()
 	}
 	p := m.parcel()
 	p.TCP = c.wire.state(m.offset)

@@ -23,7 +23,9 @@ const (
 	gatePoll = 20 * time.Millisecond
 	// maxUnacknowledged keeps what the peer may lack within a parcel. The kernel's own buffer is no firm bound.
 	maxUnacknowledged = 96 << 10
-	roomPoll          = 2 * time.Millisecond
+	// receiveBuffer is the size with which Linux begins.
+	receiveBuffer = 64 << 10
+	roomPoll      = 2 * time.Millisecond
 )
 
 var (
@@ -140,7 +142,7 @@ func (w *wire) state(received uint32) tcprepair.State {
 // is not repeated until the peer asks again, so the kernel is told to delay them. Data that the gate has dropped is
 // still queued, and setting TCP_NODELAY sends it.
 func (w *wire) acknowledgeOnly(offset uint32) {
-	priority := restriction(offset, len(w.tail))
+	priority := gate.AcknowledgeOnly(offset)
 	if w.ending.Load() {
 		priority = priority.Loose()
 	}
@@ -152,14 +154,13 @@ func (w *wire) acknowledgeOnly(offset uint32) {
 	})
 }
 
-// restriction lets data pass while much is under way. TCP takes each drop for congestion, and a connection that is
-// busy both ways would nearly stop (journal/bug-phones-write-acknowledges-unmarked-bytes.md).
-func restriction(offset uint32, underWay int) gate.Priority {
-	const busy = 8 << 10
-	if underWay > busy {
-		return gate.AcknowledgeOnly(offset).Loose()
-	}
-	return gate.AcknowledgeOnly(offset)
+// pace suits a socket to sending only while its marks have caught up with what it has received. A busy peer must
+// run out of window now and then for that, so the buffer may not grow. And all that waits must then leave at once, which
+// BBR would spread out (journal/bug-phones-busy-connection-gap.md).
+func (w *wire) pace() {
+	_ = rawconn.Control(w.raw, func(fd int) error {
+		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBuffer), unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+	})
 }
 
 // acknowledge sends the ACK that the kernel has been delaying, if there is one.

@@ -143,8 +143,10 @@ type (
 	Resumed struct{ Since, Until time.Time }
 	// Unreached says that the holder of some addresses reached no end from Since until Until, and was not replaced.
 	Unreached struct {
-		IPs          []netip.Addr
-		Since, Until time.Time
+		IPs   []netip.Addr `cbor:"1,keyasint"`
+		Since time.Time    `cbor:"2,keyasint"`
+		Until time.Time    `cbor:"3,keyasint"`
+		Audio AudioFate    `cbor:"4,keyasint,omitempty"`
 	}
 	// Refused says that the caller has had 503, because the call was not admitted in time.
 	Refused struct{}
@@ -242,3 +244,13 @@ type Machine interface {
 	// Encode returns what a stranger needs in order to go on with the call.
 	Encode() []byte
 }
+
+// AudioFate is what became of the audio of addresses whose SIP did not get through.
+type AudioFate uint8
+
+// Where it is in doubt, the anchors' reports decide.
+const (
+	AudioInDoubt AudioFate = iota
+	AudioPassed
+	AudioCut
+)

@@ -121,9 +121,15 @@ func (s faults) resumed(e Resumed) {
 // meanwhile, and given its BYE up.
 func (s faults) unreached(e Unreached) {
 	o := s.Outage(e.Since, e.Until)
+	anchored := func(l *leg.Leg) bool { return slices.Contains(e.IPs, l.Audio.Anchor.Addr()) && l.State == leg.Up }
+	anyAnchored := func(is func(liveness.Outage, *liveness.End) bool) bool {
+		return s.findLeg(func(l *leg.Leg) bool { return anchored(l) && is(o, &l.Life) }) != nil
+	}
+	// An end that holds or is muted has no audio that could break off, and lost the other's or the music all the same.
+	cut := e.Audio == AudioCut || e.Audio == AudioInDoubt && (anyAnchored(liveness.Outage.BrokeOff) || !anyAnchored(liveness.Outage.MayHaveHeard))
 	for _, l := range s.Legs {
-		if slices.Contains(e.IPs, l.Audio.Anchor.Addr()) && l.State == leg.Up {
-			if s.Reports = append(s.Reports, l.Audio.Anchor); l.Life.BrokeOffIn(o) {
+		if anchored(l) {
+			if s.Reports = append(s.Reports, l.Audio.Anchor); cut {
 				s.noteSilence(o)
 			}
 			l.Life.InterruptReports(o)

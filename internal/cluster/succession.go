@@ -53,6 +53,7 @@ func (s *Succession) view() *View {
 			// An heir that has been removed since may have used the epoch too.
 			address.From, address.FenceRev = inc, view.Servers[inc].Rev
 			address.Epoch, address.Planned, address.Refusals = address.Epoch+1, false, 0
+			address.Handover = Handover{At: view.Servers[inc].HeardAt}
 			if _, listed := view.Servers[heir.To]; listed {
 				address.Holder = heir.To
 			}

@@ -87,7 +87,7 @@ type Address struct {
 	Refusals int `cbor:"9,keyasint,omitempty"`
 	// Giver has handed the address over by way of a hook, and passes its audio on. The holder unsets it once it has drawn the address.
 	Giver ident.Incarnation `cbor:"10,keyasint,omitempty"`
-	// Handover, with Planned, says which of the ends' messages the last holder may have missed.
+	// Handover says which of the ends' messages the last holder may have missed.
 	Handover Handover `cbor:"11,keyasint,omitzero"`
 	// From, in a view from Succession, is the quiet server that the store still shows as the holder; else zero.
 	From ident.Incarnation `cbor:"-"`
@@ -96,11 +96,11 @@ type Address struct {
 	Rev      store.Revision `cbor:"-"`
 }
 
-// Handover is what the holder of an address tells the next.
+// Handover is what is known of the end of an address's last tenure.
 type Handover struct {
-	// At is when it stopped taking the ends' messages; zero if nothing is known.
+	// At is when its holder stopped taking the ends' messages; zero if nothing is known.
 	At time.Time `cbor:"1,keyasint,omitzero"`
-	// MissedUntil is the end of the last time before that in which some may have been lost.
+	// MissedUntil, in a planned move, is the end of the last time before that in which some may have been lost.
 	MissedUntil time.Time `cbor:"2,keyasint,omitzero"`
 }
 

@@ -6,6 +6,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
@@ -47,7 +48,9 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 	case message.ToOwner != nil:
 		s.router.Forwarded(*message.ToOwner)
 	case message.Unreached != nil:
-		s.owner.Unreached(from, *message.Unreached)
+		s.owner.Unreached(from, *message.Unreached, call.AudioInDoubt)
+	case message.Undrawn != nil:
+		s.owner.UnreachedAt(*message.Undrawn)
 	case message.Refusals != nil:
 		s.admission.Inherit(message.Refusals.Calls, s.env.Now())
 	case message.Offer != nil:
@@ -115,7 +118,7 @@ func (s *Server) Interrupted(since time.Time) {
 
 func (s *Server) suspend(at time.Time) {
 	s.outages.Suspend(at)
-	s.router.Suspend(at)
+	s.router.Suspend(s.outages.SuspendedAt())
 	s.trunks.SetPaused(true)
 	s.admission.SetPaused(true, s.env.Now())
 }

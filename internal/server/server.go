@@ -45,6 +45,7 @@ type Server struct {
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
 	absence   *health.Absence
+	draws     *health.Draws
 	links     *health.Links
 	serving   *health.Serving
 	takeover  *takeover.Takeover
@@ -90,6 +91,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.heartbeat.AskIfStalled()
 		s.links.Check()
 		s.absence.Check()
+		s.draws.Check()
 		s.serving.Check()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
@@ -127,7 +129,10 @@ func (s *Server) wire(cfg Config) {
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 		WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
 	})
-	s.absence = health.NewAbsence(env, s.outages, s.reach, func(outage call.Outage) { s.owner.Unreached(env.Self, outage) })
+	s.absence = health.NewAbsence(env, s.outages, s.reach, func(outage call.Outage) { s.owner.Unreached(env.Self, outage, call.AudioInDoubt) })
+	s.draws = health.NewDraws(health.DrawsConfig{
+		Env: env, InheritedAt: s.addresses.InheritedAt, Drawn: cfg.Addresses.Drawn, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
+	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
@@ -162,7 +167,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
-		Absence: s.absence, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
+		Absence: s.absence, Draws: s.draws, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
@@ -185,7 +190,7 @@ func (w waryService) Expect(ip netip.Addr) {
 func (s *Server) fenced(inc ident.Incarnation) {
 	s.router.Gap(inc)
 	if since := s.links.BlockedSince(inc); !since.IsZero() {
-		s.owner.Unreached(inc, call.Outage{From: since, To: s.env.Now()})
+		s.owner.Unreached(inc, call.Outage{From: since, To: s.env.Now()}, call.AudioPassed)
 	}
 }
 

@@ -22,6 +22,7 @@ type ailments struct {
 	noAudioTo, noSignallingTo map[*node]time.Duration
 	starvedAt, audioBlockedAt time.Duration
 	drawing                   drawing
+	drawTime                  time.Duration // That its hook takes.
 	limping                   bool
 	troubles                  map[trouble.Kind]bool
 }

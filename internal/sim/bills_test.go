@@ -225,3 +225,80 @@ func TestCalleeThatAnswersInAnOutageIsBilledFromItsFirst200(t *testing.T) {
 		}
 	})
 }
+
+func (s *stage) slowHooks(d time.Duration) {
+	for _, n := range s.world.nodes {
+		n.drawTime = d
+	}
+}
+
+func TestSilentEndThatHangsUpWhileAHookRunsIsNotBilledUntilALaterCopy(t *testing.T) {
+	for _, kind := range []FaultKind{Crash, Drain} {
+		t.Run(string(kind), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.hold(callee, caller, true)
+				s.pause(2 * steadyAfter)
+				s.slowHooks(3 * time.Second)
+				ip := callee.Server().Addr()
+				w.faults.strike(Fault{Kind: kind, For: time.Minute}, w.routes[ip].node)
+				s.await(time.Second, func() bool { return w.store.view.Addresses[ip].Epoch > 1 })
+				s.pause(200 * time.Millisecond)
+				callee.HangUp(trace.HungUp)
+				s.billedToItsBye(callee)
+			})
+		})
+	}
+}
+
+func TestSilenceCountsTheTimeThatAHookTakesAfterACrash(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.slowHooks(3 * time.Second)
+		s.crashHolderOf(caller)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		s.expectSilence(3200*time.Millisecond, 300*time.Millisecond)
+	})
+}
+
+func (s *stage) expectSilence(want, within time.Duration) {
+	if silent := time.Duration(s.record().SilentMS) * time.Millisecond; (silent - want).Abs() > within {
+		s.broken("the record has %v of silence", silent)
+	}
+}
+
+func TestSilenceCountsACutUnderAHeldCall(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		const cut = 12 * time.Second
+		s.pause(6 * time.Second)
+		s.cutEnds(cut)
+		s.pause(cut + 3*time.Second)
+		s.hangUp(caller, callee)
+		s.expectSilence(cut, 1500*time.Millisecond)
+	})
+}
+
+func TestEndThatHasVanishedIsClearedThoughFaultsKeepComing(t *testing.T) {
+	for _, kind := range []FaultKind{NoMajority, Crash} {
+		t.Run(string(kind), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				w := s.world
+				caller, callee := s.call(s.alice, bob, s.bob)
+				w.faults.unplugged = s.bob
+				callee.Drop(trace.HungUp)
+				for range 3 {
+					if !s.await(15*time.Second, caller.Over) {
+						w.faults.strike(Fault{Kind: kind, For: time.Second}, s.owner().node)
+					}
+				}
+				if !caller.Over() {
+					s.broken("%v still waits for an end that has been gone for 45 s", caller)
+				}
+			})
+		})
+	}
+}

@@ -208,7 +208,7 @@ func (in *incarnation) act(forCall bool, f func()) {
 func (in *incarnation) Expect(ip netip.Addr) {
 	w := in.world
 	in.renewer.later(w.delay(20*time.Millisecond), func() {
-		if !in.open() || in.held[ip] || !in.node.draws(ip) {
+		if !in.open() || in.held[ip] || !in.node.draws(ip) || in.node.drawTime > 0 {
 			return
 		}
 		if last := w.routes[ip]; last != nil && last.held[ip] && last.open() {
@@ -289,7 +289,7 @@ func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {
 }
 
 func (in *incarnation) announce(ip netip.Addr) {
-	in.renewer.later(in.world.delay(20*time.Millisecond), func() {
+	in.renewer.later(in.node.drawTime+in.world.delay(20*time.Millisecond), func() {
 		if in.held[ip] && in.open() && in.node.draws(ip) {
 			in.world.routes[ip] = in
 			in.world.judge.noteServed(ip, in)

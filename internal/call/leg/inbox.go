@@ -34,6 +34,7 @@ func (s Inbox) Take(e Received) bool {
 	if e.Flow == s.Path.Flow {
 		s.Path.Guessed = false
 	}
+	s.Life.Spoke()
 	req, isRequest := e.Message.(*sipgo.Request)
 	if !isRequest {
 		s.response(e.Message.(*sipgo.Response), e)

@@ -69,9 +69,12 @@ type End struct {
 	Pauses    bool      `cbor:"13,keyasint,omitempty"`
 	// Rerouted says that its service address went away. An end that sends everything to its outbound proxy, whatever
 	// our Contact, answers our requests but cannot reach us with its own. Frequent probes stand in for its BYE.
-	Rerouted   bool    `cbor:"9,keyasint,omitempty"`
-	Answer     Answer  `cbor:"10,keyasint,omitzero"`
+	Rerouted bool   `cbor:"9,keyasint,omitempty"`
+	Answer   Answer `cbor:"10,keyasint,omitzero"`
+	// Unanswered is kept until it has had a response.
 	Unanswered Request `cbor:"15,keyasint,omitzero"`
+	// IgnoredSince is set while it leaves every probe unanswered: when that began, put later by each outage since.
+	IgnoredSince time.Time `cbor:"16,keyasint,omitzero"`
 	// Bill is set from when an answered end leaves the call until its length is final.
 	Bill *Bill `cbor:"11,keyasint,omitempty"`
 
@@ -140,6 +143,9 @@ func (e *End) talking() bool {
 
 // prove is the one way in which Seen rises.
 func (e *End) prove(at time.Time) {
+	if at.Sub(e.Seen) > closeEnough {
+		e.IgnoredSince = time.Time{}
+	}
 	if e.Seen = latest(e.Seen, at); e.Missing && at.After(e.Back) {
 		e.Missing, e.news = false, News{Save: true, SaveNow: true, Returned: true}
 	}
@@ -185,6 +191,9 @@ func (e *End) regainTouch(at time.Time) {
 // Interrupt notes an outage of the end's signalling, of which the call hears at the given time.
 func (e *End) Interrupt(o Outage, now time.Time) {
 	e.loseTouch(Interrupted, o.From, true)
+	if !e.IgnoredSince.IsZero() {
+		e.IgnoredSince = e.IgnoredSince.Add(max(0, o.To.Sub(txn.Latest(o.From, e.Back, e.IgnoredSince))))
+	}
 	e.Back = latest(e.Back, o.To)
 	// No wait for a call's turn is long, so a long one was another outage.
 	if long := max(o.To.Sub(o.From), now.Sub(o.To)) > LongOutage; long && e.Answered() && !e.Seen.After(e.Back) {
@@ -259,10 +268,13 @@ func (e *End) Report(r media.Report) {
 	}
 }
 
-// BrokeOffIn reports whether the end's audio stopped in the given time.
-func (e *End) BrokeOffIn(o Outage) bool {
+// BrokeOff reports whether the end's audio stopped in the outage.
+func (o Outage) BrokeOff(e *End) bool {
 	return o.From.Sub(e.audio.brokeAt) < closeEnough && e.audio.brokeAt.Before(o.To)
 }
+
+// MayHaveHeard reports whether the end's audio may have gone on through the outage.
+func (o Outage) MayHaveHeard(e *End) bool { return e.Flowing || e.audio.lastAt.After(o.From) }
 
 // Audible reports whether the end's audio has come within AudibleFor.
 func (e *End) Audible(now time.Time) bool { return now.Sub(e.audio.lastAt) < AudibleFor }

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/media"
@@ -36,6 +37,7 @@ type probes struct {
 	overdueAt      time.Time
 	sinceFlowing   bool // One has been made since FlowedUntil was set.
 	restUntil      time.Time
+	postponedAt    time.Time
 	spared         bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
 	againAt        time.Time     // When to ask again, after such a 200 that came too soon.
 	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
@@ -163,13 +165,26 @@ func (e *End) Trying() { e.probes.overdueAt = time.Time{} }
 // Tick notes that a probe has gone unanswered, if it has.
 func (e *End) Tick(now time.Time) {
 	if txn.Due(e.probes.overdueAt, now) {
-		e.probes.overdueAt = time.Time{}
+		e.probes.overdueAt, e.IgnoredSince = time.Time{}, cmp.Or(e.IgnoredSince, now)
 		e.loseTouch(Unresponsive, now, false)
 	}
 }
 
+// Spoke notes any message from the end, or from a proxy for it.
+func (e *End) Spoke() { e.IgnoredSince = time.Time{} }
+
+// GoneAt returns when an end that ignores every probe has had its time, or zero. Each fault restarts the timers of our
+// requests, so they alone would never run out in a run of faults.
+func (e *End) GoneAt() time.Time {
+	if e.IgnoredSince.IsZero() {
+		return time.Time{}
+	}
+	return txn.Latest(e.IgnoredSince.Add(txn.Timeout), e.Back.Add(byeCopies), e.probes.postponedAt.Add(byeCopies))
+}
+
 // Postpone gives every answer its full time again, since the wait so far was no fault of the end's or its anchor's.
 func (e *End) Postpone(now time.Time) {
+	e.probes.postponedAt = now
 	if !e.probes.overdueAt.IsZero() {
 		e.probes.overdueAt = now.Add(probePatience)
 	}
@@ -183,5 +198,5 @@ func (e *End) Deadline() time.Time {
 	if b := e.Bill; b != nil {
 		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue, b.copyDue)
 	}
-	return e.probes.overdueAt
+	return txn.Earliest(e.probes.overdueAt, e.GoneAt())
 }

@@ -28,6 +28,8 @@ type Message struct {
 	// Unreached is a time in which the sender reached no end, and which is now over.
 	Unreached *call.Outage `cbor:"16,keyasint,omitempty"`
 	Refusals  *Refusals    `cbor:"17,keyasint,omitempty"`
+	// Undrawn is a time in which the network did not yet deliver an address to the sender.
+	Undrawn *call.Unreached `cbor:"21,keyasint,omitempty"`
 }
 
 // Refusals are calls that the sender has lately refused. It has handed an address to the receiver.

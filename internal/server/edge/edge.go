@@ -20,6 +20,7 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/registrar"
+	"stayline/internal/sip/txn"
 )
 
 const allowed = "INVITE, ACK, CANCEL, BYE, OPTIONS, REGISTER, PRACK, UPDATE, INFO, REFER, NOTIFY, SUBSCRIBE"
@@ -39,6 +40,7 @@ type Config struct {
 	Outages   *health.Outages
 	Reach     *health.Reach
 	Absence   *health.Absence
+	Draws     *health.Draws
 	Addresses *holder.Addresses
 	Mover     *holder.Mover
 	Orders    *holder.Orders
@@ -92,7 +94,8 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	late := e.Outages.JustBack(e.Reach.DoubtedAt(), e.Addresses.MissedUntil(flow.Local.Addr()))
-	after := e.Absence.Before(at)
+	absent, undrawn := e.Absence.Before(at), e.Draws.Before(flow, at)
+	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From), To: txn.Latest(absent.To, undrawn.To)}
 	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after}}
 }
 

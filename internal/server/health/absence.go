@@ -65,11 +65,7 @@ func (a *Absence) Check() {
 }
 
 func (a *Absence) announce(outage call.Outage) {
-	for _, server := range a.View.SortedServers() {
-		if server.Incarnation != a.Self && !server.Fenced {
-			a.SendPeer(server.Incarnation, peer.Message{Unreached: &outage})
-		}
-	}
+	tellOthers(a.Env, peer.Message{Unreached: &outage})
 	a.tell(outage)
 }
 

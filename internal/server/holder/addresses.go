@@ -163,7 +163,7 @@ func (a *Addresses) pass(address cluster.Address, to ident.Incarnation, planned 
 		address.SettledRev = address.Rev
 	}
 	if address.Refusals, address.Handover = a.refused[address.IP], a.handovers[address.IP]; !planned {
-		address.Refusals, address.Handover = 0, cluster.Handover{}
+		address.Refusals, address.Handover = 0, cluster.Handover{At: a.View.Servers[address.Holder].HeardAt}
 	}
 	switch {
 	case address.Fixed || heir.Mode != config.ModeHook:

@@ -98,6 +98,11 @@ func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
 			c.queue = append(c.queue, outage)
 		}
 	}
+	for _, event := range o.unreached {
+		if !b.Adopted.Planned && event.Until.After(b.Adopted.LastAlive) && slices.ContainsFunc(event.IPs, c.watches) {
+			c.queue = append(c.queue, event)
+		}
+	}
 	if c.epoch >= ident.MaxEpoch {
 		c.queue = append(c.queue, call.HangUp{})
 	}

@@ -36,13 +36,20 @@ func (o *Owner) Resume(since time.Time) {
 }
 
 // Unreached tells the calls that use a server's addresses of a time in which that reached no end.
-func (o *Owner) Unreached(holder ident.Incarnation, outage call.Outage) {
-	event := call.Unreached{Since: outage.From, Until: txn.Earliest(outage.To, o.Now())}
+func (o *Owner) Unreached(holder ident.Incarnation, outage call.Outage, audio call.AudioFate) {
+	event := call.Unreached{Since: outage.From, Until: outage.To, Audio: audio}
 	for _, address := range o.View.SortedAddresses() {
 		if address.Holder == holder {
 			event.IPs = append(event.IPs, address.IP)
 		}
 	}
+	o.UnreachedAt(event)
+}
+
+// UnreachedAt is Unreached for the event's addresses. A call that is about to be claimed hears of it too.
+func (o *Owner) UnreachedAt(event call.Unreached) {
+	event.Until = txn.Earliest(event.Until, o.Now())
+	o.unreached = append(o.unreached[max(0, len(o.unreached)-keptOutages+1):], event)
 	for _, c := range o.sortedCalls() {
 		if slices.ContainsFunc(event.IPs, c.usesAddress) {
 			o.feed(c, event)

@@ -76,7 +76,9 @@ type Owner struct {
 	tickets uint64 // Numbers the orders that holders must answer.
 	// outages are the server's last ones, oldest first, for the calls whose claims were waiting in them.
 	outages []call.Resumed
-	unsaved map[*hosted]bool // The calls that have not saved since the last.
+	// unreached are the last times in which an address reached no end, for the same calls.
+	unreached []call.Unreached
+	unsaved   map[*hosted]bool // The calls that have not saved since the last.
 }
 
 // New returns an Owner without calls.

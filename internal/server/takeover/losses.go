@@ -23,6 +23,8 @@ const keptLosses = 32
 type loss struct {
 	account   cluster.Takeover
 	addresses []netip.Addr // What it held.
+	// inherited has the losses by which it came to hold some of those, which this server may be too young to have seen.
+	inherited []call.Lapse
 	lastAlive time.Time
 	unlisted  []func() // What waits for the first list of its calls.
 	quiet     bool
@@ -78,6 +80,9 @@ func (t *Takeover) NoteFences() {
 			for _, address := range t.View.SortedAddresses() {
 				if address.Holder == server.Incarnation || address.From == server.Incarnation {
 					l.addresses = append(l.addresses, address.IP)
+				}
+				if at := address.Handover.At; address.Holder == server.Incarnation && !address.Planned && !at.IsZero() {
+					l.inherited = append(l.inherited, call.Lapse{IP: address.IP, Outage: call.Outage{From: at, To: at}})
 				}
 			}
 			t.recent = append(t.recent[max(0, len(t.recent)-keptLosses+1):], l)
@@ -191,6 +196,11 @@ func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
 // saved one, so its heir must know them too.
 func (t *Takeover) Lapses(ips []netip.Addr) (lapses []call.Lapse) {
 	for _, l := range t.recent {
+		for _, lapse := range l.inherited {
+			if slices.Contains(ips, lapse.IP) {
+				lapses = append(lapses, lapse)
+			}
+		}
 		for _, ip := range l.addresses {
 			if slices.Contains(ips, ip) {
 				from := cmp.Or(l.lastAlive, l.account.ReportedAt.Add(-l.account.Unheard))

@@ -10,7 +10,7 @@
 
 **Test.** `TestSecondFlowIsTriedWhenTheFirstFallsSilent` and `TestAStalledConnectionFailsSoonIfItsPacketHasAnotherWay`. The script is `test/repro/phones-second-flow-never-tried`.
 
-**Cost.** The first call after a connection breaks rings up to 11 s late. On UDP each call rings 3.5 s late until the broken flow's binding expires.
+**Cost.** The first call after a connection breaks rang up to 11 s late, which [is now 4 s](bug-phones-second-flow-loses-to-voicemail.md). On UDP each call rings 3.5 s late until the broken flow's binding expires.
 
 **Rejected.** A call could move on without the reset. The stalled connection might then recover and deliver an INVITE whose call is over.
 

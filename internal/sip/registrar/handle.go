@@ -168,7 +168,9 @@ func (r *Registrar) grant(p *phone, req *request) {
 			r.byCallID[req.callID] = e
 			e.callID, e.granted, e.seen, e.sure = req.callID, req.cseq, req.cseq, true
 		}
-		r.forgetFlow(e.Flow)
+		if e.Flow.Transport != sip.UDP && r.cfg.Flows != nil {
+			r.cfg.Flows.Registered(e.Flow)
+		}
 		headers = append(headers, contactHeader(contact.URI, contact.echo, granted))
 	}
 	if len(headers) == 1 {

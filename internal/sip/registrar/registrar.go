@@ -38,6 +38,7 @@ type Flows interface {
 	Connected(flow sip.Flow) bool
 	Sequence(flow sip.Flow) sip.Sequence
 	Reset(flow sip.Flow, at sip.Sequence)
+	Registered(flow sip.Flow)
 	Forget(flow sip.Flow)
 	Awaited(flow sip.Flow) bool
 	KeepAlive(flow sip.Flow, contact string) (again time.Duration)

@@ -202,3 +202,17 @@ func TestABindingOutlivesAPauseOfItsServerAtAnyMoment(t *testing.T) {
 		w.wantFlows()
 	}
 }
+
+// The transport gives a forgotten connection up after 10 s of silence, and a phone's only one after 30 s.
+func TestAConnectionIsForgottenOnlyOnceItsPhoneHasAnother(t *testing.T) {
+	w, p := newWorld(t), phoneAt(x, 4000)
+	p.Flow.Transport = sip.TCP
+	first := p.Flow
+	w.register(200, p, contact)
+	w.register(200, p, contact)
+	p.Flow.Remote = phoneAt(x, 4001).Flow.Remote
+	w.register(200, p, contact)
+	if !slices.Equal(w.forgotten, []sip.Flow{first}) {
+		t.Errorf("%v were forgotten, want only %v", w.forgotten, first)
+	}
+}

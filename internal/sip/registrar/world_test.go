@@ -59,6 +59,7 @@ type world struct {
 	sessions        map[netip.Addr]*ledger.Session
 	sequence        sip.Sequence
 	closed, awaited sip.Flow
+	forgotten       []sip.Flow
 	resets          map[sip.Flow]sip.Sequence
 	keptAlive       map[string]int
 }
@@ -135,7 +136,12 @@ func (w *world) Connected(flow sip.Flow) bool         { return flow != w.closed 
 func (w *world) Sequence(sip.Flow) sip.Sequence       { return w.sequence }
 func (w *world) Reset(flow sip.Flow, at sip.Sequence) { w.resets[flow] = at }
 func (w *world) Awaited(flow sip.Flow) bool           { return flow == w.awaited }
-func (w *world) Forget(flow sip.Flow)                 { delete(w.resets, flow) }
+func (w *world) Registered(flow sip.Flow)             { delete(w.resets, flow) }
+
+func (w *world) Forget(flow sip.Flow) {
+	delete(w.resets, flow)
+	w.forgotten = append(w.forgotten, flow)
+}
 
 func (w *world) KeepAlive(_ sip.Flow, uri string) time.Duration {
 	w.keptAlive[uri]++

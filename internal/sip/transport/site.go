@@ -104,6 +104,8 @@ func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
 			if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1); err != nil {
 				return err
 			}
+		} else {
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(retryEvery.Milliseconds())) // Since Linux 6.15.
 		}
 		return errors.Join(
 			t.cfg.Gate.Mark(uintptr(fd)),

@@ -262,7 +262,10 @@ func (t *Transport) Reset(flow sip.Flow, at sip.Sequence) {
 	}
 }
 
-// Forget withdraws Reset, once the phone is back or its binding has ended. If the flow still has a connection, that
+// Registered withdraws Reset, once the phone has registered on the flow.
+func (t *Transport) Registered(flow sip.Flow) { t.resets.remove(flow) }
+
+// Forget withdraws Reset, once the flow's binding has ended or moved. If the flow still has a connection, that
 // must show that it works, or the phone's calls would go on using it.
 func (t *Transport) Forget(flow sip.Flow) {
 	t.resets.remove(flow)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"net"
 	"slices"
 	"sync"
@@ -18,7 +19,11 @@ const (
 	// A peer may leave bytes or a probe unacknowledged for stallLimit if there is another way to it. Otherwise a reset
 	// gains nothing and some phones take minutes to return, so it has lastWayLimit, which is within a transaction's time.
 	stallLimit, lastWayLimit = 10 * time.Second, 30 * time.Second
-	// silenceLimit is for an idle connection, whose peer has by then missed six keep-alives.
+	// inviteLimit is for an INVITE that could go by another flow, and must ring there before its phone counts as unreachable.
+	inviteLimit = 3 * time.Second
+	// retryEvery is the longest between two tries, so that a peer which comes back within a limit is heard in time.
+	retryEvery = 2 * time.Second
+	// silenceLimit is for an idle connection, whose peer has by then missed 30 s of keep-alives.
 	silenceLimit = 55 * time.Second
 	// kernelLimit keeps the kernel from giving a connection up after some unanswered keep-alives, since it knows neither
 	// of an outage nor whether the peer has another flow.
@@ -27,7 +32,7 @@ const (
 
 var (
 	// tcpKeepAlive keeps a NAT's mapping open.
-	tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Interval: 5 * time.Second}
+	tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 25 * time.Second, Interval: retryEvery}
 	tcpProbing   = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
 )
 
@@ -183,6 +188,10 @@ func (w *watch) dead() bool {
 }
 
 func (w *watch) limit() time.Duration {
+	invites := func(packet sip.Packet) bool { return packet.Spare && bytes.HasPrefix(packet.Data, []byte("INVITE ")) }
+	if !w.probing && slices.ContainsFunc(w.unacknowledged(), invites) { // An heir's probe may precede its address.
+		return inviteLimit
+	}
 	if w.replaced || w.dialable || w.spared() {
 		return stallLimit
 	}

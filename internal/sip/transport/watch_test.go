@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
 	"stayline/internal/sip"
 	"stayline/internal/sip/siptest"
 )
@@ -173,5 +176,43 @@ func TestAConnectionThatStallsInsideATLSRecordIsReset(t *testing.T) {
 	stalled.wantReset()
 	if time.Sleep(time.Second); !r.Connected(flow) {
 		t.Error("an idle connection was reset")
+	}
+}
+
+func TestAnInviteLeavesAStalledConnectionBeforeItsPhoneCountsAsUnreachable(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	r.path.lose(p.port, everything)
+	began := time.Now()
+	r.Send(sip.Packet{Flow: p.flow, Call: "call", Spare: true, Data: []byte("INVITE sip:phone SIP/2.0\r\nContent-Length: 0\r\n\r\n")})
+	const phonePatience = 8 * time.Second
+	if await(t, r.failures); time.Since(began) >= phonePatience {
+		t.Errorf("it failed after %v", time.Since(began))
+	}
+}
+
+// TCP by itself tries again after 13 s and then after 26 s, and after that too late for the limit.
+func TestAPhoneThatComesBackIsTriedAgainSoon(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	if err := rawconn.Control(r.streamOf(p.flow).wire.raw, func(fd int) error {
+		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+		return err
+	}); err != nil {
+		t.Skip("this takes Linux 6.15:", err)
+	}
+	r.path.lose(p.port, everything)
+	r.Send(p.notice("news"))
+	time.Sleep(16 * time.Second)
+	r.path.lose(p.port, nil)
+	back := time.Now()
+	if p.want("news"); time.Since(back) > 7*time.Second {
+		t.Errorf("the message came %v after the way was mended", time.Since(back))
 	}
 }

@@ -121,3 +121,9 @@ neither, so it is stricter than the manual, and a new seed may fail on one.
 | The doctor's test forced a failing round trip with a negative lease | It gives a round trip of 400 ms, and one of 80 ms must pass. |
 | No address could be drawn before its holder was quiet | None may be drawn while its holder has a lease, nor held before it is quiet. |
 | The test of stale addresses left one by a mover that still ran, and would now put it back | It adds the address itself, with no lifetime. |
+
+## The lab's bill for a transfer that its phone gave up
+
+The lab's phone waits 15 s for a transfer. In a cut-down `outage-at-peak`, seed 6102, two REFERs waited out the outage of 14 s, and were taken up just before their phones gave up.
+The judge ended each call when that phone hung up, and called bills of 62.3 and 28.4 s too long. The carriers' own dialogs had lasted 62.3 and 28.4 s.
+So the bill of such a call may now run until its last answered end left. That needs a NOTIFY for the transfer, and two new doctored runs show that a longer bill, or one without the NOTIFY, still fails.

@@ -6,7 +6,7 @@
 | The time in which a hook fails counts as its usual time. | A test | [A bug](bug-fence-failed-hook-lengthens-wait.md), fixed |
 | Three muted ends keep servers unfit after a move. | Reading | An address whose ends are all silent is passed on at most twice, as in a drain, and then stays. `status` names a trouble until one speaks. No call is lost. |
 | A lost server's address goes to one with fixed addresses, though a draining one could draw it. | Reading | The draining server would hand it straight on to the same heir, as its operator asked. |
-| With fixed addresses, rolling restarts have gaps of over a second. | Nine drains in the lab | [A bug](bug-fixed-drain-end-stays-on-old-anchor.md), fixed. The same run then passed with 60% of ends of the kind that showed it, and a worst gap of 121 ms. |
+| With fixed addresses, rolling restarts have gaps of over a second. | Nine drains in the lab | [A bug](bug-history-fixed-drain-strands-latching-ends.md), fixed. The same run then passed with 60% of ends of the kind that showed it, and a worst gap of 121 ms. |
 | A second header in another order swaps the cells below it. | A script | [A bug](bug-operator-import-second-header-becomes-phone.md), fixed |
 | `doctor` tries the hook and the archive as root. | A script | [A bug](bug-operator-doctor-passes-node-cannot-start.md), fixed |
 | A REFER to `*67` and a number gets 404, and so does `*8` beside the picker's own call. | Tests | [Two](bug-calls-withheld-number-shown.md) [bugs](bug-calls-pickup-takes-wrong-call.md), fixed |

@@ -1,12 +1,15 @@
-# A force from an old image did not stand
+# A force of a disk from before the others joined was undone
 
-**Found by** a model that tested the store and the operator's tools and had written none of them.
+**Found by** a model that tested the store and had written none of it. `test/repro/store-force-from-old-image-undone` shows it.
 
-**How it showed.** A cluster had grown from one member to three, and all were lost. The founder got an image from when it was alone, pointed to `members force`, and was forced.
-When the other two returned, it gave its disk up as old, and the phones that had been imported since the force were gone.
+**How it showed.** The founder was forced from an image of when it was alone. When the two others returned it took its disk for an old one and rejoined them, and what it had confirmed since the force was set aside.
 
-**Cause.** A forced history is known only by the seats that it has removed, and this force removed none.
+**Cause.** A forced history was known only by the seats that it had removed, and this disk knew none.
 
-It is open.
+**Fix.** A force already leapt 2^20 terms, which elections never reach. Now the leap marks an era, and a history of a later era has overtaken one that seats disks it does not know.
+The era is at least the clock's second, so it also follows a force that the image has missed. If the others have removed the forced disk too, the two histories wait for the operator, as before.
 
-**Test.** `test/repro/store-force-from-old-image-undone`.
+**Tests.** `TestAForceOfADiskFromBeforeTheOthersJoinedStands` and `TestAForceOfAnyOldCopyIsNeverUndone`. In `TestAfterAnyLifeOnlyTheTrueHistoryStarts`, an old disk that has run alone gained 100 leaps of terms, which now means that it was forced.
+It gains half a leap. A sole member gains one term for each start, so that is still far more than can happen.
+
+**Cost.** Terms after a force have 16 digits.

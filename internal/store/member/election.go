@@ -19,6 +19,8 @@ const (
 	firstTurn = time.Millisecond
 	leastTurn = 6 * time.Millisecond
 	lastRound = 500 * time.Millisecond
+	// raftsTurn outlasts two of Raft's own timeouts, and an election after them.
+	raftsTurn = 6 * electionTicks * heartbeat
 	// recently is how long a peer counts as alive after its last report.
 	recently = 3 * greetEvery
 )
@@ -71,7 +73,9 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 			m.client.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		replaceLeader(ctx, r, leader.ID, sync, m.peers.returned)
+		if exhausted := replaceLeader(ctx, r, leader.ID, sync, m.peers.returned); exhausted {
+			m.leaveToRaft(ctx, r)
+		}
 		switch next, elected := leaderOf(r); {
 		case !known || !elected:
 		case next.ID != leader.ID:
@@ -81,6 +85,22 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 			patience = min(2*patience, electionTicks*heartbeat)
 		}
 		since, checked = time.Now(), time.Now()
+	}
+}
+
+// leaveToRaft waits for Raft's own timeouts if a majority has failed to elect in turns. Its elections then take longer
+// than a turn, and each campaign would undo the last.
+func (m *supervisor) leaveToRaft(ctx context.Context, r server) {
+	elected := r.elected()
+	leaderless := slices.DeleteFunc(m.liveFollowers(r), func(h hearing) bool { return h.Leader != 0 })
+	if r.leaderID() != 0 || len(leaderless)+1 < store.Majority(len(voters(r.seats()))) {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-elected:
+	case <-m.peers.returned:
+	case <-time.After(raftsTurn):
 	}
 }
 
@@ -94,7 +114,7 @@ func (m *supervisor) forgetLost() {
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duration, returned <-chan struct{}) {
+func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duration, returned <-chan struct{}) (exhausted bool) {
 	elected := r.elected()
 	r.forgetLeader(ctx)
 	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
@@ -108,16 +128,17 @@ func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duratio
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-elected:
-			return
+			return false
 		case <-hope:
-			return // To start again with short turns, now that there may be a majority.
+			return false // To start again with short turns, now that there may be a majority.
 		case <-time.After(wait):
 			r.campaign(ctx)
 			wait = electionTime(sync) // Another campaign would undo one that waits for slow disks.
 		}
 	}
+	return true
 }
 
 // majoritySync returns how long a synced write takes on the quickest majority that leaves one member out.

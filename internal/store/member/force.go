@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -19,6 +20,11 @@ import (
 
 // forceLeap puts a forced history's terms above all that the members left behind can have reached.
 const forceLeap = 1 << 20
+
+// forcedTerm begins an era. It counts from the clock, so that it also follows any force that an old disk has missed.
+func forcedTerm(found *disk) uint64 {
+	return max(found.state.GetTerm()/forceLeap+1, uint64(max(time.Now().Unix(), 0))) * forceLeap
+}
 
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
 // this data directory, running or not, becomes the only one as soon as it finds no leader. Writes that it
@@ -38,12 +44,12 @@ func (l *ledgerLog) obey(found *disk) error {
 	if l.root.running() == nil {
 		return errors.New("waiting for the root")
 	}
-	return l.spendVotes(found, found.state.GetTerm()+forceLeap)
+	return l.spendVotes(found, forcedTerm(found))
 }
 
 // obey leaves the removal of the others to etcd, unless the member is a learner, which etcd would not promote.
 func (l *rootLog) obey(found *disk) error {
-	term := found.state.GetTerm() + forceLeap
+	term := forcedTerm(found)
 	switch own, seated := quorum.Find(found.Seats, found.ID); {
 	case !seated:
 		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")

@@ -79,3 +79,17 @@ func TestAForceOfARemovedMemberIsWithdrawn(t *testing.T) {
 	s.expectAside(1, false)
 	s.expectAside(2, false)
 }
+
+func TestAForceOfADiskFromBeforeTheOthersJoinedStands(t *testing.T) {
+	s, restore := grown(t)
+	restore()
+	nettest.Must(t, member.Force(s.DataDir(1)))
+	s.Up(1)
+	s.client, s.written = s.Client(t), 0
+	storetest.Do(t, s.client, storetest.Put("forced", "confirmed"))
+	s.Up(2, 3)
+	s.awaitRoles(3)
+	if s.expectAside(1, false); string(storetest.Get(t, s.client, "forced").Value) != "confirmed" {
+		t.Error("what was confirmed after the force is lost")
+	}
+}

@@ -30,10 +30,14 @@ func (r report) disks() []raftID {
 // related reports whether two histories come from one founding.
 func (r report) related(other report) bool { return slices.ContainsFunc(other.disks(), r.knows) }
 
-// overtook reports whether the history has removed a disk that the other still seats. Within one history it is true
-// in one direction at most.
+// era grows with each force, and with nothing else. A force of an old disk cannot remove those that joined later.
+func (r report) era() uint64 { return r.Last.Term / forceLeap }
+
+// overtook reports whether the history has removed a disk that the other still seats, or was forced away without
+// knowing it. Within one history it is true in one direction at most.
 func (r report) overtook(other report) bool {
-	return slices.ContainsFunc(other.Seats, func(s seat) bool { return slices.Contains(r.Removed, s.ID) })
+	forcedAway := r.era() > other.era() && other.Last.Term > foundingTerm && r.related(other)
+	return slices.ContainsFunc(other.Seats, func(s seat) bool { return slices.Contains(r.Removed, s.ID) || forcedAway && !r.knows(s.ID) })
 }
 
 // rivals reports whether two histories have parted, and each has removed members of the other. No rule settles that.

@@ -95,7 +95,7 @@ func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
 			spoiled.ID, spoiled.Seats, spoiled.Last = 1000, []seat{{ID: 1000, Member: spoiled.Member}}, position{100 * forceLeap, 1}
 		case "old":
 			if spoiled = rapid.SampledFrom(l.copies[bad]).Draw(t, "copy"); spoiled.sole() && spoiled.Last != l.now.Last {
-				spoiled.Last.Term += 100 * forceLeap // It has run alone.
+				spoiled.Last.Term += forceLeap / 2 // It has run alone.
 			}
 		}
 		sound := l.disks[bad]
@@ -181,4 +181,40 @@ func TestOnlyADiskThatTheMajoritySeatsIsSpare(t *testing.T) {
 			t.Errorf("%s: want spare to be %v", name, c.spare)
 		}
 	}
+}
+
+// The others may have had any life since the copy, with forces of their own.
+func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}}}
+		for i := range rapid.SampledFrom([]int{1, 3}).Draw(t, "founders") {
+			l.seat(i)
+		}
+		l.commit(0)
+		for range rapid.IntRange(1, 8).Draw(t, "changes") {
+			i := rapid.IntRange(0, 4).Draw(t, "machine")
+			is := func(s seat) bool { return machineOf(s) == i }
+			if slices.ContainsFunc(l.now.Seats, is) && rapid.Bool().Draw(t, "force") {
+				l.keepOnly(is)
+				l.now.Last.Term += forceLeap
+			} else { // It joins, or has a new disk.
+				l.keepOnly(func(s seat) bool { return !is(s) })
+				l.seat(i)
+			}
+			l.commit(1)
+		}
+		left := l.disks
+		l.now, l.disks = rapid.SampledFrom(l.copies[0]).Draw(t, "copy"), map[int]report{}
+		l.keepOnly(func(s seat) bool { return machineOf(s) == 0 })
+		l.now.Last.Term = forcedTerm(&disk{})
+		l.commit(1)
+		forced := l.disks[0]
+		for i, other := range left {
+			leader := other
+			leader.Leader, leader.Running = other.ID, true
+			if _, follows := leaderFor(forced, []report{leader}); i != 0 && (follows || other.replaces(forced) != "") {
+				t.Fatalf("%v gives way to %v", forced, other)
+			}
+		}
+	})
 }

@@ -154,6 +154,7 @@ func (m *supervisor) report() (report, error) {
 		// While it replays its log, it goes through lists of members that are long past.
 		if began := m.disk.Load(); began != nil && own.Committed < began.Committed {
 			own.Seats, own.Removed, own.Committed = began.Seats, began.Removed, began.Committed
+			own.Last.Term = max(own.Last.Term, began.Last.Term)
 		}
 		own.Removed = m.peers.worthTelling(own.Removed)
 		own.Deserted = leads(r) && len(m.liveFollowers(r))+1 < store.Majority(len(voters(own.Seats)))

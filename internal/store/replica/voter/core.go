@@ -56,6 +56,9 @@ type core struct {
 	reads            reads
 	readRounds       uint64
 	changed, elected chan struct{}
+	// votedAt is when the member cast its vote, while that election is undecided.
+	votedAt time.Time
+	vote    uint64
 }
 
 func (c *core) begin(log *slog.Logger) (err error) {
@@ -72,7 +75,7 @@ func (c *core) begin(log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	c.changed, c.elected = make(chan struct{}), make(chan struct{})
+	c.changed, c.elected, c.vote = make(chan struct{}), make(chan struct{}), c.node.BasicStatus().GetVote()
 	c.status.Store(&Status{Changed: c.changed, Elected: c.elected})
 	c.groups = newGroups(func() { c.drive(func(*raft.RawNode) {}) })
 	c.links.connect(c.roll.Seats)
@@ -196,6 +199,12 @@ func (c *core) setRoll(roll disk.Roll) {
 func (c *core) publish(basic raft.BasicStatus) {
 	before, now := c.status.Load(), Status{Term: basic.GetTerm(), Leader: quorum.ID(basic.Lead), Seats: c.roll.Seats, Removed: c.roll.Removed}
 	elected := now.Term != before.Term || now.Leader != before.Leader
+	if vote := basic.GetVote(); now.Leader != 0 || vote == raft.None {
+		c.votedAt = time.Time{}
+	} else if vote != c.vote || now.Term != before.Term && before.Term != 0 {
+		c.votedAt = time.Now()
+	}
+	c.vote = basic.GetVote()
 	if !elected && slices.Equal(now.Seats, before.Seats) {
 		return
 	}
@@ -231,7 +240,7 @@ func (c *core) tick(ctx context.Context) error {
 				c.memory.wantsSnapshot = false
 				c.applier.add(applyJob{snapshot: true})
 			}
-			c.memory.trim(c.neededAfter(node))
+			c.memory.trim(c.neededAfter(node), int(c.snapshotter.size.Load()))
 			backlogBytes.Set(float64(c.proposals.backlog + c.proposals.queued + int(c.applier.backlog.Load())))
 		})
 	}
@@ -239,10 +248,13 @@ func (c *core) tick(ctx context.Context) error {
 
 // neededAfter returns the end of the shortest log among the followers that answer.
 func (c *core) neededAfter(node *raft.RawNode) uint64 {
-	least := c.handed
+	least, patience := c.handed, ElectionTicks*Heartbeat
+	if c.memory.sent != 0 {
+		patience = snapshotPatience // One stall of a slow member must not waste its snapshot.
+	}
 	if c.Status().Leader == c.self.ID {
 		node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if c.links.heardWithin(quorum.ID(id), ElectionTicks*Heartbeat) {
+			if c.links.heardWithin(quorum.ID(id), patience) {
 				least = min(least, progress.Match)
 			}
 		})
@@ -262,8 +274,14 @@ func (c *core) Applied() uint64 { return c.applier.applied.Load() }
 // ForgetLeader frees the member to vote at once.
 func (c *core) ForgetLeader() { c.drive(func(node *raft.RawNode) { _ = node.ForgetLeader() }) }
 
-// Campaign starts a pre-vote.
-func (c *core) Campaign() { c.drive(func(node *raft.RawNode) { _ = node.Campaign() }) }
+// Campaign starts a pre-vote, unless that would undo an election which only waits for the voters' disks.
+func (c *core) Campaign() {
+	c.drive(func(node *raft.RawNode) {
+		if time.Since(c.votedAt) > ElectionTicks*Heartbeat {
+			_ = node.Campaign()
+		}
+	})
+}
 
 // Transfer begins to hand leadership over. Batches wait meanwhile, for up to an election timeout.
 func (c *core) Transfer(heir quorum.ID) {

@@ -15,6 +15,9 @@ const (
 	// follower that answers but is behind.
 	retainSlices  = 8
 	catchUpSlices = 96
+	// A follower that was sent a snapshot may fall further behind by this many times its size, since taking it in
+	// lasts as much longer as it is larger. It would otherwise need the next one at once, and so on for ever.
+	logPerSentSnapshot = 4
 	// entryOverhead is what an entry costs besides its data.
 	entryOverhead = 200
 )
@@ -35,6 +38,7 @@ type memory struct {
 	seats         []quorum.Seat
 	latest        disk.Point // The newest snapshot on disk.
 	wantsSnapshot bool
+	sent          uint64 // The last snapshot that was sent, until no follower is behind any more.
 
 	sliceSize int
 	filled    int      // Bytes applied since the last of ends.
@@ -54,16 +58,18 @@ func newMemory(found disk.Contents, retain int) (*memory, error) {
 	return m, m.Append(found.Entries)
 }
 
-// Snapshot implements raft.Storage. A member refuses a snapshot that does not name it.
+// Snapshot implements raft.Storage. A member refuses a snapshot that does not name it, and an old one would leave it no room.
 func (m *memory) Snapshot() (*raftpb.Snapshot, error) {
 	first, _ := m.FirstIndex() // It never fails.
-	if m.latest.Index+1 < first || slices.ContainsFunc(m.seats, func(s quorum.Seat) bool {
+	older, _ := slices.BinarySearch(m.ends, m.latest.Index)
+	if m.latest.Index+1 < first || len(m.ends)-older > catchUpSlices+1 || slices.ContainsFunc(m.seats, func(s quorum.Seat) bool {
 		_, named := quorum.Find(m.latest.Roll.Seats, s.ID)
 		return !named
 	}) {
 		m.wantsSnapshot = true
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
+	m.sent = m.latest.Index
 	return m.latest.ForRaft(), nil
 }
 
@@ -77,10 +83,17 @@ func (m *memory) noteApplied(entries []*raftpb.Entry) {
 }
 
 // trim drops old entries. It keeps those after needed while there is room.
-func (m *memory) trim(needed uint64) {
+func (m *memory) trim(needed uint64, snapshotSize int) {
 	var end uint64
-	for len(m.ends) > catchUpSlices || len(m.ends) > retainSlices && m.ends[0] <= needed {
+	room := catchUpSlices
+	if m.sent != 0 {
+		room += logPerSentSnapshot * snapshotSize / m.sliceSize
+	}
+	for len(m.ends) > room || len(m.ends) > retainSlices && m.ends[0] <= needed {
 		end, m.ends = m.ends[0], m.ends[1:]
+	}
+	if needed >= m.sent && len(m.ends) <= retainSlices {
+		m.sent = 0
 	}
 	if end > 0 {
 		_ = m.Compact(end) // A leader's snapshot may have dropped them already.

@@ -140,7 +140,7 @@ func (l *Leg) open(packet []byte, from netip.AddrPort) (plain []byte, authentic,
 	l.agent.mu.Lock()
 	defer l.agent.mu.Unlock()
 	plain, authentic = l.keys.open(packet)
-	if !authentic && l.keys.underRefused(packet) {
+	if !authentic && l.keys.underRefused(packet, time.Now()) {
 		return packet, false, false
 	}
 	return plain, authentic, authentic || slices.Contains(l.anchors, from) || bytes.Contains(packet, []byte(mark))

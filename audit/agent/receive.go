@@ -121,6 +121,7 @@ func (l *Leg) request(m *message.Message, from netip.AddrPort) {
 		if l.theirs = cseq; l.agent.TwoFlows {
 			l.peer = from
 		}
+		l.keys.take(time.Now())
 		l.adopt(m)
 		l.accept(m, from)
 		return

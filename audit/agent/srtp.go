@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pion/srtp/v3"
 
@@ -55,6 +56,8 @@ type keys struct {
 	sending *key   // ours, as last agreed
 	theirs  []*key // the newest first; packets under the one before may still be on their way
 	refused *key   // of their last offer that we refused
+	// outdated is when we took a later offer than that, or zero.
+	outdated time.Time
 }
 
 // agree takes the peer's key from an offer or an answer: the one for our suite, or else the first.
@@ -82,12 +85,21 @@ func (k *keys) agree(sdp, preferred string) {
 func (k *keys) refuse(sdp string) {
 	if lines := message.Cryptos(sdp); len(lines) > 0 {
 		k.refused, _ = readKey(lines[0]) // without one, its packets count as forged
+		k.outdated = time.Time{}
 	}
 }
 
-// underRefused reports whether a packet is authentic by that key.
-func (k *keys) underRefused(packet []byte) bool {
-	if k.refused == nil {
+// take notes that the party has taken an offer.
+func (k *keys) take(now time.Time) {
+	if k.outdated.IsZero() {
+		k.outdated = now
+	}
+}
+
+// underRefused reports whether a packet is authentic by the refused key, and may have left before a later offer was answered.
+func (k *keys) underRefused(packet []byte, now time.Time) bool {
+	const onItsWay = time.Second // any older packet is stale
+	if k.refused == nil || !k.outdated.IsZero() && now.Sub(k.outdated) > onItsWay {
 		return false
 	}
 	_, err := k.refused.DecryptRTP(nil, packet, nil)

@@ -248,6 +248,11 @@ func cutOff(addresses string) change {
 	}
 }
 
+// cutOffUnseen makes the fault a cut from the phones, of a server of which no status says whether it held an address.
+func cutOffUnseen(h *history.History) {
+	h.Faults[0].Kind, h.Faults[0].Nodes = history.NoPhones, []string{"s9"}
+}
+
 // calm takes the fault away.
 func calm(then change) change {
 	return func(h *history.History) {
@@ -279,8 +284,8 @@ var breaches = map[string][]change{
 	"overload: a refusal is quick":                                 {surge(history.Attempt{Span: span(0, 1.1), Status: 503, RetryAfter: "1"})},
 	"overload: calls that are up notice nothing":                   {func(h *history.History) { h.Surges, h.Audio[1].To = []history.Span{span(35, 41)}, 39.7 }},
 	"calls: 503 only in a takeover, or for the tenant that surges": {shed(9), func(h *history.History) { shed(32)(h); h.Faults[0].To = 35 }},
-	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10)), cutOff(`["a"]`)},
-	"troubles: audio is whole again within 5 s":                    {lossy(10, named("audio_link", 28))},
+	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10)), cutOff(`["a"]`), cutOffUnseen},
+	"troubles: audio is whole again within 5 s":                    {lossy(10, named("audio_link", 28)), lossy(10, cutOff("[]"))},
 	"records: status and silence are the call's": {
 		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), calm(records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))),
 	},

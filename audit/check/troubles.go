@@ -10,6 +10,8 @@ const (
 	// mostLoss is the share of audio that may be missing once a bad link has been dealt with, beside what fell in the recorder's stalls.
 	mostLoss   = 0.02
 	packetRate = 50
+	// noticing is how long a cut from the phones may go unnoticed; docs/addresses.md gives about 3 s.
+	noticing = 4
 )
 
 // troubleOf gives the names in docs/monitoring.md by which the status may tell of each kind of fault.
@@ -27,10 +29,11 @@ var troubleOf = map[string][]string{
 func (c *checker) troubles() {
 	for _, f := range c.Faults {
 		kinds, partial := troubleOf[f.Kind]
-		if !partial || f.Kind == history.NoPhones && !c.hadAddress(f) { // nothing can test a server that holds none
+		if !partial {
 			continue
 		}
-		if !slices.ContainsFunc(c.statuses, func(r reply[status]) bool {
+		untestable := f.Kind == history.NoPhones && (f.To-f.From < noticing || c.heldNothing(f)) // nothing can test a server that holds no address
+		if !untestable && !slices.ContainsFunc(c.statuses, func(r reply[status]) bool {
 			return f.From < r.To && r.From < f.To+crashSilence && len(r.items) > 0 && slices.ContainsFunc(r.items[0].Troubles, func(t trouble) bool {
 				return slices.Contains(kinds, t.Kind) && history.At(t.LastSeen) >= f.From-0.5 // the fault is logged just after its cause
 			})
@@ -43,14 +46,20 @@ func (c *checker) troubles() {
 	}
 }
 
-// hadAddress reports whether the status showed an address at a fault's server early enough for the fault to be noticed.
-func (c *checker) hadAddress(f history.Fault) bool {
-	const noticing = 4 // docs/addresses.md gives about 3 s
-	return slices.ContainsFunc(c.statuses, func(r reply[status]) bool {
-		return f.From-statusEvery < r.From && r.To < f.To-noticing && len(r.items) > 0 && slices.ContainsFunc(r.items[0].Nodes, func(n nodeStatus) bool {
-			return n.Name == f.Nodes[0] && len(n.Addresses) > 0
-		})
-	})
+// heldNothing reports whether the status showed a fault's server early enough for the fault to be noticed, and never with an address.
+func (c *checker) heldNothing(f history.Fault) (shown bool) {
+	for _, r := range c.statuses {
+		if r.From <= f.From-statusEvery || r.To >= f.To-noticing || len(r.items) == 0 {
+			continue
+		}
+		for _, n := range r.items[0].Nodes {
+			if n.Name == f.Nodes[0] && len(n.Addresses) > 0 {
+				return false
+			}
+			shown = shown || n.Name == f.Nodes[0]
+		}
+	}
+	return shown
 }
 
 // wholeAudio counts, for each direction of each talk that covers the span, the packets that were sent in it and never came.

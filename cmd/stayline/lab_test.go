@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,14 +18,14 @@ import (
 	"stayline/internal/operation/localcluster"
 )
 
-// labSlots gives each small run four cores, or the whole of a smaller machine.
-var labSlots = make(chan struct{}, (runtime.NumCPU()+3)/4)
-
+// newLabOperator gives a small run four cores that no other run has, or the whole of a smaller machine, and files in memory.
+// These are the package's only parallel tests, so nothing else runs beside them.
 func newLabOperator(t *testing.T) *operator {
 	t.Parallel()
-	labSlots <- struct{}{}
-	t.Cleanup(func() { <-labSlots })
-	return newOperator(t)
+	o := newOperator(t)
+	o.folder, o.before = nettest.MemoryDir(t), nettest.OwnCores(t)
+	o.env = append(o.env, "TMPDIR="+o.folder)
+	return o
 }
 
 func (o *operator) save(name, text string) {
@@ -36,19 +35,14 @@ func (o *operator) save(name, text string) {
 	}
 }
 
-// saveScenario copies a shipped scenario to s.yaml, with pairs of old and new text replaced. Its lease outlasts the stalls
-// of a virtual machine on a crowded host, which a test cannot rule out.
+// saveScenario copies a shipped scenario to s.yaml, with pairs of old and new text replaced.
 func (o *operator) saveScenario(name string, replacements ...string) {
 	o.Helper()
 	text, err := os.ReadFile("../../scenarios/" + name + ".yaml")
 	if err != nil {
 		o.Fatal(err)
 	}
-	edited := strings.NewReplacer(replacements...).Replace(string(text))
-	if !strings.Contains(edited, "lease_ms:") {
-		edited += "lease_ms: 160\n"
-	}
-	o.save("s.yaml", edited)
+	o.save("s.yaml", strings.NewReplacer(replacements...).Replace(string(text)))
 }
 
 // judged runs a command that writes r.json, and checks that only a pass exits with 0.
@@ -67,29 +61,22 @@ func (o *operator) judged(line string) *judge.Report {
 	return report
 }
 
-// expect checks a verdict. A machine so busy that the lab was starved can show no timing, but still must
-// show no second owner and no second record.
 func (o *operator) expect(report *judge.Report, verdict judge.Verdict) {
 	o.Helper()
-	if !slices.ContainsFunc(report.Void, func(why string) bool { return strings.Contains(why, " late,") }) {
-		if report.Verdict != verdict {
-			o.Errorf("the verdict is %s, not %s", report.Verdict, verdict)
-		}
-		return
-	}
-	for _, figure := range []scenario.Figure{scenario.DoubleOwners, scenario.ActionsAfterLease, scenario.DuplicateRecords} {
-		if !report.Pass[figure].OK || len(report.Problems) > 0 {
-			o.Errorf("%s is %v in a starved run, with the problems %v", figure, report.Pass[figure].Measured, report.Problems)
-		}
+	if report.Verdict != verdict {
+		o.Errorf("the verdict is %s, not %s", report.Verdict, verdict)
 	}
 }
 
+// One scenario runs as it is shipped, with the default lease. A virtual machine's host can stall it for longer than that,
+// which the lab fails as a false takeover, so the others take the lease that docs/leases.md gives for such machines.
 func TestLabSmallScenariosPass(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"small-server-loss", "small-leader-loss", "small-fixed-addresses", "small-business"} {
+	const longer = "lease_ms: 160\n"
+	for name, lease := range map[string]string{"small-server-loss": "", "small-leader-loss": longer, "small-fixed-addresses": longer, "small-business": longer} {
 		t.Run(name, func(t *testing.T) {
 			o := newLabOperator(t)
-			o.saveScenario(name)
+			o.saveScenario(name, "\naddresses:", "\n"+lease+"addresses:")
 			report := o.judged("lab run s.yaml")
 			o.expect(report, judge.Pass)
 			if len(report.Faults) == 0 || report.Faults[0].CallsTakenOver == 0 {
@@ -151,7 +138,7 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 		layout += fmt.Sprintf("  - {name: %s, addresses: [%s, %s]}\n", node.Name, node.SIP[0].Addr(), node.SIP[1].Addr())
 	}
 	o.save("layout.yaml", layout)
-	o.saveScenario("small-server-loss", "machine_loss", "process_kill")
+	o.saveScenario("small-server-loss", "machine_loss", "process_kill", "addresses:", "lease_ms: 160\naddresses:")
 	o.save("directory.yaml", o.run("lab provision s.yaml --layout layout.yaml", 0, "tenant1"))
 	o.run("apply directory.yaml --dir c", 0, "")
 
@@ -171,20 +158,17 @@ func TestLabSharesAgainstARunningCluster(t *testing.T) {
 	}
 	o.save("observed.json", observed())
 	const judging = "lab judge s.yaml --layout layout.yaml --observed observed.json --fault f1=s1 0.log"
-	whole := o.judged(judging + " 1.log")
-	o.expect(whole, judge.Pass)
-	// A starved run may have failed, which the missing log must not hide.
+	o.expect(o.judged(judging+" 1.log"), judge.Pass)
 	report := o.judged(judging)
-	if !slices.Contains(report.Void, "the log of share 1 is missing or cut short") || whole.Verdict == judge.Pass && report.Verdict != judge.Void {
+	if !slices.Contains(report.Void, "the log of share 1 is missing or cut short") || report.Verdict != judge.Void {
 		t.Errorf("the verdict without one share's log is %s", report.Verdict)
 	}
 }
 
 func TestDemo(t *testing.T) {
 	output, err := newLabOperator(t).command("demo --lease 160ms").CombinedOutput()
-	starved := strings.Contains(string(output), " late,")
 	for _, want := range []string{"http://127.0.0.1:", "Freezing s", "calls went through it", "0 too many"} {
-		if !strings.Contains(string(output), want) || err != nil && !starved {
+		if !strings.Contains(string(output), want) || err != nil {
 			t.Fatalf("%v, and want %q in:\n%s", err, want, output)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,15 +33,17 @@ type operator struct {
 	*testing.T
 	folder string
 	env    []string
+	before []string // The words before each command, such as those that confine it to some cores.
 }
 
 func newOperator(t *testing.T) *operator {
-	return &operator{t, t.TempDir(), append(os.Environ(), asProgram+"=1", "STAYLINE_ADMIN=", "STAYLINE_TOKEN=")}
+	return &operator{T: t, folder: t.TempDir(), env: append(os.Environ(), asProgram+"=1", "STAYLINE_ADMIN=", "STAYLINE_TOKEN=")}
 }
 
 func (o *operator) command(line string) *exec.Cmd {
 	program, _ := os.Executable()
-	cmd := exec.Command(program, strings.Fields(line)...)
+	words := slices.Concat(o.before, []string{program}, strings.Fields(line))
+	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = o.folder, o.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }

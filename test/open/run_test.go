@@ -10,18 +10,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
 )
 
 const (
-	coresEach  = 4
 	limitEach  = 5 * time.Minute
 	limitLarge = 45 * time.Minute
 )
@@ -35,7 +31,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 	if os.Geteuid() != 0 {
 		nettest.Lacks(t, "the scripts need root")
 	}
-	environment, shares := builtOnce(t), sharesOfCores(t)
+	environment := builtOnce(t)
 	for _, b := range openBugs(t) {
 		if (b.shows == large) != *onlyLarge {
 			continue
@@ -46,9 +42,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			cores := <-shares
-			defer func() { shares <- cores }()
-			b.expectFailure(t, environment, limitEach, append([]string{"taskset", "-c", cores}, b.command...))
+			b.expectFailure(t, environment, limitEach, append(nettest.OwnCores(t), b.command...))
 		})
 	}
 }
@@ -86,22 +80,4 @@ func builtOnce(t *testing.T) []string {
 		t.Fatalf("%v: %s", err, output)
 	}
 	return slices.AppendSeq(os.Environ(), strings.SplitSeq(strings.TrimSpace(string(output)), "\n"))
-}
-
-func sharesOfCores(t *testing.T) chan string {
-	var allowed unix.CPUSet
-	nettest.Must(t, unix.SchedGetaffinity(0, &allowed))
-	var cores []string
-	for core := 0; len(cores) < allowed.Count(); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
-		}
-	}
-	shares := make(chan string, len(cores))
-	for share := range slices.Chunk(cores, coresEach) {
-		if len(share) == coresEach || len(shares) == 0 {
-			shares <- strings.Join(share, ",")
-		}
-	}
-	return shares
 }

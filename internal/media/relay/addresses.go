@@ -38,7 +38,7 @@ func (r *Relay) Await(lapsed ident.Incarnation) {
 	}
 	r.lapsed[lapsed] = true
 	r.publishRoutes()
-	time.AfterFunc(parkTime, func() {
+	r.timer.after(parkTime, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.lapsed, lapsed)

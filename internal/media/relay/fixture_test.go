@@ -45,6 +45,7 @@ type site struct {
 	secret keys.Secret
 	view   *cluster.View
 	all    []*server
+	clock  *stepped // Nil for the machine's.
 }
 
 type server struct {
@@ -119,7 +120,7 @@ func (s *site) server(edits ...func(*Config)) *server {
 	for _, edit := range edits {
 		edit(&c)
 	}
-	srv.Relay = must(Start(s.t.Context(), c))
+	srv.Relay = s.clock.start(s.t, c)
 	s.t.Cleanup(srv.Close)
 	s.all = append(s.all, srv)
 	s.change(func(v *cluster.View) {

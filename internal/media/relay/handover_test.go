@@ -1,13 +1,12 @@
 package relay
 
 import (
-	"bytes"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"stayline/internal/media"
-	"stayline/internal/media/engine"
 )
 
 // drainSteps returns a planned move of x's address to z, in which a's anchor moves and b's stays at y.
@@ -36,25 +35,20 @@ func TestAudioFlowsAtEveryStepOfAPlannedMove(t *testing.T) {
 		{"release", "y", "z", "hold", "reserve", "x", "install"},
 		{"release", "z", "hold", "reserve", "install", "x", "y"},
 	} {
-		s := newSite(t)
-		x, y, z := s.server(), s.server(), s.server()
-		a, b := s.call(x, y)
-		a.reaches(b)
-		b.reaches(a)
-		steps, began, late := drainSteps(s, x, y, z, a), time.Now(), count(stale)+count(engine.Withheld)
-		for _, name := range order {
-			steps[name]()
-			for speaker, listener := range map[*end]*end{a: b, b: a} {
-				sent, took := speaker.speak(), time.Since(began)
-				if got, _ := listener.receive(time.Second); bytes.Equal(got, sent) {
-					continue
-				}
-				if count(stale)+count(engine.Withheld) > late || took > overlapTime-2*staleAfter {
-					t.Skipf("the machine is too busy: the move took %s", took)
-				}
-				t.Fatalf("in %v, a packet after %q was not relayed", order, name)
+		t.Run(strings.Join(order, ","), func(t *testing.T) {
+			s := newSteppedSite(t)
+			x, y, z := s.server(), s.server(), s.server()
+			a, b := s.call(x, y)
+			s.clock.carries(a, b)
+			s.clock.carries(b, a)
+			steps := drainSteps(s, x, y, z, a)
+			for _, name := range order {
+				t.Log(name)
+				steps[name]()
+				s.clock.carries(a, b)
+				s.clock.carries(b, a)
 			}
-		}
+		})
 	}
 }
 
@@ -94,15 +88,16 @@ func TestReleasedAnchorsStop(t *testing.T) {
 // overlap is a call in the middle of a planned move. The anchor of moved has gone from x to z, which has had no order
 // for it yet. That of stayed is on another address of x, whose view does not show the move unless seen.
 type overlap struct {
+	*stepped
 	z             *server
 	moved, stayed *end
 }
 
-func inOverlap(t *testing.T, edit func(moved, stayed *media.Spec), story func(*testing.T, overlap)) {
+func inOverlap(t *testing.T, edit func(moved, stayed *media.Spec), story func(overlap)) {
 	t.Helper()
 	for name, seen := range map[string]bool{"the old holder has seen the move": true, "it has not": false} {
 		t.Run(name, func(t *testing.T) {
-			s := newSite(t)
+			s := newSteppedSite(t)
 			x, z := s.server(), s.server()
 			moved, leaving := s.end(x, 101), x.ip
 			x.ip = s.ip(50)
@@ -114,30 +109,17 @@ func inOverlap(t *testing.T, edit func(moved, stayed *media.Spec), story func(*t
 				x.SetView(s.view)
 			}
 			check(t, z.Hold(leaving))
-			story(t, overlap{z, moved, stayed})
+			story(overlap{s.clock, z, moved, stayed})
 		})
-	}
-}
-
-// carries sends one packet, which must arrive unless the machine is too busy for it.
-func (o overlap) carries(t *testing.T, speaker, listener *end) {
-	t.Helper()
-	late := count(stale) + count(engine.Withheld)
-	sent := speaker.speak()
-	if got, _ := listener.receive(time.Second); !bytes.Equal(got, sent) {
-		if count(stale)+count(engine.Withheld) > late {
-			t.Skip("the machine is too busy")
-		}
-		t.Fatal("a packet was not relayed")
 	}
 }
 
 func TestACallAnsweredInAMoveIsHeardAtOnce(t *testing.T) {
 	ringing := func(moved, _ *media.Spec) { moved.Peer = netip.AddrPort{} }
-	inOverlap(t, ringing, func(t *testing.T, o overlap) {
+	inOverlap(t, ringing, func(o overlap) {
 		o.moved.spec.Peer = o.stayed.spec.Anchor
 		o.moved.reopenAt(o.z)
-		o.carries(t, o.stayed, o.moved)
+		o.carries(o.stayed, o.moved)
 	})
 }
 
@@ -148,9 +130,9 @@ func TestAnOrderToTheHeirEndsTheOldAnchor(t *testing.T) {
 		"hang-up":  func(o overlap) { o.z.Remove(o.moved.spec.Anchor, o.moved.spec.Call, o.moved.spec.Epoch) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			inOverlap(t, func(_, _ *media.Spec) {}, func(_ *testing.T, o overlap) {
+			inOverlap(t, func(_, _ *media.Spec) {}, func(o overlap) {
 				order(o)
-				o.stayed.misses(o.moved)
+				o.drops(o.stayed, o.moved)
 			})
 		})
 	}
@@ -158,11 +140,11 @@ func TestAnOrderToTheHeirEndsTheOldAnchor(t *testing.T) {
 
 // The end has opened its NAT with a packet that only the old holder took, and is silent since.
 func TestTheHeirLearnsASourceThatIsReportedLate(t *testing.T) {
-	inOverlap(t, behindNAT, func(t *testing.T, o overlap) {
+	inOverlap(t, behindNAT, func(o overlap) {
 		o.moved.reopenAt(o.z)
 		o.moved.spec.Learnt = media.Learnt{Source: o.moved.at(), SSRC: o.moved.ssrc, Remote: o.moved.spec.Remote}
 		o.moved.install()
-		o.carries(t, o.stayed, o.moved)
+		o.carries(o.stayed, o.moved)
 	})
 }
 
@@ -186,23 +168,19 @@ func TestAnOldHolderThatLosesItsLeaseInTheOverlapRelaysNothing(t *testing.T) {
 	}
 }
 
-// Each try takes new servers, since a starved machine may keep the packet waiting for too long.
 func TestAudioForALapsedServerWaitsForItsHeir(t *testing.T) {
-	s := newSite(t)
-	eventually(t, "a packet from before the fence was relayed by the heir", func() bool {
-		x, y := s.server(), s.server()
-		a, b := s.call(x, y)
-		b.reaches(a)
-		x.config.Gate.(*testGate).closed.Store(true)
-		y.Await(x.config.Incarnation)
-		sent := b.speak()
-		time.Sleep(parkTime / 4)
-		s.change(fence(x))
-		s.change(move(x.ip, y, false))
-		a.reopenAt(y)
-		got, _ := a.receive(hush)
-		return bytes.Equal(got, sent)
-	})
+	s := newSteppedSite(t)
+	x, y := s.server(), s.server()
+	a, b := s.call(x, y)
+	s.clock.carries(b, a)
+	x.gate.closed.Store(true)
+	y.Await(x.config.Incarnation)
+	sent := b.speak()
+	s.clock.pass(parkTime / 4)
+	s.change(fence(x))
+	s.change(move(x.ip, y, false))
+	a.reopenAt(y)
+	s.clock.hears(a, sent)
 }
 
 func TestAudioForALapsedServerThatIsNotFencedGoesToItAgain(t *testing.T) {

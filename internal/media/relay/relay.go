@@ -51,7 +51,7 @@ const maxThreads = 8
 // Relay implements media.Relay.
 type Relay struct {
 	config     Config
-	started    time.Time
+	timer      timer
 	engine     engine.Engine
 	engineName string
 	link       *link.Link
@@ -88,6 +88,10 @@ var _ media.Relay = (*Relay)(nil)
 
 // Start runs a relay until ctx ends or Close is called.
 func Start(ctx context.Context, c Config) (*Relay, error) {
+	return start(ctx, c, monotonic{time.Now()})
+}
+
+func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	c.Media.FirstPort, c.Media.LastPort = cmp.Or(c.Media.FirstPort, 10000), cmp.Or(c.Media.LastPort, 32767)
 	if c.SIP.Port == 0 {
@@ -100,7 +104,7 @@ func Start(ctx context.Context, c Config) (*Relay, error) {
 		return nil, fmt.Errorf("audio ports %d to %d include the SIP port", c.Media.FirstPort, c.Media.LastPort)
 	}
 	r := &Relay{
-		config: c, started: time.Now(), stopped: make(chan struct{}), names: &secure.Names{Holder: c.Incarnation},
+		config: c, timer: timer, stopped: make(chan struct{}), names: &secure.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
 	}
@@ -149,4 +153,4 @@ func (r *Relay) Close() {
 func (r *Relay) Engine() string { return r.engineName }
 
 // now is the relay's monotonic clock.
-func (r *Relay) now() time.Duration { return time.Since(r.started) }
+func (r *Relay) now() time.Duration { return r.timer.now() }

@@ -174,13 +174,12 @@ func TestHeirReachesASilentPhoneBehindNAT(t *testing.T) {
 }
 
 func TestDrainLosesNoPacket(t *testing.T) {
-	s := newSite(t)
+	s := newSteppedSite(t)
 	x, y, z := s.server(), s.server(), s.server()
 	a, b := s.call(x, y)
-	a.reaches(b)
-	b.reaches(a)
-	first, late := map[*end]uint16{a: b.sequence + 1, b: a.sequence + 1}, count(stale)+count(unclaimed)
-	began := time.Now()
+	s.clock.carries(a, b)
+	s.clock.carries(b, a)
+	first := map[*end]uint16{a: b.sequence + 1, b: a.sequence + 1}
 	for _, step := range []func(){
 		func() { x.Release(x.ip, 0) },
 		func() { s.change(move(x.ip, z, true), x) },
@@ -192,16 +191,12 @@ func TestDrainLosesNoPacket(t *testing.T) {
 		step()
 		a.speak()
 		b.speak()
-		time.Sleep(3 * tick)
+		s.clock.pass(3 * tick)
 	}
-	took := time.Since(began)
 	for listener, from := range first {
 		heard := map[uint16]bool{}
-		for data, _ := listener.receive(hush); data != nil; data, _ = listener.receive(hush) {
+		for data, _ := s.clock.receive(listener.port); data != nil; data, _ = s.clock.receive(listener.port) {
 			heard[packet.RTP(data).Sequence()-from] = true
-		}
-		if len(heard) != 6 && took > parkTime/2 && count(stale)+count(unclaimed) > late {
-			t.Skipf("the machine is too busy: the handover took %s", took)
 		}
 		if len(heard) != 6 {
 			t.Errorf("of packets 0 to 5, %s heard %v", listener.at(), heard)

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bytes"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -42,7 +41,9 @@ func addAddress(t *testing.T, link netlink.Link, cidr string) {
 	check(t, netlink.AddrAdd(link, must(netlink.ParseAddr(cidr))))
 }
 
-func newWired(t *testing.T, g gate.Gate) *wired {
+func newWired(t *testing.T, g gate.Gate) *wired { return newWiredOn(t, g, nil) }
+
+func newWiredOn(t *testing.T, g gate.Gate, c *stepped) *wired {
 	near, far := nettest.Wire(t, "near", "far")
 	w := &wired{near: must(netlink.NewHandle()), nearLink: near, snmp: must(os.Open("/proc/thread-self/net/snmp"))}
 	addAddress(t, near, "198.18.0.1/24")
@@ -57,10 +58,10 @@ func newWired(t *testing.T, g gate.Gate) *wired {
 		g = carelessGate{keeper}
 	}
 	w.server = &server{ip: netip.MustParseAddr("198.18.0.11")}
-	w.Relay = must(Start(t.Context(), Config{
+	w.Relay = c.start(t, Config{
 		SIP:         usualSIP,
 		Incarnation: 1, Endpoint: ident.Endpoint{AddrPort: netip.MustParseAddrPort("198.18.0.1:7000")}, Gate: g, Interface: "near",
-	}))
+	})
 	t.Cleanup(w.Close)
 	if w.Engine() != config.EngineRing {
 		t.Fatalf("the default engine is %s", w.Engine())
@@ -178,31 +179,27 @@ func TestRingRelaysAndFollowsTheNetwork(t *testing.T) {
 	carriesEverySize()
 }
 
-// Each try takes a new address, since a starved machine may keep the packet waiting for too long.
 func TestAudioForAnExpectedAddressWaitsForItsAnchor(t *testing.T) {
 	if !nettest.Isolate(t) {
 		return
 	}
-	w := newWired(t, &testGate{})
-	heir := &server{Relay: w.Relay, ip: netip.MustParseAddr("198.18.0.100")}
-	eventually(t, "a packet from before the Hold was relayed", func() bool {
-		heir.ip = heir.ip.Next()
-		check(t, netlink.NeighSet(&netlink.Neigh{
-			LinkIndex: w.farLink.Attrs().Index, State: netlink.NUD_PERMANENT, IP: heir.ip.AsSlice(), HardwareAddr: w.nearLink.Attrs().HardwareAddr,
-		}))
-		a, b := w.call(t)
-		a.reaches(b)
-		a.spec.Anchor = netip.AddrPortFrom(heir.ip, a.spec.Anchor.Port())
-		b.spec.Peer = a.spec.Anchor
-		b.install()
-		w.Expect(heir.ip)
-		sent := a.speak()
-		time.Sleep(parkTime / 4)
-		a.reopenAt(heir)
-		got, _ := b.receive(hush)
-		b.reaches(a) // The address need not be on the interface yet.
-		return bytes.Equal(got, sent)
-	})
+	c := newStepped(t)
+	w := newWiredOn(t, &testGate{}, c)
+	heir := &server{Relay: w.Relay, ip: netip.MustParseAddr("198.18.0.101")}
+	check(t, netlink.NeighSet(&netlink.Neigh{
+		LinkIndex: w.farLink.Attrs().Index, State: netlink.NUD_PERMANENT, IP: heir.ip.AsSlice(), HardwareAddr: w.nearLink.Attrs().HardwareAddr,
+	}))
+	a, b := w.call(t)
+	a.reaches(b)
+	a.spec.Anchor = netip.AddrPortFrom(heir.ip, a.spec.Anchor.Port())
+	b.spec.Peer = a.spec.Anchor
+	b.install()
+	w.Expect(heir.ip)
+	sent := a.speak()
+	c.pass(parkTime / 4)
+	a.reopenAt(heir)
+	c.hears(b, sent)
+	b.reaches(a) // The address need not be on the interface yet.
 }
 
 func TestRingIsBoundByTheKernelsGate(t *testing.T) {

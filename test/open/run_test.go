@@ -27,6 +27,9 @@ var onlyLarge = flag.Bool("large", false, "run the tests that need the whole mac
 // shown matches what a script, the lab or a Go test prints when its bug shows.
 var shown = regexp.MustCompile(`(?m)^(BUG: |FAILED |\s*--- FAIL: ).*`)
 
+// cannotRun matches what they print for a missing tool or privilege, or if they do not build.
+var cannotRun = regexp.MustCompile(nettest.Lacking + `|\[(build|setup) failed\]|failed to execute|ModuleNotFoundError|No such file or directory: '[\w-]+'`)
+
 func TestOpenBugsStillShow(t *testing.T) {
 	if os.Geteuid() != 0 {
 		nettest.Lacks(t, "the scripts need root")
@@ -59,8 +62,8 @@ func (b bug) expectFailure(t *testing.T, environment []string, limit time.Durati
 		t.Errorf("the test passes; if %s is fixed, delete its lines in bugs.txt and the README:\n%s", b.journal(), output)
 	case err == nil:
 		t.Log("did not show this time")
-	case command.ProcessState == nil:
-		t.Error(err)
+	case command.ProcessState == nil || cannotRun.Match(output):
+		t.Errorf("the test cannot run (%v):\n%s", err, output)
 	case shown.Match(output):
 		t.Logf("failed as expected: %.300s", shown.Find(output))
 	default:

@@ -13,7 +13,7 @@ func TestTheBarJudgesTheNumberThatTheCarrierReads(t *testing.T) {
 		{"44", "+44033199001234", ""}, {"44", "+440033199001234", ""}, {"44", "+4409098790000", ""}, {"44", "+4402079460999", ""},
 		{"39", "+390033199001234", ""}, {"39", "+390612345678", "+390612345678"}, {"34", "+340033199001234", ""},
 	} {
-		for _, format := range []string{"national", "+e164"} {
+		for _, format := range []string{"national", "e164", "+e164"} {
 			dir, err := directory.Build(directory.File{
 				Tenants: []directory.Tenant{{Name: "t", Domain: "t.test", CountryCode: c.country}},
 				Trunks:  []directory.Trunk{{Name: "carrier", Host: "carrier.test", NumberFormat: format, CountryCode: c.country}},

@@ -266,7 +266,9 @@ func TestGateSurvivesAFirewallReload(t *testing.T) {
 	nettest.Must(t, firewall.Flush())
 	s, until := marked(t, k), openFor(k, time.Second)
 	s.expect(true, "after the reload")
-	if nft, err := exec.LookPath("nft"); err == nil {
+	if nft, err := exec.LookPath("nft"); err != nil {
+		nettest.Lacks(t, "nft is not installed")
+	} else {
 		listing, err := exec.Command(nft, "list", "ruleset").CombinedOutput()
 		if text := string(listing); err != nil || !strings.Contains(text, "theirs") || !strings.Contains(text, "127.0.0.9") {
 			t.Errorf("nft list ruleset: %v\n%s", err, listing)

@@ -41,7 +41,7 @@ show only faults of logic. It found most of them by two old choices: faults that
 | The status names a cut from the phones | Nothing can test a server that holds no address. | Only if it held one 4 s before the cut ended. |
 | No call misses 2% of its audio 5 s into a bad link | It counted the packets of a stall of the whole machine. | The recorder's own stalls are taken off, as for silence. |
 | A server that is cut off stops within four leases | A lease of 30 ms can grow to 640 ms. | 640 ms, which is what four leases were. |
-| The test's short run fails on any finding | On a starved machine, two runs of three broke a bill's limit of 0.2 s. | **Weaker**: it leaves out eight rules that one slow write can break, and four more if the recorder stood still for 0.1 s. |
+| The test's short run fails on any finding | On a starved machine, two runs of three broke a bill's limit of 0.2 s. | **Weaker**: it leaves out eight rules that one slow write can break, and four more if the recorder stood still for 0.1 s. That was [undone later](steady-ci.md). |
 
 The first surges also drowned the recorder in its own retransmissions, so that its phones answered too late and calls got 480. A surge now has 2,500 calls open at most.
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -63,10 +62,10 @@ func awaitListener(t *testing.T, address string) {
 
 func startRival(t *testing.T) *rival {
 	t.Helper()
-	second, third := byte(1+rand.IntN(250)), byte(8*rand.IntN(32))
+	network := nettest.Loopback16(t).Addr()
 	r := &rival{
-		address: netip.AddrFrom4([4]byte{127, second, third + 4, 1}),
-		phones:  netip.PrefixFrom(netip.AddrFrom4([4]byte{127, second, third, 0}), 22),
+		address: netip.AddrFrom4([4]byte{127, network.As4()[1], 4, 1}),
+		phones:  netip.PrefixFrom(network, 22),
 	}
 	ip, dir := r.address.String(), t.TempDir()
 	r.rtpengine = startProgram(t, "rtpengine", "--config-file=none", "--table=-1", "--foreground", "--log-stderr", "--log-level=3",

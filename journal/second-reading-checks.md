@@ -1,0 +1,27 @@
+# Second reading of changed checks
+
+A model that had written none of them judged whether each is as strict as what it replaced, and mended those that were not.
+
+## The audit
+
+The first four are the [checks that were wrong](audit-format-2.md#checks-that-were-wrong) which only their author had read.
+
+| Change | Verdict |
+|---|---|
+| An address may return within a second if its holder's drain began up to 1 s before | Right. It allows one change of holder. If the drained server then sends SIP, or audio for over 1 s, the rule still breaks. |
+| A packet under the key of a refused offer counts as silence | Right while the offer is the last, since the rules on silence then apply. But the key was excused for the rest of the call. **Mended**: it lapses 1 s after a later offer is taken. |
+| A cut from the phones need not be named if the server held no address | The reason is right, and the change was **weaker** in two ways. It also left out the rule on whole audio, and it took a missing status for an empty server. **Both are mended**, each with a made-up history that breaks the rule. |
+| Packets that fall in the recorder's own stalls are not counted as lost | Right. It takes off only the measured time, and nothing in a run without stalls. |
+| `check/connections.go` since c33e5c9 | Stricter. It lost its excuses for CBC ciphers and for two halting phones a loss, and gained none. |
+
+## Scripts, the dial plan and the lab
+
+| Change | Verdict |
+|---|---|
+| `api-webhook-outage-sets-records-aside` waits until a second member has failed, and no longer until the first one's gauge clears | As strict. Its verdict is the same, and it still shows the bug on c33e5c9, with 5 of 5 records set aside. |
+| `operator-runbook-replacement-fails-doctor` takes the members from `members list` in its first case | Right, since the fix was to that step of the runbook. That case now equals its control. The second, which tests the fix to `doctor`, is unchanged. |
+| `trunks-ack-misses-gateways-hop` ignores a reset of its connection | Slightly **weaker**: it also hid a reset before the BYE, which the verdict never asked for. **Mended**: it wants the ACK and the BYE, and passes with and without `--control`. |
+| `trunks-fixed-takeover-from-unregistered-address` no longer raises an error for a request before the first REGISTER | As strict. The carrier refuses such a request, and the verdict is the same. |
+| `routing/fraud_test.go`: a national prefix after the country code is refused, where it was taken off | Stricter |
+| The same file: `9115550123` is refused only on a trunk with national numbers | Right. Behind the country code the carrier does not read 911, and a new test pins all three formats. The table of barred numbers lacked the format `e164`, and now has it. |
+| The lab stays 2 s after its last call | As strict. It still ends at the scenario's `settle_s`, and what happens in those 2 s is judged too. |

@@ -1,0 +1,45 @@
+# Checks that can fail, in a CI that does not fail by chance
+
+## Problem
+
+Several checks had been loosened as runs failed on a crowded machine, so a green run said less than it seemed to. A model that had written none of them took the allowances out, and removed their reasons instead.
+
+| Check | It allowed | Now |
+|---|---|---|
+| The audit's short run | Any breach of eight rules, and of four more if the recorder stood still | Every finding fails it. Its files are in memory, since the reason for the eight was one slow write to a shared disk. |
+| The lab's runs and the demo | A failing verdict, if the lab ran late | Only the expected verdict passes. Each run has four cores of its own, and its files in memory. |
+| Three tests of the relay's handover, in four cases | A skip, if the machine was "too busy" | They run on a stepped clock, which moves only once every thread of every relay has made a turn. Each packet is sent once. |
+| Two tests of audio that waits for an heir | Any number of tries | The same clock, and one try |
+| The test of a reloaded firewall | Its last assertion was left out without `nft` | It fails in CI |
+| The tests of open bugs | One that could not build or lacked a tool was only logged | It fails |
+
+The relay's tests still catch what they are for. With no overlap, with packets parked for 2 ms, and with `Await` doing nothing, one of them failed each time.
+
+## The lease
+
+The audit's run and the lab's `small-server-loss` use the shipped lease of 30 ms. In the lab's run the loss was reported after about 30 ms, so the lease had come down from the 160 ms of a new server.
+
+The other runs keep 160 ms, which the manual gives for virtual machines. A real-time thread on each of four cores saw its host stall it for 30 to 41 ms three times in 40 minutes, and the lab fails a run for a false takeover.
+Those five runs passed once at 30 ms too.
+
+## The race detector
+
+It now covers the store's members and ledger, the archive, leases, the warden, addresses, the transport and the relay. **It found no race.**
+
+The archive's tests timed out under it because SQLite is C translated to Go, so that the detector and its checks of pointers watch each of SQLite's own reads. One test took 82 s of processor time, most of it there.
+Two more failed for the same slowness: a batch of 8 MB outlasted the ledger's election time again and again, and a frozen member was left more heartbeats to answer than the test allows.
+
+No lease or election outlasts such a slowdown. So `scripts/races` judges these packages only by the detector's reports and by crashes, and their assertions are judged in the ordinary run. It collects reports from every process, also from one that a test kills, which an exit status would miss.
+
+Compiling SQLite and zstd without the detector did not work. It gave hundreds of reports inside the standard library's caches, probably because generic code that they share was then linked without it.
+
+## Tests that fail now and then
+
+The audit's run and the lab's seven runs each passed ten times of ten, on four cores that other tests kept busy at a low priority. Those other tests were the packages of the relay, the transport, trunks, marks, leases, the warden, addresses, the node,
+the ledger, the sinks, the admin API and the lab's parts, each ten times over. One failed once:
+
+| Test | Cause | Mend |
+|---|---|---|
+| `TestCallsThroughKamailio` | rtpengine got no processor for a second, and dropped its queue. | The package runs alone. It also drew its network at random, and now claims one. |
+
+The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.

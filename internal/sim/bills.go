@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -214,6 +215,9 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	for _, at := range j.joinedAway(record) {
 		left = min(left, at)
 	}
+	if e.holding && e.Cause != trace.RemoteBye && !j.sentBye(e) { // The cluster gets the same from one that went as it fell silent.
+		return min(left, j.lastRead(e))
+	}
 	trouble, found := j.troubleAt(e, left)
 	if !found {
 		return left
@@ -229,6 +233,21 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 		}
 	}
 	return min(known, left)
+}
+
+// sentBye is false only for an end on UDP that went without one.
+func (j *judge) sentBye(e *end) bool {
+	return e.party.stream != nil || slices.ContainsFunc(j.world.street.datagrams, func(d *datagram) bool {
+		return d.from == e.party && bytes.HasPrefix(d.data, []byte("BYE ")) && e.has(d)
+	})
+}
+
+// lastRead returns when a server last read a re-INVITE of the end's, or a 200.
+func (j *judge) lastRead(e *end) (last time.Duration) {
+	for _, r := range slices.Concat(j.readings[readingKey{e.DialogID(), "INVITE"}], j.readings[readingKey{e.DialogID(), "200"}]) {
+		last = max(last, r.at)
+	}
+	return last
 }
 
 // showedSince reports whether a server read the end's 200 to a re-INVITE or to OPTIONS between the two times.

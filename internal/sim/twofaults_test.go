@@ -42,7 +42,7 @@ func TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter(t *testing.T) {
 				s.loseMajority(2 * time.Second)
 				s.pause(2*time.Second + after)
 				s.world.faults.strike(Fault{Kind: PowerCut, For: 5 * time.Second}, s.owner().node)
-				callee.Drop(trace.HungUp)
+				callee.HangUp(trace.HungUp)
 				if billed, lasted := s.billed(callee), callee.End.Ended.Sub(callee.Answered); billed < lasted-billingError {
 					s.broken("%v were billed for %v", billed, lasted)
 				}
@@ -113,4 +113,37 @@ func TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen(t *testing.
 		callee.HangUp(trace.HungUp)
 		s.billedToItsBye(callee)
 	})
+}
+
+// The phone has lost its power and started again, and so has only 481 for the probe that follows the fault.
+func TestSilentEndThatForgotItsCallIsNotBilledUntilALaterFault(t *testing.T) {
+	for _, kind := range []FaultKind{Crash, NoMajority} {
+		t.Run(string(kind), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.hold(callee, caller, true)
+				callee.Drop(trace.HungUp)
+				s.pause(20 * time.Second)
+				s.world.faults.strike(Fault{Kind: kind, For: 2 * time.Second}, s.world.routes[callee.Server().Addr()].node)
+				s.billedToItsBye(callee)
+			})
+		})
+	}
+}
+
+// The end answers nothing from then on, and the owner is lost while it waits for that.
+func TestTalkingEndThatVanishesJustBeforeItsOwnerIsLostIsNotBilledUntilThen(t *testing.T) {
+	for after := time.Second; after < 3*time.Second; after += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, _ := s.call(s.alice, bob, s.bob)
+				s.pause(time.Second)
+				s.world.faults.unplugged = s.alice
+				caller.Drop(trace.HungUp)
+				s.pause(after)
+				s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+				s.billedToItsBye(caller)
+			})
+		})
+	}
 }

@@ -14,6 +14,10 @@ const (
 	endPatience = 4 * txn.T1
 	// byePatience outlasts a stalled holder or a broken link between servers, after which the end's own BYE may yet come.
 	byePatience = 2 * txn.T2
+	// twoCopies of a BYE come within so long, one of which may be lost.
+	twoCopies = 2*txn.T2 + txn.T1
+	// A presumption that adds less than presumedFreely to a bill is not worth a wait.
+	presumedFreely = 900 * time.Millisecond
 	// fourthCopy is how long after a request its fourth copy is sent.
 	fourthCopy = 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy.
@@ -50,6 +54,10 @@ type Bill struct {
 	// Spoke says that the end, or a proxy for it, has said anything since it left.
 	Spoke bool `cbor:"5,keyasint,omitempty"`
 
+	// Bye says that a BYE of its own has come.
+	Bye bool `cbor:"6,keyasint,omitempty"`
+
+	byeDue  time.Time // Until when one is waited for.
 	direct  bool      // It would have had our requests.
 	testDue time.Time // When that test is given up.
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
@@ -83,7 +91,7 @@ func (e *End) HungUp(a Arrival) {
 	if b == nil {
 		return
 	}
-	b.Until, b.Over, b.Spoke = txn.Earliest(b.Until, a.At), true, true
+	b.Until, b.Over, b.Spoke, b.Bye = txn.Earliest(b.Until, a.At), true, true, true
 	denied := b.Stage == Denied
 	if b.advance(Gone); e.dates(a) && !denied {
 		e.prove(a.At)
@@ -127,6 +135,23 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 		b.lateBye, b.copyDue = time.Time{}, time.Time{}
 	}
 	return !b.copyDue.IsZero()
+}
+
+// awaitsBye puts a presumption to the test. An end on UDP that hung up in a fault still repeats its BYE after it, so one
+// that knows no dialog and sends none had gone before, without a word.
+func (e *End) awaitsBye(now time.Time) bool {
+	b := e.Bill
+	due := latest(e.Back, b.Until).Add(twoCopies)
+	testable := b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
+	if b.byeDue = (time.Time{}); !testable || !e.Presumed || e.LostAt.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely {
+		return false
+	}
+	if now.Before(due) {
+		b.byeDue = due
+	} else {
+		e.Presumed = false
+	}
+	return e.Presumed
 }
 
 // Cleared takes the 200 to our BYE.
@@ -189,6 +214,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	awaitsCopy := b.awaitsCopy(now)
+	awaitsCopy = e.awaitsBye(now) || awaitsCopy
 	if next.TestStack = e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && !awaitsCopy && b.Stage == Gone {
 		return Inquiry{Settled: true}
 	}

@@ -259,7 +259,7 @@ func (e *End) Report(r media.Report) {
 	e.prove(last)
 	e.heard(r.At.Add(-max(r.Quiet, r.Began)), last)
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
-	e.news.Save = e.news.Save || e.Touch != InTouch && flowing != e.Flowing
+	e.news.Save = e.news.Save || flowing != e.Flowing && (e.Touch != InTouch || !flowing && e.talking())
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}
 	if a.lastAt, a.unheard, e.StoppedAt = latest(a.lastAt, last), false, last; r.Flowing() {
 		e.StoppedAt = time.Time{}

@@ -196,7 +196,7 @@ func (e *End) Postpone(now time.Time) {
 // Deadline is when Tick or Inquire should next be called; zero for never.
 func (e *End) Deadline() time.Time {
 	if b := e.Bill; b != nil {
-		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue, b.copyDue)
+		return txn.Earliest(b.Due, b.endDue, b.askAt, b.testDue, b.copyDue, b.byeDue)
 	}
 	return txn.Earliest(e.probes.overdueAt, e.GoneAt())
 }

@@ -66,6 +66,8 @@ In the lab, a machine loss under 150 calls, with ends that suppress silence, ign
 
 ## Still open
 
+This is the list as it stood at e95ccf3. [Two](bug-bills-after-two-faults.md) [later](bug-bills-in-a-run-of-faults.md) entries tell what became of it.
+
 At e95ccf3, 6 of 200,000 usual seeds from 7000000 fail, and 3 of 40,000 harsh ones. No fix had seen them, and none is traced.
 Five usual ones are billed 1.0 to 3.5 s too long (7026235, 7027426, 7037808, 7088144, 7150917), and in 7118416 audio reaches an end that was told that it would not.
 The harsh ones are billed 1.2, 1.6 and 31 s short (7004694, 7011377, 7004974).

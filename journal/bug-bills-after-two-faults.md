@@ -51,4 +51,4 @@ From seed 9700000 on, 40,000 usual, 8,000 harsh and 4,000 drain seeds were playe
 | Drains 9702097, 7.5 s short | An end had muted and answered a probe, which nothing saved, so an heir took it for one that always talks. That is now saved, for one more write for each end that pauses. `TestThatAnEndPausesIsSaved`. |
 | Harsh 9706600 | A fault in [the fix for late transfers](bug-history-old-refer-carried-out.md), mended. |
 | 9702598 | [A request overtakes an older one](bug-sim-request-overtaken.md). |
-| 9718318 and harsh 9703789 | [Still open](bug-bills-in-a-run-of-faults.md). |
+| 9718318 and harsh 9703789 | [Mended later](bug-bills-in-a-run-of-faults.md). |

@@ -1,13 +1,32 @@
-# A bill can be just over 1 s off when faults follow one another closely
+# Bills were wrong when faults followed one another closely
 
-**Found by** seeds of the simulation that no fix had seen. About one usual seed in 20,000 shows it.
+**Found by** seeds of the simulation that no fix had seen, and then by [a stricter judge](bug-sim-excuses.md).
 
-| Seed | Error | How |
-|---|---|---|
-| 2209270, 2210362 | 1.15 and 1.18 s too long | The end's BYE went to a server that was frozen or cut off, and the owner was lost before it had saved that the audio had stopped. This is the second kind of "too much" in [the manual](../docs/call-records.md#known-errors), for which the judge has no excuse. |
-| 9718318 | 1.02 s too long | The BYE came as its server froze, and three more faults followed within 1.5 s. It is not traced further. |
-| Harsh 9703789 | 1.09 s short | Not traced. |
+**How it showed.** About one usual seed in 20,000 had a bill 1 to 2 s too long. With the stricter judge, one in 120 had a callee's leg that was short by a whole outage.
 
-**What was tried.** Nothing was built. Only dropping the presumption that an end stays until its owner is lost would mend the first kind, and every silent end that hangs up in a fault would then be billed up to 30 s short.
+**The rule.** The presumption that an end is there ends at the *first* fault that came between it and the cluster, whoever knows of that. A message is as old as the first copy that any surviving server had.
+Before, an heir knew only of its predecessor's loss, and only a BYE kept its time.
 
-**Test.** `go test ./internal/sim -run 'TestSeeds$' -first 2209270 -seeds 1`, for as long as no change makes that seed play differently.
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 2209270, 20025426, 20212408 | The end's address had lain with a lost server, and the owner was lost before it had saved that. | Each survivor keeps the last losses, and an address's entry has the time of its own. An heir tells each call of those that it has not saved. | `TestHeirKnowsOfTheFaultThatStruckAnEndBeforeItsOwnerWasLost` |
+| 2210362 | A server wrote a heartbeat as it woke, a second after its last renewal. | The renewal dates such a loss. | `TestAHeartbeatFromAfterTheLeaseDoesNotDateALoss` |
+| 9718318 | Two copies of a BYE were read together after a freeze. The third came 0.5 s later by chance, which passed for proof that they were fresh. | Only the next copy counts. | A row of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Harsh 9703789 | Audio that had stopped for a hold counted as an unexplained stop once the end had resumed. | A stop in a hold is explained. | Another row |
+| Drains 8901404 | A 481 overtook the second copy of a BYE, which then counted for nothing. | It is the second copy or the third, so the end is billed until 1 s before it. | Another row |
+| Drains 749 | The answer to a probe came after a handover, and the new owner knew of no probe. | The last request is stored. | Another row |
+| Drains 1804 | A BYE waited behind a blocked link, and was lost when its holder was replaced for that. | The fault dates from the block. | `TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen` |
+| 182, and many more | A callee was billed from the step that took its 200. | From the arrival of its first copy. | `TestCalleeThatAnswersInAnOutageIsBilledFromItsFirst200` |
+| Harsh 840, 20200155 | A message that was kept for replay aged in a freeze, or came just before a stretched lease's end, and was not replayed. | Nothing ages while the server stands still, and replay goes back to when it stopped. | `TestAMessageDoesNotAgeWhileItsServerStandsStill` |
+| 20115306 | The caller's ACK waited 250 ms for its save, and the owner was lost. | The first sign of a caller is saved at once. | The judge, in `TestEveryStep` |
+| Six seeds of drains | For 4.5 s after any move of an address, every BYE counted as a late copy. | The giver says when it stopped and what it had missed. A move within 0.4 s adds no doubt. | `TestSilentEndThatHangsUpJustAfterAPlannedMoveIsBilledToItsBye` |
+| By reading | A talking end vanished, and its owner was lost up to 2.9 s later, before the probe had run out. | The first stop of an end's audio is saved. | `TestTalkingEndThatVanishesJustBeforeItsOwnerIsLostIsNotBilledUntilThen` |
+| By reading | A silent phone that had started again answered 481 after a fault, and was billed until that: 20 s too long. | The record waits 8.5 s for a copy of its BYE. Without one, only proof counts. | `TestSilentEndThatForgotItsCallIsNotBilledUntilALaterFault` |
+
+**Guessed wrongly.** This entry first said that only dropping the presumption would mend the first two seeds. In both a survivor had known of the earlier fault.
+The fix for blocked links first left the anchor's last report standing, which said that the audio flowed.
+
+**Cost.** An answered call has up to one more write, for its ACK. That was not measured. An end that mutes for the first time has one too, unless it shares that of its probe's answer. The record of a silent end that says 481 after a fault and sends no BYE comes 8.5 s later.
+If such an end did hang up in the fault and gave its BYE up early, it is billed only to its last probe. Calls and addresses have new optional fields, which an older server ignores.
+
+**What is left.** [A silent end on a connection that vanishes before a fault](bug-vanished-end-on-a-connection-billed-to-a-fault.md).

@@ -2,11 +2,49 @@
 
 **Found by** a model that read the checks and had written none of them.
 
-Four excuses that had come in after a failing seed were taken out together, and 5,000 harsh and 2,500 drain seeds from 9900000 were played. The others were only read.
+**How it showed.** Seeds passed that broke a promise. **The cause** was that a failing seed had often been met with an excuse. **The fix** was to take out or narrow each excuse without a proof, and to
+[mend what then failed](bug-bills-in-a-run-of-faults.md). **The test** is the seeds themselves, and **the cost** is that of those fixes.
 
-| Excuse | Without it | Verdict |
+## Taken out or narrowed
+
+| It was | Now | What then failed |
 |---|---|---|
-| A probe may trail the BYE from another address | No seed failed | **Taken out.** It follows from nothing, and hid [an open bug](bug-sim-request-overtaken.md). |
-| A callee times out, because the save of its answer was still waiting when an outage of 30 s began (harsh 9016408) | No seed failed, not even that one | Kept. The brief promises nothing without a majority, and lets no server send then. An outage can begin between any 200 and its ACK, so no order of sending and saving avoids it. |
-| The same, when the ACK waits for a caller's late answer that the network lost (harsh 9036199) | The same | Kept. That ACK must carry the caller's answer. |
-| A BYE is no evidence for 4.5 s after its address has moved | Six drain seeds had bills 1.0 to 1.8 s short | Kept, and **not proved**. After a crash, a refusal or the return of a fixed address, the BYE may be a late copy. After a plain drain at most one copy is lost, but a new holder does not tell these apart. |
+| A probe could trail the BYE from another address. | Gone | [A request that overtakes](bug-sim-request-overtaken.md) |
+| Any fault on any node, even an election or a drain, excused a short bill. | Only one that struck the end's addresses, its call's owner or the majority. Others can only prolong that. | Nothing by itself |
+| A BYE was no evidence for 4.5 s after any move of its address. | Only after a loss, a refusal, a fixed address's return, or 0.4 s without a holder | Short bills after drains |
+| A callee could be billed from as late as our ACK. | From the first 200 that a surviving server read | One seed in 120 |
+| An end that we cleared in a fault could be billed to the fault's start. | Its anchor counts, as for any other. | Nothing |
+| A caller's start was in doubt if a fault came within 850 ms. | Within a round trip and 100 ms, unless the ACK was lost or the store was slow | The ACK's late save |
+| An anchor's report counted only after 600 ms of unbroken service (harsh 8801546). | After 200 ms, unless a write was in fact slow then | Nothing |
+| A mute excused the bill of an end whose BYE was lost without any fault (drains 8901404). | Gone | That bill |
+| A mute just before a fault excused the bill even after a probe was answered. | Only before | Nothing |
+| A failed transfer could ring the transferor back after any fault or in any rough run. | Only if its 200 to the NOTIFY was lost, or a fault struck it before that could be saved | Nothing |
+| A call could fail to ring or be answered in any rough run, or after any earlier fault. | Only if a fault or its recovery came between its INVITE and the failure | A pickup got 488 when neither end made an offer. |
+| Three stories did not judge their bills. | They do. The judge knows of legs that change calls, and of the operator's hang-up. | Nothing |
+
+## What stays, and why
+
+"The same" means that the cluster gets the same packets at the same times in two runs which need different results. No system can then be right in both, and time in doubt is not billed.
+
+| Excuse | Proof |
+|---|---|
+| A call that is not saved fails during a fault or its recovery. | The brief: "Calls still ringing may be dropped", and "During a takeover, new calls may be refused with 503". |
+| A hunt group rings out, or a pickup finds nothing, in a rough run. | The story's group gives each member 1 s, which the model's delays can use up. The pickup comes 200 ms after the ringing, and word of that can take 600. Each is excused only with that result. |
+| An end times out in an outage. That covers a callee whose 200 was being saved as the outage began (harsh 9016408), or whose ACK waited for a caller's lost answer (harsh 9036199). | The brief keeps a call "if a store majority and one server survive", and lets no server send without one. In both seeds there was none for 30 s or more. An ACK before the save would only narrow the window, since an outage can begin as the 200 arrives. It would also leave a carrier billing a dialog that no heir knows. A late answer cannot be sent before the caller has given it. |
+| A copy within 3 s of a fault counts as unanswerable. | The brief gives a takeover 5 s. Every other copy needs a reason too. |
+| A REFER to a lost fixed address, or on a connection that dies, fails. | No server got it. |
+| A REFER that lay through an outage of 32 s gets 503. | Its phone has given it up (RFC 3261 §17.1.2.2), so it [must not be carried out](bug-history-old-refer-carried-out.md). |
+| A transfer's target rings again after a lost fixed address or an outage of 32 s. | Its responses go to the lost address, or it has forgotten the INVITE. The brief lets a ringing call be dropped altogether. |
+| A transferor is rung back whose 200 to the NOTIFY was lost or unsaved. | The same as from one that never had the NOTIFY. |
+| A hang-up takes 40 s to pass on if no server kept the BYE. | A silent end shows nothing until it is probed. |
+| A BYE's CSeq is not judged once the dialog is over. | The end gives 481 whatever the number. |
+| A bill leaves out the time from a fault that struck the end until its recovery, but for what a surviving anchor heard. | A BYE's copies are up to 4 s apart, so the first to arrive within 4.5 s of a gap is the same as a late copy of one that was sent at the gap's start. What a lost server had not saved is gone. |
+| The last 1.55 s of an anchor's service do not count unless it survived. | A stop is reported within 0.7 s, and saved within 0.85 s more. Until then the store holds the same for an end that has stopped. This bound rests on the design: quicker reports would lower it, though not to zero. |
+| A caller is billed from its first surviving sign, if a fault came within one write of its ACK. | The same as from a caller whose 200 was lost. |
+| An end that first muted under 2 s before a fault, and had answered no probe, is billed to the mute. | The same as from one that hung up then, and whose BYE was lost until the fault. |
+| A holding end that sends no BYE is billed to its last message. Only stories have one. | The same as from one that went just after that message. |
+| A bill is 0.5 s off for a lost BYE. | A copy carries no time of first sending. |
+| A callee that answers after its CANCEL, and is never bridged, is billed nothing. | It was never in the call. A carrier may bill the time until our BYE. |
+| A transferee's call lasts while the transferor is rung back. | It is in the call. |
+
+The proofs show that some error is unavoidable in each case. They do not show that each window is the narrowest possible: within a fault that struck an end, the judge does not ask whether one particular BYE could have been dated.

@@ -51,6 +51,8 @@ Another model, which had made none of these changes, read their differences and 
 
 ### The allowances for bills
 
+[A later entry](bug-sim-excuses.md) lists those that are left, each with its proof.
+
 Each was held against [the rule](../docs/call-records.md#the-billed-length). Five were also taken out, alone and together, to see whether any seed needs them.
 
 | A bill may | Follows from the rule? |

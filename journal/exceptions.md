@@ -31,13 +31,12 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 
 | Exception | Verdict |
 |---|---|
-| A call that is refused before it is admitted has no record. | **Unavoidable** while the store cannot write. **Open** in overload, where a count for each tenant would be cheap. No billable time is lost. |
+| A call that is refused before it is admitted has no record. | **Unavoidable** while the store cannot write, or takes fewer writes than INVITEs come. No billable time is lost. See [N19](narrowed-promises-bills.md). |
 | An end hangs up in a fault, and no surviving anchor heard it. The bill is short by up to the fault's length. | **Unavoidable** where no running server got any packet of that end. |
-| The owner and the caller's anchor are lost within 250 ms of the answer. | **Open.** Saving each ACK at once narrows it to one write, for one more write in every call. That rest is unavoidable. |
+| The owner and the caller's anchor are lost within one write of the ACK. | **Unavoidable.** The ACK is saved at once. |
 | A lost 200 or BYE shifts a bill by its repeat. | **Unavoidable.** A copy carries no time of first sending. |
-| A silent end that goes without a BYE is billed up to 30 s short, or up to 32 s long if its owner is lost too. | Some error is **unavoidable**, since only a probe finds it. Its size is **open**: it is the probes' interval. The long bill also bends the rule that time in doubt is not billed. |
-| An end hangs up as its owner is lost just after an outage, or just after it first muted. | **Unavoidable.** The first is now one write long. In the second nothing tells a mute from a hang-up. |
-| Several faults within seconds have rarely given other errors in a bill. | **Open.** [The bills' entry](bug-bills-in-a-run-of-faults.md) lists the seeds. |
+| A silent end that goes without a BYE is billed up to 30 s short. It is billed up to 32 s long if a fault follows after which no BYE could have come. | Some error is **unavoidable**, since only a probe finds it. The long bill is [**open**](bug-vanished-end-on-a-connection-billed-to-a-fault.md). |
+| An end hangs up as its owner is lost just after an outage, or just after it first muted. | **Unavoidable.** The first is one write long. In the second nothing tells a mute from a hang-up. |
 | A call is billed for an outage that it lived through in silence. | A choice. `silent_ms` lets the operator take it off. |
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |

@@ -114,8 +114,8 @@ func TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage(t *testing.T) {
 		w.wait(2 * time.Second)
 		began := w.now
 		w.crash(10 * time.Second)
-		b.State = calltest.Down // Its BYE is lost.
-		w.wait(11 * time.Second)
+		b.HangUp() // Its BYE is lost until after its 481.
+		w.wait(12 * time.Second)
 		near(w, "the end's distance from the outage", w.recordOf(a).EndedAt.Sub(began).Milliseconds(), 0)
 	})
 }

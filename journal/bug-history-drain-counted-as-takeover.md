@@ -1,11 +1,13 @@
-# A drain was counted as a takeover
+# A drain counted as a takeover
 
 **Found by** a model that tested the cluster with a recorded load and had written none of it.
 
-**How it showed.** A server was drained, and its heir was killed 0.2 s later. The records had `takeovers: 2`. The script misses when the kill comes before the claim.
+**How it showed.** A server was drained, and its heir killed 0.2 s later. The records said 2 `takeovers`.
 
-**Cause.** An heir adds every epoch since the last save, and a planned claim is saved only 250 ms later.
+**Cause.** An heir counted every epoch since the last save, and the planned claim had not been saved.
 
-It is open.
+**Fix.** The save of a handover marks the call as offered, and the next epoch is not counted.
 
-**Test.** `test/repro/history-drain-counted-as-takeover`.
+**Test.** `TestDrainIsNoTakeoverThoughItsHeirDiesBeforeItsFirstSave`. The script is `test/repro/history-drain-counted-as-takeover`.
+
+**Cost.** If the giver dies before any claim, and its first heir before a save, the record counts one of the two.

@@ -13,7 +13,7 @@ If the network did deliver a copy so late, its caller would give no sign of the 
 **N22, a bill can be short by an outage or 32 s long, and silence is billed.** The brief promises one record, and no length. The manual's 1 s is kept wherever evidence survives. A short bill has [a proof](bug-sim-excuses.md): no server got the end's packets.
 The long bill [is mended](bug-bills-in-a-run-of-faults.md) for talking ends and for silent ones on UDP, and [is open](bug-vanished-end-on-a-connection-billed-to-a-fault.md) for the rest. A call that lives through an outage is billed as its carrier bills it, and `silent_ms` shows the part.
 
-**K2, one record for every call, against a lab run with none: settled for the promise.** The causes were [a refusal beside an admission](bug-history-503-and-rings.md) and [a failed save](bug-orphaned-calls.md). The manual's row reports a run from before those fixes.
+**K2, one record for every call, against a lab run with none: settled for the promise.** The likely causes were [a refusal beside an admission](bug-history-503-and-rings.md) and [a failed save](bug-orphaned-calls.md). The manual's row reports a run from before those fixes.
 
 **K3, no bill is too long, against 32 s: settled for the promise, but for that open bug.** The 36.6 s came from the same earlier runs.
 

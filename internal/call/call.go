@@ -44,6 +44,9 @@ type call struct {
 	// Returned is the last transfer, if it failed while its transferor was in the call.
 	Returned *transfer.Transfer `cbor:"40,keyasint,omitempty"`
 
+	// Offered says that its owner has given it up, so that the next epoch is no takeover.
+	Offered bool `cbor:"70,keyasint,omitempty"`
+
 	limits limits
 	// referredAt is the arrival of a REFER that the last step accepted.
 	referredAt time.Time
@@ -65,6 +68,8 @@ func Decode(data []byte) (Machine, error) {
 	}
 	return &c, nil
 }
+
+func (c *call) Offer() { c.Offered = true }
 
 func (c *call) Encode() []byte { return codec.Encode(c) }
 

@@ -243,6 +243,8 @@ type Machine interface {
 	Dialogs() []lamps.Dialog
 	// Encode returns what a stranger needs in order to go on with the call.
 	Encode() []byte
+	// Offer comes before the save by which its owner hands it over.
+	Offer()
 }
 
 // AudioFate is what became of the audio of addresses whose SIP did not get through.

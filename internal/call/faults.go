@@ -33,7 +33,9 @@ func (s faults) adopted(e Adopted) {
 			s.resumed(Resumed{Since: e.LastAlive})
 		}
 	} else {
-		s.Record.Takeovers += int(raised) // Owners that died before their first save count too.
+		if s.Record.Takeovers += int(raised); s.Offered && raised > 1 { // Owners that died before their first save count too.
+			s.Record.Takeovers--
+		}
 		s.FaultAt = o.From
 		s.noteSilence(o)
 		for _, l := range s.Legs {
@@ -60,6 +62,7 @@ func (s faults) adopted(e Adopted) {
 			s.On(l).Recovery().TakeOver(raised)
 		}
 	}
+	s.Offered = false
 	for _, l := range s.Legs {
 		s.On(l).Route().FindDevice()
 		s.On(l).Recovery().Repair(!e.Planned && !e.isLocal(l))

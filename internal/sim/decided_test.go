@@ -172,3 +172,45 @@ func TestReferThatIsSavedAfterItsSenderGaveUpRingsNobody(t *testing.T) {
 		caller.HangUp(trace.HungUp)
 	})
 }
+
+// The phone's server passes each INVITE on, some to the holder of the carrier's address. Only that knows of their refusal.
+func TestCallThatFullServersHaveRefusedRingsNobodyAfterACrash(t *testing.T) {
+	tellIn(t, Plan{MaxCalls: 1}, func(s *stage) {
+		w := s.world
+		if s.pause(2 * steadyAfter); w.routes[s.alice.server.Addr()].node == s.trunkNode() {
+			s.broken("the phone is at the carrier's server")
+		}
+		var fillers []*end
+		for len(w.store.liveCalls()) < w.plan.Servers {
+			fillers = append(fillers, s.dial(s.bob, outside))
+			s.pause(100 * time.Millisecond)
+		}
+		for range 12 {
+			if caller := s.dial(s.carrier, alice); !s.await(time.Second, caller.Over) || caller.Status != 503 {
+				s.broken("%v got %d", caller, caller.Status)
+			}
+		}
+		for _, e := range fillers {
+			e.Cancel()
+		}
+		s.pause(500 * time.Millisecond)
+		w.faults.strike(Fault{Kind: Crash}, s.trunkNode())
+		if s.pause(6 * time.Second); len(s.alice.offered) > 0 {
+			s.broken("%d refused calls rang", len(s.alice.offered))
+		}
+	})
+}
+
+func TestDrainIsNoTakeoverThoughItsHeirDiesBeforeItsFirstSave(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		first := s.owner()
+		first.server.Drain()
+		s.await(time.Second, func() bool { return s.owner() != first })
+		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		s.talk(caller, callee)
+		if s.hangUp(caller, callee); s.record().Takeovers != 1 {
+			s.broken("the record has %d takeovers", s.record().Takeovers)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -97,7 +98,7 @@ func (n *node) incarnate(self cluster.Server, view *cluster.View) *incarnation {
 	})
 	in.wireLamps(book, guard, log)
 	in.server = server.New(server.Config{
-		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: 100, Lease: w.plan.Lease, SteadyAfter: steadyAfter,
+		Self: self, Own: n.own, SIPPort: sipPort, MaxCalls: cmp.Or(w.plan.MaxCalls, 100), Lease: w.plan.Lease, SteadyAfter: steadyAfter,
 		CallKey: []byte("call id"), Loop: in.loop, Rand: w.newRand(), Log: log, Store: store, Ledger: book, Directory: w.directory,
 		Guard: guard, Relay: in.relay, Addresses: in, Trunks: in.trunks, SendSIP: in.send, SendPeer: in.sendPeer,
 		Office: in, Secret: secret, Vitals: in.vitals, Raise: n.raise, Connections: in.movingConnections(),

@@ -39,6 +39,8 @@ type Plan struct {
 	Reticent bool
 	// Office adds feature servers and lamps, for OfficeStories.
 	Office bool
+	// MaxCalls is each server's limit, if it is to be met.
+	MaxCalls int
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault

@@ -23,6 +23,7 @@ func TestSilentEndOnAConnectionThatVanishesIsNotBilledUntilALaterFault(t *testin
 		caller.Drop(trace.HungUp)
 		s.pause(20 * time.Second)
 		w.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		s.pause(3 * time.Minute) // It has 2 minutes to reconnect.
 		s.billedToItsBye(caller)
 	})
 }

@@ -21,6 +21,7 @@ import (
 //
 //   - One server at a time decides. Every copy and replay of the INVITE goes where the first went, while that server lives.
 //   - That server remembers its refusal. So does the holder of the caller's address, which hands that on with the address.
+//   - A server that has only passed it along does not decide in the place of one that is lost, which may have refused it.
 //   - Any other refuses only once admission.Patience is over, after which nobody is rung, and if the store has no such call.
 //   - All responses leave through the holder of the caller's address. It drops a refusal that follows an admission, and
 //     has a call ended whose admission follows a refusal. That is for a copy that came to a new holder.
@@ -117,6 +118,8 @@ func (e *Edge) Admit(invite peer.ToOwner) {
 		e.decide(request, invite, true)
 	case placed != e.Self && e.View.Live(placed) && invite.SIP.Passed <= passed && invite.Hops < maxFollowed: // Else it has come back.
 		e.pass(invite, placed, passed)
+	case passed > 1 && invite.Hops == 0 && !e.View.Live(placed): // A replay. A fresh copy would show that the caller still waits.
+		e.Loop.After(admission.Patience-waited, func() { e.Router.Route(invite) })
 	default:
 		e.decide(request, invite, false)
 	}

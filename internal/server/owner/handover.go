@@ -40,6 +40,7 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 // the heir claims the call, and whoever claims first wins.
 func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
+	c.machine.Offer()
 	o.commit([]step{c.outcome(call.Effects{Save: true})}, func(_ step, owned cluster.Owned) {
 		o.drop(c)
 		o.offers++

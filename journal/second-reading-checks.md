@@ -25,3 +25,20 @@ The first four are the [checks that were wrong](audit-format-2.md#checks-that-we
 | `routing/fraud_test.go`: a national prefix after the country code is refused, where it was taken off | Stricter |
 | The same file: `9115550123` is refused only on a trunk with national numbers | Right. Behind the country code the carrier does not read 911, and a new test pins all three formats. The table of barred numbers lacked the format `e164`, and now has it. |
 | The lab stays 2 s after its last call | As strict. It still ends at the scenario's `settle_s`, and what happens in those 2 s is judged too. |
+
+## Tests that changed with the last fixes
+
+Every removed or altered line since 1bec263 was read. Tests that only moved, or follow a new signature, are left out.
+
+| Change | Verdict |
+|---|---|
+| `TestEmergencyCallKeepsASlowHostWhileItTriesTheNext` no longer wants 503 from a host that lives | Right: that was the bug. The test of a dead host, which took its place, had dropped the record's cause and bill. **Mended.** |
+| The tests of open bugs in the ledger's room, digits, busy connections and copied flaws | They now run by default, with the same assertions or more. |
+| `TestAFencedBackupIsNeitherWaitedForNorAsked` became two tests | Right. A mark now waits until the store no longer names the fenced backup, since an heir may ask that. Both still want a replaced backup's marks left unused. |
+| An address's home may be one of its backups, but not the first | Right, with three backups |
+| `TestAfterAnyLifeOnlyTheTrueHistoryStarts`: an old disk that ran alone gains 2^19 terms, and not 100 times 2^20 | Fewer inputs, and right. Only a force reaches a later era, and a force must stand, which a new test checks. |
+| The lab's judge lets a bill run on after a transfer that its phone gave up | **Weaker**, and right. The bill still may not pass the time at which the last end left, and two doctored runs show that. |
+| The simulation's judge: which faults excuse a bill, a call that fails and a ring-back | Stricter in each, and three more stories have their bills judged. |
+| The same judge sets no least bill for a callee that was never bridged | **Weaker**, and right. In 2,000 seeds it applied to 233 callees, and the cluster had cleared each. By their stories, 231 had lost the race of a ring group. |
+| The same judge allows a failed transfer whose REFER lay through an outage of 32 s | **Weaker**, and right: its phone has given it up. |
+| `history/check.py` takes `"legs": null` from the webhook for the API's `[]` | **Weaker**: it hides a real difference. |

@@ -93,6 +93,7 @@ func TestEmergencyCallDoesNotWaitOnADeadHost(t *testing.T) {
 				host.Off, host.Calls[0].State = true, calltest.Down
 				w.wait(time.Minute)
 				expect(w, "the status", a.Status, 503)
+				w.refused(a, 503, "unreachable")
 			})
 		})
 	}

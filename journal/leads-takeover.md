@@ -10,3 +10,5 @@
 | A second header in another order swaps the cells below it. | A script | [A bug](bug-operator-import-second-header-becomes-phone.md), fixed |
 | `doctor` tries the hook and the archive as root. | A script | [A bug](bug-operator-doctor-passes-node-cannot-start.md), fixed |
 | A REFER to `*67` and a number gets 404, and so does `*8` beside the picker's own call. | Tests | [Two](bug-calls-withheld-number-shown.md) [bugs](bug-calls-pickup-takes-wrong-call.md), fixed |
+| Imports take dates of other countries for passwords. | A test | [A bug](bug-operator-import-takes-dates-of-other-countries.md), fixed |
+| `+1976` is barred, but an exchange 976 under another area code is not. | Reading | Left as it is. The manual lists prefixes, and barring that exchange everywhere would also refuse ordinary numbers where it is no longer a premium one. |

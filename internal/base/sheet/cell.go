@@ -10,7 +10,12 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-const month = `(?:Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)`
+const (
+	// month is a month's short name in English, German, French, Spanish, Italian, Portuguese or Dutch.
+	month = `(?i:janv?|ene|gen|feb|f[ée]vr?|mars?|mrz|mär|mrt|apr|avr|abr|ma[yig]|mei|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|o[ckut]t|nov|d[eé][cz]|dic)\.?`
+	// day also stands for a month's number.
+	day, year = `(?:0?[1-9]|[12]\d|3[01])`, `(?:19|20)\d\d`
+)
 
 var (
 	// keptAsText is how users stop a spreadsheet from changing a value: ="0100" or '0100.
@@ -18,8 +23,11 @@ var (
 	// bareFormula is that as programs write it for Excel, without the quoting that CSV asks for.
 	bareFormula = regexp.MustCompile(`(?m)(^|[,;\t|])="([^",;\t|\n]+)"`)
 	// quantity and date are what a spreadsheet makes of a value that it takes for one.
-	quantity = regexp.MustCompile(`^\+?(?:\d(?:[.,]\d+)?[Ee]\+\d+|\d+[.,]0+|\d{1,3}(?:[,'’]\d{3})+)$`)
-	date     = regexp.MustCompile(`^(?:\d\d?-` + month + `(?:-\d\d)?|` + month + `-\d\d|\d\d?/\d\d?/(?:\d\d)?\d\d)$`)
+	quantity = regexp.MustCompile(`^\+?(?:\d(?:[.,]\d+)?[Ee]\+\d+|\d+[.,]0+|\d{1,3}(?:[,'’]\d{3})+|[1-9]\d?\.\d{3})$`)
+	date     = regexp.MustCompile(`^(?:` + strings.Join([]string{
+		day + `(?:[-/]|\. ?)` + month + `(?:[- ]\d\d)?`, month + `[-/]\d\d`, day + `月` + day + `日`, `\d\d?:\d\d:00(?: [AP]M)?`,
+		`\d\d?/\d\d?/(?:\d\d)?\d\d`, day + `[-.]` + day + `[-.]` + year, year + `[-/]` + day + `[-/]` + day,
+	}, "|") + `)$`)
 	// errorValue is the shape of a formula's error in any language: #NAME?, #¡DIV/0!, #NV, or LibreOffice's Err:509.
 	errorValue = regexp.MustCompile(`^(?:#[¡¿]?\p{Lu}[\p{Lu}_/. ]+(?:/0)?[!?]?|#+|\p{Lu}\p{Ll}+\.? ?:5\d\d)$`)
 )

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip/lamps"
 )
 
 // office adds a feature server, and what goes with one, to the usual provisioning.
@@ -25,12 +26,19 @@ func office(f *directory.File) {
 	f.Trunks = append(f.Trunks, directory.Trunk{Name: "pbx", Host: "pbx.test", Serves: []string{"acme"}})
 }
 
+// mayPickUp is the manual's rule, written apart from the lamps' own.
+func mayPickUp(wanted lamps.Search, d lamps.Dialog) bool {
+	named := []string{"", d.Phone.Extension, d.Group}
+	ownCall := d.For != "" && d.For == wanted.Picker
+	return d.Early && d.Incoming && d.Phone.Tenant == wanted.Phone.Tenant && slices.Contains(named, wanted.Phone.Extension) && !ownCall
+}
+
 // serveOffice plays the lamps' search and the webhook.
 func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
 	if wanted := effects.FindRinging; wanted != nil {
 		var found call.FoundRinging
 		for _, h := range w.calls() {
-			if slices.ContainsFunc(h.machine.Dialogs(), wanted.Matches) {
+			if slices.ContainsFunc(h.machine.Dialogs(), func(d lamps.Dialog) bool { return mayPickUp(*wanted, d) }) {
 				found.Call = h.id
 			}
 		}

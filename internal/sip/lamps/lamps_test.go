@@ -319,3 +319,19 @@ func TestLampsDoNotGoToTheNextPhoneOnANATsPort(t *testing.T) {
 		w.want("the lamp at the new port", lamp.shown, "confirmed")
 	}
 }
+
+func TestALampIsRightSoonAfterAnOutageOfAnyLength(t *testing.T) {
+	for outage := 5 * time.Second; outage < 2*time.Minute; outage += 3 * time.Second {
+		w := newWorld(t, 1)
+		desk := w.device("100", 1)
+		lamp := desk.subscribe("dialog", "101")
+		w.services[2].Show(talking("a", 1, "101"))
+		w.Advance(time.Second)
+		desk.deaf = true
+		w.services[2].Show(Call{ID: "a", Epoch: 1})
+		w.Advance(outage)
+		desk.deaf = false
+		w.Advance(5 * time.Second)
+		w.want(fmt.Sprint("the lamp after an outage of ", outage), lamp.shown, idle)
+	}
+}

@@ -326,15 +326,15 @@ func (n *notifier) transmit(sub *subscription) {
 		case sub.last != "":
 			n.drop(sub)
 		default:
-			n.retryLater(sub, txn.Timeout)
+			n.retryLater(sub)
 		}
 	})
 }
 
-func (n *notifier) retryLater(sub *subscription, wait time.Duration) {
+func (n *notifier) retryLater(sub *subscription) {
 	n.abandon(sub)
 	sub.shown = ""
-	sub.repeat.Start(n.Loop, wait, func() { n.hurry(sub) })
+	sub.repeat.Start(n.Loop, txn.T2, func() { n.hurry(sub) })
 }
 
 func (n *notifier) answered(res *sipgo.Response) {
@@ -358,7 +358,7 @@ func (n *notifier) answered(res *sipgo.Response) {
 			n.hurry(sub)
 		}
 	case passing(res), sub.Dialog.Seq == 1: // The first may have overtaken our 200.
-		n.retryLater(sub, txn.T2)
+		n.retryLater(sub)
 	default:
 		n.finish(sub)
 	}

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"bytes"
+	"crypto/tls"
 	"testing"
 	"time"
+
+	"stayline/internal/base/nettest"
 )
 
 func TestABusyConnectionAcknowledgesNothingThatNoMarkHas(t *testing.T) {
@@ -33,5 +37,31 @@ func TestASegmentThatWaitsForAMarkIsNotTakenForCongestion(t *testing.T) {
 	const reducingWindow = 2 // TCP_CA_CWR
 	if info := r.streamOf(p.flow).watch.info(); info.Ca_state == reducingWindow || info.Notsent_bytes == 0 {
 		t.Errorf("the socket is in state %d, with %d bytes held back", info.Ca_state, info.Notsent_bytes)
+	}
+}
+
+func TestAPhoneThatIsFarBehindOutlivesADrain(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	r.path.lose(p.port, everything)
+	for range 300 {
+		r.Send(p.notice("old"))
+	}
+	p.awaitMark("many writes", func(p parcel) bool { return len(p.TCP.Unacknowledged) > 20000 })
+	packed := make(chan [][]byte)
+	r.Pack(nearEnd, func(parcels [][]byte) { packed <- parcels })
+	if parcels := await(t, packed); len(parcels) > 0 {
+		t.Fatal("it was packed, and so is not far behind")
+	}
+	left := r.crash()
+	r.path.lose(p.port, nil)
+	r.takeOver(left, func() { r.Send(p.notice("new")) })
+	for data := []byte(nil); !bytes.Contains(data, []byte("new")); {
+		var err error
+		data, err = p.next(patience)
+		nettest.Must(t, err)
 	}
 }

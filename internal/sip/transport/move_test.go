@@ -10,6 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
 	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
@@ -156,4 +157,46 @@ func TestConnectionsWhoseAddressNeverComesAreDropped(t *testing.T) {
 	if heir.hold(r.ip, r.epoch+1); heir.Connected(flow) {
 		t.Error("it is still there")
 	}
+}
+
+func TestAConnectionInItsHandshakeCannotMove(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	r := newRig(t, someIP(), withCertificate(t, "server.test"))
+	local := netip.AddrPortFrom(r.ip, r.cfg.SIP.TLSPort)
+	conn, err := net.Dial("tcp", local.String())
+	nettest.Must(t, err)
+	eventually(t, "it is accepted", func() bool {
+		return r.site(r.ip).connects(sip.Flow{Transport: sip.TLS, Local: local, Remote: conn.LocalAddr().(*net.TCPAddr).AddrPort()})
+	})
+	s := r.site(r.ip)
+	s.mu.Lock()
+	flow := s.streams.all()[0].flow
+	s.mu.Unlock()
+	if r.Movable(flow) {
+		t.Error("it is said to be movable")
+	}
+	packed := make(chan [][]byte)
+	if r.Pack(r.ip, func(parcels [][]byte) { packed <- parcels }); len(await(t, packed)) > 0 {
+		t.Error("it was packed")
+	}
+	r.Release(r.ip)
+	newClient(t, conn).wantReset()
+}
+
+func TestAMarkWithACipherThatThisReleaseLacksEndsInAReset(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", &tls.Config{})
+	left := r.crash()
+	mark, err := codec.Decode[parcel](left[0].Data)
+	nettest.Must(t, err)
+	mark.TLS.Suite = tls.TLS_RSA_WITH_RC4_128_SHA
+	left[0].Data = codec.Encode(mark)
+	r.takeOver(left, func() {})
+	await(t, r.site(nearEnd).arrivals.settled)
+	p.wantResetFor(oldCipher)
 }

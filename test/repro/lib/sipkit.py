@@ -296,17 +296,20 @@ class Endpoint:
             if mine is not self.socket:
                 self.lost.append(m)
                 continue
-            self._log("<-", m)
-            key = (m.branch, m.method)
-            if key in self.replies and not 0 < m.status < 200:
-                if reply := self.replies[key]:
-                    self.send(reply, m.source)
-                continue
-            if not m.status:
-                self.replies[key] = None
-                if m.method not in self.ignores:
-                    self.serve(m)
-            self.inbox.append(m)
+            self._take(m)
+
+    def _take(self, m: Message) -> None:
+        self._log("<-", m)
+        key = (m.branch, m.method)
+        if key in self.replies and not 0 < m.status < 200:
+            if reply := self.replies[key]:
+                self.send(reply, m.source)
+            return
+        if not m.status:
+            self.replies[key] = None
+            if m.method not in self.ignores:
+                self.serve(m)
+        self.inbox.append(m)
 
     def _log(self, way: str, m: Message) -> None:
         if "SIPKIT_LOG" in os.environ:

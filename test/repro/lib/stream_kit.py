@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import select
 import socket
 import ssl
 import subprocess
@@ -69,39 +68,9 @@ class Server(k.Carrier):
         self._begin(conn, to)
 
     def _read(self, conn: socket.socket, peer: k.Address) -> None:
-        data = b""
-        with contextlib.suppress(OSError, ValueError):
-            while True:
-                try:
-                    with self.lock:
-                        more = conn.recv(65536)
-                except (BlockingIOError, ssl.SSLWantReadError):
-                    select.select([conn], [], [], 0.2)
-                    continue
-                if not more:
-                    break
-                data += more
-                while (end := (data := data.lstrip(b"\r\n")).find(b"\r\n\r\n")) >= 0:
-                    size = end + 4 + int(re.findall(rb"(?im)^content-length: *(\d+)", data[:end])[0])
-                    if len(data) < size:
-                        break
-                    self._take(k.Message.parse(data[:size], peer))
-                    data = data[size:]
+        p.read_stream(conn, self.lock, peer, self._take)
         if self.connections.get(peer) is conn:
             del self.connections[peer]
-
-    def _take(self, m: k.Message) -> None:
-        self._log("<-", m)
-        key = (m.branch, m.method)
-        if key in self.replies and not 0 < m.status < 200:
-            if reply := self.replies[key]:
-                self.send(reply, m.source)
-            return
-        if not m.status:
-            self.replies[key] = None
-            if m.method not in self.ignores:
-                self.serve(m)
-        self.inbox.append(m)
 
     def close_connections(self) -> None:
         """As a server does with those that have been idle."""

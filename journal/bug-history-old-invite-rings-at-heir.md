@@ -4,8 +4,10 @@
 
 **How it showed.** The trunk's server lost power in an outage of 30 s. Four INVITEs that the carrier had sent at its start, and given up, rang their phones 51 to 55 s late.
 
-**Cause.** Calls that TCP has held back are dated from the bytes that the same server read in the outage. An adopted connection has none, so they count as new.
+**Cause.** Calls that TCP had held back were dated from the bytes that the same server read in the outage. An adopted connection has none, so they counted as new. So did an INVITE that the lost server had read, and left unanswered in its mark.
 
-It is open.
+**Fix.** A request from a mark keeps its age. An heir that has just had an outage, or has just begun, probes each connection that it adopts. Unless the peer's ACK shows that it holds nothing back, its first bytes and those of the next second are dated from the start of the outage.
 
-**Test.** `test/repro/history-old-invite-rings-at-heir`.
+**Test.** `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage`. The script is `test/repro/history-old-invite-rings-at-heir`.
+
+**Cost.** After such an outage a fresh call gets 503 if it comes before the probe's answer, which takes about half a second, or right behind older bytes. An emergency call still goes through.

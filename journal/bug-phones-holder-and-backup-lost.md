@@ -19,6 +19,8 @@ A copy on every server would make each message wait for the slowest of the clust
 **Test.** `internal/sip/marks/losses_test.go`. Its first four tests failed with an heir that asks one backup, and `TestNoHeirGetsAnOlderMarkThanTheLastOneDid` failed without either half of the rule above. The script is `test/repro/phones-holder-and-backup-lost`.
 `TestAFencedBackupIsNeitherWaitedForNorAsked` required the old rule, and gave way to `TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt`.
 
-**Cost.** Three times the traffic and memory for marks, and each message to a phone on TCP or TLS waits for the slowest of three servers. With two sites, one of them is nearly always at the other site.
+`random-faults` was run cut down to 5 servers and 1,000 phones on 3 cores, with 35 faults of seed 5101. Before, 73 registrations were unreachable and 2 calls lost. Afterwards no connection was reset, and neither happened. The two seeds above need 8 cores, and were not run again.
+
+**Cost.** Adoption takes two more TLS handshakes for each address. Three times the traffic and memory for marks, and each message to a phone on TCP or TLS waits for the slowest of three servers. With two sites, one of them is nearly always at the other site.
 A server's crash or stall holds up such messages at three times as many addresses, and a crash adds one write to the store to that wait. An heir waits up to 1 s for fenced servers before it resets connections.
 The store's entry has one more field. While a server of c33e5c9 runs, an address has one backup, since that release would not compare replicas.

@@ -57,7 +57,10 @@ func (a *appointer) run(ctx context.Context) {
 	defer review.Stop()
 	for adopted := a.tenure.adopted; ctx.Err() == nil; {
 		view := a.tenure.service.latest.Load()
-		a.review(ctx, view.View)
+		entered := a.entered
+		if a.review(ctx, view.View); a.entered != entered {
+			continue
+		}
 		select {
 		case <-ctx.Done():
 		case <-review.C:
@@ -170,6 +173,9 @@ func (a *appointer) awaitsFirst(view *cluster.View) bool {
 // Since phones wait for the slowest, a server that leaves or limps is only ever the sole backup.
 func (a *appointer) choose(view *cluster.View) (best []ident.Incarnation) {
 	scores, most := map[ident.Incarnation][]uint64{}, backups
+	if !a.entered { // Phones wait for the first, and each handshake takes time from their adoption.
+		most = 1
+	}
 	for inc, server := range view.Servers {
 		if !server.Fenced && server.Mode == "" { // It runs c33e5c9, which as an heir would not compare replicas.
 			most = 1

@@ -14,6 +14,8 @@ const (
 	// fetchTime bounds the wait for keepers that do not answer and are not fenced.
 	fetchTime  = 3 * time.Second
 	fetchRetry = 20 * time.Millisecond
+	// holderWait is how long live backups have to answer before the last holder is asked too.
+	holderWait = 200 * time.Millisecond
 )
 
 // ErrNoBackup says that the last holder left no marks that are safe to use.
@@ -78,8 +80,14 @@ func (t *Tenure) fetch(ctx context.Context, left *roster, each func(Mark)) error
 func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err error) {
 	silent := slices.Clone(left.keepers(t.service.view()))
 	answers := make(chan offer, len(silent))
+	backed := slices.ContainsFunc(silent, func(k keeper) bool { return k.Incarnation != left.Holder && t.lives(k) })
 	for _, k := range silent {
-		t.service.workers.Go(func() { answers <- t.ask(ctx, k, left.at(k)) })
+		t.service.workers.Go(func() {
+			if k.Incarnation == left.Holder && backed {
+				clock.Pause(ctx, holderWait)
+			}
+			answers <- t.ask(ctx, k, left.at(k))
+		})
 	}
 	awaited := func(k keeper) bool { return len(offers) == 0 || k.Incarnation != left.Holder && t.lives(k) }
 	var impatient <-chan time.Time

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/base/rawconn"
 	"stayline/internal/cluster/gate"
 	"stayline/internal/sip/tcprepair"
@@ -63,10 +64,12 @@ func (a *arrival) resume(c *stream) obstacle {
 			return noSocket
 		}
 	}
-	c.dialled, c.reader.unread = a.TCP.Local != a.Flow.Local, a.input(time.Since(a.since))
+	unread, arrivals := a.input(time.Since(a.since))
+	c.dialled, c.reader.unread = a.TCP.Local != a.Flow.Local, unread
 	if !c.attachAt(a.conn, a.TCP.After(tcprepair.ClockLead)) {
 		return noSocket
 	}
+	c.wire.backOff.inherited = arrivals
 	if !t.quota.admit(c) {
 		return overLimit
 	}
@@ -88,6 +91,9 @@ func (a *arrival) resume(c *stream) obstacle {
 	if a.adopted {
 		// The peer may have been backing off since the mark, as it does through an outage.
 		time.AfterFunc(min(time.Since(a.since), longestBackOff), func() { watchForGap(c, 1) })
+		if c.wire.backOff.unserved = t.unservedSince(clock.BootNow()); c.wire.backOff.unserved != 0 {
+			watchForBackOff(c)
+		}
 	}
 	unsent := a.TCP.Unsent()
 	if len(unsent) < len(a.TCP.Unacknowledged) {

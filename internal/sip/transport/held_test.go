@@ -27,3 +27,34 @@ func TestAnInviteThatFollowsAnOutageIsAsOldAsWhatWentUnacknowledgedInIt(t *testi
 		t.Errorf("one that nothing held back is %v old", age)
 	}
 }
+
+func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	stalled, read, idle := r.newPhone("stalled", nil), r.newPhone("read", nil), r.newPhone("idle", nil)
+	read.send(read.Invite("101"))
+	read.awaitMark("the INVITE", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	r.path.lose(stalled.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 })
+	stalled.send(stalled.Invite("101"))
+	stalled.send(stalled.Invite("102"))
+	left, sent := r.crash(), clock.Now()
+	time.Sleep(2 * time.Second)
+	r.takeOver(left, func() {})
+	eventually(t, "the idle phone has been heard", func() bool {
+		c := r.streamOf(idle.flow)
+		return c != nil && c.watch.running() && c.wire.backOff.clear.Load()
+	})
+	r.path.lose(stalled.port, nil)
+	for _, p := range []*crashPhone{read, stalled, stalled} {
+		if late := p.awaitRequest().at.Sub(sent); late > time.Second {
+			t.Errorf("%s: an INVITE is dated %v after it was sent", p.name, late)
+		}
+	}
+	sent = clock.Now()
+	idle.send(idle.Invite("101"))
+	if early := sent.Sub(idle.awaitRequest().at); early > time.Second {
+		t.Errorf("a new INVITE is dated %v before it was sent", early)
+	}
+}

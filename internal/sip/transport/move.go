@@ -27,7 +27,7 @@ func (t *Transport) Movable(flow sip.Flow) bool {
 }
 
 // Pack ends the use of an address's connections, and calls done with those that another transport can go on
-// with. The rest are given up. The address takes no new connection, and must be released.
+// with. The rest are left to their marks, or given up. The address takes no new connection, and must be released.
 func (t *Transport) Pack(ip netip.Addr, done func(parcels [][]byte)) {
 	s := t.site(ip)
 	t.group.Go(func() {
@@ -52,12 +52,15 @@ func packSite(s *site) (parcels [][]byte) {
 		if settle(ctx, c) {
 			data = pack(c)
 		}
-		if data == nil {
-			c.close()
-		} else {
+		switch {
+		case data != nil:
 			parcels = append(parcels, data)
 			c.hasLeft.Store(true)
 			s.anyLeft.Store(true)
+		case c.marker.marked(): // The heir adopts it, as after a crash.
+			s.anyLeft.Store(true)
+		default:
+			c.close()
 		}
 	}
 	moved.WithLabelValues("packed").Add(float64(len(parcels)))

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -30,6 +31,8 @@ func (t *Transport) excusesPeers() bool {
 const (
 	// releaseTime is how long after an outage a peer's kernel takes to send what it has held back.
 	releaseTime = time.Second
+	// takeoverTime is how soon after an outage the addresses of a server that was lost in it are taken over.
+	takeoverTime = 5 * time.Second
 	// longestHeld is enough to have an ordinary call refused, and too little for an emergency call, which may be new.
 	longestHeld = 10 * time.Second
 )
@@ -39,11 +42,48 @@ const (
 type backOff struct {
 	since clock.Boot    // The arrival of the last bytes that came in an outage.
 	held  time.Duration // For how long those of the last read may have waited.
+
+	// A connection that is adopted after an outage has read nothing in it. unserved is when that began, and clear says
+	// that the peer has since shown that it holds nothing back. Otherwise its first bytes are that old, as are all until released.
+	unserved, released clock.Boot
+	clear              atomic.Bool
+	// inherited has the arrival of each message that came in the parcel and has yet to be passed on.
+	inherited []time.Time
+}
+
+// unservedSince returns the start of the outage that a takeover follows, or 0. A new incarnation must assume one.
+func (t *Transport) unservedSince(now clock.Boot) clock.Boot {
+	switch from, to, _ := t.lastOutage(); {
+	case to != 0 && now.Sub(to) < takeoverTime:
+		return from
+	case now.Sub(t.started) < takeoverTime:
+		return t.started.Add(-longestHeld)
+	}
+	return 0
+}
+
+// watchForBackOff asks an adopted connection's peer whether it has sent bytes that have not come.
+func watchForBackOff(c *stream) {
+	time.AfterFunc(backlogProbe, func() {
+		info, running := c.watch.state()
+		switch open := c.site.open(); {
+		case !running || c.wire.read.Load() > 0 || c.wire.missesBytes():
+		case open && info.Segs_in > 0:
+			c.wire.backOff.clear.Store(true)
+		default:
+			watchForBackOff(c)
+		}
+	})
 }
 
 // note follows a read of bytes that arrived at the given time.
 func (b *backOff) note(t *Transport, at clock.Boot) {
+	if b.unserved != 0 && b.released == 0 && !b.clear.Load() {
+		b.released = at.Add(releaseTime)
+	}
 	switch from, to, over := t.lastOutage(); {
+	case at < b.released:
+		b.held = min(at.Sub(b.unserved), longestHeld)
 	case !over || from <= at && at.Add(wakeEvery) < to:
 		b.since, b.held = at, 0
 	case b.since != 0 && b.since.Add(wakeEvery) >= from && at.Sub(to) < releaseTime:
@@ -55,8 +95,15 @@ func (b *backOff) note(t *Transport, at clock.Boot) {
 
 // date leaves any other message than a new call's as it is, since a call knows of the outage and judges those itself.
 func (b *backOff) date(message sipgo.Message, at time.Time) time.Time {
+	sent := at.Add(-b.held)
+	if len(b.inherited) > 0 {
+		sent, b.inherited = b.inherited[0], b.inherited[1:]
+		if earliest := at.Add(-longestHeld); sent.Before(earliest) {
+			sent = earliest
+		}
+	}
 	if request, ok := message.(*sipgo.Request); ok && request.IsInvite() && !request.To().Params.Has("tag") {
-		return at.Add(-b.held)
+		return sent
 	}
 	return at
 }

@@ -10,9 +10,10 @@ import (
 	"stayline/internal/sip"
 	"stayline/internal/sip/tcprepair"
 	"stayline/internal/sip/tlsrecord"
+	"stayline/internal/sip/txn"
 )
 
-// maxParcel fits one message between servers. It holds maxUnacknowledged, maxUnhandled and half a message.
+// maxParcel fits one message between servers. It holds maxFrozen, maxUnhandled and half a message.
 const maxParcel = 208 << 10
 
 // parcel is all that the next holder of an address needs to go on with a connection. A holder that is alive
@@ -65,14 +66,14 @@ func (p parcel) encode() (data []byte, whole bool) {
 	return codec.Encode(parcel{Flow: p.Flow, Epoch: p.Epoch, Obstacle: p.Obstacle}), false
 }
 
-// input returns what the next reader begins with.
-func (p parcel) input(age time.Duration) (input []byte) {
+// input returns what the next reader begins with, and when each of its unhandled messages came, if that is a request.
+func (p parcel) input(age time.Duration) (input []byte, arrivals []time.Time) {
 	for _, message := range p.Unhandled {
 		if message.Life > age {
-			input = append(input, message.Data...)
+			input, arrivals = append(input, message.Data...), append(arrivals, clock.Now().Add(message.Life-txn.Timeout-age))
 		}
 	}
-	return append(input, p.Unread...)
+	return append(input, p.Unread...), arrivals
 }
 
 // urgency orders connections for adoption: those in a call first, and then by the time of their last call.

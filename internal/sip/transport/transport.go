@@ -100,6 +100,7 @@ type Transport struct {
 
 	registering, connecting *crowd
 	pauses, outages         pauses
+	started                 clock.Boot
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site
@@ -113,6 +114,7 @@ func Start(ctx context.Context, cfg Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{cfg: cfg, tls: certificates, outbox: newOutbox(), registering: newCrowd(), connecting: newCrowd(), sites: map[netip.Addr]*site{}, unpacked: map[netip.Addr][]*arrival{}}
+	t.started = clock.BootNow()
 	if t.quota, err = newQuota(cfg.MaxConnections); err != nil {
 		return nil, err
 	}

@@ -74,6 +74,16 @@ func (w *watch) running() bool {
 	return w.wire != nil
 }
 
+// state returns the socket's, unless the stream has closed.
+func (w *watch) state() (info unix.TCPInfo, running bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.wire == nil {
+		return info, false
+	}
+	return w.info(), true
+}
+
 // inherit goes on from another holder's watch. It probes, since it cannot know how long the connection had been quiet.
 func (w *watch) inherit(p parcel) {
 	w.probe(p.Replaced)

@@ -22,7 +22,7 @@ import (
 const (
 	gatePoll = 20 * time.Millisecond
 	// maxUnacknowledged keeps what the peer may lack within a parcel. The kernel's own buffer is no firm bound.
-	maxUnacknowledged = 96 << 10
+	maxUnacknowledged, maxFrozen = 96 << 10, 124 << 10
 	// receiveBuffer is the size with which Linux begins.
 	receiveBuffer = 64 << 10
 	roomPoll      = 2 * time.Millisecond
@@ -97,12 +97,11 @@ func (w *wire) waiting() (bytes int) {
 	return bytes
 }
 
-// awaitRoom returns once so many more bytes may be staged. It fails if the peer takes none for writeTimeout. A frozen
-// socket gets no more ACKs, and so does not wait.
+// awaitRoom returns once so many more bytes may be staged. It fails if the peer takes none for writeTimeout.
 func (w *wire) awaitRoom(size int) error {
 	began := time.Now()
 	waiting, since := w.waiting(), began
-	for waiting > 0 && waiting+size > maxUnacknowledged && !w.frozen.Load() {
+	for waiting > 0 && waiting+size > w.room() {
 		if !clock.Pause(w.stream.site.ctx, min(max(roomPoll, time.Since(began)/10), gatePoll)) {
 			return net.ErrClosed
 		}
@@ -113,6 +112,14 @@ func (w *wire) awaitRoom(size int) error {
 		}
 	}
 	return nil
+}
+
+// room is larger for a frozen socket, which gets no more ACKs, so that what is queued can go into its parcel.
+func (w *wire) room() int {
+	if w.frozen.Load() {
+		return maxFrozen
+	}
+	return maxUnacknowledged
 }
 
 // trim drops from tail what the peer has acknowledged. A write between its two readings makes it drop less.

@@ -12,4 +12,6 @@
 
 **Cost.** One round trip between servers when an end changes its address, and a new kind of order. A holder of the last release does not answer it, which costs 1 s in a rolling upgrade.
 
+**What failed.** At first the BYE for a stray response did not wait, and in harsh seed 20209824 overtook a probe that did.
+
 **What remains.** The wait ends after 1 s, since a broken link may be why the end moved, and its audio may depend on the request. A request that a link holds for longer cannot be called back. To the end it is a datagram that the network delayed, which RFC 3261 §12.2.2 has it refuse.

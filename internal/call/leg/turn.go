@@ -79,7 +79,7 @@ type Message struct {
 	Anchor netip.AddrPort
 	// Repeated marks a request that the call sends again when its address moves. It follows the earlier ones of its Leg.
 	Repeated bool
-	Leg      ID
+	Leg      ID // 0 for the answer to a stray message.
 }
 
 // Effects are what legs ask of their call's owner. Package call describes them.

@@ -49,7 +49,7 @@ func (w wire) sendCopy(d *dialog.Dialog, r dialog.Request) {
 	if w.Path.Lookup.Pending && d.RemoteTag != "" {
 		return // A proxy that is not in the dialog would refuse it. It is sent once the next hop is known.
 	}
-	m.Repeated, m.Leg = true, w.ID
+	m.Repeated = true
 	w.Messages = append(w.Messages, m)
 }
 
@@ -74,7 +74,7 @@ func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
 	} else if digit != nil && digit.Flow.Transport == sip.UDP && flow.Transport == sip.UDP {
 		via = w.origin(digit.Flow) // It names the transaction (RFC 3261 §17.2.3).
 	}
-	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial, Spare: w.Route().hasSpare(flow)}, Anchor: w.Audio.Anchor}
+	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial, Spare: w.Route().hasSpare(flow)}, Anchor: w.Audio.Anchor, Leg: w.ID}
 }
 
 // accept begins the transaction of an end's request.
@@ -91,7 +91,7 @@ func (w wire) respond(server *txn.Server, content txn.Content) {
 	if server.Flow == w.Path.Flow {
 		packet.Dial = w.Path.Dial // RFC 3261 §18.2.2.
 	}
-	w.Messages = append(w.Messages, Message{Packet: packet, Anchor: w.Audio.Anchor})
+	w.Messages = append(w.Messages, Message{Packet: packet, Anchor: w.Audio.Anchor, Leg: w.ID})
 }
 
 // introduction returns the headers of a message that sets up or refreshes the dialog.

@@ -70,7 +70,7 @@ func (o *Owner) tellMuted(c *hosted) {
 }
 
 func (c *hosted) withholds() bool {
-	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 }) || c.findLane(func(l *lane) bool { return l.ticket != 0 }) != nil
+	return slices.ContainsFunc(c.anchors, func(a *anchor) bool { return len(a.withheld) > 0 }) || c.findLane((*lane).waits) != nil
 }
 
 func (o *Owner) sendToEnd(c *hosted, message call.Message) {

@@ -23,6 +23,8 @@ type lane struct {
 	timeout loop.Timer
 }
 
+func (l *lane) waits() bool { return l.ticket != 0 }
+
 func (c *hosted) findLane(match func(*lane) bool) *lane {
 	if i := slices.IndexFunc(c.lanes, match); i >= 0 {
 		return c.lanes[i]
@@ -31,6 +33,10 @@ func (c *hosted) findLane(match func(*lane) bool) *lane {
 }
 
 func (o *Owner) sendInOrder(c *hosted, message call.Message) {
+	if l := c.findLane((*lane).waits); l != nil && message.Leg == 0 { // It may end the dialog of a leg that has just gone.
+		l.waiting = append(l.waiting, message)
+		return
+	}
 	if !message.Repeated {
 		o.send(c, message)
 		return
@@ -42,7 +48,7 @@ func (o *Owner) sendInOrder(c *hosted, message call.Message) {
 		c.lanes = append(c.lanes, l)
 	}
 	switch last := o.View.Addresses[l.ip].Holder; {
-	case l.ticket != 0:
+	case l.waits():
 		l.waiting = append(l.waiting, message)
 	case last != o.View.Addresses[ip].Holder && o.View.Live(last) && o.View.Reachable(l.ip):
 		o.tickets++

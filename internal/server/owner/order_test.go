@@ -36,11 +36,12 @@ func TestRequestWaitsForTheHolderOfTheOneBeforeIt(t *testing.T) {
 			o, c := New(Config{Env: env, Orders: orders}), &hosted{id: "call"}
 			o.calls[c.id] = c
 			request := func(text string, leg call.LegID, from netip.Addr) {
-				o.sendToEnd(c, call.Message{Packet: sip.Packet{Flow: sip.Flow{Local: netip.AddrPortFrom(from, 5060)}, Data: []byte(text)}, Leg: leg, Repeated: true})
+				o.sendToEnd(c, call.Message{Packet: sip.Packet{Flow: sip.Flow{Local: netip.AddrPortFrom(from, 5060)}, Data: []byte(text)}, Leg: leg, Repeated: leg != 0})
 			}
 			request("older", 1, first)
 			request("newer", 1, second)
 			request("copy", 1, second)
+			request("stray", 0, first)
 			request("other", 2, second)
 			if clock.Advance(500 * time.Millisecond); fmt.Sprint(sent) != "[older other]" {
 				t.Fatalf("before the first holder has answered, %v are sent", sent)
@@ -50,7 +51,7 @@ func TestRequestWaitsForTheHolderOfTheOneBeforeIt(t *testing.T) {
 			} else {
 				clock.Advance(flushTime)
 			}
-			if fmt.Sprint(sent) != "[older other newer copy]" {
+			if fmt.Sprint(sent) != "[older other newer copy stray]" {
 				t.Errorf("in the end, %v are sent", sent)
 			}
 		})

@@ -160,3 +160,26 @@ func TestConnectionsAndARingingCallMoveInADrain(t *testing.T) {
 		})
 	}
 }
+
+// baresip takes only eight SSRCs in a call, and linphone forgets its counters at a hold.
+func TestEncryptedCallOutlastsHoldsAndManyMoves(t *testing.T) {
+	if !isolated(t, "baresip", "linphonec") {
+		return
+	}
+	s := newSite(t, config.ModeARP)
+	secure := setup{server: 0, Transport: "tls"}
+	ann, bob := s.newPhone(baresip, secure), s.newPhone(linphone, secure)
+	ann.call(bob)
+	ann.printed("SRTP is Enabled")
+	for range 5 { // The address moves as its holder is lost, and again as that returns.
+		s.strikeHolder(ann, kill)
+		ann.talksWith(bob)
+		bob.holds()
+		ann.hearsMusic()
+		s.whole()
+		bob.say("%s", bob.resume)
+		ann.talksWith(bob)
+	}
+	ann.hangUpOn(bob)
+	s.recorded(1)
+}

@@ -1,0 +1,14 @@
+# The SRTP of an end that was talking can be replayed just after a move
+
+**Open.**
+
+**Found by** a model that read the manual against the brief and had written neither. It is what [an earlier fix](bug-srtp-replay-and-ssrc-collision.md) left.
+
+**How it shows.** Somebody who has recorded an end's packets, and sends from its IP address, can have up to 5 minutes of them accepted once more by a new holder. That ends with the end's next packet, usually within 20 ms. Nothing is decrypted.
+
+**Cause.** The holder's position is stored only every 16,384 packets, and when the end falls silent.
+
+**What was tried.** Nothing was built. Refusing packets whose timestamps are from before the fault would narrow it, but not for ends whose timestamps jump. A holder that accepted only indexes granted ahead, with an heir that refused all of the
+last grant, would close it. A grant must then be short enough to lose within the 5 s of a takeover, so each encrypted call would be saved every 2 s or so, and every crash would silence it for that much longer.
+
+**Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`, under the build tag `open`.

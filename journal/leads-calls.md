@@ -1,0 +1,18 @@
+# Leads about calls
+
+| Lead | What was tried | Outcome |
+|---|---|---|
+| A sole emergency host that sends only 100 is given up, and one that rang and died is not. | Tests on the virtual clock. | [Two bugs](bug-emergency-host-judged-by-time.md), fixed. |
+| A 424 for a location by reference fails the call. | The same. | [A bug](bug-emergency-location-refused.md), fixed. |
+| A failed transfer to 911 lifts the limits. | The same. | [A bug](bug-emergency-transfer-lifts-limits.md), fixed. |
+| HEP repeats messages after a takeover. | Read the replay, then a test. | The repeat is needed, but [its time was wrong](bug-trace-misdates-replays.md). Fixed. |
+| The keypad or iLBC is lost after a refused change of codec. | 160 s of `offers.py` found nothing. Two cases were then read in the code, and tested. | [A bug](bug-payload-numbers-after-refusal.md), fixed. |
+| The manual gives a transferor 2 s to be rung back, and the code 550 ms. | Read both. | The manual was wrong for a phone that confirms the NOTIFY, and now gives both times. |
+| A request precedes a trunk's first accepted REGISTER. | Read the trunk's code. | No bug. A new owner [probes at once](bug-calls-dead-host-up-after-move.md), and the OPTIONS comes between the challenge and its answer. A 403 to it counts as health. |
+| A TLS phone that answered in an outage and reconnected gets no ACK. | Two runs on real nodes, with an outage of 8 s. | The ACK came in both. |
+| A re-INVITE that gets 404, 408, 502 or 504 is repeated without end. | A test. | [A bug](bug-calls-reinvite-repeated-without-end.md), fixed. |
+| A nested multipart gets 415, and `m=video 0` 400. `;LR` is taken for strict routing. | Tests. | Bugs, fixed: [the first](bug-field-body-without-sdp-refused.md) and [the second](bug-declined-stream-without-format.md). The dialog's tests have the third. |
+| A 180 or 199 from another fork silences early media. | A test. | [A bug](bug-fork-silences-early-media.md), fixed. |
+| Ringing calls get 503 when their trunk's fixed address dies. | A script. | [A bug](bug-trunks-fixed-ringing-call-not-rung-anew.md), fixed. |
+| `Geolocation` is not masked, and hold music is the wrong tenant's. | Tests. | Bugs, fixed: [the first](bug-api-trace-shows-geolocation.md) and [the second](bug-wrong-tenants-music.md). |
+| Four tests of trunks, and one of brackets in URIs, had never been seen to fail. | Undid each fix. | All five failed. |

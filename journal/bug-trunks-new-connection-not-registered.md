@@ -1,11 +1,13 @@
-# A trunk on TCP does not register again when its connection is reset
+# A trunk on TCP got no calls for minutes after its connection was reset
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested phones and carriers and had written none of the code.
 
-**How it showed.** The carrier was Kamailio with its stock NAT handling, which sends calls over the connection that registered. A firewall reset that connection, and the probes made a new one. Incoming calls then got 477 from Kamailio, while the trunk showed as registered. The next refresh is due after half of the interval, 5 minutes by default.
+**How it showed.** Kamailio went on sending calls to the connection that had registered, while `status` showed no trouble.
 
-**Cause.** `sip/trunk` is not told that a connection has ended. It registers early only for a host that was judged down (`judge` in `hosts.go`).
+**Cause.** The trunk was not told that a connection had ended, and its probes quietly made a new one.
 
-It is open.
+**Fix.** It is told, and registers anew.
 
-**Test.** The script is `test/repro/trunks-new-connection-not-registered`.
+**Test.** `TestATrunkRegistersAnewWhenItsConnectionIsLost` and `TestTheEndOfADialledConnectionIsReported`. The script is `test/repro/trunks-new-connection-not-registered`.
+
+**Cost.** A carrier that closes idle connections gets a REGISTER as often as every 15 s. A connection that dies in silence is found by the next probe.

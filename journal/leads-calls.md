@@ -16,3 +16,5 @@
 | Ringing calls get 503 when their trunk's fixed address dies. | A script. | [A bug](bug-trunks-fixed-ringing-call-not-rung-anew.md), fixed. |
 | `Geolocation` is not masked, and hold music is the wrong tenant's. | Tests. | Bugs, fixed: [the first](bug-api-trace-shows-geolocation.md) and [the second](bug-wrong-tenants-music.md). |
 | Four tests of trunks, and one of brackets in URIs, had never been seen to fail. | Undid each fix. | All five failed. |
+| A74: audio that is 1 s old as a cut ends. | On real nodes, left a server's ARP request unanswered for 0.6 s. | It repeats: 52 packets came together after 1.03 s, and one with `unres_qlen_bytes` at 0. The relay sent each on time, and the kernel held them for ARP, as any router does. The gate comes after that queue, so none leaves past the lease. The setting is left alone, since it would drop SIP and other programs' packets too. |
+| A76: a new INVITE gets 481 after a takeover. | Read every place that gives 481. The run itself is not kept. | The last release gave it to a copy of an INVITE whose call was over. That [now gets 503](bug-calls-carriers-retry-gets-481.md). No other 481 can answer a first INVITE, but for one with `Replaces` or a callback's. |

@@ -27,7 +27,8 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 	settings := transport.Config{
 		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset,
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
-		IsCarrier: func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
+		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
+		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },
 		// It goes by the address and not by this node's mode: a holder that sent without marks would leave stale ones behind.
 		Backups: func(ctx context.Context, address cluster.Address) transport.Backup {
 			if address.Fixed {

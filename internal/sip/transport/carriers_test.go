@@ -2,11 +2,15 @@ package transport
 
 import (
 	"crypto/tls"
+	"net"
+	"net/netip"
 	"testing"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/nettest"
 	"stayline/internal/sip"
+	"stayline/internal/sip/siptest"
 )
 
 func TestAConnectionThatHasHadOnlyFinalResponsesOutlivesACrash(t *testing.T) {
@@ -52,5 +56,22 @@ func TestACarriersFirstRequestOutlivesACrash(t *testing.T) {
 	r.takeOver(r.crash(), func() {})
 	for p, request := range requests {
 		p.wantAnswered(request)
+	}
+}
+
+func TestTheEndOfADialledConnectionIsReported(t *testing.T) {
+	lost := make(chan sip.Flow, 1)
+	r := newRig(t, someIP(), Config{OnDialledLost: func(flow sip.Flow) { lost <- flow }})
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	nettest.Must(t, err)
+	defer listener.Close()
+	flow := sip.Flow{Transport: sip.TCP, Local: netip.AddrPortFrom(r.ip, sipPort), Remote: netip.MustParseAddrPort(listener.Addr().String())}
+	r.Send(sip.Packet{Flow: flow, Data: (&siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}).Register(), Dial: "carrier.test"})
+	conn, err := listener.Accept()
+	nettest.Must(t, err)
+	r.greet(newClient(t, conn))
+	nettest.Must(t, conn.Close())
+	if got := await(t, lost); got != flow {
+		t.Errorf("%v is reported, and %v ended", got, flow)
 	}
 }

@@ -177,6 +177,9 @@ func (c *stream) close() {
 		wire.abort(inherited && (marked || c.stored.Load() && !c.writer.registering.Load() && len(unsent) == 0))
 	}
 	c.fail(append(lost, unsent...))
+	if tell := c.site.t.cfg.OnDialledLost; tell != nil && c.dialled && c.proven.Load() && c.site.ctx.Err() == nil && !c.hasLeft.Load() {
+		tell(c.flow)
+	}
 }
 
 // fail disposes of packets that the peer of a closed stream may lack. If the connection had worked, the fault is

@@ -84,7 +84,9 @@ type Config struct {
 	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
 	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was acknowledged.
 	OnFlowFailed func(sip.Packet)
-	Log          *slog.Logger
+	// OnDialledLost, if set, is told when a connection ends that we opened and that has worked. It must not block.
+	OnDialledLost func(sip.Flow)
+	Log           *slog.Logger
 }
 
 // Transport is safe for concurrent use.

@@ -3,6 +3,7 @@ package trunk
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -37,6 +38,8 @@ type registration struct {
 	// apart removes retired contacts in a request of their own, for a carrier that counts before it removes.
 	apart   bool
 	refusal string
+	// reconnectAt is the time of the last attempt for a lost connection, or of the next.
+	reconnectAt time.Time
 }
 
 // attempt is one try at registering, with the requests that it takes to answer challenges.
@@ -78,6 +81,24 @@ func (l *line) registerSoon() {
 		l.rest()
 	}
 	l.rest, l.hurry, l.failures = nil, l.asking, 0
+}
+
+// ConnectionLost has the trunks that registered over the connection register anew, since a carrier may send calls only along
+// that (RFC 5626 §4.4.1). One that closes every idle connection gets no more REGISTERs than probes.
+func (m *Manager) ConnectionLost(flow sip.Flow) {
+	now := m.cfg.Loop.Now()
+	for _, name := range slices.Sorted(maps.Keys(m.lines)) {
+		l := m.lines[name]
+		if host := l.host(flow.Remote); host == nil || !host.Registrar || !l.record.Registered || flow != m.flow(&l.spec, l.ip, flow.Remote) || l.reconnectAt.After(now) {
+			continue
+		}
+		wait := max(l.reconnectAt.Add(probeEvery).Sub(now), 0)
+		l.reconnectAt = now.Add(wait)
+		l.after(wait, func() {
+			l.registerSoon()
+			l.advance()
+		})
+	}
 }
 
 func (l *line) registerIfDue() {

@@ -342,3 +342,18 @@ func TestATrunkRegistersAnewWhenItsRegistrarLeavesDNS(t *testing.T) {
 		t.Errorf("the hosts are still %v", w.view.Trunks["main"].Hosts)
 	}
 }
+
+func TestATrunkRegistersAnewWhenItsConnectionIsLost(t *testing.T) {
+	spec := account
+	spec.Transport, spec.RegisterSeconds = "tcp", 600
+	w := newWorld(t, false, spec)
+	w.grant = "600"
+	owner := w.managers[w.wantRegistered(1).Owner-1]
+	before := len(w.registers)
+	for second := range 20 { // Each attempt is two requests.
+		owner.ConnectionLost(w.last)
+		if w.Advance(time.Second); len(w.registers)-before != 2+2*(second/15) {
+			t.Fatalf("%d requests after %d s", len(w.registers)-before, second+1)
+		}
+	}
+}

@@ -335,6 +335,13 @@ components:
         id:
           description: The same for all nodes that share a secret.
           type: string
+        others:
+          description: The id that a cluster would have if it were founded with any later secret of this one.
+          items:
+            type: string
+          type:
+            - array
+            - "null"
       required:
         - id
       type: object

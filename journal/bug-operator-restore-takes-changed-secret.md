@@ -1,11 +1,13 @@
-# `restore` did not notice the same secret once that had been changed
+# `restore` took a cluster that had the old one's present secret
 
-**Found by** a model that tested the store and the operator's tools and had written none of them.
+**Found by** a model that tested the store and had written none of it. `test/repro/operator-restore-takes-changed-secret` shows it.
 
-**How it showed.** A cluster's secret was changed and a backup taken. A new cluster with that same new secret took the backup, where the manual says that it is refused.
+**How it showed.** After a change of the secret, a backup was restored into a new cluster that was founded with the changed secret.
 
-**Cause.** A backup names its cluster by the founding secret, and not by the one in use.
+**Cause.** A backup named only the secret with which its cluster was founded.
 
-It is open.
+**Fix.** It names every secret that the cluster has had, by a value that gives nothing away, and `restore` refuses a cluster that shares any. An older backup still names only the first.
 
-**Test.** `test/repro/operator-restore-takes-changed-secret`.
+**Test.** `TestTheSecretChangesWhileTheClusterRuns`.
+
+**Cost.** One more field in a backup and in `/v1/identity`, after a change of the secret.

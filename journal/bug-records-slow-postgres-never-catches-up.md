@@ -1,11 +1,13 @@
-# A slow PostgreSQL never catches up after an outage
+# A slow PostgreSQL never caught up
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested the clients and had written none of the code. `test/repro/records-slow-postgres-never-catches-up` shows it.
 
-**How it showed.** A trigger took 40 ms a row, and records arrived as usual. Once 1,000 had gathered in an outage, none arrived in 100 s. A backlog of 600 came in 25 s.
+**How it showed.** A trigger took 40 ms a row. Once 1,000 records waited, none arrived any more.
 
-**Cause.** `archive/export.go` hands over 1,000 records at a time, and `sink/postgres.go` gives them one transaction and 30 s. A batch that ran out of time is tried again at the same size.
+**Cause.** A batch was one transaction with 30 s, and was tried again at the same size.
 
-It is open.
+**Fix.** A transaction begins at 100 rows, grows by an eighth up to 1,000, halves when it takes over 3 s, and falls to a quarter after a failure. What was delivered before a failure is stored, and the next try follows at once.
 
-**Test.** The script is `test/repro/records-slow-postgres-never-catches-up`.
+**Test.** `TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts`.
+
+**Cost.** After an outage, the first 8,000 or so records take some 40 more transactions.

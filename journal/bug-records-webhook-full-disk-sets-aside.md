@@ -1,11 +1,16 @@
-# A webhook whose disk is full has sound records set aside
+# A webhook whose disk was full had sound records set aside
 
-**Found by** a model that tested clients and connectors and had written none of them.
+**Found by** a model that tested the clients and had written none of the code. `test/repro/records-webhook-full-disk-sets-aside` shows it.
 
-**How it showed.** A receiver answered 2xx to ids that it had, as the manual asks, and 500 to every new one for 12 s. The other 400 records of the batch were set aside, and were not sent when it was mended.
+**How it showed.** The receiver stored 100 of 500 records, and then answered 500 to new ones and 2xx to those that it had. The other 400 were set aside.
 
-**Cause.** `postBetween` in `sink/webhook.go` proves that the receiver works by repeating a record that it has taken. A receiver that cannot write still answers 2xx to that.
+**Cause.** A repeat of any record that was taken passed for proof that the receiver worked.
 
-It is open.
+**Fix.** The proof must come from later records: the batch's last, which is now sent alone after all the others are answered, or 64 others. A sender cannot know which records another member has delivered,
+so "one that is new to the receiver" would not have done. A refused record that is the newest waits for the next call.
 
-**Test.** The script is `test/repro/records-webhook-full-disk-sets-aside`.
+A record can still be set aside in an outage if 64 later ones overtook it just as the disk filled. It is kept, and raises the alert.
+
+**Test.** `TestAReceiverWhoseDiskIsFullHasNothingSetAside`.
+
+**Cost.** One more round trip for each batch.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,7 +28,8 @@ func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
 	const config = " --config c/s1/node.yaml" // The nodes of a local cluster share one file for the secret.
 	o.run("secret use"+config, 2, "no new secret")
 	accept := o.command("secret accept" + config)
-	accept.Stdin = strings.NewReader(o.run("secret new", 0, ""))
+	next := o.run("secret new", 0, "")
+	accept.Stdin = strings.NewReader(next)
 	nettest.Must(t, accept.Run())
 	o.run("secret use"+config, 1, "has not been restarted")
 	restartAll()
@@ -39,7 +42,16 @@ func TestTheSecretChangesWhileTheClusterRuns(t *testing.T) {
 	restartAll()
 	o.run("list phones --dir c --token-file new.token", 0, "acme")
 	o.run("list phones --dir c --token-file old.token", 1, "another cluster")
+	o.run("backup saved --dir c", 0, "saved 1 tenants")
 	stop()
+
+	for _, node := range o.state().Nodes {
+		nettest.Must(t, os.RemoveAll(filepath.Join(o.folder, "c", string(node.Name), "data")))
+	}
+	nettest.Must(t, os.Remove(filepath.Join(o.folder, "c", "secret")))
+	o.write("c/secret", next)
+	defer o.up("")()
+	o.run("restore saved --dir c", 1, "has the secret of the one that was backed up")
 }
 
 func TestAStepWithAnotherNewSecretIsRefusedOrMended(t *testing.T) {

@@ -12,7 +12,13 @@ import (
 const maxRestoreBytes = 64 << 20
 
 func (s *selfAPI) identity(context.Context, *none) (api.Identity, error) {
-	return api.Identity{ID: s.Secret.ClusterID()}, nil
+	identity := api.Identity{ID: s.Secret.ClusterID()}
+	for _, secret := range s.Secret.Storing() {
+		if id := secret.ClusterID(); id != identity.ID {
+			identity.Others = append(identity.Others, id)
+		}
+	}
+	return identity, nil
 }
 
 func (s *recordsAPI) restoreRecords(ctx context.Context, in *body[[]records.Record]) (*none, error) {

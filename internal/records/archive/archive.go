@@ -141,6 +141,9 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 				continue
 			}
 			pause = max(every, min(pause*3/2, maxPause))
+			if part, is := errors.AsType[*Interrupted](err); is && part.Delivered > 0 {
+				pause = every
+			}
 			failing.WithLabelValues(name).Set(1)
 			if time.Since(logged) > logEvery {
 				logged = time.Now()

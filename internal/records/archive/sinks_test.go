@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -395,5 +396,34 @@ func TestAnOutageInABatchRepeatsFewOfItsRecords(t *testing.T) {
 	r.await(t, count)
 	if _, all := r.counts(); all > count+400 {
 		t.Errorf("%d records were taken %d times", count, all)
+	}
+}
+
+func TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts(t *testing.T) {
+	server := newPostgres(t)
+	postgres, err := sink.NewPostgres(server.url() + "&statement_timeout=1000")
+	nettest.Must(t, err)
+	defer postgres.Close()
+	storetest.Eventually(t, "the table is made", func() bool { return postgres.Deliver(t.Context(), []records.Record{record(0)}) == nil })
+	conn, err := pgx.Connect(t.Context(), server.url())
+	nettest.Must(t, err)
+	defer func() { _ = conn.Close(context.Background()) }()
+	_, err = conn.Exec(t.Context(), `CREATE FUNCTION rate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.01); RETURN NEW; END';
+		CREATE TRIGGER rate BEFORE INSERT ON stayline_records FOR EACH ROW EXECUTE FUNCTION rate()`)
+	nettest.Must(t, err)
+	var batch []records.Record
+	for i := range 300 {
+		batch = append(batch, record(i))
+	}
+	storetest.Eventually(t, "every record is delivered", func() bool {
+		err := postgres.Deliver(t.Context(), batch)
+		if part, is := errors.AsType[*archive.Interrupted](err); is {
+			batch = batch[part.Delivered:]
+		}
+		return err == nil
+	})
+	var rows int
+	if nettest.Must(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM stayline_records`).Scan(&rows)); rows != 300 {
+		t.Errorf("the table has %d rows", rows)
 	}
 }

@@ -31,7 +31,7 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 	summary := Summary{CompleteUntil: complete.Until}
 	err = write(path, func(file *writer) error {
 		err := client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
-			summary.Tenants, err = file.begin(header{Format: format, Cluster: identity, CompleteUntil: complete.Until}, body)
+			summary.Tenants, err = file.begin(header{Format: format, Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until}, body)
 			return err
 		})
 		if err != nil {
@@ -57,7 +57,6 @@ func (s *Summary) count(progress func(records int)) {
 	}
 }
 
-func identify(ctx context.Context, client *api.Client) (string, error) {
-	identity, err := api.Fetch[api.Identity](ctx, client, api.Request{Path: "/v1/identity"})
-	return identity.ID, err
+func identify(ctx context.Context, client *api.Client) (api.Identity, error) {
+	return api.Fetch[api.Identity](ctx, client, api.Request{Path: "/v1/identity"})
 }

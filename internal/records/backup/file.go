@@ -26,6 +26,7 @@ const (
 type header struct {
 	Format        int       `json:"stayline_backup"`
 	Cluster       string    `json:"cluster"`
+	LaterSecrets  []string  `json:"later_secrets,omitempty"` // As api.Identity has them.
 	CompleteUntil time.Time `json:"complete_until"`
 	// Provisioning is in the field provisioningField. Its audio is never in memory all at once, and so not here.
 	Provisioning directory.File `json:"-"`

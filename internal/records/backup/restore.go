@@ -66,7 +66,7 @@ func (l *loader) provision(ctx context.Context, head header) error {
 	}
 	// A new store counts incarnations and epochs from 1 again. Only new keys keep what the old cluster's
 	// servers, packets, nonces and tokens say from passing for current.
-	if identity == head.Cluster {
+	if identity.SharesASecret(api.Identity{ID: head.Cluster, Others: head.LaterSecrets}) {
 		return errors.New("nothing was restored: this cluster has the secret of the one that was backed up; " +
 			"make a new cluster with `stayline init`, or add just the records with --records-only")
 	}

@@ -17,10 +17,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"stayline/internal/records"
+	"stayline/internal/records/archive"
 )
 
 const (
 	postgresPatience = 30 * time.Second
+	// A transaction's rows follow the database's speed, so that triggers, a slow link or a statement_timeout stop nothing.
+	firstRows, mostRows = 100, 1000
+	slowInsert          = postgresPatience / 10
 
 	createTable = `
 CREATE TABLE IF NOT EXISTS stayline_records (
@@ -60,6 +64,7 @@ var givesMode = regexp.MustCompile(`(^|[?&\s])sslmode\s*=`)
 type Postgres struct {
 	config *pgx.ConnConfig
 	conn   *pgx.Conn // nil until the first delivery, and after a failure.
+	rows   int       // Of the next transaction.
 }
 
 // NewPostgres takes a connection URL. It does not connect yet.
@@ -74,7 +79,7 @@ func NewPostgres(url string) (*Postgres, error) {
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // No prepared statements, which a pooler may lose.
 	config.DialFunc = dialer.DialContext
-	return &Postgres{config: config}, nil
+	return &Postgres{config: config, rows: firstRows}, nil
 }
 
 // verifiedByDefault gives a URL without sslmode the safe one. The library's default would send the password and the
@@ -99,16 +104,27 @@ func (p *Postgres) Name() string {
 
 // Deliver implements archive.Sink.
 func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, postgresPatience)
-	defer cancel()
-	err := p.insert(ctx, batch)
-	if err != nil {
-		p.Close()
+	for done := 0; ; {
+		part, began := batch[done:min(done+p.rows, len(batch))], time.Now()
+		switch err := p.insert(ctx, part); {
+		case err != nil:
+			p.Close()
+			p.rows = max(len(part)/4, 1)
+			return &archive.Interrupted{Delivered: done, Cause: err}
+		case time.Since(began) > slowInsert:
+			p.rows = max(len(part)/2, 1)
+		case len(part) == p.rows:
+			p.rows = min(p.rows+p.rows/8+1, mostRows)
+		}
+		if done += len(part); done == len(batch) {
+			return nil
+		}
 	}
-	return err
 }
 
 func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, postgresPatience)
+	defer cancel()
 	text, err := json.Marshal(batch)
 	if err != nil {
 		return err

@@ -4,10 +4,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/records"
 	"stayline/internal/records/sink"
 	"stayline/internal/store"
@@ -103,4 +106,37 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+func TestAReceiverWhoseDiskIsFullHasNothingSetAside(t *testing.T) {
+	var (
+		mu     sync.Mutex
+		stored = map[string]bool{}
+		batch  []records.Record
+	)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		if id := request.Header.Get("Webhook-Id"); stored[id] || len(stored) < 40 {
+			stored[id] = true
+		} else {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	for i := range 200 {
+		batch = append(batch, records.Record{ID: ident.CallID(strconv.Itoa(i))})
+	}
+	client := memory.New()
+	for range 2 { // The second sender does not know what the first has sent.
+		webhook := must(sink.NewWebhook(t.Context(), receiver.URL, "a secret that is long enough", client))
+		for range 4 {
+			if webhook.Deliver(t.Context(), batch) == nil {
+				t.Fatal("it passed for a delivery")
+			}
+		}
+	}
+	if aside := must(client.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: records.RefusedPrefix, Prefix: true, CountOnly: true}}})).Pages[0].Count; aside > 0 {
+		t.Errorf("%d records are set aside", aside)
+	}
 }

@@ -2,6 +2,7 @@ package sink
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -92,7 +93,7 @@ func (r refusal) ofRecord() bool {
 }
 
 // Deliver implements archive.Sink. A record that the receiver keeps refusing is set aside, if the answer finds fault
-// with it or the receiver takes another record just before and after.
+// with it or the receiver has taken later ones.
 func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	w.keepOnly(batch)
 	w.answeredAt.Store(nil)
@@ -100,7 +101,6 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	if err != nil {
 		return &archive.Interrupted{Delivered: slices.IndexFunc(batch, func(record records.Record) bool { return !w.taken[record.ID] }), Cause: err}
 	}
-	witness := slices.IndexFunc(batch, func(record records.Record) bool { return w.taken[record.ID] })
 	var waiting error
 	for i, answer := range refused {
 		if answer == 0 {
@@ -108,16 +108,17 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 		}
 		record := batch[i]
 		w.refusals[record.ID]++
-		forGood := w.refusals[record.ID] >= refusalsForGood && (answer.ofRecord() || witness >= 0)
+		witness, witnessed := w.witness(batch[i+1:])
+		forGood := w.refusals[record.ID] >= refusalsForGood && (answer.ofRecord() || witnessed)
 		if forGood && !answer.ofRecord() {
-			if answer, err = w.postBetween(ctx, record, batch[witness]); err != nil {
+			if answer, err = w.postBetween(ctx, record, witness); err != nil {
 				return err
 			}
 		}
 		switch {
 		case answer == 0:
 		case !forGood:
-			waiting = fmt.Errorf("record %s: %w", record.ID, answer)
+			waiting = cmp.Or[error](waiting, &archive.Interrupted{Delivered: i, Cause: fmt.Errorf("record %s: %w", record.ID, answer)})
 		default:
 			if err := w.setAside(ctx, record, answer); err != nil {
 				return err
@@ -130,6 +131,20 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	return waiting
 }
 
+// witness looks among the records after a refused one for a sign that the receiver could still store. One that cannot
+// goes on confirming those that it has, and a few that were sent later may have overtaken the refused one.
+func (w *Webhook) witness(later []records.Record) (records.Record, bool) {
+	taken := 0
+	for i, record := range slices.Backward(later) {
+		if w.taken[record.ID] {
+			if taken++; i == len(later)-1 || taken == 2*webhookParallel {
+				return record, true
+			}
+		}
+	}
+	return records.Record{}, false
+}
+
 // keepOnly forgets all other records, which another member may have delivered meanwhile.
 func (w *Webhook) keepOnly(batch []records.Record) {
 	kept := make(map[ident.CallID]bool, len(batch))
@@ -140,13 +155,19 @@ func (w *Webhook) keepOnly(batch []records.Record) {
 	maps.DeleteFunc(w.refusals, func(id ident.CallID, _ int) bool { return !kept[id] })
 }
 
-// postAll is postOnce for each record, several at a time.
+// postAll is postOnce for each record, several at a time. The last goes alone, so that it overtakes none.
 func (w *Webhook) postAll(ctx context.Context, batch []records.Record) ([]refusal, error) {
 	posts, failed := errgroup.WithContext(ctx)
 	posts.SetLimit(webhookParallel)
 	refused := make([]refusal, len(batch))
+	var earlier sync.WaitGroup
 	for i, record := range batch {
+		if i == len(batch)-1 {
+			earlier.Wait()
+		}
+		earlier.Add(1)
 		posts.Go(func() (err error) {
+			defer earlier.Done()
 			// After a failure no more are started, but those under way finish: cancelling them would only repeat them.
 			if failed.Err() != nil {
 				return failed.Err()

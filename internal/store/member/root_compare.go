@@ -147,6 +147,11 @@ func (r *raftServer) compare(ctx context.Context) error {
 	}
 	answers := map[cluster.Member]digest{}
 	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+comparePatience*time.Duration(r.Backend().Size()>>20)/(quota>>20), rev) {
+		if lags := func() bool { return store.Revision(r.KV().Rev()) < theirs.Reached }; lags() && !r.settled(ctx) {
+			continue
+		} else if lags() {
+			theirs.Sum = ^own.Sum // It has applied as much as that member, with another outcome.
+		}
 		if answers[member] = theirs; own.confirmedBy(theirs) {
 			if r.vouch(); !own.Copied {
 				return nil
@@ -182,7 +187,7 @@ func (r *raftServer) compare(ctx context.Context) error {
 		return errFlawed
 	}
 	for sum, names := range differing {
-		if witnesses[sum] > 1 {
+		if witnesses[sum] > 1 || witnesses[sum] == 1 && len(names) > 1 && own.Copied {
 			return fmt.Errorf("%w from those of %s at revision %d", errOutvoted, strings.Join(names, " and "), rev)
 		}
 	}

@@ -27,6 +27,8 @@ type digest struct {
 	Flawed bool `cbor:"2,keyasint,omitempty"`
 	// Copied says that it came from another member, with any flaw of that one's. Neither kind outvotes anybody.
 	Copied bool `cbor:"3,keyasint,omitempty"`
+	// Reached is the member's newest revision. A database that has missed changes agrees with the others up to its own.
+	Reached store.Revision `cbor:"4,keyasint,omitempty"`
 }
 
 func (d digest) confirmedBy(other digest) bool {
@@ -58,7 +60,7 @@ func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, er
 	if !r.tally.await(ctx, rev, storePatience) {
 		return digest{}, errors.New("the tally has not reached that revision")
 	}
-	return digest{found.Sum, found.Flawed || r.tally.contradicts(rev, found.Sum), r.tally.isCopied(r.Backend())}, nil
+	return digest{found.Sum, found.Flawed || r.tally.contradicts(rev, found.Sum), r.tally.isCopied(r.Backend()), store.Revision(r.KV().Rev())}, nil
 }
 
 // walk visits every key as of a revision, and ends before etcd closes its database. After an error, visit may still run.

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"stayline/internal/base/clock"
+	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 	ledgerdisk "stayline/internal/store/replica/disk"
@@ -123,4 +126,13 @@ func (d *disk) save(state *raftpb.HardState, entries []*raftpb.Entry, log *slog.
 		}
 		return errors.Join(err, file.Close())
 	})
+}
+
+// syncSnapshots makes the name of a database that came from the leader durable, which etcd does not.
+func (r *raftServer) syncSnapshots(ctx context.Context) {
+	for synced := r.Backend(); clock.Pause(ctx, heartbeat); {
+		if now := r.Backend(); now != synced && durable.Sync(r.Cfg.SnapDir()) == nil {
+			synced = now
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,16 +18,19 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"stayline/internal/base/durable"
 )
 
 // readSeats finds the members that etcd will have once it has replayed its log. Its database alone is up to a second behind.
 func (d *disk) readSeats(entries []*raftpb.Entry) error {
 	path := datadir.ToBackendFileName(d.Path)
-	err := d.readDatabase(path)
-	if err == nil && d.Committed < d.start.GetIndex() {
-		// A crash came before the leader's snapshot had replaced the database, and etcd will see to that.
-		path = filepath.Join(datadir.ToSnapDir(d.Path), fmt.Sprintf("%016x.snap.db", d.start.GetIndex()))
+	err := d.installSnapshot(path)
+	if err == nil {
 		err = d.readDatabase(path)
+	}
+	if err == nil && d.Committed < d.start.GetIndex() {
+		err = fmt.Errorf("it ends at %d, and the log begins at %d", d.Committed, d.start.GetIndex())
 	}
 	if err != nil {
 		return fmt.Errorf("the database %s: %w", path, err)
@@ -44,6 +48,16 @@ func (d *disk) readSeats(entries []*raftpb.Entry) error {
 		d.Committed = entry.GetIndex()
 	}
 	return nil
+}
+
+// installSnapshot replaces the database with a leader's snapshot at which the log begins. A crash came before etcd did
+// that, or a loss of power undid it. etcd would miss the second case, since it has put the new index in the old database.
+func (d *disk) installSnapshot(database string) error {
+	snapshot := filepath.Join(datadir.ToSnapDir(d.Path), fmt.Sprintf("%016x.snap.db", d.start.GetIndex()))
+	if _, err := os.Stat(snapshot); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return durable.Rename(snapshot, database)
 }
 
 func (d *disk) readDatabase(path string) error {

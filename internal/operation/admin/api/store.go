@@ -1,6 +1,10 @@
 package api
 
-import "stayline/internal/base/ident"
+import (
+	"slices"
+
+	"stayline/internal/base/ident"
+)
 
 // Member is one member of the store.
 type Member struct {
@@ -13,5 +17,11 @@ type Member struct {
 
 // Identity tells clusters apart.
 type Identity struct {
-	ID string `json:"id" doc:"The same for all nodes that share a secret."`
+	ID     string   `json:"id" doc:"The same for all nodes that share a secret."`
+	Others []string `json:"others,omitempty" doc:"The id that a cluster would have if it were founded with any later secret of this one."`
+}
+
+// SharesASecret reports whether two clusters have ever had the same one.
+func (i Identity) SharesASecret(other Identity) bool {
+	return slices.ContainsFunc(append([]string{i.ID}, i.Others...), func(id string) bool { return id == other.ID || slices.Contains(other.Others, id) })
 }

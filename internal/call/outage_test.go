@@ -144,9 +144,11 @@ func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilTh
 		desk.silent = true
 		a, _ := w.connect(desk, outside, w.carrier("first"))
 		w.wait(8 * time.Second)
-		a.State = calltest.Down // Its BYE is lost.
+		w.lose("BYE sip:")
+		a.HangUp()
 		went := w.now
 		w.wait(1700 * time.Millisecond)
+		w.garble = nil
 		holder := w.view.Servers[1]
 		holder.CutOff = true
 		w.view.Servers[1] = holder

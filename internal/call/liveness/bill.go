@@ -142,7 +142,7 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 func (e *End) awaitsBye(now time.Time) bool {
 	b := e.Bill
 	due := latest(e.Back, b.Until).Add(twoCopies)
-	testable := b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
+	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
 	if b.byeDue = (time.Time{}); !testable || !e.Presumed || e.LostAt.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely {
 		return false
 	}

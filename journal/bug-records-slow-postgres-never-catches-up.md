@@ -6,7 +6,7 @@
 
 **Cause.** A batch was one transaction with 30 s, and was tried again at the same size.
 
-**Fix.** A transaction begins at 100 rows, grows by an eighth up to 1,000, halves when it takes over 3 s, and falls to a quarter after a failure. What was delivered before a failure is stored, and the next try follows at once.
+**Fix.** A transaction begins at 100 rows, grows by an eighth up to 1,000, halves when it takes over 2 s, and falls to a quarter after a failure. It has 5 s and not 30, so that a frozen backend holds records no longer than that, and twice as long each time that this was not enough. What was delivered before a failure is stored, and the next try follows at once.
 
 **Test.** `TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts`.
 

@@ -47,6 +47,12 @@ type Record struct {
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 }
 
+// WithLists returns the record with lists of its own, which JSON shows as lists even if they are empty.
+func (r Record) WithLists() Record {
+	r.Legs, r.Owners = append([]Leg{}, r.Legs...), append([]Owner{}, r.Owners...)
+	return r
+}
+
 // Leg is one dialog of a call. Trunk is empty for a phone.
 type Leg struct {
 	Trunk       string  `json:"trunk" cbor:"1,keyasint,omitempty"`

@@ -18,4 +18,5 @@ type Refused struct {
 	Reason    string    `json:"reason" cbor:"2,keyasint"`
 	At        time.Time `json:"refused_at" cbor:"3,keyasint"`
 	Resending bool      `json:"resending,omitempty" cbor:"4,keyasint,omitempty"`
+	Claimed   bool      `json:"-" cbor:"5,keyasint,omitempty"` // A member has begun to resend it.
 }

@@ -91,8 +91,7 @@ func (p Period) Localize(r records.Record) records.Record {
 	if r.AnsweredAt != nil {
 		r.AnsweredAt = new(r.AnsweredAt.In(p.Zone))
 	}
-	r.Legs = append([]records.Leg{}, r.Legs...)
-	r.Owners = append([]records.Owner{}, r.Owners...)
+	r = r.WithLists()
 	for i := range r.Owners {
 		r.Owners[i].Since = r.Owners[i].Since.In(p.Zone)
 	}

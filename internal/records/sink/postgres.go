@@ -21,10 +21,11 @@ import (
 )
 
 const (
-	postgresPatience = 30 * time.Second
+	// An insert that runs out of time doubles the next one's, and a quick one resets it.
+	leastPatience, mostPatience = 5 * time.Second, 40 * time.Second
 	// A transaction's rows follow the database's speed, so that triggers, a slow link or a statement_timeout stop nothing.
 	firstRows, mostRows = 100, 1000
-	slowInsert          = postgresPatience / 10
+	slowInsert          = 2 * time.Second
 
 	createTable = `
 CREATE TABLE IF NOT EXISTS stayline_records (
@@ -62,9 +63,10 @@ var givesMode = regexp.MustCompile(`(^|[?&\s])sslmode\s*=`)
 
 // Postgres inserts records into the table stayline_records, which it creates if need be.
 type Postgres struct {
-	config *pgx.ConnConfig
-	conn   *pgx.Conn // nil until the first delivery, and after a failure.
-	rows   int       // Of the next transaction.
+	config   *pgx.ConnConfig
+	conn     *pgx.Conn // nil until the first delivery, and after a failure.
+	rows     int       // Of the next transaction.
+	patience time.Duration
 }
 
 // NewPostgres takes a connection URL. It does not connect yet.
@@ -79,7 +81,7 @@ func NewPostgres(url string) (*Postgres, error) {
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeExec // No prepared statements, which a pooler may lose.
 	config.DialFunc = dialer.DialContext
-	return &Postgres{config: config, rows: firstRows}, nil
+	return &Postgres{config: config, rows: firstRows, patience: leastPatience}, nil
 }
 
 // verifiedByDefault gives a URL without sslmode the safe one. The library's default would send the password and the
@@ -109,12 +111,14 @@ func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
 		switch err := p.insert(ctx, part); {
 		case err != nil:
 			p.Close()
-			p.rows = max(len(part)/4, 1)
+			if p.rows = max(len(part)/4, 1); time.Since(began) >= p.patience {
+				p.patience = min(2*p.patience, mostPatience)
+			}
 			return &archive.Interrupted{Delivered: done, Cause: err}
 		case time.Since(began) > slowInsert:
 			p.rows = max(len(part)/2, 1)
-		case len(part) == p.rows:
-			p.rows = min(p.rows+p.rows/8+1, mostRows)
+		default:
+			p.rows, p.patience = max(p.rows, min(len(part)+len(part)/8+1, mostRows)), leastPatience
 		}
 		if done += len(part); done == len(batch) {
 			return nil
@@ -123,9 +127,13 @@ func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
 }
 
 func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
-	ctx, cancel := context.WithTimeout(ctx, postgresPatience)
+	ctx, cancel := context.WithTimeout(ctx, p.patience)
 	defer cancel()
-	text, err := json.Marshal(batch)
+	rows := make([]records.Record, len(batch))
+	for i, record := range batch {
+		rows[i] = record.WithLists()
+	}
+	text, err := json.Marshal(rows)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func Resend(ctx context.Context, client store.Client, id ident.CallID) (bool, er
 		if err != nil {
 			return false, err
 		}
-		refused.Resending = true
+		refused.Resending, refused.Claimed = true, false
 		if result, err := client.Do(ctx, replace(entry, refused)); err != nil || result.OK {
 			return true, err
 		}
@@ -64,7 +64,6 @@ func (w *Webhook) setAside(ctx context.Context, record records.Record, reason er
 }
 
 // tendRefused counts the records that are set aside, and sends those that an operator asks for, until ctx ends.
-// Several members may send the same one, which the receiver knows by its id.
 func (w *Webhook) tendRefused(ctx context.Context) {
 	known := map[string]int{} // The size of each.
 	w.store.Mirror(ctx, records.RefusedPrefix, func(_ store.Revision, changes []store.Entry) {
@@ -72,7 +71,9 @@ func (w *Webhook) tendRefused(ctx context.Context) {
 			w.refusedBytes.Add(int64(len(entry.Value) - known[entry.Key]))
 			if known[entry.Key] = len(entry.Value); entry.Deleted {
 				delete(known, entry.Key)
-			} else if refused, err := codec.Decode[records.Refused](entry.Value); err == nil && refused.Resending {
+			} else if refused, err := codec.Decode[records.Refused](entry.Value); err == nil && refused.Claimed {
+				time.AfterFunc(2*webhookPatience, func() { w.resend(ctx, entry, refused) }) // In case that member has died.
+			} else if err == nil && refused.Resending {
 				w.resend(ctx, entry, refused)
 			}
 		}
@@ -80,8 +81,11 @@ func (w *Webhook) tendRefused(ctx context.Context) {
 	})
 }
 
+// resend does nothing unless this member is the first to claim the entry as it stands.
 func (w *Webhook) resend(ctx context.Context, entry store.Entry, refused records.Refused) {
-	if ctx.Err() != nil {
+	refused.Claimed = true
+	claim, err := w.store.Do(ctx, replace(entry, refused))
+	if entry.Rev = claim.Rev; err != nil || !claim.OK {
 		return
 	}
 	txn := store.Txn{Then: []store.Op{{Key: entry.Key, Delete: true}}}

@@ -1,6 +1,7 @@
 package sink_test
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -9,7 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
 	"stayline/internal/records/sink"
@@ -138,5 +141,35 @@ func TestAReceiverWhoseDiskIsFullHasNothingSetAside(t *testing.T) {
 	}
 	if aside := must(client.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: records.RefusedPrefix, Prefix: true, CountOnly: true}}})).Pages[0].Count; aside > 0 {
 		t.Errorf("%d records are set aside", aside)
+	}
+}
+
+func TestARecordIsResentByOneMemberWithItsLists(t *testing.T) {
+	bodies, client := make(chan string, 3), memory.New()
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		bodies <- string(must(io.ReadAll(request.Body)))
+		time.Sleep(200 * time.Millisecond)
+	}))
+	t.Cleanup(receiver.Close)
+	for range 3 {
+		must(sink.NewWebhook(t.Context(), receiver.URL, "a secret that is long enough", client))
+	}
+	key := records.RefusedKey("bad")
+	must(client.Do(t.Context(), store.Txn{Then: []store.Op{{Key: key, Value: codec.Encode(records.Refused{Record: records.Record{ID: "bad"}})}}}))
+	must(sink.Resend(t.Context(), client, "bad"))
+	storetest.Eventually(t, "the record is taken", func() bool {
+		return len(must(client.Do(t.Context(), store.Txn{Reads: []store.Query{{Key: key}}})).Pages[0].Entries) == 0
+	})
+	if body := <-bodies; len(bodies) > 0 || !strings.Contains(body, `"legs":[],"owners":[]`) {
+		t.Errorf("it came %d times, as %s", 1+len(bodies), body)
+	}
+}
+
+func TestADatabaseThatHangsIsSoonTriedAgain(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = listener.Close() }()
+	postgres, began := must(sink.NewPostgres("postgres://billing@"+listener.Addr().String()+"/calls?sslmode=disable")), time.Now()
+	if err := postgres.Deliver(t.Context(), []records.Record{{ID: "a"}}); err == nil || time.Since(began) > 20*time.Second {
+		t.Errorf("after %v: %v", time.Since(began), err)
 	}
 }

@@ -250,7 +250,7 @@ func (w *Webhook) postInTurn(ctx context.Context, record records.Record) error {
 }
 
 func (w *Webhook) post(ctx context.Context, record records.Record) error {
-	body, err := json.Marshal(record)
+	body, err := json.Marshal(record.WithLists())
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,9 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	}
 	b.patience = quickPatience
 	if b.found.ID != 0 && b.force.given() {
+		if b.found.Problem != nil {
+			return plan{}, fmt.Errorf("%w, and can be forced only there", b.found.Problem)
+		}
 		if err := b.raftLog.obey(b.found); err != nil {
 			return plan{}, err
 		}

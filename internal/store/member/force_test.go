@@ -93,3 +93,17 @@ func TestAForceOfADiskFromBeforeTheOthersJoinedStands(t *testing.T) {
 		t.Error("what was confirmed after the force is lost")
 	}
 }
+
+func TestADiskIsForcedOnlyAtItsOwnEndpoint(t *testing.T) {
+	s := newSite(t, 3)
+	s.write()
+	s.Stop(1, 2, 3)
+	nettest.Must(t, member.Force(s.DataDir(1)))
+	nettest.Must(t, os.Rename(s.DataDir(1), s.DataDir(4)))
+	s.Launch(4)
+	s.expectWaiting("can be forced only there", 4)
+	s.Stop(4)
+	nettest.Must(t, os.Rename(s.DataDir(4), s.DataDir(1)))
+	s.Up(1)
+	s.expectAll()
+}

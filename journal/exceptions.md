@@ -20,10 +20,9 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
 | A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
-| A request that the old owner had begun to write on a connection can arrive after the takeover. | **Unavoidable** if the connection is kept, since the phone may have part of those bytes. It comes ahead of the new owner's requests. The lab counts it as a failure, and that disagreement is **open**. |
+| A request that the old owner had begun to write on a connection can arrive after the takeover. | **Unavoidable** if the connection is kept, since the phone may have part of those bytes. It comes ahead of the new owner's requests. |
 | The one INFO digit in flight is dropped if its connection dies in a crash, or in a long outage. | **Unavoidable** without a risk of playing it twice, which is worse. See bug-info-digit-lost-in-crash.md. |
 | A carrier with a limit on re-INVITEs is paced only if the trunk says so. | No call is lost, since a refusal leaves the call up where addresses move. |
-| A call through a trunk whose host has never answered is tried, and `status` shows that trunk as `up`. | Trying is right. The display is **open**, and hides a wrong host for emergency calls too. |
 | A tenant with no number sends its extension to the emergency service. | **Unavoidable**, since there is no number to give. Provisioning and `doctor` warn. |
 | A cluster of 100 servers does not pass, and some seeds of the simulation fail. | **Open.** [Performance](../docs/performance.md) and [the bills' entry](billed-length.md#still-open) have the cases. |
 
@@ -49,9 +48,8 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 |---|---|
 | SIP and audio are in clear text unless TLS and SRTP are set up. A digest does not sign its request. | **Open by default.** `require_encryption` closes it. TLS cannot be the default without a certificate, and many carriers take neither. |
 | Without SRTP, a neighbour behind the same NAT can win a call's audio in a short window. | **Unavoidable** without a key: both send from one address. [The odds](../docs/audio.md#whose-packets-an-anchor-takes) are calculated. |
-| A stream left from an earlier call can be latched when a quarter of the ports is nearly full, or four epochs later. | **Open.** It needs the same IP address, so chiefly one carrier. Storing which ports were last in use would close it. |
-| After a move, up to 5 minutes of an end's SRTP can be replayed once from its own IP address, until it next sends. | **Open.** Storing the position more often narrows it, and a new key from the end closes it. Nothing is decrypted. |
-| Two holders draw overlapping SSRCs, and so may repeat a keystream. | **Open**, by a remote chance. A stored counter of holders would make them distinct. |
+| A stream left from an earlier call can be latched if its port has had four calls since, or if it outlives its server by four epochs or while the heir's quarter of the ports is full. | Not promised by the brief. It needs the same IP address, so chiefly one carrier, whose own stream takes the latch if it fits the SDP better. |
+| After a move, up to 5 minutes of a talking end's SRTP can be replayed once from its own IP address, until it next sends. | **Open**, as [a bug](bug-srtp-replay-of-a-talking-end.md). Nothing is decrypted. |
 | After a planned move the old holder relays as last ordered, for up to 1 s. | No leak. A hold is confirmed only once the new holder has its order, which ends that. |
 | A virtual machine that is paused with its clock sends for the rest of its lease. A packet in a shaper's queue leaves late. | **Unavoidable** on that machine, which has no sign that time has passed. The packets go to the call's own ends. |
 | The archive, and the ledger's calls without SRTP keys, are not sealed: a member's disk shows who called whom. | **Open.** Seal them as the provisioning is. That helps only while the secret is on another disk, so encrypt the disk. |

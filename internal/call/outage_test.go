@@ -6,6 +6,8 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 )
 
 func TestEndMissingSinceALongOutageIsBilledToItsStart(t *testing.T) {
@@ -154,5 +156,21 @@ func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilTh
 		w.view.Servers[1] = holder
 		w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
 		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+	})
+}
+
+func TestCalleeIsNotRungForACallerWhoseConnectionLeftWithAFixedAddress(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.addEnd("100", "acme.test", auth.Caller{Tenant: "acme", Extension: "100"}, 2)
+		desk.Flow.Transport = sip.TCP
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		w.wait(time.Second)
+		drained := w.view.Addresses[desk.Flow.Local.Addr()]
+		drained.Fixed, drained.Planned, drained.Holder = true, true, 1
+		w.view.Addresses[drained.IP], a.State, desk.Off = drained, calltest.Down, true
+		w.feed(w.calls()[0], call.Moved{IP: drained.IP, Planned: true})
+		w.wait(time.Second)
+		expect(w, "the callee", b.State, calltest.Down)
 	})
 }

@@ -24,7 +24,7 @@ func (s *Server) SetView(view *cluster.View) {
 	s.reach.NoteView()
 	s.reconcile()
 	s.owner.Repair(before)
-	s.edge.HandOnRefusals(before)
+	s.edge.NoteView(before)
 }
 
 // Screen sees each request other than REGISTER before the loop does, on any goroutine. What it does not take is for Receive.

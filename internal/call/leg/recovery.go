@@ -172,7 +172,7 @@ func (s Recovery) loseAddress() {
 	}
 	s.Life.Reroute()
 	s.Route().leaveAddress()
-	if s.State == Ringing && !s.Ours && !planned {
+	if s.State == Ringing && !s.Ours && (!planned || s.Path.Lost()) {
 		s.Call.End(routing.ServerLost, s.Now) // Its CANCEL could no longer reach us.
 	}
 	s.Path.StaleContact = s.State == Up

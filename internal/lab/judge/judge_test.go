@@ -61,6 +61,16 @@ var broken = []doctored{
 	{"old owner's BYE to an end left alone", scenario.StaleActionsAccepted, func(y *story) {
 		y.log(12, trace.Event{Request: &trace.Request{End: localEnd, Method: "BYE", CSeq: 1<<16 + 5, Status: 200}})
 	}},
+	{"old owner's request by UDP just after the takeover", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("udp", 1, 10.6) }},
+	{"old owner's request on a connection that did not move", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 2, 10.6) }},
+	{"old owner's request long after its connection moved", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 11.3) }},
+	{"old owner's request behind the new owner's", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 10.6).Stale = true }},
+	{"old owner's request through a holder that outlived the claim", scenario.StaleActionsAccepted, func(y *story) {
+		y.change(55, judge.Change{Server: &judge.Server{Incarnation: 4, Name: "s4", Fenced: true}})
+		y.change(55.1, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 4, Epoch: 1}})
+		y.change(55.2, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 2, Epoch: 2}})
+		y.leftOver("tls", 9, 55.3)
+	}},
 	{"stale audio", scenario.StaleActionsAccepted, func(y *story) {
 		y.log(12, trace.Event{OddAudio: &trace.OddAudio{End: movedEnd, Kind: trace.StaleAudio}})
 	}},
@@ -264,5 +274,21 @@ func TestVerdicts(t *testing.T) {
 		if report := y.judge(); report.Verdict != tc.want {
 			t.Errorf("%s must be %s:\n%s", tc.name, tc.want, report.Summary())
 		}
+	}
+}
+
+// leftOver has an end of the call that is taken over obey a request of the old epoch, from a server's address.
+func (y *story) leftOver(transport string, server byte, seconds float64) *trace.Request {
+	y.ends[localEnd].Party.Transport = transport
+	request := &trace.Request{End: localEnd, Method: "INFO", CSeq: 1<<16 + 5, From: sip(server), Status: 200}
+	y.log(seconds, trace.Event{Request: request})
+	return request
+}
+
+func TestAnHeirMayCompleteWhatWasBeingWrittenToAConnection(t *testing.T) {
+	y := newStory(t)
+	y.leftOver("tls", 1, 10.6)
+	if report := y.judge(); report.Verdict != judge.Pass {
+		t.Error(report.Summary())
 	}
 }

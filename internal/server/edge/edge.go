@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"sync/atomic"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -56,11 +57,14 @@ type Config struct {
 	SendSIP  func(sip.Packet)
 }
 
-// Edge keeps no state but its Queue.
-type Edge struct{ Config }
+// Edge leaves what it knows of calls to its Queue.
+type Edge struct {
+	Config
+	inheritedAt atomic.Pointer[time.Time] // When the server last got an address.
+}
 
 // New returns an Edge.
-func New(cfg Config) *Edge { return &Edge{cfg} }
+func New(cfg Config) *Edge { return &Edge{Config: cfg} }
 
 // Receive handles a message that arrived at one of the server's addresses at the given time. REGISTER goes to the registrar instead.
 func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {

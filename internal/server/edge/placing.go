@@ -24,7 +24,8 @@ import (
 //   - A server that has only passed it along does not decide in the place of one that is lost, which may have refused it.
 //   - Any other refuses only once admission.Patience is over, after which nobody is rung, and if the store has no such call.
 //   - All responses leave through the holder of the caller's address. It drops a refusal that follows an admission, and
-//     has a call ended whose admission follows a refusal. That is for a copy that came to a new holder.
+//     has a call ended whose admission follows a refusal. That is for a copy that came to a new holder, whose queue
+//     therefore asks the store before it refuses.
 
 const (
 	// locateTime is how long a carrier's call waits to learn where its phone is, before it starts here.
@@ -144,8 +145,18 @@ func (e *Edge) decide(request *sipgo.Request, invite peer.ToOwner, emergency boo
 	}
 }
 
-// HandOnRefusals tells each server that has been given one of this server's addresses since the earlier view.
-func (e *Edge) HandOnRefusals(before *cluster.View) {
+// NoteView follows the addresses that have come or gone since the earlier view.
+func (e *Edge) NoteView(before *cluster.View) {
+	for ip, address := range e.View.Addresses {
+		if address.Holder == e.Self && before.Addresses[ip].Holder != e.Self {
+			e.inheritedAt.Store(new(e.Now()))
+		}
+	}
+	e.handOnRefusals(before)
+}
+
+// handOnRefusals tells each server that has been given one of this server's addresses.
+func (e *Edge) handOnRefusals(before *cluster.View) {
 	var heirs []ident.Incarnation
 	for ip, was := range before.Addresses {
 		if heir := e.View.Addresses[ip].Holder; was.Holder == e.Self && heir != e.Self && e.View.Live(heir) {

@@ -16,6 +16,9 @@ import (
 	"stayline/internal/sip/auth"
 )
 
+// copiesTime spans the first five copies of an INVITE.
+const copiesTime = 8 * time.Second
+
 // Screen takes the part of a new call that needs no call loop: its challenge, its wait for admission, its refusal,
 // and the ACKs of those. It may be called from any goroutine. What it does not take is for Receive.
 func (e *Edge) Screen(request *sipgo.Request, flow sip.Flow, at time.Time) (taken bool) {
@@ -69,9 +72,22 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 				}
 			})
 		},
-		Refuse: func() { e.SendSIP(admission.Refusal(request, e.back(request, flow), caller.Trunk != "")) },
+		Refuse: func() { e.refuse(id, request, flow, at, caller) },
 	}, e.Now())
 	return true
+}
+
+// refuse is for a call that the queue has no room for. Just after an address has come, its INVITE may be a copy of one that the
+// last holder admitted, and of a call that is answered by now. It is then refused only if the store has no such call.
+func (e *Edge) refuse(id ident.CallID, request *sipgo.Request, flow sip.Flow, at time.Time, caller auth.Caller) {
+	refusal := admission.Refusal(request, e.back(request, flow), caller.Trunk != "")
+	if since := e.inheritedAt.Load(); since == nil || at.Sub(*since) > copiesTime {
+		e.SendSIP(refusal)
+		return
+	}
+	e.Loop.Post(func() {
+		e.Router.Route(peer.ToOwner{Call: id, SIP: &peer.SIP{Message: request, Flow: flow, At: at, Challenge: &refusal}})
+	})
 }
 
 // claimedTenant returns the tenant whose phone a request claims to come from, if any.

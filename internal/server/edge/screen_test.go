@@ -9,11 +9,15 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/base/nettest"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/provision/directory"
 	"stayline/internal/server/admission"
 	"stayline/internal/server/part/parttest"
+	"stayline/internal/server/router"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 	"stayline/internal/sip/siptest"
@@ -105,4 +109,34 @@ func TestATrunkIsNotToldToStayAway(t *testing.T) {
 	d := newFullDoor(t, auth.Caller{Trunk: "carrier"})
 	d.Queue.Tick(d.Now().Add(admission.Patience))
 	d.expect("SIP/2.0 503", "Retry-After: 0")
+}
+
+// known is a store in which every call is over, or else is another server's.
+type known struct {
+	router.Store
+	router.Outages
+	head cluster.Head
+}
+
+func (k known) Find(_ ident.CallID, done func(cluster.Head, error)) { done(k.head, nil) }
+func (known) Suspended() bool                                       { return false }
+func (known) SuspendedAt() time.Time                                { return time.Time{} }
+
+func TestANewHolderRefusesNoCopyOfACallThatExists(t *testing.T) {
+	for _, exists := range []bool{true, false} {
+		d, clock, view, passed := newFullDoor(t, auth.Caller{Trunk: "carrier"}), looptest.New(), parttest.View(2), 0
+		ip := netip.MustParseAddr("192.0.2.1")
+		view.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip, Holder: 1}}
+		d.Env = parttest.Env(clock, view, 1, parttest.Dead)
+		d.SendPeer = func(ident.Incarnation, peer.Message) { passed++ }
+		store := known{head: cluster.Head{Owner: 2, Gone: !exists}}
+		d.Router = router.New(router.Config{
+			Env: d.Env, Routes: router.NewRoutes(d.Env), Store: store, Outages: store, Deliver: func(peer.ToOwner) bool { return false }, Reply: d.SendSIP,
+		})
+		d.NoteView(parttest.View(2))
+		d.Queue.Tick(d.Now().Add(admission.Patience))
+		if clock.Advance(time.Second); (passed == 1) != exists || (len(d.sent) == 1) == exists {
+			t.Errorf("the call exists: %v; %d copies went to its owner, and the caller got %q", exists, passed, d.sent)
+		}
+	}
 }

@@ -66,10 +66,10 @@ var broken = []doctored{
 	{"old owner's request long after its connection moved", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 11.3) }},
 	{"old owner's request behind the new owner's", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 10.6).Stale = true }},
 	{"old owner's request through a holder that outlived the claim", scenario.StaleActionsAccepted, func(y *story) {
-		y.change(55, judge.Change{Server: &judge.Server{Incarnation: 4, Name: "s4", Fenced: true}})
-		y.change(55.1, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 4, Epoch: 1}})
-		y.change(55.2, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 2, Epoch: 2}})
-		y.leftOver("tls", 9, 55.3)
+		y.change(12, judge.Change{Server: &judge.Server{Incarnation: 9, Name: "s1", Fenced: true}})
+		y.change(-11, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 9, Epoch: 1}})
+		y.change(12.1, judge.Change{Address: &judge.Holding{IP: ip(9), Holder: 2, Epoch: 2}})
+		y.leftOver("tls", 9, 12.2)
 	}},
 	{"stale audio", scenario.StaleActionsAccepted, func(y *story) {
 		y.log(12, trace.Event{OddAudio: &trace.OddAudio{End: movedEnd, Kind: trace.StaleAudio}})

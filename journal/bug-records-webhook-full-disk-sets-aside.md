@@ -6,11 +6,11 @@
 
 **Cause.** A repeat of any record that was taken passed for proof that the receiver worked.
 
-**Fix.** The proof must come from later records: the batch's last, which is now sent alone after all the others are answered, or 64 others. A sender cannot know which records another member has delivered,
-so "one that is new to the receiver" would not have done. A refused record that is the newest waits for the next call.
+**Fix.** The only proof is now the batch's last record, which is sent alone after all the others are answered. A sender cannot know which records another member has delivered, so "one that is new to the receiver" would not have done.
+A refused record that is the newest waits for the next call. So that a full batch with bad records at both ends does not stay stuck, a batch has 900 records, and one more after each failure, up to 1,000.
 
-A record can still be set aside in an outage if 64 later ones overtook it just as the disk filled. It is kept, and raises the alert.
+A first version also took 64 later records for proof. The script still had 22 set aside, which had been overtaken by that many.
 
-**Test.** `TestAReceiverWhoseDiskIsFullHasNothingSetAside`.
+**Test.** `TestAReceiverWhoseDiskIsFullHasNothingSetAside` and `TestBadRecordsAtBothEndsOfABatchHoldUpNoOthers`.
 
 **Cost.** One more round trip for each batch.

@@ -16,7 +16,9 @@ import (
 
 const (
 	exportEvery = 250 * time.Millisecond
-	exportBatch = 1000
+	// A batch that fails at its first record is given one more each time, up to exportMore. By those a sink can
+	// tell a bad record from an outage.
+	exportBatch, exportMore = 900, 100
 	// exportNeglect is how long records may wait for the member that exports them, before another does.
 	exportNeglect = 5 * time.Second
 )
@@ -90,6 +92,7 @@ type exporter struct {
 	yielded bool
 	// stuckAt is where this member's last delivery failed, if it did.
 	stuckAt *place
+	more    int
 }
 
 func (e *exporter) export(ctx context.Context) error {
@@ -105,7 +108,7 @@ func (e *exporter) export(ctx context.Context) error {
 		}
 		mine, limit := current.By == e.client.Self().Name, 1
 		if mine {
-			limit = exportBatch
+			limit = exportBatch + e.more
 		}
 		rows, more, err := db.after(ctx, current.Delivered, held.Serial, limit)
 		if rev != e.rev || len(rows) == 0 {
@@ -128,7 +131,7 @@ func (e *exporter) export(ctx context.Context) error {
 				e.noteFailure(ctx, err, time.Since(began), rows, current, rev)
 				return err
 			}
-			current.Delivered, e.stuckAt = rows[len(rows)-1].Place, nil
+			current.Delivered, e.stuckAt, e.more = rows[len(rows)-1].Place, nil, 0
 		}
 		current.By = e.client.Self().Name
 		if result, err := e.record(ctx, current, rev); err != nil || mine && result.OK && !more {
@@ -143,6 +146,9 @@ func (e *exporter) noteFailure(ctx context.Context, failure error, took time.Dur
 	if part, is := errors.AsType[*Interrupted](failure); is && part.Delivered > 0 {
 		after.Delivered = rows[part.Delivered-1].Place
 		exported.WithLabelValues(e.sink.Name()).Add(float64(part.Delivered))
+	}
+	if e.more = min(e.more+1, exportMore); e.stuckAt == nil || *e.stuckAt != after.Delivered {
+		e.more = 0
 	}
 	e.stuckAt = new(after.Delivered)
 	// The way from here may be what is broken. A quick failure that delivers nothing renews nothing, and so passes for neglect.

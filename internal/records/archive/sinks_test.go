@@ -427,3 +427,26 @@ func TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts(t *testing.T) {
 		t.Errorf("the table has %d rows", rows)
 	}
 }
+
+// choosy takes nothing, and notes the sizes of the full batches.
+type choosy struct {
+	first, longest atomic.Int64
+}
+
+func (*choosy) Name() string { return "choosy" }
+func (*choosy) Close()       {}
+
+func (c *choosy) Deliver(_ context.Context, batch []records.Record) error {
+	if size := int64(len(batch)); size >= 900 {
+		c.first.CompareAndSwap(0, size)
+		c.longest.Store(max(size, c.longest.Load()))
+	}
+	return errors.New("the first record and the last are refused")
+}
+
+func TestBadRecordsAtBothEndsOfABatchHoldUpNoOthers(t *testing.T) {
+	receiver := new(choosy)
+	s := newSite(t, func(config *archive.Config) { config.Sinks = []archive.Sink{receiver} })
+	s.write(2000)
+	storetest.Eventually(t, "the sink is given a further record", func() bool { return receiver.longest.Load() > receiver.first.Load() })
+}

@@ -93,7 +93,7 @@ func (r refusal) ofRecord() bool {
 }
 
 // Deliver implements archive.Sink. A record that the receiver keeps refusing is set aside, if the answer finds fault
-// with it or the receiver has taken later ones.
+// with it or the receiver has taken the batch's last.
 func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	w.keepOnly(batch)
 	w.answeredAt.Store(nil)
@@ -101,6 +101,9 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 	if err != nil {
 		return &archive.Interrupted{Delivered: slices.IndexFunc(batch, func(record records.Record) bool { return !w.taken[record.ID] }), Cause: err}
 	}
+	// Only the last record shows that the receiver could still store after it had refused another. Any other may have
+	// overtaken that one, and a receiver that cannot store goes on confirming what it has.
+	witness := batch[len(batch)-1]
 	var waiting error
 	for i, answer := range refused {
 		if answer == 0 {
@@ -108,8 +111,7 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 		}
 		record := batch[i]
 		w.refusals[record.ID]++
-		witness, witnessed := w.witness(batch[i+1:])
-		forGood := w.refusals[record.ID] >= refusalsForGood && (answer.ofRecord() || witnessed)
+		forGood := w.refusals[record.ID] >= refusalsForGood && (answer.ofRecord() || w.taken[witness.ID])
 		if forGood && !answer.ofRecord() {
 			if answer, err = w.postBetween(ctx, record, witness); err != nil {
 				return err
@@ -129,20 +131,6 @@ func (w *Webhook) Deliver(ctx context.Context, batch []records.Record) error {
 		w.keepOnly(nil)
 	}
 	return waiting
-}
-
-// witness looks among the records after a refused one for a sign that the receiver could still store. One that cannot
-// goes on confirming those that it has, and a few that were sent later may have overtaken the refused one.
-func (w *Webhook) witness(later []records.Record) (records.Record, bool) {
-	taken := 0
-	for i, record := range slices.Backward(later) {
-		if w.taken[record.ID] {
-			if taken++; i == len(later)-1 || taken == 2*webhookParallel {
-				return record, true
-			}
-		}
-	}
-	return records.Record{}, false
 }
 
 // keepOnly forgets all other records, which another member may have delivered meanwhile.

@@ -12,7 +12,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | An emergency call that rings on a lost server is dropped in the same way. | **Open**, and the worst case of the last row. The caller must dial again. |
 | A ringing call gets 503 after an outage of over 28 s. | **Unavoidable** if it had no response, since its INVITE times out at 32 s. **Open** for one that had, whose caller may still wait; asking the caller would close it. |
 | New calls get 503 in overload, past `max_calls`, or while the store cannot write. | **Unavoidable** past the machines' capacity. A call that the store has not admitted could only be carried without its record and its limits. |
-| An emergency call waits while the store cannot write, though its server has a lease. | **Open.** It could be sent on unsaved and recorded later. That would be a stated exception to P1 and P6. |
+| An emergency call waits while the store cannot write, though its server has a lease. | **Ruled out by the brief.** A call that is sent on unsaved can have two owners, or no record: [the proof](bug-emergency-call-needs-the-store.md). |
 | A member that restarts without a majority waits for all the others, so two of three are not enough. | **Unavoidable while P10 stands.** Nothing on an old disk shows that it is old. |
 | A TCP or TLS connection is reset if its server and [all three backups](bug-phones-holder-and-backup-lost.md) die together. Its phone cannot be called until it reconnects, which took baresip up to 383 s. | **Not promised**: the brief covers one crash. Backups are chosen without regard to racks, so one power cut of four servers can do this. |
 | The same at the heir's limit on connections. | That is capacity. |
@@ -40,7 +40,8 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |
 | Two old disks at once, or a disk that drops what it synced, can lose writes. | **Unavoidable** with three members, since no copy is left. |
-| Past 10,000 refused records, or three million unarchived ones, records wait or calls are refused. | No record is lost. |
+| Past 10,000 refused records, or 1.75 GiB of unarchived ones, records wait or ordinary calls are refused. | No record is lost, and emergency calls have a reserve. |
+| A sole founder whose whole machine goes back confirms what is later set aside. | **Unavoidable** while a cluster of one may restart by itself, and [marked as open](bug-store-sole-founder-goes-back-whole.md). |
 
 ## Privacy
 
@@ -54,7 +55,6 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A virtual machine that is paused with its clock sends for the rest of its lease. A packet in a shaper's queue leaves late. | **Unavoidable** on that machine, which has no sign that time has passed. The packets go to the call's own ends. |
 | The archive, and the ledger's calls without SRTP keys, are not sealed: a member's disk shows who called whom. | **Open.** Seal them as the provisioning is. That helps only while the secret is on another disk, so encrypt the disk. |
 | A backup holds digest hashes and trunks' passwords unencrypted, in a file that only its owner can read. | **Open.** It should take a passphrase. |
-| What is stored stays sealed under the first secret after a change of secret. | **Open.** Step 3 should seal it anew. |
 | A phone's own realm is visible in its challenge. | **Unavoidable.** Digest needs the realm, and the imported hash fixes it. |
 | A hidden caller's number is only in the trace, which is in one server's memory. | No leak, but a loss: a malicious caller cannot be named later without HEP. **Open.** A field for operators alone would close it. |
 

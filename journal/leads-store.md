@@ -1,0 +1,24 @@
+# Leads in the store, the records and the API
+
+| Lead | What was tried | Outcome |
+|---|---|---|
+| The 3 s limit on unanswered packets may cut a PostgreSQL batch that waits on a lock. | The table was locked for 30 s with 3,000 records waiting. | No bug. At most one session waited, and all had arrived 0.3 s after the lock ended. |
+| A frozen PostgreSQL backend holds records for 30 s. | A test with a server that never answers | [A bug, fixed](bug-records-slow-postgres-never-catches-up.md) |
+| A missing `sslrootcert` ends `serve` with status 2. | A test | [A bug, fixed](bug-operator-missing-authority-stops-node.md) |
+| `secret accept` of another secret in the middle of a change | Reading, and `TestAStepWithAnotherNewSecretIsRefusedOrMended` | No bug. It is refused once this node or another uses the new secret. Before that it replaces it, and `secret use` refuses until all agree. |
+| `hangup` returns before its save. | Reading | [A bug, fixed](bug-api-hangup-confirmed-before-saved.md) |
+| An old node refuses `former_tenants` and `restored`. | Reading | No bug. It refuses the unknown field and changes nothing, as a build should for what it cannot read. The changelog has the step. `restore --records-only` sends neither. |
+| Read-only tokens see the emergency webhook's URL. | A test | [A bug, fixed](bug-api-read-only-token-sees-webhook.md) |
+| `refused resend` delivers each record three times. | A test | [A bug, fixed](bug-records-receivers-get-null-and-repeats.md) |
+| A disk that is forced at another address does not start again. | A test | [A bug, fixed](bug-store-forced-at-another-address.md) |
+| A cluster twice did not start in 30 s on crowded cores. | [Many starts at once](slow-starts.md) had shown only starvation. Slowed syncs were tried as well. | They showed [elections that never finished](bug-store-election-undone-by-turns.md), now fixed. It is not known whether those two starts met that. |
+| A cloned disk votes in the ledger under its twin's name. | Reading | [Fixed before](bug-store-cloned-disk-runs-as-twin.md), for both logs |
+| A forced member resumes with a diverged log after members were added. | The models of histories, and forces of a learner and of old disks | Two bugs, fixed: [a learner](bug-store-forced-learner-crashes.md) and [an old image](bug-store-force-from-old-image-undone.md) |
+| A leader's snapshot spreads a flipped bit. | A bit was flipped in a running leader, and a learner copied it. | [A bug, fixed](bug-store-copied-flaw-outvotes-sound-disk.md) |
+| With a read-only disk, `status` says "member not found". | A member was started on a disk that was mounted read-only. | No longer. It says that the disk refuses writes, and votes again once that is mended. |
+| The `raft-*` folder and the secret's are not synced. | A search for every write and renaming outside package `durable` | Both are synced now. etcd's own renaming of a snapshot [was not](bug-store-power-cut-after-snapshot-empties-root.md). XFS is still untried. |
+| A panic in one call's step ends the server, and its heir loads the same call. | Reading | True: nothing catches it. No input is known that causes one, so there is no case to test. An heir would meet it only if the same event came again. |
+| A loop tripped the watchdog just after an outage, on crowded cores. | Reading | Not repeated. The watchdog counts only one function that keeps the loop, and the cost of a false alarm is a takeover. |
+
+The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
+[a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).

@@ -97,6 +97,7 @@ func TestNoAddressIsAnnouncedAheadOfItsWriteJustAfterAStartOrAnOutage(t *testing
 		{func() { outage(health.WakeEvery) }, 2},
 		{func() { outage(3 * time.Second) }, 2},
 		{func() { run(5 * time.Second) }, 3},
+		{func() { outages.Suspend(loop.Now()); run(2 * time.Second) }, 3}, // The gate opens before the loop hears of it.
 	} {
 		step.story()
 		if (waryService{expecting{count: &announced}, outages}).Expect(netip.Addr{}); announced != step.want {

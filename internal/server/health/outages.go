@@ -121,8 +121,8 @@ func (o *Outages) JustBack(others ...time.Time) bool {
 	return o.Now().Sub(o.pausedAt) < WakeEvery || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
 }
 
-// Unsettled reports whether the server has only just started, or is JustBack.
-func (o *Outages) Unsettled() bool { return o.JustBack(o.beganAt) }
+// Unsettled reports whether the server has only just started, is in an outage, or is JustBack.
+func (o *Outages) Unsettled() bool { return o.Suspended() || o.JustBack(o.beganAt) }
 
 func (o *Outages) resumed(since time.Time) {
 	if o.Now().Sub(since) > stallTime {

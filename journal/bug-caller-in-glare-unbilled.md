@@ -10,4 +10,7 @@
 
 **Test.** That seed, in `TestHarshSeedsThatOnceFailed`.
 
+**A second bug.** A tester saw a caller billed 15 s that had cancelled, took no 200, and answered 491. A 491 now counts only from a caller that has sent no CANCEL, and only from where the 200 is sent.
+`TestCallerThatHasCancelledIsNotBilledForIts491` shows the first. The tester's own run was not repeated.
+
 **Cost.** If all three copies are lost and the re-INVITE is not, the bill begins too early by the wait for the next copy.

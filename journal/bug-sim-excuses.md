@@ -15,7 +15,7 @@
 | A callee could be billed from as late as our ACK. | From the first 200 that a surviving server read | One seed in 120 |
 | An end that we cleared in a fault could be billed to the fault's start. | Its anchor counts, as for any other. | Nothing |
 | A caller's start was in doubt if a fault came within 850 ms. | Within a round trip and 100 ms, unless the ACK was lost or the store was slow | The ACK's late save |
-| An anchor's report counted only after 600 ms of unbroken service (harsh 8801546). | After 200 ms, unless a write was in fact slow then | Nothing |
+| An anchor's report counted only after 600 ms of unbroken service (harsh 8801546). | After 200 ms, unless a write was in fact slow then | Harsh 20313657, for which the judge was wrong: it had always counted a freeze as service. |
 | A mute excused the bill of an end whose BYE was lost without any fault (drains 8901404). | Gone | That bill |
 | A mute just before a fault excused the bill even after a probe was answered. | Only before | Nothing |
 | A failed transfer could ring the transferor back after any fault or in any rough run. | Only if its 200 to the NOTIFY was lost, or a fault struck it before that could be saved | Nothing |

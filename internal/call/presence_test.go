@@ -371,3 +371,46 @@ func TestSilentLocalPhoneWhoseOwnerIsLostAsItIsClearedIsBilledInFull(t *testing.
 		w.endsAt(a, ended)
 	})
 }
+
+// Its CANCEL has crossed the 200. It takes no more responses to its INVITE, which it still counts as pending.
+func TestCallerThatHasCancelledIsNotBilledForIts491(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent = true
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		w.garble = func(data []byte) []byte {
+			if bytes.HasPrefix(data, []byte("ACK ")) || bytes.HasPrefix(data, []byte("BYE ")) {
+				return nil
+			}
+			return data
+		}
+		b.Answer()
+		a.HangUp()
+		desk.answersAll(491, sipgo.INVITE)
+		w.wait(2 * time.Second)
+		w.crash(gap)
+		w.wait(15 * time.Second)
+		b.State = calltest.Down
+		w.feed(w.calls()[0], call.HangUp{})
+		w.garble = nil
+		w.wait(10 * time.Second)
+		near(w, "the billed time", w.recordOf(a).BillableMS, 0)
+	})
+}
+
+// Its BYE may go to the address that is gone, so only probes show that it is there.
+func TestMutedEndThatHasLostItsAddressAndAcceptsAnyOptionsIsBilledInFull(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	desk := w.phone("100")
+	desk.silent = true
+	a, b := w.connect(desk, outside, w.carrier("first"))
+	desk.answersAll(200, sipgo.OPTIONS)
+	w.strike(crashFixed)
+	w.wait(20 * time.Second)
+	ended := w.now
+	b.HangUp()
+	if short := ended.Sub(w.recordOf(a).EndedAt); short.Abs() > time.Second {
+		t.Errorf("the bill is %v short", short)
+	}
+}

@@ -143,6 +143,8 @@ func (r *relay) hear(a *anchor) bool {
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
 		if !a.heard {
 			a.beganAt = w.now
+		} else if w.now-a.heardAt > 2*listenEvery { // A frozen machine has not served either.
+			a.servedFrom = w.now
 		}
 		a.heard, a.heardAt, a.Learnt.Source, a.packets = true, w.now, source, a.packets+1
 		if owner := w.incarnations[a.Owner]; !r.in.serving() || !owner.serving() || !w.store.hasMajority() {

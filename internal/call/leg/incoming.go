@@ -74,6 +74,8 @@ type Incoming struct {
 	Lapses time.Time `cbor:"14,keyasint,omitzero"`
 	// Before is what a refusal of a re-INVITE restores (RFC 3261 §12.2.2).
 	Before *Refreshable `cbor:"15,keyasint,omitempty"`
+	// Withdrawn says that a CANCEL has crossed its 200.
+	Withdrawn bool `cbor:"30,keyasint,omitempty"`
 
 	remindAt time.Time
 	grace    time.Time
@@ -312,6 +314,8 @@ func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
 	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
 	if pending && in.first() {
 		s.Call.End(routing.Cancelled, at)
+	} else if s.Unconfirmed() && in.Seq == server.Seq {
+		in.Withdrawn, s.SaveSoon = true, true
 	}
 }
 

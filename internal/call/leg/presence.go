@@ -31,6 +31,11 @@ func (s Presence) settleProbe() {
 	switch due := s.Life.NextProbe(sparing); {
 	case due.After(s.Now):
 		s.probeAt = due
+	case s.Life.TestsStack():
+		strange := s.Dialog
+		strange.RemoteTag += "x"
+		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
+		s.Queue.head().Fork = &strange
 	case s.Life.Probe(sparing) && !s.Reinvite.Wanted:
 		s.Reinvite.Wanted = true
 		s.offers().settle()

@@ -148,6 +148,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.SaveSoon = true
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
 		s.Call.End(routing.ServerLost, s.Now)
+	case r.probes(s.Leg) && r.Fork != nil:
+		s.Life.Tested(res.IsSuccess())
 	case r.Method == sipgo.OPTIONS:
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():

@@ -15,6 +15,8 @@ import (
 //     once that copy would have come.
 //   - It counts towards a bill unless the stack is caught out. If a bill rests on an echo when the dialog is over, one
 //     more OPTIONS tests whether that gets a 200 too.
+//   - Where probes stand in for an end's BYE, that would be too late. Its stack is then asked at once about a dialog that
+//     it never had, and if it accepts that, each probe is a re-INVITE.
 
 // Echo is what became of OPTIONS.
 type Echo uint8
@@ -80,4 +82,16 @@ func (e *End) wantsTest(now time.Time) bool {
 	}
 	b.testDue = cmp.Or(b.testDue, now.Add(endPatience))
 	return true
+}
+
+// TestsStack reports whether the probe that is due should name a dialog that the end never had. It does so once.
+func (e *End) TestsStack() bool {
+	tests := e.Rerouted && !e.Flowing && !e.probes.tested && e.Echoed.After(e.Seen)
+	e.probes.tested = e.probes.tested || tests
+	return tests
+}
+
+// Tested takes the final response to that. The probe is still due.
+func (e *End) Tested(accepted bool) {
+	e.probes.last, e.probes.acceptsAny = e.probes.previous, accepted
 }

@@ -31,16 +31,17 @@ const (
 // probes are this owner's requests to the end. Each is a probe, whatever it is for.
 type probes struct {
 	// The answer to one may come after the next has been made.
-	last, previous question
-	insisting      bool // The next request is a probe that the end must answer.
-	deciding       bool // Such a probe has been made, and the end has given no sign since.
-	overdueAt      time.Time
-	sinceFlowing   bool // One has been made since FlowedUntil was set.
-	restUntil      time.Time
-	postponedAt    time.Time
-	spared         bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
-	againAt        time.Time     // When to ask again, after such a 200 that came too soon.
-	waited         time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
+	last, previous     question
+	insisting          bool // The next request is a probe that the end must answer.
+	deciding           bool // Such a probe has been made, and the end has given no sign since.
+	overdueAt          time.Time
+	sinceFlowing       bool // One has been made since FlowedUntil was set.
+	restUntil          time.Time
+	tested, acceptsAny bool // See TestsStack.
+	postponedAt        time.Time
+	spared             bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
+	againAt            time.Time     // When to ask again, after such a 200 that came too soon.
+	waited             time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
 
 type question struct {
@@ -145,7 +146,7 @@ func (e *End) probeWait(sparing bool) time.Duration {
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (e *End) Probe(sparing bool) (reinvite bool) {
 	p, wait := &e.probes, e.probeWait(sparing)
-	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) {
+	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) && !(p.acceptsAny && e.Rerouted) {
 		return false
 	}
 	p.waited, p.insisting = 0, true

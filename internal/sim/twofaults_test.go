@@ -147,3 +147,18 @@ func TestTalkingEndThatVanishesJustBeforeItsOwnerIsLostIsNotBilledUntilThen(t *t
 		})
 	}
 }
+
+// The BYE lies unread at the end's holder, which writes a heartbeat as it wakes and dies before it has passed anything on.
+func TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		holder := w.routes[callee.Server().Addr()]
+		w.faults.strike(Fault{Kind: Stall, For: 2500 * time.Millisecond}, holder.node)
+		s.choke(holder, s.owner(), 3*time.Second, true)
+		w.after(2510*time.Millisecond, func() { w.faults.strike(Fault{Kind: Crash}, holder.node) })
+		callee.HangUp(trace.HungUp)
+		s.billedToItsBye(callee)
+	})
+}

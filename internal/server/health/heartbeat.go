@@ -69,6 +69,9 @@ func (h *Heartbeat) Beat() {
 			h.OnQuick()
 		}
 	})
+	if h.waking() {
+		h.Loop.After(2*WakeEvery, h.Beat)
+	}
 	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter && h.Sound() {
 		self.Steady = true
 		h.Root.Write(cluster.Update(self))
@@ -84,7 +87,15 @@ func (h *Heartbeat) lastAlive() time.Time {
 	if h.Outages.NoticeStall(); !h.Outages.unsavedSince.IsZero() {
 		return h.Outages.unsavedSince
 	}
+	if h.waking() {
+		return h.Outages.awaySince
+	}
 	return h.Reach.lastInTouch()
+}
+
+// waking reports whether what the ends sent in an outage may not have reached their calls' owners yet.
+func (h *Heartbeat) waking() bool {
+	return h.Now().Sub(h.Outages.backAt) < WakeEvery
 }
 
 // SharesStall reports whether the store, and not the server that asks, may be at fault. A fence would wait for the

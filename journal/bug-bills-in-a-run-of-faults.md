@@ -19,7 +19,7 @@ Before, an heir knew only of its predecessor's loss, and only a BYE kept its tim
 | Drains 1804 | A BYE waited behind a blocked link, and was lost when its holder was replaced for that. | The fault dates from the block. | `TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen` |
 | 182, and many more | A callee was billed from the step that took its 200. | From the arrival of its first copy. | `TestCalleeThatAnswersInAnOutageIsBilledFromItsFirst200` |
 | Harsh 840, 20200155 | A message that was kept for replay aged in a freeze, or came just before a stretched lease's end, and was not replayed. | Nothing ages while the server stands still, and replay goes back to when it stopped. | `TestAMessageDoesNotAgeWhileItsServerStandsStill` |
-| 20115306 | The caller's ACK waited 250 ms for its save, and the owner was lost. | The first sign of a caller is saved at once. | The judge, in `TestEveryStep` |
+| 20115306 | The caller's ACK waited 250 ms for its save, and the owner was lost. | The first sign of a caller is saved at once. | `TestCallerWhoseAckCameJustBeforeAPowerCutIsBilledFromThen` |
 | Six seeds of drains | For 4.5 s after any move of an address, every BYE counted as a late copy. | The giver says when it stopped and what it had missed. A move within 0.4 s adds no doubt. | `TestSilentEndThatHangsUpJustAfterAPlannedMoveIsBilledToItsBye` |
 | By reading | A talking end vanished, and its owner was lost up to 2.9 s later, before the probe had run out. | The first stop of an end's audio is saved. | `TestTalkingEndThatVanishesJustBeforeItsOwnerIsLostIsNotBilledUntilThen` |
 | By reading | A silent phone that had started again answered 481 after a fault, and was billed until that: 20 s too long. | The record waits 8.5 s for a copy of its BYE. Without one, only proof counts. | `TestSilentEndThatForgotItsCallIsNotBilledUntilALaterFault` |

@@ -48,3 +48,11 @@
 | A transferee's call lasts while the transferor is rung back. | It is in the call. |
 
 The proofs show that some error is unavoidable in each case. They do not show that each window is the narrowest possible: within a fault that struck an end, the judge does not ask whether one particular BYE could have been dated.
+
+## Tests that were changed
+
+| Test | Change | Why |
+|---|---|---|
+| `TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter`, `TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage`, `TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen` | The silent end now sends its BYE, whose first copies are lost. Before, it sent none. The assertions are the same. | They required a bill up to the fault for an end that sends the same as one that went long before. |
+| The scripted ends of `internal/call` | They give 481 to OPTIONS whose tag is their own with an "x", where they reported a fault. | That is [the test of a stack](bug-history-fixed-drain-bills-listener-short.md). Any other wrong tag is still a fault. |
+| The simulated servers | No two messages are read in the same nanosecond. | Nor are they on a real one. |

@@ -136,7 +136,7 @@ func codecOf(l *leg.Leg) string {
 // giveRecord returns the finished record, and keeps only what the call's summary shows.
 func (b *billing) giveRecord() *records.Record {
 	r := b.Record
-	r.EndedAt = latest(r.EndedAt, r.StartedAt).UTC()
+	r.EndedAt = txn.Latest(r.EndedAt, r.StartedAt).UTC()
 	if b.answered() {
 		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
@@ -151,11 +151,4 @@ func (b *billing) noteSilence(o liveness.Outage) {
 	if b.answered() && !b.Recorded {
 		b.Silence.add(o)
 	}
-}
-
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

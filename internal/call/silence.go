@@ -34,13 +34,13 @@ func (s *silence) add(o liveness.Outage) {
 	s.Spans = slices.DeleteFunc(s.spans(), func(known liveness.Outage) bool {
 		touches := !known.From.After(o.To) && !known.To.Before(o.From)
 		if touches {
-			o = liveness.Outage{From: txn.Earliest(o.From, known.From), To: latest(o.To, known.To)}
+			o = liveness.Outage{From: txn.Earliest(o.From, known.From), To: txn.Latest(o.To, known.To)}
 			s.Total -= known.To.Sub(known.From)
 		}
 		return touches
 	})
 	i, _ := slices.BinarySearchFunc(s.Spans, o, func(a, b liveness.Outage) int { return a.From.Compare(b.From) })
-	s.Total, s.Until = s.Total+o.To.Sub(o.From), latest(s.Until, o.To)
+	s.Total, s.Until = s.Total+o.To.Sub(o.From), txn.Latest(s.Until, o.To)
 	if s.Spans = slices.Insert(s.Spans, i, o); len(s.Spans) > keptSpans {
 		s.Spans = slices.Delete(s.Spans, keptSpans/2, keptSpans/2+1)
 	}
@@ -50,7 +50,7 @@ func (s *silence) add(o liveness.Outage) {
 func (s *silence) within(answer, end time.Time) time.Duration {
 	total := s.Total
 	for _, o := range s.spans() {
-		total -= o.To.Sub(o.From) - max(0, txn.Earliest(o.To, end).Sub(latest(o.From, answer)))
+		total -= o.To.Sub(o.From) - max(0, txn.Earliest(o.To, end).Sub(txn.Latest(o.From, answer)))
 	}
 	return max(0, total)
 }

@@ -197,14 +197,14 @@ func TestSilentEndThatHangsUpJustAfterAPlannedMoveIsBilledToItsBye(t *testing.T)
 	tell(t, func(s *stage) {
 		w := s.world
 		caller, callee := s.call(s.alice, bob, s.bob)
-		s.hold(callee, caller, true)
+		s.bob.Quirks.IgnoresOptions = true
 		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, w.routes[callee.Server().Addr()].node)
 		s.pause(3 * time.Second)
 		if len(w.moves[callee.Server().Addr()]) == 0 {
 			s.broken("the address has not moved")
 		}
 		callee.muted = true
-		s.hold(callee, caller, false)
+		s.pause(600 * time.Millisecond)
 		callee.HangUp(trace.HungUp)
 		s.expectBill(caller, callee, 200*time.Millisecond)
 	})
@@ -274,6 +274,7 @@ func TestSilenceCountsACutUnderAHeldCall(t *testing.T) {
 		caller, callee := s.call(s.alice, bob, s.bob)
 		s.hold(callee, caller, true)
 		const cut = 12 * time.Second
+		caller.muted = true
 		s.pause(6 * time.Second)
 		s.cutEnds(cut)
 		s.pause(cut + 3*time.Second)
@@ -301,4 +302,18 @@ func TestEndThatHasVanishedIsClearedThoughFaultsKeepComing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCallerWhoseAckCameJustBeforeAPowerCutIsBilledFromThen(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller := s.dial(s.alice, bob)
+		callee := s.mustRing(caller, s.bob)
+		callee.Answer()
+		s.connected(caller)
+		s.pause(60 * time.Millisecond)
+		s.world.faults.strike(Fault{Kind: PowerCut, For: 8 * time.Second}, s.owner().node)
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+		s.expectBill(caller, caller, billingError)
+	})
 }

@@ -115,6 +115,8 @@ func TestRunsRepeatExactly(t *testing.T) {
 
 func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
+		"an heir did not know of the first of several faults":                        {2209270, 20025426, 20212408},
+		"a heartbeat or a BYE was dated from a server's waking":                      {2210362, 9718318, 21020673},
 		"a BYE was dated from when a stalled loop got to it":                         {3685},
 		"a repeated response was taken for a sign of life":                           {19277, 70229},
 		"a late copy of a BYE was taken for the first after a short fault":           {3880, 13289, 64740, 138236, 145539, 199991},
@@ -149,6 +151,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
+		"audio that had stopped for a hold was taken for a hang-up":                {9703789},
+		"a callee's first 200 was lost in a freeze":                                {840, 20200155},
 		"an heir billed from a 200 that an outage had held back":                   {113, 294, 5486},
 		"what an anchor had heard was lost with the owner that asked":              {8792},
 		"an end that was heard as an outage ended got no credit for its audio":     {501115, 609830},

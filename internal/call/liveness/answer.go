@@ -1,6 +1,10 @@
 package liveness
 
-import "time"
+import (
+	"time"
+
+	"stayline/internal/sip/txn"
+)
 
 const (
 	// answerTrip is the longest round trip that leaves a call's answer as it was given.
@@ -29,7 +33,7 @@ func (e *End) Answered() bool { return !e.Answer.Given.IsZero() }
 func (e *End) Confirmed() bool { return !e.Answer.Shown.IsZero() }
 
 // Start returns the time from which an answered end is billed. Later evidence can only move it back, once it is Confirmed.
-func (e *End) Start() time.Time { return latest(e.Answer.Given, e.Answer.Shown.Add(-answerTrip)) }
+func (e *End) Start() time.Time { return txn.Latest(e.Answer.Given, e.Answer.Shown.Add(-answerTrip)) }
 
 // CalleeAnswered notes the end's own 200.
 func (e *End) CalleeAnswered(now time.Time) {
@@ -53,7 +57,7 @@ func (e *End) CallerAnswered(now time.Time, earlyMedia bool) {
 // Sent says when the messages of the call's last step left, which they did only once the store had taken that step.
 func (e *End) Sent(at time.Time) {
 	if a := &e.Answer; a.unsent {
-		a.Given, a.unsent, e.Seen = latest(a.Given, at), false, latest(e.Seen, at)
+		a.Given, a.unsent, e.Seen = txn.Latest(a.Given, at), false, txn.Latest(e.Seen, at)
 	}
 }
 
@@ -81,7 +85,7 @@ func (e *End) UsedDialog(a Arrival) {
 // callee from the answer on, whether or not the 200 has reached it, but not in an outage.
 func (e *End) heard(first, last time.Time) {
 	if e.Answer.EarlyMedia && first.Before(e.Answer.Given) {
-		first = latest(e.Answer.Given, e.Back)
+		first = txn.Latest(e.Answer.Given, e.Back)
 	}
 	if !last.Before(first) && last.After(e.Answer.Given) {
 		e.Acknowledged(first)

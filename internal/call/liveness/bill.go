@@ -141,7 +141,7 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 // that knows no dialog and sends none had gone before, without a word.
 func (e *End) awaitsBye(now time.Time) bool {
 	b := e.Bill
-	due := latest(e.Back, b.Until).Add(twoCopies)
+	due := txn.Latest(e.Back, b.Until).Add(twoCopies)
 	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
 	if b.byeDue = (time.Time{}); !testable || !e.Presumed || e.LostAt.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely {
 		return false

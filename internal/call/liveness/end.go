@@ -117,12 +117,12 @@ func (e *End) TakeNews() News {
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that
 // still holds while it is in touch.
-func (e *End) Known() time.Time { return latest(e.knownWithoutEcho(), e.Echoed) }
+func (e *End) Known() time.Time { return txn.Latest(e.knownWithoutEcho(), e.Echoed) }
 
 func (e *End) knownWithoutEcho() time.Time {
-	known := latest(e.Seen, e.FlowedUntil)
+	known := txn.Latest(e.Seen, e.FlowedUntil)
 	if e.Presumed && !e.stoppedBefore(e.LostAt) {
-		known = latest(known, e.LostAt)
+		known = txn.Latest(known, e.LostAt)
 	}
 	return known
 }
@@ -146,7 +146,7 @@ func (e *End) prove(at time.Time) {
 	if at.Sub(e.Seen) > closeEnough {
 		e.IgnoredSince = time.Time{}
 	}
-	if e.Seen = latest(e.Seen, at); e.Missing && at.After(e.Back) {
+	if e.Seen = txn.Latest(e.Seen, at); e.Missing && at.After(e.Back) {
 		e.Missing, e.news = false, News{Save: true, SaveNow: true, Returned: true}
 	}
 }
@@ -194,7 +194,7 @@ func (e *End) Interrupt(o Outage, now time.Time) {
 	if !e.IgnoredSince.IsZero() {
 		e.IgnoredSince = e.IgnoredSince.Add(max(0, o.To.Sub(txn.Latest(o.From, e.Back, e.IgnoredSince))))
 	}
-	e.Back = latest(e.Back, o.To)
+	e.Back = txn.Latest(e.Back, o.To)
 	// No wait for a call's turn is long, so a long one was another outage.
 	if long := max(o.To.Sub(o.From), now.Sub(o.To)) > LongOutage; long && e.Answered() && !e.Seen.After(e.Back) {
 		e.Missing, e.news.Save = true, true
@@ -218,7 +218,7 @@ func (e *End) InterruptReports(o Outage) {
 // MoveConnection notes that the end's address has been handed on, which its connection may not have outlived.
 // Of the moves since it was last heard from, the first may have been the fatal one.
 func (e *End) MoveConnection(at time.Time) {
-	if !e.movedAt.After(latest(e.Known(), e.requestedAt)) {
+	if !e.movedAt.After(txn.Latest(e.Known(), e.requestedAt)) {
 		e.movedAt = at
 	}
 }
@@ -261,7 +261,7 @@ func (e *End) Report(r media.Report) {
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
 	e.news.Save = e.news.Save || flowing != e.Flowing && (e.Touch != InTouch || !flowing && e.talking())
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}
-	if a.lastAt, a.unheard, e.StoppedAt = latest(a.lastAt, last), false, last; r.Flowing() {
+	if a.lastAt, a.unheard, e.StoppedAt = txn.Latest(a.lastAt, last), false, last; r.Flowing() {
 		e.StoppedAt = time.Time{}
 	} else {
 		a.brokeAt = last
@@ -307,11 +307,4 @@ func (e *End) Requested(a Arrival) {
 	if e.dates(a) && !e.Bill.gone() {
 		e.showed(a.At)
 	}
-}
-
-func latest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

@@ -104,7 +104,7 @@ func (e *End) Spare() { e.probes.spared = true }
 // NextProbe returns when the end is to be asked whether it is there. A sparing caller is short of CSeqs.
 func (e *End) NextProbe(sparing bool) time.Time {
 	if e.Touch == InTouch {
-		return latest(e.probeDue(sparing), e.probes.restUntil)
+		return txn.Latest(e.probeDue(sparing), e.probes.restUntil)
 	}
 	if asked := e.probes.last.at; !sparing && !asked.IsZero() && e.Seen.After(asked) { // Its audio does not bring it back in touch.
 		return txn.Earliest(e.probeDue(sparing), asked.Add(probePaused))
@@ -118,13 +118,13 @@ func (e *End) probeDue(sparing bool) time.Time {
 	case e.Missing && !e.probes.againAt.IsZero():
 		return e.probes.againAt
 	case untried && (e.Missing || !e.Flowing && (e.quiet() || !e.audio.expected)):
-		return latest(e.Back, e.Seen)
+		return txn.Latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
-		return latest(e.Back, e.Seen).Add(reportGrace)
+		return txn.Latest(e.Back, e.Seen).Add(reportGrace)
 	case !e.FlowedUntil.IsZero() && e.audio.expected && !e.probes.sinceFlowing: // No report says that its audio goes on.
 		return e.FlowedUntil.Add(2 * media.StopNoticed)
 	}
-	return latest(e.Seen, asked).Add(e.probeWait(sparing))
+	return txn.Latest(e.Seen, asked).Add(e.probeWait(sparing))
 }
 
 func (e *End) probeWait(sparing bool) time.Duration {
@@ -146,7 +146,7 @@ func (e *End) probeWait(sparing bool) time.Duration {
 // Probe notes that a probe is being sent, and reports whether it should be a re-INVITE rather than OPTIONS.
 func (e *End) Probe(sparing bool) (reinvite bool) {
 	p, wait := &e.probes, e.probeWait(sparing)
-	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) && !(p.acceptsAny && e.Rerouted) {
+	if p.waited += wait; p.waited < probesPerReinvite*max(wait, probePaused) && (!p.acceptsAny || !e.Rerouted) {
 		return false
 	}
 	p.waited, p.insisting = 0, true

@@ -11,7 +11,8 @@ Before, an heir knew only of its predecessor's loss, and only a BYE kept its tim
 |---|---|---|---|
 | 2209270, 20025426, 20212408 | The end's address had lain with a lost server, and the owner was lost before it had saved that. | Each survivor keeps the last losses, and an address's entry has the time of its own. An heir tells each call of those that it has not saved. | `TestHeirKnowsOfTheFaultThatStruckAnEndBeforeItsOwnerWasLost` |
 | 2210362 | A server wrote a heartbeat as it woke, a second after its last renewal. | The renewal dates such a loss. | `TestAHeartbeatFromAfterTheLeaseDoesNotDateALoss` |
-| 21020673 | The same after a stall in which the lease held. The BYE died unread. | The heartbeat on waking gives the stall's start, and another follows in 0.2 s. | `TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled` |
+| 21020673 | A server had two fixed addresses. The event for one made an end leave the other, with no date for its loss. | That event dates both. | The seed, in `TestSeedsThatOnceFailed` |
+| A wrong guess at that seed | A heartbeat on waking hid a stall in which the lease had held, and a BYE died unread. | The heartbeat on waking gives the stall's start, and another follows in 0.2 s. | `TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled` |
 | 9718318 | Two copies of a BYE were read together after a freeze. The third came 0.5 s later by chance, which passed for proof that they were fresh. | Only the next copy counts. | A row of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Harsh 9703789 | Audio that had stopped for a hold counted as an unexplained stop once the end had resumed. | A stop in a hold is explained. | Another row |
 | Drains 8901404 | A 481 overtook the second copy of a BYE, which then counted for nothing. | It is the second copy or the third, so the end is billed until 1 s before it. | Another row |

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -153,7 +154,17 @@ func (s faults) refused() {
 
 func (s faults) moved(e Moved) {
 	o := s.Outage(e.LastAlive, e.Back)
+	// Ends leave the lost server's other fixed addresses in this step, and so before their own event can date that.
+	goneToo := func(ip netip.Addr) bool {
+		return !e.Planned && ip != e.IP && s.View.Addresses[ip].Fixed && !s.View.Reachable(ip)
+	}
 	for _, l := range s.Legs {
+		if goneToo(l.Audio.Anchor.Addr()) {
+			l.Life.InterruptReports(o)
+		}
+		if goneToo(l.Path.Flow.Local.Addr()) {
+			s.On(l).Recovery().Interrupt(o)
+		}
 		if e.Planned && l.Path.Flow.Local.Addr() == e.IP && s.anyCutOff() { // It may be drained because ends cannot reach it.
 			s.On(l).Recovery().Interrupt(s.Outage(s.Now.Add(-cutOffNoticed), s.Now))
 		}

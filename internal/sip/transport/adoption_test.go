@@ -99,6 +99,8 @@ type crashRig struct {
 	path   *path
 	backup *memoryBackup
 	phones int
+	// afterOutage has the next holders take it that an outage has just ended.
+	afterOutage bool
 	// requests are those that the present holder has been given, by the phone's port.
 	requests map[uint16][]input
 }
@@ -125,6 +127,9 @@ func (r *crashRig) succeed(inherited []marks.Mark) {
 	cfg, epoch := r.cfg, r.epoch+1
 	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
 	r.rig, r.backup, r.requests = idleRig(r.t, cfg), backup, map[uint16][]input{}
+	if !r.afterOutage {
+		r.started = r.started.Add(-takeoverTime)
+	}
 	r.hold(nearEnd, epoch)
 }
 

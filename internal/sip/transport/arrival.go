@@ -69,7 +69,13 @@ func (a *arrival) resume(c *stream) obstacle {
 	if !c.attachAt(a.conn, a.TCP.After(tcprepair.ClockLead)) {
 		return noSocket
 	}
-	c.wire.backOff.inherited = arrivals
+	now, quiet := clock.BootNow(), a.Quiet+time.Since(a.since)
+	c.wire.heard.Store(int64(now.Add(-quiet)))
+	if c.wire.backOff.inherited = arrivals; a.HoldsBack {
+		c.wire.backOff.unserved = now.Add(-longestHeld)
+	} else if a.adopted {
+		c.wire.backOff.unserved = t.unservedSince(now)
+	}
 	if !t.quota.admit(c) {
 		return overLimit
 	}
@@ -89,13 +95,14 @@ func (a *arrival) resume(c *stream) obstacle {
 		t.quota.called(c)
 	}
 	if a.adopted {
-		// The peer may have been backing off since the mark, as it does through an outage.
-		time.AfterFunc(min(time.Since(a.since), longestBackOff), func() { watchForGap(c, 1) })
-		if c.wire.backOff.unserved = t.unservedSince(clock.BootNow()); c.wire.backOff.unserved != 0 {
-			watchForBackOff(c)
-		}
+		// The peer may have been backing off since it was last heard, as it does through an outage.
+		time.AfterFunc(min(quiet, longestBackOff), func() { watchForGap(c, 1) })
 	}
 	unsent := a.TCP.Unsent()
+	if c.wire.backOff.unserved != 0 {
+		c.writer.pong()
+		watchForBackOff(c, uint32(len(unsent)))
+	}
 	if len(unsent) < len(a.TCP.Unacknowledged) {
 		time.AfterFunc(backlogProbe, func() { c.wire.missesBytes() })
 	}

@@ -41,7 +41,12 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 	stalled.send(stalled.Invite("102"))
 	left, sent := r.crash(), clock.Now()
 	time.Sleep(2 * time.Second)
+	r.afterOutage = true
 	r.takeOver(left, func() {})
+	read.awaitMark("the INVITE", func(p parcel) bool { return len(p.Unhandled) > 0 })
+	await(t, r.site(nearEnd).arrivals.settled)
+	r.afterOutage = false
+	r.takeOver(r.crash(), func() {}) // The next knows of no outage.
 	eventually(t, "the idle phone has been heard", func() bool {
 		c := r.streamOf(idle.flow)
 		return c != nil && c.watch.running() && c.wire.backOff.clear.Load()
@@ -57,4 +62,41 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 	if early := sent.Sub(idle.awaitRequest().at); early > time.Second {
 		t.Errorf("a new INVITE is dated %v before it was sent", early)
 	}
+}
+
+func TestAnHeirAcknowledgesWhatCameInAnOutageWithoutBeingAsked(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+	p.send(p.Register())
+	p.awaitMark("the request", hasRequest)
+	left := r.crash()
+	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 }) // Its next try is far off.
+	r.afterOutage = true
+	r.takeOver(left, func() {})
+	(&client{Conn: p.tcp, t: t}).awaitAcknowledged()
+}
+
+func TestAPhoneThatBacksOffIsNotTakenForAGapByASecondHeir(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	left := r.crash()
+	for i := range left {
+		left[i].Age += time.Minute
+	}
+	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 })
+	request := p.Register()
+	p.send(request)
+	r.takeOver(left, func() {})
+	await(t, r.site(nearEnd).arrivals.settled)
+	r.takeOver(r.crash(), func() {})
+	time.Sleep(2*gapCheckEvery + time.Second)
+	r.path.lose(p.port, nil)
+	p.wantAnswered(request)
 }

@@ -9,6 +9,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/clock"
 	"stayline/internal/sip"
 	"stayline/internal/sip/marks"
 	"stayline/internal/sip/tlsrecord"
@@ -66,10 +67,10 @@ func (m *marker) received(unread []byte) {
 }
 
 // delivering is received, just before a message is passed on. It moves from unread to unhandled in one step.
-func (m *marker) delivering(message sipgo.Message, data, unread []byte) {
+func (m *marker) delivering(message sipgo.Message, data, unread []byte, age time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if d := m.unhandled.add(message, data); m.stream.name != "" && d.cseq != nil {
+	if d := m.unhandled.add(message, data, age); m.stream.name != "" && d.cseq != nil {
 		m.asked = append(m.asked[max(0, len(m.asked)+1-maxAsked):], delivery{callID: d.callID, cseq: d.cseq})
 	}
 	m.stale = true
@@ -201,7 +202,7 @@ func (m *marker) parcel() parcel {
 	c := m.stream
 	calls, replaced := c.watch.doubts()
 	return parcel{
-		Calls: calls, Replaced: replaced,
+		Calls: calls, Replaced: replaced, Quiet: clock.BootNow().Sub(clock.Boot(c.wire.heard.Load())), HoldsBack: c.wire.mayHoldBack(),
 		Flow: c.flow, Epoch: c.site.epoch, TLS: m.secure, Unhandled: m.unhandled.list(), Unread: m.unread,
 		Stored: c.stored.Load(), Kept: c.kept.Load(), Urge: m.urge, Name: c.name,
 	}

@@ -62,18 +62,24 @@ func (t *Transport) unservedSince(now clock.Boot) clock.Boot {
 	return 0
 }
 
-// watchForBackOff asks an adopted connection's peer whether it has sent bytes that have not come.
-func watchForBackOff(c *stream) {
+// watchForBackOff finds out whether a peer holds bytes back, once it has been sent something beyond an offset.
+// That acknowledges what the last holder had, and so releases whatever waited only for that.
+func watchForBackOff(c *stream, offset uint32) {
 	time.AfterFunc(backlogProbe, func() {
-		info, running := c.watch.state()
-		switch open := c.site.open(); {
-		case !running || c.wire.read.Load() > 0 || c.wire.missesBytes():
-		case open && info.Segs_in > 0:
+		answered := c.wire.written.Load() > offset && c.wire.waiting() == 0
+		switch info, running := c.watch.state(); {
+		case !running || info.Data_segs_in > 0 || c.wire.missesBytes():
+		case answered && c.site.open():
 			c.wire.backOff.clear.Store(true)
 		default:
-			watchForBackOff(c)
+			watchForBackOff(c, offset)
 		}
 	})
+}
+
+// mayHoldBack reports whether the peer has been silent since an outage, and may have bytes from then.
+func (w *wire) mayHoldBack() bool {
+	return w.backOff.unserved != 0 && !w.backOff.clear.Load() && w.read.Load() == 0
 }
 
 // note follows a read of bytes that arrived at the given time.

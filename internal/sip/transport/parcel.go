@@ -39,6 +39,9 @@ type parcel struct {
 	Calls []ident.CallID `cbor:"12,keyasint,omitempty"`
 	// Replaced says that its phone has another flow.
 	Replaced bool `cbor:"13,keyasint,omitempty"`
+	// Quiet is for how long nothing had been read, and HoldsBack that the peer may still have bytes from an outage.
+	Quiet     time.Duration `cbor:"14,keyasint,omitempty"`
+	HoldsBack bool          `cbor:"15,keyasint,omitempty"`
 }
 
 // obstacle is why a connection is reset rather than adopted. Its values label a metric.

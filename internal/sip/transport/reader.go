@@ -97,9 +97,10 @@ func (r *reader) receive(data []byte) {
 	}
 	if message := c.site.t.parse(data, c.flow); message != nil {
 		c.proven.Store(true)
-		c.marker.delivering(message, data, r.unread)
 		at := c.wire.receipt.arrival(len(r.unread) > 0 || c.secure().Buffered())
-		c.site.t.cfg.OnMessage(message, c.flow, c.wire.backOff.date(message, at))
+		sent := c.wire.backOff.date(message, at)
+		c.marker.delivering(message, data, r.unread, at.Sub(sent))
+		c.site.t.cfg.OnMessage(message, c.flow, sent)
 	}
 }
 

@@ -40,8 +40,8 @@ type repeated struct {
 	Life time.Duration `cbor:"2,keyasint"`
 }
 
-func (u *unhandled) add(message sipgo.Message, data []byte) delivery {
-	d := delivery{data: data, at: time.Now(), keep: handleTime}
+func (u *unhandled) add(message sipgo.Message, data []byte, age time.Duration) delivery {
+	d := delivery{data: data, at: time.Now().Add(-age), keep: handleTime}
 	if message.CSeq().MethodName == sipgo.INFO {
 		d.keep = repeatTime // An heir that sees no response sends the digit again.
 	}

@@ -16,7 +16,7 @@ func TestAnHeirIsGivenTheResponseToARecentDigit(t *testing.T) {
 		for method, kept := range map[string]int{"INFO": 1, "OPTIONS": 0} {
 			var u unhandled
 			response := sipgo.NewResponseFromRequest(siptest.Parse[*sipgo.Request](t, phone.Request(method, "101")), sipgo.StatusOK, "OK", nil)
-			u.add(response, []byte(response.String()))
+			u.add(response, []byte(response.String()), 0)
 			if time.Sleep(4 * time.Second); len(u.list()) != kept {
 				t.Errorf("%d responses to %s are kept", len(u.list()), method)
 			}

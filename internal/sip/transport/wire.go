@@ -45,7 +45,8 @@ type wire struct {
 	start         tcprepair.State
 	since         time.Time
 	written, read atomic.Uint32
-	unanswered    atomic.Bool // Something has been read since the last write.
+	heard         atomic.Int64 // The clock.Boot of the last read, by any holder.
+	unanswered    atomic.Bool  // Something has been read since the last write.
 	frozen        atomic.Bool
 	ending        atomic.Bool // What comes is thrown away, and gets no mark.
 	receipt       receipt     // Only the reading goroutine uses it.
@@ -64,6 +65,7 @@ func newWire(c *stream, conn *net.TCPConn, start tcprepair.State) *wire {
 	raw, _ := conn.SyscallConn() // Fails only for a nil connection.
 	w := &wire{TCPConn: conn, stream: c, raw: raw, hush: newHush(raw), start: start, since: time.Now(), tail: start.Unacknowledged}
 	w.staged = uint32(len(start.Unsent()))
+	w.heard.Store(int64(clock.BootNow()))
 	w.start.Next.Send, w.start.Unacknowledged = start.Next.Send-w.staged, nil
 	// With no time to linger, a close discards what the kernel has not sent, even the close of a killed process.
 	_ = conn.SetLinger(0)
@@ -217,6 +219,7 @@ func (w *wire) Read(p []byte) (int, error) {
 		case inner == nil:
 			w.read.Add(uint32(n))
 			w.receipt.note(int(fd), n == len(p), &w.stream.site.t.pauses)
+			w.heard.Store(int64(w.receipt.newest))
 			w.backOff.note(w.stream.site.t, w.receipt.newest)
 		case !errors.Is(inner, unix.EAGAIN):
 		case frozen:

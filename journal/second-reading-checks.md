@@ -41,4 +41,9 @@ Every removed or altered line since 1bec263 was read. Tests that only moved, or 
 | The simulation's judge: which faults excuse a bill, a call that fails and a ring-back | Stricter in each, and three more stories have their bills judged. |
 | The same judge sets no least bill for a callee that was never bridged | **Weaker**, and right. In 2,000 seeds it applied to 233 callees, and the cluster had cleared each. By their stories, 231 had lost the race of a ring group. |
 | The same judge allows a failed transfer whose REFER lay through an outage of 32 s | **Weaker**, and right: its phone has given it up. |
-| `history/check.py` takes `"legs": null` from the webhook for the API's `[]` | **Weaker**: it hides a real difference. |
+| `history/check.py` takes `"legs": null` from the webhook for the API's `[]` | **Weaker**: it hid a real difference. **Mended**: the check is strict again. |
+| Three tests of bills had a silent end go without a BYE in a fault. It now sends one, whose first copies are lost. The judge lets such an end without a BYE be billed to its last message. | **Weaker** for an end that vanishes in a fault, which may now be billed up to one probe's interval short. It is right: the cluster gets the same from one that vanished before the fault, which the old rule billed too long. |
+| The simulation's anchor does not count as served just after a gap in what it heard | Slightly **weaker**, by 200 ms after a gap, and right for a machine that was frozen |
+| The lab's judge accepts an old epoch's request on a connection, within 1 s of its adoption from a holder that was fenced before the claim | **Weaker**, and needed, since a stream cannot take back half a message. It never applies behind a newer request, and five doctored runs bound it. The judge cannot see whether the old holder had really begun that write. |
+| The scripted ends give 481 to one OPTIONS with a wrong tag | Right. It is that one tag, and any other is still a fault. |
+| The pickup's stand-in has its own copy of the rule; more cases for spreadsheets, the order of requests and tenants' marks | Stricter |

@@ -27,7 +27,7 @@ Those five runs passed once at 30 ms too.
 It now covers the store's members and ledger, the archive, leases, the warden, addresses, the transport and the relay. **It found no race.**
 
 The archive's tests timed out under it because SQLite is C translated to Go, so that the detector and its checks of pointers watch each of SQLite's own reads. One test took 82 s of processor time, most of it there.
-Two more failed for the same slowness: a batch of 8 MB outlasted the ledger's election time again and again, and a frozen member was left more heartbeats to answer than the test allows.
+Without the checks of SQLite's pointers, and with four cores to themselves, they all pass. On busier cores two more tests failed for slowness: a batch of 8 MB outlasted the ledger's election time again and again, and a frozen member was left more heartbeats to answer than the test allows.
 
 No lease or election outlasts such a slowdown. So `scripts/races` judges these packages only by the detector's reports and by crashes, and their assertions are judged in the ordinary run. It collects reports from every process, also from one that a test kills, which an exit status would miss.
 
@@ -41,5 +41,7 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 | Test | Cause | Mend |
 |---|---|---|
 | `TestCallsThroughKamailio` | rtpengine got no processor for a second, and dropped its queue. | The package runs alone. It also drew its network at random, and now claims one. |
+
+The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
 The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.

@@ -11,6 +11,7 @@
 | Run 902 | 23 connections of a healthy server were reset after their backup's blip. |
 
 **What was tried.** Each was seen once, and none has been repeated or traced. Two later runs, 309 and 316, had none of them.
+Seed 902 was run again once addresses had three backups. Its blip reset nothing, but the run showed [another bug](bug-phones-stalled-after-outage.md), whose times do not fit the old finding.
 
 A74 and A76 have [since been traced](leads-calls.md).
 

@@ -22,7 +22,7 @@ So such a phone needs a second flow, which is its own setting, or addresses that
 | The heir is at its limit on connections. | That is capacity: it has no file for the socket. |
 | A drain resets a connection in its handshake. | No registration has been answered on it. |
 | A phone with SRTP stays silent until it reconnects, if the fault took its ACK and its connection. | It takes one of the other rows. |
-| A few phones of other servers reconnect when a server dies in a boot storm on a machine with no idle core. | The brief rules out that all register at once. These few were not traced. |
+| Phones reconnect in a boot storm on a machine with no idle core. | [They had had no answer yet](narrowed-promises-phones.md). |
 
 ## Fixed since
 

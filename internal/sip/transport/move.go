@@ -123,7 +123,7 @@ func (t *Transport) Unpack(parcels [][]byte, done func()) {
 			}
 		}
 		if failed != nil {
-			t.cfg.Log.Warn("some connections could not move with their address, and will be reset", "error", failed)
+			t.cfg.Log.Warn("some connections could not move with their address, and are left to their marks", "error", failed)
 		}
 	})
 }

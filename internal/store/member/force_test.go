@@ -97,6 +97,8 @@ func TestAForceOfADiskFromBeforeTheOthersJoinedStands(t *testing.T) {
 func TestADiskIsForcedOnlyAtItsOwnEndpoint(t *testing.T) {
 	s := newSite(t, 3)
 	s.write()
+	// A force keeps only what its member has seen committed, and a read makes it catch up.
+	storetest.Eventually(t, "node 1 has every write", func() bool { return s.valueAt(1, cluster.MembersKey) != "" })
 	s.Stop(1, 2, 3)
 	nettest.Must(t, member.Force(s.DataDir(1)))
 	nettest.Must(t, os.Rename(s.DataDir(1), s.DataDir(4)))

@@ -106,6 +106,9 @@ func (d *dialler) located(s *step, e Located) {
 		if !b.Looking || b.Target.Kind != routing.Phone || e.Phone != (Phone{Tenant: b.Target.Tenant, Extension: b.Target.Name}) {
 			continue
 		}
+		if path.AllUnknown(s.View, e.Contacts) && b.LookOnceMore() {
+			continue // Its server may be so new that this one has yet to hear of it.
+		}
 		if b.Found(); e.Err != nil {
 			b.Fail(routing.Unavailable, true)
 		}

@@ -226,3 +226,24 @@ func TestSecondFlowIsTriedWhenTheFirstFallsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestPhoneOnAnAddressThatTheOwnerHasYetToLearnOfIsRung(t *testing.T) {
+	for _, learns := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			carrier, desk := w.carrier("first"), w.phone("100")
+			desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+			fresh := w.view.Addresses[desk.Flow.Local.Addr()]
+			delete(w.view.Addresses, fresh.IP)
+			a := carrier.Dial(reception)
+			if w.wait(300 * time.Millisecond); !learns {
+				w.wait(time.Second)
+				expect(w, "the status", a.Status, 480)
+				return
+			}
+			w.view.Addresses[fresh.IP] = fresh
+			b := w.rings(desk)
+			b.Answer()
+			w.talks(a, b)
+		})
+	}
+}

@@ -93,7 +93,8 @@ type Branch struct {
 	// LastResort says that the hosts which seem to be down are being tried, since no other is left.
 	LastResort bool `cbor:"14,keyasint,omitempty"`
 
-	askAt time.Time
+	askAt       time.Time
+	lookedTwice bool
 	// pollAt is when to look again at a trunk that is moving, and movedBy when to give it up.
 	pollAt, movedBy time.Time
 	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
@@ -103,6 +104,13 @@ type Branch struct {
 // Found ends the branch's lookup. The flows are those of a URI's host.
 func (b *Branch) Found(flows ...sip.Flow) {
 	b.Looking, b.askAt, b.Flows = false, time.Time{}, append(b.Flows, flows...)
+}
+
+// LookOnceMore reports whether the answer to the branch's lookup may be passed over, so that it is asked again. Only the first may.
+func (b *Branch) LookOnceMore() bool {
+	first := !b.lookedTwice
+	b.lookedTwice = true
+	return first
 }
 
 // Fail notes a reason why the branch may not be answered. Unless it fails over, no other host or trunk is tried.

@@ -69,6 +69,18 @@ func Reachable(view *cluster.View, flows []sip.Flow) []sip.Flow {
 	return slices.DeleteFunc(slices.Clone(flows), func(f sip.Flow) bool { return !view.Reachable(f.Local.Addr()) })
 }
 
+// AllUnknown reports whether a phone is registered, but only on addresses that the view lacks.
+func AllUnknown(view *cluster.View, contacts []registrar.Contact) bool {
+	for _, contact := range contacts {
+		for _, flow := range contact.Flows {
+			if _, known := view.Addresses[flow.Local.Addr()]; known {
+				return false
+			}
+		}
+	}
+	return len(contacts) > 0
+}
+
 // ToPhone returns the way to a registered device: its flows that still work or, failing that, UDP from home, which
 // reaches a phone that is behind no filter.
 func ToPhone(view *cluster.View, home netip.AddrPort, contact registrar.Contact) (Path, bool) {

@@ -6,8 +6,11 @@
 
 **Cause.** A batch was one transaction with 30 s, and was tried again at the same size.
 
-**Fix.** A transaction begins at 100 rows, grows by an eighth up to 1,000, halves when it takes over 2 s, and falls to a quarter after a failure. It has 5 s and not 30, so that a frozen backend holds records no longer than that, and twice as long each time that this was not enough. What was delivered before a failure is stored, and the next try follows at once.
+**Fix.** A transaction begins at 100 rows and grows by half, up to 1,000 or to 20 s. It falls to a quarter after a failure. It may take three times as long as the last, between 5 and 40 s, and twice as long after a timeout,
+so a frozen backend holds records for 5 s and not 30. What was delivered before a failure is stored, and the next try follows at once.
 
-**Test.** `TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts`.
+A first version also halved a transaction that [was merely slow](bug-records-slow-commit-shrinks-to-one-row.md).
 
-**Cost.** After an outage, the first 8,000 or so records take some 40 more transactions.
+**Tests.** `TestADatabaseThatIsTooSlowForAWholeBatchGetsItInParts` and `TestADatabaseThatHangsIsSoonTriedAgain`.
+
+**Cost.** A sender's first 2,000 records take about four more transactions.

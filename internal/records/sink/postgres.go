@@ -21,11 +21,10 @@ import (
 )
 
 const (
-	// An insert that runs out of time doubles the next one's, and a quick one resets it.
+	// An insert's time follows the last one's, so that a connection that hangs is soon replaced.
 	leastPatience, mostPatience = 5 * time.Second, 40 * time.Second
 	// A transaction's rows follow the database's speed, so that triggers, a slow link or a statement_timeout stop nothing.
 	firstRows, mostRows = 100, 1000
-	slowInsert          = 2 * time.Second
 
 	createTable = `
 CREATE TABLE IF NOT EXISTS stayline_records (
@@ -108,21 +107,28 @@ func (p *Postgres) Name() string {
 func (p *Postgres) Deliver(ctx context.Context, batch []records.Record) error {
 	for done := 0; ; {
 		part, began := batch[done:min(done+p.rows, len(batch))], time.Now()
-		switch err := p.insert(ctx, part); {
-		case err != nil:
+		err := p.insert(ctx, part)
+		if p.adapt(len(part), time.Since(began), err); err != nil {
 			p.Close()
-			if p.rows = max(len(part)/4, 1); time.Since(began) >= p.patience {
-				p.patience = min(2*p.patience, mostPatience)
-			}
 			return &archive.Interrupted{Delivered: done, Cause: err}
-		case time.Since(began) > slowInsert:
-			p.rows = max(len(part)/2, 1)
-		default:
-			p.rows, p.patience = max(p.rows, min(len(part)+len(part)/8+1, mostRows)), leastPatience
 		}
 		if done += len(part); done == len(batch) {
 			return nil
 		}
+	}
+}
+
+// adapt makes a transaction smaller only if it failed, since its cost may not depend on its size.
+func (p *Postgres) adapt(rows int, took time.Duration, err error) {
+	switch {
+	case err == nil:
+		if p.patience = min(max(3*took, leastPatience), mostPatience); rows == p.rows && took < mostPatience/2 {
+			p.rows = min(rows+rows/2+1, mostRows)
+		}
+	case took >= p.patience && p.patience < mostPatience:
+		p.patience = min(2*p.patience, mostPatience)
+	case p.conn != nil:
+		p.rows = max(p.rows/4, 1)
 	}
 }
 

@@ -89,7 +89,7 @@ func (w *Webhook) resend(ctx context.Context, entry store.Entry, refused records
 		return
 	}
 	txn := store.Txn{Then: []store.Op{{Key: entry.Key, Delete: true}}}
-	if err := w.post(ctx, refused.Record); err != nil {
+	if err := w.postAtItsPace(ctx, refused.Record, longestPace); err != nil {
 		txn = replace(entry, records.Refused{Record: refused.Record, Reason: err.Error(), At: clock.Now().UTC()})
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)

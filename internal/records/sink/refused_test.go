@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
 	"stayline/internal/records"
@@ -172,4 +174,18 @@ func TestADatabaseThatHangsIsSoonTriedAgain(t *testing.T) {
 	if err := postgres.Deliver(t.Context(), []records.Record{{ID: "a"}}); err == nil || time.Since(began) > 20*time.Second {
 		t.Errorf("after %v: %v", time.Since(began), err)
 	}
+}
+
+func TestABadRecordIsSetAsideBehindARateLimit(t *testing.T) {
+	limit := rate.NewLimiter(10, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !limit.Allow() {
+			w.WriteHeader(http.StatusTooManyRequests)
+		} else if request.Header.Get("Webhook-Id") == "bad" {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	webhook := must(sink.NewWebhook(t.Context(), receiver.URL, "a secret that is long enough", memory.New()))
+	storetest.Eventually(t, "the batch is done", func() bool { return webhook.Deliver(t.Context(), []records.Record{{ID: "bad"}, {ID: "good"}}) == nil })
 }

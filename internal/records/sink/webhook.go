@@ -170,11 +170,11 @@ func (w *Webhook) postAll(ctx context.Context, batch []records.Record) ([]refusa
 // postBetween tells a refusal of one record from an outage, which may have begun just after the receiver took another.
 // It is postOnce, but returns a refusal only if the receiver takes that other again both before and after.
 func (w *Webhook) postBetween(ctx context.Context, record, taken records.Record) (answer refusal, err error) {
-	if err = w.post(ctx, taken); err == nil {
+	if err = w.postAtItsPace(ctx, taken, paceFor); err == nil {
 		answer, err = w.postOnce(ctx, record)
 	}
 	if answer != 0 {
-		err = w.post(ctx, taken)
+		err = w.postAtItsPace(ctx, taken, paceFor)
 	}
 	return answer, err
 }
@@ -187,7 +187,7 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	if taken {
 		return 0, nil
 	}
-	err := w.postAtItsPace(ctx, record)
+	err := w.postAtItsPace(ctx, record, longestPace)
 	if answer, refused := errors.AsType[refusal](err); refused && !answer.ofAll() {
 		return answer, nil
 	} else if err != nil {
@@ -195,13 +195,13 @@ func (w *Webhook) postOnce(ctx context.Context, record records.Record) (refusal,
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.taken[record.ID], w.takenAt = true, time.Now()
+	w.taken[record.ID] = true
 	return 0, nil
 }
 
-// postAtItsPace tries again while the receiver limits its rate. The first answers of a burst may all be refusals, so
-// one that is waiting for its turn gives the others time to be taken.
-func (w *Webhook) postAtItsPace(ctx context.Context, record records.Record) error {
+// postAtItsPace tries again while the receiver limits its rate, and for some time in any case, since the first
+// answers may all be refusals.
+func (w *Webhook) postAtItsPace(ctx context.Context, record records.Record, atLeast time.Duration) error {
 	began := time.Now()
 	err := w.postInTurn(ctx, record)
 	if !asksForPause(err) {
@@ -209,7 +209,7 @@ func (w *Webhook) postAtItsPace(ctx context.Context, record records.Record) erro
 	}
 	w.pacing.Lock()
 	defer w.pacing.Unlock()
-	for pause := shortestPace; asksForPause(err) && (w.tookLately() || time.Since(began) < longestPace) && clock.Pause(ctx, pause); pause = min(2*pause, longestPace) {
+	for pause := shortestPace; asksForPause(err) && (w.tookLately() || time.Since(began) < atLeast) && clock.Pause(ctx, pause); pause = min(2*pause, longestPace) {
 		err = w.postInTurn(ctx, record)
 	}
 	return err
@@ -258,6 +258,9 @@ func (w *Webhook) post(ctx context.Context, record records.Record) error {
 	if response.StatusCode/100 != 2 {
 		return refusal(response.StatusCode)
 	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.takenAt = time.Now()
 	return nil
 }
 

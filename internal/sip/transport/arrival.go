@@ -74,7 +74,7 @@ func (a *arrival) resume(c *stream) obstacle {
 	if c.wire.backOff.inherited = arrivals; a.HoldsBack {
 		c.wire.backOff.unserved = now.Add(-longestHeld)
 	} else if a.adopted {
-		c.wire.backOff.unserved = t.unservedSince(now)
+		c.wire.backOff.unserved = t.unservedSince(now, now.Add(-quiet))
 	}
 	if !t.quota.admit(c) {
 		return overLimit

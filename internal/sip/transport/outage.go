@@ -51,12 +51,13 @@ type backOff struct {
 	inherited []time.Time
 }
 
-// unservedSince returns the start of the outage that a takeover follows, or 0. A new incarnation must assume one.
-func (t *Transport) unservedSince(now clock.Boot) clock.Boot {
+// unservedSince returns the start of the outage that a takeover follows, or 0. A new incarnation must assume one before
+// its start, unless the peer has been heard since then.
+func (t *Transport) unservedSince(now, heard clock.Boot) clock.Boot {
 	switch from, to, _ := t.lastOutage(); {
 	case to != 0 && now.Sub(to) < takeoverTime:
 		return from
-	case now.Sub(t.started) < takeoverTime:
+	case now.Sub(t.started) < takeoverTime && heard < t.started:
 		return t.started.Add(-longestHeld)
 	}
 	return 0

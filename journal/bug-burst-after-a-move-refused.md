@@ -10,6 +10,6 @@ On the virtual clock, a server that sets up 400 calls a second refused 203 of 50
 **Fix.** Growth is an overload only once over 500 calls wait, or one has waited for a second. With that alone, a slight and lasting overload ended and began again every few seconds, with slow refusals each time.
 So there is no such allowance within 30 s of an overload.
 
-**Test.** `TestABurstThatOutlastsSeveralTicksRefusesNothing` and `TestASlightOverloadThatLastsMakesNoLastingQueue`.
+**Test.** `TestABurstThatOutlastsSeveralTicksRefusesNothing` and `TestASlightOverloadThatLastsMakesNoLastingQueue`. `random-faults`, seed 137763, then had no wrong refusal in its 200 faults.
 
 **Cost.** At the start of a real overload, up to 500 calls wait for about a second before they are refused.

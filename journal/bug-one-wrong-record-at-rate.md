@@ -11,6 +11,6 @@ dated the message too early by that time, and a BYE that is dated early shortens
 **Fix.** One reading gives both the date and the age. For connections the order is turned round, so that a pause can only date a message nearer to its reading.
 
 **Test.** `TestAReaderThatIsInterruptedDatesNoDatagramBeforeItsSending`. With twice its present count of datagrams it failed 5 of 5 runs without the fix, with errors of up to 5.3 ms.
-On four crowded cores at 300 calls a second, 24,600 records before the fix and 24,600 after it were all right, so that load does not show it.
+On four crowded cores at 300 calls a second, 24,600 records before the fix and 24,600 after it were all right, so that load does not show it. With the fix, 284,596 records at 1,500 to 3,500 calls a second were all right.
 
 **Cost.** None.

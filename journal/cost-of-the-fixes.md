@@ -14,3 +14,19 @@ The second run of a1ea564 had [one wrong record](bug-one-wrong-record-at-rate.md
 The differences are about as large as the spread between runs. An earlier comparison, of c981f9a, put a call's CPU at 4.14, 4.21 and 4.21 ms against 4.22, 3.85 and 3.92, so a cost of about 5% there is likely. The highest rate of calls was not measured.
 
 That earlier comparison also found [a fix that refused good numbers](bug-calls-bar-passed-by-national-format.md). No small scenario dials them.
+
+## After the later fixes
+
+c33e5c9 and 66e7602 ran in the same way, with rates of 1,500 to 3,500 calls a second. The host was crowded for the first three of the six runs, so each row is to be read with the first.
+
+| Measure | c33e5c9 | 66e7602 |
+|---|---|---|
+| Time that the cores waited for the host, s | 527, 308, 41 | 447, 4, 6 |
+| Worst silence after a machine loss, ms | 220, 245, 105 | **2,598**, 100, 79 |
+| Highest rate that was sustained, of those offered | 1,500, 3,500, 3,500 | 1,500, 3,500, 3,500 |
+| Set-up p99 at 3,500 calls a second, ms | none, 131, 119 | none, 128, 149 |
+| CPU for each of those calls, ms | none, 2.72, 2.76 | none, 2.87, 2.88 |
+| Relayed calls for each core | 1,677, 2,216, 2,110 | 2,173, 1,886, 1,985 |
+
+The first run of 66e7602 failed the lab's limits, with one false takeover and two stale packets or requests, while the lab itself ran 3.2 s late. Its logs were not kept.
+A call costs about 5% more CPU. All 284,596 records of 66e7602 were right.

@@ -15,6 +15,7 @@ Before, an heir knew only of its predecessor's loss, and only a BYE kept its tim
 | A wrong guess at that seed | A heartbeat on waking hid a stall in which the lease had held, and a BYE died unread. | The heartbeat on waking gives the stall's start, and another follows in 0.2 s. | `TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled` |
 | 9718318 | Two copies of a BYE were read together after a freeze. The third came 0.5 s later by chance, which passed for proof that they were fresh. | Only the next copy counts. | A row of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Harsh 9703789 | Audio that had stopped for a hold counted as an unexplained stop once the end had resumed. | A stop in a hold is explained. | Another row |
+| Harsh 22032882 | A report came just before a planned move, and passed for the new holder's. The end then seemed to talk for 5 s more. | The new holder's report that it has heard nothing goes back to that move. | Another row |
 | Drains 8901404 | A 481 overtook the second copy of a BYE, which then counted for nothing. | It is the second copy or the third, so the end is billed until 1 s before it. | Another row |
 | Drains 749 | The answer to a probe came after a handover, and the new owner knew of no probe. | The last request is stored. | Another row |
 | Drains 1804 | A BYE waited behind a blocked link, and was lost when its holder was replaced for that. | The fault dates from the block. | `TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen` |
@@ -31,4 +32,4 @@ The fix for blocked links first left the anchor's last report standing, which sa
 **Cost.** An answered call has up to one more write, for its ACK. That was not measured. An end that mutes for the first time has one too, unless it shares that of its probe's answer. The record of a silent end that says 481 after a fault and sends no BYE comes 8.5 s later.
 If such an end did hang up in the fault and gave its BYE up early, it is billed only to its last probe. Calls and addresses have new optional fields, which an older server ignores.
 
-**What is left.** [A silent end on a connection that vanishes before a fault](bug-vanished-end-on-a-connection-billed-to-a-fault.md).
+**What is left.** [A silent end on a connection that vanishes before a fault](bug-vanished-end-on-a-connection-billed-to-a-fault.md), and [a few short bills](bug-short-bills-in-rare-seeds.md).

@@ -153,6 +153,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"audio that had stopped for a hold was taken for a hang-up":                {9703789},
+		"a report that came as its anchor moved hid the move":                      {22032882},
 		"a callee's first 200 was lost in a freeze":                                {840, 20200155},
 		"an heir billed from a 200 that an outage had held back":                   {113, 294, 5486},
 		"what an anchor had heard was lost with the owner that asked":              {8792},

@@ -14,6 +14,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"stayline/internal/media"
@@ -93,6 +94,7 @@ type audio struct {
 	heldAt   time.Time // When it last said otherwise.
 	lastAt   time.Time // Of its last packet.
 	reportAt time.Time // The date of the last report.
+	passedAt time.Time // The start of an outage that the last report seemed to follow. It may have been the old holder's.
 	brokeAt  time.Time // Of the last packet before its latest stop, even if the audio is back.
 	unheard  bool      // It has sent audio, and its anchor's new holder has had none.
 }
@@ -210,6 +212,7 @@ func (e *End) InterruptReports(o Outage) {
 	}
 	switch {
 	case o.To.Sub(e.audio.lastAt) < closeEnough: // The reopened anchor has reported already.
+		e.audio.passedAt = o.From
 	case e.Flowing || until.Before(e.FlowedUntil) && !e.audio.lastAt.IsZero():
 		e.Flowing, e.FlowedUntil, e.probes.sinceFlowing = false, until, false
 	}
@@ -252,10 +255,11 @@ func (e *End) Report(r media.Report) {
 		e.probes.waited = 0
 	}
 	if !r.Heard { // Its address has a new holder, which may never hear it.
-		e.InterruptReports(Outage{r.At, r.At})
+		e.InterruptReports(Outage{cmp.Or(a.passedAt, r.At), r.At})
 		a.unheard = !a.lastAt.IsZero() || !e.FlowedUntil.IsZero()
 		return
 	}
+	a.passedAt = time.Time{}
 	e.prove(last)
 	e.heard(r.At.Add(-max(r.Quiet, r.Began)), last)
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough

@@ -146,6 +146,12 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.HungUp(Arrival{At: at(11.7)})
 		}},
 		{"an answer to an earlier owner's request", 12, func(s *story) { s.ask(12); s.inherit(); s.Responded(s.seq); s.clear(60) }},
+		{"a report just before its anchor moved, where it is never heard", 10, func(s *story) {
+			s.audio(10, 10)
+			s.InterruptReports(Outage{at(9.55), at(10.05)})
+			s.Report(media.Report{At: at(15)})
+			s.clear(16)
+		}},
 		{"a probe that it answers as the call ends", 60, func(s *story) { s.outage(20, 30); s.clear(60); s.answers(60) }},
 	} {
 		s := &story{End: &End{}}

@@ -1,11 +1,13 @@
-# A member that rejoins while another is silent stops checking its database
+# A member that had rejoined stopped comparing while a voter was silent
 
-**Found by** a model that tested the fixes of the store and the receivers, and had written none of them.
+**Found by** a model that tried to break [the fix for copied flaws](bug-store-copied-flaw-outvotes-sound-disk.md), which caused it. `test/repro/store-rejoined-member-stops-comparing` shows it.
 
-**How it showed.** One of five members rejoined while another was frozen. A bit was then flipped in its database, and it still voted 60 s later. Without the freeze it found the damage in 13 s.
+**How it showed.** A flipped bit in such a member's root stayed unnoticed, where it had been found in 12 s.
 
-**Cause.** Since [an earlier fix](bug-store-copied-flaw-outvotes-sound-disk.md), a copy waits for the digest of every voter, and so 3 s for a silent one. The pause after a comparison is 200 times its length, which makes ten minutes.
+**Cause.** A copy waits for every voter's answer, so a silent one made its comparison last 3 s. The pause before the next is 200 times as long, to spare a large store.
 
-It is open.
+**Fix.** The pause counts only the time spent reading the database, and no more of it than its size explains.
 
-**Test.** `test/repro/store-rejoined-member-stops-comparing`.
+**Test.** `TestACopyGoesOnComparingWhileAVoterIsSilent`.
+
+**Cost.** None.

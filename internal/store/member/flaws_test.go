@@ -2,11 +2,13 @@ package member_test
 
 import (
 	"bytes"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/store/storetest"
 )
@@ -113,5 +115,29 @@ func TestACopyIsNoSecondWitness(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	if disks != [2]string{s.raftDir(1), s.raftDir(2)} {
 		t.Error("a disk was given up on the word of one other and its copy")
+	}
+}
+
+func TestACopyGoesOnComparingWhileAVoterIsSilent(t *testing.T) {
+	s := newSite(t, 5)
+	storetest.Do(t, s.client, storetest.Put(plainKey, plainValue))
+	s.Stop(5, 3)
+	silent, err := net.Listen("tcp", s.Member(5).Endpoint.For(ident.MemberProbe).String())
+	nettest.Must(t, err)
+	defer func() { _ = silent.Close() }()
+	s.Wipe(t, 3)
+	s.Up(3)
+	s.Stop(3)
+	s.Up(3)
+	time.Sleep(5 * time.Second) // Its first comparison has waited for the silent voter.
+	copied := s.raftDir(3)
+	s.flip(3, plainValue)
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		if _, err := os.Stat(copied); err != nil {
+			return
+		}
+		if s.write(); time.Since(began) > 3*storetest.Patience {
+			t.Fatal("the flaw is not found")
+		}
 	}
 }

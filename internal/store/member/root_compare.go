@@ -38,6 +38,7 @@ type vouching struct {
 	once    sync.Once
 	doubt   atomic.Pointer[string]
 	damage  atomic.Pointer[error]
+	reading atomic.Int64 // How long the last digest took to read the database.
 }
 
 func (v *vouching) vouch() { v.once.Do(func() { close(v.vouched) }) }
@@ -109,7 +110,7 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 		switch {
 		case err == nil:
 			r.vouch()
-			pause = compareShare * time.Since(began)
+			pause = compareShare * min(time.Duration(r.reading.Load()), r.longestReading())
 			r.awaitCopy(ctx, compareEvery-pause)
 		case errors.Is(err, errBroken):
 			r.damage.Store(&err)
@@ -122,6 +123,11 @@ func (r *raftServer) keepComparing(ctx context.Context) {
 			pause += min(time.Since(began), time.Second)
 		}
 	}
+}
+
+// longestReading is what a digest of a database of this size may take, unless the process stalls.
+func (r *raftServer) longestReading() time.Duration {
+	return comparePatience * time.Duration(r.Backend().Size()>>20) / (quota >> 20)
 }
 
 // awaitCopy waits for up to so long, but only a second once the database is a copy, which has no say until it is compared.
@@ -146,7 +152,7 @@ func (r *raftServer) compare(ctx context.Context) error {
 		return err
 	}
 	answers := map[cluster.Member]digest{}
-	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+comparePatience*time.Duration(r.Backend().Size()>>20)/(quota>>20), rev) {
+	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+r.longestReading(), rev) {
 		if lags := func() bool { return store.Revision(r.KV().Rev()) < theirs.Reached }; lags() && !r.settled(ctx) {
 			continue
 		} else if lags() {

@@ -50,13 +50,14 @@ func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, er
 	for asked := time.Now(); store.Revision(r.KV().Rev()) < rev && time.Since(asked) < quickPatience && ctx.Err() == nil; {
 		clock.Pause(ctx, time.Millisecond)
 	}
-	var found digest
+	found, began := digest{}, time.Now()
 	if err := r.walk(ctx, rev, func(kv *mvccpb.KeyValue) {
 		found.Sum ^= checksumOf(kv)
 		found.Flawed = found.Flawed || r.log.intact != nil && !r.log.intact(store.Entry{Key: string(kv.Key), Value: kv.Value})
 	}); err != nil {
 		return digest{}, err
 	}
+	r.reading.Store(int64(time.Since(began)))
 	if !r.tally.await(ctx, rev, storePatience) {
 		return digest{}, errors.New("the tally has not reached that revision")
 	}

@@ -44,8 +44,8 @@ Another model, which had made none of these changes, read their differences and 
 | Lab: `void` outranked `fail` | The other way round. Without a share's log, a record of an unknown call is not counted. | Stricter. Such a run cannot pass. |
 | Lab and audit: a lease could stretch to four times its setting | Or to 640 ms, if that is more. The lab still holds a server to the lease that it was granted. | As strict at the default. **Weaker** in the audit for a shorter setting. |
 | Scenarios | Their phones have up to seven more quirks, and no limit has changed. `connections` freezes a server first, since after two losses that took the majority. | Stricter |
-| The audit's own short run failed on any finding | It leaves out eight rules that one slow write can break, among them a bill's length. Stale audio, two senders at one address and two more are left out only if the recorder stood still for 0.1 s. | **Weaker**, and right for a test that shares its machine |
-| Audit: [four more checks that were wrong](audit-format-2.md#checks-that-were-wrong) | An address on its way home in a drain; a packet under a refused offer's key; a cut of a server without an address; loss in the recorder's own stalls | Each is slightly narrower. Nobody but their author has read them. |
+| The audit's own short run failed on any finding | It leaves out eight rules that one slow write can break, among them a bill's length. Stale audio, two senders at one address and two more are left out only if the recorder stood still for 0.1 s. | **Weaker**. It [applies every rule again](steady-ci.md). |
+| Audit: [four more checks that were wrong](audit-format-2.md#checks-that-were-wrong) | An address on its way home in a drain; a packet under a refused offer's key; a cut of a server without an address; loss in the recorder's own stalls | Each is slightly narrower. A [second reader](second-reading-checks.md) has narrowed two of them. |
 | Audit: a carrier that moves its audio may get a packet at both ports | Only from one source, and until its re-INVITE has been accepted. | **Slightly weaker**, and right |
 | Waits of 10 and 20 s in the relay's and the transport's tests | 30 and 40 s | As strict. They bound no latency. |
 

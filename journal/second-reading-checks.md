@@ -47,3 +47,4 @@ Every removed or altered line since 1bec263 was read. Tests that only moved, or 
 | The lab's judge accepts an old epoch's request on a connection, within 1 s of its adoption from a holder that was fenced before the claim | **Weaker**, and needed, since a stream cannot take back half a message. It never applies behind a newer request, and five doctored runs bound it. The judge cannot see whether the old holder had really begun that write. |
 | The scripted ends give 481 to one OPTIONS with a wrong tag | Right. It is that one tag, and any other is still a fault. |
 | The pickup's stand-in has its own copy of the rule; more cases for spreadsheets, the order of requests and tenants' marks | Stricter |
+| `TestADiskIsForcedOnlyAtItsOwnEndpoint` lets its member catch up before the force | As strict. The assertions are the same. |

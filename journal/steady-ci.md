@@ -45,4 +45,7 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
+**The audit's run and the lab's need the idle cores that CI gives them.** With several other test suites on the same four cores at the same priority, and a load average near 100, two audits of nine each had one bill outside its limit, by 28 and 157 ms.
+One lab run of seven ran 520 ms late itself, and failed on a drain's gap and on refused calls. In those audits the median error of an attended transfer's bill was 0 ms, so the tail is taken for starvation. The single cases were not traced.
+
 The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.

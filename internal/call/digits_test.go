@@ -126,3 +126,17 @@ func TestDigitsArriveAheadOfTheirSendersHangUp(t *testing.T) {
 		})
 	}
 }
+
+func TestDigitThatAConnectionHoldsUpIsNotRepeated(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		copies := w.sendDigit(desk, func() { desk.Off = true })
+		w.wait(5 * time.Second)
+		desk.Off = false
+		expect(w, "the copies", len(*copies), 1)
+		w.move(desk.Flow.Local.Addr())
+		w.wait(time.Second)
+		expect(w, "the re-INVITEs, which wait for it no longer", desk.Calls[0].Reinvites, 1)
+	})
+}

@@ -112,3 +112,20 @@ func TestAChallengedReinviteOfATakeoverWaitsForAnotherTurn(t *testing.T) {
 		expect(w, "the time between them", times[1].Sub(times[0]), 2*latency+w.Pace("", w.now).Sub(w.now))
 	})
 }
+
+func TestProbesKeepToACarriersRateAndHoldUpNoTakeover(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	carrier := w.carrier("first")
+	carrier.silent, w.turnEvery = true, time.Second
+	for _, extension := range []string{"100", "101", "102", "103"} {
+		w.connect(w.phone(extension), outside, carrier)
+	}
+	carrier.answersAll(200, sipgo.OPTIONS)
+	w.strike(crashFixed)
+	w.wait(10 * time.Second)
+	before := len(carrier.Requests(sipgo.INVITE))
+	w.wait(20 * time.Second)
+	if got := len(carrier.Requests(sipgo.INVITE)) - before; got < 10 || got > 21 || w.lastTurn.Sub(w.now) > time.Second {
+		t.Errorf("%d re-INVITEs in 20 s, and the turns are taken for %v", got, w.lastTurn.Sub(w.now))
+	}
+}

@@ -64,6 +64,9 @@ type world struct {
 	local []netip.Addr
 	// downTrunks leave their probes unanswered.
 	downTrunks []string
+	// turnEvery, if set, is the time between the turns of all carriers.
+	turnEvery time.Duration
+	lastTurn  time.Time
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
@@ -216,7 +219,17 @@ func (w *world) AllFlows(trunk string) (flows []sip.Flow) {
 	return flows
 }
 
-func (w *world) Pace(_ string, now time.Time) time.Time { return now.Add(5 * time.Millisecond) }
+func (w *world) Pace(_ string, now time.Time) time.Time {
+	if w.turnEvery == 0 {
+		return now.Add(5 * time.Millisecond)
+	}
+	if w.lastTurn = w.lastTurn.Add(w.turnEvery); w.lastTurn.Before(now) {
+		w.lastTurn = now
+	}
+	return w.lastTurn
+}
+
+func (w *world) Queued(_ string, now time.Time) bool { return w.lastTurn.After(now) }
 
 func (w *world) env() *call.Env {
 	return &call.Env{Now: w.now, Node: "s1", Self: 1, View: w.view, Directory: w.dir, Rand: w.random, Home: w.home, TLSPort: 5061, Trunks: w}

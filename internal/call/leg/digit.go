@@ -18,6 +18,9 @@ type digit struct {
 	At   time.Time `cbor:"2,keyasint"`
 	// Inherited says that an owner which was lost may have sent it on the leg's connection.
 	Inherited bool `cbor:"3,keyasint,omitempty"`
+
+	// owed says that a fault may have kept it from its connection, so that one copy is due.
+	owed bool
 }
 
 // inherit reports whether a new owner can go on with the transaction. An end on UDP remembers it (RFC 3261 §17.2.2). A
@@ -41,7 +44,7 @@ func (d *digit) inDoubt() bool { return d != nil && d.Inherited }
 func (d *digit) putOff(s Side, client *txn.Client) bool {
 	waits := d.inDoubt() || d != nil && !s.datagrams() && d.Flow == s.Path.Flow && !s.Path.Lost()
 	if waits {
-		client.Next = s.Now.Add(time.Second + 2*min(s.Now.Sub(d.At), replayedFor))
+		client.Next, d.owed = s.Now.Add(time.Second+2*min(s.Now.Sub(d.At), replayedFor)), true
 	}
 	return waits
 }
@@ -56,6 +59,16 @@ func (d *digit) stranded(s Side, client *txn.Client) bool {
 		return d.Flow != s.Path.Flow || s.Path.Lost()
 	}
 	return d.Flow.Transport == sip.UDP && d.Flow.Local != s.Path.Flow.Local && client.Interval > 2*txn.T1
+}
+
+// spare reports whether to leave out a copy whose time has come. A connection delivers the first, however late.
+func (d *digit) spare(s Side) bool {
+	if d == nil || s.datagrams() {
+		return false
+	}
+	owed := d.owed
+	d.owed = false
+	return !owed
 }
 
 // digitAt returns the digit that is in flight under the CSeq, or nil.

@@ -36,8 +36,8 @@ func (s Presence) settleProbe() {
 		strange.RemoteTag += "x"
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 		s.Queue.head().Fork = &strange
-	case s.Life.Probe(sparing) && !s.Reinvite.Wanted:
-		s.Reinvite.Wanted = true
+	case !s.Trunks.Queued(s.Trunk, s.Now) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
+		s.offers().want(0)
 		s.offers().settle()
 	default:
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})

@@ -181,7 +181,11 @@ func (q *Queue) tick(s Side) {
 			q.pop()
 			return
 		}
-		r.send(s)
+		if !r.Digit.spare(s) {
+			r.send(s)
+		} else if r.Interval >= txn.T2 && !s.Path.Lost() { // The connection keeps the next request behind it.
+			q.pop()
+		}
 		s.Route().check()
 	case txn.TimedOut:
 		switch q.pop(); {

@@ -64,6 +64,8 @@ type Trunks interface {
 	AllFlows(trunk string) []sip.Flow
 	// Pace takes the trunk's next turn for a takeover's re-INVITE, and returns when that is.
 	Pace(trunk string, now time.Time) time.Time
+	// Queued reports whether a turn that has been taken is still to come.
+	Queued(trunk string, now time.Time) bool
 }
 
 // Allocation asks for an anchor on the holder of Near, or on the owner if Near is unset or unreachable.

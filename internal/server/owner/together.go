@@ -63,3 +63,9 @@ func (p *sharedPorts) Pace(trunk string, now time.Time) time.Time {
 	defer p.mu.Unlock()
 	return p.Trunks.Pace(trunk, now)
 }
+
+func (p *sharedPorts) Queued(trunk string, now time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.Trunks.Queued(trunk, now)
+}

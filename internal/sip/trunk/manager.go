@@ -224,3 +224,9 @@ func (m *Manager) Pace(name string, now time.Time) time.Time {
 	m.turns[name] = append(turns, turn)
 	return turn
 }
+
+// Queued reports whether a turn that Pace has given out is still to come.
+func (m *Manager) Queued(name string, now time.Time) bool {
+	turns := m.turns[name]
+	return len(turns) > 0 && turns[len(turns)-1].After(now)
+}

@@ -36,7 +36,7 @@ func (s Presence) settleProbe() {
 		strange.RemoteTag += "x"
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
 		s.Queue.head().Fork = &strange
-	case !s.Trunks.Queued(s.Trunk, s.Now) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
+	case (s.Trunk == "" || !s.Trunks.Queued(s.Trunk, s.Now)) && s.Life.Probe(sparing) && !s.Reinvite.Wanted: // More turns would hold up a takeover's.
 		s.offers().want(0)
 		s.offers().settle()
 	default:

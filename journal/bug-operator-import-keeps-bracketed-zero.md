@@ -6,6 +6,8 @@
 
 **Cause.** Since [an earlier fix](bug-operator-import-misreads-national-zero.md), the zero is dropped only after a country code that follows the plus directly, and is not 1 or 7. Any other `(0)` loses just its brackets.
 
-It is open.
+**Fix.** `(0)` is dropped wherever it stands, as it was before, unless it begins the cell or the country's numbers begin with 0.
 
-**Test.** `test/repro/operator-import-keeps-bracketed-zero`.
+**Cost.** None.
+
+**Test.** `TestTheNationalZeroIsDroppedOnlyWhereItIsNoPartOfTheNumber`, and `test/repro/operator-import-keeps-bracketed-zero`.

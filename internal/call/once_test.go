@@ -154,3 +154,19 @@ func TestCalleeIsNotRungOnForACallerWhoseConnectionIsGone(t *testing.T) {
 		expect(w, "that the callee is cleared", w.until(121*time.Second, func() bool { return b.State == calltest.Down }), true)
 	})
 }
+
+// It closed its connection in an outage, which failed its INVITE. It is back on a new one, but ignores OPTIONS.
+func TestCalleeIsNotRungOnForACallerThatLostItsConnectionAndAnswersNothing(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("100"))
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		w.lose("SIP/2.0 481")
+		since, reconnect := w.now, disconnect(desk)
+		a.State = calltest.Down
+		w.wait(14 * time.Second)
+		w.feed(w.calls()[0], call.Resumed{Since: since, Until: w.now})
+		w.after(time.Second, reconnect)
+		expect(w, "that the callee is cleared", w.until(35*time.Second, func() bool { return b.State == calltest.Down }), true)
+	})
+}

@@ -189,6 +189,8 @@ func (q *Queue) tick(s Side) {
 		s.Route().check()
 	case txn.TimedOut:
 		switch q.pop(); {
+		case r.Method == sipgo.OPTIONS && s.State == Ringing && !s.Call.Status().Emergency:
+			s.Call.End(routing.ServerLost, s.Now) // Its callee is not kept ringing for as long as a phone may take to reconnect.
 		case r.Method == sipgo.OPTIONS && s.State != Clearing:
 			if s.Presence().unanswered() && s.In.Unanswered() {
 				s.In.Connection = Severed // It is asked again.

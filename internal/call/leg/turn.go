@@ -44,7 +44,7 @@ type Status struct {
 	// Admitted says that it has been saved. Nothing is sent before that.
 	Admitted                  bool
 	Answered, Ended, Recorded bool
-	Transferring              bool
+	Transferring, Emergency   bool
 	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
 	Progress int
 }

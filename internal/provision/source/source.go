@@ -153,16 +153,22 @@ func Numbers(path string) (*Source, error) {
 var (
 	punctuatedNumber = regexp.MustCompile(`^[+(]?(?:[\pZ().\p{Pd}]*\d){8,}$`)
 	punctuation      = regexp.MustCompile(`[\pZ().\p{Pd}]`)
-	// nationalZero matches a 0 that is set off from a country code other than 1 and 7, as in +44 (0)20 and +44 020.
-	nationalZero = regexp.MustCompile(`^\+(2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(?:2[1-69]|3[578]|42|5[09]|6[7-9]|8[058]|9[679])\d)[\pZ(.\p{Pd}]+0`)
+	// countryCode matches up to the end of one. No code begins with another.
+	countryCode = regexp.MustCompile(`^\(?(?:\+|00|011)[\pZ(]*([17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\d{3})`)
+	setOffZero  = regexp.MustCompile(`^[\pZ().\p{Pd}]+0`)
 )
 
+// unpunctuated also drops the 0 that is dialled only within a country, as in +44 (0)20 and +44 020.
 func unpunctuated(number string) string {
 	if !punctuatedNumber.MatchString(number) {
 		return number
 	}
-	if zero := nationalZero.FindStringSubmatch(number); zero != nil && !directory.ZeroInNumber(zero[1]) {
-		number = "+" + zero[1] + number[len(zero[0]):]
+	switch country := countryCode.FindStringSubmatch(number); {
+	case strings.HasPrefix(number, "(0)"), country != nil && directory.ZeroInNumber(country[1]):
+	case country != nil && len(country[1]) > 1 && number[0] == '+' && !strings.Contains(number, "(0)"):
+		number = country[0] + setOffZero.ReplaceAllString(number[len(country[0]):], "")
+	default:
+		number = strings.ReplaceAll(number, "(0)", "")
 	}
 	return punctuation.ReplaceAllString(number, "")
 }

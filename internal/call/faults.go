@@ -21,6 +21,9 @@ type faults struct{ *step }
 
 func (s faults) adopted(e Adopted) {
 	raised, o := e.Epoch-s.Epoch, s.Outage(e.LastAlive, e.Back)
+	if raised > 1 { // An owner that saved nothing may have moved an end off a fixed address, which has since returned.
+		e.Local = slices.DeleteFunc(slices.Clone(e.Local), func(ip netip.Addr) bool { return s.View.Addresses[ip].Fixed })
+	}
 	if s.Epoch = e.Epoch; !s.Ended {
 		s.Record.Owners = append(s.Record.Owners, records.Owner{Node: s.env.Node, Epoch: e.Epoch, Since: s.Now.UTC()})
 		s.SaveSoon = s.Admitted

@@ -614,3 +614,18 @@ func TestLocalPhoneInDoubtGetsNoReinviteThoughItIgnoresOptions(t *testing.T) {
 		})
 	}
 }
+
+// An owner between the two may have moved the phone to another anchor, while this fixed address was gone.
+func TestPhoneOnAFixedAddressIsNotLocalAfterAnOwnerThatSavedNothing(t *testing.T) {
+	w := newWorld(t, crashFixed, -1)
+	desk := w.phone("100")
+	a, _ := w.connect(desk, outside, w.carrier("first"))
+	w.wait(time.Second)
+	for id, s := range w.stored {
+		s.epoch++
+		w.stored[id] = s
+	}
+	w.local = []netip.Addr{desk.Flow.Local.Addr()}
+	w.takeOver()
+	expect(w, "the re-INVITEs", a.Reinvites, 1)
+}

@@ -6,6 +6,9 @@
 
 **How it shows.** `harborline`, seed 280501, lost a call in its drain and passed a stale packet while the host was starved. The audit's run 505 had 1,082 drain gaps over 200 ms. With fixed addresses, 3 of 8 rolling restarts had gaps of 1.3 to 1.6 s.
 
-**What was tried.** Several causes of such gaps have been fixed since, among them [a lost 200](bug-history-fixed-drain-gap-after-lost-200.md) and [a lost request](bug-sim-drain-loses-request.md). `harborline` passes with 5 servers and 300 calls on 4 cores (seed 2861). The runs above have not been traced, or repeated at full size.
+**What was tried.** Several causes of such gaps have been fixed since, among them [a lost 200](bug-history-fixed-drain-gap-after-lost-200.md) and [a lost request](bug-sim-drain-loses-request.md). `harborline` passes with 5 servers and 300 calls on 4 cores (seed 2861). The gaps with fixed addresses fit [ends that stayed on their old anchors](bug-history-fixed-drain-strands-latching-ends.md), which is fixed.
+
+Seed 280501 was run again at full size on a host so crowded that the lab ran 3.1 s late. It lost no call. The drain's worst gap was 1,201 ms, and that of calls which it did not touch 1,164.
+The lab counted 18 stale packets, each 58 to 173 ms old. It counts a packet that ten others overtook, and a late lab sends ten at once, so a reordering of an instant is enough. The lost call of the first run is not traced.
 
 **Test.** `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

@@ -13,4 +13,6 @@ A third was found by reading. An owner that cannot reach a silent phone's server
 
 Before that change, 6,000 seeds of the simulation had 871 local phones and no such re-INVITE. 1,000 harsh ones had 110 and two, both after outages of over 5 s. `blocked-ports` with 150 calls, most ends ignoring OPTIONS and port 7404 blocked four times had 71 and none.
 
+At full size with that change, `random-faults` had none on seed 137763, and two on seed 771203, both from one server at 202.7 s.
+
 **Test.** `stayline lab run scenarios/blocked-ports.yaml --seed 13891`.

@@ -19,6 +19,6 @@ Drain seeds 20101279, 20200703, 20202296 and 41000548 were 1 to 2.3 s short at e
 - In 24104999 and 24141077 the judge says that the ledger took a fenced server's write. It did not. A server's batches reached the ledger out of order, probably because the simulation lets hurried work overtake a handler that it has frozen.
   The ledger refused the batch and fenced its sender, but the judge counted the fence that the batch had carried.
 - In 24170861 a saved call stayed silent. That is [fixed](bug-moved-phone-taken-for-local.md).
-- In harsh 22034384 a ring group's member on TCP was never rung, with no fault. That is not traced, and the seed passes at later commits.
+- In harsh 22034384 a ring group's member on TCP was never rung. That is [fixed](bug-phone-on-new-address-not-rung.md).
 
 **Test.** `go test ./internal/sim -run 'TestSeeds$' -first 24028276 -seeds 1`, for as long as no change makes that seed play differently.

@@ -1,4 +1,4 @@
-# An outage of 28 s resets a busy connection
+# An outage of 28 s reset a busy connection
 
 **Found by** a model that tested the fixes to connections and had written none of them.
 
@@ -8,6 +8,12 @@ At 1bec263 that took 8 s. With 150 requests a second and no ACKs, none of 15 out
 **Cause.** The gate drops a segment that acknowledges unmarked input, and no mark is confirmed while the backups are out. With bytes unsent and none in flight, TCP runs its persist timer.
 It aborts after `tcp_retries2` tries, which is 15, however long `TCP_USER_TIMEOUT` is. They are at most 2 s apart, and `ss` showed that the peer's retransmissions do not start the count again.
 
-It is open.
+Where the backups went on, the segment reached the shut gate, whose drops are tried again twice a second. That reset connections after 10 s.
 
-**Test.** The script is `test/repro/phones-outage-resets-busy-connection`.
+**Fix.** While all that a peer lacks is still in the kernel, its tries may be 2 minutes apart. While the gate is shut, the rule for ACKs drops such a segment first, so that the kernel backs off. A confirmed mark has it sent.
+
+**Test.** `TestASegmentThatWaitsForAMarkDoesNotUseUpTheKernelsTries` covers the first half. The script is `test/repro/phones-outage-resets-busy-connection`, and only its `--separate` covers the second.
+
+**Cost.** Such a connection goes on up to 1 s after the outage.
+
+**What is left.** The kernel's 15 tries now last some minutes, which was worked out and not run. A longer outage can still reset such a connection. The second half needs marks, so it does not help at a fixed address.

@@ -65,3 +65,22 @@ func TestAPhoneThatIsFarBehindOutlivesADrain(t *testing.T) {
 		nettest.Must(t, err)
 	}
 }
+
+func TestASegmentThatWaitsForAMarkDoesNotUseUpTheKernelsTries(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	p.crossAWrite(p.notice("old"))
+	r.path.lose(p.port, everything) // An ACK would start the count again.
+	time.Sleep(20 * time.Second)
+	if info, _ := r.streamOf(p.flow).watch.state(); info.Probes > 9 {
+		t.Errorf("the kernel has made %d of its 15 tries", info.Probes)
+	}
+	r.path.lose(p.port, nil)
+	p.setFate(confirmedMark)
+	r.Send(p.notice("new"))
+	p.want("old")
+	p.want("new")
+}

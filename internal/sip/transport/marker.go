@@ -47,6 +47,7 @@ type marker struct {
 	serial, confirmed uint64
 	scheduled         bool // A mark for what has been read is due or awaited.
 	closed            bool
+	barred            bool // The socket may have an offset that no segment has.
 }
 
 // begin is called before the reader and the writer run.
@@ -94,6 +95,22 @@ func (m *marker) renew() {
 	defer m.mu.Unlock()
 	m.stale = true
 	m.schedule()
+}
+
+// barWhileShut has the rule for ACKs drop what the kernel holds back, while the gate is shut. The gate's own drops
+// make the kernel try twice a second, and give the connection up after 15 tries.
+func (m *marker) barWhileShut() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case m.id == 0 || m.closed:
+	case !m.stream.site.open():
+		m.barred = true
+		m.stream.wire.acknowledgeOnly(m.offset - 1)
+	case m.barred:
+		m.barred, m.stale = false, true
+		m.schedule()
+	}
 }
 
 func (m *marker) schedule() {

@@ -54,6 +54,8 @@ type watch struct {
 	segments uint32
 	// replaced says that its phone has registered on another flow, and dialable that we may connect to its peer.
 	replaced, dialable bool
+	// heldBack says that all that the peer lacks has yet to leave the kernel.
+	heldBack bool
 }
 
 // flight is a write that the peer may not have, and the count of bytes written at its end.
@@ -164,6 +166,12 @@ func (w *watch) check() {
 		w.stream.site.t.cfg.Log.Info("resetting a connection whose peer acknowledges nothing", "remote", w.stream.flow.Remote)
 		w.stream.close()
 	}
+	w.mu.Lock()
+	heldBack := w.heldBack
+	w.mu.Unlock()
+	if heldBack {
+		w.stream.marker.barWhileShut()
+	}
 }
 
 // dead sets the time of the next check, unless it reports true.
@@ -176,6 +184,7 @@ func (w *watch) dead() bool {
 	info, before := w.info(), w.acknowledged
 	acknowledged, owes := w.trim()
 	w.acknowledged = acknowledged
+	w.spaceTries(owes && info.Unacked == 0)
 	if w.probing && info.Segs_in != w.segments {
 		w.probing, w.replaced = false, false
 		_ = w.wire.SetKeepAliveConfig(tcpKeepAlive)
@@ -195,6 +204,21 @@ func (w *watch) dead() bool {
 	}
 	w.timer.Reset(next)
 	return false
+}
+
+// spaceTries lets the kernel back off fully while it cannot send. It gives such a connection up after 15 tries,
+// whatever kernelLimit says, and a confirmed mark has the bytes sent at once anyway.
+func (w *watch) spaceTries(heldBack bool) {
+	if heldBack == w.heldBack {
+		return
+	}
+	most := retryEvery
+	if w.heldBack = heldBack; heldBack {
+		most = longestBackOff
+	}
+	_ = rawconn.Control(w.wire.raw, func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(most.Milliseconds()))
+	})
 }
 
 func (w *watch) limit() time.Duration {

@@ -8,6 +8,6 @@
 
 **Fix.** A request from a mark keeps its age. An heir that has just had an outage, or has just begun, sends a line end on each connection that it adopts. Unless the peer's ACK shows that it holds nothing back, its first bytes and those of the next second are dated from the start of the outage. Marks and parcels pass that doubt on to later holders.
 
-**Test.** `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage`. The script is `test/repro/history-old-invite-rings-at-heir`.
+**Test.** `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage`, and `TestARepeatedSegmentLeavesNoDoubtOnLaterInvites` for a flaw that a tester read in this fix: a duplicate segment had the next call refused, however late it came. The script is `test/repro/history-old-invite-rings-at-heir`.
 
 **Cost.** After such an outage a fresh call gets 503 if it comes before that ACK, which takes about half a second, or right behind older bytes. An emergency call still goes through.

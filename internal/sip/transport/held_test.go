@@ -100,3 +100,25 @@ func TestAPhoneThatBacksOffIsNotTakenForAGapByASecondHeir(t *testing.T) {
 	r.path.lose(p.port, nil)
 	p.wantAnswered(request)
 }
+
+func TestARepeatedSegmentLeavesNoDoubtOnLaterInvites(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	p := r.newPhone("phone", nil)
+	r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+	p.send(p.Register())
+	p.awaitMark("the request", hasRequest)
+	r.afterOutage = true
+	r.takeOver(r.crash(), func() {})
+	eventually(t, "the phone has sent its request again", func() bool {
+		if c := r.streamOf(p.flow); c != nil {
+			info, _ := c.watch.state()
+			return info.Data_segs_in > 0
+		}
+		return false
+	})
+	r.path.lose(p.port, nil)
+	eventually(t, "it is known to hold nothing back", r.streamOf(p.flow).wire.backOff.clear.Load)
+}

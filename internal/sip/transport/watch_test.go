@@ -205,7 +205,7 @@ func TestAPhoneThatComesBackIsTriedAgainSoon(t *testing.T) {
 		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
 		return err
 	}); err != nil {
-		t.Skip("this takes Linux 6.15:", err)
+		nettest.Lacks(t, "Linux 6.15: %v", err)
 	}
 	r.path.lose(p.port, everything)
 	r.Send(p.notice("news"))

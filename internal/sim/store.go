@@ -27,6 +27,7 @@ type replicas struct {
 	stalled time.Duration // Until when an election lasts.
 	mirrors []*mirror
 
+	urgentStalled time.Duration // Until when a story keeps the root's urgent writes waiting.
 	ledger        *ledger.State
 	ledgerStalled time.Duration // Until when it waits, besides.
 	// spoil, if a story sets it, decides whether a batch arrives whole, and what its result is.
@@ -150,6 +151,7 @@ func (s *session) Submit(txn store.Txn, done func(store.Result)) {
 		l = &s.lanes[1]
 	} else if txn.Urgent {
 		l = &s.lanes[2]
+		l.stalled = &s.world.store.urgentStalled
 	}
 	s.act(false, func() {
 		s.enqueue(l, func() func() {

@@ -35,6 +35,7 @@ func (o *Owner) watchAddresses(c *hosted, summary cluster.CallSummary, adopted b
 
 // Repair reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.
 func (o *Owner) Repair(before *cluster.View) {
+	o.saveAfterRewrites(before)
 	moved := movedAddresses(before, o.View)
 	if len(moved) == 0 {
 		return
@@ -57,6 +58,26 @@ func (o *Owner) Repair(before *cluster.View) {
 			if o.askedTheLost(asked) {
 				o.Loop.Post(asked.again)
 			}
+		}
+	}
+}
+
+// saveAfterRewrites saves the calls on addresses that have been written anew under the same epoch, as an heir does after
+// the fence has made it the holder. An end is local only to an address that is no newer than its call's last save.
+func (o *Owner) saveAfterRewrites(before *cluster.View) {
+	var rewritten []netip.Addr
+	for ip, was := range before.Addresses {
+		if address := o.View.Addresses[ip]; address.Rev > was.Rev && address.Epoch == was.Epoch {
+			rewritten = append(rewritten, ip)
+		}
+	}
+	if len(rewritten) == 0 {
+		return
+	}
+	for _, c := range o.sortedCalls() {
+		// A call that has yet to be told of the move, or to take its first step, is saved after that.
+		if slices.ContainsFunc(rewritten, c.watches) && c.admitted() && len(c.moves) == 0 && !c.unstarted() {
+			o.saveSoon(c)
 		}
 	}
 }

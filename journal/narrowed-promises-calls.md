@@ -27,4 +27,4 @@ A phone that was local all along is [another matter](bug-local-phone-gets-reinvi
 
 **K6, "every feature at any step".** [Digits](bug-info-digit-lost-in-crash.md) now survive, unless their connection dies or the outage is long. The brief says that "calls still ringing may be dropped", and N4 has the rest. The page on calls now speaks of answered calls.
 
-**Commit 8751b5a, the order of requests.** It had excused any request that was no longer wanted. [Those now keep their order too](bug-sim-request-overtaken.md), unless a link between servers holds one for over 1 s. A probe that trails a BYE is [still open](bug-probe-trails-stray-bye.md).
+**Commit 8751b5a, the order of requests.** It had excused any request that was no longer wanted. [Those now keep their order too](bug-sim-request-overtaken.md), unless a link between servers holds one for over 1 s. So does [a probe ahead of a stray BYE](bug-probe-trails-stray-bye.md).

@@ -64,6 +64,9 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 
 func (o *Owner) deliverSIP(c *hosted, message peer.ToOwner) {
 	received := message.SIP
+	if res, ok := received.Message.(*sipgo.Response); ok {
+		c.noteResponse(res)
+	}
 	feed := func() {
 		o.trace(c, received)
 		// A hang-up is dated by what the call knows of the fault. Other messages keep their place: one may show that its

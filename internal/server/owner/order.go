@@ -1,9 +1,12 @@
 package owner
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
@@ -16,11 +19,14 @@ const flushTime = time.Second
 // lane keeps one end's requests in order. Orders to one holder keep theirs, so a request for another holder waits until
 // the last has said that it has sent all that it was given.
 type lane struct {
-	leg     call.LegID
-	ip      netip.Addr // Of the last request.
-	ticket  uint64     // Of the Flush that has no answer yet, else 0.
-	waiting []call.Message
-	timeout loop.Timer
+	leg call.LegID
+	// ip is that of the last request, and unset once its holder has answered a Flush.
+	ip netip.Addr
+	// unanswered is that request, until a response shows that it has left.
+	unanswered []byte
+	ticket     uint64 // Of the Flush that has no answer yet, else 0.
+	waiting    []func()
+	timeout    loop.Timer
 }
 
 func (l *lane) waits() bool { return l.ticket != 0 }
@@ -32,33 +38,64 @@ func (c *hosted) findLane(match func(*lane) bool) *lane {
 	return nil
 }
 
+// noteResponse finds its request by the branch.
+func (c *hosted) noteResponse(res *sipgo.Response) {
+	branch := []byte(res.Via().Params.GetOr("branch", ""))
+	for _, l := range c.lanes {
+		if bytes.Contains(l.unanswered, branch) {
+			l.unanswered = nil
+		}
+	}
+}
+
+// mayTrail reports whether the lane's last request may leave after one that is now sent from the address.
+func (o *Owner) mayTrail(l *lane, ip netip.Addr) bool {
+	last := o.View.Addresses[l.ip].Holder
+	return l.waits() || last != o.View.Addresses[ip].Holder && o.View.Live(last) && o.View.Reachable(l.ip)
+}
+
 func (o *Owner) sendInOrder(c *hosted, message call.Message) {
-	if l := c.findLane((*lane).waits); l != nil && message.Leg == 0 { // It may end the dialog of a leg that has just gone.
-		l.waiting = append(l.waiting, message)
-		return
-	}
-	if !message.Repeated {
-		o.send(c, message)
-		return
-	}
 	ip := message.Flow.Local.Addr()
-	l := c.findLane(func(l *lane) bool { return l.leg == message.Leg })
-	if l == nil {
-		l = &lane{leg: message.Leg, ip: ip}
-		c.lanes = append(c.lanes, l)
+	// The answer to a stray message may end the dialog of any leg that has gone.
+	ahead := c.findLane(func(l *lane) bool {
+		return (message.Repeated && l.leg == message.Leg || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(l, ip)
+	})
+	if ahead != nil {
+		o.afterFlush(c, ahead, func() { o.sendInOrder(c, message) })
+		return
 	}
-	switch last := o.View.Addresses[l.ip].Holder; {
-	case l.waits():
-		l.waiting = append(l.waiting, message)
-	case last != o.View.Addresses[ip].Holder && o.View.Live(last) && o.View.Reachable(l.ip):
-		o.tickets++
-		l.ticket, l.waiting = o.tickets, []call.Message{message}
-		l.timeout.Start(o.Loop, flushTime, func() { o.flushed(c, l) })
-		o.Orders.Submit(o.order(c, l.ip, peer.ToHolder{Flush: true, Ticket: l.ticket}))
-	default:
-		l.ip = ip
-		o.send(c, message)
+	if message.Repeated {
+		l := c.findLane(func(l *lane) bool { return l.leg == message.Leg })
+		if l == nil {
+			l = &lane{leg: message.Leg}
+			c.lanes = append(c.lanes, l)
+		}
+		l.ip, l.unanswered = ip, message.Data
 	}
+	o.send(c, message)
+}
+
+// afterRequests runs then once no request of a call that is over can still be on its way to a holder. When the call has
+// left the store, any server may answer a stray 200 with a BYE.
+func (o *Owner) afterRequests(c *hosted, then func()) {
+	ahead := c.findLane(func(l *lane) bool {
+		return l.waits() || l.unanswered != nil && o.mayTrail(l, netip.Addr{})
+	})
+	if ahead == nil {
+		then()
+		return
+	}
+	o.afterFlush(c, ahead, func() { o.afterRequests(c, then) })
+}
+
+func (o *Owner) afterFlush(c *hosted, l *lane, then func()) {
+	if l.waiting = append(l.waiting, then); l.waits() {
+		return
+	}
+	o.tickets++
+	l.ticket = o.tickets
+	l.timeout.Start(o.Loop, flushTime, func() { o.flushed(c, l) })
+	o.Orders.Submit(o.order(c, l.ip, peer.ToHolder{Flush: true, Ticket: l.ticket}))
 }
 
 func (o *Owner) flushed(c *hosted, l *lane) {
@@ -67,9 +104,9 @@ func (o *Owner) flushed(c *hosted, l *lane) {
 	}
 	waiting := l.waiting
 	l.timeout.Stop()
-	l.ip, l.ticket, l.waiting = waiting[0].Flow.Local.Addr(), 0, nil
-	for _, message := range waiting {
-		o.sendInOrder(c, message)
+	l.ip, l.unanswered, l.ticket, l.waiting = netip.Addr{}, nil, 0, nil
+	for _, then := range waiting {
+		then()
 	}
 	o.handOverSoon(c)
 }

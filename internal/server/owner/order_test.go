@@ -6,11 +6,15 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop/looptest"
+	"stayline/internal/base/nettest"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
 	"stayline/internal/server/holder"
 	"stayline/internal/server/part/parttest"
 	"stayline/internal/sip"
@@ -36,6 +40,8 @@ func newTwoHolders() *twoHolders {
 			h.sent = append(h.sent, string(m.ToHolder.Send.Data))
 		} else if to == 2 {
 			h.ticket = m.ToHolder.Ticket
+		} else { // Server 3 answers at once.
+			h.Deliver(peer.ToOwner{Call: h.call.id, Answer: &peer.Answer{Ticket: m.ToHolder.Ticket}})
 		}
 	}
 	h.Owner = New(Config{Env: env, Orders: holder.NewOrders(holder.OrdersConfig{Env: env, Addresses: &holder.Addresses{}, Mover: &holder.Mover{}})})
@@ -67,6 +73,55 @@ func TestRequestWaitsForTheHolderOfTheOneBeforeIt(t *testing.T) {
 			}
 			if fmt.Sprint(h.sent) != "[older other newer copy stray]" {
 				t.Errorf("in the end, %v are sent", h.sent)
+			}
+		})
+	}
+}
+
+func TestStrayByeWaitsForTheHolderOfTheLastProbe(t *testing.T) {
+	h := newTwoHolders()
+	h.request("OPTIONS", 1, first)
+	if h.request("BYE", 0, second); len(h.sent) != 1 {
+		t.Errorf("before the first holder has answered, %v are sent", h.sent)
+	}
+	h.Deliver(peer.ToOwner{Call: h.call.id, Answer: &peer.Answer{Ticket: h.ticket}})
+	if fmt.Sprint(h.sent) != "[OPTIONS BYE]" {
+		t.Errorf("in the end, %v are sent", h.sent)
+	}
+}
+
+// countedSaves is a store that answers nothing.
+type countedSaves struct {
+	Store
+	saves int
+}
+
+func (s *countedSaves) Save([]callstore.Write, func([]callstore.Saved, error)) { s.saves++ }
+
+func TestCallLeavesTheStoreOnlyAfterItsLastRequest(t *testing.T) {
+	const via = "Via: SIP/2.0/UDP 192.0.2.2;branch=z9hG4bK1\r\n"
+	for name, left := range map[string]func(*twoHolders){
+		"its holder answers":           func(h *twoHolders) { h.Deliver(peer.ToOwner{Call: h.call.id, Answer: &peer.Answer{Ticket: h.ticket}}) },
+		"its holder cannot be reached": func(h *twoHolders) { h.clock.Advance(flushTime) },
+		"its end has responded":        nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, store := newTwoHolders(), &countedSaves{}
+			h.Store = store
+			h.request("OPTIONS sip:end SIP/2.0\r\n"+via, 1, first)
+			if left == nil {
+				res, err := sipgo.ParseMessage([]byte("SIP/2.0 200 OK\r\n" + via + "Content-Length: 0\r\n\r\n"))
+				nettest.Must(t, err)
+				h.call.noteResponse(res.(*sipgo.Response))
+			}
+			if h.apply(step{call: h.call, saves: true, effects: call.Effects{Done: true}}); left != nil {
+				if store.saves != 0 {
+					t.Error("the call was removed while its probe was on the way")
+				}
+				left(h)
+			}
+			if store.saves != 1 {
+				t.Errorf("the call was removed %d times", store.saves)
 			}
 		})
 	}

@@ -94,11 +94,14 @@ type step struct {
 
 // apply is the one place that holds to "store first, then send".
 func (o *Owner) apply(st step) {
-	if st.saves {
+	switch {
+	case st.saves && st.effects.Done:
+		o.afterRequests(st.call, func() { o.save(st) })
+	case st.saves:
 		o.save(st)
-		return
+	default:
+		o.carryOut(st)
 	}
-	o.carryOut(st)
 }
 
 func (o *Owner) carryOut(st step) {

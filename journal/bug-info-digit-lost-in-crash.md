@@ -15,6 +15,6 @@
 
 **Cost.** One more write for a digit that had to wait behind another request. A digit that never left on a connection comes 1 s and twice the outage late, and the takeover's re-INVITE waits for it.
 
-**What remains.** The digit in flight is dropped if its connection dies with the server, or once it is older than the end's or the cluster's memory of it: 16 s on UDP, and 4 s on a connection. With a dead connection, "delivered, and the response lost" and "never sent" leave the same state on every surviving machine, and SIP has no question that tells them apart. The same holds once the end has forgotten the transaction. The 4 s could be longer, but a digit that comes 10 s late answers another prompt.
+**What remains.** The digit in flight is dropped if its connection dies with the server, or once it is older than the end's or the cluster's memory of it: 16 s on UDP, and 4 s on a connection. With a dead connection, "delivered, and the response lost" and "never sent" leave the same state on every surviving machine, and SIP has no question that tells them apart. The same holds once the end has forgotten the transaction. The 4 s could be longer, but a digit that comes 10 s late answers another prompt. Its sender [is told so](bug-digit-confirmed-and-dropped.md).
 
 Asking with a lower CSeq, which an end that had the digit must refuse, was rejected. It sends requests out of order, and many ends do not check.

@@ -21,7 +21,6 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
 | A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
 | A request that the old owner had begun to write on a connection can arrive after the takeover. | **Unavoidable** if the connection is kept, since the phone may have part of those bytes. It comes ahead of the new owner's requests. |
-| The one INFO digit in flight is dropped if its connection dies in a crash, or in a long outage. | **Unavoidable** without a risk of playing it twice, which is worse. See bug-info-digit-lost-in-crash.md. |
 | A carrier with a limit on re-INVITEs is paced only if the trunk says so. | No call is lost, since a refusal leaves the call up where addresses move. |
 | A tenant with no number sends its extension to the emergency service. | **Unavoidable**, since there is no number to give. Provisioning and `doctor` warn. |
 | A cluster of 100 servers does not pass, and some seeds of the simulation fail. | **Open.** [Performance](../docs/performance.md) and [the bills' entry](billed-length.md#still-open) have the cases. |

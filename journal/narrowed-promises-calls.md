@@ -25,6 +25,6 @@ A phone that was local all along is [another matter](bug-local-phone-gets-reinvi
 
 **K5, "SRTP accepts no packet twice".** That holds at one holder, and for a silent end through a move. For a talking end it is [an open bug](bug-srtp-replay-of-a-talking-end.md).
 
-**K6, "every feature at any step".** [Digits](bug-info-digit-lost-in-crash.md) now survive, unless their connection dies or the outage is long. The brief says that "calls still ringing may be dropped", and N4 has the rest. The page on calls now speaks of answered calls.
+**K6, "every feature at any step".** [Digits](bug-info-digit-lost-in-crash.md) now survive, or else [are not confirmed](bug-digit-confirmed-and-dropped.md). The brief says that "calls still ringing may be dropped", and N4 has the rest. The page on calls now speaks of answered calls.
 
 **Commit 8751b5a, the order of requests.** It had excused any request that was no longer wanted. [Those now keep their order too](bug-sim-request-overtaken.md), unless a link between servers holds one for over 1 s. So does [a probe ahead of a stray BYE](bug-probe-trails-stray-bye.md).

@@ -24,6 +24,8 @@ func (b bridge) Status() leg.Status {
 
 func (b bridge) Peer(l *leg.Leg) *leg.Leg { return b.s.peer(l) }
 
+func (b bridge) Legs() []*leg.Leg { return b.s.Legs }
+
 func (b bridge) AddLeg(state leg.State, party routing.Party, way path.Path) *leg.Leg {
 	return b.s.addLeg(state, party, way)
 }

@@ -140,3 +140,59 @@ func TestDigitThatAConnectionHoldsUpIsNotRepeated(t *testing.T) {
 		expect(w, "the re-INVITEs, which wait for it no longer", desk.Calls[0].Reinvites, 1)
 	})
 }
+
+func TestDigitIsConfirmedOnlyIfItArrives(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault func(w *world, desk *end)
+		want  int
+	}{
+		"it is sent again after a crash": {func(w *world, _ *end) { w.crash(gap) }, 200},
+		"the outage is long":             {func(w *world, _ *end) { w.crash(5 * time.Second) }, 500},
+		"its connection dies": {func(w *world, desk *end) {
+			w.crash(gap)
+			desk.Flow.Connection++
+			desk.flows[0] = desk.Flow
+			w.after(gap+latency, func() { desk.Calls[0].Request(sipgo.OPTIONS, "", "") })
+		}, 500},
+		"its end answers nothing": {func(_ *world, desk *end) { desk.Off = true }, 500},
+		"its end hangs up":        {func(_ *world, desk *end) { desk.Calls[0].HangUp() }, 487},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk, carrier := w.phone("100"), w.carrier("first")
+				desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+				a, _ := w.connect(carrier, reception, desk)
+				w.wait(time.Second)
+				desk.Off = true
+				a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", "5")
+				w.wait(4 * latency)
+				desk.Off = false
+				test.fault(w, desk)
+				w.wait(20 * time.Second)
+				desk.Off = false
+				expect(w, "the response", a.Last, test.want)
+				expect(w, "whether the digit arrived", len(desk.Requests(sipgo.INFO)) == 1, a.Last == 200)
+			})
+		})
+	}
+}
+
+// Nobody repeats a request on a connection, and a replay reaches back only a few seconds.
+func TestDigitFromAConnectionIsAnsweredThroughEachCrash(t *testing.T) {
+	script := func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		a, _ := w.connect(desk, outside, carrier)
+		w.wait(6 * time.Second)
+		carrier.Off = true
+		w.feed(w.calls()[0], w.intercept(desk, func() { a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", "5") }))
+		w.wait(6 * time.Second)
+		carrier.Off = false
+		w.await("the response", func() bool { return a.Last != 0 })
+		expect(w, "the response", a.Last, 200)
+		expect(w, "the digits", len(carrier.Requests(sipgo.INFO)), 1)
+	}
+	for at := range play(t, none, -1, script).steps {
+		play(t, crashSaved, at, script)
+	}
+}

@@ -119,6 +119,8 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		if earlier.send(s.Side, server); req.Method == sipgo.BYE {
 			s.Life.HungUpAgain(e.At)
 		}
+	case s.Replies.Owed.find(server.Seq) != nil:
+		s.Replies.Owed.find(server.Seq).Flow = server.Flow
 	case req.IsInvite() && (server.Seq+1 == s.NextRemote || s.Replies.finished(server.Seq) || !req.To().Params.Has("tag")):
 		// A copy that its own ACK overtook.
 	case !s.Call.Status().Admitted:
@@ -165,7 +167,9 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 		}
 		give(reply)
 	case req.Method == sipgo.INFO:
-		give(s.informed(req))
+		if reply := s.informed(req, server, e.At); reply.Status != 0 {
+			give(reply)
+		}
 	case req.Method == sipgo.OPTIONS || sip.IsKeepAlive(req) || req.Method == sipgo.NOTIFY && sip.Event(req) == "refer":
 		give(Reply{Status: sipgo.StatusOK})
 	case req.Method == sipgo.NOTIFY:

@@ -3,6 +3,7 @@ package leg
 import (
 	"slices"
 	"strings"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -16,9 +17,9 @@ const (
 )
 
 // informed passes DTMF on to the peer, once the call has saved that it took the request: an heir may be given that
-// again, and a digit sent twice is worse than one lost. An INFO that asks for anything else is refused, so that its
-// sender does not believe it done.
-func (s Inbox) informed(req *sipgo.Request) Reply {
+// again, and a digit sent twice is worse than one lost. Its answer is then Owed, and the Reply is zero. An INFO that asks for
+// anything else is refused, so that its sender does not believe it done.
+func (s Inbox) informed(req *sipgo.Request, server txn.Server, at time.Time) Reply {
 	peer := s.Call.Peer(s.Leg)
 	kind, _ := ContentType(&req.MessageData)
 	digits := (kind == "application/dtmf-relay" || kind == "application/dtmf") && len(req.Body()) <= maxInfo
@@ -33,11 +34,14 @@ func (s Inbox) informed(req *sipgo.Request) Reply {
 	case !digits:
 		return Reply{Status: sipgo.StatusUnsupportedMediaType, Fields: txn.Fields("").With("Accept", "application/dtmf-relay, application/dtmf")}
 	case peer == nil || peer.RemoteTag == "":
+		return Reply{Status: sipgo.StatusInternalServerError}
 	case peer.Queue.Full():
 		return Reply{Status: sipgo.StatusInternalServerError, Fields: txn.Fields("").With("Retry-After", "1")}
 	default:
 		peer.Queue.Add(sipgo.INFO, txn.Content{Type: kind, Body: req.Body()})
-		s.Save = true
+		peer.Queue[len(peer.Queue)-1].From = sender{s.LocalTag, server.Seq}
+		s.Replies.Owed, s.Save = append(s.Replies.Owed, &owed{Server: server, At: at}), true
+		return Reply{}
 	}
 	return Reply{Status: sipgo.StatusOK}
 }

@@ -170,7 +170,8 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
-	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && l.Life.Bill == nil
+	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && l.Life.Bill == nil &&
+		l.Replies.Owed.deadline().IsZero()
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.
@@ -179,7 +180,7 @@ func (l *Leg) Saved() { l.savedSeq = l.Seq }
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {
 	return txn.Earliest(l.Reinvite.NotBefore, l.Timer.Due, l.Audio.allocateAt, l.Audio.former.askAt, l.Path.Deadline(), l.probeAt, l.Life.Deadline(),
-		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline())
+		l.In.deadline(), l.Out.deadline(), l.Queue.deadline(), l.Unwanted.deadline(), l.Replies.Owed.deadline())
 }
 
 func (l *Leg) datagrams() bool { return l.Path.Flow.Transport == sip.UDP }

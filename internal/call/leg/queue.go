@@ -25,6 +25,8 @@ type request struct {
 	// Fork is the early dialog that it belongs to, if the leg has since followed another.
 	Fork  *dialog.Dialog `cbor:"4,keyasint,omitempty"`
 	Digit *digit         `cbor:"5,keyasint,omitempty"`
+	// From is set for a digit.
+	From sender `cbor:"6,keyasint,omitzero"`
 }
 
 // Add queues a request.
@@ -144,6 +146,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	switch {
 	case r.Method == sipgo.CANCEL:
 		s.Out.cancelAnswered(s, res)
+	case r.From != sender{} && res.IsSuccess():
+		r.From.confirm(s.Turn)
 	case r.Method == sipgo.NOTIFY:
 		s.SaveSoon = true
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:

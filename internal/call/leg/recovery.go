@@ -85,6 +85,7 @@ func (s Recovery) TakeOver(raised ident.Epoch) {
 		}
 	}
 	s.Queue.inherit(s.Side)
+	s.Replies.Owed.inherit(s.Side)
 }
 
 // mayGoUnheard reports whether the end's 200 would never reach an heir, because its fixed address or its

@@ -11,7 +11,7 @@ import (
 // keptReplies covers the requests that an heir may be given again, even from a dialler that sends ten digits a second.
 const keptReplies = 64
 
-// Reply is our final response to a request that was answered at once.
+// Reply is our final response to a request other than INVITE, or to one that is refused at once.
 type Reply struct {
 	Seq    uint32     `cbor:"1,keyasint"`
 	Status int        `cbor:"2,keyasint"`
@@ -39,6 +39,7 @@ type Replies struct {
 	Kept []Reply `cbor:"1,keyasint,omitempty"`
 	// Finished has the CSeqs of its last re-INVITEs that have had their final response.
 	Finished []uint32 `cbor:"2,keyasint,omitempty"`
+	Owed     Owed     `cbor:"3,keyasint,omitempty"`
 
 	// overStream is the last that went over a connection, on which the end will not repeat its request.
 	overStream *sentReply

@@ -54,6 +54,7 @@ func (s Side) SettleSession() {
 // soon as SIP allows.
 func (s Side) SettleRequests(replacedByCallback bool) {
 	s.Presence().settleNews()
+	s.Replies.Owed.settle(s)
 	switch in := s.In; {
 	case s.State != Clearing || s.Life.HoldsBye():
 	case s.Out != nil:
@@ -103,7 +104,7 @@ func (s Side) Leave() {
 	if s.In != nil && !s.In.Final() {
 		s.In.Finish(s, sipgo.StatusRequestTerminated)
 	}
-	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER); s.State != Up { // Digits have had their 200, and go ahead of a BYE.
+	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER); s.State != Up { // Digits go ahead of a BYE.
 		s.Queue.drop(sipgo.INFO)
 	}
 	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}

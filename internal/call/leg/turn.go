@@ -21,6 +21,7 @@ type Call interface {
 	Status() Status
 	// Peer returns the leg that the given one hears, or nil.
 	Peer(l *Leg) *Leg
+	Legs() []*Leg
 	AddLeg(state State, party routing.Party, way path.Path) *Leg
 	// End clears every leg. Departed is for an end that was talking, and ends the call unless that can do without it.
 	End(why routing.Failure, at time.Time)

@@ -36,11 +36,12 @@ func newTwoHolders() *twoHolders {
 	view.Addresses = map[netip.Addr]cluster.Address{first: {IP: first, Holder: 2}, second: {IP: second, Holder: 3}}
 	env := parttest.Env(h.clock, view, 1, parttest.Dead)
 	env.SendPeer = func(to ident.Incarnation, m peer.Message) {
-		if m.ToHolder.Send != nil {
+		switch {
+		case m.ToHolder.Send != nil:
 			h.sent = append(h.sent, string(m.ToHolder.Send.Data))
-		} else if to == 2 {
+		case to == 2:
 			h.ticket = m.ToHolder.Ticket
-		} else { // Server 3 answers at once.
+		default: // Server 3 answers at once.
 			h.Deliver(peer.ToOwner{Call: h.call.id, Answer: &peer.Answer{Ticket: m.ToHolder.Ticket}})
 		}
 	}

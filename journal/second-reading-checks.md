@@ -48,3 +48,8 @@ Every removed or altered line since 1bec263 was read. Tests that only moved, or 
 | The scripted ends give 481 to one OPTIONS with a wrong tag | Right. It is that one tag, and any other is still a fault. |
 | The pickup's stand-in has its own copy of the rule; more cases for spreadsheets, the order of requests and tenants' marks | Stricter |
 | `TestADiskIsForcedOnlyAtItsOwnEndpoint` lets its member catch up before the force | As strict. The assertions are the same. |
+
+## The audit's rule on connections
+
+The audit excused a broken connection whenever two servers were lost together. That fitted one backup an address, and was too lax with three. It now takes the loss of four, and a made-up history with three breaks the rule.
+Two runs of 3 minutes, on five servers and on four, kept the stricter rule through cascades, outages, cuts and broken drains.

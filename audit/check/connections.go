@@ -9,7 +9,9 @@ import (
 const (
 	// handshake is how long after the phone a server may finish its side of one.
 	handshake history.Time = 0.1
-	// together is how close the losses of two servers must be for one to have been the other's backup, or its heir for only a moment.
+	// backups is how many other servers keep what an heir needs of a connection. A smaller cluster that loses them all has an outage.
+	backups = 3
+	// together is how close the losses of two servers must be for one to have been the other's backup.
 	together history.Time = 1
 	// slowReset is how long an heir may take to find that a connection cannot go on.
 	slowReset history.Time = 10
@@ -31,9 +33,9 @@ func (c *checker) connections() {
 		case conn.To-conn.From < handshake, c.outageIn(history.Span{From: conn.To, To: conn.To}):
 		case len(with) == 0:
 			c.broken("P2, P9: a connection breaks only with its server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
-		case slices.ContainsFunc(with, func(loss rebirth) bool { return !c.registeredOn(conn, loss.From) || twoLost(loss, losses) }):
+		case slices.ContainsFunc(with, func(loss rebirth) bool { return !c.registeredOn(conn, loss.From) || lostWithBackups(loss, losses) }):
 		default:
-			c.broken("P5: a connection outlives the loss of one server", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
+			c.broken("P5, P9: a connection outlives its server, unless all backups go too", conn.To, "%s at %s, %s, since %v: %s", conn.Party, conn.Address, conn.Suite, conn.From, conn.Error)
 		}
 	}
 	most := 0
@@ -57,10 +59,15 @@ func (c *checker) registeredOn(conn history.Connection, by history.Time) bool {
 	})
 }
 
-func twoLost(loss rebirth, losses []rebirth) bool {
-	return slices.ContainsFunc(losses, func(other rebirth) bool {
-		return other.node != loss.node && max(other.From-loss.From, loss.From-other.From) < together+statusEvery
-	})
+// lostWithBackups reports whether as many other servers as an address has backups were lost together with this one.
+func lostWithBackups(loss rebirth, losses []rebirth) bool {
+	others := map[string]bool{}
+	for _, other := range losses {
+		if other.node != loss.node && max(other.From-loss.From, loss.From-other.From) < together+statusEvery {
+			others[other.node] = true
+		}
+	}
+	return len(others) >= backups
 }
 
 // losses are the spans in which a server was struck or replaced, other than by a drain and the restart after it.

@@ -2,9 +2,12 @@ package member_test
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,18 +62,19 @@ func (s *site) awaitMended(key, value string, nodes ...int) {
 func TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk(t *testing.T) {
 	for name, c := range map[string]struct {
 		key, value, flipped string
-		tallied             bool
+		untallied           []int
 	}{
-		"in a value with its own check": {storetest.CheckedKey, storetest.CheckedValue, storetest.CheckedValue, false},
-		"in any other value":            {plainKey, plainValue, plainValue, true},
-		"in a key":                      {plainKey, plainValue, plainKey, true},
+		"in a value with its own check": {storetest.CheckedKey, storetest.CheckedValue, storetest.CheckedValue, []int{1, 2}},
+		"in any other value":            {plainKey, plainValue, plainValue, nil},
+		"in a key":                      {plainKey, plainValue, plainKey, nil},
+		"that only one tally shows":     {plainKey, plainValue, plainValue, []int{2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := siteWith(t, c.key, c.value)
 			s.Stop(1, 2, 3)
 			sound := s.raftDir(3)
 			for i := 1; i <= 2; i++ {
-				if s.flip(i, c.flipped); !c.tallied {
+				if s.flip(i, c.flipped); slices.Contains(c.untallied, i) {
 					nettest.Must(t, os.RemoveAll(filepath.Join(s.raftDir(i), "tally")))
 				}
 			}
@@ -100,6 +104,53 @@ func TestAFlawThatALearnerCopiesIsMendedInBoth(t *testing.T) {
 		t.Error("the sound disk was given up")
 	}
 }
+
+// The comparison is of a revision from before the snapshot, so it says nothing of what came with that.
+func TestASnapshotThatArrivesDuringAComparisonStaysACopy(t *testing.T) {
+	const oldKey = "old"
+	s := siteWith(t, oldKey, plainValue)
+	s.Stop(3)
+	old, fresh := newGate(t), newGate(t)
+	s.Checking = func(key string) {
+		switch key {
+		case oldKey:
+			old.pass()
+		case plainKey:
+			fresh.pass()
+		}
+	}
+	s.Launch(3)
+	old.awaitCaller()
+	node := s.Nodes[3]
+	before, mend := node.Database(), node.CutOff()
+	s.outrun(plainKey)
+	mend()
+	storetest.Eventually(t, "a snapshot replaces the database", func() bool { return node.Database() != before })
+	old.open()
+	if fresh.awaitCaller(); !node.IsCopy() {
+		t.Error("it counts as a witness before anything of the snapshot has been compared")
+	}
+}
+
+// gate holds its callers until it opens, or the test ends.
+type gate struct {
+	t       *testing.T
+	reached atomic.Bool
+	opened  context.Context
+	open    func()
+}
+
+func newGate(t *testing.T) *gate {
+	opened, open := context.WithCancel(t.Context())
+	return &gate{t: t, opened: opened, open: open}
+}
+
+func (g *gate) pass() {
+	g.reached.Store(true)
+	<-g.opened.Done()
+}
+
+func (g *gate) awaitCaller() { storetest.Eventually(g.t, "the member compares", g.reached.Load) }
 
 func TestACopyIsNoSecondWitness(t *testing.T) {
 	s := siteWith(t, plainKey, plainValue)

@@ -58,22 +58,28 @@ func (s *site) dial(i int) *grpc.ClientConn {
 	return conn
 }
 
-// etcd's own answer to a poll needs the database and a seat, and either can be gone just then.
-func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
-	s := newSite(t, 3)
-	conn := s.dial(1)
-	s.Stop(1)
+// outrun writes a key so often that a member which misses it needs a snapshot.
+func (s *site) outrun(key string) {
 	var working sync.WaitGroup
 	for range 50 {
 		working.Go(func() {
 			for range member.CatchUpEntries / 45 {
-				if _, err := s.client.Do(t.Context(), storetest.Put("filler", "")); err != nil {
-					t.Error(err)
+				if _, err := s.client.Do(s.t.Context(), storetest.Put(key, "")); err != nil {
+					s.t.Error(err)
 				}
 			}
 		})
 	}
 	working.Wait()
+}
+
+// etcd's own answer to a poll needs the database and a seat, and either can be gone just then.
+func TestPollsOutliveASnapshotRestartsAndRemoval(t *testing.T) {
+	s := newSite(t, 3)
+	conn := s.dial(1)
+	s.Stop(1)
+	s.outrun("filler")
+	var working sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
 	defer working.Wait()
 	defer cancel()

@@ -146,6 +146,7 @@ func (r *raftServer) compare(ctx context.Context) error {
 	if len(others) == 0 {
 		return nil
 	}
+	database := r.Backend() // A snapshot may replace it meanwhile, and the revision is of this one.
 	rev := store.Revision(r.KV().Rev())
 	own, err := r.digest(ctx, rev)
 	if err != nil {
@@ -165,13 +166,16 @@ func (r *raftServer) compare(ctx context.Context) error {
 		}
 	}
 	var (
-		same, confirmed, likeFlawed = 0, false, false
-		differing, witnesses        = map[checksum][]string{}, map[checksum]int{}
+		same, confirmed      = 0, false
+		alike                []digest // Those that are flawed and have its sum.
+		differing, witnesses = map[checksum][]string{}, map[checksum]int{}
 	)
 	for member, theirs := range answers {
 		switch {
 		case theirs.Sum == own.Sum:
-			same, confirmed, likeFlawed = same+1, confirmed || own.confirmedBy(theirs), likeFlawed || theirs.Flawed
+			if same, confirmed = same+1, confirmed || own.confirmedBy(theirs); theirs.Flawed {
+				alike = append(alike, theirs)
+			}
 		case !theirs.Flawed:
 			if differing[theirs.Sum] = append(differing[theirs.Sum], string(member.Name)); !theirs.Copied {
 				witnesses[theirs.Sum]++
@@ -180,15 +184,16 @@ func (r *raftServer) compare(ctx context.Context) error {
 	}
 	switch {
 	case same == len(others):
-		r.tally.accept(rev, own.Sum)
+		r.tally.accept(database, rev, own.Sum)
 		return nil
-	case own.Flawed && len(differing) == 0 && len(answers) < len(others):
+	case (own.Flawed || len(alike) > 0 && !confirmed) && len(differing) == 0 && len(answers) < len(others):
 		return errFlawed // A voter that has not answered may hold a sound copy.
 	case confirmed, len(answers) > 0 && len(differing) == 0:
 		return nil // No better copy is known.
 	case len(answers) > 0 && own.Flawed:
 		return r.giveWay(ctx, own, answers)
-	case own.Copied && likeFlawed:
+	// It shares a flaw if it is a copy, or if the other's tally and a third member agree on what both should hold.
+	case slices.ContainsFunc(alike, func(theirs digest) bool { return own.Copied || !theirs.Copied && differing[theirs.Due] != nil }):
 		r.tally.reject()
 		return errFlawed
 	}

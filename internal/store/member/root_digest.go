@@ -29,6 +29,8 @@ type digest struct {
 	Copied bool `cbor:"3,keyasint,omitempty"`
 	// Reached is the member's newest revision. A database that has missed changes agrees with the others up to its own.
 	Reached store.Revision `cbor:"4,keyasint,omitempty"`
+	// Due is the sum that its tally expects.
+	Due checksum `cbor:"5,keyasint,omitempty"`
 }
 
 func (d digest) confirmedBy(other digest) bool {
@@ -61,7 +63,9 @@ func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, er
 	if !r.tally.await(ctx, rev, storePatience) {
 		return digest{}, errors.New("the tally has not reached that revision")
 	}
-	return digest{found.Sum, found.Flawed || r.tally.contradicts(rev, found.Sum), r.tally.isCopied(r.Backend()), store.Revision(r.KV().Rev())}, nil
+	found.Due, found.Copied, found.Reached = r.tally.due(rev, found.Sum), r.tally.isCopied(r.Backend()), store.Revision(r.KV().Rev())
+	found.Flawed = found.Flawed || found.Due != found.Sum
+	return found, nil
 }
 
 // walk visits every key as of a revision, and ends before etcd closes its database. After an error, visit may still run.

@@ -121,17 +121,20 @@ func (t *tally) errorAt(rev store.Revision, sum checksum) checksum {
 	return t.marks[i].Sum ^ t.offset ^ sum
 }
 
-func (t *tally) contradicts(rev store.Revision, sum checksum) bool {
+// due returns the sum that is expected at a revision, or the one given if the tally cannot tell.
+func (t *tally) due(rev store.Revision, sum checksum) checksum {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.errorAt(rev, sum) != 0
+	return sum ^ t.errorAt(rev, sum)
 }
 
-// accept takes a sum that every voter has for the right one.
-func (t *tally) accept(rev store.Revision, sum checksum) {
+// accept takes a sum that every voter has for the right one. A database that has replaced the compared one is still a copy.
+func (t *tally) accept(compared backend.Backend, rev store.Revision, sum checksum) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.offset, t.copied = t.offset^t.errorAt(rev, sum), false
+	if compared == t.database {
+		t.offset, t.copied = t.offset^t.errorAt(rev, sum), false
+	}
 }
 
 // reject makes the tally contradict a database that it took on trust.
@@ -194,8 +197,11 @@ func (r *raftServer) followChanges(ctx context.Context, after store.Revision, ke
 func (r *raftServer) runTally(ctx context.Context) {
 	saved := r.savedMark
 	save := func(m mark) {
+		if m.Rev == 0 {
+			m = saved
+		}
 		// After a failure the older mark stays, and checks less.
-		if m.Copied = r.tally.isCopied(r.Backend()); m.Rev != 0 && m != saved && durable.WriteFile(r.tally.path, codec.Encode(m), 0o600) == nil {
+		if m.Copied = r.tally.isCopied(r.Backend()); m != saved && durable.WriteFile(r.tally.path, codec.Encode(m), 0o600) == nil {
 			saved = m
 		}
 	}
@@ -204,8 +210,12 @@ func (r *raftServer) runTally(ctx context.Context) {
 	following, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	tasks.Go(func() { r.keepTally(following, r.savedMark) })
-	for due := saved; clock.Pause(ctx, tallyEvery); due = r.tally.last() {
-		save(due)
+	save(saved) // This and each beat: a crash must not hide that the database is a copy.
+	for due, turn := saved, time.Now(); clock.Pause(ctx, heartbeat); save(saved) {
+		if time.Since(turn) >= tallyEvery {
+			save(due)
+			due, turn = r.tally.last(), time.Now()
+		}
 	}
 	r.tally.await(following, store.Revision(r.KV().Rev()), 2*quickPatience)
 	save(r.tally.last())

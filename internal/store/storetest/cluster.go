@@ -41,6 +41,8 @@ type Site struct {
 	SeatsDir string // Members note no seats if it is empty.
 	History  time.Duration
 	Retain   int // voter.Config's.
+	// Checking, if set, is called for each key that a member reads for a comparison. It applies to those that start later.
+	Checking func(key string) `json:"-"`
 }
 
 // NewSite picks a folder, a secret and a network.
@@ -107,7 +109,12 @@ func (s Site) Start(ctx context.Context, client *etcd.Client, i int, archive mem
 	})
 	return member.Start(ctx, member.Config{
 		Store: client, Founders: s.founders(), Seats: member.SeatBook{Dir: s.SeatsDir}, DataDir: s.DataDir(i), Archive: archive, Ledger: ledger, LedgerRetain: s.Retain, History: s.History, Log: log,
-		Intact: func(entry store.Entry) bool { return entry.Key != CheckedKey || string(entry.Value) == CheckedValue },
+		Intact: func(entry store.Entry) bool {
+			if s.Checking != nil {
+				s.Checking(entry.Key)
+			}
+			return entry.Key != CheckedKey || string(entry.Value) == CheckedValue
+		},
 	})
 }
 

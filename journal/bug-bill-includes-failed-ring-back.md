@@ -1,15 +1,15 @@
-# A call is billed on while a transferor who has hung up is rung back in vain
-
-**Open.**
+# A call was billed on while a transferor who had hung up was rung back in vain
 
 **Found by** the lab, in `outage-at-peak`, seed 583014, at full size.
 
-**How it shows.** Four of 25,196 calls were billed too long, three of them by 2.3 to 4.0 s. In each of those three a phone on TCP or TLS began an attended transfer in an outage, lost its connection, and hung up before the outage ended.
+**How it showed.** Three of 25,196 calls were billed 2.3 to 4.0 s too long. In each a phone on TCP or TLS began an attended transfer in an outage, lost its connection, and hung up before the outage ended.
+A fourth was billed 37 s too long while the target of a blind transfer rang. An excuse in the lab's judge hid that one.
 
-**Cause.** The phone could not have known that its transfer had failed, so it was rung back. That leg was not answered, and the caller was then cleared. The call's bill runs until then, as the carrier's own dialog did.
-But [the manual](../docs/call-records.md#the-billed-length) ends a call when the first of its two talking ends leaves, and the lab judges by that. The phone's own leg was billed rightly.
+**Cause.** A transferor's leg did not bound its call, since the transferee was to get a new party. When it got none, the call ran until the transferee was cleared or hung up. That needs no fault.
 
-**What was tried.** Nothing was built. Either a call whose transfer and ring-back both fail ends when its transferor left, or the rule and the lab must count a caller's wait for a transfer.
-The same choice lies behind [the lab's bill for a transfer that was given up](changed-tests.md#the-labs-bill-for-a-transfer-that-its-phone-gave-up).
+**Fix.** [The manual's rule](../docs/call-records.md#the-billed-length) stands. A call that ends while its transfer is not made ends when its transferor left. The transfer keeps that time, so an heir knows it.
+The transferee's own leg keeps its whole length, which is what a carrier bills. The excuses for this wait are gone from the judges of the lab and of the simulation.
 
-**Test.** `stayline lab run scenarios/outage-at-peak.yaml --seed 583014`, on 16 cores.
+**Test.** `TestCallWhoseTransferIsNeverMadeEndsWhenItsTransferorLeft` and `TestCallWhoseTransferorLeftInAnOutageEndsThen`. The lab's judge has a doctored run that the excuse would have passed.
+
+**Cost.** A stored transfer has one more optional field, which an older server ignores.

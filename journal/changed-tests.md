@@ -129,3 +129,5 @@ neither, so it is stricter than the manual, and a new seed may fail on one.
 The lab's phone waits 15 s for a transfer. In a cut-down `outage-at-peak`, seed 6102, two REFERs waited out the outage of 14 s, and were taken up just before their phones gave up.
 The judge ended each call when that phone hung up, and called bills of 62.3 and 28.4 s too long. The carriers' own dialogs had lasted 62.3 and 28.4 s.
 So the bill of such a call may now run until its last answered end left. That needs a NOTIFY for the transfer, and two new doctored runs show that a longer bill, or one without the NOTIFY, still fails.
+
+That made the judge weaker, and it was taken out again. [The system was wrong](bug-bill-includes-failed-ring-back.md). The test that required the longer bill to pass is now a doctored run that must fail.

@@ -99,11 +99,13 @@ func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 	b.Record.Legs = append(b.Record.Legs, lineOf(l, l.Life.Known()))
 }
 
-func (b *billing) closeBill(l *leg.Leg) {
+// closeBill returns when the leg's end left.
+func (b *billing) closeBill(l *leg.Leg) time.Time {
 	at := l.Life.Close()
 	if b.Record.Legs[l.Place.Line] = lineOf(l, at); l.Place.EndsCall {
 		b.Record.EndedAt = txn.Earliest(b.Record.EndedAt, at)
 	}
+	return at
 }
 
 func lineOf(l *leg.Leg, endedAt time.Time) records.Leg {

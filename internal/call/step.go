@@ -161,7 +161,9 @@ func (s *step) settleBills() {
 	open := false
 	for _, l := range s.Legs {
 		if l.Life.Bill != nil && s.On(l).Presence().Inquire() {
-			s.closeBill(l)
+			if at := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
+				s.Transfer.Left = at
+			}
 			s.Save = true // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
 		}
 		open = open || l.Life.Bill != nil
@@ -197,7 +199,7 @@ func (s *step) end(why routing.Failure, at time.Time) {
 		return
 	}
 	if s.Transfer != nil {
-		transfers{s}.notify(sipgo.StatusRequestTerminated)
+		at = txn.Earliest(at, transfers{s}.cutShort())
 	}
 	s.Ended, s.Save = true, true
 	s.noteEnd(why, at)

@@ -187,6 +187,16 @@ func (s transfers) leftUnaware(l *leg.Leg, at time.Time) bool {
 	return true
 }
 
+// cutShort is for a call that ends before its transfer is made. The transferor was then the last to talk to the transferee,
+// so the call lasted no longer than its leg. It returns when that left, or zero if its bill has yet to tell.
+func (s transfers) cutShort() time.Time {
+	s.notify(sipgo.StatusRequestTerminated)
+	if l := s.leg(s.Transfer.By); l != nil {
+		l.Place.EndsCall = true
+	}
+	return s.Transfer.Left
+}
+
 // made releases the transferor, once the transferee has its new peer.
 func (s transfers) made() {
 	if s.Transfer.Stage() != transfer.Recalling {

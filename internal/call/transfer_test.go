@@ -2,6 +2,7 @@ package call_test
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -234,4 +235,83 @@ func TestTargetsReliableResponsesAreAcknowledgedThroughATakeover(t *testing.T) {
 		expect(w, "the last PRACK", calltest.Header(lastRequest(w, carrier, "PRACK"), "RAck"), "4 65537 INVITE")
 		c.Refuse(486, "")
 	})
+}
+
+// Each script begins once the transferor has hung up, and the target rings.
+func TestCallWhoseTransferIsNeverMadeEndsWhenItsTransferorLeft(t *testing.T) {
+	for name, script := range map[string]func(w *world, desk *end, waiting, target *calltest.Call){
+		"the ring-back is refused": func(w *world, desk *end, _, target *calltest.Call) {
+			target.Refuse(486, "")
+			back := w.rings(desk)
+			w.wait(4 * time.Second)
+			back.Refuse(486, "")
+		},
+		"the transferee gives up": func(_ *world, _ *end, waiting, _ *calltest.Call) { waiting.HangUp() },
+		"an heir rings back in vain": func(w *world, desk *end, _, target *calltest.Call) {
+			w.crash(gap)
+			w.wait(gap + time.Second)
+			target.Refuse(486, "")
+			w.rings(desk).Refuse(486, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk, colleague := w.phone("100"), w.phone("101")
+				a, b := w.connect(w.carrier("first"), reception, desk)
+				b.Transfer("101")
+				c := w.rings(colleague)
+				b.HangUp()
+				went := w.now
+				w.wait(5 * time.Second)
+				script(w, desk, a, c)
+				w.clears(a)
+				record := w.recordOf(a)
+				near(w, "the end's distance from the transferor's BYE", record.EndedAt.Sub(went).Milliseconds(), 0)
+				carrier := slices.IndexFunc(record.Legs, func(l records.Leg) bool { return l.Trunk != "" })
+				near(w, "the carrier's leg", record.Legs[carrier].BillableMS, w.now.Sub(*record.AnsweredAt))
+			})
+		})
+	}
+}
+
+// The transferor's bill is still open when the call ends, since its BYE may be a late copy.
+func TestCallWhoseTransferorLeftInAnOutageEndsThen(t *testing.T) {
+	scripted(t, func(w *world) {
+		colleague := w.phone("101")
+		a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
+		b.Transfer("101")
+		c := w.rings(colleague)
+		w.suspend(6 * time.Second)
+		w.wait(2 * time.Second)
+		b.HangUp()
+		went := w.now
+		w.wait(time.Second)
+		a.HangUp()
+		w.wait(10 * time.Second)
+		w.clears(c)
+		if ended := w.recordOf(a).EndedAt; ended.Sub(went) > 100*time.Millisecond {
+			w.failf("the call is billed for %v after its transferor left", ended.Sub(went))
+		}
+	})
+}
+
+func TestCallWhoseTransferOrRingBackIsAnsweredGoesOnAfterItsTransferorLeft(t *testing.T) {
+	for _, ringBack := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk, colleague := w.phone("100"), w.phone("101")
+			a, b := w.connect(w.carrier("first"), reception, desk)
+			b.Transfer("101")
+			c := w.rings(colleague)
+			b.HangUp()
+			if w.wait(5 * time.Second); ringBack {
+				c.Refuse(486, "")
+				c = w.rings(desk)
+			}
+			c.Answer()
+			w.talks(a, c)
+			c.HangUp()
+			went := w.now
+			near(w, "the end's distance from the last BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+		})
+	}
 }

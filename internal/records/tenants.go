@@ -49,6 +49,9 @@ func (r Record) For(tenant string) Record {
 	}
 	at := r.Reached[i]
 	view.Tenant, view.Direction, view.From, view.FromName, view.To, view.StartedAt = tenant, cmp.Or(at.Direction, "inbound"), at.From, at.FromName, at.To, at.At
+	if view.StartedAt.After(r.EndedAt) { // It was rung for a transfer that was never made, after the transferor had left.
+		view.StartedAt = r.EndedAt
+	}
 	view.SIPCallID, view.AnsweredAt, view.BillableMS = "", nil, 0
 	for _, l := range slices.Backward(view.Legs) {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)

@@ -93,9 +93,6 @@ func (j *judge) checkBills(record records.Record) {
 		}
 	}
 	ending := span{secondLast(known), secondLast(latest)}
-	if len(record.Legs) > len(ends) && ends[caller].party.stage.gaveUp() {
-		ending.to = slices.Max(latest) // A transferee waits while the transferor is rung back.
-	}
 	j.checkBill(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, j.answering(ends[caller]), ending)
 	for i, e := range ends {
 		end := span{known[i], latest[i]}

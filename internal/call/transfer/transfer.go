@@ -64,6 +64,8 @@ type Transfer struct {
 	Withheld bool `cbor:"12,keyasint,omitempty"`
 	// Patience is set if Until is only when to ask for the consultation call again. It is then the end of the wait.
 	Patience time.Time `cbor:"13,keyasint,omitzero"`
+	// Left is when the transferor left, once its bill is closed. The call ended then, unless the transferee gets a new peer.
+	Left time.Time `cbor:"14,keyasint,omitzero"`
 }
 
 // Read returns the transfer that a REFER asks for, with its reply. The caller fills in For. It is nil if the reply is

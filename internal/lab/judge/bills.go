@@ -51,11 +51,6 @@ func (j *judge) judgeBill(c *call) {
 // billable returns the bounds of an answered call's bill.
 func (j *judge) billable(c *call) (least, most time.Duration) {
 	start, end, latestEnd := c.Answered, c.Ended, c.Ended
-	for _, e := range c.ends {
-		if c.leftTransfer && e.Answered != 0 {
-			latestEnd = max(latestEnd, e.Ended)
-		}
-	}
 	for _, t := range j.troubles(c) {
 		if t.from.Add(-unsavedAnswer) <= c.Answered && c.Answered <= t.to {
 			start = t.to

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"stayline/internal/lab/trace"
 	"stayline/internal/records"
@@ -24,9 +23,6 @@ type call struct {
 	records []records.Record
 	owners  tenures
 	faults  []*fault // Those that touched it, in order.
-	// leftTransfer says that a phone stopped waiting for a transfer which the cluster had taken up. Its other end then
-	// stays in the call after that phone has gone.
-	leftTransfer bool
 }
 
 // end is one dialog of an endpoint.
@@ -51,12 +47,6 @@ func (e *end) pathAt(at trace.Time) *trace.Path {
 // talking reports whether the end was answered and not yet over.
 func (e *end) talking(at trace.Time) bool {
 	return e.Answered != 0 && e.Answered <= at && at < e.Ended
-}
-
-// leftTransfer reports whether the action is a transfer that the end gave up after a NOTIFY, and without a result.
-func (e *end) leftTransfer(action *trace.Action) bool {
-	return strings.HasSuffix(action.Kind, "_transfer") && action.Status == 0 &&
-		slices.ContainsFunc(e.requests, func(r timed[trace.Request]) bool { return r.event.Method == "NOTIFY" && r.at >= action.Started })
 }
 
 // class names the end's transport and NAT.
@@ -118,9 +108,6 @@ func (j *judge) readCalls() {
 		case event.Gap != nil && ends[event.Gap.End] != nil:
 			e := ends[event.Gap.End]
 			e.gaps = append(e.gaps, event.Gap)
-		case event.Action != nil && ends[event.Action.End] != nil && calls[event.Action.Call] != nil:
-			c := calls[event.Action.Call]
-			c.leftTransfer = c.leftTransfer || ends[event.Action.End].leftTransfer(event.Action)
 		}
 	}
 	bySIP := map[string][]records.Record{}

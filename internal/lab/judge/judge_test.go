@@ -126,8 +126,12 @@ var broken = []doctored{
 	{"answered call recorded as unanswered", scenario.MissingRecords, func(y *story) { y.observed.Records[2].AnsweredAt = nil }},
 	{"two records", scenario.DuplicateRecords, func(y *story) { y.observed.Records = append(y.observed.Records, y.observed.Records[0]) }},
 	{"overbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 61.1) }},
-	{"billed past the last end after a transfer that was given up", scenario.WrongBills, func(y *story) { y.leaveTransfer("NOTIFY", 65); y.hangUp(60, 66.1) }},
-	{"billed on after a transfer that was never taken up", scenario.WrongBills, func(y *story) { y.leaveTransfer("OPTIONS", 65); y.hangUp(60, 65) }},
+	{"billed while the other end waited for a transfer that was given up", scenario.WrongBills, func(y *story) {
+		y.log(50, trace.Event{Request: &trace.Request{End: localEnd, Method: "NOTIFY", CSeq: 2<<16 + 9, Status: 200, Prompted: true}})
+		y.log(55, trace.Event{Action: &trace.Action{End: localEnd, Call: 1, Kind: "blind_transfer", Started: at(40)}})
+		y.ends[localEnd].Ended, y.ends[movedEnd].Ended = at(60), at(65)
+		y.hangUp(60, 65)
+	}},
 	{"underbilled", scenario.WrongBills, func(y *story) { y.hangUp(60, 58.9) }},
 	{"billed for a fault after hanging up in it", scenario.WrongBills, func(y *story) { y.hangUp(12, 13.1) }},
 	{"not billed for the time before a fault", scenario.WrongBills, func(y *story) { y.hangUp(12, 4.5) }},
@@ -164,14 +168,6 @@ func TestEveryFigureCanFail(t *testing.T) {
 		if report.Verdict != want || !slices.Equal(missed(report.Pass), []scenario.Figure{tc.figure}) {
 			t.Errorf("%s must fail only %s:\n%s", tc.name, tc.figure, report.Summary())
 		}
-	}
-}
-
-func TestAnEndThatWaitsForATransferWhichItsPhoneGaveUpIsBilled(t *testing.T) {
-	y := newStory(t)
-	y.leaveTransfer("NOTIFY", 65)
-	if y.hangUp(60, 65); y.judge().Verdict != judge.Pass {
-		t.Error(y.judge().Summary())
 	}
 }
 

@@ -158,10 +158,3 @@ func (y *story) judge() *judge.Report { return judge.Judge(y.scenario, &y.observ
 func (y *story) hangUp(seconds, billedUntil float64) {
 	y.calls[1].Ended, y.observed.Records[0].BillableMS = at(seconds), at(billedUntil).Sub(y.calls[1].Answered).Milliseconds()
 }
-
-// leaveTransfer has one end of the first call get a request and give its transfer up, and the other stay until the given time.
-func (y *story) leaveTransfer(method string, staysUntil float64) {
-	y.log(50, trace.Event{Request: &trace.Request{End: localEnd, Method: method, CSeq: 2<<16 + 9, Status: 200, Prompted: true}})
-	y.log(55, trace.Event{Action: &trace.Action{End: localEnd, Call: 1, Kind: "blind_transfer", Started: at(40)}})
-	y.ends[localEnd].Ended, y.ends[movedEnd].Ended = at(60), at(staysUntil)
-}

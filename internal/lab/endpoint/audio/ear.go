@@ -2,6 +2,7 @@ package audio
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"stayline/internal/lab/endpoint/udp"
@@ -47,6 +48,13 @@ func Introduce(a, b *Stream) {
 		s.ear.speakers = append(s.ear.speakers, speaker{end: pair[1].owner.End})
 		s.port.mu.Unlock()
 	}
+}
+
+// HasHeard reports whether any packet has come from a stream that this one was introduced to.
+func (s *Stream) HasHeard(other *Stream) bool {
+	s.port.mu.Lock()
+	defer s.port.mu.Unlock()
+	return slices.ContainsFunc(s.ear.speakers, func(known speaker) bool { return known.end == other.owner.End && known.newest > 0 })
 }
 
 // Listen measures silence in what source sends from now on. After a silence as long as patience it calls impatient,

@@ -147,7 +147,7 @@ func (e *end) hold(held, failed func()) {
 
 func (e *end) resume() {
 	c := e.talk
-	if !c.talking() {
+	if !c.talking() || e.leaving {
 		return
 	}
 	log := e.signal("resume")

@@ -33,6 +33,7 @@ type call struct {
 	acting   bool // An action is going on, and no other may start.
 	actedAt  time.Time
 	transfer *transfer
+	doubted  *transfer // One that its transferor has given up, and that the cluster may yet make.
 	// consulted is told when a consultation is answered or fails.
 	consulted func()
 }
@@ -249,6 +250,8 @@ func (e *end) Ended() {
 	case e == c.pair[0] && c.Answered == 0:
 		c.failed(e)
 	case c.transfer != nil && c.transfer.excuses(e):
+	case c.doubted != nil && c.doubted.dismisses(e):
+		c.doubted.madeLate()
 	case slices.Contains(c.pair[:], e) && c.talking() && !e.leaving:
 		c.left(e)
 	}
@@ -263,7 +266,7 @@ func (e *end) Ended() {
 
 // finish logs the call, once it is over and so are all its ends.
 func (c *call) finish() {
-	if t := c.traffic; len(c.ends) == 0 && !c.talking() && t.calls[c.ID] != nil {
+	if t := c.traffic; len(c.ends) == 0 && !c.talking() && c.doubted == nil && t.calls[c.ID] != nil {
 		delete(t.calls, c.ID)
 		c.release()
 		record := c.Call

@@ -213,6 +213,7 @@ func (t *Traffic) Settled() bool { return t.settling && len(t.calls) == 0 && !t.
 // Abandon logs the ends that are still up as stuck.
 func (t *Traffic) Abandon() {
 	for _, c := range t.sortedCalls(func(*call) bool { return true }) {
+		c.doubted = nil
 		c.conclude("")
 		for _, e := range slices.Clone(c.ends) {
 			e.Drop(trace.Stuck)

@@ -69,7 +69,11 @@ func (x *transfer) ring(e *end) {
 	x.rang = true
 	audio.Introduce(x.call.other(x.by).Stream, e.Stream)
 	t.after(t.World.Between(shortestTransferRing, longestTransferRing), func() {
-		if e.Ringing() && x.current() && x.target == nil {
+		switch {
+		case !e.Ringing():
+		case !x.current(): // Nobody waits for it any more.
+			e.Reject(sip.StatusTemporarilyUnavailable)
+		case x.target == nil:
 			x.target = e
 			e.Answer()
 		}
@@ -136,7 +140,7 @@ func (x *transfer) refer() {
 		if x.target != nil && x.target.Up() && (x.consultation == nil || x.reported) {
 			x.succeed()
 		} else {
-			x.fail(0)
+			x.giveUp(0)
 		}
 	})
 }
@@ -146,7 +150,7 @@ func (x *transfer) notified(status int) {
 	case status == 0: // The cluster may have taken the REFER all the same, and then the transfer goes on.
 		x.call.traffic.after(referDoubt, func() {
 			if !x.rang && !x.reported {
-				x.fail(sip.StatusServiceUnavailable)
+				x.giveUp(sip.StatusServiceUnavailable)
 			}
 		})
 	case status >= 300:
@@ -189,10 +193,14 @@ func (x *transfer) end(status int) bool {
 }
 
 func (x *transfer) succeed() {
-	c := x.call
-	if !x.end(sip.StatusOK) {
-		return
+	if x.end(sip.StatusOK) {
+		x.handOver()
 	}
+}
+
+// handOver puts the colleague in the transferor's place.
+func (x *transfer) handOver() {
+	c := x.call
 	c.pair[slices.Index(c.pair[:], x.by)] = x.target
 	x.target.talk = c
 	leaving := []*end{x.by}

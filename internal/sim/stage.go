@@ -92,11 +92,6 @@ func (s *stage) pause(d time.Duration) {
 	}
 }
 
-// gaveUp reports whether an outage has outlasted the retransmissions of one of the story's ends.
-func (s *stage) gaveUp() bool {
-	return slices.ContainsFunc(s.world.street.ends, func(e *end) bool { return e.party.stage == s && s.world.judge.gaveUp(e) })
-}
-
 // broken ends the story with a broken promise.
 func (s *stage) broken(format string, args ...any) {
 	s.world.fail(format, args...)

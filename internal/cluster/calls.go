@@ -48,6 +48,8 @@ type CallSummary struct {
 	Ends      []End     `cbor:"8,keyasint"`
 	// Others has the call as it looks to each other tenant that has a leg in it. They have no Ends.
 	Others []CallSummary `cbor:"9,keyasint,omitempty"`
+	// SavedAt is when its owner began the save. A stored call may have none.
+	SavedAt time.Time `cbor:"10,keyasint,omitzero"`
 }
 
 // For returns the call as one tenant sees it, or false if that has no part in it.

@@ -21,6 +21,11 @@ func (s *Server) SetView(view *cluster.View) {
 	s.env.SetView(view)
 	s.env.Root.ForgetShown()
 	s.takeover.NoteFences()
+	for _, server := range before.SortedServers() {
+		if _, listed := view.Servers[server.Incarnation]; !listed && !server.Fenced { // No view here showed its fence.
+			s.fenced(server.Incarnation)
+		}
+	}
 	s.reach.NoteView()
 	s.reconcile()
 	s.owner.Repair(before)

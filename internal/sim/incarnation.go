@@ -202,7 +202,7 @@ func (in *incarnation) act(forCall bool, f func()) {
 	if forCall && in.loop.running() {
 		in.world.faults.step(in.node)
 	}
-	in.loop.do(f)
+	in.loop.finish(f)
 }
 
 // Expect implements holder.Service. If another server holds the address by then, its next announcement undoes this one.

@@ -50,10 +50,11 @@ func (s *scheduler) step() {
 
 // thread is a loop.Loop that can be frozen or ended.
 type thread struct {
-	scheduler       *scheduler
-	frozen          int // The number of freezes in force.
-	ended           bool
-	urgent, backlog []func()
+	scheduler *scheduler
+	frozen    int // The number of freezes in force.
+	ended     bool
+	// begun has the rest of a handler that a freeze interrupted. Nothing overtakes that.
+	begun, urgent, backlog []func()
 }
 
 func (t *thread) Now() time.Time { return epoch.Add(t.scheduler.now) }
@@ -102,15 +103,26 @@ func (t *thread) do(f func()) {
 	}
 }
 
+// finish is do for a part of the handler that is running.
+func (t *thread) finish(f func()) {
+	if t.ended || t.frozen == 0 {
+		t.do(f)
+	} else {
+		t.begun = append(t.begun, f)
+	}
+}
+
 func (t *thread) running() bool { return !t.ended && t.frozen == 0 }
 
 func (t *thread) freeze(d time.Duration) {
 	t.frozen++
 	t.scheduler.after(d, func() {
 		t.frozen--
-		for t.running() && len(t.urgent)+len(t.backlog) > 0 {
+		for t.running() && len(t.begun)+len(t.urgent)+len(t.backlog) > 0 {
 			queue := &t.backlog
-			if len(t.urgent) > 0 {
+			if len(t.begun) > 0 {
+				queue = &t.begun
+			} else if len(t.urgent) > 0 {
 				queue = &t.urgent
 			}
 			next := (*queue)[0]

@@ -31,9 +31,12 @@ const (
 // Longest is the most that a holder configured with base asks for.
 func Longest(base time.Duration) time.Duration { return min(4*max(base, Cautious), Max) }
 
+// ClockError bounds how far two machines may differ in measuring a time: chrony slews a clock by up to 8.3%.
+func ClockError(d time.Duration) time.Duration { return d / 10 }
+
 // usable is the part of a lease in which the holder acts. The rest allows for a grantor's clock running
-// faster than the holder's: chrony slews a clock by up to 8.3%.
-func usable(lease time.Duration) time.Duration { return lease - lease/10 }
+// faster than the holder's.
+func usable(lease time.Duration) time.Duration { return lease - ClockError(lease) }
 
 // Run is a random number that names one run of a grantor or holder. It is never zero.
 type Run uint64

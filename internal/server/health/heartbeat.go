@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"stayline/internal/base/loop"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
@@ -46,6 +47,7 @@ type Heartbeat struct {
 	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
 	sluggishAt time.Time // When a sluggish heartbeat was last done.
 	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
+	again      loop.Timer
 }
 
 // NewHeartbeat returns a Heartbeat that writes nothing until Beat.
@@ -57,7 +59,12 @@ func (h *Heartbeat) Beat() {
 		return
 	}
 	h.beatSent = h.Now()
-	h.Store(h.lastAlive(), func() {
+	alive := h.lastAlive()
+	early := h.waking() || !h.Outages.unsavedSince.IsZero()
+	h.Store(alive, func() {
+		if early { // It dates a loss too early as soon as the calls have saved the outage.
+			h.again.Start(h.Loop, 2*WakeEvery, h.Beat)
+		}
 		took := h.Now().Sub(h.beatSent)
 		if took > sluggish {
 			h.sluggishAt = h.Now()
@@ -69,9 +76,6 @@ func (h *Heartbeat) Beat() {
 			h.OnQuick()
 		}
 	})
-	if h.waking() {
-		h.Loop.After(2*WakeEvery, h.Beat)
-	}
 	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter && h.Sound() {
 		self.Steady = true
 		h.Root.Write(cluster.Update(self))

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/call/liveness"
+	"stayline/internal/server/health"
 	"stayline/internal/sip/txn"
 )
 
@@ -78,9 +79,13 @@ func (o *Owner) noteSaved(c *hosted) {
 }
 
 // lastWorked corrects the time at which a lost server seems to have stopped. An outage that replaces nobody strikes all
-// servers. If the other was lost just after a short one, neither its calls nor its heartbeat may tell of that.
-func (o *Owner) lastWorked(lastAlive time.Time) time.Time {
+// servers. If the other was lost just after a short one, neither its calls nor its heartbeat may tell of that. A call that
+// it saved after it had woken has been told.
+func (o *Owner) lastWorked(lastAlive, savedAt time.Time) time.Time {
 	for _, outage := range slices.Backward(o.outages) {
+		if savedAt.Sub(outage.Until) > health.WakeEvery {
+			break
+		}
 		if outage.Until.Sub(outage.Since) <= liveness.LongOutage && outage.Since.Before(lastAlive) && lastAlive.Sub(outage.Until) < txn.T1 {
 			lastAlive = outage.Since
 		}

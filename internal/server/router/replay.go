@@ -94,6 +94,10 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 	digest := sha256.Sum256(message.SIP.Text())
 	switch first := r.copies[digest]; {
+	case first != nil && message.SIP.At.Before(first.At): // It has waited for its call's owner to be found.
+		first.At, first.Late, first.After = message.SIP.At, message.SIP.Late, message.SIP.After
+		first.direct = first.direct && first.At.After(r.Outages.SuspendedAt())
+		return false
 	case first != nil && !first.followed && message.SIP.At.After(first.At):
 		first.followed = message.SIP.At.Sub(first.At) < earlyCopies
 		return first.followed && first.isBye()

@@ -25,6 +25,7 @@ type rig struct {
 	runs      bool
 	delivered int
 	sentTo    []ident.Incarnation
+	suspended time.Time
 }
 
 func newRig() *rig {
@@ -45,8 +46,8 @@ func (r *rig) Find(_ ident.CallID, done func(cluster.Head, error)) {
 	r.loop.Post(func() { done(r.head, nil) })
 }
 func (*rig) Takers(ident.CallID, func([]ident.CallID, error)) {}
-func (*rig) Suspended() bool                                  { return false }
-func (*rig) SuspendedAt() time.Time                           { return time.Time{} }
+func (r *rig) Suspended() bool                                { return !r.suspended.IsZero() }
+func (r *rig) SuspendedAt() time.Time                         { return r.suspended }
 
 var hangUp = peer.ToOwner{Call: "call", HangUp: true}
 
@@ -119,5 +120,27 @@ func TestAMessageDoesNotAgeWhileItsServerStandsStill(t *testing.T) {
 	r.loop.Advance(4 * ReplayTime)
 	if r.Gap(heir); len(r.sentTo) != 2 {
 		t.Errorf("it was sent to %v", r.sentTo)
+	}
+}
+
+// The first copy waits for the call's heir, which turns up while the server is suspended and has a later copy.
+func TestAMessageThatWaitedForItsOwnerIsNotTakenForARepeatOfItsLaterCopy(t *testing.T) {
+	r := newRig()
+	first := r.Now()
+	answer := func() {
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: sipgo.NewResponse(sipgo.StatusOK, "OK"), Data: []byte("200"), At: r.Now()}})
+	}
+	answer()
+	r.loop.Advance(time.Second)
+	since := r.Now()
+	r.suspended = since
+	r.loop.Advance(time.Second)
+	answer()
+	r.Arrived("call")
+	var dates []time.Time
+	r.Deliver = func(message peer.ToOwner) bool { dates = append(dates, message.SIP.At); return true }
+	r.suspended = time.Time{}
+	if r.Resume(since); !slices.Equal(dates, []time.Time{first}) {
+		t.Errorf("the call got copies from %v, and the first came at %v", dates, first)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"stayline/internal/base/loop"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part"
 	"stayline/internal/sip/txn"
@@ -186,7 +187,8 @@ func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
 	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > callstore.HeartbeatEvery+part.QuickWrite {
 		return heartbeat.Add(callstore.HeartbeatEvery / 2)
 	}
-	if heartbeat.Sub(renewed) > txn.T1 { // It wrote that on waking, before it had seen that its lease was over.
+	// Unheard is by a grantor's clock. Beyond that error, it wrote the heartbeat on waking, before it saw that its lease was over.
+	if heartbeat.Sub(renewed) > txn.T1+lease.ClockError(l.account.Unheard) {
 		return renewed
 	}
 	return heartbeat.Add(max(0, renewed.Sub(heartbeat)))

@@ -142,3 +142,12 @@ func TestAHeartbeatFromAfterTheLeaseDoesNotDateALoss(t *testing.T) {
 		t.Errorf("it is taken to have worked for %v after its last renewal", at.Sub(renewed))
 	}
 }
+
+func TestAGrantorsFastClockDoesNotDateALossBeforeItsLastHeartbeat(t *testing.T) {
+	const outage = 40 * time.Second
+	heartbeat := time.Unix(100, 0)
+	l := &loss{account: cluster.Takeover{ReportedAt: heartbeat.Add(outage), Unheard: outage * 108 / 100}}
+	if at := l.stoppedAt(heartbeat); !at.Equal(heartbeat) {
+		t.Errorf("it is taken to have stopped %v before that", heartbeat.Sub(at))
+	}
+}

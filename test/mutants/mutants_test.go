@@ -108,7 +108,7 @@ var mutants = []struct {
 		"sim", "Seeds$", "acts after it was called quiet",
 	},
 	{
-		"lease has no margin for clock rate", []cut{{"cluster/lease/lease.go", `lease - lease/10`, "lease"}},
+		"lease has no margin for clock rate", []cut{{"cluster/lease/lease.go", `lease - ClockError\(lease\)`, "lease"}},
 		"sim", "Seeds$", "acts after it was called quiet|more than a lease after",
 	},
 }

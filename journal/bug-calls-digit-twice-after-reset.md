@@ -1,0 +1,11 @@
+# A digit is sent again on a carrier's new connection
+
+**Found by** a model that tested phones and carriers and had written none of the code.
+
+**How it showed.** A carrier on TCP got a digit, and its answer was lost with the connection. It got the digit again 10 s later.
+
+**Cause.** The transport sends every unacknowledged packet again on a new connection, also a digit that the call has given up.
+
+It is open.
+
+**Test.** `test/repro/calls-digit-twice-after-reset`.

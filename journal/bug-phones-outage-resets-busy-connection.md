@@ -16,4 +16,6 @@ Where the backups went on, the segment reached the shut gate, whose drops are tr
 
 **Cost.** Such a connection goes on up to 1 s after the outage.
 
-**What is left.** The kernel's 15 tries now last some minutes, which was worked out and not run. A longer outage can still reset such a connection. The second half needs marks, so it does not help at a fixed address.
+**A second fix.** The 15 tries then lasted some minutes. On a connection without marks, as at a fixed address, they still ran out after 8 s, if the gate had shut on bytes in the kernel. Both were reproduced.
+After 7 tries the server now has the kernel count those bytes as sent, in repair mode. They are then retransmitted, which has no such limit.
+`TestTheKernelDoesNotRunOutOfTriesInAnOutageOfAnyLength` covers it, with tries 1 s apart in place of minutes. The connection without marks was tried once by hand, with a gate shut for 15 s. Such a connection goes on up to 2 s after the outage.

@@ -13,4 +13,4 @@ For the third phone the cause is inferred from the times, since no packets were 
 
 **Cost.** Two more fields in a mark, and one write for each connection after an outage. A true gap, which takes a server without the kernel's gate, is found later by as long as the phone had been quiet.
 
-**What is left.** Bytes that no server has come again only when the phone's TCP chooses, and the phone cannot be heard until then. No ACK can hasten that, since there is nothing to acknowledge. A reset would lose those bytes, and cost some phones minutes of reach.
+**What is left.** Bytes that no server has must come from the phone again. That has [its own entry](bug-phone-unheard-after-outage.md).

@@ -10,3 +10,6 @@
 | A UDP phone on a lost fixed address is not told of a voice message within 5 s. | Read the code; not run. | The manual says that its lamps stand still until it refreshes. The news is kept, and tried at most 32 s apart for an hour. |
 | Lamps are up to 7 s stale with a slow hook. | Read the code; not run. | Copies of a NOTIFY leave after 0.5, 1.5, 3.5 and 7.5 s, as RFC 3261 has it, so a move of over 3.5 s gives that. No time is promised. |
 | No test covered the reason `cipher`, or a connection that cannot move. | Wrote both. | No bug. |
+| An outage of minutes, or one at a fixed address, resets a busy connection. | Tested both. | [A bug](bug-phones-outage-resets-busy-connection.md), fixed. |
+| The 3 s for an INVITE can reset a phone's only live connection. | Read the code, and tested with a stalled backup. | [A bug](bug-phones-stalled-backup-resets-connection.md) where the server was the cause, fixed. It also happens if the phone's other flow is registered but dead, and this one loses everything for 3 s as a call comes. That is the documented limit, and stays: an INVITE that was left in the connection could ring the phone after its call had ended on the other flow. |
+| TLS 1.2 with RSA key exchange, or with CBC and SHA-256, is refused. | Read the list of suites. | The manual was too wide, and now lists them. The first has no forward secrecy, and Go has no defence against Lucky 13 for the second. |

@@ -12,7 +12,7 @@ The ids are those of [the list of promises](../test/repro/promises.md). Unless a
 **N12, what is accepted around a change of owner.**
 
 - Two anchors on two machines cannot take a new epoch at one instant. Refusing the one before in a planned handover would cut the audio for as long as an order takes, which has no bound under the brief's 200 ms. The old owner has stopped by then, and what passes is the ends' own audio, each packet once.
-- Bytes that a phone's TCP may already have cannot be replaced by others. So an heir either completes the old owner's request or resets the connection, and a reset breaks "stays reachable". The request was made under a valid lease, and comes ahead of the heir's. The lab's judge now accepts exactly that case, and five doctored runs that each differ from it in one respect still fail.
+- Bytes that a phone's TCP may already have cannot be replaced by others. So an heir either completes the old owner's request or resets the connection, and a reset breaks "stays reachable". The request was made under a valid lease, and comes ahead of the heir's. The call's claim now [waits for it](bug-old-request-follows-the-claim.md).
 - A request that has left for a cloud's API cannot be called back. The server to which it pulls the address is fenced, so nothing of the old epoch is sent or accepted.
 
 **N13, a trunk with `address: any`.** The brief gives an owner to each "single-registrant trunk". This setting is for trunks that do not register. The trunk's own requests still have one owner, and each call's messages have that call's.

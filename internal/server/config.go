@@ -55,6 +55,7 @@ type Config struct {
 	Addresses   Addresses
 	Trunks      Trunks
 	Connections holder.Connections // Nil where there are no sockets.
+	Undelivered holder.Undelivered // Likewise.
 	SendSIP     func(sip.Packet)
 	SendPeer    func(to ident.Incarnation, message peer.Message)
 	Locate      func(phone call.Phone, done func([]registrar.Contact, error))

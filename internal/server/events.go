@@ -58,6 +58,10 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 		s.owner.UnreachedAt(*message.Undrawn)
 	case message.Refusals != nil:
 		s.admission.Inherit(message.Refusals.Calls, s.env.Now())
+	case message.AskDelivery != nil:
+		s.addresses.AnswerDelivery(*message.AskDelivery, func(answer peer.Delivery) { s.tell(from, peer.Message{Delivered: &answer}) })
+	case message.Delivered != nil:
+		s.takeover.Delivered(*message.Delivered)
 	case message.Offer != nil:
 		s.owner.Offered(*message.Offer)
 	case message.Shipment != nil:

@@ -105,15 +105,20 @@ func (s *Server) wire(cfg Config) {
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
 	service := waryService{cfg.Addresses, s.outages}
-	s.takeover = takeover.New(env, takeover.Effects{
+	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
 		Reserve: cfg.Relay.Reserve, Expect: service.Expect,
 		Fenced: s.fenced,
 		Order:  func(order peer.ToHolder) { s.orders.Submit(order) },
 		Claim:  func(bids []takeover.Bid) { s.owner.Claim(bids) },
-	})
+	}
+	if cfg.Undelivered != nil {
+		effects.AskDelivery = func(to ident.Incarnation, question peer.Delivery) { s.tell(to, peer.Message{AskDelivery: &question}) }
+	}
+	s.takeover = takeover.New(env, effects)
 	s.addresses = holder.NewAddresses(holder.AddressesConfig{
-		Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover, AbsentUntil: func() time.Time { return s.absence.Until() },
+		Env: env, Own: cfg.Own, Service: service, Takeover: s.takeover, Undelivered: cfg.Undelivered,
+		AbsentUntil: func() time.Time { return s.absence.Until() },
 	})
 	s.mover = holder.NewMover(s.addresses, cfg.Connections)
 	if cfg.Received == nil {
@@ -183,6 +188,15 @@ type waryService struct {
 func (w waryService) Expect(ip netip.Addr) {
 	if !w.outages.Unsettled() {
 		w.Service.Expect(ip)
+	}
+}
+
+// tell sends a message to any server, this one included.
+func (s *Server) tell(to ident.Incarnation, message peer.Message) {
+	if to == s.env.Self {
+		s.FromPeer(to, message)
+	} else {
+		s.env.SendPeer(to, message)
 	}
 }
 

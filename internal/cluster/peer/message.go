@@ -30,6 +30,17 @@ type Message struct {
 	Refusals  *Refusals    `cbor:"17,keyasint,omitempty"`
 	// Undrawn is a time in which the network did not yet deliver an address to the sender.
 	Undrawn *call.Unreached `cbor:"21,keyasint,omitempty"`
+	// AskDelivery is for the holder of its address, and Delivered is the answer.
+	AskDelivery *Delivery `cbor:"30,keyasint,omitempty"`
+	Delivered   *Delivery `cbor:"31,keyasint,omitempty"`
+}
+
+// Delivery lists calls of a lost owner that have an end at an address. An answer keeps only those of which no
+// connection there holds a message that its end may lack.
+type Delivery struct {
+	Lost  ident.Incarnation `cbor:"1,keyasint"`
+	IP    netip.Addr        `cbor:"2,keyasint"`
+	Calls []ident.CallID    `cbor:"3,keyasint,omitempty"`
 }
 
 // Refusals are calls that the sender has lately refused. It has handed an address to the receiver.

@@ -19,7 +19,7 @@ func (j *judge) judgeStaleActions() {
 	for _, c := range j.calls {
 		for _, e := range c.ends {
 			for _, r := range e.requests {
-				if accepted(r.event.Status) && (r.event.Stale || j.replaced(c, e, r)) {
+				if accepted(r.event.Status) && (r.event.Stale || j.replaced(c, r)) {
 					j.count(scenario.StaleActionsAccepted, "%v, %v: obeyed %s with CSeq %#x at %v", c, e, r.event.Method, r.event.CSeq, r.at)
 				}
 			}
@@ -41,20 +41,9 @@ func (j *judge) judgeStaleActions() {
 
 // replaced reports whether the request's epoch had been taken over when it came. That shows a stale request
 // also to an end that was left alone, and so has seen no higher CSeq.
-func (j *judge) replaced(c *call, e *end, r timed[trace.Request]) bool {
+func (j *judge) replaced(c *call, r timed[trace.Request]) bool {
 	return !c.Joined && slices.ContainsFunc(c.owners, func(t tenure) bool {
-		return t.takenFrom != 0 && t.epoch > epochOf(r.event.CSeq) && t.from.Add(j.signalLate) < r.at && !j.leftInConnection(e, r, t)
-	})
-}
-
-// adoptionTime is how long an address's heir has to send what its connections still held.
-const adoptionTime = time.Second
-
-// leftInConnection reports whether the request came on a connection just after that was adopted from a holder which was lost
-// before the call was claimed. That holder may have begun to write it, so its heir had to go on with the same bytes.
-func (j *judge) leftInConnection(e *end, r timed[trace.Request], claim tenure) bool {
-	return e.Party.Transport != string(scenario.UDP) && slices.ContainsFunc(j.history.addresses[r.event.From.Addr()], func(held tenure) bool {
-		return held.takenFrom != 0 && j.history.fenced[held.takenFrom] <= claim.from && held.from <= r.at && r.at.Sub(held.from) < adoptionTime
+		return t.takenFrom != 0 && t.epoch > epochOf(r.event.CSeq) && t.from.Add(j.signalLate) < r.at
 	})
 }
 

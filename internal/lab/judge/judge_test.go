@@ -62,6 +62,7 @@ var broken = []doctored{
 		y.log(12, trace.Event{Request: &trace.Request{End: localEnd, Method: "BYE", CSeq: 1<<16 + 5, Status: 200}})
 	}},
 	{"old owner's request by UDP just after the takeover", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("udp", 1, 10.6) }},
+	{"old owner's request on a connection that has just moved", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 10.6) }},
 	{"old owner's request on a connection that did not move", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 2, 10.6) }},
 	{"old owner's request long after its connection moved", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 11.3) }},
 	{"old owner's request behind the new owner's", scenario.StaleActionsAccepted, func(y *story) { y.leftOver("tls", 1, 10.6).Stale = true }},
@@ -279,12 +280,4 @@ func (y *story) leftOver(transport string, server byte, seconds float64) *trace.
 	request := &trace.Request{End: localEnd, Method: "INFO", CSeq: 1<<16 + 5, From: sip(server), Status: 200}
 	y.log(seconds, trace.Event{Request: request})
 	return request
-}
-
-func TestAnHeirMayCompleteWhatWasBeingWrittenToAConnection(t *testing.T) {
-	y := newStory(t)
-	y.leftOver("tls", 1, 10.6)
-	if report := y.judge(); report.Verdict != judge.Pass {
-		t.Error(report.Summary())
-	}
 }

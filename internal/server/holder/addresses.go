@@ -47,9 +47,10 @@ const seamless = 400 * time.Millisecond
 type AddressesConfig struct {
 	*part.Env
 	// Own are the addresses that this node brings: their IP, Fixed and Public.
-	Own      []cluster.Address
-	Service  Service
-	Takeover Takeover
+	Own         []cluster.Address
+	Service     Service
+	Takeover    Takeover
+	Undelivered Undelivered
 	// AbsentUntil returns the end of the last time in which this server may have missed the ends' messages.
 	AbsentUntil func() time.Time
 }

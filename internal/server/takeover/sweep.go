@@ -62,7 +62,7 @@ func (t *Takeover) sweep(inc ident.Incarnation, l *loss) {
 }
 
 // takeShare reopens the audio of all of this server's share before it claims any. The calls whose audio waits for
-// a re-INVITE are claimed at once, and all the others together a moment later.
+// a re-INVITE are claimed at once, and the others a moment later.
 func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	l.resweep.Start(t.Loop, sweepEvery, t.Reconcile)
 	if found == nil {
@@ -92,9 +92,7 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 		}
 	}
 	t.do.Claim(silent)
-	if len(paced) > 0 {
-		t.Loop.After(claimAfter, func() { t.Loop.Hurry(func() { t.do.Claim(paced) }) })
-	}
+	t.claimDelivered(l, paced)
 }
 
 // inherit counts a lost server's call as this server's until the bid for it is settled.

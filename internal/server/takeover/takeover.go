@@ -7,6 +7,7 @@
 //	NoteFences  open an account of the loss (losses.go)
 //	Quiet       allow the holder to inherit addresses and, once the ledger has the fence too, allow Sweep
 //	Sweep       reopen the audio of the share, then claim its calls; in the end, remove the server (sweep.go)
+//	Delivered   allow the claim of calls whose ends have all that the lost server sent them (delivery.go)
 //
 // Package plan says who gets what. Conditional writes settle any disagreement between survivors.
 package takeover
@@ -39,6 +40,8 @@ type Effects struct {
 	// Order passes an order to the holder of its address.
 	Order func(order peer.ToHolder)
 	Claim func(bids []Bid)
+	// AskDelivery asks a holder for a call of Delivered. It is nil where there are no sockets.
+	AskDelivery func(holder ident.Incarnation, question peer.Delivery)
 	// Record stores this survivor's account of a takeover.
 	Record func(account cluster.Takeover)
 	// Remove takes a lost server out of the view.
@@ -66,6 +69,8 @@ type Takeover struct {
 	recent   []*loss                          // The last few, also after that.
 	// final has the ledger's answer to the fence of each server in the view. That is nil while it is awaited.
 	final map[ident.Incarnation]*ledger.Fenced
+	// undelivered has, for each call that waits to be claimed, the addresses whose connections may hold its messages.
+	undelivered map[lostCall][]netip.Addr
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.
@@ -73,6 +78,6 @@ func New(env *part.Env, effects Effects) *Takeover {
 	return &Takeover{
 		Env: env, do: effects,
 		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
-		final: map[ident.Incarnation]*ledger.Fenced{},
+		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall][]netip.Addr{},
 	}
 }

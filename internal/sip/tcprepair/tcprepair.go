@@ -137,6 +137,16 @@ func PeerIsPast(fd int, offset uint32) (bool, error) {
 	return past && s.err == nil, s.leaveRepair(unix.TCP_REPAIR_OFF)
 }
 
+// CountAsSent moves what waits in the send queue on as far as the windows allow, without a packet, so that it is
+// retransmitted. Nothing else may use the socket meanwhile.
+func CountAsSent(fd int) error {
+	s := socket{fd: fd}
+	s.set(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	s.set(unix.TCP_REPAIR_QUEUE, sendQueue)
+	s.set(unix.TCP_NODELAY, 1)
+	return s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP)
+}
+
 // Deafen makes the kernel drop what comes for a socket without a word, so that the peer sends it again. On a
 // listener that includes segments of connections which it does not know, and would otherwise reset.
 // It works by asking for a signature whose key nobody has (RFC 2385). The peer may drop what is sent from then on.

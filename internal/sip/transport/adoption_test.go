@@ -118,6 +118,13 @@ func newCrashRig(t *testing.T) *crashRig {
 	return r
 }
 
+// withPhone runs a test on a new rig that has one phone on TCP.
+func withPhone(t *testing.T, test func(r *crashRig, p *crashPhone)) {
+	if r := newCrashRig(t); r != nil {
+		test(r, r.newPhone("phone", nil))
+	}
+}
+
 // succeed starts the next holder, which fetches its marks once mayFetch is closed.
 func (r *crashRig) succeed(inherited []marks.Mark) {
 	backup := &memoryBackup{
@@ -683,25 +690,6 @@ func TestBytesThatOnlyTheDeadHolderHadEndInAReset(t *testing.T) {
 	r.crash()
 	r.takeOver(left, func() {})
 	p.wantResetFor(missedBytes)
-}
-
-func TestAPhoneThatBacksOffAfterAnOutageIsNotTakenForAGap(t *testing.T) {
-	r := newCrashRig(t)
-	if r == nil {
-		return
-	}
-	p := r.newPhone("phone", nil)
-	left := r.crash()
-	for i := range left {
-		left[i].Age += time.Minute
-	}
-	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 }) // Its next try is far off.
-	request := p.Register()
-	p.send(request)
-	r.takeOver(left, func() {})
-	time.Sleep(2*gapCheckEvery + time.Second)
-	r.path.lose(p.port, nil)
-	p.wantAnswered(request)
 }
 
 func TestAKilledHoldersKernelResetsNothing(t *testing.T) {

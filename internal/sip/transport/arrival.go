@@ -88,7 +88,7 @@ func (a *arrival) resume(c *stream) obstacle {
 		conn = secure
 	}
 	c.begin(conn)
-	c.watch.inherit(a.parcel)
+	c.watch.probe(a.Replaced) // It cannot know how long the connection had been quiet.
 	c.marker.resume(a.Urge)
 	c.proven.Store(true)
 	if a.Urge&inCall != 0 {

@@ -24,6 +24,8 @@ type arrivals struct {
 	site *site
 	// settled is closed when every connection that could be is served. Until then the listeners are deaf.
 	settled chan struct{}
+	// decided is closed when no more marks will come.
+	decided chan struct{}
 
 	mu sync.Mutex
 	// awaited has a stream for each flow that was sent something while marks may still come, with whom to dial if
@@ -52,10 +54,11 @@ type tally struct {
 }
 
 func newArrivals(s *site, inherits bool) *arrivals {
-	r := &arrivals{site: s, settled: make(chan struct{}), seen: map[identity]bool{}, waiting: map[*stream]*arrival{}}
+	r := &arrivals{site: s, settled: make(chan struct{}), decided: make(chan struct{}), seen: map[identity]bool{}, waiting: map[*stream]*arrival{}}
 	if r.tally.reset = map[obstacle]int{}; inherits {
 		r.awaited = map[*stream]string{}
 	} else {
+		close(r.decided)
 		r.settle()
 	}
 	return r
@@ -82,6 +85,7 @@ func (r *arrivals) inherit() {
 	r.mu.Lock()
 	awaited := r.awaited
 	r.awaited, r.tally.unbacked = nil, err != nil
+	close(r.decided)
 	r.start()
 	r.mu.Unlock()
 	s.mu.Unlock()
@@ -158,6 +162,7 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 		c.name, r.rest = a.Name, append(r.rest, c)
 		replaced = s.streams.put(c)
 	}
+	c.watch.owe(a.parcel)
 	c.stored.Store(a.Stored)
 	if a.Kept {
 		c.kept.Store(true)

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
 )
 
 func TestABusyConnectionAcknowledgesNothingThatNoMarkHas(t *testing.T) {
@@ -83,4 +86,44 @@ func TestASegmentThatWaitsForAMarkDoesNotUseUpTheKernelsTries(t *testing.T) {
 	r.Send(p.notice("new"))
 	p.want("old")
 	p.want("new")
+}
+
+func TestAStalledBackupUsesUpNoLimitOfAConnection(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		invite := p.notice("old")
+		invite.Spare, invite.Data = true, bytes.Replace(invite.Data, []byte("NOTIFY"), []byte("INVITE"), 1)
+		p.crossAWrite(invite)
+		time.Sleep(inviteLimit + 2*watchEvery)
+		p.setFate(confirmedMark)
+		r.Send(p.notice("new"))
+		p.want("old")
+		p.want("new")
+	})
+}
+
+func TestTheKernelDoesNotRunOutOfTriesInAnOutageOfAnyLength(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		p.crossAWrite(p.notice("old"))
+		r.path.lose(p.port, everything) // An ACK would start the count again.
+		c := r.streamOf(p.flow)
+		eventually(t, "the kernel holds the bytes back", func() bool {
+			c.watch.mu.Lock()
+			defer c.watch.mu.Unlock()
+			return c.watch.heldBack
+		})
+		// The tries of many minutes then come within seconds.
+		nettest.Must(t, rawconn.Control(c.wire.raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000) }))
+		eventually(t, "the kernel counts no more tries", func() bool {
+			info, running := c.watch.state()
+			if !running {
+				t.Fatal("the connection was given up")
+			}
+			return info.Unacked > 0
+		})
+		r.path.lose(p.port, nil)
+		p.setFate(confirmedMark)
+		r.Send(p.notice("new"))
+		p.want("old")
+		p.want("new")
+	})
 }

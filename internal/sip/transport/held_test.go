@@ -1,11 +1,26 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stayline/internal/base/clock"
+	"stayline/internal/base/nettest"
+	"stayline/internal/base/rawconn"
+	"stayline/internal/sip/marks"
 )
+
+func phonesBytes(s segment) bool { return !s.toPhone && len(s.data) > 0 }
+
+// sendUnacknowledged sends a request that gets into a mark, while nothing reaches the phone.
+func (p *crashPhone) sendUnacknowledged() {
+	p.r.path.lose(p.port, func(s segment) bool { return s.toPhone })
+	p.send(p.Register())
+	p.awaitMark("the request", hasRequest)
+}
 
 func TestAnInviteThatFollowsAnOutageIsAsOldAsWhatWentUnacknowledgedInIt(t *testing.T) {
 	const outage = 2 * pauseTime
@@ -36,7 +51,7 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 	stalled, read, idle := r.newPhone("stalled", nil), r.newPhone("read", nil), r.newPhone("idle", nil)
 	read.send(read.Invite("101"))
 	read.awaitMark("the INVITE", func(p parcel) bool { return len(p.Unhandled) > 0 })
-	r.path.lose(stalled.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 })
+	r.path.lose(stalled.port, phonesBytes)
 	stalled.send(stalled.Invite("101"))
 	stalled.send(stalled.Invite("102"))
 	left, sent := r.crash(), clock.Now()
@@ -65,60 +80,85 @@ func TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage(t *testing.T) {
 }
 
 func TestAnHeirAcknowledgesWhatCameInAnOutageWithoutBeingAsked(t *testing.T) {
-	r := newCrashRig(t)
-	if r == nil {
-		return
-	}
-	p := r.newPhone("phone", nil)
-	r.path.lose(p.port, func(s segment) bool { return s.toPhone })
-	p.send(p.Register())
-	p.awaitMark("the request", hasRequest)
-	left := r.crash()
-	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 }) // Its next try is far off.
-	r.afterOutage = true
-	r.takeOver(left, func() {})
-	(&client{Conn: p.tcp, t: t}).awaitAcknowledged()
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		p.sendUnacknowledged()
+		left := r.crash()
+		r.path.lose(p.port, phonesBytes) // Its next try is far off.
+		r.afterOutage = true
+		r.takeOver(left, func() {})
+		(&client{Conn: p.tcp, t: t}).awaitAcknowledged()
+	})
 }
 
-func TestAPhoneThatBacksOffIsNotTakenForAGapByASecondHeir(t *testing.T) {
-	r := newCrashRig(t)
-	if r == nil {
-		return
-	}
-	p := r.newPhone("phone", nil)
-	left := r.crash()
-	for i := range left {
-		left[i].Age += time.Minute
-	}
-	r.path.lose(p.port, func(s segment) bool { return !s.toPhone && len(s.data) > 0 })
-	request := p.Register()
+func TestAPhoneThatBacksOffAfterAnOutageIsNotTakenForAGap(t *testing.T) { backOffThrough(t, 1) }
+
+func TestAPhoneThatBacksOffIsNotTakenForAGapByASecondHeir(t *testing.T) { backOffThrough(t, 2) }
+
+func backOffThrough(t *testing.T, heirs int) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		left := r.crash()
+		for i := range left {
+			left[i].Age += time.Minute
+		}
+		r.path.lose(p.port, phonesBytes) // Its next try is far off.
+		request := p.Register()
+		p.send(request)
+		r.takeOver(left, func() {})
+		for range heirs - 1 {
+			await(t, r.site(nearEnd).arrivals.settled)
+			r.takeOver(r.crash(), func() {})
+		}
+		time.Sleep(2*gapCheckEvery + time.Second)
+		r.path.lose(p.port, nil)
+		p.wantAnswered(request)
+	})
+}
+
+// backOffForLong has the phone send a request that is lost with its holder, and returns once its next try is far off.
+func (p *crashPhone) backOffForLong() (left []marks.Mark, request []byte) {
+	raw, _ := p.tcp.(*net.TCPConn).SyscallConn()
+	left, request = p.r.crash(), p.Register()
 	p.send(request)
-	r.takeOver(left, func() {})
-	await(t, r.site(nearEnd).arrivals.settled)
-	r.takeOver(r.crash(), func() {})
-	time.Sleep(2*gapCheckEvery + time.Second)
-	r.path.lose(p.port, nil)
-	p.wantAnswered(request)
+	eventually(p.t, "the phone has backed off", func() (far bool) {
+		nettest.Must(p.t, rawconn.Control(raw, func(fd int) error {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			far = err == nil && time.Duration(info.Rto)*time.Microsecond > longBackOff
+			return err
+		}))
+		return far
+	})
+	return left, request
+}
+
+const longBackOff = 10 * time.Second
+
+func (p *crashPhone) wantHeardSoonAfterAnOutage() {
+	left, request := p.backOffForLong()
+	p.r.afterOutage = true
+	back := time.Now()
+	p.r.takeOver(left, func() {})
+	if p.wantAnswered(request); time.Since(back) > longBackOff*3/4 {
+		p.t.Errorf("the phone was unheard for %v", time.Since(back))
+	}
+}
+
+func TestAPhoneWhoseBytesWereLostInAnOutageIsHeardSoonAfterIt(t *testing.T) {
+	withPhone(t, func(_ *crashRig, p *crashPhone) { p.wantHeardSoonAfterAnOutage() })
 }
 
 func TestARepeatedSegmentLeavesNoDoubtOnLaterInvites(t *testing.T) {
-	r := newCrashRig(t)
-	if r == nil {
-		return
-	}
-	p := r.newPhone("phone", nil)
-	r.path.lose(p.port, func(s segment) bool { return s.toPhone })
-	p.send(p.Register())
-	p.awaitMark("the request", hasRequest)
-	r.afterOutage = true
-	r.takeOver(r.crash(), func() {})
-	eventually(t, "the phone has sent its request again", func() bool {
-		if c := r.streamOf(p.flow); c != nil {
-			info, _ := c.watch.state()
-			return info.Data_segs_in > 0
-		}
-		return false
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		p.sendUnacknowledged()
+		r.afterOutage = true
+		r.takeOver(r.crash(), func() {})
+		eventually(t, "the phone has sent its request again", func() bool {
+			if c := r.streamOf(p.flow); c != nil {
+				info, _ := c.watch.state()
+				return info.Data_segs_in > 0
+			}
+			return false
+		})
+		r.path.lose(p.port, nil)
+		eventually(t, "it is known to hold nothing back", r.streamOf(p.flow).wire.backOff.clear.Load)
 	})
-	r.path.lose(p.port, nil)
-	eventually(t, "it is known to hold nothing back", r.streamOf(p.flow).wire.backOff.clear.Load)
 }

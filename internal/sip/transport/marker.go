@@ -45,7 +45,8 @@ type marker struct {
 	stale bool
 	// serial is the last mark's number, and confirmed that of the last to be confirmed.
 	serial, confirmed uint64
-	scheduled         bool // A mark for what has been read is due or awaited.
+	covered           uint32 // The offset that the socket may acknowledge.
+	scheduled         bool   // A mark for what has been read is due or awaited.
 	closed            bool
 	barred            bool // The socket may have an offset that no segment has.
 }
@@ -172,7 +173,7 @@ func (m *marker) brought(data []byte) bool {
 func (m *marker) resume(urge urgency) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.urge = urge
+	m.urge, m.covered = urge, m.offset
 	m.mark()
 }
 
@@ -209,7 +210,7 @@ func (m *marker) confirm(serial uint64, offset uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if serial > m.confirmed && !m.closed {
-		m.confirmed = serial
+		m.confirmed, m.covered = serial, offset
 		m.stream.wire.acknowledgeOnly(offset)
 	}
 }
@@ -230,6 +231,13 @@ func (m *marker) pack() parcel {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.parcel()
+}
+
+// behind reports whether the gate drops all that the socket sends, until a mark of what it has read is confirmed.
+func (m *marker) behind() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.id != 0 && m.covered != m.offset
 }
 
 // marked reports whether a mark of the stream could be adopted.

@@ -69,7 +69,9 @@ func watchForBackOff(c *stream, offset uint32) {
 	time.AfterFunc(backlogProbe, func() {
 		answered := c.wire.written.Load() > offset && c.wire.waiting() == 0
 		switch info, running := c.watch.state(); {
-		case !running || info.Bytes_received > 0 || c.wire.missesBytes():
+		case !running || info.Bytes_received > 0:
+		case c.wire.missesBytes():
+			hasten(c)
 		case answered && c.site.open():
 			c.wire.backOff.clear.Store(true)
 		default:

@@ -7,10 +7,12 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
 )
@@ -31,8 +33,9 @@ type segment struct {
 
 // path is a network that loses and reorders packets, and captures all that servers send before it does.
 type path struct {
-	t      *testing.T
-	device *os.File
+	t         *testing.T
+	device    *os.File
+	losesICMP atomic.Bool
 
 	mu sync.Mutex
 	// loses has the rule for each phone's packets. down outweighs them.
@@ -63,7 +66,11 @@ func (p *path) forward() {
 			return
 		}
 		packet, be := slices.Clone(buffer[:n]), binary.BigEndian
-		if packet[0] != 0x45 || packet[9] != 6 {
+		if packet[0] == 0x45 && packet[9] == unix.IPPROTO_ICMP && !p.losesICMP.Load() {
+			swapAddresses(packet[28:]) // Of the segment that it quotes.
+			p.deliver(packet)
+		}
+		if packet[0] != 0x45 || packet[9] != unix.IPPROTO_TCP {
 			continue
 		}
 		tcp := packet[20:]
@@ -72,11 +79,17 @@ func (p *path) forward() {
 			s.port, s.toPhone = to, true
 		}
 		if p.passes(s) {
-			copy(packet[12:], slices.Concat(packet[16:20], packet[12:16]))
-			time.AfterFunc(rand.N(2*time.Millisecond), func() { _, _ = p.device.Write(packet) })
+			p.deliver(packet)
 		}
 	}
 }
+
+func (p *path) deliver(packet []byte) {
+	swapAddresses(packet)
+	time.AfterFunc(rand.N(2*time.Millisecond), func() { _, _ = p.device.Write(packet) })
+}
+
+func swapAddresses(packet []byte) { copy(packet[12:], slices.Concat(packet[16:20], packet[12:16])) }
 
 // passes also checks that no offset of a stream ever has two values. A TLS record's number follows from its
 // place in the stream, so none then protects two texts.

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,7 +49,9 @@ type reset struct {
 
 type resets struct {
 	t      *Transport
-	socket int // -1 without CAP_NET_RAW.
+	socket int // -1 without CAP_NET_RAW, and once it is closed.
+	// sending is held alone to close the socket.
+	sending sync.RWMutex
 
 	mu sync.Mutex
 	// known has an entry for each binding without a connection, and urgent for each flow that a call has needed.
@@ -117,8 +121,11 @@ func (r *resets) run(ctx context.Context) {
 			}
 		}
 	}
+	r.sending.Lock()
+	defer r.sending.Unlock()
 	if r.socket >= 0 {
 		_ = unix.Close(r.socket)
+		r.socket = -1
 	}
 }
 
@@ -168,37 +175,57 @@ func (r *resets) provoke(flow sip.Flow, at sip.Sequence) {
 		return
 	}
 	provoked.Inc()
-	to := &unix.SockaddrInet4{Addr: flow.Remote.Addr().As4()}
 	for _, flags := range [...]uint16{flagACK, flagSYN | flagACK} {
 		if (flags != flagACK || at != sip.Sequence{}) && s.open() {
-			_ = unix.Sendto(r.socket, straySegment(flow, at, flags), 0, to) // The next try makes up for a failure.
+			r.send(flow.Remote.Addr(), straySegment(flow, at, flags))
 		}
 	}
 }
 
-// straySegment returns an IPv4 packet with an empty TCP segment. The kernel fills in the IP header's id and checksum.
+// send leaves a failure to the next try.
+func (r *resets) send(to netip.Addr, packet []byte) {
+	r.sending.RLock()
+	defer r.sending.RUnlock()
+	if r.socket >= 0 {
+		_ = unix.Sendto(r.socket, packet, 0, &unix.SockaddrInet4{Addr: to.As4()})
+	}
+}
+
+// headerSize is that of IP and of TCP alike.
+const headerSize = 20
+
+// straySegment returns an IPv4 packet with an empty TCP segment.
 func straySegment(flow sip.Flow, at sip.Sequence, flags uint16) []byte {
 	const (
-		header     = 20 // Of IP and of TCP alike.
-		ttl        = 64
-		offset     = header / 4 << 12
+		offset     = headerSize / 4 << 12
 		window     = 0xffff
-		checksumAt = header + 16
+		checksumAt = headerSize + 16
 	)
 	be := binary.BigEndian
-	packet := []byte{0x40 | header/4, 0, 0, 2 * header, 0, 0, 0, 0, ttl, unix.IPPROTO_TCP, 0, 0}
-	packet = append(append(packet, flow.Local.Addr().AsSlice()...), flow.Remote.Addr().AsSlice()...)
+	packet := ipHeader(flow.Local.Addr(), flow.Remote.Addr(), unix.IPPROTO_TCP, headerSize)
 	packet = be.AppendUint16(be.AppendUint16(packet, flow.Local.Port()), flow.Remote.Port())
 	packet = be.AppendUint32(be.AppendUint32(packet, at.Send-behind), at.Receive)
 	packet = be.AppendUint32(be.AppendUint16(be.AppendUint16(packet, offset|flags), window), 0)
 	// The checksum covers both addresses, the protocol, the length and the segment (RFC 9293 §3.1).
-	sum := uint32(unix.IPPROTO_TCP + header)
-	for i := header - 8; i < len(packet); i += 2 {
-		sum += uint32(be.Uint16(packet[i:]))
+	be.PutUint16(packet[checksumAt:], checksum(unix.IPPROTO_TCP+headerSize, packet[headerSize-8:]))
+	return packet
+}
+
+// ipHeader is for a payload of under 236 bytes.
+func ipHeader(from, to netip.Addr, protocol byte, size int) []byte {
+	const ttl, checksumAt = 64, 10
+	header := slices.Concat([]byte{0x40 | headerSize/4, 0, 0, byte(headerSize + size), 0, 0, 0, 0, ttl, protocol, 0, 0}, from.AsSlice(), to.AsSlice())
+	binary.BigEndian.PutUint16(header[checksumAt:], checksum(0, header))
+	return header
+}
+
+// checksum is the Internet's (RFC 1071), of a sum so far and an even number of bytes.
+func checksum(sum uint32, data []byte) uint16 {
+	for word := range slices.Chunk(data, 2) {
+		sum += uint32(binary.BigEndian.Uint16(word))
 	}
 	for sum > 0xffff {
 		sum = sum>>16 + sum&0xffff
 	}
-	be.PutUint16(packet[checksumAt:], ^uint16(sum))
-	return packet
+	return ^uint16(sum)
 }

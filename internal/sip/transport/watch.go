@@ -28,6 +28,8 @@ const (
 	// kernelLimit keeps the kernel from giving a connection up after some unanswered keep-alives, since it knows neither
 	// of an outage nor whether the peer has another flow.
 	kernelLimit = 24 * time.Hour
+	// mostTries is half of those after which the kernel gives up bytes that it could not send. It has no such limit for lost ones.
+	mostTries = 7
 )
 
 var (
@@ -86,9 +88,8 @@ func (w *watch) state() (info unix.TCPInfo, running bool) {
 	return w.info(), true
 }
 
-// inherit goes on from another holder's watch. It probes, since it cannot know how long the connection had been quiet.
-func (w *watch) inherit(p parcel) {
-	w.probe(p.Replaced)
+// owe takes on what the peer may lack from another holder, before the stream has its socket.
+func (w *watch) owe(p parcel) {
 	if len(p.TCP.Unacknowledged) == 0 {
 		return
 	}
@@ -108,13 +109,17 @@ func (w *watch) doubts() (calls []ident.CallID, replaced bool) {
 	if w.wire != nil && len(w.flights) > 0 {
 		w.trim()
 	}
-	for _, packet := range append(w.unacknowledged(), w.next...) {
+	return callsOf(append(w.unacknowledged(), w.next...)), w.replaced || w.spared()
+}
+
+func callsOf(packets []sip.Packet) (calls []ident.CallID) {
+	for _, packet := range packets {
 		if packet.Call != "" {
 			calls = append(calls, packet.Call)
 		}
 	}
 	slices.Sort(calls)
-	return slices.Compact(calls), w.replaced || w.spared()
+	return slices.Compact(calls)
 }
 
 func (w *watch) unacknowledged() (packets []sip.Packet) {
@@ -162,7 +167,7 @@ func (w *watch) expect() {
 }
 
 func (w *watch) check() {
-	if w.dead() {
+	if w.dead(w.stream.marker.behind()) {
 		w.stream.site.t.cfg.Log.Info("resetting a connection whose peer acknowledges nothing", "remote", w.stream.flow.Remote)
 		w.stream.close()
 	}
@@ -174,8 +179,9 @@ func (w *watch) check() {
 	}
 }
 
-// dead sets the time of the next check, unless it reports true.
-func (w *watch) dead() bool {
+// dead sets the time of the next check, unless it reports true. Time in which the peer is barred from getting
+// anything is not held against it.
+func (w *watch) dead(barred bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.wire == nil || w.wire.frozen.Load() {
@@ -184,7 +190,9 @@ func (w *watch) dead() bool {
 	info, before := w.info(), w.acknowledged
 	acknowledged, owes := w.trim()
 	w.acknowledged = acknowledged
-	w.spaceTries(owes && info.Unacked == 0)
+	if w.spaceTries(owes && info.Unacked == 0); w.heldBack && info.Probes >= mostTries {
+		w.wire.countAsSent()
+	}
 	if w.probing && info.Segs_in != w.segments {
 		w.probing, w.replaced = false, false
 		_ = w.wire.SetKeepAliveConfig(tcpKeepAlive)
@@ -192,7 +200,7 @@ func (w *watch) dead() bool {
 	left := silenceLimit - time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond
 	next := max(left, watchEvery)
 	if owes || w.probing {
-		if w.owedSince.IsZero() || w.acknowledged != before {
+		if w.owedSince.IsZero() || w.acknowledged != before || barred {
 			w.owedSince = time.Now()
 		}
 		left, next = w.limit()-time.Since(w.owedSince), watchEvery

@@ -198,6 +198,15 @@ func (w *wire) missesBytes() (misses bool) {
 	return misses
 }
 
+// countAsSent has the kernel treat the bytes that it holds back as lost on their way.
+func (w *wire) countAsSent() {
+	w.usable.Lock()
+	defer w.usable.Unlock()
+	if !w.frozen.Load() {
+		_ = rawconn.Control(w.raw, tcprepair.CountAsSent)
+	}
+}
+
 // freeze lets nothing more in. Read returns what the kernel has, and then errFrozen.
 func (w *wire) freeze() {
 	w.usable.Lock()

@@ -2,10 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/sip"
 )
 
@@ -31,6 +33,7 @@ type writer struct {
 	phase  writerPhase
 	queue  []sip.Packet
 	queued int
+	taken  []sip.Packet  // Those that are being written.
 	done   chan struct{} // Nil unless the goroutine runs.
 }
 
@@ -134,16 +137,22 @@ func (w *writer) take() []sip.Packet {
 	defer w.mu.Unlock()
 	if len(w.queue) == 0 {
 		close(w.done)
-		w.queue, w.done = nil, nil
+		w.queue, w.taken, w.done = nil, nil, nil
 		return nil
 	}
 	count, size := 1, len(w.queue[0].Data)
 	for ; count < len(w.queue) && size+len(w.queue[count].Data) <= writeSize; count++ {
 		size += len(w.queue[count].Data)
 	}
-	packets := w.queue[:count:count]
-	w.queue, w.queued = w.queue[count:], w.queued-size
-	return packets
+	w.taken, w.queue, w.queued = w.queue[:count:count], w.queue[count:], w.queued-size
+	return w.taken
+}
+
+// calls returns the calls whose packets have yet to reach the kernel.
+func (w *writer) calls() []ident.CallID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return callsOf(slices.Concat(w.taken, w.queue))
 }
 
 // write sends nothing before a mark has it.

@@ -1,0 +1,25 @@
+package holder
+
+import (
+	"net/netip"
+	"slices"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
+)
+
+// Undelivered calls done, on any goroutine, with the calls of which an address's connections hold messages that the
+// end may lack. It never does if it cannot tell. The transport implements it.
+type Undelivered func(ip netip.Addr, done func(calls map[ident.CallID]bool))
+
+// AnswerDelivery says which of a lost owner's calls have nothing left in the connections of an address. That is final
+// only at the address's holder, and once it refuses the owner's orders, so there is no answer before.
+func (a *Addresses) AnswerDelivery(question peer.Delivery, answer func(peer.Delivery)) {
+	if !a.Holds(question.IP) || !a.View.Fenced(question.Lost) {
+		return
+	}
+	a.Undelivered(question.IP, func(calls map[ident.CallID]bool) {
+		question.Calls = slices.DeleteFunc(question.Calls, func(id ident.CallID) bool { return calls[id] })
+		a.Loop.Post(func() { answer(question) })
+	})
+}

@@ -1,0 +1,82 @@
+package takeover
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/cluster/peer"
+)
+
+// deliveryTime is how long after a loss's first list its claims wait for ends that acknowledge nothing.
+const deliveryTime = time.Second
+
+type lostCall struct {
+	owner ident.Incarnation
+	id    ident.CallID
+}
+
+// claimDelivered claims each call once no connection holds a message of its lost owner's. Such a message cannot be
+// withdrawn, and the end would otherwise obey it under the next epoch (journal/bug-old-request-follows-the-claim.md).
+func (t *Takeover) claimDelivered(l *loss, bids []Bid) {
+	if t.do.AskDelivery != nil {
+		for _, b := range bids {
+			var ips []netip.Addr
+			for _, end := range b.Was.Summary.Ends {
+				ips = append(ips, end.Signal)
+			}
+			t.undelivered[lostCall{l.account.Lost, b.Was.ID}] = ips
+		}
+	}
+	t.claimRound(l, bids)
+}
+
+// claimRound asks again each time, since a holder that is not ready gives no answer.
+func (t *Takeover) claimRound(l *loss, bids []Bid) {
+	if len(bids) == 0 {
+		return
+	}
+	asked := map[netip.Addr][]ident.CallID{}
+	for _, b := range bids {
+		for _, ip := range t.awaitedAt(l, b) {
+			asked[ip] = append(asked[ip], b.Was.ID)
+		}
+	}
+	for _, ip := range slices.SortedFunc(maps.Keys(asked), netip.Addr.Compare) {
+		t.do.AskDelivery(t.Plan.Holder(ip), peer.Delivery{Lost: l.account.Lost, IP: ip, Calls: asked[ip]})
+	}
+	t.Loop.After(claimAfter, func() {
+		t.Loop.Hurry(func() {
+			var ready, waiting []Bid
+			for _, b := range bids {
+				if len(t.awaitedAt(l, b)) > 0 {
+					waiting = append(waiting, b)
+				} else {
+					delete(t.undelivered, lostCall{l.account.Lost, b.Was.ID})
+					ready = append(ready, b)
+				}
+			}
+			t.do.Claim(ready)
+			t.claimRound(l, waiting)
+		})
+	})
+}
+
+// awaitedAt returns the addresses for whose holders a bid still waits. A call that another loss has silenced waits for none.
+func (t *Takeover) awaitedAt(l *loss, b Bid) []netip.Addr {
+	if t.Now().Sub(l.account.ListedAt) >= deliveryTime || t.Plan.NeedsNewAnchor(b.Was.Summary) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.undelivered[lostCall{l.account.Lost, b.Was.ID}]), func(ip netip.Addr) bool { return !t.View.Reachable(ip) })
+}
+
+// Delivered takes a holder's answer to AskDelivery.
+func (t *Takeover) Delivered(answer peer.Delivery) {
+	for _, id := range answer.Calls {
+		if key := (lostCall{answer.Lost, id}); t.undelivered[key] != nil {
+			t.undelivered[key] = slices.DeleteFunc(t.undelivered[key], func(ip netip.Addr) bool { return ip == answer.IP })
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package takeover
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/loop/looptest"
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
+	"stayline/internal/server/callstore"
+	"stayline/internal/server/part/parttest"
+)
+
+func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
+	const lost, self, other = ident.Incarnation(1), ident.Incarnation(2), ident.Incarnation(3)
+	here, there := netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("192.0.2.3")
+	view, loop := parttest.View(3), looptest.New()
+	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	view.Addresses = map[netip.Addr]cluster.Address{here: {IP: here, Holder: self}, there: {IP: there, Holder: other}}
+	s, began := survivor(loop, view, tally{self: self}), loop.Now()
+	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": time.Hour}
+	s.do.AskDelivery = func(to ident.Incarnation, question peer.Delivery) {
+		if to != view.Addresses[question.IP].Holder {
+			t.Errorf("server %d is asked about %v", to, question.IP)
+		}
+		question.Calls = slices.DeleteFunc(question.Calls, func(id ident.CallID) bool { return to == other && loop.Now().Sub(began) < deliveredAfter[id] })
+		loop.Post(func() { s.Delivered(question) })
+	}
+	claimedAfter := map[ident.CallID]time.Duration{}
+	s.do.Claim = func(bids []Bid) {
+		for _, b := range bids {
+			claimedAfter[b.Was.ID] = loop.Now().Sub(began)
+		}
+	}
+	listing := &callstore.Listing{}
+	for id := range deliveredAfter {
+		summary := cluster.CallSummary{Ends: []cluster.End{{Signal: here}, {Signal: there}}}
+		listing.Calls = append(listing.Calls, callstore.Listed{Owned: cluster.Owned{ID: id, Owner: lost, Via: here, Summary: summary}})
+	}
+	s.do.Reserve = func([]netip.AddrPort) {}
+	s.NoteFences()
+	s.takeShare(s.lost[lost], listing)
+	loop.Advance(2 * deliveryTime)
+	for id, delivered := range deliveredAfter {
+		if late := claimedAfter[id] - min(delivered, deliveryTime); claimedAfter[id] == 0 || late < 0 || late > 2*claimAfter {
+			t.Errorf("the %s call is claimed after %v", id, claimedAfter[id])
+		}
+	}
+	if len(s.undelivered) > 0 {
+		t.Errorf("%v are left", s.undelivered)
+	}
+}

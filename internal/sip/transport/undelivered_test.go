@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"testing"
+
+	"stayline/internal/base/ident"
+)
+
+func (r *crashRig) askUndelivered() <-chan map[ident.CallID]bool {
+	answer := make(chan map[ident.CallID]bool, 1)
+	r.Undelivered(nearEnd, func(calls map[ident.CallID]bool) { answer <- calls })
+	return answer
+}
+
+func TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		if !await(t, r.askUndelivered())["call"] {
+			t.Error("it counts as delivered at the first holder")
+		}
+		p.awaitMark("the message", writing3Segments)
+		var early <-chan map[ident.CallID]bool
+		r.takeOver(r.crash(), func() { early = r.askUndelivered() })
+		if !await(t, early)["call"] {
+			t.Error("it counts as delivered before the heir has the marks")
+		}
+		if await(t, r.site(nearEnd).arrivals.settled); !await(t, r.askUndelivered())["call"] {
+			t.Error("it counts as delivered once it is adopted")
+		}
+		r.path.lose(p.port, nil)
+		p.want("news")
+		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askUndelivered())["call"] })
+	})
+}

@@ -6,6 +6,8 @@
 
 **Cause.** The transport sends every unacknowledged packet again on a new connection, also a digit that the call has given up.
 
-It is open.
+**Fix.** An INFO that was written to a connection is not sent on the next. The call gives it up, and its sender gets 500.
 
-**Test.** `test/repro/calls-digit-twice-after-reset`.
+**Cost.** A digit is lost if it is the message that finds a carrier's connection dead.
+
+**Test.** `TestACarriersForgottenConnectionIsMadeAgain`. The script is `test/repro/calls-digit-twice-after-reset`.

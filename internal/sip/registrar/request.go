@@ -82,7 +82,7 @@ func readRequest(now time.Time, message *sipgo.Request, flow sip.Flow, who auth.
 		one.Tenant, one.Extension, one.Credential, one.Interval = who.Tenant, who.Extension, who.Credential, interval
 		one.CallID, one.CSeq, one.StoredAt = req.callID, req.cseq, now
 		one.UserAgent, one.SentBy, one.Both = sign.Agent, sign.SentBy, sign.Both
-		one.NAT = one.NAT || !isSource(message.Via().Host, message.Via().Port, flow)
+		one.NAT = one.NAT || sign.Both || !isSource(message.Via().Host, message.Via().Port, flow)
 		req.contacts = append(req.contacts, one)
 		req.outbound = req.outbound || one.RegID != "" && sip.HasOption(message, "Supported", "outbound")
 	}

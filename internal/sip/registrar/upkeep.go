@@ -137,9 +137,8 @@ func (r *Registrar) deprovisioned(e *entry, now time.Time) bool {
 // tend looks after an entry's flow, and returns when to do so again.
 func (r *Registrar) tend(e *entry) time.Duration {
 	switch {
-	case e.Flow.Transport == sip.UDP && e.NAT:
+	case e.Flow.Transport == sip.UDP: // A NAT need not show, since its phone may name the public address.
 		return r.cfg.Flows.KeepAlive(e.Flow, e.URI)
-	case e.Flow.Transport == sip.UDP:
 	case !r.cfg.Flows.Connected(e.Flow):
 		// The reset of a connection that closed here may have been lost, as it is while the gate is shut.
 		if r.cfg.Flows.Reset(e.Flow, e.Sequence); e.sure {

@@ -43,11 +43,12 @@ func TestHeirResetsAConnectionWithItsLatestNumbers(t *testing.T) {
 	}
 }
 
-func TestOnlyPhonesBehindNATAreKeptAlive(t *testing.T) {
+// A phone behind NAT may have learnt its public address, and then looks like one that has no NAT.
+func TestEveryPhoneOnUDPIsKeptAlive(t *testing.T) {
 	w := newWorld(t)
 	w.register(200, phoneAt(x, 4000), "Contact: <sip:100@10.0.0.9>")
 	w.register(200, phoneAt(x, 4001), "Contact: <sip:100@198.51.100.7:4001>")
-	if w.Advance(50 * time.Second); len(w.keptAlive) != 1 || w.keptAlive["sip:100@10.0.0.9"] != 3 {
+	if w.Advance(50 * time.Second); len(w.keptAlive) != 2 || w.keptAlive["sip:100@10.0.0.9"] != 3 || w.keptAlive["sip:100@198.51.100.7:4001"] != 3 {
 		t.Error(w.keptAlive)
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"container/list"
 	"errors"
 	"net"
@@ -176,20 +177,24 @@ func (c *stream) close() {
 	if wire != nil {
 		wire.abort(inherited && (marked || c.stored.Load() && !c.writer.registering.Load() && len(unsent) == 0))
 	}
-	c.fail(append(lost, unsent...))
+	c.fail(lost, true)
+	c.fail(unsent, false)
 	if tell := c.site.t.cfg.OnDialledLost; tell != nil && c.dialled && c.proven.Load() && c.site.ctx.Err() == nil && !c.hasLeft.Load() {
 		tell(c.flow)
 	}
 }
 
 // fail disposes of packets that the peer of a closed stream may lack. If the connection had worked, the fault is
-// likely its own and not the host's, so those that say whom to dial go by a new one.
-func (c *stream) fail(packets []sip.Packet) {
+// likely its own and not the host's, so those that say whom to dial go by a new one. An INFO that was written does not,
+// since the peer may have played its digit and forgotten the transaction (RFC 3261 §17.2.2).
+func (c *stream) fail(packets []sip.Packet, written bool) {
 	for _, packet := range packets {
 		switch {
 		case c.site.ctx.Err() != nil || isPong(packet.Data):
 		case packet.Dial != "" && c.hadWorked():
-			c.site.t.Send(packet)
+			if !written || !bytes.HasPrefix(packet.Data, []byte("INFO ")) {
+				c.site.t.Send(packet)
+			}
 		default:
 			c.site.t.failed(packet)
 		}

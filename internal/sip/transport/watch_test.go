@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"net"
 	"net/netip"
@@ -90,13 +91,15 @@ func TestACarriersForgottenConnectionIsMadeAgain(t *testing.T) {
 	defer listener.Close()
 	nettest.Must(t, listener.SetDeadline(time.Now().Add(patience)))
 	flow := sip.Flow{Transport: sip.TCP, Local: netip.AddrPortFrom(nearEnd, sipPort), Remote: netip.AddrPortFrom(farEnd, carrierPort)}
-	request := sip.Packet{Flow: flow, Data: (&siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}).Register(), Dial: "carrier.test"}
+	end := &siptest.Phone{Extension: "me", Domain: "carrier.test", CallID: "c", Flow: flow}
+	request := sip.Packet{Flow: flow, Data: end.Register(), Dial: "carrier.test"}
 	accept := func() *client {
 		conn, err := listener.Accept()
 		nettest.Must(t, err)
 		carrier := newClient(t, conn)
-		_, err = carrier.next(patience)
-		nettest.Must(t, err)
+		if first, err := carrier.next(patience); !bytes.Equal(first, request.Data) { // The digit may have been played.
+			t.Fatalf("got %q, %v", first, err)
+		}
 		return carrier
 	}
 	r.Send(request)
@@ -108,6 +111,7 @@ func TestACarriersForgottenConnectionIsMadeAgain(t *testing.T) {
 		}
 		return s.toPhone && written.Load() != nil && s.offset == *written.Load()
 	})
+	r.Send(sip.Packet{Flow: flow, Data: end.Request("INFO", "200"), Dial: request.Dial})
 	r.Send(request)
 	accept()
 }

@@ -126,7 +126,7 @@ func (w *writer) run() {
 	for packets := w.take(); len(packets) > 0; packets = w.take() {
 		if err := w.write(packets); err != nil || !w.stream.watch.wrote(packets) {
 			w.stream.close()
-			w.stream.fail(packets)
+			w.stream.fail(packets, true)
 		}
 	}
 }

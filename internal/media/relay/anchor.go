@@ -35,6 +35,7 @@ type anchor struct {
 	state    state
 	announce bool // The end's next packet is news.
 	hasNews  bool
+	urgent   bool // The news is its SRTP sender's, for which the end's audio may wait.
 	reopened bool // It was another holder's, and has yet to take a packet from its end.
 	orders   orders
 	opened   uint64  // The count of Relay.changes from which it relays.
@@ -163,7 +164,20 @@ func (a *anchor) heedRestart() {
 	}
 }
 
-func (a *anchor) heedSender() { a.hasNews = a.srtp.out.HasNews() || a.hasNews }
+func (a *anchor) heedSender() {
+	if a.srtp.out.HasNews() {
+		a.hasNews, a.urgent = true, true
+	}
+}
+
+// news changes when there is more to announce.
+func (a *anchor) news() [2]bool { return [2]bool{a.hasNews, a.urgent} }
+
+func (a *anchor) isUrgent() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.urgent
+}
 
 func (a *anchor) inherit(learnt media.Learnt, now time.Duration) {
 	a.learnt = learnt

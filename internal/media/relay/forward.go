@@ -92,7 +92,7 @@ const (
 func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	hadNews := a.hasNews
+	news := a.news()
 	result := dropped
 	switch {
 	case a.state == resting:
@@ -112,7 +112,7 @@ func (w *worker) visit(a *anchor, e *link.Entry) outcome {
 	case a.deliver(e, w):
 		result = delivered
 	}
-	if a.hasNews && !hadNews {
+	if a.news() != news {
 		w.relay.announce(a)
 	}
 	return result

@@ -10,7 +10,8 @@ import (
 
 const (
 	sweepEvery = media.StopNoticed - media.StoppedAfter
-	// promptReports bounds an anchor's reports between sweeps, against an end whose every packet is news.
+	// promptReports bounds an anchor's reports between sweeps, against an end whose every packet is news. An SRTP sender
+	// paces its own.
 	promptReports = 4
 )
 
@@ -23,7 +24,7 @@ func (r *Relay) keepHouse(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case a := <-r.news:
-			if a.prompted++; a.prompted <= promptReports {
+			if a.prompted++; a.prompted <= promptReports || a.isUrgent() {
 				r.report(a)
 			}
 		case <-ticker.C:

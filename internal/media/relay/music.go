@@ -71,9 +71,9 @@ func (a *anchor) play(frame int64, w *worker) bool {
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
 		return false // Music is not handed back, so the next holder's would play over it.
 	}
-	p, hadNews := a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType), a.hasNews
+	p, news := a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType), a.news()
 	ready := p != nil && a.prepare(p, fromMusic, w)
-	if a.hasNews && !hadNews {
+	if a.news() != news {
 		w.relay.announce(a)
 	}
 	return ready

@@ -53,7 +53,7 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	if stopped := a.flowing && now-a.heard >= media.StoppedAfter; !a.hasNews && !stopped && now < a.reportAt {
 		return report, false
 	}
-	a.hasNews, a.reportAt = false, now+media.ReportEvery-sweepEvery/2
+	a.hasNews, a.urgent, a.reportAt = false, false, now+media.ReportEvery-sweepEvery/2
 	report = media.Report{Anchor: a.at, Call: a.spec.Call, Owner: a.spec.Owner, Learnt: a.learnt, Sent: report.Sent, At: date, Heard: a.heard > 0}
 	if report.Heard {
 		report.Quiet, report.Began = max(0, now-a.heard), max(0, now-a.began)

@@ -11,4 +11,7 @@
 Seed 280501 was run again at full size on a host so crowded that the lab ran 3.1 s late. It lost no call. The drain's worst gap was 1,201 ms, and that of calls which it did not touch 1,164.
 The lab counted 18 stale packets, each 58 to 173 ms old. It counts a packet that ten others overtook, and a late lab sends ten at once, so a reordering of an instant is enough. The lost call of the first run is not traced.
 
+Six drains with fixed addresses, 150 calls and SRTP on every phone were run with three servers and the lab on three cores. That found [two](bug-srtp-ask-waits-for-sweep.md) [causes](bug-srtp-new-ssrc-when-peer-moves.md), which are fixed. The worst gaps were then still 160 to 416 ms.
+A log of the saves shows why: in the drain they take up to 90 ms, where the median is 10. An end that has accepted its new anchor waits for the save of the other end's, and then for its grant of SRTP indexes.
+
 **Test.** `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

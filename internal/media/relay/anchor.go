@@ -45,6 +45,7 @@ type anchor struct {
 	heard    time.Duration // When the end's last packet came; 0 for never.
 	latch    latch.Latch
 
+	peerName netip.AddrPort // The first of its present peer's anchors. That end's streams stay the same when a drain moves it.
 	spec     media.Spec
 	learnt   media.Learnt
 	keying   *keying // Outlives a time of plain RTP, so that a key which comes back still refuses what it has had.
@@ -93,6 +94,9 @@ func (a *anchor) install(spec *media.Spec, now time.Duration, change uint64, nam
 		return err
 	}
 	old, first := &a.spec, !a.spec.Anchor.IsValid()
+	if spec.Peer != old.Peer && spec.Peer != old.PeerOnward {
+		a.peerName = spec.Peer
+	}
 	a.latch.Expect(spec)
 	if first {
 		a.inherit(spec.Learnt, now)

@@ -85,7 +85,7 @@ func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 		stale.Inc()
 		return false
 	}
-	return a.prepare(e.Data, e.From, w)
+	return a.prepare(e.Data, a.peerName, w)
 }
 
 // fromMusic stands for the peer of a packet that the anchor made itself.

@@ -312,3 +312,37 @@ func TestAudioOfThePeersOnwardAnchorIsDelivered(t *testing.T) {
 	})
 	a.reaches(b)
 }
+
+// Each new SSRC is one of the few that an end takes, and the later ones wait for a save.
+func TestEncryptedPhoneKeepsItsSSRCWhenItsPeerChangesAnchors(t *testing.T) {
+	s := newSteppedSite(t)
+	x := s.server()
+	remoteKey, _ := newKey()
+	localKey, _ := newKey()
+	phone, carrier := s.call(x, x, func(a, _ *media.Spec) {
+		a.SRTP = media.SRTP{Suite: "AES_CM_128_HMAC_SHA1_80", RemoteKey: remoteKey, LocalKey: localKey}
+	})
+	heard := func(peer, onward netip.AddrPort) uint32 {
+		phone.spec.Peer, phone.spec.PeerOnward = peer, onward
+		phone.install()
+		carrier.speak()
+		sealed, _ := s.clock.receive(phone.port)
+		if sealed == nil {
+			t.Fatal("the phone heard nothing")
+		}
+		return packet.RTP(sealed).SSRC()
+	}
+	moveCarrier := func() netip.AddrPort {
+		carrier.spec.Anchor = must(x.Allocate(x.ip))
+		carrier.install()
+		return carrier.spec.Anchor
+	}
+	old := carrier.spec.Anchor
+	first, next := heard(old, netip.AddrPort{}), moveCarrier()
+	if offered, moved := heard(old, next), heard(next, old); offered != first || moved != first {
+		t.Errorf("the phone heard %x, %x and %x", first, offered, moved)
+	}
+	if heard(moveCarrier(), netip.AddrPort{}) == first {
+		t.Error("another peer with the same SSRC is taken for the last")
+	}
+}

@@ -10,5 +10,9 @@
 
 **What was tried.** Nothing was built. Refusing packets whose timestamps are from before the fault would narrow it, but not for ends whose timestamps jump. A holder that accepted only indexes granted ahead, with an heir that refused all of the
 last grant, would close it. A grant must then be short enough to lose within the 5 s of a takeover, so each encrypted call would be saved every 2 s or so, and every crash would silence it for that much longer.
+It would also stop such a call's audio whenever one save is slow.
+
+Two cheaper ways were thought through, and close nothing. An heir that holds back its first 40 ms, and keeps only what is newest, helps only if the end still talks, which is when the replay already ends. A bound on timestamps that
+rises with the holder's clock needs no saves, but fails for ends whose timestamps jump and for clocks that step, and a wrong bound would silence an honest end.
 
 **Test.** `TestNothingOfATalkingEndCanBeReplayedAtAnHeir`, under the build tag `open`.

@@ -1,0 +1,17 @@
+# Audio that has waited for ARP leaves up to 3 s late
+
+**Open.**
+
+**Found by** the audit, as its finding A74.
+
+**How it shows.** A server is cut off from its router for long enough to lose the router's Ethernet address. When the cut ends, ends get up to 1 s of old audio at once: 52 packets in one run. A jitter buffer drops them.
+The kernel gives up after three tries, so none is older than 3 s. The gate comes after that queue, so none leaves past the lease.
+
+**Cause.** Both engines hand a packet to the kernel while its next hop is unknown, and the kernel queues it until ARP is answered. The relay's limit of 100 ms ends where the kernel begins.
+
+**What was tried.** With `unres_qlen_bytes` at 0, one packet still came late, and the setting would drop SIP and other programs' packets too. Two more were thought through and not built:
+
+- The ring could drop audio for a hop that it knows to be unresolved. A flow's first packets come before it knows, and dropping those would cost every drain a gap.
+- A watcher could delete a neighbour that has been unresolved for 100 ms, which empties its queue. That needs `CAP_NET_ADMIN`, which the `sockets` engine lacks, and also drops what other programs have queued.
+
+**Test.** `TestAudioThatWaitedForARPIsDropped`, under the build tag `open`.

@@ -209,6 +209,7 @@ type Effects struct {
 	Resolve  []string // Hosts of SIP URIs, with a port if they have one.
 	Allocate []Allocation
 	Ask      []netip.AddrPort // Anchors that are to report at once.
+	Stays    []leg.Stay
 	// Join asks that another call be brought to this server and passed to Machine.Join.
 	Join ident.CallID
 	// Yields says that in this Join the call that asked gave its leg to the other.

@@ -183,6 +183,7 @@ func (s *step) effects() Effects {
 	out := s.out
 	out.Save, out.SaveSoon, out.Done = s.Save, s.SaveSoon, s.Ended && len(s.Legs) == 0 && s.Alarm == nil
 	out.Send, out.Locate, out.Resolve, out.Allocate, out.Ask = s.Messages, s.Phones, s.Hosts, s.Allocations, s.Reports
+	out.Stays = s.Stays
 	return out
 }
 

@@ -67,6 +67,8 @@ type world struct {
 	// turnEvery, if set, is the time between the turns of all carriers.
 	turnEvery time.Duration
 	lastTurn  time.Time
+	// stays has until when each address has been asked to stay.
+	stays map[netip.Addr]time.Time
 	// others are the uses of each scope by calls elsewhere.
 	others map[call.Scope]int
 
@@ -127,7 +129,8 @@ func newWorld(t testing.TB, f fault, at int) *world {
 	w := &world{
 		t: t, now: time.Date(2026, 1, 1, 9, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, uint64(at))), fault: f, faultAt: at,
 		hosted: map[ident.CallID]*hosted{}, stored: map[ident.CallID]stored{}, gone: map[ident.CallID]bool{}, home: address(1), port: 20000,
-		view: &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
+		stays: map[netip.Addr]time.Time{},
+		view:  &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
 	for i := 1; i <= 3; i++ {
 		name, inc := ident.NodeName(fmt.Sprint("s", i)), ident.Incarnation(i)
@@ -416,6 +419,9 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 		later(call.Located{Phone: phone, Contacts: w.contacts(phone)})
 	}
 	w.serveOffice(effects, later)
+	for _, stay := range effects.Stays {
+		w.stays[stay.IP] = w.now.Add(stay.For)
+	}
 	for _, host := range effects.Resolve {
 		resolved := call.Resolved{Host: host}
 		for _, flow := range w.Flows(strings.TrimSuffix(host, ".test")) {

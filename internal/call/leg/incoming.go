@@ -314,8 +314,14 @@ func (in *Incoming) cancelled(s Side, server txn.Server, at time.Time) {
 	// A re-INVITE that waits for the peer runs to its end, since the peer may already have changed (RFC 6141 §3.8).
 	if pending && in.first() {
 		s.Call.End(routing.Cancelled, at)
-	} else if s.Unconfirmed() && in.Seq == server.Seq {
-		in.Withdrawn, s.SaveSoon = true, true
+	} else if in.first() && in.Seq == server.Seq {
+		if s.Unconfirmed() {
+			in.Withdrawn, s.SaveSoon = true, true
+		}
+		if s.Path.Guessed { // No copy of the final response may have got through its NAT, which admits this flow.
+			s.Route().followPhone(server.Flow)
+			in.send(s)
+		}
 	}
 }
 
@@ -349,7 +355,7 @@ func (in *Incoming) tick(s Side) {
 }
 
 // timedOut is for a response that was never acknowledged. RFC 3261 §13.3.1.4 ends the call, but an end whose audio flows
-// has evidently had the 200, and an ACK that is in doubt may have been sent.
+// has evidently had the 200, and an ACK that is in doubt may have been sent by one that has given another sign of that.
 func (in *Incoming) timedOut(s Side) {
 	if !in.Final() {
 		s.Call.End(routing.Failure{Status: sipgo.StatusGatewayTimeout, Cause: routing.Vanished.Cause}, s.Now)
@@ -357,7 +363,7 @@ func (in *Incoming) timedOut(s Side) {
 	}
 	s.In = nil
 	described := s.Session.Remote.Known()
-	excused := described && in.Connection == Intact && in.AckInDoubt
+	excused := described && in.Connection == Intact && in.AckInDoubt && s.Life.Confirmed()
 	if in.Accepted() && s.State == Up && (!described && !s.AwaitsAnswer() || !excused && !s.Life.Audible(s.Now)) {
 		s.Presence().vanish()
 	}

@@ -167,7 +167,11 @@ func (s Recovery) Repair(reinvite bool) {
 
 // loseAddress is for an end whose service address is gone.
 func (s Recovery) loseAddress() {
-	planned := s.View.Addresses[s.Path.Flow.Local.Addr()].Planned
+	address := s.View.Addresses[s.Path.Flow.Local.Addr()]
+	planned := address.Planned && s.View.Live(address.Holder) // Else that is how it came to the holder that is lost.
+	if s.In.Unanswered() && !s.datagrams() {
+		s.In.Connection = max(s.In.Connection, Severed)
+	}
 	if s.Life.Touch == liveness.InTouch { // Nothing dates the loss of a server that dies as it drains.
 		s.Interrupt(s.Outage(time.Time{}, s.Now))
 	}

@@ -48,7 +48,11 @@ func (s offers) want(wait time.Duration) {
 func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.outdated(), s.Rand)) }
 
 func (s offers) tick() {
-	s.Reinvite.Tick(s.Now, func() time.Time { return s.Trunks.Pace(s.Trunk, s.Now) })
+	s.Reinvite.Tick(s.Now, func() time.Time {
+		turn := s.Trunks.Pace(s.Trunk, s.Now)
+		s.Route().keepLeaving(turn)
+		return turn
+	})
 }
 
 // settle sends a re-INVITE if the end needs one and the dialog is free for it.
@@ -121,7 +125,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 	local, remote, target := s.Session.Local, s.Session.Remote, s.Target
 	s.Refresh(&res.MessageData)
-	s.Path.StaleContact, s.Replacement.Callback = false, ""
+	s.Path.StaleContact, s.Path.Left, s.Replacement.Callback = false, netip.Addr{}, ""
 	moved := s.Audio.moveOnward(s.Side, out.Offer)
 	s.Route().followRedirection()
 	if moved || s.View.Addresses[s.Audio.Anchor.Addr()].Fixed {

@@ -3,6 +3,7 @@ package leg
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"stayline/internal/call/path"
 	"stayline/internal/sip"
@@ -274,7 +275,27 @@ func (s Route) settleLeaving() {
 		// The ACK with the answer goes to the address that we have left, and nothing would tell us if that were lost.
 		in.AckInDoubt, in.grace = true, s.Now.Add(ackGrace)
 	}
-	if s.Path.Flow.Local != from || s.Audio.Onward.IsValid() && s.mayLeave() || s.redirected() {
-		s.Reinvite.Wanted = true
+	moved := s.Path.Flow.Local != from
+	if moved {
+		s.Path.Left = from.Addr()
+	}
+	switch {
+	case !moved && (!s.Audio.Onward.IsValid() || !s.mayLeave()) && !s.redirected():
+	case !s.Reinvite.Wanted:
+		s.offers().want(0)
+	case moved || s.Audio.Onward.IsValid():
+		s.keepLeaving(s.Reinvite.Turn) // It may have taken that before the drain.
+	}
+}
+
+// keepLeaving has the addresses that the end is being moved off stay until its carrier's turn.
+func (s Route) keepLeaving(turn time.Time) {
+	if !turn.After(s.Now) || !s.mayLeave() {
+		return
+	}
+	for _, ip := range []netip.Addr{s.Audio.Anchor.Addr(), s.Path.Flow.Local.Addr(), s.Path.Left} {
+		if stay := (Stay{ip, turn.Sub(s.Now)}); s.View.Leaving(ip) && !slices.Contains(s.Stays, stay) {
+			s.Stays = append(s.Stays, stay)
+		}
 	}
 }

@@ -85,6 +85,12 @@ type Message struct {
 	Leg      ID // 0 for the answer to a stray message.
 }
 
+// Stay asks that an address which is being drained go on working, since an end on it has that long to wait for its re-INVITE.
+type Stay struct {
+	IP  netip.Addr
+	For time.Duration
+}
+
 // Effects are what legs ask of their call's owner. Package call describes them.
 type Effects struct {
 	Save, SaveSoon bool
@@ -93,6 +99,7 @@ type Effects struct {
 	Hosts          []string
 	Allocations    []Allocation
 	Reports        []netip.AddrPort
+	Stays          []Stay
 }
 
 // Locate asks for a phone's registrations.

@@ -37,7 +37,9 @@ type Path struct {
 	StaleContact bool `cbor:"6,keyasint,omitempty"`
 	// LastContact is where its last 200 to an INVITE came, which that INVITE's Contact named too.
 	LastContact netip.AddrPort `cbor:"-"`
-	Proxy       Proxy          `cbor:"7,keyasint,omitzero"`
+	// Left is the address that the end has been moved off in a drain, until it has accepted our new Contact.
+	Left  netip.Addr `cbor:"-"`
+	Proxy Proxy      `cbor:"7,keyasint,omitzero"`
 	// Retries counts the BYEs or CANCELs that have timed out for want of a connection.
 	Retries int `cbor:"8,keyasint,omitempty"`
 	// OffPin says that a carrier is sent to from this server only because its trunk had no address.

@@ -65,6 +65,8 @@ type ToHolder struct {
 	Ask      *netip.AddrPort `cbor:"20,keyasint,omitempty"`
 	// Flush asks only for an answer, which shows that the orders before it have been carried out.
 	Flush bool `cbor:"21,keyasint,omitempty"`
+	// Stay asks that a drain keep the address for that long, until an end on it has had its carrier's turn.
+	Stay time.Duration `cbor:"30,keyasint,omitempty"`
 	// Ticket comes back in the answer to Install, Allocate or Flush. An Install without one gets no answer.
 	Ticket uint64 `cbor:"10,keyasint,omitempty"`
 	// Repeated says that the owner sends the packet again when the address moves, so that it need not follow the address.

@@ -80,6 +80,8 @@ type heldAddress struct {
 	missedUntil time.Time
 	// wantedSince is when a planned move began to wait for a lull.
 	wantedSince time.Time
+	// neededUntil is when the last end that is known to wait has been moved off it in a drain.
+	neededUntil time.Time
 }
 
 // NewAddresses returns Addresses that hold nothing yet.

@@ -125,3 +125,17 @@ func TestAnAnchorThatFindsNoSocketIsAskedForAgain(t *testing.T) {
 		t.Errorf("its owner was told that the anchor is lost: %t; the fault was noted: %t", refused, noted)
 	}
 }
+
+func TestAddressStaysForTheLastEndThatWaitsForItsCarriersTurn(t *testing.T) {
+	m := newMover(1)
+	for _, wait := range []time.Duration{time.Minute, time.Second} {
+		m.orders.Submit(peer.ToHolder{Owner: firstHeir, IP: m.ip, Stay: wait})
+	}
+	m.departures[m.ip] = nil // It is not to go by itself.
+	if m.loop.Advance(time.Minute); m.Lull(m.ip) {
+		t.Error("it would go before the re-INVITE is answered")
+	}
+	if m.loop.Advance(answerTime); !m.Lull(m.ip) {
+		t.Error("it stays")
+	}
+}

@@ -145,6 +145,8 @@ func (o *Orders) obey(order peer.ToHolder) {
 	case order.Allocate != nil:
 		anchor, err := o.allocate(order.IP)
 		o.answer(order, anchor, err)
+	case order.Stay > 0:
+		o.Mover.stay(order.IP, order.Stay)
 	case order.Flush:
 		o.answer(order, netip.AddrPort{}, nil)
 	}

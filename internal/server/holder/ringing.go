@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// longestWait keeps a drain within its 30 s.
 	longestWait = 20 * time.Second
 	longestRing = 3 * time.Minute
+	// answerTime is how long an address stays for the answer to the last re-INVITE that moves an end off it.
+	answerTime = 4 * time.Second
 )
 
 type connectedCall struct {
@@ -57,7 +60,14 @@ func (m *Mover) Lull(ip netip.Addr) bool {
 			open++
 		}
 	}
-	return open <= int(waited/PatienceStep) || waited > longestWait
+	return (open <= int(waited/PatienceStep) || waited > longestWait) && !m.Now().Before(held.neededUntil)
+}
+
+// stay keeps a held address for an end that has that long to wait for its carrier's turn.
+func (m *Mover) stay(ip netip.Addr, wait time.Duration) {
+	held := m.addresses.held[ip]
+	held.neededUntil = txn.Latest(held.neededUntil, m.Now().Add(wait+answerTime))
+	m.addresses.held[ip] = held
 }
 
 // ForgetInvites forgets the INVITEs whose answer is no longer expected here.

@@ -149,6 +149,9 @@ func (o *Owner) ask(c *hosted, effects call.Effects) {
 	for _, anchor := range effects.Ask {
 		o.Orders.Submit(o.order(c, anchor.Addr(), peer.ToHolder{Ask: &anchor}))
 	}
+	for _, stay := range effects.Stays {
+		o.Orders.Submit(o.order(c, stay.IP, peer.ToHolder{Stay: stay.For}))
+	}
 	o.askOffice(effects, later)
 	if effects.Join != "" {
 		o.startJoining(c, effects.Join)

@@ -1,24 +1,23 @@
-# A few seeds with several faults still give a short bill
+# A few seeds with several faults gave a wrong bill
 
-**Found by** seeds that no fix had seen, under [the stricter judge](bug-sim-excuses.md): 200,000 usual ones from 24000000, at b41fc59 and for the last 40,000 at fec188c, and 40,000 harsh ones from 22000000 a few commits before b41fc59.
+**Found by** seeds that no fix had seen, under [the stricter judge](bug-sim-excuses.md): about one in 30,000 usual ones, one in 10,000 harsh ones and one in 3,000 of drains.
 
-| Seeds | Short by | What the trace shows |
-|---|---|---|
-| 24000808, 24010296, harsh 22031421 | 1.5 to 2 s, in a callee's leg | A surviving server had read its first 200, and a later copy dated the leg. The call was between owners. Where the first was dropped is not traced. |
-| 24028276 | 1.6 s | The owner was lost 0.7 s after another server had been frozen for 1 s. Probably that server, as the heir, took its own outage for the owner's too (`lastWorked`). |
-| 24161533 | 1.01 s | Not traced. |
-| Harsh 22007074 | 1.5 s | The end's holder crashed at the end of an outage. Not traced. |
-| Harsh 22012722, 22019936 | 40 s | After a long outage the heir claimed the call, and died within 60 ms. The judge counts the 1.5 s before that as time in which it could have saved that the ends were back. |
+| Seeds | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| 24000808, 30054375, harsh 22031421 | A callee's leg was 1.5 s short. | Its first 200 waited for the call's heir. That was found while the server was suspended and had kept a later copy, so the first was dropped as a repeat. | The kept copy takes the earlier date. | `TestAMessageThatWaitedForItsOwnerIsNotTakenForARepeatOfItsLaterCopy` |
+| 24010296 | The same, by 2 s | The 200 had gone to a dead owner. Its holder was cut off while that was fenced and removed, saw no fence, and so repeated nothing. | A server that leaves the view counts as fenced. | `TestMessageToALostOwnerIsRepeatedByAServerThatNeverSawTheFence` |
+| 24161533, 24028276 | A call was 1 to 1.6 s short. | The heir took its own outage for the owner's, though the owner had saved the call since. | A call stores when it was saved, and a later save rules that out. | `TestOwnerThatSavedAfterItsHeirsOutageIsNotTakenToHaveStoppedInThat` |
+| 24028276 again | With that mended, it was still 1.1 s short. | A heartbeat is dated back while calls have not saved an outage. It stood for a second after they had. | Such a heartbeat is repeated after 200 ms. | `TestHeartbeatStopsTellingOfAnOutageOnceTheCallsHaveSavedIt` |
+| Harsh 22007074 | 1.5 s short | A grantor's clock ran 4% fast through 40 s. The last renewal then seemed to precede the last heartbeat, which was discarded. | The comparison allows for the clocks' rates. | `TestAGrantorsFastClockDoesNotDateALossBeforeItsLastHeartbeat` |
+| 30122420 | 1.3 s too long | The grantors' report said how long ago the owner was heard, and waited 1.5 s for the heir's loop. | The wait is added. | `TestReportThatWaitedForAStalledHeirDatesTheLossAsExactly` |
+| Harsh 22012722, 22019936 | 40 s short | After a long outage the heir heard the ends, but held the call back for 60 ms, and died in those. | After a long outage, the first report of audio starts the call, which saves at once. | `TestHeirThatIsLostJustAfterALongOutageHasSavedWhomItHeard` |
+| Drains 30003622, 30004676 | An end that had muted was 1 to 1.8 s short. | A server had had no answer to a few probes, and took every BYE for a late copy, even on an address that it was given afterwards. | Its doubt counts only for an address that it had by then. | `TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince` |
 
-Drain seeds 20101279, 20200703, 20202296 and 41000548 were 1 to 2.3 s short at earlier commits. In the first, a server that had no answer to a few probes probably took a BYE for a late copy.
+Each test was seen to fail without its fix.
 
-**What was tried.** Nothing was built for these.
+In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
+The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
 
-**Other failures** in those ranges are no bills.
+**Cost.** A call's summary has one more time, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage.
 
-- In 24104999 and 24141077 the judge says that the ledger took a fenced server's write. It did not. A server's batches reached the ledger out of order, probably because the simulation lets hurried work overtake a handler that it has frozen.
-  The ledger refused the batch and fenced its sender, but the judge counted the fence that the batch had carried.
-- In 24170861 a saved call stayed silent. That is [fixed](bug-moved-phone-taken-for-local.md).
-- In harsh 22034384 a ring group's member on TCP was never rung. That is [fixed](bug-phone-on-new-address-not-rung.md).
-
-**Test.** `go test ./internal/sim -run 'TestSeeds$' -first 24028276 -seeds 1`, for as long as no change makes that seed play differently.
+**Wrong guesses.** The two seeds that were 40 s short were first taken for the judge's error alone. It was wrong only by the time of one write.

@@ -33,7 +33,6 @@
 | An end times out in an outage. That covers a callee whose 200 was being saved as the outage began (harsh 9016408), or whose ACK waited for a caller's lost answer (harsh 9036199). | The brief keeps a call "if a store majority and one server survive", and lets no server send without one. In both seeds there was none for 30 s or more. An ACK before the save would only narrow the window, since an outage can begin as the 200 arrives. It would also leave a carrier billing a dialog that no heir knows. A late answer cannot be sent before the caller has given it. |
 | A copy within 3 s of a fault counts as unanswerable. | The brief gives a takeover 5 s. Every other copy needs a reason too. |
 | A REFER to a lost fixed address, or on a connection that dies, fails. | No server got it. |
-| A REFER that lay through an outage of 32 s gets 503. | Its phone has given it up (RFC 3261 §17.1.2.2), so it [must not be carried out](bug-history-old-refer-carried-out.md). |
 | A transfer's target rings again after a lost fixed address or an outage of 32 s. | Its responses go to the lost address, or it has forgotten the INVITE. The brief lets a ringing call be dropped altogether. |
 | A transferor is rung back whose 200 to the NOTIFY was lost or unsaved. | The same as from one that never had the NOTIFY. |
 | A hang-up takes 40 s to pass on if no server kept the BYE. | A silent end shows nothing until it is probed. |
@@ -42,17 +41,34 @@
 | The last 1.55 s of an anchor's service do not count unless it survived. | A stop is reported within 0.7 s, and saved within 0.85 s more. Until then the store holds the same for an end that has stopped. This bound rests on the design: quicker reports would lower it, though not to zero. |
 | A caller is billed from its first surviving sign, if a fault came within one write of its ACK. | The same as from a caller whose 200 was lost. |
 | An end that first muted under 2 s before a fault, and had answered no probe, is billed to the mute. | The same as from one that hung up then, and whose BYE was lost until the fault. |
-| A holding end that sends no BYE is billed to its last message. Only stories have one. | The same as from one that went just after that message. |
 | A bill is 0.5 s off for a lost BYE. | A copy carries no time of first sending. |
-| A callee that answers after its CANCEL, and is never bridged, is billed nothing. | It was never in the call. A carrier may bill the time until our BYE. |
 | A transferee's call lasts while the transferor is rung back. | It is in the call. |
 
 The proofs show that some error is unavoidable in each case. They do not show that each window is the narrowest possible: within a fault that struck an end, the judge does not ask whether one particular BYE could have been dated.
+
+## Allowances that became exact rules
+
+A second reader found five changes since 1bec263 weaker than what they replaced. Those for the callee and the REFER were first simply taken out, and 25,000 harsh seeds were run. Each is now a rule with one right result.
+
+**A callee that was never bridged** had no least bill. It now has the least bill of 1bec263: from our ACK until it left, or until the fault that held our BYE back. Nine seeds failed while it was also held to the newer rule that
+an anchor's packets count in a fault. In the two that were traced it had lost a ring group's race, and such a leg is billed nothing by the manual. The judge now requires that: a cancelled callee that is never bridged must be billed 0 ms, where the
+old judge took anything up to its BYE.
+
+**A holding end that goes without a BYE.** In one run it goes just after its last message. In another it goes 10 s later, as a fault strikes. `TestServersCannotTellWhenASilentEndWentWithoutABye` plays both, for four kinds of
+fault, and finds every packet and write the same. The old judge wanted the first bill within 1 s of the earlier time and the second within 1 s of the later, which no system can give. Time in doubt is not billed, so the judge now wants
+the last message in both, within 1 s on either side. This also covers the three tests below.
+
+**A REFER that lay through an outage.** Two promises conflict: a transfer is made, and a request that its sender has given up [starts nothing](bug-history-old-refer-carried-out.md). Three seeds failed without the allowance,
+and the one that was traced (harsh 31206380) had a phone on TCP that got no answer for 40 s. The allowance took either result for any outage of 30 s. Now the transfer must fail if an outage kept every 202 back for 32 s from the REFER's
+first reading, and must be made otherwise.
+
+**The first packet after a gap** counted only after 200 ms of service, and that of a new anchor at once. Both now count after 5 ms, which is the most that the report and its write take in the model, unless a write was in fact held up.
+If the machine dies sooner, the survivors have the same as from an end that never sent the packet. The old judge was wrong by those 5 ms. The system was wrong by 60 ms, and is [mended](bug-short-bills-in-rare-seeds.md).
 
 ## Tests that were changed
 
 | Test | Change | Why |
 |---|---|---|
-| `TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter`, `TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage`, `TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen` | The silent end now sends its BYE, whose first copies are lost. Before, it sent none. The assertions are the same. | They required a bill up to the fault for an end that sends the same as one that went long before. |
+| `TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter`, `TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage`, `TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen` | Each has two cases. If the silent end sends a BYE, whose first copies are lost, the assertion is the old one. If it sends none, as it did at first, the bill must end at its last message, within the same margin. | The second proof above. |
 | The scripted ends of `internal/call` | They give 481 to OPTIONS whose tag is their own with an "x", where they reported a fault. | That is [the test of a stack](bug-history-fixed-drain-bills-listener-short.md). Any other wrong tag is still a fault. |
-| The simulated servers | No two messages are read in the same nanosecond. | Nor are they on a real one. |
+| The simulated servers | No two messages are read in the same nanosecond. Nothing overtakes the rest of a handler that a freeze interrupted. | Neither happens on a real one. |

@@ -109,17 +109,23 @@ func TestByeThatDiedWithAHolderOfUnknownLastHeartbeatIsBilledToTheLoss(t *testin
 }
 
 func TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage(t *testing.T) {
-	scripted(t, func(w *world) {
-		a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
-		w.crash(gap)
-		w.after(gap, func() { b.Hold(true) })
-		w.wait(2 * time.Second)
-		began := w.now
-		w.crash(10 * time.Second)
-		b.HangUp() // Its BYE is lost until after its 481.
-		w.wait(12 * time.Second)
-		near(w, "the end's distance from the outage", w.recordOf(a).EndedAt.Sub(began).Milliseconds(), 0)
-	})
+	for _, bye := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
+			w.crash(gap)
+			w.after(gap, func() { b.Hold(true) })
+			held := w.now.Add(gap)
+			w.wait(2 * time.Second)
+			went := w.now
+			if w.crash(10 * time.Second); bye {
+				b.HangUp() // Its BYE is lost until after its 481.
+			} else {
+				b.State, went = calltest.Down, held // The same comes from one that went then.
+			}
+			w.wait(12 * time.Second)
+			near(w, "the end's distance from its last sign", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+		})
+	}
 }
 
 // callerNeverHasThe200 checks that such a call is cleared and not billed, after so many takeovers 10 s apart.
@@ -140,23 +146,51 @@ func (w *world) callerNeverHasThe200(reachable bool, takeovers int) {
 	near(w, "the billed time", w.recordOf(a).BillableMS, 0)
 }
 
-func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen(t *testing.T) {
+func TestCallerThatKnowsNoDialogIsClearedAsSoonThoughItsAddressKeepsMoving(t *testing.T) {
 	scripted(t, func(w *world) {
 		desk := w.phone("100")
-		desk.silent = true
-		a, _ := w.connect(desk, outside, w.carrier("first"))
-		w.wait(8 * time.Second)
-		w.lose("BYE sip:")
-		a.HangUp()
-		went := w.now
-		w.wait(1700 * time.Millisecond)
-		w.garble = nil
-		holder := w.view.Servers[1]
-		holder.CutOff = true
-		w.view.Servers[1] = holder
-		w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
-		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+		a := desk.Dial(outside)
+		b := w.rings(w.carrier("first"))
+		desk.Off = true
+		b.Answer()
+		w.wait(time.Second)
+		a.State, desk.Calls, desk.Off = calltest.Down, nil, false
+		w.lose(" 1 ACK\r\n")
+		for range 10 {
+			w.move(desk.Flow.Local.Addr())
+			w.wait(time.Second)
+		}
+		desk.Calls = append(desk.Calls, a)
+		expect(w, "the carrier's call is over", b.State == calltest.Down, true)
 	})
+}
+
+func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen(t *testing.T) {
+	for _, bye := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			desk := w.phone("100")
+			desk.silent = true
+			a, _ := w.connect(desk, outside, w.carrier("first"))
+			connected := w.now.Add(-time.Second) // They have talked for so long.
+			w.wait(8 * time.Second)
+			went := w.now
+			if w.lose("BYE sip:"); bye {
+				a.HangUp()
+			} else {
+				a.State, went = calltest.Down, connected // The same comes from one that went then.
+			}
+			w.wait(1700 * time.Millisecond)
+			w.garble = nil
+			holder := w.view.Servers[1]
+			holder.CutOff = true
+			w.view.Servers[1] = holder
+			w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
+			if !bye {
+				w.wait(9 * time.Second) // The record waits for one.
+			}
+			near(w, "the end's distance from its last sign", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
+		})
+	}
 }
 
 func TestCalleeIsNotRungForACallerWhoseConnectionLeftWithAFixedAddress(t *testing.T) {

@@ -96,7 +96,8 @@ func (in *incarnation) onVerdict(verdict lease.Verdict) {
 		if !verdict.Asked {
 			in.relay.Await(verdict.Incarnation)
 		}
-		in.loop.Hurry(func() { in.server.Reported(verdict) })
+		given := clock.BootNow()
+		in.loop.Hurry(func() { in.server.Reported(verdict.Aged(clock.BootNow().Sub(given))) })
 	case lease.Quiet:
 		in.node.mu.Lock()
 		in.actOn(in.succession.Quiet(verdict.Incarnation))

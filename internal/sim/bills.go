@@ -99,8 +99,11 @@ func (j *judge) checkBills(record records.Record) {
 		if _, troubled := j.troubleAt(e, e.left()); e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
 			end.from = min(j.knownUntil(e, record), ending.from)
 		}
-		if !e.Caller && !j.bridged(e) { // It answered too late, and never was in the call.
-			end.from = 0
+		if trouble, found := j.troubleAt(e, e.left()); found && !e.Caller && e.Cause == trace.RemoteBye && !j.bridged(e) {
+			end.from = min(end.from, trouble.from) // It was in no call while the fault held our BYE back.
+		}
+		if j.cancelled[e.SIPCallID] && !j.bridged(e) && legs[i].BillableMS > 0 {
+			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
 		j.checkBill(e, legs[i].BillableMS, j.answering(e), end)
 	}
@@ -147,7 +150,7 @@ func (j *judge) answering(e *end) span {
 	if !e.Caller {
 		start.to = cmp.Or(e.confirmedAt, e.left())
 		for _, r := range j.readings[readingKey{e.DialogID(), "200"}] {
-			if !r.by.stoppedBy(start.to) {
+			if !r.by.stoppedBy(start.to) && j.bridged(e) { // One that answered too late has no call before our ACK.
 				start.to = min(start.to, r.at)
 			}
 		}
@@ -186,6 +189,9 @@ func (j *judge) lostCopy(method string, e *end) bool {
 
 // leftBy returns the latest time to which an end may be billed. Nothing tells a BYE's second copy from its first.
 func (j *judge) leftBy(e *end) time.Duration {
+	if j.wentUnseen(e) {
+		return min(e.left(), j.lastRead(e))
+	}
 	if j.lostCopy("BYE", e) {
 		return e.left() + txn.T1
 	}
@@ -212,7 +218,7 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	for _, at := range j.joinedAway(record) {
 		left = min(left, at)
 	}
-	if e.holding && e.Cause != trace.RemoteBye && !j.sentBye(e) { // The cluster gets the same from one that went as it fell silent.
+	if j.wentUnseen(e) {
 		return min(left, j.lastRead(e))
 	}
 	trouble, found := j.troubleAt(e, left)
@@ -230,6 +236,12 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 		}
 	}
 	return min(known, left)
+}
+
+// wentUnseen reports whether the end sent no audio and went without a BYE. The cluster gets the same from it whenever that
+// was, so its bill must end at its last message, neither sooner nor later.
+func (j *judge) wentUnseen(e *end) bool {
+	return e.holding && e.Cause != trace.RemoteBye && !j.sentBye(e)
 }
 
 // sentBye is false only for an end on UDP that went without one.

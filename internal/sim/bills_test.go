@@ -21,29 +21,32 @@ func (s *stage) expectBill(caller, left *end, within time.Duration) {
 	}
 }
 
+// heldByCallee sets up a call whose callee then sends no audio.
+func (s *stage) heldByCallee() (caller, callee *end) {
+	caller, callee = s.call(s.alice, bob, s.bob)
+	s.hold(callee, caller, true)
+	return caller, callee
+}
+
 func (s *stage) crashHolderOf(e *end) {
 	s.world.faults.strike(Fault{Kind: Crash}, s.world.routes[e.anchor.Addr()].node)
 }
 
 // The BYE never arrives, and the end's anchor runs through the outage. The other end's anchor may be lost in it.
 func TestCallThatEndsInAnOutageIsBilledToWhatASuspendedAnchorHeard(t *testing.T) {
-	for _, otherLost := range []bool{false, true} {
-		t.Run(fmt.Sprint(otherLost), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				caller, callee := s.call(s.alice, bob, s.bob)
-				s.loseMajority(15 * time.Second)
-				if otherLost {
-					s.crashHolderOf(caller)
-				}
-				s.pause(12 * time.Second)
-				s.world.street.dropped = "BYE "
-				callee.HangUp(trace.HungUp)
-				s.pause(5 * time.Second)
-				s.world.street.dropped = ""
-				s.expectBill(caller, callee, 200*time.Millisecond)
-			})
-		})
-	}
+	tellEach(t, Plan{}, []bool{false, true}, func(s *stage, otherLost bool) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.loseMajority(15 * time.Second)
+		if otherLost {
+			s.crashHolderOf(caller)
+		}
+		s.pause(12 * time.Second)
+		s.world.street.dropped = "BYE "
+		callee.HangUp(trace.HungUp)
+		s.pause(5 * time.Second)
+		s.world.street.dropped = ""
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
 }
 
 // The carrier's address is lost, and its anchor, which is at the phone's server, is not.
@@ -74,78 +77,65 @@ func TestSilentPhoneWhoseByeCannotArriveIsBilledWithinASecond(t *testing.T) {
 
 // The carrier holds, and so sends no audio. It hangs up while its re-INVITE waits, or just before the address is back.
 func TestSilentCarrierThatKeepsToALostFixedAddressIsBilledWithinASecond(t *testing.T) {
-	for _, after := range []time.Duration{1100 * time.Millisecond, 6 * time.Second} {
-		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			tellIn(t, Plan{Fixed: true}, func(s *stage) {
-				w := s.world
-				caller, carrier := s.call(s.alice, outside, s.carrier)
-				s.hold(carrier, caller, true)
-				s.carrier.Quirks.OutboundProxyOnly = true
-				w.faults.strike(Fault{Kind: Crash, For: 7 * time.Second}, w.routes[carrier.Server().Addr()].node)
-				s.pause(after)
-				carrier.HangUp(trace.HungUp)
-				s.expectBill(caller, carrier, billingError)
-			})
-		})
-	}
+	tellEach(t, Plan{Fixed: true}, []time.Duration{1100 * time.Millisecond, 6 * time.Second}, func(s *stage, after time.Duration) {
+		w := s.world
+		caller, carrier := s.call(s.alice, outside, s.carrier)
+		s.hold(carrier, caller, true)
+		s.carrier.Quirks.OutboundProxyOnly = true
+		w.faults.strike(Fault{Kind: Crash, For: 7 * time.Second}, w.routes[carrier.Server().Addr()].node)
+		s.pause(after)
+		carrier.HangUp(trace.HungUp)
+		s.expectBill(caller, carrier, billingError)
+	})
 }
 
 // A transfer has just brought the end in, and it has not answered a takeover's re-INVITE when the outage begins.
 func TestEndThatWasBeingAskedIsBilledUntilItsAudioWasLastHeard(t *testing.T) {
-	for _, kind := range []FaultKind{NoMajority, PowerCut} {
-		t.Run(string(kind), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				w := s.world
-				customer, transferor := s.call(s.carol, alice, s.alice)
-				s.hold(transferor, customer, true)
-				consulting, target := s.call(s.alice, bob, s.bob)
-				transferor.Refer(bob, consulting.Leg)
-				s.await(patience, consulting.Over)
-				w.street.dropped = "INVITE "
-				s.crashHolderOf(target)
-				s.pause(4 * time.Second)
-				w.faults.strike(Fault{Kind: kind, For: 8 * time.Second}, w.nodes[0])
-				s.pause(100 * time.Millisecond)
-				w.street.dropped = "BYE "
-				target.HangUp(trace.HungUp)
-				s.pause(8 * time.Second)
-				w.street.dropped = ""
-				s.expectBill(customer, target, billingError)
-			})
-		})
-	}
+	tellEach(t, Plan{}, []FaultKind{NoMajority, PowerCut}, func(s *stage, kind FaultKind) {
+		w := s.world
+		customer, transferor := s.call(s.carol, alice, s.alice)
+		s.hold(transferor, customer, true)
+		consulting, target := s.call(s.alice, bob, s.bob)
+		transferor.Refer(bob, consulting.Leg)
+		s.await(patience, consulting.Over)
+		w.street.dropped = "INVITE "
+		s.crashHolderOf(target)
+		s.pause(4 * time.Second)
+		w.faults.strike(Fault{Kind: kind, For: 8 * time.Second}, w.nodes[0])
+		s.pause(100 * time.Millisecond)
+		w.street.dropped = "BYE "
+		target.HangUp(trace.HungUp)
+		s.pause(8 * time.Second)
+		w.street.dropped = ""
+		s.expectBill(customer, target, billingError)
+	})
 }
 
 func TestEndWhoseFixedAddressDiesJustAfterItsCallWasHandedOverIsBilledUntilThen(t *testing.T) {
-	for _, holding := range []bool{false, true} {
-		t.Run(fmt.Sprint(holding), func(t *testing.T) {
-			tellIn(t, Plan{Fixed: true}, func(s *stage) {
-				w := s.world
-				caller, callee := s.call(s.alice, outside, s.carrier)
-				if holding {
-					s.hold(caller, callee, true)
-				}
-				s.pause(3 * time.Second)
-				owner := w.incarnations[s.owned().Owner]
-				w.street.dropped = "INVITE "
-				w.faults.strike(Fault{Kind: Drain, For: time.Minute}, owner.node)
-				for s.owned().Owner == owner.self.Incarnation {
-					s.wait()
-				}
-				w.faults.strike(Fault{Kind: Crash}, owner.node)
-				caller.HangUp(trace.HungUp)
-				s.pause(time.Second)
-				w.street.dropped = ""
-				s.expectBill(caller, caller, billingError)
-			})
-		})
-	}
+	tellEach(t, Plan{Fixed: true}, []bool{false, true}, func(s *stage, holding bool) {
+		w := s.world
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		if holding {
+			s.hold(caller, callee, true)
+		}
+		s.pause(3 * time.Second)
+		owner := w.incarnations[s.owned().Owner]
+		w.street.dropped = "INVITE "
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, owner.node)
+		for s.owned().Owner == owner.self.Incarnation {
+			s.wait()
+		}
+		w.faults.strike(Fault{Kind: Crash}, owner.node)
+		caller.HangUp(trace.HungUp)
+		s.pause(time.Second)
+		w.street.dropped = ""
+		s.expectBill(caller, caller, billingError)
+	})
 }
 
 func TestByeThatWaitedForAStalledLoopIsDatedFromItsArrival(t *testing.T) {
 	tell(t, func(s *stage) {
-		caller, callee := s.call(s.alice, bob, s.bob)
-		s.hold(callee, caller, true)
+		caller, callee := s.heldByCallee()
 		s.world.faults.strike(Fault{Kind: Stall, For: 950 * time.Millisecond}, s.world.routes[callee.Server().Addr()].node)
 		callee.HangUp(trace.HungUp)
 		s.expectBill(caller, callee, 200*time.Millisecond)
@@ -233,23 +223,17 @@ func (s *stage) slowHooks(d time.Duration) {
 }
 
 func TestSilentEndThatHangsUpWhileAHookRunsIsNotBilledUntilALaterCopy(t *testing.T) {
-	for _, kind := range []FaultKind{Crash, Drain} {
-		t.Run(string(kind), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				w := s.world
-				caller, callee := s.call(s.alice, bob, s.bob)
-				s.hold(callee, caller, true)
-				s.pause(2 * steadyAfter)
-				s.slowHooks(3 * time.Second)
-				ip := callee.Server().Addr()
-				w.faults.strike(Fault{Kind: kind, For: time.Minute}, w.routes[ip].node)
-				s.await(time.Second, func() bool { return w.store.view.Addresses[ip].Epoch > 1 })
-				s.pause(200 * time.Millisecond)
-				callee.HangUp(trace.HungUp)
-				s.billedToItsBye(callee)
-			})
-		})
-	}
+	tellEach(t, Plan{}, []FaultKind{Crash, Drain}, func(s *stage, kind FaultKind) {
+		w := s.world
+		_, callee := s.heldByCallee()
+		s.pause(2 * steadyAfter)
+		s.slowHooks(3 * time.Second)
+		ip := callee.Server().Addr()
+		w.faults.strike(Fault{Kind: kind, For: time.Minute}, w.routes[ip].node)
+		s.await(time.Second, func() bool { return w.store.view.Addresses[ip].Epoch > 1 })
+		s.pause(200 * time.Millisecond)
+		s.hangUpBilledNoLonger(callee)
+	})
 }
 
 func TestSilenceCountsTheTimeThatAHookTakesAfterACrash(t *testing.T) {
@@ -271,8 +255,7 @@ func (s *stage) expectSilence(want, within time.Duration) {
 
 func TestSilenceCountsACutUnderAHeldCall(t *testing.T) {
 	tell(t, func(s *stage) {
-		caller, callee := s.call(s.alice, bob, s.bob)
-		s.hold(callee, caller, true)
+		caller, callee := s.heldByCallee()
 		const cut = 12 * time.Second
 		caller.muted = true
 		s.pause(6 * time.Second)
@@ -284,24 +267,20 @@ func TestSilenceCountsACutUnderAHeldCall(t *testing.T) {
 }
 
 func TestEndThatHasVanishedIsClearedThoughFaultsKeepComing(t *testing.T) {
-	for _, kind := range []FaultKind{NoMajority, Crash} {
-		t.Run(string(kind), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				w := s.world
-				caller, callee := s.call(s.alice, bob, s.bob)
-				w.faults.unplugged = s.bob
-				callee.Drop(trace.HungUp)
-				for range 3 {
-					if !s.await(15*time.Second, caller.Over) {
-						w.faults.strike(Fault{Kind: kind, For: time.Second}, s.owner().node)
-					}
-				}
-				if !caller.Over() {
-					s.broken("%v still waits for an end that has been gone for 45 s", caller)
-				}
-			})
-		})
-	}
+	tellEach(t, Plan{}, []FaultKind{NoMajority, Crash}, func(s *stage, kind FaultKind) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		w.faults.unplugged = s.bob
+		callee.Drop(trace.HungUp)
+		for range 3 {
+			if !s.await(15*time.Second, caller.Over) {
+				w.faults.strike(Fault{Kind: kind, For: time.Second}, s.owner().node)
+			}
+		}
+		if !caller.Over() {
+			s.broken("%v still waits for an end that has been gone for 45 s", caller)
+		}
+	})
 }
 
 func TestCallerWhoseAckCameJustBeforeAPowerCutIsBilledFromThen(t *testing.T) {

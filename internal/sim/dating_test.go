@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,30 +26,27 @@ func (s *stage) hangUpAndStrike(caller, callee *end, kind FaultKind) {
 }
 
 func TestHeartbeatStopsTellingOfAnOutageOnceTheCallsHaveSavedIt(t *testing.T) {
-	for _, outage := range []time.Duration{450 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond} {
-		t.Run(fmt.Sprint(outage), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				caller, callee := s.call(s.alice, bob, s.bob)
-				s.hold(callee, caller, true)
-				s.world.faults.strike(Fault{Kind: Blackout, For: outage}, s.owner().node)
-				s.pause(outage + 700*time.Millisecond)
-				s.hangUpAndStrike(caller, callee, Deafness)
-			})
-		})
+	tellEach(t, Plan{}, []time.Duration{450 * time.Millisecond, 900 * time.Millisecond, 1300 * time.Millisecond}, func(s *stage, outage time.Duration) {
+		caller, callee := s.heldByCallee()
+		s.world.faults.strike(Fault{Kind: Blackout, For: outage}, s.owner().node)
+		s.pause(outage + 700*time.Millisecond)
+		s.hangUpAndStrike(caller, callee, Deafness)
+	})
+}
+
+func (s *stage) stallAllBut(spared *node, d time.Duration) {
+	for _, n := range s.world.nodes[:s.world.plan.Servers] {
+		if n != spared {
+			s.world.faults.strike(Fault{Kind: Stall, For: d}, n)
+		}
 	}
 }
 
 func TestOwnerThatSavedAfterItsHeirsOutageIsNotTakenToHaveStoppedInThat(t *testing.T) {
 	tell(t, func(s *stage) {
 		const stall = 1200 * time.Millisecond
-		w := s.world
-		caller, callee := s.call(s.alice, bob, s.bob)
-		s.hold(callee, caller, true)
-		for _, n := range w.nodes[:w.plan.Servers] {
-			if n != s.owner().node {
-				w.faults.strike(Fault{Kind: Stall, For: stall}, n)
-			}
-		}
+		caller, callee := s.heldByCallee()
+		s.stallAllBut(s.owner().node, stall)
 		s.pause(stall + 300*time.Millisecond)
 		s.hangUpAndStrike(caller, callee, Crash)
 	})
@@ -59,7 +57,7 @@ func TestMessageToALostOwnerIsRepeatedByAServerThatNeverSawTheFence(t *testing.T
 	tell(t, func(s *stage) {
 		w := s.world
 		customer, transferor := s.call(s.bob, alice, s.alice)
-		transferor.refer(carol, nil)
+		transferor.Refer(carol, nil)
 		target := s.mustRing(customer, s.carol)
 		owner, holder := s.owner(), w.routes[target.Server().Addr()]
 		setBusy := func(busy bool) {
@@ -84,5 +82,68 @@ func TestMessageToALostOwnerIsRepeatedByAServerThatNeverSawTheFence(t *testing.T
 		if billed, lasted := s.billed(target), target.End.Ended.Sub(target.Answered); (billed - lasted).Abs() > 50*time.Millisecond {
 			s.broken("%v were billed for %v", billed, lasted)
 		}
+	})
+}
+
+// The heir's loop is stalled when the grantors report the owner, and reads that report long after they gave it.
+func TestReportThatWaitedForAStalledHeirDatesTheLossAsExactly(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, _ := s.call(s.alice, bob, s.bob)
+				s.pause(phase)
+				s.stallAllBut(s.owner().node, 900*time.Millisecond)
+				s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+				caller.HangUp(trace.HungUp)
+				s.expectBill(caller, caller, 200*time.Millisecond)
+			})
+		})
+	}
+}
+
+// The heir's anchor hears the end, which then leaves before the next heir can.
+func TestHeirThatIsLostJustAfterALongOutageHasSavedWhomItHeard(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, _ := s.call(s.alice, bob, s.bob)
+		first := s.owned().Owner
+		w.faults.strike(Fault{Kind: PowerCut, For: 9 * time.Second}, s.owner().node)
+		var watch func()
+		watch = func() {
+			heir, holder := s.owner(), w.routes[caller.anchor.Addr()]
+			if a := holder.relay.anchors[caller.anchor]; heir.self.Incarnation == first || a == nil || a.Owner != heir.self.Incarnation {
+				w.after(time.Millisecond, watch)
+				return
+			}
+			holder.relay.Ask(caller.anchor) // Its first packet comes now.
+			w.after(2*quickSave, func() {
+				w.faults.strike(Fault{Kind: PowerCut, For: time.Second}, heir.node)
+				caller.HangUp(trace.HungUp)
+			})
+		}
+		watch()
+		s.await(time.Minute, caller.Over)
+		s.expectBill(caller, caller, billingError)
+	})
+}
+
+// The end's address was elsewhere while its heir's probes went unanswered, so no copy of its BYE can have been lost then.
+func TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, carol, s.carol)
+		holder := w.routes[callee.Server().Addr()].node
+		w.faults.unheard = slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == holder })
+		s.pause(1300 * time.Millisecond)
+		w.faults.unheard = nil
+		s.pause(500 * time.Millisecond)
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, holder)
+		s.await(2*time.Second, func() bool { return w.routes[callee.Server().Addr()].node != holder })
+		s.carol.Quirks.IgnoresOptions = true
+		s.pause(200 * time.Millisecond)
+		callee.muted = true
+		s.pause(600 * time.Millisecond)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
 	})
 }

@@ -64,6 +64,11 @@ func (s *stage) billedToItsBye(e *end) {
 	}
 }
 
+func (s *stage) hangUpBilledNoLonger(e *end) {
+	e.HangUp(trace.HungUp)
+	s.billedToItsBye(e)
+}
+
 func TestSilentEndThatHangsUpWhileNoServerReachesItIsNotBilledUntilItsByeComes(t *testing.T) {
 	for _, cut := range []time.Duration{3 * time.Second, 9 * time.Second, 18 * time.Second} {
 		for _, connected := range []bool{false, true} {
@@ -74,8 +79,7 @@ func TestSilentEndThatHangsUpWhileNoServerReachesItIsNotBilledUntilItsByeComes(t
 					s.pause(6 * time.Second)
 					s.cutEnds(cut)
 					s.pause(time.Second)
-					callee.HangUp(trace.HungUp)
-					s.billedToItsBye(callee)
+					s.hangUpBilledNoLonger(callee)
 				})
 			})
 		}
@@ -88,8 +92,7 @@ func TestByeThatWasCutOffFromASuspendedServerIsNotTakenForItsFirstCopy(t *testin
 		s.loseMajority(20 * time.Second)
 		s.cutEnds(10 * time.Second)
 		s.pause(time.Second)
-		carrier.HangUp(trace.HungUp)
-		s.billedToItsBye(carrier)
+		s.hangUpBilledNoLonger(carrier)
 	})
 }
 

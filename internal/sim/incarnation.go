@@ -188,7 +188,8 @@ func (in *incarnation) obey(verdict lease.Verdict) {
 	case lease.Suspected:
 		in.loop.Hurry(func() { in.server.Suspected(verdict.Incarnation) })
 	case lease.Reported:
-		in.loop.Hurry(func() { in.server.Reported(verdict) })
+		given := in.node.boot()
+		in.loop.Hurry(func() { in.server.Reported(verdict.Aged(in.node.boot().Sub(given))) })
 	case lease.Quiet:
 		in.world.judge.calledQuiet(verdict.Incarnation)
 		in.actOn(in.succession.Quiet(verdict.Incarnation))
@@ -302,6 +303,7 @@ func (in *incarnation) announce(ip netip.Addr) {
 func (in *incarnation) send(packet sip.Packet) {
 	in.world.judge.obeyed(in)
 	in.act(packet.Call != "", func() {
+		in.world.judge.sending(packet)
 		switch c := in.connections[packet.Flow]; {
 		case !in.held[packet.Flow.Local.Addr()]:
 		case packet.Flow.Transport != sip.UDP && c == nil:

@@ -23,13 +23,23 @@ func tell(t *testing.T, story func(*stage)) {
 	tellIn(t, Plan{}, story)
 }
 
-func tellIn(t *testing.T, plan Plan, story func(*stage)) {
+func tellIn(t *testing.T, plan Plan, story func(*stage)) Outcome {
 	t.Helper()
 	plan.Servers, plan.Separate, plan.Lease, plan.Calls = 4, true, lease.Cautious, []string{t.Name()}
 	stories[t.Name()] = story
 	defer delete(stories, t.Name())
-	if outcome := play(plan); outcome.Broken != nil || outcome.Told != 1 {
+	outcome := play(plan)
+	if outcome.Broken != nil || outcome.Told != 1 {
 		t.Errorf("%+v", outcome)
+	}
+	return outcome
+}
+
+// tellEach tells the story once for each case.
+func tellEach[T any](t *testing.T, plan Plan, cases []T, story func(*stage, T)) {
+	t.Helper()
+	for _, c := range cases {
+		t.Run(fmt.Sprint(c), func(t *testing.T) { tellIn(t, plan, func(s *stage) { story(s, c) }) })
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	reservation                    = time.Minute
 	packetTime                     = 20 * time.Millisecond
 	listenEvery                    = 5 * packetTime
+	// quickSave is the most that a report's hop and two writes take when none is held up. The first may be under way.
+	quickSave = 5 * time.Millisecond
 )
 
 // relay is a media.Relay that moves no packets. The world asks it where a packet would go.
@@ -141,19 +143,40 @@ func (r *relay) hear(a *anchor) bool {
 	source, sending := w.street.senderTo(a.Anchor)
 	sending = sending && !slices.Contains(w.faults.unhearing, r.in.node)
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
+		first := !a.heard || w.now-a.heardAt > 2*listenEvery
 		if !a.heard {
 			a.beganAt = w.now
-		} else if w.now-a.heardAt > 2*listenEvery { // A frozen machine has not served either.
-			a.servedFrom = w.now
 		}
 		a.heard, a.heardAt, a.Learnt.Source, a.packets = true, w.now, source, a.packets+1
-		if owner := w.incarnations[a.Owner]; !r.in.serving() || !owner.serving() || !w.store.hasMajority() {
+		switch {
+		case !r.canSave(a):
 			a.servedFrom = w.now
-		} else if w.now-a.servedFrom >= lateCommit || !w.slowSince(a.servedFrom) && w.now-a.servedFrom > listenEvery {
+		case first:
+			r.countFirst(a)
+		case w.now-a.servedFrom >= lateCommit || !w.slowSince(a.servedFrom) && w.now-a.servedFrom > listenEvery:
 			a.servedAt = w.now
 		}
 	}
 	return sending
+}
+
+// canSave reports whether the way from the anchor to the store is open.
+func (r *relay) canSave(a *anchor) bool {
+	w := r.in.world
+	return r.in.serving() && w.incarnations[a.Owner].serving() && w.store.hasMajority()
+}
+
+// countFirst counts the first packet after a time without any, unless its way closes before a write can have been made.
+// The survivors then have the same as from an end that never sent it.
+func (r *relay) countFirst(a *anchor) {
+	w := r.in.world
+	at := w.now
+	a.servedFrom = at
+	w.after(quickSave, func() {
+		if r.canSave(a) && !w.slowSince(at) {
+			a.servedAt = max(a.servedAt, at)
+		}
+	})
 }
 
 func (r *relay) report(a *anchor) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 
 	"stayline/internal/lab/endpoint/ua"
@@ -12,6 +13,20 @@ type dialog struct {
 	highest  uint32
 	ended    bool // It was sent BYE.
 	requests map[uint32]string
+}
+
+// sending notes a message that a server lets go, whether or not it has a way to its end.
+func (j *judge) sending(packet sip.Packet) {
+	if !bytes.HasPrefix(packet.Data, []byte("SIP/2.0 202 ")) && !bytes.HasPrefix(packet.Data, []byte("CANCEL ")) {
+		return
+	}
+	switch m, err := ua.Parse(packet.Data, packet.Flow.Local, nil); {
+	case err != nil:
+	case m.Status == 0:
+		j.cancelled[m.SIPCallID] = true
+	default:
+		j.accepted[m.SIPCallID] = cmp.Or(j.accepted[m.SIPCallID], j.world.now)
+	}
 }
 
 // sent checks that an end is never sent a request after one with a higher CSeq, nor one number twice.

@@ -117,6 +117,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, Draw, map[string][]uint64{
 		"a callee's first 200 was dropped between owners":                            {24000808, 24010296, 30054375},
 		"an heir dated a loss from an outage that the call had saved":                {24028276, 24161533},
+		"a report that waited for a stalled heir dated a loss too late":              {30122420},
 		"hurried work overtook the rest of a frozen handler":                         {24104999, 24141077},
 		"an heir did not know of the first of several faults":                        {2209270, 20025426, 20212408},
 		"a heartbeat or a BYE was dated from a server's waking":                      {2210362, 9718318},
@@ -156,6 +157,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestHarshSeedsThatOnceFailed(t *testing.T) {
 	replaySeeds(t, DrawHarsh, map[string][]uint64{
 		"a callee's first 200 was dropped between owners":                          {22031421},
+		"an heir died before it had saved whom it heard after a long outage":       {22012722, 22019936},
+		"a move began the count of a caller's 481s anew":                           {31011270},
 		"a grantor's fast clock dated a loss too early":                            {22007074},
 		"audio that had stopped for a hold was taken for a hang-up":                {9703789},
 		"a report that came as its anchor moved hid the move":                      {22032882},

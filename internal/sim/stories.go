@@ -121,7 +121,7 @@ func glare(s *stage) {
 // blindTransfer must leave the customer with one of the two phones, whatever happens.
 func blindTransfer(s *stage, react func(*end)) {
 	customer, transferor := s.call(s.carrier, alice, s.alice)
-	transferor.refer(bob, nil)
+	transferor.Refer(bob, nil)
 	concluded := func() bool { return transferor.notified != 0 || transferor.Over() }
 	var rung []*end
 	for e := s.ring(s.bob, concluded); e != nil; e = s.ring(s.bob, concluded) {
@@ -188,18 +188,9 @@ func (s *stage) mayRingAgain() bool {
 		slices.ContainsFunc(w.judge.outages, func(o span) bool { return o.to-o.from >= ua.TransactionTimeout })
 }
 
-func (e *end) refer(to string, replaces *ua.Leg) {
-	e.referredAt = e.party.stage.world.now
-	e.Refer(to, replaces)
-}
-
-// transferFailed is a broken promise unless the REFER was lost with its connection, or an outage kept its answer back
-// for longer than its phone waits. It must then not be carried out.
+// transferFailed is a broken promise unless the REFER was lost with its connection, or given up.
 func (s *stage) transferFailed(transferor *end) {
-	outlasted := func(o span) bool {
-		return o.from < transferor.referredAt+2*lateCommit && o.to >= transferor.referredAt+ua.TransactionTimeout
-	}
-	if !transferor.severed && !slices.ContainsFunc(s.world.judge.outages, outlasted) {
+	if !transferor.severed && !s.world.judge.referGivenUp(transferor) {
 		s.broken("the transfer of %v failed with %d", transferor, transferor.notified)
 	}
 }
@@ -211,7 +202,7 @@ func attendedTransfer(s *stage) {
 	s.aside = [2]*end{transferor, customer}
 	consulting, target := s.call(s.alice, bob, s.bob)
 	s.aside = [2]*end{}
-	transferor.refer(bob, consulting.Leg)
+	transferor.Refer(bob, consulting.Leg)
 	if s.transferred(transferor, customer) {
 		transferor.HangUp(trace.Transferred)
 		s.talk(customer, target)
@@ -238,5 +229,9 @@ func (s *stage) transferred(transferor, customer *end) bool {
 		s.broken("%v never learnt the result of its transfer", transferor)
 	}
 	s.excuse(transferor, customer)
-	return transferor.notified == 200 || transferor.notified == 0 && transferor.Over()
+	made := transferor.notified == 200 || transferor.notified == 0 && transferor.Over()
+	if made && s.world.judge.referGivenUp(transferor) {
+		s.broken("the transfer of %v was made after it had given its REFER up", transferor)
+	}
+	return made
 }

@@ -54,7 +54,6 @@ type end struct {
 	*ua.Leg
 	party       *party
 	anchor      netip.AddrPort
-	referredAt  time.Duration
 	notified    int
 	notifiedAt  time.Duration
 	dismissedAt time.Duration // When the operator hung its call up.

@@ -35,18 +35,52 @@ func TestOwnerThatIsLostAsAShortOutageEndsDoesNotMakeABillLonger(t *testing.T) {
 // The calls have long saved the first outage when the second comes.
 func TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter(t *testing.T) {
 	for after := 1500 * time.Millisecond; after < 3*time.Second; after += 100 * time.Millisecond {
-		t.Run(fmt.Sprint(after), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				caller, callee := s.call(s.alice, bob, s.bob)
-				s.hold(callee, caller, true)
-				s.loseMajority(2 * time.Second)
-				s.pause(2*time.Second + after)
-				s.world.faults.strike(Fault{Kind: PowerCut, For: 5 * time.Second}, s.owner().node)
-				callee.HangUp(trace.HungUp)
-				if billed, lasted := s.billed(callee), callee.End.Ended.Sub(callee.Answered); billed < lasted-billingError {
-					s.broken("%v were billed for %v", billed, lasted)
-				}
+		for _, bye := range []bool{true, false} {
+			t.Run(fmt.Sprint(after, bye), func(t *testing.T) {
+				tell(t, func(s *stage) {
+					caller, callee := s.call(s.alice, bob, s.bob)
+					s.hold(callee, caller, true)
+					s.loseMajority(2 * time.Second)
+					s.pause(2*time.Second + after)
+					s.world.faults.strike(Fault{Kind: PowerCut, For: 5 * time.Second}, s.owner().node)
+					known := s.world.now
+					if bye {
+						callee.HangUp(trace.HungUp)
+					} else {
+						callee.Drop(trace.HungUp)
+						known = s.world.judge.lastRead(callee)
+					}
+					if billed, lasted := s.billed(callee), known-sinceStart(callee.Answered); (billed - lasted).Abs() > billingError {
+						s.broken("%v were billed for %v", billed, lasted)
+					}
+				})
 			})
+		}
+	}
+}
+
+// The two runs differ only in when the end goes, and every packet and write is the same in both. So no bill can be within
+// a second of both times, and the judge wants the earlier.
+func TestServersCannotTellWhenASilentEndWentWithoutABye(t *testing.T) {
+	for _, kind := range []FaultKind{Crash, Drain, NoMajority, PowerCut} {
+		t.Run(string(kind), func(t *testing.T) {
+			digest := func(early bool) uint64 {
+				return tellIn(t, Plan{}, func(s *stage) {
+					caller, callee := s.call(s.alice, bob, s.bob)
+					s.hold(callee, caller, true)
+					if s.pause(100 * time.Millisecond); early {
+						callee.Drop(trace.HungUp)
+					}
+					s.pause(10 * time.Second)
+					if s.world.faults.strike(Fault{Kind: kind, For: 5 * time.Second}, s.owner().node); !early {
+						callee.Drop(trace.HungUp)
+					}
+					s.await(2*time.Minute, caller.Over)
+				}).Digest
+			}
+			if digest(true) != digest(false) {
+				t.Error("the servers had something to go by")
+			}
 		})
 	}
 }
@@ -71,29 +105,25 @@ func TestOwnerThatIsLostJustAfterALongOutageHasSavedWhoOutlivedThat(t *testing.T
 
 // The end's BYE dies with its holder. The owner is lost before it has heard of that, so only the heir can tell.
 func TestHeirKnowsOfTheFaultThatStruckAnEndBeforeItsOwnerWasLost(t *testing.T) {
-	for _, holding := range []bool{false, true} {
-		t.Run(fmt.Sprint(holding), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				w := s.world
-				caller, callee := s.call(s.alice, bob, s.bob)
-				if holding {
-					s.hold(callee, caller, true)
-				}
-				s.pause(time.Second)
-				owner := s.owner()
-				for _, m := range w.store.mirrors {
-					m.busy = m.busy || m.node == owner.node
-				}
-				s.crashHolderOf(callee)
-				w.street.dropped = "BYE "
-				callee.HangUp(trace.HungUp)
-				s.pause(2 * time.Second)
-				w.faults.strike(Fault{Kind: Crash}, owner.node)
-				w.street.dropped = ""
-				s.billedToItsBye(callee)
-			})
-		})
-	}
+	tellEach(t, Plan{}, []bool{false, true}, func(s *stage, holding bool) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		if holding {
+			s.hold(callee, caller, true)
+		}
+		s.pause(time.Second)
+		owner := s.owner()
+		for _, m := range w.store.mirrors {
+			m.busy = m.busy || m.node == owner.node
+		}
+		s.crashHolderOf(callee)
+		w.street.dropped = "BYE "
+		callee.HangUp(trace.HungUp)
+		s.pause(2 * time.Second)
+		w.faults.strike(Fault{Kind: Crash}, owner.node)
+		w.street.dropped = ""
+		s.billedToItsBye(callee)
+	})
 }
 
 // The BYE waits at a holder that reaches no other server, and is lost when that is replaced.
@@ -110,25 +140,20 @@ func TestEndWhoseHolderIsReplacedForABlockedLinkIsNotBilledUntilThen(t *testing.
 				holder.noSignallingTo[n], n.noSignallingTo = w.now, map[*node]time.Duration{holder: w.now}
 			}
 		}
-		callee.HangUp(trace.HungUp)
-		s.billedToItsBye(callee)
+		s.hangUpBilledNoLonger(callee)
 	})
 }
 
 // The phone has lost its power and started again, and so has only 481 for the probe that follows the fault.
 func TestSilentEndThatForgotItsCallIsNotBilledUntilALaterFault(t *testing.T) {
-	for _, kind := range []FaultKind{Crash, NoMajority} {
-		t.Run(string(kind), func(t *testing.T) {
-			tell(t, func(s *stage) {
-				caller, callee := s.call(s.alice, bob, s.bob)
-				s.hold(callee, caller, true)
-				callee.Drop(trace.HungUp)
-				s.pause(20 * time.Second)
-				s.world.faults.strike(Fault{Kind: kind, For: 2 * time.Second}, s.world.routes[callee.Server().Addr()].node)
-				s.billedToItsBye(callee)
-			})
-		})
-	}
+	tellEach(t, Plan{}, []FaultKind{Crash, NoMajority}, func(s *stage, kind FaultKind) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(callee, caller, true)
+		callee.Drop(trace.HungUp)
+		s.pause(20 * time.Second)
+		s.world.faults.strike(Fault{Kind: kind, For: 2 * time.Second}, s.world.routes[callee.Server().Addr()].node)
+		s.billedToItsBye(callee)
+	})
 }
 
 // The end answers nothing from then on, and the owner is lost while it waits for that.
@@ -158,7 +183,6 @@ func TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled(t *testing.T) 
 		w.faults.strike(Fault{Kind: Stall, For: 2500 * time.Millisecond}, holder.node)
 		s.choke(holder, s.owner(), 3*time.Second, true)
 		w.after(2510*time.Millisecond, func() { w.faults.strike(Fault{Kind: Crash}, holder.node) })
-		callee.HangUp(trace.HungUp)
-		s.billedToItsBye(callee)
+		s.hangUpBilledNoLonger(callee)
 	})
 }

@@ -157,7 +157,9 @@ func (s Recovery) Repair(reinvite bool) {
 		s.Reinvite.Wanted = true // It may have answered already.
 	}
 	if due := &s.Reinvite; reinvite && s.State == Up {
-		s.Ack.Repeat, due.Refusals = true, 0
+		if s.Ack.Repeat = true; !s.Unconfirmed() { // A caller's 481s all say that it has no dialog, whatever came between.
+			due.Refusals = 0
+		}
 		s.repaired = [2]addressEpoch{s.heldAt(s.Path.Flow.Local.Addr()), s.heldAt(audio.Anchor.Addr())}
 		if !due.Wanted || s.Out == nil && (!due.Waiting() || !audio.Anchor.IsValid() && (due.NeedsTurn || s.Trunk == "")) {
 			s.offers().want(wait)

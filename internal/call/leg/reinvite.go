@@ -22,6 +22,10 @@ const (
 // outdated reports whether the end has no audio until it accepts a re-INVITE.
 func (s offers) outdated() bool { return s.Session.Outdated(s.Advertised(s.Audio.Anchor)) }
 
+// urgent reports whether a re-INVITE cannot wait out a glare. The end's own request may be bound for an address that
+// will be gone by its next copy.
+func (s offers) urgent() bool { return s.outdated() || s.View.Leaving(s.Path.Flow.Local.Addr()) }
+
 // wanted returns the codecs that the end must fit: those of its trial, of its peer's waiting offer, or else of that
 // peer's session.
 func (s offers) wanted() sdp.Codecs {
@@ -45,7 +49,7 @@ func (s offers) want(wait time.Duration) {
 	s.tick()
 }
 
-func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.outdated(), s.Rand)) }
+func (s offers) wantAfterGlare() { s.want(s.Reinvite.GlareWait(s.Ours, s.urgent(), s.Rand)) }
 
 func (s offers) tick() {
 	s.Reinvite.Tick(s.Now, func() time.Time {

@@ -51,7 +51,7 @@ func (r *Replacement) noteAbilities(m sipgo.Message) {
 // end's request may be 16 s away. It reports whether it had a remedy.
 func (r *Replacement) unstick(s Side) bool {
 	refusals := s.Reinvite.Refusals
-	stuck := s.Path.StaleContact || s.Path.Proxy.Gone(s.View) || s.offers().outdated() && refusals >= stuckRefusals
+	stuck := s.Path.StaleContact || s.Path.Proxy.Gone(s.View) || s.offers().urgent() && refusals >= stuckRefusals
 	switch {
 	case !stuck || s.In != nil && !s.In.Final():
 		return false

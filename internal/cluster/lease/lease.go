@@ -135,6 +135,14 @@ type Verdict struct {
 	At clock.Boot
 }
 
+// Aged returns the verdict as it stands for a reader that it has had to wait for.
+func (v Verdict) Aged(by time.Duration) Verdict {
+	if v.Unheard > 0 {
+		v.Unheard += by
+	}
+	return v
+}
+
 // Length is the lease that a server is now being granted.
 type Length struct {
 	Server ident.NodeName

@@ -40,7 +40,7 @@ func (m *Mover) NoteInvite(id ident.CallID, flow sip.Flow, open bool) {
 // NoteReceived is called for each message of a call from an end.
 func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Message) {
 	if response, ok := message.(*sipgo.Response); ok && !response.IsProvisional() && response.CSeq().MethodName == sipgo.INVITE {
-		m.NoteInvite(id, flow, false)
+		m.NoteInvite(id, flow, response.StatusCode == sipgo.StatusRequestPending) // Then the end's own is open.
 	}
 }
 

@@ -181,5 +181,7 @@ func (o *Owner) reportFor(c *hosted, report media.Report) {
 		o.Orders.RemoveAnchor(c.id, c.epoch, report.Anchor)
 		return
 	}
-	o.feed(c, call.Reported{Report: report})
+	if o.feed(c, call.Reported{Report: report}); report.Heard && c.missing() {
+		o.wake(c) // Until it has saved that the end is back, the next heir would bill none of the outage.
+	}
 }

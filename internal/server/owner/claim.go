@@ -8,6 +8,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
+	"stayline/internal/call/liveness"
 	"stayline/internal/cluster"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/takeover"
@@ -131,6 +132,15 @@ func (c *hosted) unstarted() bool {
 	}
 	_, adopted := c.queue[0].(call.Adopted)
 	return adopted
+}
+
+// missing reports whether the call is unstarted, and was without an owner for so long that its ends may have gone.
+func (c *hosted) missing() bool {
+	if !c.unstarted() {
+		return false
+	}
+	adopted := c.queue[0].(call.Adopted)
+	return adopted.Back.Sub(adopted.LastAlive) > liveness.LongOutage
 }
 
 // wake lets a claimed call take its first step, once the loop has adopted the rest.

@@ -48,7 +48,7 @@ func (s *Schedule) Tick(now time.Time, turn func() time.Time) {
 }
 
 // GlareWait is the wait after a 491 (RFC 3261 §14.1), which is longer for the side that made the Call-ID. It is short
-// for an urgent re-INVITE, without which the end has no audio.
+// for an urgent re-INVITE, without which the end has no audio or is about to lose its address.
 func (s *Schedule) GlareWait(ownCallID, urgent bool, random *rand.Rand) time.Duration {
 	const unit = 10 * time.Millisecond
 	switch {

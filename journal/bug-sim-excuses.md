@@ -59,8 +59,8 @@ fault, and finds every packet and write the same. The old judge wanted the first
 the last message in both, within 1 s on either side. This also covers the three tests below.
 
 **A REFER that lay through an outage.** Two promises conflict: a transfer is made, and a request that its sender has given up [starts nothing](bug-history-old-refer-carried-out.md). Three seeds failed without the allowance,
-and the one that was traced (harsh 31206380) had a phone on TCP that got no answer for 40 s. The allowance took either result for any outage of 30 s. Now the transfer must fail if an outage kept every 202 back for 32 s from the REFER's
-first reading, and must be made otherwise.
+and the one that was traced (harsh 31206380) had a phone on TCP that got no answer for 40 s. The allowance took either result for any outage of 30 s. Now the transfer must fail if an outage kept its answer back for 32 s from the REFER's
+first reading, and must be made otherwise. That includes one whose owner saved it and died before answering (harsh 31306846): the heir finds the same as if the 202 had left.
 
 **The first packet after a gap** counted only after 200 ms of service, and that of a new anchor at once. Both now count after 5 ms, which is the most that the report and its write take in the model, unless a write was in fact held up.
 If the machine dies sooner, the survivors have the same as from an end that never sent the packet. The old judge was wrong by those 5 ms. The system was wrong by 60 ms, and is [mended](bug-short-bills-in-rare-seeds.md).

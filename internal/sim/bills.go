@@ -102,7 +102,7 @@ func (j *judge) checkBills(record records.Record) {
 		if trouble, found := j.troubleAt(e, e.left()); found && !e.Caller && e.Cause == trace.RemoteBye && !j.bridged(e) {
 			end.from = min(end.from, trouble.from) // It was in no call while the fault held our BYE back.
 		}
-		if j.cancelled[e.SIPCallID] && !j.bridged(e) && legs[i].BillableMS > 0 {
+		if at := j.cancelled[e.SIPCallID]; at != 0 && at < e.left() && !j.bridged(e) && legs[i].BillableMS > 0 {
 			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
 		j.checkBill(e, legs[i].BillableMS, j.answering(e), end)

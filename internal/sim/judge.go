@@ -28,13 +28,13 @@ type judge struct {
 	quiet map[ident.Incarnation]bool
 	ownership
 	// dialogs has the requests that the cluster has sent, by Call-ID and its own tag.
-	dialogs   map[string]*dialog
-	byes      map[string]bye  // By Call-ID, the last copy to reach a server.
-	taken     map[string]bool // The transactions whose request has reached its end, which knows any further copy.
-	readings  map[readingKey][]reading
-	cancelled map[string]bool          // The Call-IDs for which the cluster has sent CANCEL.
-	accepted  map[string]time.Duration // By Call-ID, when it first tried to send a 202.
-	records   []records.Record
+	dialogs  map[string]*dialog
+	byes     map[string]bye  // By Call-ID, the last copy to reach a server.
+	taken    map[string]bool // The transactions whose request has reached its end, which knows any further copy.
+	readings map[readingKey][]reading
+	// cancelled has, by Call-ID, when a server first let a CANCEL go, and decided its answer to a REFER.
+	cancelled, decided map[string]time.Duration
+	records            []records.Record
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
@@ -79,7 +79,7 @@ func (j *judge) open(w *world) {
 		world: w, quiet: map[ident.Incarnation]bool{},
 		ownership: ownership{heads: map[ident.CallID]ledger.Head{}, fenced: map[ident.Incarnation]bool{}, offered: map[ident.CallID]bool{}},
 		dialogs:   map[string]*dialog{}, byes: map[string]bye{}, taken: map[string]bool{},
-		readings: map[readingKey][]reading{}, cancelled: map[string]bool{}, accepted: map[string]time.Duration{},
+		readings: map[readingKey][]reading{}, cancelled: map[string]time.Duration{}, decided: map[string]time.Duration{},
 		servers: map[netip.Addr]*incarnation{}, unserved: map[netip.Addr]time.Duration{}, gaps: map[netip.Addr][]span{},
 	}
 	w.newThread().every(watchEvery, j.watch)

@@ -33,15 +33,15 @@ func (j *judge) gaveUp(e *end) bool {
 	return !slices.ContainsFunc(sent[i:], func(d *datagram) bool { return bytes.Equal(d.data, sent[i].data) && j.answerable(e, d) })
 }
 
-// referGivenUp reports whether an outage kept the cluster from accepting the end's REFER for as long as a phone waits.
+// referGivenUp reports whether an outage kept the cluster from answering the end's REFER for as long as a phone waits.
 // The transfer must then fail, and otherwise be made.
 func (j *judge) referGivenUp(e *end) bool {
 	read := j.readings[readingKey{e.DialogID(), "REFER"}]
 	if len(read) == 0 {
 		return false
 	}
-	due, accepted := read[0].at+ua.TransactionTimeout, j.accepted[e.DialogID()]
-	return (accepted == 0 || accepted >= due) && slices.ContainsFunc(j.outages, func(o span) bool {
+	due := read[0].at + ua.TransactionTimeout
+	return j.decided[e.DialogID()] >= due && slices.ContainsFunc(j.outages, func(o span) bool {
 		return o.from < read[0].at+2*lateCommit && o.to >= due
 	})
 }

@@ -6,3 +6,4 @@
 | `silent_ms` misses a cut uplink under a held or muted call. | A story with a cut of 12 s | [A bug, fixed](bug-silence-misses-a-cut-under-a-held-call.md) |
 | A REFER is carried out 33 s late after a stall in which the leases hold. | Reading `withdrawLateTransfer` and its stories | [Fixed earlier](bug-history-old-refer-carried-out.md) |
 | What a server knew of an outage is lost when it is fenced, and its heartbeat holds only one time. | Tracing the seeds that failed | A bug, [fixed](bug-bills-after-two-faults.md) in [two steps](bug-bills-in-a-run-of-faults.md) |
+| Digits ahead of a BYE delay it with no total limit. | A carrier that takes a second for each of ten | [A bug, fixed](bug-digits-delay-a-bye.md) |

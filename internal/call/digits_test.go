@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
 )
 
@@ -195,4 +197,18 @@ func TestDigitFromAConnectionIsAnsweredThroughEachCrash(t *testing.T) {
 	for at := range play(t, none, -1, script).steps {
 		play(t, crashSaved, at, script)
 	}
+}
+
+// The carrier answers each digit after a second, and bills until our BYE.
+func TestDigitsHoldAByeBackOnlyBriefly(t *testing.T) {
+	scripted(t, func(w *world) {
+		a, b := w.connect(w.phone("100"), outside, w.carrier("first"))
+		w.delayed = func(data []byte) bool { return strings.HasPrefix(string(data), "INFO ") }
+		for digit := range 10 {
+			a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", fmt.Sprint(digit))
+			w.wait(50 * time.Millisecond)
+		}
+		a.HangUp()
+		expect(w, "that the carrier is cleared", w.until(time.Second, func() bool { return b.State == calltest.Down }), true)
+	})
 }

@@ -1,7 +1,11 @@
 package leg
 
 import (
+	"cmp"
+	"slices"
 	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
@@ -10,6 +14,9 @@ import (
 // replayedFor is the age of a request up to which any response to it is sure to be replayed to an heir, by the server that
 // has its connection or by that one's backup.
 const replayedFor = 4 * time.Second
+
+// digitsAhead is how long all its digits together may hold an end's BYE back, which a carrier bills. It allows for one lost copy.
+const digitsAhead = 900 * time.Millisecond
 
 // digit is what is saved of an INFO before it first leaves. A digit that is played twice is worse than one lost, so a copy is
 // sent only if the end would know it for one, or cannot have had the first. The methods take nil for any other request.
@@ -77,4 +84,14 @@ func (q *Queue) digitAt(seq uint32) *digit {
 		return nil
 	}
 	return q.head().Digit
+}
+
+// limitDigits gives up those that an end which has left the call has not taken in time. None of them has been confirmed.
+func (q *Queue) limitDigits(s Side) {
+	*q = slices.DeleteFunc(*q, func(r *request) bool {
+		if r.Method == sipgo.INFO && s.State == Clearing {
+			r.yieldAt = cmp.Or(r.yieldAt, s.Now.Add(digitsAhead))
+		}
+		return txn.Due(r.yieldAt, s.Now)
+	})
 }

@@ -27,6 +27,8 @@ type request struct {
 	Digit *digit         `cbor:"5,keyasint,omitempty"`
 	// From is set for a digit.
 	From sender `cbor:"6,keyasint,omitzero"`
+
+	yieldAt time.Time // When a digit gives way to the BYE.
 }
 
 // Add queues a request.
@@ -54,7 +56,7 @@ func (q *Queue) inFlight() bool { return len(*q) > 0 && q.head().Seq != 0 }
 
 func (q *Queue) deadline() time.Time {
 	if r := q.head(); r != nil {
-		return r.Deadline()
+		return txn.Earliest(r.Deadline(), r.yieldAt)
 	}
 	return time.Time{}
 }
@@ -90,6 +92,7 @@ func (q *Queue) withdraw() {
 }
 
 func (q *Queue) settle(s Side) {
+	q.limitDigits(s)
 	r := q.head()
 	if r == nil || q.inFlight() {
 		return
@@ -175,10 +178,6 @@ func (q *Queue) tick(s Side) {
 		if r.probes(s.Leg) {
 			q.pop()
 			s.Reinvite.Wanted = s.Life.Insist() && !s.Presence().askGently() || s.Reinvite.Wanted
-			return
-		}
-		if r.Method == sipgo.INFO && s.State == Clearing && r.Interval > 2*txn.T1 { // The BYE waits no longer.
-			q.drop(sipgo.INFO)
 			return
 		}
 		if r.Digit.stranded(s, &r.Client) {

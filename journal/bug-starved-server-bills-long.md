@@ -1,13 +1,18 @@
-# A call that ends on a starved server can be billed up to 1.6 s too long
+# A call that ended on a starved server was billed up to 2.4 s too long
 
 **Found by** a full-size run of `busy-programs`, seed 138556.
 
-**How it shows.** Other programs took a server's core from 5.0 s on, and it was replaced at 8.2 s. Three calls whose ends hung up between 5.8 and 6.4 s were billed 1.0 to 1.6 s too long.
-In the one that was read to its end, the other end was cleared only by the heir, at 8.9 s.
+**How it showed.** Other programs took a server's core from 5.0 s on, and it was replaced at 8.2 s. Three calls whose ends hung up between 5.8 and 6.4 s were billed 1.0 to 1.6 s too long.
+A cut-down run in which half the calls hang up in those seconds had 19 and 20 wrong bills in two of three tries.
 
-**Cause.** Probably the starved server kept its lease and its heartbeat, but saved neither the BYE nor that the audio had stopped. The heir then presumed the ends present until the last heartbeat. That fits the times, and was not shown.
+**Cause.** The server's loop was a second or more behind. Its heartbeat bore the time at which the loop got round to it, while BYEs that had come before that still waited in the queue.
+The heir presumes that no end had hung up by the last heartbeat.
 
-**What was tried.** Nothing was built. Dating such a loss from the start of the starvation should mend it, as is done for [a blocked link](bug-bills-in-a-run-of-faults.md).
-That date also decides `silent_ms` and which ends are probed, so the change needs full-size runs.
+**Fix.** On a loop that is behind, the heartbeat notes the time, and writes it only when all that waited then has been read and stepped (`server/health/heartbeat.go`).
 
-**Test.** `go run ./cmd/stayline lab run scenarios/busy-programs.yaml --seed 138556`, which needs the whole machine and may miss.
+The first idea was to date the loss from the start of the starvation, as the survivors see it. That was not built: a starved server often loses its lease before anybody has named it, and a loop can be behind for other reasons.
+A first version always waited two turns. That reordered the simulation's random delays for no gain, so a loop that keeps up writes at once, as before.
+
+**Test.** `TestHeartbeatVouchesForNoTimeWhoseMessagesStillWait`. The cut-down run then passed on seven seeds of seven.
+
+**Cost.** A call that ends unseen on such a server is billed to an earlier time, and so may be billed shorter. Time that a message spends in the kernel before it is read is still not counted.

@@ -1,16 +1,27 @@
 # A silent end that vanishes can be billed until a later fault
 
+**Fixed for a phone whose connection outlives the fault, and otherwise open.**
+
 **Found by** a model that went through the narrowed promises.
 
-**How it shows.** A phone on TCP holds a call and loses its power. Before its next probe, up to 30 s later, its server crashes. The call is billed until the crash.
-The same holds for an end on UDP if the fault lasts over 23 s, or takes its fixed address.
+**How it shows.** A phone on TCP holds a call and loses its power. Before its next probe, up to 30 s later, its server crashes. The call was billed until the crash.
 
-**Cause.** An end that is in touch is presumed to be there until a fault, since it has sent no BYE. For an end on UDP [that is now tested](bug-bills-in-a-run-of-faults.md): it would still repeat a BYE that it had sent in the fault.
-A BYE on a connection dies with that, so the cluster gets the same from an end that vanished before the fault and from one that hung up in it.
+**Cause.** An end that is in touch is presumed to be there until a fault, since it has sent no BYE. For an end on UDP [that is tested](bug-bills-in-a-run-of-faults.md): it would still repeat a BYE that it had sent in the fault.
+No end on a connection was tested so.
 
-**What was tried.** Nothing was built for these ends. No rule can bill both within 1 s from the packets that there are. There are two ways on:
+**Fix.** An heir adopts the connection, and a phone's TCP repeats a BYE just as well. So the same test now holds for a phone that has neither lost nor changed its flow since it was last in touch.
+If it says nothing, or knows no dialog and sends no BYE, it is billed to its last sign.
+
+**Test.** `TestSilentEndThatWentWithoutAByeOnItsConnectionIsNotBilledUntilALaterFault`. `TestSilentEndWhoseConnectionDiesInAFaultIsBilledUntilThat` keeps the other side.
+
+**Cost.** Such a record comes 8.5 s later. A stored leg has one more optional field.
+
+## What is open
+
+The bill is still too long if the phone's connection is lost, if the end is a carrier on TCP or TLS, if the fault takes its fixed address, or if it lasts over 23 s.
+A BYE that was sent in the fault then dies, so the cluster gets the same from an end that vanished before the fault and from one that hung up in it. No rule can bill both within 1 s from the packets that there are. Neither way on was built:
 
 - Drop the presumption. No bill is then too long, but every silent end whose BYE dies in a fault is billed up to 30 s short. That is far the commoner case, and the lab's and the simulation's judges fail it.
-- Probe each silent end, and save its answer, every second. That is right in both cases, for a request and a write a second for each call on hold.
+- Probe each silent end, and save its answer, every second. That is right in both cases, for a request and a write a second for each call on hold. An end that ignores OPTIONS, or accepts it for any dialog, would need a re-INVITE each second.
 
-**Test.** `go test -tags open ./internal/sim -run TestSilentEndOnAConnectionThatVanishesIsNotBilledUntilALaterFault`.
+`go test -tags open ./internal/sim -run TestSilentEndOnAConnectionThatVanishesIsNotBilledUntilALaterFault` shows it. In the simulation no connection outlives a crash.

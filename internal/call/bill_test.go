@@ -219,3 +219,45 @@ func TestMutedPhoneThatIsLocalToItsHeirIsLeftAlone(t *testing.T) {
 		near(w, "the end's distance from the BYE", w.recordOf(a).EndedAt.Sub(went).Milliseconds(), 0)
 	})
 }
+
+// A BYE would have come on the connection, which outlives the fault.
+func TestSilentEndThatWentWithoutAByeOnItsConnectionIsNotBilledUntilALaterFault(t *testing.T) {
+	for name, goes := range map[string]func(*end, *calltest.Call){
+		"it has no power":           func(desk *end, _ *calltest.Call) { desk.Off = true },
+		"it has forgotten the call": func(_ *end, c *calltest.Call) { c.State = calltest.Down },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				desk := w.phone("100")
+				desk.silent, desk.Flow.Transport, desk.flows[0].Transport = true, sip.TCP, sip.TCP
+				a, b := w.connect(desk, outside, w.carrier("first"))
+				went := w.now
+				goes(desk, a)
+				w.wait(20 * time.Second)
+				w.crash(gap)
+				w.until(3*time.Minute, func() bool { return b.State == calltest.Down && len(w.records) > 0 })
+				if ended := w.recordOf(a).EndedAt; ended.Sub(went) > time.Second {
+					w.failf("the call is billed for %v after its phone went", ended.Sub(went))
+				}
+			})
+		})
+	}
+}
+
+func TestSilentEndWhoseConnectionDiesInAFaultIsBilledUntilThat(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.silent, desk.Flow.Transport, desk.flows[0].Transport = true, sip.TCP, sip.TCP
+		a, b := w.connect(desk, outside, w.carrier("first"))
+		w.wait(20 * time.Second)
+		went := w.now
+		w.crash(gap)
+		a.State = calltest.Down // Its BYE dies with the connection.
+		desk.Flow.Connection++
+		desk.flows[0] = desk.Flow
+		w.clears(b)
+		if short := went.Sub(w.recordOf(a).EndedAt); short.Abs() > time.Second {
+			w.failf("the call is billed %v too little", short)
+		}
+	})
+}

@@ -110,8 +110,9 @@ func (s Presence) settleNews() {
 
 // Inquire asks whom the leg's open bill wants asked, and reports whether that can be closed.
 func (s Presence) Inquire() (settled bool) {
+	lasting := s.datagrams() || s.IsPhone() && !s.Life.Severed // A carrier's BYE may take a connection of its own.
 	next := s.Life.Inquire(s.Now, liveness.Ways{
-		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: s.datagrams() && !s.Path.Lost() && !s.Path.Guessed,
+		Anchor: s.View.Reachable(s.Audio.Anchor.Addr()), End: !s.Path.Searching(), Direct: lasting && !s.Path.Lost() && !s.Path.Guessed,
 	})
 	if next.AskAnchor {
 		s.Reports = append(s.Reports, s.Audio.Anchor)

@@ -71,6 +71,7 @@ func (s Route) use(flow sip.Flow) {
 		in.Flow = flow
 	}
 	if flow != s.Path.Flow {
+		s.Life.Sever()
 		s.noteChange()
 	}
 	s.Path.Use(flow)

@@ -109,7 +109,8 @@ func (e *End) HungUp(a Arrival) {
 		e.Echoed = time.Time{} // A stack may keep the dialog until its BYE is answered.
 	}
 	lostAt := b.Until
-	if e.Seen.Before(a.After.To) {
+	// A connection may go on backing off long after the audio is back.
+	if e.Seen.Before(a.After.To) || a.Stream && e.crossedAt.Before(a.After.To) {
 		lostAt = txn.Earliest(lostAt, a.After.From)
 	}
 	// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
@@ -137,8 +138,8 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 	return !b.copyDue.IsZero()
 }
 
-// awaitsBye puts a presumption to the test. An end on UDP that hung up in a fault still repeats its BYE after it, so one
-// that knows no dialog and sends none had gone before, without a word.
+// awaitsBye puts a presumption to the test. An end that hung up in a fault still repeats its BYE after it, over UDP or on
+// a connection that has lasted. So one that knows no dialog and sends none had gone before, without a word.
 func (e *End) awaitsBye(now time.Time) bool {
 	b := e.Bill
 	due := txn.Latest(e.Back, b.Until).Add(twoCopies)
@@ -191,7 +192,7 @@ func (e *End) Vanished() {
 type Ways struct {
 	Anchor bool // Its anchor's address is in service.
 	End    bool // The end has a connection, or needs none.
-	Direct bool // It needs none, and the way to it is known.
+	Direct bool // It needs none or has kept its own, and the way to it is known.
 }
 
 // Inquiry says what an open bill needs now.

@@ -76,6 +76,8 @@ type End struct {
 	Unanswered Request `cbor:"15,keyasint,omitzero"`
 	// IgnoredSince is set while it leaves every probe unanswered: when that began, put later by each outage since.
 	IgnoredSince time.Time `cbor:"16,keyasint,omitzero"`
+	// Severed says that it has lost or changed its flow since it last showed that it is in touch. A BYE may have died with that.
+	Severed bool `cbor:"30,keyasint,omitempty"`
 	// Bill is set from when an answered end leaves the call until its length is final.
 	Bill *Bill `cbor:"11,keyasint,omitempty"`
 
@@ -83,6 +85,7 @@ type End struct {
 	unresponsiveAt time.Time // When this owner last found it Unresponsive.
 	movedAt        time.Time // When its connection changed servers.
 	requestedAt    time.Time // When its last request came, however late that may have been.
+	crossedAt      time.Time // When the last request was made whose crossing showed that its signalling works.
 	audio          audio
 	probes         probes
 	news           News
@@ -132,7 +135,8 @@ func (e *End) knownWithoutEcho() time.Time {
 // stoppedBefore reports whether the end's audio stopped, for no reason that we know, so shortly before the given time
 // that nobody may have found out why. Something then did say that it had gone.
 func (e *End) stoppedBefore(at time.Time) bool {
-	return e.audio.expected && !e.Pauses && !e.Seen.After(e.StoppedAt) && at.Sub(e.StoppedAt) < stopChecked && e.audio.heldAt.Before(e.StoppedAt)
+	unseen := e.Seen.Sub(e.StoppedAt) < closeEnough // Each report dates the same packet a little differently.
+	return e.audio.expected && !e.Pauses && unseen && at.Sub(e.StoppedAt) < stopChecked && e.audio.heldAt.Before(e.StoppedAt)
 }
 
 // quiet reports whether audio that the end has sent, and should be sending, has stopped.
@@ -181,6 +185,7 @@ func (e *End) regainTouch(at time.Time) {
 	e.news.Save = e.news.Save || e.Touch != InTouch
 	e.news.Returned = e.news.Returned || e.Missing || e.Touch != InTouch
 	e.Touch, e.LostAt, e.Presumed, e.Missing = InTouch, time.Time{}, false, false
+	e.crossedAt, e.Severed = txn.Latest(e.crossedAt, at), false
 	if at.After(e.FlowedUntil) {
 		e.FlowedUntil = time.Time{}
 	}
@@ -228,11 +233,15 @@ func (e *End) MoveConnection(at time.Time) {
 
 // Disconnect notes that a message found no connection to the end. Unless a move explains that, nothing says when it was lost.
 func (e *End) Disconnect(now time.Time) {
+	e.Sever()
 	if e.Touch == InTouch && e.movedAt.After(e.Known()) {
 		e.loseTouch(Unresponsive, e.movedAt, true)
 	}
 	e.loseTouch(Unresponsive, now, false)
 }
+
+// Sever notes that the end's flow has failed, or been left for another.
+func (e *End) Sever() { e.Severed = true }
 
 // Reroute notes that the end's service address is gone, or is about to go.
 func (e *End) Reroute() { e.Rerouted = true }

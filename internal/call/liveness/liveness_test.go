@@ -55,6 +55,12 @@ func (s *story) bye(when float64, late bool) {
 	s.HungUp(Arrival{At: at(when), Late: late})
 }
 
+// byeOnConnection is for an outage that only the connection's server knows of.
+func (s *story) byeOnConnection(when float64, after Outage) {
+	s.Leave(at(when))
+	s.HungUp(Arrival{At: at(when), Late: true, After: after, Stream: true})
+}
+
 // clear has the call end, and sends our BYE unless the end is to be asked first.
 func (s *story) clear(when float64) {
 	s.Leave(at(when))
@@ -100,6 +106,23 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"the same while its audio flows", 39.65, func(s *story) { s.outage(20, 30); s.audio(31, 31); s.inherit(); s.outage(40, 41); s.clear(42) }},
 		{"an outage after it stopped answering", 10, func(s *story) { s.answers(10); s.ignoresReinvite(40); s.inherit(); s.outage(50, 51); s.clear(52) }},
 		{"an outage that explains why it stopped answering", 39.9, func(s *story) { s.ignoresReinvite(40); s.outage(39.9, 43); s.clear(44) }},
+		{"a late BYE, whose anchor dates its last packet a little earlier each time", 18, func(s *story) {
+			s.audio(18, 19)
+			s.bye(20, true)
+			s.audio(17.999999, 20)
+		}},
+		{"its audio, if its connection may have held its BYE back since an outage", 23, func(s *story) {
+			s.audio(5, 6)
+			s.answers(6)
+			s.ask(20)
+			s.audio(23, 24)
+			s.Responded(s.seq)
+			s.byeOnConnection(25, Outage{at(20), at(22)})
+		}},
+		{"its BYE, on a connection that has answered since", 25, func(s *story) {
+			s.answers(22.5)
+			s.byeOnConnection(25, Outage{at(20), at(22)})
+		}},
 		{"an outage just after its audio stopped", 18, func(s *story) { s.outage(20, 21); s.bye(22, true); s.audio(18, 22) }},
 		{"the same, for one that is known to pause", 20, func(s *story) {
 			s.audio(5, 6)

@@ -7,6 +7,7 @@ import (
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/server/part"
+	"stayline/internal/sip/txn"
 )
 
 const (
@@ -47,19 +48,41 @@ type Heartbeat struct {
 	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
 	sluggishAt time.Time // When a sluggish heartbeat was last done.
 	askedFor   time.Time // The heartbeat for which the server last asked to be replaced.
+	reachedAt  time.Time // The loop has run all that was posted before it.
 	again      loop.Timer
 }
 
 // NewHeartbeat returns a Heartbeat that writes nothing until Beat.
-func NewHeartbeat(cfg HeartbeatConfig) *Heartbeat { return &Heartbeat{HeartbeatConfig: cfg} }
+func NewHeartbeat(cfg HeartbeatConfig) *Heartbeat {
+	h := &Heartbeat{HeartbeatConfig: cfg}
+	h.followLoop(h.Now())
+	return h
+}
 
-// Beat leaves the time in the store, where it bounds the end of calls that nobody saw end.
+// followLoop runs from a timer, which waits in the loop's queue like any message.
+func (h *Heartbeat) followLoop(reached time.Time) {
+	due := h.Now().Add(WakeEvery)
+	h.reachedAt = reached
+	h.Loop.After(WakeEvery, func() { h.followLoop(due) })
+}
+
+// Beat leaves the time in the store, where it bounds the end of calls that nobody saw end. An heir presumes that no BYE had
+// come by then. So on a loop that is behind, the write waits two turns: one reads what has come, and one steps its calls.
 func (h *Heartbeat) Beat() {
+	now := h.Now()
+	if now.Sub(h.reachedAt) <= 2*WakeEvery {
+		h.beat(now)
+		return
+	}
+	h.Loop.Post(func() { h.Loop.Post(func() { h.beat(now) }) })
+}
+
+func (h *Heartbeat) beat(takenUntil time.Time) {
 	if !h.Outages.Leased() || !h.beatSent.IsZero() {
 		return
 	}
 	h.beatSent = h.Now()
-	alive := h.lastAlive()
+	alive := txn.Earliest(h.lastAlive(), takenUntil)
 	early := h.waking() || !h.Outages.unsavedSince.IsZero()
 	h.Store(alive, func() {
 		if early { // It dates a loss too early as soon as the calls have saved the outage.

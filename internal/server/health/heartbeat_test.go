@@ -30,3 +30,43 @@ func TestOnlyAServerThatHasOrCouldGetWorkAsksToBeReplaced(t *testing.T) {
 		}
 	}
 }
+
+// lagging is a loop on which whatever is posted waits its turn.
+type lagging struct {
+	loop.Loop
+	by time.Duration
+}
+
+func (l lagging) Post(f func()) { l.Loop.After(l.by, f) }
+
+func (l lagging) After(d time.Duration, f func()) func() { return l.Loop.After(d+l.by, f) }
+
+// An heir presumes that no end had hung up by the time in the last heartbeat.
+func TestHeartbeatVouchesForNoTimeWhoseMessagesStillWait(t *testing.T) {
+	clock := looptest.New()
+	env := parttest.Env(clock, parttest.View(2), 1, parttest.Dead)
+	env.Loop = lagging{clock, 1500 * time.Millisecond}
+	outages := NewOutages(env, func(time.Time) {})
+	outages.SetLeased(true)
+	var takenUntil time.Time
+	loop.Every(clock, 10*time.Millisecond, func() { // A message is read on one turn, and its call takes its step on the next.
+		arrived := clock.Now()
+		outages.NoticeStall()
+		env.Loop.Post(func() { env.Loop.Post(func() { takenUntil = arrived }) })
+	})
+	beats := 0
+	h := NewHeartbeat(HeartbeatConfig{
+		Env: env, SteadyAfter: time.Hour, Outages: outages, Reach: NewReach(ReachConfig{Env: env}), OnQuick: func() {},
+		Store: func(alive time.Time, done func()) {
+			if beats++; alive.Sub(takenUntil) > 10*time.Millisecond {
+				t.Errorf("it vouches for %v whose messages still wait", alive.Sub(takenUntil))
+			}
+			env.Loop.Post(done)
+		},
+	})
+	loop.Every(env.Loop, time.Second, h.Beat)
+	clock.After(10*time.Second, h.Beat) // A renewed lease goes ahead of the queue.
+	if clock.Advance(30 * time.Second); beats < 3 {
+		t.Errorf("it stored %d heartbeats", beats)
+	}
+}

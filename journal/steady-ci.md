@@ -43,6 +43,10 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 |---|---|---|
 | `TestCallsThroughKamailio` | rtpengine got no processor for a second, and dropped its queue. | The package runs alone. It also drew its network at random, and now claims one. |
 
+`TestABackupOfMuchMusicAndLargeRecordsIsRestored` failed once on three cores that it shared with the interop tests: its client lost the connection, which takes a ping that is unanswered for 2 s.
+The node and `backup` pass music one piece at a time, but the test read all 280 MB into one buffer. Its heap reached 1.5 GB, and one collection during the buffer's growth took 920 ms. It now reads as `backup` does, and compares the same bytes.
+That is the likely cause and no more, since four further runs of the old test passed, two of them on one core.
+
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
 **The audit's run and the lab's need the idle cores that CI gives them.** With several other test suites on the same four cores at the same priority, and a load average near 100, two audits of nine each had one bill outside its limit, by 28 and 157 ms.

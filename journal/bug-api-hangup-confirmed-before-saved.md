@@ -6,6 +6,6 @@
 
 **Fix.** The owner answers once the call has taken the order and its write is acknowledged. If the call leaves the server first, the API reads the ledger again, and tells the new owner or finds the call ended.
 
-**Test.** `TestAHangUpIsUnsavedWhileItWaitsAndWhileItIsWritten` covers the owner's part. The command's own tests run the rest.
+**Test.** `TestAHangUpIsUnsavedWhileItWaitsAndWhileItIsWritten` covers the owner's part, and `TestAHangUpIsConfirmedOnlyOnceItIsStored` the wait. The command's own tests run the rest.
 
 **Cost.** `hangup` takes one write longer, and fails with 503 while the store cannot write.

@@ -13,7 +13,7 @@
 - An agreement clears only the database that was compared.
 - That a database is a copy is saved at once. It had been saved after 10 s, so a crash could lose it too.
 - The wait no longer depends on that mark alone. A digest carries the sum that its tally expects. A member that equals a flawed one takes itself for flawed if a third member holds just that sum.
-- A member that equals a flawed one, and no sound one, does not vouch for its database while a voter has yet to answer. It had served the flaw for 20 s.
+- A member that equals a flawed one, and no sound one, does not vouch for its database while a voter has yet to answer. It had served the flaw for 20 s. It says so, and that wait no longer counts as a database that cannot be compared, which stopped a member after 20 s.
 
 **Tests.** `TestASnapshotThatArrivesDuringAComparisonStaysACopy` holds a comparison until a snapshot has arrived. The case "that only one tally shows" of `TestTwoCopiesOfOneFlawDoNotOutvoteASoundDisk` shows the endless wait. Both fail without the fix.
 

@@ -19,6 +19,9 @@
 | The `raft-*` folder and the secret's are not synced. | A search for every write and renaming outside package `durable` | Both are synced now. etcd's own renaming of a snapshot [was not](bug-store-power-cut-after-snapshot-empties-root.md). XFS is still untried. |
 | A panic in one call's step ends the server, and its heir loads the same call. | Reading | True: nothing catches it. No input is known that causes one, so there is no case to test. An heir would meet it only if the same event came again. |
 | A loop tripped the watchdog just after an outage, on crowded cores. | Reading | Not repeated. The watchdog counts only one function that keeps the loop, and the cost of a false alarm is a takeover. |
+| The era of a force comes from the wall clock. | Reading, and a test with an era ten years ahead | [A bug, fixed](bug-store-force-ordered-by-clock-alone.md). A clock that is ahead harms no later force that knows of this one. |
+| Members of 1bec263 cannot compare digests with today's. | Three processes were upgraded in turn, and rolled back. | [A bug, fixed](bug-store-upgrade-sets-sound-disk-aside.md) |
+| A PostgreSQL batch shrinks only after long time-outs. | Reading | True, and only a delay. If transactions of 1,000 rows suddenly cost 1 s a row, one sender's time-outs add up to 155 s before rows go again. Shrinking sooner [starved a database whose commits are slow](bug-records-slow-commit-shrinks-to-one-row.md). |
 
 The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
 [a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).

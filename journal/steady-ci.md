@@ -49,6 +49,19 @@ That is the likely cause and no more, since four further runs of the old test pa
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
+The members' tests were then read for orders of events that nothing enforced. That found [a force that dropped a write](bug-store-force-drops-held-write.md), and these, none of which had been seen to fail:
+
+| Test | It assumed | Now |
+|---|---|---|
+| Those that force a member | That the member has every write | A new site waits until each has. |
+| Those that flip a bit | That the tally has seen the value, that no founder joined late as a copy, and that etcd moves no page meanwhile | They wait for the first two, and hold etcd's writes. |
+| `TestABadDiskRejoinsAsALearner` | That the others hear within 1 s how far the member got | It waits until they have. |
+| `TestAForceOfARemovedMemberIsWithdrawn` | That in some try within 40 s the member applies its removal before it is cut off | The removal is written into its log. |
+| `TestAFounderThatNotedOthersNeverServesAlone` | That the note is written before the stop | It waits for the note. |
+| `TestANodeLearnsThatItsHistoryWasGivenUp` | That the node has read the old history before the others start | It waits for that read. |
+
+Under the race detector, eight at a time beside other suites on three cores, eleven of the members' cases timed out. The logs of three were read. Two show elections and requests that outlast their time-outs, and one [a real fault in founding](bug-store-founding-left-half-done.md).
+
 **The audit's run and the lab's need the idle cores that CI gives them.** With several other test suites on the same four cores at the same priority, and a load average near 100, two audits of nine each had one bill outside its limit, by 28 and 157 ms.
 One lab run of seven ran 520 ms late itself, and failed on a drain's gap and on refused calls. In those audits the median error of an attended transfer's bill was 0 ms, so the tail is taken for starvation. The single cases were not traced.
 

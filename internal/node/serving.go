@@ -127,9 +127,14 @@ func (n *node) HangUp(ctx context.Context, id ident.CallID) bool {
 		return false
 	}
 	running.loop.Post(func() { running.server.HangUp(id) })
+	return running.awaitHangUp(ctx, func() (bool, bool) { return running.server.HangingUp(id) })
+}
+
+// awaitHangUp asks on the loop until a hang-up is stored or its call has gone, and reports whether it was stored.
+func (in *incarnation) awaitHangUp(ctx context.Context, hangingUp func() (runs, unsaved bool)) bool {
 	for {
 		var runs, unsaved bool
-		if !running.ask(ctx, func() { runs, unsaved = running.server.HangingUp(id) }) {
+		if !in.ask(ctx, func() { runs, unsaved = hangingUp() }) {
 			return false
 		}
 		if !unsaved || !clock.Pause(ctx, hangUpPoll) {

@@ -24,7 +24,9 @@ const (
 )
 
 var client = http.Client{
-	Timeout: patience,
+	// Each try has a connection of its own. A kept one may have died without a word, and HTTP/2 would go on using it.
+	Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableKeepAlives: true},
+	Timeout:   patience,
 	// Following one would turn the POST into a GET, whose success would pass for a delivery.
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }

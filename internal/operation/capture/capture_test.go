@@ -62,7 +62,7 @@ func TestHEP(t *testing.T) {
 	for rest := packet[6:size]; len(rest) > 0; rest = rest[binary.BigEndian.Uint16(rest[4:]):] {
 		chunks[rest[3]] = rest[6:binary.BigEndian.Uint16(rest[4:])]
 	}
-	for kind, want := range map[byte]string{1: "\x02", 2: "\x06", 3: "\xc0\x00\x02\x01", 8: "\x01\x02", 10: "\x00\x00\x00\x02", 11: "\x01", 17: "id", 19: "s1"} {
+	for kind, want := range map[byte]string{1: "\x02", 2: "\x06", 3: "\xc0\x00\x02\x01", 8: "\x01\x02", 9: "\x00\x00\x00\x01", 10: "\x00\x00\x00\x02", 11: "\x01", 17: "id", 19: "s1"} {
 		if string(chunks[kind]) != want {
 			t.Errorf("chunk %d is %q, want %q", kind, chunks[kind], want)
 		}

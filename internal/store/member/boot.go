@@ -228,6 +228,8 @@ func (b *boot) unfit(own, leader report, seats []seat, term uint64, answers []re
 		return b.found.Problem.Error()
 	case own.ID == 0:
 		return "its disk is empty"
+	case b.found.state.GetTerm()/forceLeap > term/forceLeap: // It may count entries as committed that the others have replaced.
+		return "its disk was readied for a force, and the others have a majority again"
 	}
 	if reason := objection(own, leader, seats, answers); reason != "" {
 		return reason

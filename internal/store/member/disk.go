@@ -38,8 +38,10 @@ type disk struct {
 	// remnant is what is known of a disk with a Problem. It may lack the ID, or the seats.
 	remnant *disk
 	spare   bool // A majority has shown that it holds nothing of its own.
+	founder bool // It counts as empty while no member's log has begun, and has a founder's seat.
 
 	start *walpb.Snapshot   // Where the root's log begins.
+	tail  []*raftpb.Entry   // The root's entries after Committed.
 	state *raftpb.HardState // The last term, and the vote in it.
 }
 

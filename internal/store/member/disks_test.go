@@ -36,7 +36,16 @@ func newSite(t *testing.T, founders int) *site {
 	s.client = s.Client(t)
 	s.write()
 	s.awaitRoles(founders)
+	for i := range founders {
+		s.catchUp(i + 1)
+	}
 	return s
+}
+
+// catchUp waits until a node has applied every confirmed write, which a read makes it do.
+func (s *site) catchUp(i int) {
+	s.t.Helper()
+	storetest.Eventually(s.t, fmt.Sprintf("node %d has every write", i), func() bool { return s.valueAt(i, cluster.MembersKey) != "" })
 }
 
 func (s *site) operator() member.Operator { return member.Operator{Client: s.client} }
@@ -135,7 +144,11 @@ func TestABadDiskRejoinsAsALearner(t *testing.T) {
 			s := newSite(t, 3)
 			before, spoil := s.raftDir(1), spoil(s)
 			s.write()
-			time.Sleep(time.Second) // The others hear how far it got.
+			s.catchUp(1)
+			reached := s.Nodes[1].Applied()
+			storetest.Eventually(t, "the others hear how far it got", func() bool {
+				return min(s.Nodes[2].Witnessed(s.Member(1)), s.Nodes[3].Witnessed(s.Member(1))) >= reached
+			})
 			s.Stop(1)
 			spoil()
 			s.Up(1)

@@ -2,8 +2,13 @@ package member
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"stayline/internal/cluster"
 	"stayline/internal/store/etcd"
@@ -43,6 +48,58 @@ func (m *Member) Database() any { return m.root.running().(*raftServer).Backend(
 func (m *Member) IsCopy() bool {
 	r := m.root.running().(*raftServer)
 	return r.tally.isCopied(r.Backend())
+}
+
+// Still runs a function while the root's database is all in its file, and nothing is written there.
+func (m *Member) Still(do func()) {
+	database := m.root.running().(*raftServer).Backend()
+	database.ForceCommit()
+	database.BatchTx().LockOutsideApply()
+	defer database.BatchTx().Unlock()
+	do()
+}
+
+// Tallied reports whether the tally has seen all that the root has applied.
+func (m *Member) Tallied() bool {
+	r := m.root.running().(*raftServer)
+	return int64(r.tally.last().Rev) >= r.KV().Rev()
+}
+
+// Applied returns the last index that the root has applied.
+func (m *Member) Applied() uint64 { return m.root.running().position().Index }
+
+// Witnessed returns the furthest index that the root has heard another member report.
+func (m *Member) Witnessed(of cluster.Member) (index uint64) {
+	for _, heard := range m.root.peers.reports() {
+		if heard.Member == of {
+			index = heard.Last.Index
+		}
+	}
+	return index
+}
+
+// CommitRemoval gives a stopped member's root the removal of itself. The others often cut a member off before it has that.
+func CommitRemoval(dataDir string, log *slog.Logger) error {
+	found := (&rootLog{supervisor: &supervisor{site: &site{dir: storeDir(dataDir)}, log: log}}).readDisk()
+	data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(found.ID))})
+	if err := errors.Join(found.Problem, err); err != nil {
+		return err
+	}
+	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: found.state.Term, Index: new(found.Last.Index + 1), Data: data}
+	return found.save(&raftpb.HardState{Term: entry.Term, Vote: found.state.Vote, Commit: entry.Index}, []*raftpb.Entry{entry}, log)
+}
+
+// NotedVoters counts the root's voters in a member's note.
+func NotedVoters(book SeatBook, of cluster.Member) int {
+	note, _ := book.open(of, "root") // One that cannot be read has none.
+	return len(voters(note.seats))
+}
+
+// LogStart returns the index at which the log in a root's folder begins, or 0 if it cannot be read.
+func LogStart(path string) uint64 {
+	found := &disk{Path: path}
+	_, _ = found.readLog(zap.NewNop())
+	return found.start.GetIndex()
 }
 
 // Seats returns the root's and the ledger's seats as another member reports them, or nil if it does not answer.

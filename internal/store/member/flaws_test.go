@@ -3,6 +3,7 @@ package member_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
+	"stayline/internal/store"
+	"stayline/internal/store/probe"
 	"stayline/internal/store/storetest"
 )
 
@@ -25,18 +28,29 @@ func siteWith(t *testing.T, key, value string) *site {
 	storetest.Do(t, s.client, storetest.Put(key, value))
 	for i := 1; i <= 3; i++ {
 		storetest.Eventually(t, "the node has the value", func() bool { return s.valueAt(i, key) == value })
+		s.awaitWitness(i)
 	}
 	return s
 }
 
-// flip changes a text in a node's database where it lies, so that a running node sees it too.
+// awaitWitness waits until a node's database counts in comparisons. A founder that was late begins with a copy.
+func (s *site) awaitWitness(i int) {
+	storetest.Eventually(s.t, "the node can vouch for its database", func() bool { return !s.Nodes[i].IsCopy() && s.Nodes[i].Tallied() })
+}
+
+// flipRunning damages a node's database after the tally has seen it sound, and while etcd moves no page.
+func (s *site) flipRunning(i int, text string) {
+	storetest.Eventually(s.t, "the tally has every write", s.Nodes[i].Tallied)
+	s.Nodes[i].Still(func() { s.flip(i, text) })
+}
+
+// flip changes a text in a node's database where it lies.
 func (s *site) flip(i int, text string) {
 	path := filepath.Join(s.raftDir(i), "member", "snap", "db")
-	var data []byte
-	storetest.Eventually(s.t, "the text is on the disk", func() bool {
-		data, _ = os.ReadFile(path)
-		return bytes.Contains(data, []byte(text))
-	})
+	data, err := os.ReadFile(path)
+	if !bytes.Contains(data, []byte(text)) {
+		s.t.Fatal("the text is not on the disk: ", err)
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	nettest.Must(s.t, err)
 	defer func() { _ = file.Close() }()
@@ -93,11 +107,10 @@ func TestAFlawThatALearnerCopiesIsMendedInBoth(t *testing.T) {
 	sound := s.raftDir(third)
 	s.Stop(learner)
 	s.Wipe(t, learner)
-	time.Sleep(1500 * time.Millisecond) // etcd syncs its database each second, and must not be moving the page.
-	s.flip(leader, plainValue)
+	s.flipRunning(leader, plainValue)
 	storetest.Eventually(t, "the leader has the flaw", func() bool {
 		s.write() // That ends etcd's cache of the last writes.
-		return s.valueAt(leader, plainKey) != plainValue
+		return !slices.Contains([]string{plainValue, ""}, s.valueAt(leader, plainKey))
 	})
 	s.Up(learner)
 	if s.awaitMended(plainKey, plainValue, leader, learner); s.raftDir(third) != sound {
@@ -182,7 +195,7 @@ func TestACopyGoesOnComparingWhileAVoterIsSilent(t *testing.T) {
 	s.Up(3)
 	time.Sleep(5 * time.Second) // Its first comparison has waited for the silent voter.
 	copied := s.raftDir(3)
-	s.flip(3, plainValue)
+	s.flipRunning(3, plainValue)
 	for began := time.Now(); ; time.Sleep(time.Second) {
 		if _, err := os.Stat(copied); err != nil {
 			return
@@ -190,5 +203,14 @@ func TestACopyGoesOnComparingWhileAVoterIsSilent(t *testing.T) {
 		if s.write(); time.Since(began) > 3*storetest.Patience {
 			t.Fatal("the flaw is not found")
 		}
+	}
+}
+
+// A member of 1bec263 compares only with those that answer this, and gives its disk up if it can read no answer.
+func TestAnEarlierKindOfDigestIsUnknown(t *testing.T) {
+	const earlier probe.Method[store.Revision, struct{}] = "/member/digest"
+	s := newSite(t, 1)
+	if _, err := earlier.Call(t.Context(), s.client.Probe(), s.Member(1).Endpoint, 1); !errors.Is(err, probe.ErrUnknownMethod) {
+		t.Errorf("it is answered, with the error %v", err)
 	}
 }

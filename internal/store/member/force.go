@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,9 +22,13 @@ import (
 // forceLeap puts a forced history's terms above all that the members left behind can have reached.
 const forceLeap = 1 << 20
 
-// forcedTerm begins an era. It counts from the clock, so that it also follows any force that an old disk has missed.
-func forcedTerm(found *disk) uint64 {
-	return max(found.state.GetTerm()/forceLeap+1, uint64(max(time.Now().Unix(), 0))) * forceLeap
+// forcedTerm begins an era, after every one that the member knows of. Only the clock can put it after the others.
+func (m *supervisor) forcedTerm(found *disk) uint64 {
+	known := max(found.state.GetTerm()/forceLeap, m.noted.era)
+	for _, heard := range m.peers.reports() {
+		known = max(known, heard.era())
+	}
+	return max(known+1, uint64(max(time.Now().Unix(), 0))) * forceLeap
 }
 
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
@@ -44,12 +49,17 @@ func (l *ledgerLog) obey(found *disk) error {
 	if l.root.running() == nil {
 		return errors.New("waiting for the root")
 	}
-	return l.spendVotes(found, forcedTerm(found))
+	return l.spendVotes(found, l.forcedTerm(found))
 }
 
 // obey leaves the removal of the others to etcd, unless the member is a learner, which etcd would not promote.
 func (l *rootLog) obey(found *disk) error {
-	term := forcedTerm(found)
+	term := l.forcedTerm(found)
+	found, err := found.withTail()
+	if err != nil {
+		return err
+	}
+	state := &raftpb.HardState{Term: &term, Vote: new(uint64(found.ID)), Commit: new(min(found.Committed, found.Last.Index))}
 	switch own, seated := quorum.Find(found.Seats, found.ID); {
 	case !seated:
 		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")
@@ -58,13 +68,32 @@ func (l *rootLog) obey(found *disk) error {
 		l.force.clear()
 		return refusal
 	case !own.Learner:
-		return found.spendVotes(term, l.log)
+		return found.save(state, nil, l.log)
 	}
 	entries, err := found.promotionAlone(term)
 	if err != nil {
 		return err
 	}
-	return found.save(&raftpb.HardState{Term: &term, Vote: new(uint64(found.ID)), Commit: entries[len(entries)-1].Index}, entries, l.log)
+	state.Commit = entries[len(entries)-1].Index
+	return found.save(state, entries, l.log)
+}
+
+// withTail returns the disk as if its whole log were committed, short of its own removal. Any entry may have been
+// confirmed, and etcd would drop those that the member had not yet seen committed.
+func (d *disk) withTail() (*disk, error) {
+	kept := *d
+	for _, entry := range d.tail {
+		next := kept
+		next.Seats, next.Removed, next.Committed = slices.Clone(kept.Seats), slices.Clone(kept.Removed), entry.GetIndex()
+		if err := next.apply(entry); err != nil {
+			return nil, err
+		}
+		if _, seated := quorum.Find(next.Seats, d.ID); !seated {
+			break
+		}
+		kept = next
+	}
+	return &kept, nil
 }
 
 // promotionAlone returns the entries that follow the committed ones and make a learner the only member. They are saved

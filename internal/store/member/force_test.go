@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -54,19 +55,11 @@ func TestALearnerCanBeForced(t *testing.T) {
 func TestAForceOfARemovedMemberIsWithdrawn(t *testing.T) {
 	s := newSite(t, 3)
 	s.write()
-	storetest.Eventually(t, "it has applied its removal", func() bool {
-		nettest.Must(t, s.operator().Retire(t.Context(), s.Member(3).Name))
-		s.awaitRoles(2)
-		storetest.Eventually(t, "it has stopped", func() bool { return strings.Contains(s.Nodes[3].Waiting(), "is retired") })
-		if !s.seatsItself(3) {
-			return true
-		}
-		// The others cut it off first, and such a disk can be forced.
-		nettest.Must(t, s.operator().Readmit(t.Context(), s.Member(3).Name))
-		s.awaitRoles(3)
-		return false
-	})
+	nettest.Must(t, s.operator().Retire(t.Context(), s.Member(3).Name))
+	s.awaitRoles(2)
+	storetest.Eventually(t, "it has stopped", func() bool { return strings.Contains(s.Nodes[3].Waiting(), "is retired") })
 	s.Stop(3, 1, 2)
+	nettest.Must(t, member.CommitRemoval(s.DataDir(3), storetest.Log(t)))
 	nettest.Must(t, member.Force(s.DataDir(3)))
 	s.Launch(3)
 	storetest.Eventually(t, "the order is withdrawn", func() bool {
@@ -97,8 +90,7 @@ func TestAForceOfADiskFromBeforeTheOthersJoinedStands(t *testing.T) {
 func TestADiskIsForcedOnlyAtItsOwnEndpoint(t *testing.T) {
 	s := newSite(t, 3)
 	s.write()
-	// A force keeps only what its member has seen committed, and a read makes it catch up.
-	storetest.Eventually(t, "node 1 has every write", func() bool { return s.valueAt(1, cluster.MembersKey) != "" })
+	s.catchUp(1)
 	s.Stop(1, 2, 3)
 	nettest.Must(t, member.Force(s.DataDir(1)))
 	nettest.Must(t, os.Rename(s.DataDir(1), s.DataDir(4)))
@@ -108,4 +100,23 @@ func TestADiskIsForcedOnlyAtItsOwnEndpoint(t *testing.T) {
 	nettest.Must(t, os.Rename(s.DataDir(4), s.DataDir(1)))
 	s.Up(1)
 	s.expectAll()
+}
+
+// Both members hold each confirmed write, and neither has the last commit on its disk.
+func TestAForceKeepsEveryConfirmedWriteThatItsMemberHolds(t *testing.T) {
+	for i := 1; i <= 2; i++ {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			s := &site{Cluster: storetest.New(t, 2), t: t}
+			p := s.Processes(t)
+			s.client = s.Client(t)
+			s.awaitRoles(2)
+			s.write()
+			p.Kill(i)
+			p.Kill(3 - i)
+			nettest.Must(t, member.Force(s.DataDir(i)))
+			p.Launch(i)
+			s.expectAll()
+		})
+	}
 }

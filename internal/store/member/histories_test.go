@@ -1,15 +1,18 @@
 package member_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
@@ -95,6 +98,7 @@ func TestAFounderThatNotedOthersNeverServesAlone(t *testing.T) {
 			s.Up(2, 3)
 			s.client = s.Client(t)
 			s.awaitRoles(3)
+			storetest.Eventually(t, "it has noted them", func() bool { return member.NotedVoters(member.SeatBook{Dir: s.SeatsDir}, s.Member(1)) == 3 })
 			s.Stop(1, 2, 3)
 			if restore(); disk == "empty" {
 				s.Wipe(t, 1)
@@ -183,13 +187,26 @@ func TestHistoriesThatRemovedEachOtherWaitForTheOperator(t *testing.T) {
 	s.expectAll()
 }
 
+// answered is a client that notes whether it has had an answer.
+type answered struct {
+	store.Client
+	once atomic.Bool
+}
+
+func (a *answered) Do(ctx context.Context, txn store.Txn) (store.Result, error) {
+	result, err := a.Client.Do(ctx, txn)
+	a.once.CompareAndSwap(false, err == nil)
+	return result, err
+}
+
 func TestANodeLearnsThatItsHistoryWasGivenUp(t *testing.T) {
 	s, restore := grown(t)
 	restore()
 	s.Up(1)
 	parted := make(chan error, 1)
-	client := s.Nodes[1].Client
+	client := &answered{Client: s.Nodes[1].Client}
 	go func() { parted <- member.AwaitParting(t.Context(), client) }()
+	storetest.Eventually(t, "the node has read the old history", client.once.Load)
 	storetest.Do(t, client, storetest.Put("on the old disk", ""))
 	s.Launch(2, 3)
 	storetest.Eventually(t, "the node is told", func() bool { return len(parted) > 0 })

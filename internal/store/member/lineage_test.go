@@ -1,15 +1,19 @@
 package member
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
@@ -206,7 +210,7 @@ func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
 		left := l.disks
 		l.now, l.disks = rapid.SampledFrom(l.copies[0]).Draw(t, "copy"), map[int]report{}
 		l.keepOnly(func(s seat) bool { return machineOf(s) == 0 })
-		l.now.Last.Term = forcedTerm(&disk{})
+		l.now.Last.Term = (&supervisor{noted: &seatNote{}, peers: newPeers()}).forcedTerm(&disk{})
 		l.commit(1)
 		forced := l.disks[0]
 		for i, other := range left {
@@ -217,4 +221,35 @@ func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The clock was ahead at the earlier force, or is behind now.
+func TestAForceFollowsAnEarlierOneThatOnlyANoteOrAnotherMemberKnows(t *testing.T) {
+	earlier := report{Member: machine(2), Last: position{Term: uint64(time.Now().AddDate(10, 0, 0).Unix()) * forceLeap}}
+	book := SeatBook{Dir: t.TempDir()}
+	note, err := book.open(machine(1), "root")
+	nettest.Must(t, errors.Join(err, note.keep(earlier)))
+	note, err = book.open(machine(1), "root")
+	nettest.Must(t, err)
+	noted, told := &supervisor{noted: note, peers: newPeers()}, &supervisor{noted: &seatNote{}, peers: newPeers()}
+	told.peers.note(earlier, report{})
+	for name, m := range map[string]*supervisor{"noted": noted, "told": told} {
+		if era := m.forcedTerm(&disk{}) / forceLeap; era <= earlier.era() {
+			t.Errorf("%s of the era %d, it begins %d", name, earlier.era(), era)
+		}
+	}
+}
+
+func TestADiskThatWasReadiedForAForceDoesNotResumeBesideTheOthers(t *testing.T) {
+	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
+	own := report{Member: machine(3), ID: 3, Seats: seats, Last: position{2, 10}, Committed: 10}
+	leader := report{Member: machine(1), ID: 1, Leader: 1, Running: true, Seats: seats, Last: position{3, 20}, Committed: 20}
+	m := &supervisor{}
+	m.raftLog = &rootLog{supervisor: m}
+	for term, resumes := range map[uint64]bool{4: true, forceLeap: false} {
+		b := &boot{supervisor: m, found: &disk{ID: 3, state: &raftpb.HardState{Term: &term}}}
+		if reason := b.unfit(own, leader, seats, 3, nil); (reason == "") != resumes {
+			t.Errorf("in the term %d it says %q", term, reason)
+		}
+	}
 }

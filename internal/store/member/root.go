@@ -41,6 +41,8 @@ func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, err
 	switch {
 	case b.found.Problem != nil:
 		return plan{}, fmt.Errorf("%w; waiting for a majority to rejoin", b.found.Problem)
+	case b.found.founder && !mayFound(l.peers.reports()):
+		return plan{}, errReadAgain
 	case !slices.Contains(founders, b.self) || !mayFound(l.peers.reports()):
 		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
 	case barred != nil:

@@ -43,6 +43,12 @@ type vouching struct {
 
 func (v *vouching) vouch() { v.once.Do(func() { close(v.vouched) }) }
 
+// doubts notes a reason, and reports whether it is a new one.
+func (v *vouching) doubts(reason string) bool {
+	before := v.doubt.Swap(&reason)
+	return before == nil || *before != reason
+}
+
 func (v *vouching) withheld() string {
 	select {
 	case <-v.vouched:
@@ -187,7 +193,10 @@ func (r *raftServer) compare(ctx context.Context) error {
 		r.tally.accept(database, rev, own.Sum)
 		return nil
 	case (own.Flawed || len(alike) > 0 && !confirmed) && len(differing) == 0 && len(answers) < len(others):
-		return errFlawed // A voter that has not answered may hold a sound copy.
+		if len(answers) > 0 {
+			r.doubts(errFlawed.Error() + ", and a voter that may hold a sound copy has not answered")
+		}
+		return errFlawed
 	case confirmed, len(answers) > 0 && len(differing) == 0:
 		return nil // No better copy is known.
 	case len(answers) > 0 && own.Flawed:
@@ -204,7 +213,7 @@ func (r *raftServer) compare(ctx context.Context) error {
 	}
 	for _, names := range differing {
 		doubt := fmt.Sprintf("its database differs from that of %s, and no third member can say which is damaged", names[0])
-		if r.doubt.Swap(&doubt) == nil {
+		if r.doubts(doubt) {
 			r.log.log.Error("two copies of the store differ", "member", names[0], "revision", rev)
 		}
 		return errors.New(doubt)
@@ -220,7 +229,7 @@ var errFlawed = errors.New("a value in its database is damaged")
 // giveWay is for a flawed copy beside a sound one. It is given up once a sound member leads, from which the next is
 // copied, and the others are a majority. Flawed members go one at a time, so that they stay one.
 func (r *raftServer) giveWay(ctx context.Context, own digest, answers map[cluster.Member]digest) error {
-	if doubt := errFlawed.Error() + ", and it waits until the others can do without it"; r.doubt.Swap(&doubt) == nil {
+	if r.doubts(errFlawed.Error() + ", and it waits until the others can do without it") {
 		r.log.log.Error("this member's copy of the store is damaged")
 	}
 	all, soundLeader, first := voters(r.seats()), false, true

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	askDigest probe.Method[store.Revision, digest] = "/member/digest"
+	// askDigest needs a new path whenever its sum changes, so that each build takes the other for one that gives none.
+	askDigest probe.Method[store.Revision, digest] = "/member/digest/2"
 
 	walkPage = 64
 )

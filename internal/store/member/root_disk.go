@@ -50,16 +50,23 @@ func (l *rootLog) readDisk() *disk {
 		}
 		return &disk{Problem: err, remnant: found}
 	}
-	if found.Last.Term <= foundingTerm {
-		return &disk{} // It never followed a leader, so it holds nothing.
+	if found.Last.Term > foundingTerm {
+		return found
 	}
-	return found
+	// It never followed a leader, so it holds nothing. But a founder's seat is needed once another's log has begun.
+	seated := len(found.Seats) > 1
+	if seated && !mayFound(l.peers.reports()) {
+		return found
+	}
+	return &disk{founder: seated}
 }
 
 func (d *disk) read(log *zap.Logger) error {
 	entries, err := d.readLog(log)
 	if err == nil && d.Last.Term > foundingTerm {
 		err = d.readSeats(entries)
+	} else if err == nil && d.start.GetIndex() > 0 && d.readSeats(entries) != nil { // For the index, see catchUpEntries.
+		d.Seats = nil
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBroken, err)

@@ -35,11 +35,12 @@ func (d *disk) readSeats(entries []*raftpb.Entry) error {
 	if err != nil {
 		return fmt.Errorf("the database %s: %w", path, err)
 	}
-	for _, entry := range entries {
+	for i, entry := range entries {
 		if entry.GetIndex() <= d.Committed {
 			continue
 		}
 		if entry.GetIndex() > d.state.GetCommit() && !d.sole() {
+			d.tail = slices.Clone(entries[i:])
 			break
 		}
 		if err := d.apply(entry); err != nil {

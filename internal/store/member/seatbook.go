@@ -14,7 +14,8 @@ import (
 )
 
 // A sole voter needs nobody to vouch for its disk, and an old or empty disk cannot show that others have joined since.
-// So a member also notes each log's seats in a folder that is not on that disk. The notes only ever hold a start back.
+// So a member also notes each log's seats in a folder that is not on that disk. The notes only ever hold a start back,
+// or put a force after an earlier one.
 
 // SeatBook says where a member notes the seats. With no Dir it notes none.
 type SeatBook struct {
@@ -36,33 +37,48 @@ func FoundOnlyOnce(dir string) error {
 type seatNote struct {
 	path  string
 	seats []seat
+	era   uint64 // The latest that the member has voted in. It is in a file of its own, once the log has been forced.
 }
+
+func (n *seatNote) eraPath() string { return n.path + "-era" }
 
 func (b SeatBook) open(self cluster.Member, log string) (*seatNote, error) {
 	if b.Dir == "" {
 		return &seatNote{}, nil
 	}
 	note := &seatNote{path: filepath.Join(b.Dir, fmt.Sprintf("%s-%s.%s", b.Cluster, self.Name, log))}
-	saved, err := os.ReadFile(note.path)
+	return note, errors.Join(readNote(note.path, &note.seats), readNote(note.eraPath(), &note.era))
+}
+
+func readNote[T any](path string, into *T) error {
+	saved, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return note, nil
+		return nil
 	}
 	if err == nil {
-		note.seats, err = codec.Decode[[]seat](saved)
+		*into, err = codec.Decode[T](saved)
 	}
-	return note, err
+	return err
+}
+
+func writeNote(path string, value any) error {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, codec.Encode(value), 0o600)
 }
 
 // keep tries once for each change.
-func (n *seatNote) keep(seats []seat) error {
-	if n.path == "" || slices.Equal(seats, n.seats) {
-		return nil
+func (n *seatNote) keep(own report) (err error) {
+	if n.path != "" && own.era() > n.era {
+		n.era = own.era()
+		err = writeNote(n.eraPath(), n.era)
 	}
-	n.seats = seats
-	if err := durable.MkdirAll(filepath.Dir(n.path), 0o700); err != nil {
-		return err
+	if n.path != "" && !slices.Equal(own.Seats, n.seats) {
+		n.seats = own.Seats
+		err = errors.Join(err, writeNote(n.path, n.seats))
 	}
-	return durable.WriteFile(n.path, codec.Encode(seats), 0o600)
+	return err
 }
 
 // outdates says why a disk must not start as the only voter.

@@ -202,7 +202,7 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		case r.withheld() != "":
 			m.wait(r.withheld())
 		default:
-			if err := m.noted.keep(own.Seats); err != nil {
+			if err := m.noted.keep(own); err != nil {
 				m.log.Warn("store member cannot note the seats outside its disk", "error", err)
 			}
 			m.wait("")

@@ -32,4 +32,4 @@ The fix for blocked links first left the anchor's last report standing, which sa
 **Cost.** An answered call has up to one more write, for its ACK. That was not measured. An end that mutes for the first time has one too, unless it shares that of its probe's answer. The record of a silent end that says 481 after a fault and sends no BYE comes 8.5 s later.
 If such an end did hang up in the fault and gave its BYE up early, it is billed only to its last probe. Calls and addresses have new optional fields, which an older server ignores.
 
-**What is left.** [A silent end on a connection that vanishes before a fault](bug-vanished-end-on-a-connection-billed-to-a-fault.md), and [a few short bills](bug-short-bills-in-rare-seeds.md).
+**What was left.** [A silent end on a connection that vanishes before a fault](bug-vanished-end-on-a-connection-billed-to-a-fault.md), and [a few short bills](bug-short-bills-in-rare-seeds.md).

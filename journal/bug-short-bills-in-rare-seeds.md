@@ -11,13 +11,14 @@
 | Harsh 22007074 | 1.5 s short | A grantor's clock ran 4% fast through 40 s. The last renewal then seemed to precede the last heartbeat, which was discarded. | The comparison allows for the clocks' rates. | `TestAGrantorsFastClockDoesNotDateALossBeforeItsLastHeartbeat` |
 | 30122420 | 1.3 s too long | The grantors' report said how long ago the owner was heard, and waited 1.5 s for the heir's loop. | The wait is added. | `TestReportThatWaitedForAStalledHeirDatesTheLossAsExactly` |
 | Harsh 22012722, 22019936 | 40 s short | After a long outage the heir heard the ends, but held the call back for 60 ms, and died in those. | After a long outage, the first report of audio starts the call, which saves at once. | `TestHeirThatIsLostJustAfterALongOutageHasSavedWhomItHeard` |
-| Drains 30003622, 30004676 | An end that had muted was 1 to 1.8 s short. | A server had had no answer to a few probes, and took every BYE for a late copy, even on an address that it was given afterwards. | Its doubt counts only for an address that it had by then. | `TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince` |
+| Drains 30003622, 30004676, 41000548 | An end that had muted was 1 to 1.8 s short. | A server had had no answer to a few probes, and took every BYE for a late copy, even on an address that it was given afterwards. | Its doubt counts only for an address that it had by then. | `TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince` |
+| 30007388 | 1.5 s too long | The network lost a BYE's first copy, and a planned move of 0.15 s its second. | A BYE that comes 1 s or 1.5 s after such a move may be the first copy or the third. It is dated midway, unless the end's audio tells more. | `TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond` |
 
 Each test was seen to fail without its fix.
 
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
 
-**Cost.** A call's summary has one more time, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage.
+**Cost.** A call's summary has one more time, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
 
 **Wrong guesses.** The two seeds that were 40 s short were first taken for the judge's error alone. It was wrong only by the time of one write.

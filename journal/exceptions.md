@@ -35,7 +35,6 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A lost 200 or BYE shifts a bill by its repeat. | **Unavoidable.** A copy carries no time of first sending. |
 | A silent end that goes without a BYE is billed up to 30 s short. It is billed up to 32 s long if a fault follows after which no BYE could have come. | Some error is **unavoidable**, since only a probe finds it. The long bill is [**open**](bug-vanished-end-on-a-connection-billed-to-a-fault.md). |
 | An end hangs up as its owner is lost just after an outage, or just after it first muted. | **Unavoidable.** The first is one write long. In the second nothing tells a mute from a hang-up. |
-| Several faults together rarely give a short bill. | [**Open.**](bug-short-bills-in-rare-seeds.md) |
 | A call is billed for an outage that it lived through in silence. | A choice. `silent_ms` lets the operator take it off. |
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |

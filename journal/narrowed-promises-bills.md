@@ -21,7 +21,7 @@ The long bill [is mended](bug-bills-in-a-run-of-faults.md) for talking ends and 
 
 | Commit | It added | Now |
 |---|---|---|
-| be124c8 | Several faults within seconds can give other errors. | Mended but for [a few short bills](bug-short-bills-in-rare-seeds.md), which are an open bug. |
+| be124c8 | Several faults within seconds can give other errors. | Mended, the [rarest](bug-short-bills-in-rare-seeds.md) last. |
 | d816ef2 | A bill is short if the owner is lost within 3 s of an outage, and 2 s long for a talking end that vanishes just before its owner. | [Both](bug-bills-after-two-faults.md) [are mended](bug-bills-in-a-run-of-faults.md). |
 | c127e55 | A callee that answers in a fault is billed from a later 200, and an end that we clear in a fault only to its start. | Mended, unless no surviving server had the 200. |
 

@@ -2,6 +2,7 @@ package call_test
 
 import (
 	"encoding/json"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -195,17 +196,23 @@ func TestRecordsOfAPickupAndOfABusyNeighbour(t *testing.T) {
 	})
 }
 
+// transferToLateAnswer has the target answer on a connection that an outage may have held for 40 s.
+func (w *world) transferToLateAnswer(target *end) (a, b, c *calltest.Call) {
+	target.Flow.Transport, target.flows[0].Transport = sip.TCP, sip.TCP
+	a, b = w.connect(w.carrier("first"), reception, w.phone("100"))
+	b.Transfer("101")
+	c = w.rings(target)
+	answer := w.intercept(target, c.Answer)
+	answer.Late, answer.After = true, call.Outage{From: w.now.Add(-40 * time.Second), To: w.now}
+	w.statuses(answer)
+	return a, b, c
+}
+
 func TestTargetWhoseAnswerLayInItsConnectionIsAskedBeforeTheTransferIsMade(t *testing.T) {
 	for _, gone := range []bool{true, false} {
 		scripted(t, func(w *world) {
-			desk, target := w.phone("100"), w.phone("101")
-			target.Flow.Transport, target.flows[0].Transport = sip.TCP, sip.TCP
-			a, b := w.connect(w.carrier("first"), reception, desk)
-			b.Transfer("101")
-			c := w.rings(target)
-			answer := w.intercept(target, c.Answer)
-			answer.Late, answer.After = true, call.Outage{From: w.now.Add(-40 * time.Second), To: w.now}
-			if w.statuses(answer); !gone {
+			a, b, c := w.transferToLateAnswer(w.phone("101"))
+			if !gone {
 				w.talks(a, c)
 				return
 			}
@@ -214,6 +221,17 @@ func TestTargetWhoseAnswerLayInItsConnectionIsAskedBeforeTheTransferIsMade(t *te
 			w.talks(a, b)
 		})
 	}
+}
+
+func TestSuchATargetIsAskedByAnHeirToWhichItIsLocal(t *testing.T) {
+	scripted(t, func(w *world) {
+		target := w.phone("101")
+		a, _, c := w.transferToLateAnswer(target)
+		w.local = []netip.Addr{target.Flow.Local.Addr(), c.Server.Anchor.Addr()}
+		w.crash(gap)
+		w.wait(time.Second)
+		w.talks(a, c)
+	})
 }
 
 func TestTargetsReliableResponsesAreAcknowledgedThroughATakeover(t *testing.T) {

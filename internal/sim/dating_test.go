@@ -147,3 +147,20 @@ func TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince(t *t
 		s.expectBill(caller, callee, 200*time.Millisecond)
 	})
 }
+
+// The move loses the BYE's first copy, and the network its second. The servers get the same from an end that hangs up
+// 1.5 s later.
+func TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{0, 1500 * time.Millisecond}, func(s *stage, after time.Duration) {
+		w := s.world
+		caller, callee := s.heldByCallee()
+		ip := callee.Server().Addr()
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, w.routes[ip].node)
+		s.await(time.Second, func() bool { return len(w.moves[ip]) > 0 })
+		w.street.dropped = "BYE "
+		w.after(time.Second, func() { w.street.dropped = "" })
+		s.pause(after)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, billingError)
+	})
+}

@@ -21,6 +21,8 @@ type Received struct {
 	Late bool
 	// After is that outage, if it was one of the server that took the message.
 	After liveness.Outage
+	// MayBeThird says that a planned move may have lost one of its first two copies.
+	MayBeThird bool
 }
 
 // givenUp reports whether a request's sender has stopped waiting for it (RFC 3261 §17.1).
@@ -141,7 +143,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
 	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact
-	return liveness.Arrival{At: e.At, Late: e.Late || detoured, Detoured: detoured, After: e.After, Stream: e.Flow.Transport != sip.UDP}
+	return liveness.Arrival{At: e.At, Late: e.Late || detoured, Detoured: detoured, After: e.After, MayBeThird: e.MayBeThird, Stream: e.Flow.Transport != sip.UDP}
 }
 
 func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {

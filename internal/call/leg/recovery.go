@@ -65,7 +65,7 @@ func (s Recovery) TakeOver(raised ident.Epoch) {
 		}
 	}
 	s.RaiseEpoch(raised)
-	s.Reinvite, s.Path.Retries, s.Ack.Repeat = session.Schedule{}, 0, true
+	s.Reinvite, s.Path.Retries, s.Ack.Repeat = session.Schedule{Wanted: s.Ack.Overdue}, 0, true
 	if s.In != nil {
 		if s.In.AckInDoubt = true; s.In.Unanswered() {
 			s.In.Status = 0 // No provisional response need precede its refusal.

@@ -18,8 +18,8 @@ const (
 	twoCopies = 2*txn.T2 + txn.T1
 	// A presumption that adds less than presumedFreely to a bill is not worth a wait.
 	presumedFreely = 900 * time.Millisecond
-	// fourthCopy is how long after a request its fourth copy is sent.
-	fourthCopy = 7 * txn.T1
+	// thirdCopy and fourthCopy are how long after a request those are sent.
+	thirdCopy, fourthCopy = 3 * txn.T1, 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy.
 	copySlack = 50 * time.Millisecond
 	// askAgain is when a question to an anchor is taken for lost.
@@ -94,6 +94,9 @@ func (e *End) HungUp(a Arrival) {
 	b.Until, b.Over, b.Spoke, b.Bye = txn.Earliest(b.Until, a.At), true, true, true
 	denied := b.Stage == Denied
 	if b.advance(Gone); e.dates(a) && !denied {
+		if a.MayBeThird { // Or the first. The middle halves the error, and its audio may tell more.
+			a.At = a.At.Add(-thirdCopy / 2)
+		}
 		e.prove(a.At)
 		return
 	}

@@ -299,6 +299,8 @@ type Arrival struct {
 	Late bool
 	// After is the outage of that server which makes it Late, if it had one. The call may have heard of no other.
 	After Outage
+	// MayBeThird says that a planned move may have lost one of its first two copies.
+	MayBeThird bool
 	// Detoured, with Late, says that the end may have tried a lost address first.
 	Detoured bool
 	// Stream says that it came over a connection, which may have been backing off for any length of time.

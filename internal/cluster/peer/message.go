@@ -116,11 +116,13 @@ type SIP struct {
 	Late bool `cbor:"7,keyasint,omitempty"`
 	// After is that outage, if it was the holder's.
 	After call.Outage `cbor:"23,keyasint,omitzero"`
+	// MayBeThird says that a planned move may have lost one of its first two copies.
+	MayBeThird bool `cbor:"40,keyasint,omitempty"`
 }
 
 // Received returns the message as its call takes it.
 func (s *SIP) Received() call.Received {
-	return call.Received{Message: s.Message, Flow: s.Flow, At: s.At, Late: s.Late, After: s.After}
+	return call.Received{Message: s.Message, Flow: s.Flow, At: s.At, Late: s.Late, After: s.After, MayBeThird: s.MayBeThird}
 }
 
 // Lookup is where a phone was found.

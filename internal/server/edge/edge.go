@@ -98,13 +98,16 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	ip := flow.Local.Addr()
-	late := e.Outages.JustBack(e.Draws.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
+	late := e.Outages.JustBack(e.Addresses.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
 	absent, undrawn := e.Absence.Before(at), e.Draws.Before(flow, at)
-	if e.Draws.Concerning(ip, absent.To).IsZero() {
+	if e.Addresses.Concerning(ip, absent.To).IsZero() {
 		absent = call.Outage{}
 	}
 	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From), To: txn.Latest(absent.To, undrawn.To)}
-	return peer.ToOwner{Call: id, SIP: &peer.SIP{Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after}}
+	return peer.ToOwner{Call: id, SIP: &peer.SIP{
+		Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after,
+		MayBeThird: flow.Transport == sip.UDP && e.Addresses.MayBeThird(ip, at),
+	}}
 }
 
 // repeated takes a first INVITE that Screen has left, since it repeats an admitted one or may do so.

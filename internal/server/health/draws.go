@@ -81,24 +81,6 @@ func (d *Draws) Before(flow sip.Flow, at time.Time) call.Outage {
 	return present.Outage
 }
 
-// Concerning returns the end of a time in which this server may have missed the ends' messages, or zero if the address
-// came here too late for that to have cost it more than a quick move does.
-func (d *Draws) Concerning(ip netip.Addr, missedUntil time.Time) time.Time {
-	if move := d.plannedMove(ip); !move.To.IsZero() && missedUntil.Sub(move.From) < slowDraw {
-		return time.Time{}
-	}
-	return missedUntil
-}
-
-// plannedMove returns the time in which nobody read a held address, if its last holder gave it up by itself.
-func (d *Draws) plannedMove(ip netip.Addr) call.Outage {
-	address, inherited := d.View.Addresses[ip], d.InheritedAt(ip)
-	if !address.Planned || inherited.IsZero() {
-		return call.Outage{}
-	}
-	return call.Outage{From: txn.Earliest(address.Handover.At, inherited), To: inherited}
-}
-
 // end tells every server's calls of a slow draw.
 func (d *Draws) end(ip netip.Addr, ended *draw) {
 	told := ended.over

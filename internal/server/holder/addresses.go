@@ -78,6 +78,8 @@ type heldAddress struct {
 	inherited time.Time
 	// missedUntil is the end of the last time in which earlier holders may have missed the ends' messages.
 	missedUntil time.Time
+	// unreadSince is when its last holder stopped reading it, if the move was seamless.
+	unreadSince time.Time
 	// wantedSince is when a planned move began to wait for a lull.
 	wantedSince time.Time
 	// neededUntil is when the last end that is known to wait has been moved off it in a drain.
@@ -189,7 +191,7 @@ func (a *Addresses) give(address cluster.Address, to ident.Incarnation) {
 // beginHandover notes that some of the ends' messages to an address are no longer taken, unless that is known.
 func (a *Addresses) beginHandover(ip netip.Addr) {
 	if _, begun := a.handovers[ip]; !begun {
-		a.handovers[ip] = cluster.Handover{At: a.Now(), MissedUntil: txn.Latest(a.MissedUntil(ip), a.AbsentUntil())}
+		a.handovers[ip] = cluster.Handover{At: a.Now(), MissedUntil: txn.Latest(a.MissedUntil(ip), a.Concerning(ip, a.AbsentUntil()))}
 	}
 }
 
@@ -226,7 +228,7 @@ func (a *Addresses) hold(address cluster.Address) {
 		held.inherited, held.missedUntil = a.Now(), a.Now()
 	}
 	if address.Planned && !address.Fixed && address.Refusals == 0 && address.Giver == 0 && a.Now().Sub(address.Handover.At) < seamless {
-		held.missedUntil = address.Handover.MissedUntil
+		held.missedUntil, held.unreadSince = address.Handover.MissedUntil, address.Handover.At
 	}
 	delete(a.handovers, address.IP)
 	a.held[address.IP], a.homeView = held, nil
@@ -259,6 +261,26 @@ func (a *Addresses) InheritedAt(ip netip.Addr) time.Time { return a.held[ip].inh
 // MissedUntil returns the end of the last time in which a held address's earlier holders may have missed the ends'
 // messages, or zero.
 func (a *Addresses) MissedUntil(ip netip.Addr) time.Time { return a.held[ip].missedUntil }
+
+// Concerning returns the end of a time in which this server may have missed the ends' messages, or zero if the address
+// came here so late that its move was seamless all the same.
+func (a *Addresses) Concerning(ip netip.Addr, absentUntil time.Time) time.Time {
+	if since := a.held[ip].unreadSince; !since.IsZero() && absentUntil.Sub(since) < seamless {
+		return time.Time{}
+	}
+	return absentUntil
+}
+
+// MayBeThird reports whether a datagram's first or second copy would have come in a seamless move, had it been the third.
+// The network need then have lost only one.
+func (a *Addresses) MayBeThird(ip netip.Addr, at time.Time) bool {
+	const slack = 50 * time.Millisecond // For an end's timer and the announcement.
+	held := a.held[ip]
+	return !held.unreadSince.IsZero() && slices.ContainsFunc([]time.Duration{2 * txn.T1, 3 * txn.T1}, func(before time.Duration) bool {
+		copyAt := at.Add(-before)
+		return copyAt.Sub(held.unreadSince) > -slack && copyAt.Sub(held.inherited) < slack
+	})
+}
 
 func (a *Addresses) sorted() []netip.Addr {
 	return slices.SortedFunc(maps.Keys(a.held), netip.Addr.Compare)

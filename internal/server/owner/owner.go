@@ -151,7 +151,9 @@ func (o *Owner) drop(c *hosted) {
 	for _, event := range c.queue {
 		switch event := event.(type) {
 		case call.Received:
-			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, After: event.After}})
+			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{
+				Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, After: event.After, MayBeThird: event.MayBeThird,
+			}})
 		case call.HangUp:
 			o.Router.LookUp(peer.ToOwner{Call: c.id, HangUp: true})
 		case call.Refused:

@@ -1,11 +1,13 @@
-# A hold over TCP is lost behind a takeover's replays
+# A hold on a connection was lost behind the replay of its call's last messages
 
-**Found by** a model that tested phones and carriers and had written none of the code.
+**Found by** a model that tested phones and carriers, and had written none of the code.
 
-**How it showed.** A server was lost within 5 s of a call to a ring group of six, or of 16 digits. The hold that a TCP phone sent in the gap never got a response. Under load the same dropped an INFO for 14 s, and the response to a digit, which was then played twice.
+**How it showed.** A call's owner was lost just after a ring group of six had been answered, or after a long number had been sent by INFO. A phone on TCP then held the call, and got no response. Under load a digit was also played twice, since its 200 was dropped.
 
-**Cause.** A call's messages of the last 5 s are replayed oldest first, and the router keeps only 16 of them until the call is claimed.
+**Cause.** While a call's next owner was being looked for, only its first 16 messages were kept. The replay of the last 5 s filled that room, and the new messages were dropped.
 
-It is open.
+**Fix.** That queue has the same limits as the call's own inbox: 64 for datagrams, which are repeated, 512 for messages from connections, and more for hang-ups. All such queues together hold as many as before.
 
-**Test.** `test/repro/calls-hold-lost-behind-replays`.
+**Test.** `TestARequestFromAConnectionWaitsBehindAnyReplay`.
+
+**Cost.** None.

@@ -10,6 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/sip"
 )
@@ -210,5 +211,20 @@ func TestDigitsHoldAByeBackOnlyBriefly(t *testing.T) {
 		}
 		a.HangUp()
 		expect(w, "that the carrier is cleared", w.until(time.Second, func() bool { return b.State == calltest.Down }), true)
+	})
+}
+
+func TestDigitWhoseConnectionFailsIsNotRepeatedOnTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		copies := w.sendDigit(desk, func() {})
+		w.intercept(desk, func() { w.wait(2 * latency) })
+		old := desk.Flow
+		desk.Flow.Connection++
+		desk.flows[0] = desk.Flow
+		w.feed(w.calls()[0], call.FlowFailed{Flow: old})
+		w.wait(20 * time.Second)
+		expect(w, "the copies", len(*copies), 1)
 	})
 }

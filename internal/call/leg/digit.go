@@ -23,8 +23,8 @@ const digitsAhead = 900 * time.Millisecond
 type digit struct {
 	Flow sip.Flow  `cbor:"1,keyasint"`
 	At   time.Time `cbor:"2,keyasint"`
-	// Inherited says that an owner which was lost may have sent it on the leg's connection.
-	Inherited bool `cbor:"3,keyasint,omitempty"`
+	// InDoubt says that a fault has struck since it was given to a connection, so that it may or may not have left.
+	InDoubt bool `cbor:"3,keyasint,omitempty"`
 
 	// owed says that a fault may have kept it from its connection, so that one copy is due.
 	owed bool
@@ -40,18 +40,18 @@ func (d *digit) inherit(s Side) bool {
 	if d.Flow.Transport == sip.UDP {
 		return s.datagrams() && age < txn.Timeout/2
 	}
-	d.Inherited = true
+	d.InDoubt = true
 	return d.Flow == s.Path.Flow && age < replayedFor
 }
 
-func (d *digit) inDoubt() bool { return d != nil && d.Inherited }
+func (d *digit) inDoubt() bool { return d != nil && d.InDoubt }
 
 // putOff is for a copy after a fault, and reports whether that must first leave time for a response on the connection.
 // This may have to wait out a back-off of TCP's, which is at most about as long as the fault.
 func (d *digit) putOff(s Side, client *txn.Client) bool {
-	waits := d.inDoubt() || d != nil && !s.datagrams() && d.Flow == s.Path.Flow && !s.Path.Lost()
+	waits := d != nil && d.Flow.Transport != sip.UDP
 	if waits {
-		client.Next, d.owed = s.Now.Add(time.Second+2*min(s.Now.Sub(d.At), replayedFor)), true
+		client.Next, d.InDoubt, d.owed = s.Now.Add(time.Second+2*min(s.Now.Sub(d.At), replayedFor)), true, true
 	}
 	return waits
 }
@@ -62,7 +62,7 @@ func (d *digit) stranded(s Side, client *txn.Client) bool {
 	switch {
 	case d == nil:
 		return false
-	case d.Inherited:
+	case d.InDoubt:
 		return d.Flow != s.Path.Flow || s.Path.Lost()
 	}
 	return d.Flow.Transport == sip.UDP && d.Flow.Local != s.Path.Flow.Local && client.Interval > 2*txn.T1

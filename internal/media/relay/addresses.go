@@ -75,8 +75,10 @@ func (r *Relay) Hold(ip netip.Addr) error {
 	}
 	if _, lingers := r.tenures[ip]; lingers {
 		r.endYield(ip)
-		r.discardReleased(ip) // On loopback, only a socket newer than the last holder's gets the packets.
 	}
+	// They outlast the tenure, and know nothing of the time since. On loopback, too, only a socket newer than the last
+	// holder's gets the packets.
+	r.discardReleased(ip)
 	if err := r.engine.Hold(ip); err != nil {
 		return fmt.Errorf("hold %s: %w", ip, err)
 	}

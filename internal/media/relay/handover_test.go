@@ -190,3 +190,26 @@ func TestAudioForALapsedServerThatIsNotFencedGoesToItAgain(t *testing.T) {
 	y.Await(x.config.Incarnation)
 	b.reaches(a)
 }
+
+// The tenure is forgotten a little before its anchors are.
+func TestAnAddressThatComesBackSoonTakesTheSourceThatItsCallHasStored(t *testing.T) {
+	s := newSteppedSite(t)
+	x, y := s.server(), s.server()
+	a, b := s.call(x, y, behindNAT)
+	after := func(d time.Duration, what string, holds func() bool) {
+		s.clock.pass(d)
+		eventually(t, what, func() bool {
+			x.Relay.mu.Lock()
+			defer x.Relay.mu.Unlock()
+			return holds()
+		})
+	}
+	x.Release(x.ip, y.config.Incarnation)
+	s.change(move(x.ip, y, true))
+	after(2*yieldTime, "the anchor is released", func() bool { return x.anchors.Get(a.spec.Anchor).state == released })
+	after(lingerTime-yieldTime, "the tenure is forgotten", func() bool { return len(x.tenures) == 0 })
+	s.change(move(x.ip, x, true))
+	a.spec.Learnt = media.Learnt{Source: a.at(), SSRC: a.ssrc, Remote: a.spec.Remote}
+	a.reopenAt(x)
+	s.clock.carries(b, a)
+}

@@ -8,28 +8,8 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part"
-	"stayline/internal/sip"
+	"stayline/internal/server/router"
 )
-
-const (
-	// maxQueued bounds the datagrams that wait for a call's save. Past it they are dropped, and their senders repeat them.
-	maxQueued = 64
-	// maxUnrepeated is for what nobody repeats.
-	maxUnrepeated = 512
-)
-
-// roomFor returns the length of a call's queue at which the message is dropped. Reports go first and hang-ups last.
-func roomFor(message peer.ToOwner) int {
-	switch received := message.SIP; {
-	case message.Report != nil:
-		return maxQueued / 2
-	case received == nil || received.Message.CSeq().MethodName == sipgo.BYE || received.Message.CSeq().MethodName == sipgo.CANCEL:
-		return maxUnrepeated + maxQueued
-	case received.Flow.Transport != sip.UDP:
-		return maxUnrepeated
-	}
-	return maxQueued
-}
 
 // Deliver takes the message if this server runs its call.
 func (o *Owner) Deliver(message peer.ToOwner) bool {
@@ -44,7 +24,7 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 	switch {
 	case message.Answer != nil:
 		o.answered(c, *message.Answer)
-	case len(c.queue) >= roomFor(message):
+	case len(c.queue) >= router.RoomFor(message):
 		part.Dropped.WithLabelValues("call").Inc()
 	case message.SIP != nil:
 		o.deliverSIP(c, message)

@@ -13,6 +13,8 @@ import (
 // slowMuting is how long a holder may leave an order to mute unanswered before that is logged.
 const slowMuting = 4 * time.Second
 
+const maxWithheld = 64
+
 // muting keeps an end from being told that it is on hold, transferred or cleared while its anchor may still pass
 // audio. The order and the message can take different ways, and the order can be lost. Only that end's messages
 // wait; the call goes on. They wait for as long as it takes: a holder that answers nobody is replaced.
@@ -76,7 +78,7 @@ func (c *hosted) withholds() bool {
 func (o *Owner) sendToEnd(c *hosted, message call.Message) {
 	if a := c.anchorAt(message.Anchor); a != nil && a.unconfirmed {
 		copied := slices.ContainsFunc(a.withheld, func(m call.Message) bool { return m.Flow == message.Flow && bytes.Equal(m.Data, message.Data) })
-		if !copied && len(a.withheld) < maxQueued { // The rest are lost, as on any network.
+		if !copied && len(a.withheld) < maxWithheld { // The rest are lost, as on any network.
 			a.withheld = append(a.withheld, message)
 		}
 		return

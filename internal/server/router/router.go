@@ -21,7 +21,8 @@ import (
 const (
 	maxHops    = 4
 	maxLookups = 1 << 13
-	maxWaiting = 16
+	// maxInLookups bounds the messages in all of them together, but for the first of each.
+	maxInLookups = 1 << 17
 	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
 	lookupRetry = 25 * time.Millisecond
 	lookupTries = 200
@@ -59,8 +60,9 @@ type Config struct {
 type Router struct {
 	Config
 
-	// lookups hold messages while their call's owner is read. Past maxLookups or maxWaiting, messages are dropped.
-	lookups map[ident.CallID]*lookup
+	// lookups hold messages while their call's owner is read. Past maxLookups, maxInLookups or RoomFor, messages are dropped.
+	lookups   map[ident.CallID]*lookup
+	inLookups int
 	replaying
 }
 
@@ -155,10 +157,10 @@ func (r *Router) LookUp(message peer.ToOwner) {
 	l := r.lookups[message.Call]
 	switch {
 	case l != nil && slices.ContainsFunc(l.waiting, func(earlier peer.ToOwner) bool { return repeats(message, earlier) }):
-	case message.Hops >= maxHops || l == nil && len(r.lookups) >= maxLookups || l != nil && len(l.waiting) >= maxWaiting:
+	case message.Hops >= maxHops || l == nil && len(r.lookups) >= maxLookups || l != nil && (len(l.waiting) >= RoomFor(message) || r.inLookups >= maxInLookups):
 		r.undelivered(message)
 	case l != nil:
-		l.waiting = append(l.waiting, message)
+		l.waiting, r.inLookups = append(l.waiting, message), r.inLookups+1
 	default:
 		l = &lookup{waiting: []peer.ToOwner{message}}
 		r.lookups[message.Call] = l
@@ -207,6 +209,7 @@ func (r *Router) Arrived(id ident.CallID) { r.endLookup(id, r.Route) }
 func (r *Router) endLookup(id ident.CallID, each func(peer.ToOwner)) {
 	if l := r.lookups[id]; l != nil {
 		delete(r.lookups, id)
+		r.inLookups -= len(l.waiting) - 1
 		for _, message := range l.waiting {
 			each(message)
 		}

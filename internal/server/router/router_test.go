@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -142,5 +143,27 @@ func TestAMessageThatWaitedForItsOwnerIsNotTakenForARepeatOfItsLaterCopy(t *test
 	r.suspended = time.Time{}
 	if r.Resume(since); !slices.Equal(dates, []time.Time{first}) {
 		t.Errorf("the call got copies from %v, and the first came at %v", dates, first)
+	}
+}
+
+// A replay brings all of a call's last messages first, and nobody repeats the new request that follows them.
+func TestARequestFromAConnectionWaitsBehindAnyReplay(t *testing.T) {
+	r := newRig()
+	route := func(method sipgo.RequestMethod, transport sip.Transport, n int) {
+		request := sipgo.NewRequest(method, sipgo.Uri{})
+		request.AppendHeader(&sipgo.CSeqHeader{SeqNo: uint32(n), MethodName: method})
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: request, Data: fmt.Append(nil, method, n), Flow: sip.Flow{Transport: transport}, At: r.Now()}})
+	}
+	for n := range 1000 {
+		route(sipgo.INFO, sip.UDP, n)
+	}
+	for n := range 100 {
+		route(sipgo.INFO, sip.TCP, n)
+	}
+	route(sipgo.INVITE, sip.TCP, 100)
+	var last sipgo.RequestMethod
+	r.Deliver = func(message peer.ToOwner) bool { last = message.SIP.Message.CSeq().MethodName; return true }
+	if r.Arrived("call"); last != sipgo.INVITE {
+		t.Errorf("the last that the call got is %s", last)
 	}
 }

@@ -217,6 +217,21 @@ func TestSearchFindsTheCallThatHasRungLongest(t *testing.T) {
 	}
 }
 
+func TestSearchWaitsForACallThatIsBetweenOwners(t *testing.T) {
+	for want, atHeir := range map[ident.CallID]Call{"early": ringing("early", "102", 1), "late": talking("early", 2, "102")} {
+		w := newWorld(t, 1)
+		w.services[1].Show(ringing("late", "101", 2))
+		w.services[2].Show(ringing("early", "102", 1))
+		w.services[2].Show(Call{ID: "early", Epoch: 1, Left: true})
+		got := ident.CallID("no answer")
+		w.services[3].FindRinging(Search{Phone: Phone{Tenant: "acme"}}, func(id ident.CallID) { got = id })
+		w.Advance(200 * time.Millisecond)
+		w.services[1].Show(atHeir)
+		w.Advance(2 * time.Second)
+		w.want("the call", got, want)
+	}
+}
+
 // Calls come, go and change owners while a fifth of all messages are lost, an address moves and a server dies.
 func TestNoLampStaysWrong(t *testing.T) {
 	const phones = 6

@@ -86,6 +86,8 @@ type answer struct {
 	Ticket uint64       `cbor:"1,keyasint"`
 	Call   ident.CallID `cbor:"2,keyasint,omitempty"`
 	Since  int64        `cbor:"3,keyasint,omitempty"`
+	// Left says that the call rang when the server gave it up, a moment ago.
+	Left bool `cbor:"4,keyasint,omitempty"`
 }
 
 // flash has an address's holder tell a device of its mailbox, unless the device has subscribed to that.

@@ -16,6 +16,8 @@ const (
 	callsPerNews = 200
 	// recentFor outlasts a takeover, and the repeats of a NOTIFY that the lost server had under way.
 	recentFor = 15 * time.Second
+	// betweenOwners is how long a search waits for the next owner of a ringing call.
+	betweenOwners = time.Second
 )
 
 // publisher shows the calls that this server owns to the servers that watch their tenants.
@@ -25,6 +27,8 @@ type publisher struct {
 
 	calls    map[ident.CallID]Call
 	byTenant map[string]map[ident.CallID]struct{}
+	// left has the calls that were ringing when this server gave them up, oldest first, each for betweenOwners.
+	left     []Call
 	feeds    []*feed
 	flushing loop.Timer
 	// recent has the extensions, by tenant, whose calls changed in this period of recentFor and in the last.
@@ -66,6 +70,10 @@ func insert[K, V comparable](sets map[K]map[V]struct{}, key K, value V) {
 func (p *publisher) show(call Call) {
 	old := p.calls[call.ID]
 	delete(p.calls, call.ID)
+	if call.Left && slices.ContainsFunc(old.Dialogs, Dialog.rings) {
+		p.left = append(p.left, old)
+		p.loop.After(betweenOwners, func() { p.left = p.left[1:] })
+	}
 	for _, d := range old.Dialogs {
 		insert(p.recent[0], d.Phone.Tenant, d.Phone.Extension)
 		if delete(p.byTenant[d.Phone.Tenant], call.ID); len(p.byTenant[d.Phone.Tenant]) == 0 {
@@ -158,11 +166,16 @@ func (p *publisher) setView(view *cluster.View) {
 
 func (p *publisher) answer(q question) answer {
 	best := answer{Ticket: q.Ticket}
-	for id := range p.byTenant[q.Phone.Tenant] {
-		dialogs := p.calls[id].Dialogs
-		if i := slices.IndexFunc(dialogs, q.Matches); i >= 0 {
-			best = best.or(answer{q.Ticket, id, dialogs[i].Since})
+	consider := func(call Call, left bool) {
+		if i := slices.IndexFunc(call.Dialogs, q.Matches); i >= 0 {
+			best = best.or(answer{q.Ticket, call.ID, call.Dialogs[i].Since, left})
 		}
+	}
+	for id := range p.byTenant[q.Phone.Tenant] {
+		consider(p.calls[id], false)
+	}
+	for _, call := range p.left {
+		consider(call, true)
 	}
 	return best
 }
@@ -173,8 +186,12 @@ func (s Search) Matches(d Dialog) bool {
 		(s.Phone.Extension == "" || d.Phone == s.Phone || d.Group == s.Phone.Extension)
 }
 
-// or returns the answer whose call has rung longer.
+// or returns the answer whose call has rung longer, from the server that has that call if either does.
 func (a answer) or(b answer) answer {
+	if a.Call == b.Call {
+		a.Left = a.Left && b.Left
+		return a
+	}
 	if a.Call == "" || b.Call != "" && (b.Since < a.Since || b.Since == a.Since && b.Call < a.Call) {
 		return b
 	}

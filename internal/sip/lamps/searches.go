@@ -10,6 +10,9 @@ import (
 // searchTime is how long a search waits for a server that does not answer.
 const searchTime = 300 * time.Millisecond
 
+// searchAgain is how soon a search is repeated whose best call is between owners.
+const searchAgain = 25 * time.Millisecond
+
 // searches ask every server for a ringing call. A pickup is rare, so nothing is kept ready for one.
 type searches struct {
 	env     *env
@@ -31,7 +34,11 @@ func (s *searches) start(wanted Search, done func(ident.CallID)) {
 	s.open[ticket], asked.finish = asked, func() {
 		asked.limit.Stop()
 		delete(s.open, ticket)
-		done(asked.best.Call)
+		if asked.best.Left {
+			s.env.Loop.After(searchAgain, func() { s.start(wanted, done) })
+		} else {
+			done(asked.best.Call)
+		}
 	}
 	asked.limit.Start(s.env.Loop, searchTime, asked.finish)
 	for _, server := range s.env.view.SortedServers() {

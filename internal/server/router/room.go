@@ -1,0 +1,30 @@
+package router
+
+import (
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/cluster/peer"
+	"stayline/internal/sip"
+)
+
+const (
+	// maxRepeated bounds the datagrams that wait for a call. Past it they are dropped, and their senders repeat them.
+	maxRepeated = 64
+	// maxUnrepeated is for what nobody repeats.
+	maxUnrepeated = 512
+	maxWaiting    = maxRepeated + maxUnrepeated
+)
+
+// RoomFor returns the length at which the message is dropped from a queue for one call, whether that waits for the
+// call's owner or for its save. Reports go first and hang-ups last.
+func RoomFor(message peer.ToOwner) int {
+	switch received := message.SIP; {
+	case message.Report != nil:
+		return maxRepeated / 2
+	case received == nil || received.Message.CSeq().MethodName == sipgo.BYE || received.Message.CSeq().MethodName == sipgo.CANCEL:
+		return maxWaiting
+	case received.Flow.Transport != sip.UDP:
+		return maxUnrepeated
+	}
+	return maxRepeated
+}

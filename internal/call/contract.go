@@ -123,6 +123,8 @@ type (
 		Planned bool
 		// LastAlive is when the old owner stopped working, within half a second, or when the handover began.
 		LastAlive time.Time
+		// RelayedUntil is set if the old owner went on carrying audio after that, as one does that cannot write to the store.
+		RelayedUntil time.Time
 		// Back is when the ends could reach the cluster again, if that was before the step.
 		Back time.Time
 		// Lapses are those of the call's addresses, whether or not the old owner saved them.
@@ -135,7 +137,8 @@ type (
 		Planned bool
 		// LastAlive is when the lost holder stopped working, within half a second; zero if none was lost.
 		LastAlive time.Time
-		Back      time.Time // As in Adopted.
+		// RelayedUntil and Back are as in Adopted.
+		RelayedUntil, Back time.Time
 	}
 	// AnchorLost says that an anchor could not be reopened, so that its end needs a new one.
 	AnchorLost struct{ Anchor netip.AddrPort }

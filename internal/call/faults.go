@@ -41,7 +41,7 @@ func (s faults) adopted(e Adopted) {
 			s.Record.Takeovers--
 		}
 		s.FaultAt = o.From
-		s.noteSilence(o)
+		s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), e.Back))
 		for _, l := range s.Legs {
 			s.catchUp(l, e.Lapses, o)
 			// The old owner may have given an end on a leaving address a Contact of its own, and not saved that.
@@ -173,7 +173,7 @@ func (s faults) moved(e Moved) {
 		}
 		anchored := l.Audio.Anchor.Addr() == e.IP
 		if anchored && !e.Planned && l.State == leg.Up {
-			s.noteSilence(o)
+			s.noteSilence(s.Outage(txn.Latest(e.LastAlive, e.RelayedUntil), e.Back))
 		}
 		if anchored || l.Path.Flow.Local.Addr() == e.IP {
 			s.On(l).Recovery().Moved(e.IP, e.Planned, o)

@@ -57,6 +57,8 @@ type Server struct {
 	Heirs []Heir `cbor:"42,keyasint,omitempty"`
 	// HeardAt, in a fence, is when it last renewed its lease, for a survivor that sees the fence before any report.
 	HeardAt time.Time `cbor:"50,keyasint,omitzero"`
+	// Asked, in a fence, says that it had asked for that, and still had its lease.
+	Asked bool `cbor:"51,keyasint,omitempty"`
 	// Unfit says that the server could not serve an address now. It is given work only when no other is left.
 	Unfit bool `cbor:"60,keyasint,omitempty"`
 	// Mode is how it draws addresses. Without one it is taken to draw any.

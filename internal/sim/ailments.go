@@ -23,6 +23,7 @@ type ailments struct {
 	starvedAt, audioBlockedAt time.Duration
 	drawing                   drawing
 	drawTime                  time.Duration // That its hook takes.
+	noStore                   bool          // Its requests to the store wait.
 	limping                   bool
 	troubles                  map[trouble.Kind]bool
 }

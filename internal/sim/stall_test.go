@@ -25,3 +25,32 @@ func TestStallOfTheStoreReplacesNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestServerThatCannotWriteLeavesNoSilenceUntilItIsReplaced(t *testing.T) {
+	for _, owns := range []bool{true, false} {
+		t.Run(fmt.Sprint("owns=", owns), func(t *testing.T) {
+			tell(t, func(s *stage) {
+				caller, callee := s.call(s.alice, bob, s.bob)
+				s.pause(2 * steadyAfter)
+				victim := s.owner()
+				for _, e := range []*end{caller, callee} {
+					if holder := s.world.routes[e.anchor.Addr()]; !owns && holder != s.owner() {
+						victim = holder
+					}
+				}
+				if owns != (victim == s.owner()) {
+					s.broken("the call's audio is all on its owner")
+				}
+				s.world.faults.noteBlow(span{s.world.now, s.world.now + 8*time.Second}, victim.node)
+				victim.node.noStore = true
+				if !s.await(8*time.Second, func() bool { return s.world.store.view.Fenced(victim.self.Incarnation) }) {
+					s.broken("%v is not replaced", victim)
+				}
+				victim.node.noStore = false
+				s.talk(caller, callee)
+				s.hangUp(caller, callee)
+				s.expectSilence(0, time.Second)
+			})
+		})
+	}
+}

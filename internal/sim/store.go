@@ -175,7 +175,7 @@ func (in *incarnation) flush(l *lane) {
 	l.waiting, l.busy = nil, true
 	var serve func()
 	serve = func() {
-		if l.stalled != nil && w.now < *l.stalled {
+		if in.node.noStore || l.stalled != nil && w.now < *l.stalled {
 			in.loop.later(storeRetry, func() { w.store.when(in.node, in.loop, serve) })
 			return
 		}

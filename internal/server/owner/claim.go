@@ -62,6 +62,7 @@ func (o *Owner) prepareClaim(b *takeover.Bid) (*hosted, callstore.Claim) {
 	was, owned := b.Was, b.Was
 	if owned.Offered = false; !b.Adopted.Planned {
 		b.Adopted.LastAlive = o.lastWorked(b.Adopted.LastAlive, was.Summary.SavedAt)
+		b.Adopted.RelayedUntil = o.relayedWithoutBreak(b.Adopted.LastAlive, b.Adopted.RelayedUntil)
 		b.Adopted.Lapses = o.Takeover.Lapses(was.Summary.Addresses())
 	}
 	owned.Owner, owned.Epoch, owned.LastAlive = o.Self, was.Epoch+1, b.Adopted.LastAlive

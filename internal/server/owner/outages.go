@@ -92,3 +92,12 @@ func (o *Owner) lastWorked(lastAlive, savedAt time.Time) time.Time {
 	}
 	return lastAlive
 }
+
+// relayedWithoutBreak returns until when a lost server carried audio, or zero if it will have shared an outage of this server's
+// since it last worked.
+func (o *Owner) relayedWithoutBreak(lastAlive, until time.Time) time.Time {
+	if slices.ContainsFunc(o.outages, func(outage call.Resumed) bool { return outage.Until.After(lastAlive) }) {
+		return time.Time{}
+	}
+	return until
+}

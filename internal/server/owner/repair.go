@@ -120,6 +120,7 @@ func (o *Owner) moved(c *hosted, event call.Moved) {
 			return
 		}
 		event.LastAlive, event.Back = lastAlive, o.Now()
+		event.RelayedUntil = o.relayedWithoutBreak(lastAlive, o.Takeover.RelayedUntil(event.IP))
 	}
 	c.moves = append(c.moves, event)
 	summary := c.machine.Summary()

@@ -20,6 +20,7 @@ const (
 type report struct {
 	at      time.Time // When it first came.
 	unheard time.Duration
+	asked   bool
 }
 
 // Reported says that a majority of grantors report the incarnation. They repeat it until it is fenced.
@@ -30,7 +31,7 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	}
 	first := t.Now().Sub(t.reported[inc].at) > reportLifetime
 	if first {
-		t.reported[inc] = report{t.Now(), verdict.Unheard}
+		t.reported[inc] = report{t.Now(), verdict.Unheard, verdict.Asked}
 	}
 	if t.ahead[inc] == nil { // It gave up its lease, and so was never suspected.
 		t.listAhead(inc)
@@ -60,7 +61,7 @@ func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
 	if report := t.reported[inc]; report.unheard > 0 {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
-	server.Heirs = plan.Heirs(inc)
+	server.Heirs, server.Asked = plan.Heirs(inc), t.reported[inc].asked
 	return server
 }
 

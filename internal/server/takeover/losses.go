@@ -27,10 +27,12 @@ type loss struct {
 	// inherited has the losses by which it came to hold some of those, which this server may be too young to have seen.
 	inherited []call.Lapse
 	lastAlive time.Time
-	unlisted  []func() // What waits for the first list of its calls.
-	quiet     bool
-	listing   bool
-	replanned bool // Another server has been fenced since the last list was asked for.
+	// relayedUntil is set if it kept its lease and its way to the ends, and so carried audio until it was fenced.
+	relayedUntil time.Time
+	unlisted     []func() // What waits for the first list of its calls.
+	quiet        bool
+	listing      bool
+	replanned    bool // Another server has been fenced since the last list was asked for.
 	// inheriting holds the calls that this server has listed as its share, until their claims are settled.
 	inheriting map[ident.CallID]bool
 	resweep    loop.Timer
@@ -77,6 +79,9 @@ func (t *Takeover) NoteFences() {
 			l.account.ReportedAt, l.account.Unheard = cmp.Or(report.at, t.Now()), report.unheard
 			if report.unheard == 0 && !server.HeardAt.IsZero() {
 				l.account.Unheard = max(0, l.account.ReportedAt.Sub(server.HeardAt))
+			}
+			if (server.Asked || server.Limping) && !server.CutOff && l.account.Unheard == 0 {
+				l.relayedUntil = l.account.ReportedAt
 			}
 			for _, address := range t.View.SortedAddresses() {
 				if address.Holder == server.Incarnation || address.From == server.Incarnation {
@@ -159,6 +164,14 @@ func (t *Takeover) LastAlive(ip netip.Addr) (at time.Time, lost bool) {
 		return l.lastAlive, true
 	}
 	return time.Time{}, false
+}
+
+// RelayedUntil returns until when the address's lost holder is known to have carried audio, or zero.
+func (t *Takeover) RelayedUntil(ip netip.Addr) time.Time {
+	if l := t.lossAt(ip); l != nil {
+		return l.relayedUntil
+	}
+	return time.Time{}
 }
 
 // lossAt returns the first of the lost servers that held the address, or nil.

@@ -47,6 +47,8 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 The node and `backup` pass music one piece at a time, but the test read all 280 MB into one buffer. Its heap reached 1.5 GB, and one collection during the buffer's growth took 920 ms. It now reads as `backup` does, and compares the same bytes.
 That is the likely cause and no more, since four further runs of the old test passed, two of them on one core.
 
+`TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It left out the registrar's call of `Reset`, and passed only if the phone's delayed ACK came after the crash and drew a reset. With a pause before the crash it failed at once, and with that call it passes either way.
+
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 
 The members' tests were then read for orders of events that nothing enforced. That found [a force that dropped a write](bug-store-force-drops-held-write.md), and these, none of which had been seen to fail:

@@ -14,7 +14,7 @@ A call whose audio needs a re-INVITE is claimed at once, as before.
 
 **What is left.** The wait ends after 1 s, since the brief wants calls claimed within seconds and an end may be out of reach for any time. Such an end gets the request when the way is mended, ahead of the new owner's. No system can prevent that, since the network may as well have held the old holder's own packet for that long. The judge still counts it.
 
-**Test.** `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` on the virtual clock, and `TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder`. The simulation has no marks, and does not wait.
+**Test.** `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` on the virtual clock, and `TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder`. The simulation has no marks, and does not wait. With a wait of the full second patched in, 14,000 unseen seeds gave one failure, of a bill, which is the same without it.
 `random-faults` seed 5101 was run with 35 faults on 3 cores, cut down to 5 servers and 1,000 phones, nine in ten of them on connections. Without the wait the strict judge counted 12 stale requests, and with it the run passed. That is one run each.
 
 **Cost.** The audio does not wait. A call with an end on a connection can be claimed an adoption and a round trip later, and a hold or a hang-up in that time waits as long. A share is claimed in several writes. There are two new messages between servers.

@@ -13,12 +13,16 @@
 | Harsh 22012722, 22019936 | 40 s short | After a long outage the heir heard the ends, but held the call back for 60 ms, and died in those. | After a long outage, the first report of audio starts the call, which saves at once. | `TestHeirThatIsLostJustAfterALongOutageHasSavedWhomItHeard` |
 | Drains 30003622, 30004676, 41000548 | An end that had muted was 1 to 1.8 s short. | A server had had no answer to a few probes, and took every BYE for a late copy, even on an address that it was given afterwards. | Its doubt counts only for an address that it had by then. | `TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince` |
 | 30007388 | 1.5 s too long | The network lost a BYE's first copy, and a planned move of 0.15 s its second. | A BYE that comes 1 s or 1.5 s after such a move may be the first copy or the third. It is dated midway, unless the end's audio tells more. | `TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond` |
+| Drain 31402471 | 8 s short | An end that ignores OPTIONS stayed out of touch after a short outage, and each of its later requests was taken for a copy from that outage. | A request is dated by its arrival if the end is known to have been there after the outage. | `TestEndThatWasHeardAfterAnOutageDatesItsLaterRequests` |
+| Drain 31402946 | 1.2 s short | A call ended with the last sign of its transfer's target, which was from before the transfer. | It lasts at least as long as its transferor is known to have. | `TestCallLastsUntilItsTransferThoughTheTargetHadGoneBefore` |
+| Drain 31403864 | 1.1 s too long | A carrier sent its BYE to a lost server's address that its leg did not otherwise use, so the call dated it by a later fault. | A late BYE carries the loss of the address at which it arrives. | `TestLateByeOnALostServersAddressIsNotBilledPastThatLoss` |
+| Drain 31404975 | 1.3 s short | An unresponsive end gave 491, and was not asked again for 3 s, in which nothing that it sent counted. | It is asked again at once. | `TestUnresponsiveEndIsAskedAgainAtOnceAfterAGlare` |
 
 Each test was seen to fail without its fix.
 
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
 
-**Cost.** A call's summary has one more time, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
+**Cost.** A call stores two more times, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
 
 **Wrong guesses.** The two seeds that were 40 s short were first taken for the judge's error alone. It was wrong only by the time of one write.

@@ -103,7 +103,7 @@ func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 func (b *billing) closeBill(l *leg.Leg) time.Time {
 	at := l.Life.Close()
 	if b.Record.Legs[l.Place.Line] = lineOf(l, at); l.Place.EndsCall {
-		b.Record.EndedAt = txn.Earliest(b.Record.EndedAt, at)
+		b.Record.EndedAt = txn.Earliest(b.Record.EndedAt, txn.Latest(at, l.Place.Succeeds))
 	}
 	return at
 }

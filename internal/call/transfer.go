@@ -114,7 +114,7 @@ func (s transfers) connectTarget() {
 	}
 	switch transferee := s.leg(s.Transfer.For); matchCodecs(transferee, target, s.Now) {
 	case matched:
-		s.made()
+		s.made(target)
 		s.connect(transferee, target)
 	case unmatchable:
 		s.failed(routing.Incompatible)
@@ -198,12 +198,14 @@ func (s transfers) cutShort() time.Time {
 }
 
 // made releases the transferor, once the transferee has its new peer.
-func (s transfers) made() {
+func (s transfers) made(target *leg.Leg) {
 	if s.Transfer.Stage() != transfer.Recalling {
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
 	}
 	s.notify(sipgo.StatusOK)
+	target.Place.Succeeds = s.Transfer.Left
 	if l := s.transferor(); l != nil {
+		target.Place.Succeeds = l.Life.Known()
 		s.leave(l)
 	}
 	s.Transfer, s.Save = nil, true
@@ -272,7 +274,7 @@ func (s transfers) join(o transfers) {
 			known.To = target.Party.String()
 		}
 		t.Joined(o.Record.ID, known.To)
-		s.made()
+		s.made(target)
 		s.connect(s.leg(t.For), target)
 	}
 	o.GaveAway, s.Save = true, true

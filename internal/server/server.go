@@ -174,6 +174,7 @@ func (s *Server) wire(cfg Config) {
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
 		Absence: s.absence, Draws: s.draws, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
+		Lapses: s.takeover.Lapses,
 	})
 	s.drain = drain.New(env, s.owner, s.mover)
 }

@@ -164,3 +164,72 @@ func TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond(t 
 		s.expectBill(caller, callee, billingError)
 	})
 }
+
+// It ignores the probe that follows the outage, and its audio spares it a re-INVITE, so nothing brings it back in touch.
+func TestEndThatWasHeardAfterAnOutageDatesItsLaterRequests(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.bob.Quirks.IgnoresOptions = true
+		s.loseMajority(900 * time.Millisecond)
+		s.pause(7 * time.Second)
+		s.hold(callee, caller, true)
+		s.pause(600 * time.Millisecond)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}
+
+func TestCallLastsUntilItsTransferThoughTheTargetHadGoneBefore(t *testing.T) {
+	tell(t, func(s *stage) {
+		customer, transferor := s.call(s.carol, alice, s.alice)
+		s.hold(transferor, customer, true)
+		consulting, target := s.call(s.alice, bob, s.bob)
+		s.world.faults.unplugged = s.bob
+		target.Drop(trace.HungUp)
+		s.pause(3 * time.Second)
+		transferor.Refer(bob, consulting.Leg)
+		s.await(patience, transferor.Over)
+		s.expectBill(customer, transferor, 200*time.Millisecond)
+	})
+}
+
+// The carrier sends its requests to another address than ours come from, so its call hears nothing of that one's loss.
+func TestLateByeOnALostServersAddressIsNotBilledPastThatLoss(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, carrier := s.call(s.alice, outside, s.carrier)
+		s.hold(carrier, caller, true)
+		lost := w.routes[s.carol.server.Addr()].node
+		s.carrier.Quirks.OutboundProxyOnly, s.carrier.server = true, s.carol.server
+		w.faults.strike(Fault{Kind: Crash}, lost)
+		w.street.dropped = "BYE "
+		carrier.HangUp(trace.HungUp)
+		s.pause(time.Second)
+		w.street.dropped = ""
+		s.expectBill(caller, carrier, 300*time.Millisecond)
+	})
+}
+
+// Our re-INVITE is older than the outage, so its 491 does not bring the end back in touch.
+func TestUnresponsiveEndIsAskedAgainAtOnceAfterAGlare(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, bob, s.bob)
+		callee.muted, w.faults.unplugged = true, s.bob
+		s.pause(3 * time.Second)
+		w.street.dropped = "INVITE sip:call"
+		callee.Refresh(func(int) {})
+		s.loseMajority(900 * time.Millisecond)
+		s.pause(time.Second)
+		w.faults.unplugged = nil
+		refusals := func(n int) func() bool {
+			return func() bool { return len(w.judge.readings[readingKey{callee.DialogID(), "491"}]) >= n }
+		}
+		if !s.await(patience, refusals(1)) || !s.await(time.Second, refusals(2)) {
+			s.broken("%v was left out of touch", callee)
+		}
+		w.street.dropped, callee.muted = "", false
+		s.talk(caller, callee)
+		s.hangUp(caller, callee)
+	})
+}

@@ -98,6 +98,9 @@ type Place struct {
 	// Line is its index in the record while its bill is open. EndsCall says that the call lasted no longer than it.
 	Line     int  `cbor:"4,keyasint,omitempty"`
 	EndsCall bool `cbor:"5,keyasint,omitempty"`
+	// Succeeds, in a transfer's target, is when its transferor was last known to be there. The call lasted until then
+	// even if the target did not.
+	Succeeds time.Time `cbor:"50,keyasint,omitzero"`
 	// Refusal is the status of a first INVITE that failed, for that line.
 	Refusal int `cbor:"-"`
 	// Until is the end of the longest call that the tenant who pays for the leg may make.

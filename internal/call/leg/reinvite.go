@@ -6,6 +6,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip/sdp"
 	"stayline/internal/sip/session"
@@ -23,8 +24,10 @@ const (
 func (s offers) outdated() bool { return s.Session.Outdated(s.Advertised(s.Audio.Anchor)) }
 
 // urgent reports whether a re-INVITE cannot wait out a glare. The end's own request may be bound for an address that
-// will be gone by its next copy.
-func (s offers) urgent() bool { return s.outdated() || s.View.Leaving(s.Path.Flow.Local.Addr()) }
+// will be gone by its next copy, and nothing else brings an unresponsive end back in touch.
+func (s offers) urgent() bool {
+	return s.outdated() || s.View.Leaving(s.Path.Flow.Local.Addr()) || s.Life.Touch == liveness.Unresponsive
+}
 
 // wanted returns the codecs that the end must fit: those of its trial, of its peer's waiting offer, or else of that
 // peer's session.

@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,8 @@ type Config struct {
 	Guard     Guard
 	Directory func() directory.Directory
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
+	// Lapses returns the times in which addresses lay with a lost server.
+	Lapses func([]netip.Addr) []call.Lapse
 	// ForTrunk takes the response if it answers a trunk's REGISTER or probe.
 	ForTrunk func(response *sipgo.Response) bool
 	SendSIP  func(sip.Packet)
@@ -104,6 +107,13 @@ func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, a
 		absent = call.Outage{}
 	}
 	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From), To: txn.Latest(absent.To, undrawn.To)}
+	if late && message.CSeq().MethodName == sipgo.BYE { // Its call may not know that the end sends to this address.
+		for _, lapse := range e.Lapses([]netip.Addr{ip}) {
+			if at.Sub(lapse.To) < txn.T2+txn.T1 {
+				after = call.Outage{From: txn.Earliest(after.From, lapse.From), To: txn.Latest(after.To, lapse.To)}
+			}
+		}
+	}
 	return peer.ToOwner{Call: id, SIP: &peer.SIP{
 		Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after,
 		MayBeThird: flow.Transport == sip.UDP && e.Addresses.MayBeThird(ip, at),

@@ -1,11 +1,13 @@
-# A paced takeover hangs up silent ends that ignore OPTIONS
+# Saved calls were hung up while they waited for their carrier's turn
 
-**Found by** a model that tested phones and carriers and had written none of the code.
+**Found by** a model that tested phones and carriers, and had written none of the code.
 
-**How it showed.** A carrier with `reinvites_per_s: 1` sent no audio and ignored OPTIONS in its dialogs. From 64 s after a crash, 64 of its 95 calls got BYE, before any re-INVITE.
+**How it showed.** A carrier had `reinvites_per_s: 1`, sent no audio, and ignored OPTIONS in a dialog. After a crash, 64 of 95 calls got BYE before their re-INVITE.
 
-**Cause.** While the re-INVITE waits for its turn, the second OPTIONS is taken for the probe that decides.
+**Cause.** OPTIONS may go ahead of a re-INVITE that waits for its turn. Once one was ignored, the next request of any kind decided whether the end was there, and that was another OPTIONS.
 
-It is open.
+**Fix.** OPTIONS never decides.
 
-**Test.** `test/repro/calls-paced-takeover-clears-silent-ends`.
+**Test.** `TestSilentCarrierThatIgnoresOptionsStaysUntilItsTurn`.
+
+**Cost.** A carrier's end that has really gone, and for which nothing answers, is cleared only 32 s after its turn.

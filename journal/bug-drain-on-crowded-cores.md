@@ -13,5 +13,6 @@ The lab counted 18 stale packets, each 58 to 173 ms old. It counts a packet that
 
 Six drains with fixed addresses, 150 calls and SRTP on every phone were run with three servers and the lab on three cores. That found [two](bug-srtp-ask-waits-for-sweep.md) [causes](bug-srtp-new-ssrc-when-peer-moves.md), which are fixed. The worst gaps were then still 160 to 416 ms.
 A log of the saves shows why: in the drain they take up to 90 ms, where the median is 10. An end that has accepted its new anchor waits for the save of the other end's, and then for its grant of SRTP indexes.
+With 5 calls handed over in each step in place of 50, one run had worst gaps of 100 to 226 ms. That was not kept: it still fails, and a full server could not drain in 30 s.
 
 **Test.** `stayline lab run scenarios/harborline.yaml --seed 280501`, on 32 cores.

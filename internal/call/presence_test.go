@@ -414,3 +414,23 @@ func TestMutedEndThatHasLostItsAddressAndAcceptsAnyOptionsIsBilledInFull(t *test
 		t.Errorf("the bill is %v short", short)
 	}
 }
+
+func TestSilentCarrierThatIgnoresOptionsStaysUntilItsTurn(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		_, b := w.connect(w.phone("100"), outside, carrier)
+		w.garble = func(data []byte) []byte {
+			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
+				return nil
+			}
+			return data
+		}
+		w.turnEvery, w.lastTurn = time.Second, w.now.Add(2*time.Minute)
+		w.crash(gap)
+		w.wait(125 * time.Second)
+		expect(w, "the carrier", b.State, calltest.Up)
+		expect(w, "the re-INVITEs", b.Reinvites, 1)
+		w.garble = nil
+	})
+}

@@ -29,7 +29,11 @@ func (w wire) origin(flow sip.Flow) dialog.Origin {
 
 // begin starts the transaction of a request that is being sent now.
 func (w wire) begin(method sipgo.RequestMethod, seq uint32) txn.Client {
-	w.Life.Asked(seq, w.Now)
+	if method == sipgo.OPTIONS {
+		w.Life.AskedLightly(seq, w.Now)
+	} else {
+		w.Life.Asked(seq, w.Now)
+	}
 	client := txn.Start(w.Now, method, seq, w.Path.Flow.Transport)
 	client.Insist(w.Now, w.Path.Flow.Transport)
 	return client

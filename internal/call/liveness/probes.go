@@ -56,11 +56,15 @@ type Request struct {
 	At  time.Time `cbor:"2,keyasint"`
 }
 
-// Asked notes that a request with a new CSeq is being sent to the end.
-func (e *End) Asked(seq uint32, now time.Time) {
+// AskedLightly is Asked for OPTIONS, which never decides that an end is gone: some ignore it.
+func (e *End) AskedLightly(seq uint32, now time.Time) {
 	e.probes.previous, e.probes.last = e.probes.last, question{seq: seq, at: now}
 	e.probes.sinceFlowing, e.probes.againAt, e.Unanswered = true, time.Time{}, Request{seq, now}
-	if e.probes.insisting && e.Bill == nil {
+}
+
+// Asked notes that a request with a new CSeq is being sent to the end.
+func (e *End) Asked(seq uint32, now time.Time) {
+	if e.AskedLightly(seq, now); e.probes.insisting && e.Bill == nil {
 		e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, true, now.Add(probePatience)
 	}
 }

@@ -6,12 +6,14 @@ import http.server
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from lib import fence_kit
 from lib import harness as h
@@ -19,11 +21,23 @@ from lib import history_kit as kit
 from lib.lan import sh
 
 PRIVATE = [f"192.168.7.{n}" for n in range(1, 11)]
+RECORDS = {"webhook_url": "http://127.0.0.1:8099/", "webhook_secret_file": "webhook-secret"}
+
+
+class Layout(NamedTuple):
+    addresses: int = 1  # Of each server.
+    trip_ms: float = 0  # From one node to another.
+    clocks: bool = False  # Each start of a node has an uptime and a time zone of its own.
+    load: str = ""  # The program that delays.
+
+
+PLAIN = Layout()
 
 
 class Site(kit.Farm):
-    def __init__(self, folder: Path, servers: int, separate: bool, mode: str, settings: h.Json, old: str) -> None:
+    def __init__(self, folder: Path, servers: int, separate: bool, mode: str, settings: h.Json, old: str, layout: Layout = PLAIN) -> None:
         super().__init__(folder, servers, separate=separate, mode=mode)
+        self.layout, self.secrets = layout, list[tuple[str, str, str]]()
         self.settings, self.posts = settings, list[h.Json]()
         self.old, self.new, self.rolls = old, self.binary, 0
         for node in self.nodes:
@@ -31,6 +45,9 @@ class Site(kit.Farm):
 
     def on(self, host: str, *args: str | Path) -> list[str | Path]:
         """Each node has a build of its own."""
+        if self.layout.clocks and "serve" in args:
+            uptime = str(random.choice([-1, 1, 1000]) * random.randrange(int(time.monotonic())))
+            args = ("env", f"TZ={random.choice(['Asia/Kolkata', 'America/Denver', 'UTC'])}", "unshare", "--time", "--boottime", uptime, "--monotonic", uptime, *args)
         return super().on(host, *(self.folder / f"{host}.bin" if word == self.binary else word for word in args))
 
     def roll(self) -> tuple[str, str]:
@@ -41,26 +58,74 @@ class Site(kit.Farm):
         (self.folder / f"{node}.bin").symlink_to(Path(self.old if passes % 2 else self.new).resolve())
         return node, "back" if passes % 2 else "upgrade"
 
-    def address(self, server: str) -> str:
-        return f"203.0.113.{self.servers.index(server) + 101}" if self.mode in ("hook", "bgp") else super().address(server)
+    def address(self, server: str, nth: int = 0) -> str:
+        return f"{'203.0.113' if self.mode in ('hook', 'bgp') else '10.98.0'}.{self.servers.index(server) + 101 + 20 * nth}"
+
+    def addresses(self) -> list[str]:
+        return [self.address(server, nth) for nth in range(self.layout.addresses) for server in self.servers]
 
     def start(self, node: str) -> None:
         if not self.processes:
             self.furnish()
         if node not in self.processes:
             file = self.folder / f"{node}.yaml"
-            config = json.loads(file.read_text()) | self.settings
+            config = json.loads(file.read_text()) | self.settings | {"secret_file": f"{node}.etc/secret"}
+            (self.folder / f"{node}.etc").mkdir()
+            shutil.copy(self.folder / "secret", self.folder / f"{node}.etc")
             if node in self.members:
-                config["records"] = {"webhook_url": "http://127.0.0.1:8099/", "webhook_secret_file": "webhook-secret"}
-                threading.Thread(target=self.receive, args=[node], daemon=True).start()
+                config["records"] = RECORDS
+            threading.Thread(target=self.receive, args=[node], daemon=True).start()
             if node in self.servers:
+                config["addresses"]["own"] = [self.address(node, nth) for nth in range(self.layout.addresses)]
                 config["sip"] = {"tls_cert": "cert.pem", "tls_key": "key.pem", "tls_ca": "cert.pem"}
                 config["addresses"] |= {"hook": {"hook": [str(self.folder / "hook"), self.prefix + "ends", node, self.endpoint(node)]},
                                         "bgp": {"bgp": {"as": 65001, "peer_as": 65000, "peers": [kit.PHONES]}}}.get(self.mode, {})
             file.write_text(json.dumps(config))
         super().start(node)
 
+    def seat(self, node: str, member: bool) -> None:
+        """Restarts a server in good order, as a member or as none."""
+        file, self.members = self.folder / f"{node}.yaml", [n for n in self.members if n != node]
+        config = {key: value for key, value in json.loads(file.read_text()).items() if key != "records"}
+        config |= {"member": member, "members": [{"name": m, "endpoint": f"{self.endpoint(m)}:7400"} for m in self.members]} | ({"records": RECORDS} if member else {})
+        file.write_text(json.dumps(config))
+        self.members += [node] * member
+        self.restart(node)
+
+    def restart(self, node: str) -> None:
+        self.processes[node].terminate()
+        self.processes[node].wait()
+        self.start(node)
+        time.sleep(1)
+
+    def readdress(self, server: str) -> str:
+        """Gives a server one more address, of which no phone or carrier is told, or retires that."""
+        file = self.folder / f"{server}.yaml"
+        config = json.loads(file.read_text())
+        own = config["addresses"]["own"] = sorted(set(config["addresses"]["own"]) ^ {self.address(server, -1)})
+        file.write_text(json.dumps(config))
+        self.restart(server)
+        return "adds" if self.address(server, -1) in own else "retires"
+
+    def change_secret(self) -> tuple[str, str]:
+        """Takes the next step on the next node."""
+        if not self.secrets:
+            new = sh(self.binary, "secret", "new")
+            self.secrets = [(step, node, new) for step in ("accept", "use", "retire") for node in self.nodes]
+        step, node, new = self.secrets[0]
+        done = subprocess.run(self.on(node, self.binary, "secret", step, "--config", self.folder / f"{node}.yaml"), input=new, capture_output=True, text=True, timeout=60)
+        if done.returncode == 0:
+            self.restart(self.secrets.pop(0)[1])
+        return node, f"{step} {done.stderr if done.returncode else ''}"
+
     def furnish(self) -> None:
+        for node in self.nodes if self.layout.trip_ms else []:
+            self.run("switch", f"ip link delete to-{node}")
+            subprocess.Popen(self.on("switch", "chrt", "1", self.layout.load, "-line", node, "-delay", str(self.layout.trip_ms / 1000)))
+            kit.k.need(lambda node=node: f"to-{node}" in self.run("switch", "ip link"), 5, "no cable")
+            self.run("switch", f"ip link set to-{node} up master br0")
+            self.run("switch", f"ip link set in-{node} netns {self.prefix}{node} name eth0 up")
+            self.run(node, f"ip addr add {self.endpoint(node)}/24 dev eth0")
         sh("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=sip.test", "-days", "90",
            "-addext", f"subjectAltName=DNS:sip.test,IP:{kit.CARRIERS[2]}",
            "-keyout", self.folder / "key.pem", "-out", self.folder / "cert.pem")
@@ -139,10 +204,10 @@ class Watcher:
 
 
 @contextlib.contextmanager
-def site(servers: int, separate: bool, mode: str, settings: h.Json, old: str = "") -> Iterator[Site]:
+def site(servers: int, separate: bool, mode: str, settings: h.Json, old: str = "", layout: Layout = PLAIN) -> Iterator[Site]:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with h.scratch() as folder:
-        f = Site(folder, servers, separate, mode, settings, old)
+        f = Site(folder, servers, separate, mode, settings, old, layout)
         try:
             f.build()
             yield f

@@ -17,12 +17,14 @@
 | Drain 31402946 | 1.2 s short | A call ended with the last sign of its transfer's target, which was from before the transfer. | It lasts at least as long as its transferor is known to have. | `TestCallLastsUntilItsTransferThoughTheTargetHadGoneBefore` |
 | Drain 31403864 | 1.1 s too long | A carrier sent its BYE to a lost server's address that its leg did not otherwise use, so the call dated it by a later fault. | A late BYE carries the loss of the address at which it arrives. | `TestLateByeOnALostServersAddressIsNotBilledPastThatLoss` |
 | Drain 31404975 | 1.3 s short | An unresponsive end gave 491, and was not asked again for 3 s, in which nothing that it sent counted. | It is asked again at once. | `TestUnresponsiveEndIsAskedAgainAtOnceAfterAGlare` |
+| 30232385 | 1.3 s too long | An end hung up at a lost fixed address. The stop of its audio waited behind a slow write, the owner was lost, and the heir took the audio to have gone on. | For an end that was out of touch, an heir leaves out 0.5 s more. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Drain 31603565 | 2.3 s short | A report that comes just before its call hears of a move may be the old holder's. One was still in that doubt at the next move, whose anchor never heard the end. | A report is the new holder's if its first packet came after the move began. | Another case of that test |
 
-Each test was seen to fail without its fix.
+Each test was seen to fail without its fix, but for that of 30232385, which calls a new method. Its seed was.
 
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
 
 **Cost.** A call stores two more times, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
 
-**Wrong guesses.** The two seeds that were 40 s short were first taken for the judge's error alone. It was wrong only by the time of one write.
+**Wrong guesses.** The two seeds that were 40 s short were first taken for the judge's error alone. It was wrong only by the time of one write. Saving a stop at once did not mend 30232385, since the write before it was the slow one.

@@ -50,7 +50,7 @@ func (s faults) adopted(e Adopted) {
 			}
 			// The messages of a local end came to this server all along, and it has kept them. But one that is being
 			// cleared may have accepted the old owner's BYE, and then has only 481 for ours.
-			if l.Life.InterruptReports(o); e.isLocal(l) && l.Life.Bill == nil && !l.Life.Rerouted && o.To.Sub(o.From) <= longestTakeover {
+			if l.Life.LoseOwner(o); e.isLocal(l) && l.Life.Bill == nil && !l.Life.Rerouted && o.To.Sub(o.From) <= longestTakeover {
 				l.Life.LeaveAlone(s.Now)
 			} else {
 				s.On(l).Recovery().Interrupt(o)

@@ -29,6 +29,8 @@ const (
 	// stopChecked is how long an owner may take to hear that an end's audio has stopped, probe it, and save that it
 	// got no answer.
 	stopChecked = 4 * time.Second
+	// stopSaved is how long an owner that has heard of a stop may take to save that, in a cluster that has just had a fault.
+	stopSaved = 500 * time.Millisecond
 )
 
 // Touch says whether a BYE from the end would reach the call's owner at once.
@@ -96,6 +98,7 @@ type audio struct {
 	expected bool      // The end's description says that it sends.
 	heldAt   time.Time // When it last said otherwise.
 	lastAt   time.Time // Of its last packet.
+	beganAt  time.Time // Of the first that the anchor of the last report had.
 	reportAt time.Time // The date of the last report.
 	passedAt time.Time // The start of an outage that the last report seemed to follow. It may have been the old holder's.
 	brokeAt  time.Time // Of the last packet before its latest stop, even if the audio is back.
@@ -217,10 +220,21 @@ func (e *End) InterruptReports(o Outage) {
 	}
 	switch {
 	case o.To.Sub(e.audio.lastAt) < closeEnough: // The reopened anchor has reported already.
-		e.audio.passedAt = o.From
+		if e.audio.beganAt.Before(o.From) {
+			e.audio.passedAt = o.From
+		}
 	case e.Flowing || until.Before(e.FlowedUntil) && !e.audio.lastAt.IsZero():
 		e.Flowing, e.FlowedUntil, e.probes.sinceFlowing = false, until, false
 	}
+}
+
+// LoseOwner is InterruptReports for the loss of the call's owner. For an end that was out of touch, a stop is the only
+// sign of a hang-up, and the owner may have had one that it had yet to save.
+func (e *End) LoseOwner(o Outage) {
+	if e.Touch != InTouch {
+		o.From = o.From.Add(-stopSaved)
+	}
+	e.InterruptReports(o)
 }
 
 // MoveConnection notes that the end's address has been handed on, which its connection may not have outlived.
@@ -268,9 +282,9 @@ func (e *End) Report(r media.Report) {
 		a.unheard = !a.lastAt.IsZero() || !e.FlowedUntil.IsZero()
 		return
 	}
-	a.passedAt = time.Time{}
+	a.passedAt, a.beganAt = time.Time{}, r.At.Add(-max(r.Quiet, r.Began))
 	e.prove(last)
-	e.heard(r.At.Add(-max(r.Quiet, r.Began)), last)
+	e.heard(a.beganAt, last)
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
 	e.news.Save = e.news.Save || flowing != e.Flowing && (e.Touch != InTouch || !flowing && e.talking())
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}

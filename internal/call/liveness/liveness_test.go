@@ -104,6 +104,20 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},
 		{"a second outage, while it is out of touch", 20, func(s *story) { s.outage(20, 30); s.inherit(); s.outage(40, 41); s.clear(42) }},
 		{"the same while its audio flows", 39.65, func(s *story) { s.outage(20, 30); s.audio(31, 31); s.inherit(); s.outage(40, 41); s.clear(42) }},
+		{"the same if its owner was lost, which may not have saved a stop", 39.15, func(s *story) {
+			s.outage(20, 30)
+			s.audio(31, 31)
+			s.inherit()
+			s.LoseOwner(Outage{at(40), at(41)})
+			s.clear(42)
+		}},
+		{"a move, though a reopened anchor had reported before an earlier one was told", 14.15, func(s *story) {
+			s.Report(media.Report{At: at(11), Heard: true, Packets: 1})
+			s.InterruptReports(Outage{at(10.5), at(11)})
+			s.InterruptReports(Outage{at(14.5), at(15)})
+			s.bye(15, true)
+			s.Report(media.Report{At: at(15)})
+		}},
 		{"an outage after it stopped answering", 10, func(s *story) { s.answers(10); s.ignoresReinvite(40); s.inherit(); s.outage(50, 51); s.clear(52) }},
 		{"an outage that explains why it stopped answering", 39.9, func(s *story) { s.ignoresReinvite(40); s.outage(39.9, 43); s.clear(44) }},
 		{"a late BYE, whose anchor dates its last packet a little earlier each time", 18, func(s *story) {

@@ -6,6 +6,10 @@
 
 **Cause.** `provision/directory` checks a caller ID only as a tenant sets it. It does not count as a reference to the number, and `callback.go` warns of nothing.
 
-It is open.
+**Fix.** A change that takes a number from a tenant is refused while the tenant or one of its phones shows that number. That covers a move, a deletion and pruning, so deleting the number first and giving it away later is covered too.
+The other rule, to refuse giving a tenant a number that another shows, was not taken: an operator may share a caller ID on purpose, and a backup of that must restore.
+The script printed the refusal's several lines, which its runner took for trouble. It now quotes them on one.
 
-**Test.** `test/repro/api-moved-number-stays-callers-id`.
+**Test.** `test/repro/api-moved-number-stays-callers-id`, and `TestATenantCannotLoseANumberThatItShows`, which failed before the fix.
+
+**Cost.** A program that deletes or moves such a number must change the caller ID first, or in the same change. `TestANumberMovesBetweenTenants` did just that, and now changes it first.

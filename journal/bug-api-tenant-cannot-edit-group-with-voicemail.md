@@ -6,6 +6,8 @@
 
 **Cause.** `onlyDialled` in `provision/directory/selfservice.go` compares members by their position.
 
-It is open.
+**Fix.** Each of the operator's destinations may stay in its field, at any place in a list, and no more often than it was there.
 
-**Test.** `test/repro/api-tenant-cannot-edit-group-with-voicemail`.
+**Test.** `test/repro/api-tenant-cannot-edit-group-with-voicemail`, and `TestATenantMayRearrangeAGroupThatHasTheOperatorsMember`, which failed before the fix.
+
+**Cost.** None.

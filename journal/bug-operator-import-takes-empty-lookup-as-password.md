@@ -6,6 +6,8 @@
 
 **Cause.** `tidy` in `base/sheet/cell.go` knows errors, quantities and dates, but not a lone 0.
 
-It is open.
+**Fix.** A lone `0` is refused in every column but the extension and the destination, where a reception often has it. So is `FALSE` in several languages, which an `IF` gives in the same way.
 
-**Test.** `test/repro/operator-import-takes-empty-lookup-as-password`.
+**Test.** `test/repro/operator-import-takes-empty-lookup-as-password`, and `TestEveryColumnIsCheckedForASpreadsheetsDamage`, which failed before the fix.
+
+**Cost.** A value that really is one of these must be written as `="0"`.

@@ -30,6 +30,8 @@ var (
 	}, "|") + `)$`)
 	// errorValue is the shape of a formula's error in any language: #NAME?, #¡DIV/0!, #NV, or LibreOffice's Err:509.
 	errorValue = regexp.MustCompile(`^(?:#[¡¿]?\p{Lu}[\p{Lu}_/. ]+(?:/0)?[!?]?|#+|\p{Lu}\p{Ll}+\.? ?:5\d\d)$`)
+	// unmet is what an IF without a second value gives, in the languages of month.
+	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
 )
 
 func blank(cells []string) bool {
@@ -48,6 +50,8 @@ func tidy(cell string, column Column) (string, error) {
 	switch {
 	case errorValue.MatchString(tidied):
 		return "", fmt.Errorf("%s holds a spreadsheet's error in place of its value; %s", column.Name, fix)
+	case tidied == "0" && !column.Dialled, unmet.MatchString(tidied):
+		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
 	case quantity.MatchString(tidied):
 		return "", fmt.Errorf("a spreadsheet has turned %s into a quantity; %s", column.Name, fix)
 	case date.MatchString(tidied):

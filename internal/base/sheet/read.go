@@ -23,6 +23,8 @@ type Column struct {
 	Required bool
 	// Exact cells, such as passwords, are never tidied or quoted in a message.
 	Exact bool
+	// Dialled cells may be 0, which elsewhere is what a formula makes of an empty cell.
+	Dialled bool
 }
 
 // Table is a file's rows, with their cells in the order of the columns asked for.

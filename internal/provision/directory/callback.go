@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -30,6 +31,31 @@ func (s *Snapshot) Callback(tenant, extension string) string {
 		}
 	}
 	return best
+}
+
+// checkCallerIDs refuses a change that takes a number from a tenant which goes on showing it, since a call back would miss it.
+func (e *edit) checkCallerIDs(next *Snapshot) {
+	losers := map[string]bool{}
+	for key, value := range e.writes {
+		if value == nil && Kind(key[0]) == kindTenantNumber {
+			losers[refOf(key).Tenant] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(losers)) {
+		check := func(user Ref, number string) {
+			if own := (Ref{kindTenantNumber, name, number}); e.base.has(own) && !next.has(own) && len(e.problems) < maxProblems {
+				e.problems = append(e.problems, Problem{"numbers", fmt.Sprintf("%s still shows %s as a caller ID; change it first", user, number)})
+			}
+		}
+		tenant, _ := next.Tenant(name)
+		check(Ref{Kind: KindTenant, Name: name}, tenant.CallerID)
+		for phone := range next.Phones(name) {
+			check(Ref{KindPhone, name, phone.Extension}, phone.CallerID)
+			if phone.EmergencyCallerID != phone.CallerID {
+				check(Ref{KindPhone, name, phone.Extension}, phone.EmergencyCallerID)
+			}
+		}
+	}
 }
 
 // EmergencyWarnings names the first tenants whose phones have no caller ID for an emergency call.

@@ -122,6 +122,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 	next := Open(s.table.With(e.writes))
 	if len(e.problems) == 0 {
 		e.checkReferences(next)
+		e.checkCallerIDs(next)
 	}
 	if len(e.problems) > 0 {
 		return nil, Diff{}, e.problems

@@ -150,7 +150,8 @@ func TestAForwardOfAnyLengthProtectsItsTarget(t *testing.T) {
 }
 
 func TestANumberMovesBetweenTenants(t *testing.T) {
-	next, _ := with(t, built(t), Change{MoveNumbers: true, Numbers: []NumberRow{{Tenant: "beta", Number: "12025550100", Destination: "100"}}})
+	s, _ := with(t, built(t), tenantChange(Tenant{Name: "acme", CallerID: "+12025550199"}))
+	next, _ := with(t, s, Change{MoveNumbers: true, Numbers: []NumberRow{{Tenant: "beta", Number: "12025550100", Destination: "100"}}})
 	for tenant, want := range map[string]int{"acme": 0, "beta": 1, "": 1} {
 		if refs := slices.Collect(next.Refs(KindNumber, tenant, "")); len(refs) != want {
 			t.Errorf("%q lists %v", tenant, refs)

@@ -98,3 +98,50 @@ func TestAMachinesOwnTimeZoneIsRefusedButRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestATenantCannotLoseANumberThatItShows(t *testing.T) {
+	const main, direct = "+12025550100", "+12025550101"
+	for user, show := range map[string]func(*Tenant){
+		"tenant acme":       func(acme *Tenant) { acme.CallerID = direct },
+		"phone 100 of acme": func(acme *Tenant) { acme.Phones[0].CallerID = direct },
+		"phone 101 of acme": func(acme *Tenant) { acme.Phones[1].EmergencyCallerID = direct },
+	} {
+		without := officeFile()
+		show(&without.Tenants[0])
+		file := officeFile()
+		show(&file.Tenants[0])
+		file.Tenants[0].Numbers = append(file.Tenants[0].Numbers, Number{Number: direct, Destination: "100"})
+		s, _ := with(t, Open(nil), Change{File: file})
+		move := Change{Numbers: []NumberRow{{Tenant: "beta", Number: direct, Destination: "+13035550100"}}, MoveNumbers: true}
+		for way, change := range map[string]Change{
+			"move": move, "deletion": {Delete: []Ref{{Kind: KindNumber, Name: direct}}}, "pruning": {File: without, Prune: true},
+		} {
+			if _, _, err := s.With(change); err == nil || !strings.Contains(err.Error(), user+" still shows "+direct) {
+				t.Errorf("%s, %s: %v", user, way, err)
+			}
+		}
+		with(t, s, Change{Numbers: []NumberRow{{Tenant: "acme", Number: main, Destination: "101"}, {Tenant: "acme", Number: direct, Destination: "101"}}})
+		move.File = officeFile()
+		with(t, s, move)
+	}
+}
+
+func TestATenantMayRearrangeAGroupThatHasTheOperatorsMember(t *testing.T) {
+	file := officeFile()
+	file.Tenants[0].Groups = []Group{{Extension: "200", Members: []Destination{"100", "101", "trunk:pbx/voicemail"}}}
+	s, _ := with(t, Open(nil), Change{File: file})
+	edit := func(group Group) error { return s.SelfService(Tenant{Name: "acme", Groups: []Group{group}}) }
+	if err := edit(Group{Extension: "200", Members: []Destination{"101", "trunk:pbx/voicemail"}}); err != nil {
+		t.Error(err)
+	}
+	for _, group := range []Group{
+		{Extension: "200", Members: []Destination{"100", "101", "trunk:pbx/other"}},
+		{Extension: "200", Members: []Destination{"100"}, NoAnswer: "trunk:pbx/voicemail"},
+		{Extension: "200", Members: []Destination{"trunk:pbx/voicemail", "trunk:pbx/voicemail"}},
+		{Extension: "201", Members: []Destination{"trunk:pbx/voicemail"}},
+	} {
+		if edit(group) == nil {
+			t.Errorf("a tenant may set %+v", group)
+		}
+	}
+}

@@ -49,9 +49,19 @@ func (s *Snapshot) SelfService(t Tenant) error {
 	return nil
 }
 
+// onlyDialled lets each of the operator's destinations stay in its field. In a list it may change its place.
 func onlyDialled(wanted, old map[string]Destination) error {
+	type use struct {
+		field string
+		to    Destination
+	}
+	had := map[use]int{}
+	for field, to := range old {
+		had[use{strings.TrimRight(field, "0123456789"), to}]++
+	}
 	for field, to := range wanted {
-		if to != old[field] && strings.Contains(string(to), ":") {
+		kept := use{strings.TrimRight(field, "0123456789"), to}
+		if had[kept]--; had[kept] < 0 && strings.Contains(string(to), ":") {
 			return fmt.Errorf("only the operator can point to %s", to)
 		}
 	}

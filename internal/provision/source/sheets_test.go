@@ -50,6 +50,7 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		"#ERROR!", "Err:509", "Fehler:502", "#NUM!", "#NULL!", "#SPILL!", "#NOM?", "#WERT!", "#¿NOMBRE?", "#¡DIV/0!", "#ИМЯ?", "#NV", "#N/D", "#GETTING_DATA", "####",
 		"1.23457e+11", "123456.0", `"1,234"`, "2-Jan", "Mar-25", "1/2/2027",
 		"05.Jan", "05. Mrz", "05-janv", "5-ene", "05/dez", "gen-25", "2024-01-05", "2024/1/5", "05.01.2024", "5-1-2024", "1月5日", "12:30:00", "1.001",
+		"0", "FALSE", "FALSCH", "FAUX",
 	} {
 		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
 			if _, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,auth_user\n"+row)); err == nil || !strings.Contains(err.Error(), column) {
@@ -57,10 +58,19 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 			}
 		}
 	}
-	for cell, want := range map[string]string{`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12"} {
+	for cell, want := range map[string]string{`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12", `="0"`: "0"} {
 		if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,100,"+cell)); err != nil || source.Change.Phones[0].Password != want {
 			t.Errorf("the password %s: %v", cell, err)
 		}
+	}
+}
+
+func TestTheReceptionMayHaveExtensionZero(t *testing.T) {
+	if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,0,hush")); err != nil || source.Change.Phones[0].Extension != "0" {
+		t.Error(err)
+	}
+	if source, err := Numbers(saved(t, "n.csv", "tenant,number,destination\na,+12025550100,0")); err != nil || source.Change.Numbers[0].Destination != "0" {
+		t.Error(err)
 	}
 }
 

@@ -113,7 +113,7 @@ func addMusic(file *directory.File, folder, path string) (name string, err error
 // Phones reads what `stayline import phones` takes.
 func Phones(path string) (*Source, error) {
 	table, err := sheet.Read(path, []sheet.Column{
-		{Name: "tenant", Required: true}, {Name: "domain", Required: true}, {Name: "extension", Required: true},
+		{Name: "tenant", Required: true}, {Name: "domain", Required: true}, {Name: "extension", Required: true, Dialled: true},
 		{Name: "password", Exact: true}, {Name: "auth_user"}, {Name: "realm"}, {Name: "ha1"}, {Name: "name"},
 		{Name: "caller_id"}, {Name: "emergency_caller_id"},
 	})
@@ -136,7 +136,7 @@ func Phones(path string) (*Source, error) {
 // Numbers reads what `stayline import numbers` takes.
 func Numbers(path string) (*Source, error) {
 	table, err := sheet.Read(path, []sheet.Column{
-		{Name: "tenant", Required: true}, {Name: "number", Required: true}, {Name: "destination", Required: true},
+		{Name: "tenant", Required: true}, {Name: "number", Required: true}, {Name: "destination", Required: true, Dialled: true},
 	})
 	if err != nil {
 		return nil, err

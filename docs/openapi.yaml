@@ -64,6 +64,8 @@ components:
           type: boolean
         restored:
           type: boolean
+        unfinished:
+          type: boolean
       type: object
     Changed:
       additionalProperties: false

@@ -6,6 +6,8 @@
 
 **Cause.** `operation/admin/router.go` never checks the query with `url.ParseQuery`, and a value that does not decode is read as empty.
 
-It is open.
+**Fix.** Every operation now refuses a query that does not decode, with 400.
 
-**Test.** `test/repro/api-malformed-parameter-is-dropped`.
+**Test.** `TestAQueryThatDoesNotDecodeIsRefused`, and `test/repro/api-malformed-parameter-is-dropped`.
+
+**Cost.** A program that sends a bare `%` or `;` in a query must escape it.

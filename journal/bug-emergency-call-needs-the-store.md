@@ -8,7 +8,7 @@
 |---|---|
 | The call loop's queue is full | It passes no bounded queue: it is authenticated and admitted on the goroutine that read it. |
 | 65,536 writes wait for the ledger | Its admission is tried again every 20 ms, for as long as its caller waits. |
-| 2 GiB of records wait for the archives | Servers stop ordinary calls at 1.75 GiB, and the rest is kept for emergency calls. |
+| 2 GiB of records wait for the archives | Servers stop ordinary calls at 1.75 GiB ([later 384 MiB](bug-store-waiting-records-exhaust-memory.md)), and the rest is kept for emergency calls. |
 | The store cannot write | It waits for up to 32 s. The brief rules out anything else, as shown below. |
 
 **Cause.** The ledger refuses every admission past its limit, and cannot tell an emergency call.

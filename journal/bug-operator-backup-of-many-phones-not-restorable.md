@@ -6,6 +6,8 @@
 
 **Cause.** `records/backup/restore.go` sends all provisioning but the music as one change, and the body of `/v1/changes` stops at 256 MiB.
 
-It is open.
+**Fix.** The provisioning goes in parts of 32 MiB, cut anywhere, also within a tenant. Things refer to each other in circles, so each part but the last is marked `unfinished`, and its references are not checked: they were when the old cluster stored them. That the cluster has nothing else is now found by comparing names, and by a dry run of each part.
 
-**Test.** `test/repro/operator-backup-of-many-phones-not-restorable`.
+**Tests.** `TestProvisioningIsRestoredInPartsWhereverItIsCutOrInterrupted`, `TestNoPartIsLoadedOverOtherProvisioning`, and `test/repro/operator-backup-of-many-phones-not-restorable`.
+
+**Cost.** Provisioning over 32 MiB is no longer restored in one step. After an interruption it is incomplete until `restore` is run again. A change has one more optional field.

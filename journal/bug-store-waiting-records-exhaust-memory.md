@@ -6,6 +6,8 @@
 
 **Cause.** `maxPendingBytes` in `ledger/records.go` is 2 GiB whatever the machine has, and the process takes nearly twice what waits.
 
-It is open.
+**Fix.** Servers refuse ordinary calls once 384 MiB wait, which the smallest advised member can hold. The ledger's own limit stays, since it is replicated, and only emergency calls and those that are up go towards it. A limit that follows the members' memory would have to be agreed among them, and to change when one is replaced.
 
-**Test.** `test/repro/store-waiting-records-exhaust-memory`.
+**Test.** `TestOrdinaryCallsLeaveRoomForAnEmergencyCall`, and `test/repro/store-waiting-records-exhaust-memory`.
+
+**Cost.** While most archives take nothing, ordinary calls are refused after about half a million records, where it was over two million. Records leave the ledger without waiting for a webhook or PostgreSQL, so an outage of those does not count.

@@ -39,7 +39,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Packet counts leave out the last 5 s. | **Open**, and no part of the bill. A last report would close it. |
 | `members force --accept-loss` loses the last writes. So does the loss of the ledger's files on every member. | **Unavoidable.** They were only on the lost disks. |
 | Two old disks at once, or a disk that drops what it synced, can lose writes. | **Unavoidable** with three members, since no copy is left. |
-| Past 10,000 refused records, or 1.75 GiB of unarchived ones, records wait or ordinary calls are refused. | No record is lost, and emergency calls have a reserve. |
+| Past 10,000 refused records, or 384 MiB of unarchived ones, records wait or ordinary calls are refused. | No record is lost, and emergency calls have a reserve. |
 | A sole founder whose whole machine goes back confirms what is later set aside. | **Unavoidable** while a cluster of one may restart by itself, and [marked as open](bug-store-sole-founder-goes-back-whole.md). |
 
 ## Privacy

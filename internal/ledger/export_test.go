@@ -1,10 +1,4 @@
 package ledger
 
-// The limits on the records that wait.
-const (
-	MaxPendingBytes = maxPendingBytes
-	ReservedBytes   = reservedBytes
-)
-
 // PretendPending stands for records that would fill the test's memory.
 func (s *State) PretendPending(bytes int) { s.records.bytes = bytes }

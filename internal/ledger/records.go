@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxPendingBytes is some three million records. Past it no call is admitted, or the members would run out of memory.
+	// maxPendingBytes is some three million records. Past it no call is admitted.
 	// Servers stop ordinary calls sooner: see Reserve.
 	maxPendingBytes = 2 << 30
 	// maxAddedBytes is how much may be pending before AddRecords is refused.

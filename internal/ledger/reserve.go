@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// reservedBytes of maxPendingBytes are kept for emergency calls, and for the records of the calls that are up.
-	reservedBytes = maxPendingBytes / 8
+	// ordinaryBytes of records may wait before only emergency calls are admitted. A member takes up to four times as much
+	// memory while it loads a snapshot, and the smallest that the manual advises has 2 GB.
+	ordinaryBytes = 384 << 20
 	reservePoll   = 500 * time.Millisecond
 )
 
@@ -27,7 +28,7 @@ func (r *Reserve) Watch(ctx context.Context, log replica.Log) {
 	for pause := time.Duration(0); clock.Pause(ctx, pause); pause = reservePoll {
 		// The query goes alone, since a member of an earlier build refuses it along with the rest of its batch.
 		backlog, _ := Get(ctx, log, &GetBacklog{}) // Without an answer, only the ledger's limit holds.
-		r.reached.Store(backlog.Bytes > maxPendingBytes-reservedBytes)
+		r.reached.Store(backlog.Bytes > ordinaryBytes)
 	}
 }
 

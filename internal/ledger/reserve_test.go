@@ -46,10 +46,11 @@ func TestOrdinaryCallsLeaveRoomForAnEmergencyCall(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 
-		pending(ledger.MaxPendingBytes - ledger.ReservedBytes)
+		const limit = 384 << 20 // The manual's, which a member with 2 GB can hold.
+		pending(limit)
 		expect("early", callstore.Write{}, nil)
 		early := last
-		pending(ledger.MaxPendingBytes - ledger.ReservedBytes + 1)
+		pending(limit + 1)
 		expect("ordinary", callstore.Write{}, store.ErrBusy)
 		expect("emergency", callstore.Write{Insist: true}, nil)
 		expect("early", callstore.Write{}, callstore.ErrTaken) // A repeated INVITE must not be refused.

@@ -60,3 +60,12 @@ func TestNoAnswerToATenantNamesAnother(t *testing.T) {
 	}
 	h.expect(tenant, mark, exchanges)
 }
+
+func TestAQueryThatDoesNotDecodeIsRefused(t *testing.T) {
+	h := newHarness(t)
+	for _, query := range []string{"tenant=Top10%", "tenant=a;b", "ten%nt=acme"} {
+		if err := h.client.Do(t.Context(), api.Request{Path: "/v1/phones?" + query}, nil); statusOf(err) != 400 {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+}

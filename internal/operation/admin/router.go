@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strings"
 	"time"
 
@@ -157,6 +158,11 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			return
 		case grant.Tenant != "" && route.access != tenants:
 			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "a tenant's token cannot do this")
+			return
+		}
+		// The library would take a parameter that does not decode for one that was left out.
+		if _, err := url.ParseQuery(call.URL().RawQuery); err != nil {
+			_ = huma.WriteErr(r.api, call, http.StatusBadRequest, "the query is malformed; write % as %25, and ; as %3B")
 			return
 		}
 		if !grant.allowance.begin() {

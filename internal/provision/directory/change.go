@@ -20,6 +20,8 @@ type Change struct {
 	MoveNumbers bool `json:"move_numbers,omitempty"`
 	// Restored says that File comes from a backup, and so may hold what only an earlier release accepted.
 	Restored bool `json:"restored,omitempty"`
+	// Unfinished says that more of that backup follows, which may hold what File refers to.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Phones and Numbers are rows of an import: they change only what they give.
 	Phones  []PhoneRow  `json:"phones,omitempty"`
 	Numbers []NumberRow `json:"numbers,omitempty"`
@@ -120,7 +122,7 @@ func (s *Snapshot) With(change Change) (*Snapshot, Diff, error) {
 		}
 	}
 	next := Open(s.table.With(e.writes))
-	if len(e.problems) == 0 {
+	if len(e.problems) == 0 && (!change.Restored || !change.Unfinished) {
 		e.checkReferences(next)
 		e.checkCallerIDs(next)
 	}

@@ -17,6 +17,9 @@ import (
 // requestBytes is the size at which a request is sent. With one more record or piece of music it is still well within the API's limits.
 const requestBytes = 8 << 20
 
+// partBytes is the same for the provisioning. It is larger, since each change rebuilds the whole directory.
+const partBytes = 32 << 20
+
 // Restore checks the whole file, and then loads it into a cluster that has no other provisioning. With
 // recordsOnly it adds just the records, to any cluster, and the file may also be a stopped member's archive.
 // A restore that was interrupted can be run again.
@@ -58,7 +61,7 @@ type loader struct {
 	bytes   int
 }
 
-// provision loads all but the music, which follows in parts.
+// provision loads all but the music, which follows.
 func (l *loader) provision(ctx context.Context, head header) error {
 	identity, err := identify(ctx, l.client)
 	if err != nil {
@@ -78,23 +81,17 @@ func (l *loader) provision(ctx context.Context, head header) error {
 	for _, tenant := range present.Tenants {
 		loaded[tenant.Name] = tenant.Music
 	}
-	change := directory.Change{File: head.Provisioning, Prune: true, Restored: true}
-	change.File.Tenants = slices.Clone(change.File.Tenants)
-	for i, tenant := range change.File.Tenants {
+	file := head.Provisioning
+	file.Tenants = slices.Clone(file.Tenants)
+	for i, tenant := range file.Tenants {
 		if loaded[tenant.Name] != tenant.Music {
-			change.File.Tenants[i].Music = ""
+			file.Tenants[i].Music = ""
 		}
 	}
-	planned, err := l.client.ChangeWith(ctx, change, true, func(string) {})
-	if err != nil {
-		return err
-	}
-	if others := planned.Updated + planned.Deleted; others > 0 {
-		return fmt.Errorf("nothing was restored: the cluster is not empty, and %d of its things would be changed or deleted", others)
-	}
-	change.Prune = false
-	_, err = l.client.Change(ctx, change)
-	return err
+	return loadParts(file.Parts(partBytes), present, func(change directory.Change, dryRun bool) (directory.Diff, error) {
+		changed, err := l.client.ChangeWith(ctx, change, dryRun, func(string) {})
+		return changed.Diff, err
+	})
 }
 
 func (l *loader) addMusic(ctx context.Context, tenants []directory.Tenant, name, encoded string) error {

@@ -56,14 +56,9 @@ type firstCopy struct {
 	followed bool // Another came within earlyCopies.
 }
 
-func (c *firstCopy) isBye() bool {
-	request, _ := c.Message.(*sipgo.Request)
-	return request != nil && request.Method == sipgo.BYE
-}
-
 // late reports whether it is a BYE whose earlier copies must have been lost.
 func (c *firstCopy) late(now time.Time) bool {
-	return c.isBye() && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
+	return isBye(c.SIP) && c.Flow.Transport == sip.UDP && c.direct && !c.followed && now.Sub(c.At) > earlyCopies
 }
 
 type kept struct {
@@ -100,7 +95,7 @@ func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 		return false
 	case first != nil && !first.followed && message.SIP.At.After(first.At):
 		first.followed = message.SIP.At.Sub(first.At) < earlyCopies
-		return first.followed && first.isBye()
+		return first.followed && isBye(first.SIP)
 	case first != nil || len(r.copies) >= maxReplays:
 		return false
 	case r.copies == nil:
@@ -151,31 +146,14 @@ func (r *Router) Detour() {
 			}
 		}
 	}
-	r.takeFirstByes(stuck)
 	for _, k := range slices.Backward(stuck) {
 		others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
 			return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to
 		})
 		if len(others) > 0 {
+			k.message, _ = r.byes.first(k.message) // The first copy's own detour may have failed.
 			k.message.Hops = 1
 			r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
-		}
-	}
-}
-
-// takeFirstByes replaces each copy of a BYE by the first that is kept. That one's own detour may have failed, and it dates the hang-up.
-func (r *Router) takeFirstByes(stuck []kept) {
-	copies := map[ident.CallID][]*kept{}
-	for i, k := range stuck {
-		if k.message.SIP.Message.CSeq().MethodName == sipgo.BYE {
-			copies[k.message.Call] = append(copies[k.message.Call], &stuck[i])
-		}
-	}
-	for i := 0; i < len(r.kept) && len(copies) > 0; i++ {
-		for _, k := range copies[r.kept[i].message.Call] {
-			if repeats(k.message, r.kept[i].message) {
-				k.message = r.kept[i].message
-			}
 		}
 	}
 }

@@ -64,6 +64,7 @@ type Router struct {
 	lookups   map[ident.CallID]*lookup
 	inLookups int
 	replaying
+	byes byes
 }
 
 type lookup struct {
@@ -72,7 +73,9 @@ type lookup struct {
 }
 
 // New returns a Router that holds no message.
-func New(cfg Config) *Router { return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}} }
+func New(cfg Config) *Router {
+	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, byes: newByes()}
+}
 
 // Forwarded handles what another server took for this one's.
 func (r *Router) Forwarded(message peer.ToOwner) {
@@ -140,14 +143,27 @@ func (r *Router) Tell(owner ident.Incarnation, message peer.ToOwner) {
 		r.Route(message)
 		return
 	}
+	// A link may have dropped a BYE's first copy and not said so yet. The call dates the hang-up by the one that it gets first.
+	if first, later := r.byes.first(message); later {
+		r.send(owner, r.aged(first))
+	}
+	if message = r.aged(message); message.SIP != nil { // At every hop, since the one before cannot know where the message went from here.
+		r.keepForReplay(message, owner)
+	}
+	r.send(owner, message)
+}
+
+// aged returns a message as another server is to have it.
+func (r *Router) aged(message peer.ToOwner) peer.ToOwner {
 	if message.SIP != nil {
 		message.SIP.Text()
 		aged := *message.SIP
 		aged.Age, message.SIP = r.Now().Sub(aged.At), &aged
 	}
-	if message.SIP != nil { // At every hop, since the one before cannot know where the message went from here.
-		r.keepForReplay(message, owner)
-	}
+	return message
+}
+
+func (r *Router) send(owner ident.Incarnation, message peer.ToOwner) {
 	message.Hops++
 	r.SendPeer(owner, peer.Message{ToOwner: &message})
 }

@@ -167,3 +167,21 @@ func TestARequestFromAConnectionWaitsBehindAnyReplay(t *testing.T) {
 		t.Errorf("the last that the call got is %s", last)
 	}
 }
+
+// The link has dropped the earlier copies, and delivers the last before it tells of that.
+func TestACopyOfAByeNeverReachesItsOwnerAheadOfTheFirst(t *testing.T) {
+	r := newRig()
+	r.Routes.Learn("call", heir, 2)
+	var dates []time.Time
+	r.SendPeer = func(_ ident.Incarnation, message peer.Message) { dates = append(dates, message.ToOwner.SIP.At) }
+	bye, first := sipgo.NewRequest(sipgo.BYE, sipgo.Uri{Host: "call"}), r.Now()
+	bye.AppendHeader(&sipgo.CSeqHeader{SeqNo: 1, MethodName: sipgo.BYE})
+	for _, wait := range []time.Duration{0, 500 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second} {
+		r.loop.Advance(wait)
+		dates = nil
+		r.Route(peer.ToOwner{Call: "call", SIP: &peer.SIP{Message: bye, At: r.Now()}})
+		if want := slices.Compact([]time.Time{first, r.Now()}); !slices.Equal(dates, want) {
+			t.Errorf("after %v the owner is sent copies from %v", r.Now().Sub(first), dates)
+		}
+	}
+}

@@ -19,8 +19,10 @@
 | Drain 31404975 | 1.3 s short | An unresponsive end gave 491, and was not asked again for 3 s, in which nothing that it sent counted. | It is asked again at once. | `TestUnresponsiveEndIsAskedAgainAtOnceAfterAGlare` |
 | 30232385 | 1.3 s too long | An end hung up at a lost fixed address. The stop of its audio waited behind a slow write, the owner was lost, and the heir took the audio to have gone on. | For an end that was out of touch, an heir leaves out 0.5 s more. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Drain 31603565 | 2.3 s short | A report that comes just before its call hears of a move may be the old holder's. One was still in that doubt at the next move, whose anchor never heard the end. | A report is the new holder's if its first packet came after the move began. | Another case of that test |
+| Harsh 31512635 | 2.2 s too long | The old holder reported an end just before its address moved, and the new one never heard it. Its audio was taken to flow until the next fault. | After a move, only the new anchor's report says that audio flows. | A case of the test of probes in `liveness_test.go` |
+| Drain 31604847 | 1.5 s short | An end's holder crashed while its call was being handed over. Neither owner told the call, so the end was not asked either. | The new owner tells it of each such move since its last save. | `TestCallThatIsBeingHandedOverHearsOfAnAddressLostMeanwhile` |
 
-Each test was seen to fail without its fix, but for that of 30232385, which calls a new method. Its seed was.
+Each test was seen to fail without its fix, but for those of 30232385 and 31512635, which call new methods. Their seeds were.
 
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).

@@ -233,3 +233,21 @@ func TestUnresponsiveEndIsAskedAgainAtOnceAfterAGlare(t *testing.T) {
 		s.hangUp(caller, callee)
 	})
 }
+
+// The call is offered to a server that has just died, and has no owner while the callee's address moves.
+func TestCallThatIsBeingHandedOverHearsOfAnAddressLostMeanwhile(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.heldByCallee()
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, s.owner().node)
+		s.pause(60 * time.Millisecond)
+		s.crashHolderOf(callee)
+		w.street.dropped = "BYE sip:call"
+		callee.HangUp(trace.HungUp)
+		s.pause(3 * time.Second)
+		if w.street.dropped = ""; len(w.judge.readings[readingKey{callee.DialogID(), "481"}]) == 0 {
+			s.broken("nobody has asked %v", callee)
+		}
+		s.expectBill(caller, callee, billingError)
+	})
+}

@@ -163,6 +163,7 @@ func TestHarshSeedsThatOnceFailed(t *testing.T) {
 		"a move began the count of a caller's 481s anew":                           {31011270},
 		"an heir did not ask a target whose answer was late":                       {31302216},
 		"a drain stranded a phone's unseen re-INVITE":                              {31209197},
+		"an old holder's last report kept an end flowing":                          {31512635},
 		"a grantor's fast clock dated a loss too early":                            {22007074},
 		"audio that had stopped for a hold was taken for a hang-up":                {9703789},
 		"a report that came as its anchor moved hid the move":                      {22032882},

@@ -107,7 +107,7 @@ func (s Recovery) Moved(ip netip.Addr, planned bool, o liveness.Outage) {
 		s.Life.MoveConnection(o.From)
 	}
 	if s.Audio.Anchor.Addr() == ip {
-		s.Life.InterruptReports(o)
+		s.Life.MoveAnchor(o)
 	}
 	s.Repair(!planned && !slices.Contains(s.repaired[:], s.heldAt(ip)))
 }

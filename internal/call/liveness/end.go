@@ -228,6 +228,15 @@ func (e *End) InterruptReports(o Outage) {
 	}
 }
 
+// MoveAnchor is InterruptReports for a move of the anchor's address. The new holder reports no stop of an end that it
+// never hears, so a last report from the old one must not leave the end Flowing.
+func (e *End) MoveAnchor(o Outage) {
+	e.InterruptReports(o)
+	if e.audio.passedAt = (time.Time{}); e.Flowing && e.audio.beganAt.Before(o.From) {
+		e.Flowing, e.FlowedUntil, e.probes.sinceFlowing = false, e.audio.lastAt, false
+	}
+}
+
 // LoseOwner is InterruptReports for the loss of the call's owner. For an end that was out of touch, a stop is the only
 // sign of a hang-up, and the owner may have had one that it had yet to save.
 func (e *End) LoseOwner(o Outage) {

@@ -69,7 +69,9 @@ func (o *Owner) prepareClaim(b *takeover.Bid) (*hosted, callstore.Claim) {
 	b.Adopted.Epoch, b.Adopted.Local = owned.Epoch, o.local(was)
 	owned.Via = o.Plan.Via(owned)
 	c := &hosted{id: owned.ID, epoch: owned.Epoch, planned: b.Adopted.Planned}
-	o.watchAddresses(c, owned.Summary, true)
+	if o.watchAddresses(c, owned.Summary, true); c.planned {
+		o.watchSince(c, was.Seen)
+	}
 	return c, callstore.Claim{Was: was, Owned: owned}
 }
 

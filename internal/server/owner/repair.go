@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 )
 
 type watchedAddress struct {
@@ -16,7 +17,7 @@ type watchedAddress struct {
 	leaving bool
 }
 
-// watchAddresses notes the epochs of addresses that the call has begun to use. An adopted call re-INVITEs
+// watchAddresses notes the epochs of addresses that the call has begun to use. A call that is taken over re-INVITEs
 // its ends anyway, so it is not told when an address of the same fault gets its heir.
 func (o *Owner) watchAddresses(c *hosted, summary cluster.CallSummary, adopted bool) {
 	var watched []watchedAddress
@@ -25,12 +26,21 @@ func (o *Owner) watchAddresses(c *hosted, summary cluster.CallSummary, adopted b
 		entry := watchedAddress{ip, address.Epoch, adopted && o.View.Leaving(ip)}
 		if i := slices.IndexFunc(c.addresses, func(w watchedAddress) bool { return w.ip == ip }); i >= 0 {
 			entry = c.addresses[i]
-		} else if adopted && !o.View.Live(address.Holder) {
+		} else if adopted && !c.planned && !o.View.Live(address.Holder) {
 			entry.epoch++
 		}
 		watched = append(watched, entry)
 	}
 	c.addresses, c.savedEnds = watched, summary.Ends
+}
+
+// watchSince has a call that is handed over told of the faults that have moved its addresses since its last save.
+func (o *Owner) watchSince(c *hosted, seen store.Revision) {
+	for i, watched := range c.addresses {
+		if address := o.View.Addresses[watched.ip]; !address.Planned && address.Epoch > 1 && address.Since() > seen {
+			c.addresses[i].epoch = address.Epoch - 1
+		}
+	}
 }
 
 // Repair reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.

@@ -1,11 +1,13 @@
-# Probes pass the rate of a carrier that ignores OPTIONS
+# The re-INVITE after an ignored OPTIONS did not keep to the carrier's rate
 
-**Found by** a model that tested phones and carriers and had written none of the code.
+**Found by** a model that tested phones and carriers, and had written none of the code.
 
-**How it showed.** A carrier with `reinvites_per_s: 3` fell silent in 30 calls and ignored OPTIONS. It got 30 re-INVITEs in one second.
+**How it showed.** A silent carrier that ignored OPTIONS got 30 re-INVITEs in a second, at a rate of 3.
 
-**Cause.** The re-INVITE that follows an unanswered OPTIONS takes no turn.
+**Cause.** That re-INVITE was wanted without a turn, unlike the one after a refused OPTIONS.
 
-It is open.
+**Fix.** It takes a turn. [No OPTIONS decides](bug-calls-paced-takeover-clears-silent-ends.md) meanwhile.
 
-**Test.** `test/repro/calls-insisting-probes-over-carriers-rate`.
+**Test.** `TestReinviteAfterAnIgnoredOptionsWaitsForTheCarriersTurn`.
+
+**Cost.** An end that has gone is found later by the wait for its turn.

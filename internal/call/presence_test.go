@@ -316,12 +316,7 @@ func TestSilentPhoneGetsNoReinviteFromItsOwnServerAfterALongOutage(t *testing.T)
 func TestEndThatIgnoresOptionsAndMutesLongAfterAnOutageIsBilledToItsBye(t *testing.T) {
 	scripted(t, func(w *world) {
 		desk := w.phone("100")
-		w.garble = func(data []byte) []byte {
-			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
-				return nil
-			}
-			return data
-		}
+		w.garble = withoutOptions
 		a, _ := w.connect(desk, outside, w.carrier("first"))
 		for _, muted := range []bool{false, true, false} {
 			desk.silent = muted
@@ -420,12 +415,7 @@ func TestSilentCarrierThatIgnoresOptionsStaysUntilItsTurn(t *testing.T) {
 		carrier := w.carrier("first")
 		carrier.silent = true
 		_, b := w.connect(w.phone("100"), outside, carrier)
-		w.garble = func(data []byte) []byte {
-			if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
-				return nil
-			}
-			return data
-		}
+		w.garble = withoutOptions
 		w.turnEvery, w.lastTurn = time.Second, w.now.Add(2*time.Minute)
 		w.crash(gap)
 		w.wait(125 * time.Second)
@@ -433,4 +423,28 @@ func TestSilentCarrierThatIgnoresOptionsStaysUntilItsTurn(t *testing.T) {
 		expect(w, "the re-INVITEs", b.Reinvites, 1)
 		w.garble = nil
 	})
+}
+
+func TestReinviteAfterAnIgnoredOptionsWaitsForTheCarriersTurn(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.silent = true
+		_, b := w.connect(w.phone("100"), outside, carrier)
+		w.garble = withoutOptions
+		w.turnEvery, w.lastTurn = time.Second, w.now.Add(2*time.Minute)
+		w.wait(2 * time.Minute)
+		expect(w, "the re-INVITEs before its turn", b.Reinvites, 0)
+		w.wait(5 * time.Second)
+		expect(w, "the carrier", b.State, calltest.Up)
+		expect(w, "the re-INVITEs", b.Reinvites, 1)
+		w.garble = nil
+	})
+}
+
+// withoutOptions loses every response to OPTIONS.
+func withoutOptions(data []byte) []byte {
+	if bytes.Contains(data, []byte(" OPTIONS\r\n")) {
+		return nil
+	}
+	return data
 }

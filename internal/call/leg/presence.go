@@ -60,6 +60,13 @@ func (s Presence) askGently() bool {
 	return gently
 }
 
+// insist follows a probe that has settled nothing.
+func (s Presence) insist() {
+	if s.Life.Insist() && !s.askGently() && !s.Reinvite.Wanted {
+		s.offers().want(0)
+	}
+}
+
 // mayProbe lets a probe go ahead of a re-INVITE that waits for its carrier's turn.
 func (s Presence) mayProbe() bool {
 	return s.Out == nil && len(s.Queue) == 0 && (!s.Reinvite.Wanted || s.Reinvite.Waiting() && !s.offers().outdated())

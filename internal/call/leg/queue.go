@@ -160,7 +160,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case r.Method == sipgo.OPTIONS:
 		s.Presence().probed(res)
 	case r.probes(s.Leg) && !res.IsSuccess():
-		s.Reinvite.Wanted = s.Life.Insist() || s.Reinvite.Wanted
+		s.Presence().insist()
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE:
@@ -177,7 +177,7 @@ func (q *Queue) tick(s Side) {
 	case txn.Resend:
 		if r.probes(s.Leg) {
 			q.pop()
-			s.Reinvite.Wanted = s.Life.Insist() && !s.Presence().askGently() || s.Reinvite.Wanted
+			s.Presence().insist()
 			return
 		}
 		if r.Digit.stranded(s, &r.Client) {

@@ -89,3 +89,19 @@ func TestTransferFindsACodecThatNeitherEndUses(t *testing.T) {
 		w.talks(a, c)
 	})
 }
+
+func TestTransferThatNeedsAnotherCodecWaitsForNoCarriersTurn(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, colleague, carrier := w.phone("100"), w.phone("101"), w.carrier("first")
+		desk.Codecs, colleague.Codecs, carrier.Codecs = []string{pcmu}, []string{pcma}, []string{pcmu, pcma}
+		a, b := w.connect(carrier, reception, desk)
+		w.turnEvery, w.lastTurn = time.Second, w.now.Add(time.Minute)
+		w.crash(gap)
+		w.wait(time.Second)
+		b.Transfer("101")
+		c := w.rings(colleague)
+		c.Answer()
+		w.notified(b, "200")
+		w.talks(a, c)
+	})
+}

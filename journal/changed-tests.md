@@ -131,3 +131,8 @@ The judge ended each call when that phone hung up, and called bills of 62.3 and 
 So the bill of such a call may now run until its last answered end left. That needs a NOTIFY for the transfer, and two new doctored runs show that a longer bill, or one without the NOTIFY, still fails.
 
 That made the judge weaker, and it was taken out again. [The system was wrong](bug-bill-includes-failed-ring-back.md). The test that required the longer bill to pass is now a doctored run that must fail.
+
+## The simulation dropped what a server had read before it released the address
+
+In seed 31002693 a draining server's loop stalled for 2 s with three copies of a BYE in its queue. On waking it released the address, and the simulation then dropped all three, so the call was billed 1.45 s too long.
+A real node does not: `dispatch` in `internal/node/messages.go` gives the loop whatever has been read, and nothing on its way asks who holds the address. The simulation now does the same. No judge changed.

@@ -356,8 +356,9 @@ func (in *incarnation) hears(flow sip.Flow) bool {
 	return in.held[flow.Local.Addr()] && !slices.Contains(in.world.faults.unhearing, in.node)
 }
 
+// handle takes what has been read even if its address has been released since, as a real node does.
 func (in *incarnation) handle(message sipgo.Message, flow sip.Flow, at time.Time) {
-	if !in.hears(flow) {
+	if slices.Contains(in.world.faults.unhearing, in.node) {
 		return
 	}
 	if request, ok := message.(*sipgo.Request); ok && request.Method == sipgo.REGISTER {

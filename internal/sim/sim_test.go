@@ -124,6 +124,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"an heir did not know of the first of several faults":                        {2209270, 20025426, 20212408},
 		"a heartbeat or a BYE was dated from a server's waking":                      {2210362, 9718318},
 		"an end left a lost fixed address before that was dated":                     {21020673},
+		"a BYE waited in a stalled loop that then released its address":              {31002693},
 		"a BYE was dated from when a stalled loop got to it":                         {3685},
 		"a repeated response was taken for a sign of life":                           {19277, 70229},
 		"a late copy of a BYE was taken for the first after a short fault":           {3880, 13289, 64740, 138236, 145539, 199991},

@@ -61,6 +61,19 @@ func TestNoAnswerToATenantNamesAnother(t *testing.T) {
 	h.expect(tenant, mark, exchanges)
 }
 
+func TestADryRunWithoutAValueIsRefused(t *testing.T) {
+	h := newHarness(t)
+	change := directory.Change{File: directory.File{Tenants: []directory.Tenant{{Name: "new", Domain: "new.example"}}}}
+	for _, query := range []string{"dry_run", "dry_run="} {
+		if err := h.client.Do(t.Context(), api.Request{Method: "POST", Path: "/v1/changes?" + query + "&progress=false#", Body: change}, nil); statusOf(err) != 400 {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+	if err := h.client.Do(t.Context(), api.Request{Path: "/v1/tenants/new"}, nil); statusOf(err) != 404 {
+		t.Errorf("the tenant was made: %v", err)
+	}
+}
+
 func TestAQueryThatDoesNotDecodeIsRefused(t *testing.T) {
 	h := newHarness(t)
 	for _, query := range []string{"tenant=Top10%", "tenant=a;b", "ten%nt=acme"} {

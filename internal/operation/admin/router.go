@@ -136,6 +136,20 @@ func register[In, Out any](r router, route route, operation func(context.Context
 	})
 }
 
+// checkQuery refuses what the library would take for a parameter that was left out: one that does not decode, or a switch with no value.
+func checkQuery(call huma.Context) error {
+	query, err := url.ParseQuery(call.URL().RawQuery)
+	if err != nil {
+		return errors.New("the query is malformed; write % as %25, and ; as %3B")
+	}
+	for _, parameter := range call.Operation().Parameters {
+		if parameter.Schema.Type == huma.TypeBoolean && query.Has(parameter.Name) && query.Get(parameter.Name) == "" {
+			return fmt.Errorf("%s needs the value true or false", parameter.Name)
+		}
+	}
+	return nil
+}
+
 // guard runs before the request's body is read.
 func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 	return func(call huma.Context, next func(huma.Context)) {
@@ -160,9 +174,8 @@ func (r router) guard(route route) func(huma.Context, func(huma.Context)) {
 			_ = huma.WriteErr(r.api, call, http.StatusForbidden, "a tenant's token cannot do this")
 			return
 		}
-		// The library would take a parameter that does not decode for one that was left out.
-		if _, err := url.ParseQuery(call.URL().RawQuery); err != nil {
-			_ = huma.WriteErr(r.api, call, http.StatusBadRequest, "the query is malformed; write % as %25, and ; as %3B")
+		if err := checkQuery(call); err != nil {
+			_ = huma.WriteErr(r.api, call, http.StatusBadRequest, err.Error())
 			return
 		}
 		if !grant.allowance.begin() {

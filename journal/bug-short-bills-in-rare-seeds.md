@@ -21,11 +21,14 @@
 | Drain 31603565 | 2.3 s short | A report that comes just before its call hears of a move may be the old holder's. One was still in that doubt at the next move, whose anchor never heard the end. | A report is the new holder's if its first packet came after the move began. | Another case of that test |
 | Harsh 31512635 | 2.2 s too long | The old holder reported an end just before its address moved, and the new one never heard it. Its audio was taken to flow until the next fault. | After a move, only the new anchor's report says that audio flows. | A case of the test of probes in `liveness_test.go` |
 | Drain 31604847 | 1.5 s short | An end's holder crashed while its call was being handed over. Neither owner told the call, so the end was not asked either. | The new owner tells it of each such move since its last save. | `TestCallThatIsBeingHandedOverHearsOfAnAddressLostMeanwhile` |
+| Drain 31703152 | 3.3 s short | A silent end had accepted the lost owner's BYE. It gave the heir 481 and sent no BYE, which was taken to show that it had gone long before. | An end that was being cleared need send none. | `TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone` |
 
 Each test was seen to fail without its fix, but for those of 30232385 and 31512635, which call new methods. Their seeds were.
 
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
+
+A few drain seeds [still fail](bug-short-bills-in-drain-seeds.md).
 
 **Cost.** A call stores two more times, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
 

@@ -59,6 +59,7 @@ type Bill struct {
 
 	byeDue  time.Time // Until when one is waited for.
 	direct  bool      // It would have had our requests.
+	cleared bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
 	testDue time.Time // When that test is given up.
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
@@ -146,7 +147,7 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 func (e *End) awaitsBye(now time.Time) bool {
 	b := e.Bill
 	due := txn.Latest(e.Back, b.Until).Add(twoCopies)
-	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
+	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !b.cleared && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
 	if b.byeDue = (time.Time{}); !testable || !e.Presumed || e.LostAt.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely {
 		return false
 	}

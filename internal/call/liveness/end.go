@@ -240,6 +240,9 @@ func (e *End) MoveAnchor(o Outage) {
 // LoseOwner is InterruptReports for the loss of the call's owner. For an end that was out of touch, a stop is the only
 // sign of a hang-up, and the owner may have had one that it had yet to save.
 func (e *End) LoseOwner(o Outage) {
+	if b := e.Bill; b != nil {
+		b.cleared = b.Stage == Clearing && e.Touch == InTouch
+	}
 	if e.Touch != InTouch {
 		o.From = o.From.Add(-stopSaved)
 	}

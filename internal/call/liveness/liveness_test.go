@@ -301,3 +301,20 @@ func TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite(t *testing.T
 		}
 	}
 }
+
+// The loss is dated a little before the BYE that the lost owner sent.
+func TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone(t *testing.T) {
+	s, ways := &story{End: &End{}}, Ways{End: true, Direct: true}
+	s.CalleeAnswered(start)
+	s.clear(20)
+	s.inherit()
+	s.LoseOwner(Outage{at(19.8), at(21)})
+	s.Interrupt(Outage{at(19.8), at(21)}, at(21))
+	s.Disowned()
+	for now := at(21); !s.Inquire(now, ways).Settled; {
+		now = s.Deadline()
+	}
+	if until := s.Close(); !until.Equal(at(19.8)) {
+		t.Errorf("it is billed until %v", until.Sub(start))
+	}
+}

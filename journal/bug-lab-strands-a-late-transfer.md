@@ -11,4 +11,5 @@ The other two ends talked until the end of the run: each accepted about 4,000 pa
 and its bill is held to their hang-up. Two ends that hear nothing and get no BYE still count as stuck. The target of a blind transfer that was given up now declines, where it used to ring on.
 
 **Test.** The lab's calls have no tests of their own. A build whose transferors give up within 20 ms ran a cut-down `outage-at-peak`. Without the fix it had 30 stuck ends or calls, 21 lost calls and 22 wrong bills.
-With it one call was stuck: the blind target that rang on, which was mended next.
+With it one call was stuck: the blind target that rang on, which was mended next. It then passed.
+At first that target declined whenever its transfer was over, which would have hidden a missing CANCEL. A second reader found that, and it now declines only if the transferor gave up.

@@ -12,7 +12,11 @@ const doubtPoll = 100 * time.Millisecond
 // giveUp fails a transfer of which no result has come. The cluster may make an attended one all the same, before it has the
 // transferor's BYEs. So that stays in doubt until the transferee or the colleague has gone, or the two are found to be joined.
 func (x *transfer) giveUp(status int) {
-	if c := x.call; x.current() && x.consultation != nil {
+	if !x.current() {
+		return
+	}
+	x.givenUp = true
+	if c := x.call; x.consultation != nil {
 		c.doubted = x
 		c.traffic.after(doubtPoll, x.watch)
 	}

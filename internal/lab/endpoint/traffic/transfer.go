@@ -34,6 +34,7 @@ type transfer struct {
 	referred    bool
 	rang        bool // The colleague has been invited.
 	reported    bool // The cluster has said that the transfer is done, or has hung up on the transferor.
+	givenUp     bool // The transferor has stopped waiting for its result.
 	hangUpAfter bool
 }
 
@@ -71,9 +72,9 @@ func (x *transfer) ring(e *end) {
 	t.after(t.World.Between(shortestTransferRing, longestTransferRing), func() {
 		switch {
 		case !e.Ringing():
-		case !x.current(): // Nobody waits for it any more.
+		case x.givenUp: // If it is over for any other reason, the cluster must cancel the ringing.
 			e.Reject(sip.StatusTemporarilyUnavailable)
-		case x.target == nil:
+		case x.current() && x.target == nil:
 			x.target = e
 			e.Answer()
 		}

@@ -47,9 +47,16 @@ type Record struct {
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 }
 
-// WithLists returns the record with lists of its own, which JSON shows as lists even if they are empty.
-func (r Record) WithLists() Record {
+// In returns a copy for output, with its times in that zone, and with lists that JSON shows as lists even if they are empty.
+func (r Record) In(zone *time.Location) Record {
 	r.Legs, r.Owners = append([]Leg{}, r.Legs...), append([]Owner{}, r.Owners...)
+	r.Transfers, r.Reached = append([]Transfer(nil), r.Transfers...), slices.Clone(r.Reached)
+	if r.AnsweredAt != nil {
+		r.AnsweredAt = new(*r.AnsweredAt)
+	}
+	for _, at := range r.times() {
+		*at = at.In(zone)
+	}
 	return r
 }
 

@@ -86,21 +86,7 @@ func (p Period) instant(text string) (time.Time, error) {
 }
 
 // Localize returns the record with its times in the period's zone, and with empty lists in place of nil.
-func (p Period) Localize(r records.Record) records.Record {
-	r.StartedAt, r.EndedAt = r.StartedAt.In(p.Zone), r.EndedAt.In(p.Zone)
-	if r.AnsweredAt != nil {
-		r.AnsweredAt = new(r.AnsweredAt.In(p.Zone))
-	}
-	r = r.WithLists()
-	for i := range r.Owners {
-		r.Owners[i].Since = r.Owners[i].Since.In(p.Zone)
-	}
-	r.Transfers = append([]records.Transfer(nil), r.Transfers...)
-	for i := range r.Transfers {
-		r.Transfers[i].At = r.Transfers[i].At.In(p.Zone)
-	}
-	return r
-}
+func (p Period) Localize(r records.Record) records.Record { return r.In(p.Zone) }
 
 // Unpack decodes and localizes stored records, and stops after an error.
 func (p Period) Unpack(bodies iter.Seq2[[]byte, error]) iter.Seq2[records.Record, error] {

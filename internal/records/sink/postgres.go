@@ -137,7 +137,7 @@ func (p *Postgres) insert(ctx context.Context, batch []records.Record) error {
 	defer cancel()
 	rows := make([]records.Record, len(batch))
 	for i, record := range batch {
-		rows[i] = record.WithLists()
+		rows[i] = record.In(time.UTC)
 	}
 	text, err := json.Marshal(rows)
 	if err != nil {

@@ -6,6 +6,9 @@
 
 **Cause.** The peer's TCP holds everything back until its next try. The heir keeps such a connection even if it could dial anew, and the calls' time limits run on.
 
-It is open.
+**Fix.** The heir first [asks for the bytes](bug-phone-unheard-after-outage.md), which the script's firewall defeats. If they do not come, a carrier's connection is reset after 5 s, or at once for a new call.
+A phone's is kept, since its TCP tries again within 2 minutes and some phones take longer to reconnect. Each call that probes it or sends it an offer is told that the flow has failed, and so waits as for a phone that is reconnecting.
 
-**Test.** `test/repro/trunks-stalled-connection-delays-emergency`.
+**Cost.** What such a carrier had queued is lost with the reset, as is a BYE that it sent in the outage. The call then finds the end gone by its probe.
+
+**Test.** `internal/sip/transport/stall_test.go`. The script is `test/repro/trunks-stalled-connection-delays-emergency`.

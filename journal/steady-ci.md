@@ -48,6 +48,7 @@ The node and `backup` pass music one piece at a time, but the test read all 280 
 That is the likely cause and no more, since four further runs of the old test passed, two of them on one core.
 
 `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It left out the registrar's call of `Reset`, and passed only if the phone's delayed ACK came after the crash and drew a reset. With a pause before the crash it failed at once, and with that call it passes either way.
+The transport's tests of outages gave the heir an outage of a millisecond or so. A delay in making a mark could then date the phone's last bytes after the heir's start, which failed a new test 3 times in 150 beside other processes. The rig now leaves 2 s.
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 

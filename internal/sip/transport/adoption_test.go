@@ -134,7 +134,9 @@ func (r *crashRig) succeed(inherited []marks.Mark) {
 	cfg, epoch := r.cfg, r.epoch+1
 	cfg.Backups = func(context.Context, cluster.Address) Backup { return backup }
 	r.rig, r.backup, r.requests = idleRig(r.t, cfg), backup, map[uint16][]input{}
-	if !r.afterOutage {
+	if r.afterOutage {
+		r.started = r.started.Add(2 * time.Second) // The test's outage is shorter than the error in a mark's age.
+	} else {
 		r.started = r.started.Add(-takeoverTime)
 	}
 	r.hold(nearEnd, epoch)
@@ -454,8 +456,7 @@ func TestOpenSSLGoesOnAfterACrash(t *testing.T) {
 
 // dialCarrier has the holder connect to a carrier and send it a request.
 func (r *crashRig) dialCarrier() *crashPhone {
-	listener, err := net.Listen("tcp4", netip.AddrPortFrom(nearEnd, carrierPort).String())
-	nettest.Must(r.t, err)
+	listener := r.listenAsCarrier()
 	defer listener.Close()
 	flow := sip.Flow{Transport: sip.TCP, Local: netip.AddrPortFrom(nearEnd, sipPort), Remote: netip.AddrPortFrom(farEnd, carrierPort)}
 	p := &crashPhone{r: r, name: "carrier", port: carrierPort, flow: flow}
@@ -465,6 +466,13 @@ func (r *crashRig) dialCarrier() *crashPhone {
 	p.client = newClient(r.t, conn)
 	p.want("first")
 	return p
+}
+
+func (r *crashRig) listenAsCarrier() net.Listener {
+	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(nearEnd, carrierPort)))
+	nettest.Must(r.t, err)
+	nettest.Must(r.t, listener.SetDeadline(time.Now().Add(patience)))
+	return listener
 }
 
 func (p *crashPhone) dialled(text string) sip.Packet {

@@ -123,11 +123,15 @@ func watchForGap(c *stream, check int) {
 		case c.watch.running() && c.site.t.excusesPeers():
 			watchForGap(c, check)
 		case misses && check > 1:
-			notAdopted.WithLabelValues(string(missedBytes)).Inc()
-			c.site.t.cfg.Log.Warn("resetting an adopted connection", "remote", c.flow.Remote, "reason", missedBytes)
-			c.close()
+			c.resetForGap()
 		case check < gapChecks && c.wire.read.Load() == 0 && c.site.ctx.Err() == nil:
 			watchForGap(c, check+1)
 		}
 	})
+}
+
+func (c *stream) resetForGap() {
+	notAdopted.WithLabelValues(string(missedBytes)).Inc()
+	c.site.t.cfg.Log.Warn("resetting an adopted connection", "remote", c.flow.Remote, "reason", missedBytes)
+	c.close()
 }

@@ -71,7 +71,7 @@ func watchForBackOff(c *stream, offset uint32) {
 		switch info, running := c.watch.state(); {
 		case !running || info.Bytes_received > 0:
 		case c.wire.missesBytes():
-			hasten(c)
+			stall(c)
 		case answered && c.site.open():
 			c.wire.backOff.clear.Store(true)
 		default:

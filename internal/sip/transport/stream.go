@@ -28,6 +28,7 @@ type stream struct {
 	hasLeft atomic.Bool // It goes on at the next holder.
 	proven  atomic.Bool // A message has come on it, or it came from another holder.
 	flooded atomic.Bool // Its queue has overflowed.
+	unheard atomic.Bool // Its peer had sent bytes that did not come when they were asked for.
 
 	reader reader
 	writer writer

@@ -83,6 +83,7 @@ type Config struct {
 	// connection, which is then read no further.
 	OnMessage func(message sipgo.Message, flow sip.Flow, at time.Time)
 	// OnFlowFailed gets each packet for which there was no connection, or whose connection broke before it was acknowledged.
+	// It also gets some that were sent, but to which no response can come yet.
 	OnFlowFailed func(sip.Packet)
 	// OnDialledLost, if set, is told when a connection ends that we opened and that has worked. It must not block.
 	OnDialledLost func(sip.Flow)
@@ -196,7 +197,11 @@ func (t *Transport) Send(packet sip.Packet) {
 	case packet.Flow.Transport == sip.UDP:
 		s.sendDatagram(packet.Flow.Remote, packet.Data)
 	default:
-		if c := s.streamFor(packet); c == nil || !c.writer.enqueue(packet) {
+		c := s.streamFor(packet)
+		if c != nil && c.stalled() {
+			c = s.aroundStall(c, packet)
+		}
+		if c == nil || !c.writer.enqueue(packet) {
 			if packet.Call != "" && packet.Dial == "" {
 				t.quota.expect(packet.Flow.Remote.Addr())
 				t.resets.hurry(packet.Flow)

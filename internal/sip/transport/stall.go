@@ -5,16 +5,55 @@ import (
 	"net/netip"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/sip"
 )
 
 const (
 	// Each hint undoes one doubling of the peer's timer, which has at most 15.
 	hints     = 16
 	hintEvery = 20 * time.Millisecond
+	// carrierStall is how long a carrier's held-back bytes are waited for. A reset loses them, but a carrier reconnects at once.
+	carrierStall = 5 * time.Second
 )
+
+// stall follows an adopted connection whose peer holds back all that it sends, behind bytes that were lost in an outage.
+// A phone's is kept, since that ends within longestBackOff, and some phones take longer to reconnect.
+func stall(c *stream) {
+	t := c.site.t
+	hasten(c)
+	c.unheard.Store(true)
+	if c.dialled || t.cfg.IsCarrier != nil && t.cfg.IsCarrier(c.flow) {
+		time.AfterFunc(carrierStall, func() {
+			if c.stalled() && c.watch.running() && c.site.open() {
+				c.resetForGap()
+			}
+		})
+	}
+}
+
+func (c *stream) stalled() bool { return c.unheard.Load() && c.wire.read.Load() == 0 }
+
+// aroundStall returns the stream for a packet whose own is stalled, so that no response can come. A new call dials anew.
+// A call that is up is told, or it would clear the end for its silence.
+func (s *site) aroundStall(c *stream, packet sip.Packet) *stream {
+	message, _ := sip.Parse(packet.Data)
+	request, _ := message.(*sipgo.Request)
+	if request == nil || !request.IsInvite() && request.Method != sipgo.UPDATE && request.Method != sipgo.OPTIONS {
+		return c
+	}
+	switch inDialog := request.To().Params.Has("tag"); {
+	case !inDialog && request.IsInvite() && packet.Dial != "":
+		c.resetForGap()
+		return s.streamFor(packet)
+	case inDialog && packet.Dial == "" && s.t.cfg.OnFlowFailed != nil:
+		s.t.cfg.OnFlowFailed(packet)
+	}
+	return c
+}
 
 // hasten has a peer that is backing off repeat at once the bytes that were lost with the last holder. No segment can ask
 // for that. But an ICMP message can tell it that they were lost to an outage, and not to congestion (RFC 6069).

@@ -8,6 +8,6 @@
 
 **Fix.** An INFO that was written to a connection is not sent on the next. The call gives it up, and its sender gets 500.
 
-**Cost.** A digit is lost if it is the message that finds a carrier's connection dead.
+**Cost.** A digit that finds a carrier's connection dead gets 500, and the next waits 3 s. If the connection loses everything in silence, so do all digits until its reset, 10 s later. Before, they all arrived on the new connection. A model that tested the fix measured this.
 
 **Test.** `TestACarriersForgottenConnectionIsMadeAgain`. The script is `test/repro/calls-digit-twice-after-reset`.

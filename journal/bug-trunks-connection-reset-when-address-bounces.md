@@ -6,6 +6,8 @@
 
 **Cause.** `pack` leaves a dialled socket open until 400 ms after the release. The same server cannot make it again meanwhile, from the parcel or from the mark.
 
-It is open.
+**Fix.** Before it makes a connection's socket, a server closes in silence the one that it still has for the same ports.
 
-**Test.** `test/repro/trunks-connection-reset-when-address-bounces`.
+**Cost.** None.
+
+**Test.** `TestADialledConnectionComesStraightBackWithItsAddress`. The script is `test/repro/trunks-connection-reset-when-address-bounces`.

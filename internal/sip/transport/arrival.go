@@ -33,6 +33,9 @@ type arrival struct {
 
 // restore makes the socket. Its resets are held back from the start, since an heir may die in turn.
 func (a *arrival) restore(t *Transport) (err error) {
+	if old, lingers := t.lingering.LoadAndDelete(portsOf(a.TCP)); lingers { // The address has come straight back.
+		old.(*wire).abort(true)
+	}
 	dialer := t.dialer()
 	if a.Kept && t.cfg.Backups != nil {
 		dialer.Control = func(network, address string, raw syscall.RawConn) error {

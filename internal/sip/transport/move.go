@@ -105,8 +105,14 @@ func pack(c *stream) []byte {
 	}
 	if !c.dialled { // The deaf listener stands in for the socket, whose place the heir needs on loopback.
 		c.wire.abort(true)
+	} else {
+		c.site.t.lingering.Store(portsOf(p.TCP), c.wire)
 	}
 	return data
+}
+
+func portsOf(state tcprepair.State) sip.Flow {
+	return sip.Flow{Local: state.Local, Remote: state.Remote}
 }
 
 // Unpack makes sockets for another transport's connections, and then calls done. They are served once their

@@ -134,7 +134,9 @@ func (s *site) close() {
 		}
 		s.awaitDeparture()
 		for _, c := range streams {
-			c.close()
+			if c.close(); c.hasLeft.Load() {
+				s.t.lingering.CompareAndDelete(portsOf(c.wire.start), c.wire)
+			}
 		}
 	})
 }

@@ -104,6 +104,8 @@ type Transport struct {
 	registering, connecting *crowd
 	pauses, outages         pauses
 	started                 clock.Boot
+	// lingering has the *wire of each dialled connection that was packed, by portsOf, until its site has closed it.
+	lingering sync.Map
 
 	mu       sync.RWMutex
 	sites    map[netip.Addr]*site

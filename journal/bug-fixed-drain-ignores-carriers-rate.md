@@ -10,5 +10,8 @@
 
 **Test.** `TestDrainWithFixedAddressesKeepsToTheCarriersRate` and `TestAddressStaysForTheLastEndThatWaitsForItsCarriersTurn`.
 
+**What failed.** At first a new call on the leaving address took a turn too, so a carrier that went on calling it kept the drain from ever ending. A model that tested the fix found that. A call that is under 2 s old now leaves without a turn,
+which `TestCallThatIsAnsweredInAFixedDrainLeavesWithoutATurn` and `test/repro/calls-paced-fixed-drain-never-ends` show.
+
 **Cost.** The drain lasts as long as the carrier needs, and a node that is told to stop still gives it up after 30 s. There is a new order between servers. A draining server of the last release ignores it,
 so while that is upgraded, an end whose turn is over 4 s away is silent until then.

@@ -17,6 +17,7 @@ func TestDrainWithFixedAddressesKeepsToTheCarriersRate(t *testing.T) {
 	play(t, crashFixed, -1, func(w *world) {
 		desk, carrier := w.phone("100"), w.carrier("first")
 		a, b := w.connect(desk, outside, carrier)
+		w.wait(3 * time.Second)
 		w.turnEvery, w.lastTurn = time.Second, w.now.Add(9*time.Second)
 		turn, server := w.now.Add(10*time.Second), w.view.Servers[1]
 		server.Draining, w.home = true, address(3)
@@ -29,6 +30,21 @@ func TestDrainWithFixedAddressesKeepsToTheCarriersRate(t *testing.T) {
 		w.wait(2 * time.Second)
 		expect(w, "the re-INVITEs", [2]int{a.Reinvites, b.Reinvites}, [2]int{1, 1})
 		expect(w, "the carrier's anchor", b.Server.Anchor.Addr(), address(3).Addr())
+	})
+}
+
+// New calls would otherwise keep the address for ever.
+func TestCallThatIsAnsweredInAFixedDrainLeavesWithoutATurn(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		desk, carrier := w.phone("100"), w.carrier("first")
+		w.turnEvery, w.lastTurn = time.Second, w.now.Add(time.Minute)
+		server := w.view.Servers[1]
+		server.Draining, w.home = true, address(3)
+		w.view.Servers[1] = server
+		a, _ := w.connect(carrier, reception, desk)
+		w.wait(time.Second)
+		expect(w, "the carrier's re-INVITEs", a.Reinvites, 1)
+		expect(w, "the addresses that are asked to stay", len(w.stays), 0)
 	})
 }
 

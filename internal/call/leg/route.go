@@ -242,6 +242,10 @@ func (s Route) resendRequests() {
 
 // A drain with fixed addresses takes its addresses with it. While they still work, each end on them is moved off.
 
+// freshCall is the age up to which a call leaves without a turn. Such calls come no faster than the carrier makes them,
+// and their turns would keep the address for ever.
+const freshCall = 2 * time.Second
+
 // mayLeave reports whether the end should be moved off a leaving address now.
 func (s Route) mayLeave() bool {
 	return s.State == Up && !s.Session.RefusesChange && !s.View.Leaving(s.Home.Addr())
@@ -282,6 +286,8 @@ func (s Route) settleLeaving() {
 	}
 	switch {
 	case !moved && (!s.Audio.Onward.IsValid() || !s.mayLeave()) && !s.redirected():
+	case s.Now.Sub(s.Life.Answer.Given) < freshCall:
+		s.Reinvite.Wanted = true
 	case !s.Reinvite.Wanted:
 		s.offers().want(0)
 	case moved || s.Audio.Onward.IsValid():

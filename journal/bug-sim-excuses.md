@@ -42,7 +42,6 @@
 | A caller is billed from its first surviving sign, if a fault came within one write of its ACK. | The same as from a caller whose 200 was lost. |
 | An end that first muted under 2 s before a fault, and had answered no probe, is billed to the mute. | The same as from one that hung up then, and whose BYE was lost until the fault. |
 | A bill is 0.5 s off for a lost BYE. | A copy carries no time of first sending. |
-| A transferee's call lasts while the transferor is rung back. | It is in the call. |
 
 The proofs show that some error is unavoidable in each case. They do not show that each window is the narrowest possible: within a fault that struck an end, the judge does not ask whether one particular BYE could have been dated.
 
@@ -62,7 +61,7 @@ the last message in both, within 1 s on either side. This also covers the three 
 and the one that was traced (harsh 31206380) had a phone on TCP that got no answer for 40 s. The allowance took either result for any outage of 30 s. Now the transfer must fail if an outage kept its answer back for 32 s from the REFER's
 first reading, and must be made otherwise. That includes one whose owner saved it and died before answering (harsh 31306846): the heir finds the same as if the 202 had left.
 
-**The first packet after a gap** counted only after 200 ms of service, and that of a new anchor at once. Both now count after 5 ms, which is the most that the report and its write take in the model, unless a write was in fact held up.
+**The first packet after a gap** counted only after 200 ms of service, and that of a new anchor at once. Both now count after 5 ms, which is the most that the report and its write take in the model when neither is held up. A slow write or link excuses nothing, as at 1bec263. The 5 ms begin only once an election that is under way is over and the client has tried again, 50 ms later, since the store takes no write until then (harsh 20313657).
 If the machine dies sooner, the survivors have the same as from an end that never sent the packet. The old judge was wrong by those 5 ms. The system was wrong by 60 ms, and is [mended](bug-short-bills-in-rare-seeds.md).
 
 ## Tests that were changed

@@ -45,7 +45,8 @@ type anchor struct {
 	// servedAt is when it last heard the end, with a report's way to the store open for as long as a write then took.
 	// That way has been open since servedFrom.
 	servedAt, servedFrom time.Duration
-	removed              bool // By its owner.
+	countedAt            time.Duration // When its first packet after a gap can have been saved.
+	removed              bool          // By its owner.
 }
 
 func newRelay(in *incarnation) *relay {
@@ -152,7 +153,8 @@ func (r *relay) hear(a *anchor) bool {
 		case !r.canSave(a):
 			a.servedFrom = w.now
 		case first:
-			r.countFirst(a)
+			r.countFirst(a, w.now)
+		case w.now < a.countedAt:
 		case w.now-a.servedFrom >= lateCommit || !w.slowSince(a.servedFrom) && w.now-a.servedFrom > listenEvery:
 			a.servedAt = w.now
 		}
@@ -168,15 +170,14 @@ func (r *relay) canSave(a *anchor) bool {
 
 // countFirst counts the first packet after a time without any, unless its way closes before a write can have been made.
 // The survivors then have the same as from an end that never sent it.
-func (r *relay) countFirst(a *anchor) {
+func (r *relay) countFirst(a *anchor, at time.Duration) {
 	w := r.in.world
-	at := w.now
-	a.servedFrom = at
-	w.after(quickSave, func() {
-		if r.canSave(a) && !w.slowSince(at) {
-			a.servedAt = max(a.servedAt, at)
-		}
-	})
+	// No write is made in an election, nor until its client tries again.
+	if a.countedAt = max(at, w.store.stalled+storeRetry, w.store.ledgerStalled+storeRetry) + quickSave; w.now < a.countedAt {
+		w.after(a.countedAt-w.now, func() { r.countFirst(a, at) })
+	} else if r.canSave(a) {
+		a.servedAt = max(a.servedAt, at)
+	}
 }
 
 func (r *relay) report(a *anchor) {

@@ -49,6 +49,8 @@ That is the likely cause and no more, since four further runs of the old test pa
 
 `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It left out the registrar's call of `Reset`, and passed only if the phone's delayed ACK came after the crash and drew a reset. With a pause before the crash it failed at once, and with that call it passes either way.
 The transport's tests of outages gave the heir an outage of a millisecond or so. A delay in making a mark could then date the phone's last bytes after the heir's start, which failed a new test 3 times in 150 beside other processes. The rig now leaves 2 s.
+With about 200 test processes on three cores, that test still missed its phone's stall 4 times in 500, perhaps because the phone's kernel had not yet sent the bytes. It now declares the stall itself, and the tests with a carrier, which never missed one, cover finding it.
+Under the same load, `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage` lost a message once in 1,150 runs, and one dial never connected. Neither was traced.
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 

@@ -25,3 +25,5 @@ It read the tests of the store, the ledger, records, the node, the operator's to
 | `TestAForceOfAnyOldCopyIsNeverUndone` | Calls `forcedTerm` on a member that knows of no era. | As strict |
 | `storetest/cluster.go`, and the members' `export_test.go` | New hooks, which do nothing unless a test uses them | As strict |
 | `changes_test.go`, `alarm_test.go`, `office_test.go` | Only new tests | Stricter |
+
+Both weaker places were mended in 7c85780, which the same model read. Only a hang-up that an operator asked for now excuses a call. R14 compares text again, since sinks now get their times in UTC.

@@ -1,6 +1,6 @@
 # Second reading of changed tests and judges: digits, bills and the simulation's exact rules
 
-A model that had written none of the changes read those from 0d40c38 to 23a09be, and the simulation's judge from 1bec263. It asked of each whether it is as strict as what it replaced. It ran no mutants and no seeds.
+A model that had written none of the changes read those from 0d40c38 to 72430a3, and the simulation's judge from 1bec263. It asked of each whether it is as strict as what it replaced. It ran no mutants and no seeds.
 Tests to which cases were only added are left out, and so is the lab's `judge/fencing.go`.
 
 ## Tests
@@ -35,8 +35,8 @@ Tests to which cases were only added are left out, and so is the lab's `judge/fe
 | A callee that was never bridged | Stricter. It has a least bill again, and a cancelled one must be billed 0. | As strict or stricter, since fewer faults count as its trouble. | Holds |
 | A holding end that goes without a BYE | Stricter. Its last message now bounds the bill from above too. | **Weaker** below, and stricter above | Holds. The test's digest has the times and sizes of packets and the times of writes, and not their contents. The end sends nothing between the two times, so those cannot differ either. |
 | A REFER that lay through an outage | Stricter, since either result passed. It counts from the first reading and not the sending, so it newly excuses a REFER that was read late and then waited 32 s. | **Weaker**, as the promise changed | Holds. Only one of its three seeds was traced. The rule reads when the cluster itself decided, which leaves that 2 s after the outage, as before. |
-| The first packet after a gap | Stricter: 5 ms for 200 | **Weaker**, like the next row | Holds for the 5 ms |
-| The first packet at a new anchor | **Weaker** | **Weaker** | Holds for the 5 ms, and **not for the rest**. `slowSince` is true if any write or link message of any call was slow in the last 600 ms, and the packet then does not count, though its own report may have been quick. It matters only for an anchor that first hears its end over 1.55 s into a fault, and is lost within 600 ms. |
+| The first packet after a gap | Stricter: 5 ms for 200 | **Weaker**, like the next row | Holds |
+| The first packet at a new anchor | **Weaker** by 5 ms, or by an election | The same | Holds, since the store takes no write sooner. At first any slow write or link message of any call in the last 600 ms excused it too, which the proof did not cover. That was **mended** in 789eefb. |
 | `troubleAt`, `timeToSave`, `hope`, a callee's start, a mute before a fault, a ring-back after a failure, joined and dismissed legs | Unchanged | Stricter | Each keeps a part of an old excuse. |
 | The rest of a frozen handler runs first, a verdict is aged, and a message that was read outlives its address | The model changed, and no judge did. | The same | A real node does each of these. |
 | `noStore`, `urgentStalled` | Only stories set them. | The same | Needs none |

@@ -350,3 +350,19 @@ func TestALampIsRightSoonAfterAnOutageOfAnyLength(t *testing.T) {
 		w.want(fmt.Sprint("the lamp after an outage of ", outage), lamp.shown, idle)
 	}
 }
+
+func TestALampStaysLitWhileItsCallWaitsToBeClaimed(t *testing.T) {
+	w := newWorld(t, 1)
+	desk := w.device("100", 1)
+	kept, dead := desk.subscribe("dialog", "101"), desk.subscribe("dialog", "102")
+	w.services[1].Show(talking("kept", 1, "101"))
+	w.services[1].Show(talking("dead", 1, "102"))
+	w.Advance(time.Second)
+	w.beginMove(1, 2, true)
+	w.Advance(time.Second)
+	w.want("the lamp before the claim", kept.shown, "confirmed")
+	w.services[3].Show(talking("kept", 2, "101"))
+	w.Advance(heirTime - time.Second + 100*time.Millisecond)
+	w.want("the lamp after the claim", kept.shown, "confirmed")
+	w.want("the lamp of a call that nobody claims", dead.shown, idle)
+}

@@ -32,6 +32,7 @@ const (
 	grace         = 2 * time.Second // For a refresh that is sent at the last moment.
 	// inheritDelay leaves the first moments of a takeover to the calls.
 	inheritDelay = 300 * time.Millisecond
+	claimsPoll   = 20 * time.Millisecond
 	retryTime    = time.Second
 
 	maxPerExtension = 1000
@@ -104,7 +105,18 @@ func (s *subscriptions) hold(address cluster.Address) {
 	s.release(address.IP)
 	held := &holding{Address: address, byID: map[string]*subscription{}}
 	s.held[address.IP] = held
-	s.Loop.After(inheritDelay, func() { s.load(held, "") })
+	latest := s.Loop.Now().Add(heirTime - inheritDelay)
+	s.Loop.After(inheritDelay, func() { s.loadAfterClaims(held, latest) })
+}
+
+// loadAfterClaims waits while a fenced server is in the view. Some of its calls may have no owner to show them yet,
+// and their lamps would go dark.
+func (s *subscriptions) loadAfterClaims(held *holding, latest time.Time) {
+	if s.Loop.Now().Before(latest) && slices.ContainsFunc(s.view.SortedServers(), func(server cluster.Server) bool { return server.Fenced }) {
+		s.Loop.After(claimsPoll, func() { s.loadAfterClaims(held, latest) })
+		return
+	}
+	s.load(held, "")
 }
 
 func (s *subscriptions) release(ip netip.Addr) {

@@ -122,6 +122,19 @@ func (w *world) newService(n ident.Incarnation) *Service {
 
 // move gives a server's addresses to another. With lost, the first is fenced and silent.
 func (w *world) move(from, to ident.Incarnation, lost bool) {
+	if w.beginMove(from, to, lost); lost {
+		w.After(inheritDelay/2, func() { w.remove(from) })
+	}
+}
+
+// remove takes a fenced server out of the view, as happens once all its calls are claimed.
+func (w *world) remove(lost ident.Incarnation) {
+	w.view = &cluster.View{Last: servers, Servers: maps.Clone(w.view.Servers), Addresses: w.view.Addresses}
+	delete(w.view.Servers, lost)
+	w.showView()
+}
+
+func (w *world) beginMove(from, to ident.Incarnation, lost bool) {
 	w.view = &cluster.View{Last: servers, Servers: maps.Clone(w.view.Servers), Addresses: maps.Clone(w.view.Addresses)}
 	w.view.Servers[from] = cluster.Server{Incarnation: from, Fenced: lost}
 	for _, address := range w.view.SortedAddresses() {
@@ -132,6 +145,10 @@ func (w *world) move(from, to ident.Incarnation, lost bool) {
 			w.services[to].Hold(address)
 		}
 	}
+	w.showView()
+}
+
+func (w *world) showView() {
 	for n := ident.Incarnation(1); n <= servers; n++ {
 		w.services[n].SetView(w.view)
 	}

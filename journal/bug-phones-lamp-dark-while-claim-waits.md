@@ -1,11 +1,13 @@
-# A busy lamp goes dark while its call's claim waits
+# A busy lamp went dark while its call waited to be claimed
 
-**Found by** a model that tested the fixes to connections and takeover and had written none of them.
+**Found by** a model that tested [the wait for a claim](bug-old-request-follows-the-claim.md), and had written none of it. That fix caused this bug.
 
-**How it showed.** A server was killed while a TCP phone had yet to acknowledge a digit. A watcher at that server was told that the caller was idle, and 0.7 s later that it was busy. That did not happen at 0d40c38.
+**How it showed.** A call's claim waited 1 s for an end on TCP. After 0.3 s a watcher was told that the caller was idle, and then that it was busy.
 
-**Cause.** A claim now [waits up to 1 s](bug-old-request-follows-the-claim.md) for such an end. The heir of the watcher's address tells its lamps after 0.3 s, and knows of no call that no live server shows.
+**Cause.** The heir of the watcher's address had not watched the tenant before, so it knew only the calls that live servers showed. It took 0.3 s for long enough.
 
-It is open.
+**Fix.** An heir reads its inherited subscriptions only once no fenced server is left in the view, which is when all their calls have been claimed, or after 1.7 s.
 
-**Test.** `test/repro/phones-lamp-dark-while-claim-waits`.
+**Test.** `TestALampStaysLitWhileItsCallWaitsToBeClaimed`. The script is `test/repro/phones-lamp-dark-while-claim-waits`.
+
+**Cost.** Inherited lamps, and their refreshes, wait for a takeover's last claim.

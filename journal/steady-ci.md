@@ -47,7 +47,7 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 The node and `backup` pass music one piece at a time, but the test read all 280 MB into one buffer. Its heap reached 1.5 GB, and one collection during the buffer's growth took 920 ms. It now reads as `backup` does, and compares the same bytes.
 That is the likely cause and no more, since four further runs of the old test passed, two of them on one core.
 
-`TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It left out the registrar's call of `Reset`, and passed only if the phone's delayed ACK came after the crash and drew a reset. With a pause before the crash it failed at once, and with that call it passes either way.
+`TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It passed only if the phone's delayed ACK came after the crash and drew a reset, and with a pause before the crash it failed at once. The phone now sends a keep-alive in that ACK's place. A silent phone is reset because the registrar asks for it, as it does for every binding without a connection. Another test covers that.
 The transport's tests of outages gave the heir an outage of a millisecond or so. A delay in making a mark could then date the phone's last bytes after the heir's start, which failed a new test 3 times in 150 beside other processes. The rig now leaves 2 s.
 With about 200 test processes on three cores, that test still missed its phone's stall 4 times in 500, perhaps because the phone's kernel had not yet sent the bytes. It now declares the stall itself, and the tests with a carrier, which never missed one, cover finding it.
 Under the same load, `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage` lost a message once in 1,150 runs, and one dial never connected. Neither was traced.

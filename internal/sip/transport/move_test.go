@@ -191,13 +191,13 @@ func TestAMarkWithACipherThatThisReleaseLacksEndsInAReset(t *testing.T) {
 		return
 	}
 	p := r.newPhone("phone", &tls.Config{})
-	at, left := r.Sequence(p.flow), r.crash()
+	left := r.crash()
 	mark, err := codec.Decode[parcel](left[0].Data)
 	nettest.Must(t, err)
 	mark.TLS.Suite = tls.TLS_RSA_WITH_RC4_128_SHA
 	left[0].Data = codec.Encode(mark)
 	r.takeOver(left, func() {})
 	await(t, r.site(nearEnd).arrivals.settled)
-	r.Reset(p.flow, at) // As the registrar does. The socket's own reset is behind what the phone has, and is ignored.
+	p.send(ping) // The socket's own reset is behind what the phone has, and is ignored.
 	p.wantResetFor(oldCipher)
 }

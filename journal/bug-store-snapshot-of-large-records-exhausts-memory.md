@@ -7,6 +7,8 @@ The cap counts mapped memory. Without it the resident peak was 1.7 GiB. Records 
 
 **Cause.** `ledger/snapshot.go` cuts the waiting records into frames of 4,096, whatever their size. Such a frame was 250 MB, and its buffer grew by a quarter at a time.
 
-It is open.
+**Fix.** A frame also ends once it has 8 MiB. A reader takes frames of any length, so the format is the same.
 
-**Test.** `test/repro/store-snapshot-of-large-records-exhausts-memory`.
+**Test.** `TestASnapshotOfLargeRecordsNeedsNoLargeBuffer`, which failed before the fix, and `test/repro/store-snapshot-of-large-records-exhausts-memory`.
+
+**Cost.** None.

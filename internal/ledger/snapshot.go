@@ -13,8 +13,11 @@ import (
 	"stayline/internal/store"
 )
 
-// recordsPerFrame keeps a backlog of records from needing one huge buffer.
-const recordsPerFrame = 4096
+// These keep a backlog of records from needing one huge buffer. A frame ends with the record that reaches either.
+const (
+	recordsPerFrame = 4096
+	bytesPerFrame   = 8 << 20
+)
 
 // A snapshot is a series of frames, each with its length first: the head, each slot, the pending records and
 // the notes. An empty frame ends each of the last two.
@@ -71,6 +74,17 @@ type recordFrame []Record
 
 func (f *recordFrame) code(c *coder) { structs(c, (*[]Record)(f)) }
 
+func writeRecords(out *frameWriter, records []Record) {
+	first, size := 0, 0
+	for i, record := range records {
+		if size += len(record.Body); size >= bytesPerFrame || i+1-first == recordsPerFrame || i+1 == len(records) {
+			out.write(new(recordFrame(records[first : i+1])))
+			first, size = i+1, 0
+		}
+	}
+	out.write(new(recordFrame))
+}
+
 // Snapshot implements replica.Machine. It copies no call, binding or record, and equal states give equal bytes.
 func (s *State) Snapshot() func(io.Writer) error {
 	h := head{
@@ -96,10 +110,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 				slices.SortedFunc(maps.Values(phones[i]), func(a, b *Phone) int { return cmp.Compare(a.Path, b.Path) }),
 			})
 		}
-		for part := range slices.Chunk(records, recordsPerFrame) {
-			out.write(new(recordFrame(part)))
-		}
-		out.write(new(recordFrame))
+		writeRecords(&out, records)
 		writeNotes(&out, notes)
 		return out.to.Flush()
 	}

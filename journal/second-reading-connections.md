@@ -1,6 +1,6 @@
 # Second reading of the changed tests of connections, the audit, the lab and the relay
 
-A model that had written none of these changes compared each changed or removed test and check with what it replaced, up to c71e19f. It read them, and ran no mutants.
+A model that had written none of these changes compared each changed or removed test and check with what it replaced, up to 305cdd1. It read them, and ran no mutants.
 Three are weaker, each in one respect.
 
 ## Since 0d40c38
@@ -20,6 +20,7 @@ Three are weaker, each in one respect.
 | `TestAPhoneThatComesBackIsTriedAgainSoon` | A kernel before 6.15 fails it in CI, where it was skipped. | Stricter |
 | `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` | It calls `Reset` itself, as the registrar does. | **Weaker.** It required that the transport reset the connection unasked, and would now pass if that never happened. The count of the reason is still checked. The old form failed 4 of 20 runs. |
 | `TestACallIsToldThatItsPhoneIsStalledAndTheConnectionIsKept`, new in 1838f34 | It now calls `stall` itself. | **Weaker** than its first form. It no longer shows that a phone's stall is found, or that real held-back bytes end it. Two tests with a carrier cover the finding. |
+| `world.move` in the lamps' tests | A lost server leaves the view after 150 ms, as it does once its calls are claimed. No check changed. | Yes |
 | `audit/check/connections.go` and its tests | A reset is excused only if three more servers were lost, where one did. The loss of three in all is a new breach. | Stricter |
 
 ## Since 1bec263

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"time"
 
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
@@ -111,6 +112,9 @@ func (in *incarnation) Confirm(held cluster.Address) {
 
 // Drawn implements health.Service.
 func (in *incarnation) Drawn(ip netip.Addr) bool { return in.mover.Drawn(ip) }
+
+// Missing implements server.Addresses.
+func (in *incarnation) Missing(ip netip.Addr) (from, to time.Time) { return in.mover.Missing(ip) }
 
 // Release implements holder.Service.
 func (in *incarnation) Release(ip netip.Addr, heir ident.Incarnation) {

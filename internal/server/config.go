@@ -82,6 +82,8 @@ type Config struct {
 type Addresses interface {
 	holder.Service
 	health.Service
+	// Missing returns the last time in which an address was off its interface while it was held. That has no end while it lasts.
+	Missing(ip netip.Addr) (from, to time.Time)
 }
 
 // Trunks is the trunk manager.

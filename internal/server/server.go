@@ -46,6 +46,7 @@ type Server struct {
 	reach     *health.Reach
 	absence   *health.Absence
 	draws     *health.Draws
+	removals  *health.Removals
 	links     *health.Links
 	serving   *health.Serving
 	takeover  *takeover.Takeover
@@ -92,6 +93,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.links.Check()
 		s.absence.Check()
 		s.draws.Check()
+		s.removals.Check()
 		s.serving.Check()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
@@ -138,6 +140,9 @@ func (s *Server) wire(cfg Config) {
 	s.draws = health.NewDraws(health.DrawsConfig{
 		Env: env, InheritedAt: s.addresses.InheritedAt, Drawn: cfg.Addresses.Drawn, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
 	})
+	s.removals = health.NewRemovals(health.RemovalsConfig{
+		Env: env, Outages: s.outages, Missing: cfg.Addresses.Missing, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
+	})
 	s.links = health.NewLinks(health.LinksConfig{
 		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
@@ -172,7 +177,7 @@ func (s *Server) wire(cfg Config) {
 	})
 	s.edge = edge.New(edge.Config{
 		Env: env, MaxCalls: cfg.MaxCalls, CallKey: cfg.CallKey, Outages: s.outages, Reach: s.reach, Addresses: s.addresses,
-		Absence: s.absence, Draws: s.draws, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
+		Absence: s.absence, Draws: s.draws, Removals: s.removals, Mover: s.mover, Orders: s.orders, Routes: s.routes, Router: s.router, Owner: s.owner,
 		Guard: cfg.Guard, Directory: cfg.Directory, Locate: cfg.Locate, ForTrunk: cfg.Trunks.Handle, SendSIP: cfg.SendSIP, Queue: s.admission,
 		Lapses: s.takeover.Lapses,
 	})

@@ -28,7 +28,8 @@ func (unused) SetPaused(bool) {}
 
 type noAddresses struct{ Addresses }
 
-func (noAddresses) Unfit() error { return nil }
+func (noAddresses) Unfit() error                            { return nil }
+func (noAddresses) Missing(netip.Addr) (from, to time.Time) { return from, to }
 
 // A phone on TCP sends its BYE once, so what the holder may have failed to pass on must go again.
 func TestAMessageThatMayBeLostIsPassedOnAgain(t *testing.T) {

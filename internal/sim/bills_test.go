@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -232,6 +233,19 @@ func TestSilentEndThatHangsUpWhileAHookRunsIsNotBilledUntilALaterCopy(t *testing
 		w.faults.strike(Fault{Kind: kind, For: time.Minute}, w.routes[ip].node)
 		s.await(time.Second, func() bool { return w.store.view.Addresses[ip].Epoch > 1 })
 		s.pause(200 * time.Millisecond)
+		s.hangUpBilledNoLonger(callee)
+	})
+}
+
+func TestSilentEndThatHangsUpWhileItsAddressIsMissingIsNotBilledUntilALaterCopy(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{700 * time.Millisecond, 1502 * time.Millisecond, 1700 * time.Millisecond}, func(s *stage, d time.Duration) {
+		w := s.world
+		_, callee := s.heldByCallee()
+		s.pause(2 * steadyAfter)
+		ip := callee.Server().Addr()
+		gone := span{w.now, w.now + d}
+		w.routes[ip].missing = map[netip.Addr]span{ip: gone}
+		w.faults.noteBlow(span{gone.from, gone.to + recoveryTime}, w.routes[ip].node)
 		s.hangUpBilledNoLonger(callee)
 	})
 }

@@ -62,6 +62,7 @@ type incarnation struct {
 	lamps     *lamps.Service // Nil unless the plan is an office's.
 	relay     *relay
 	held      map[netip.Addr]bool
+	missing   map[netip.Addr]span // When a story has an address off the interface.
 	// obeying is the owner whose order the loop is handling, if any.
 	obeying     ident.Incarnation
 	links       map[ident.Incarnation]*link
@@ -241,6 +242,20 @@ func (in *incarnation) Confirm(address cluster.Address) {
 func (in *incarnation) Drawn(ip netip.Addr) bool {
 	return in.world.routes[ip] == in || in.node.drawing == drawsInVain
 }
+
+// Missing implements server.Addresses.
+func (in *incarnation) Missing(ip netip.Addr) (from, to time.Time) {
+	gone, ever := in.missing[ip]
+	switch {
+	case !ever:
+		return from, to
+	case in.lacks(ip):
+		return epoch.Add(gone.from), to
+	}
+	return epoch.Add(gone.from), epoch.Add(gone.to)
+}
+
+func (in *incarnation) lacks(ip netip.Addr) bool { return in.world.now < in.missing[ip].to }
 
 // Mend implements health.Service.
 func (in *incarnation) Mend(ip netip.Addr) error {

@@ -25,6 +25,8 @@ type Mover interface {
 	Hold(ip netip.Addr, epoch ident.Epoch) error
 	// Drawn reports whether the network has been told to deliver a held address here.
 	Drawn(ip netip.Addr) bool
+	// Missing returns the last time in which an address was off its interface while it was held. That has no end while it lasts.
+	Missing(ip netip.Addr) (from, to time.Time)
 	// Fault says why a held address is not served. It is nil while the first attempt at each step is under way.
 	Fault(ip netip.Addr) error
 	// Unfit says why no further address could be drawn here.
@@ -90,6 +92,8 @@ func (b bound) Hold(ip netip.Addr, _ ident.Epoch) error {
 	}
 	return checkIPv4(ip)
 }
+
+func (bound) Missing(netip.Addr) (from, to time.Time) { return from, to }
 
 func (b bound) Unfit() error                 { return b.link.Fault() }
 func (bound) Fault(netip.Addr) error         { return nil }

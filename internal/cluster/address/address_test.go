@@ -192,6 +192,7 @@ func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
 	for round := range int32(2) {
 		eventually(t, "address removed", func() bool { return netlink.AddrDel(l.near, hostAddress(service)) == nil })
 		eventually(t, "address put back and told of", func() bool { return l.has(service.String()) && restored.Load() > round })
+		eventually(t, "a time in which it was missing", func() bool { from, to := mover.Missing(service); return !from.IsZero() && to.After(from) })
 	}
 }
 

@@ -67,6 +67,7 @@ type tenure struct {
 	// The outcome of the last attempt to have the address on the interface, and of that to draw it.
 	adding, drawing outcome
 	removed         chan struct{} // Says that the address may have left the interface.
+	presence        presence
 }
 
 type outcome struct{ last atomic.Pointer[error] }
@@ -97,8 +98,10 @@ func (f *floating) noteRemovals(updates <-chan netlink.AddrUpdate) {
 	for update := range updates {
 		ip, _ := netip.AddrFromSlice(update.LinkAddress.IP)
 		f.mu.Lock()
-		if t := f.tenures[ip.Unmap()]; t != nil && !update.NewAddr && len(t.removed) == 0 {
-			t.removed <- struct{}{}
+		if t := f.tenures[ip.Unmap()]; t != nil && !update.NewAddr {
+			if t.presence.removed(clock.Now()); len(t.removed) == 0 {
+				t.removed <- struct{}{}
+			}
 		}
 		f.mu.Unlock()
 	}
@@ -142,6 +145,15 @@ func (f *floating) Drawn(ip netip.Addr) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.tenures[ip] != nil && f.tenures[ip].drawn.Load()
+}
+
+func (f *floating) Missing(ip netip.Addr) (from, to time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t := f.tenures[ip]; t != nil {
+		return t.presence.missing()
+	}
+	return from, to
 }
 
 func (f *floating) Fault(ip netip.Addr) error {
@@ -231,6 +243,8 @@ func (f *floating) linger(t *tenure, renew bool) {
 // keep renews the address, unless it is the operator's own, and puts it back when something else has removed it.
 // It returns whether the address is this package's.
 func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) bool {
+	t.presence.found(clock.Now(), clock.Now())
+	defer func() { t.presence.end(clock.Now()) }()
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -241,7 +255,14 @@ func (f *floating) keep(t *tenure, ip netip.Addr, ours bool) bool {
 			}
 		case <-time.After(renewEvery):
 		}
+		began := clock.Now()
 		added, err := f.device.restore(ip)
+		if added {
+			t.presence.foundGone()
+		}
+		if err == nil {
+			t.presence.found(began, clock.Now())
+		}
 		switch {
 		case added && !f.gate.Open():
 			ours = true

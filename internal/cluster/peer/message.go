@@ -28,7 +28,7 @@ type Message struct {
 	// Unreached is a time in which the sender reached no end, and which is now over.
 	Unreached *call.Outage `cbor:"16,keyasint,omitempty"`
 	Refusals  *Refusals    `cbor:"17,keyasint,omitempty"`
-	// Undrawn is a time in which the network did not yet deliver an address to the sender.
+	// Undrawn is a time in which the network did not yet deliver an address to the sender, or in which that was off its interface.
 	Undrawn *call.Unreached `cbor:"21,keyasint,omitempty"`
 	// AskDelivery is for the holder of its address, and Delivered is the answer.
 	AskDelivery *Delivery `cbor:"30,keyasint,omitempty"`

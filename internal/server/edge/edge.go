@@ -43,6 +43,7 @@ type Config struct {
 	Reach     *health.Reach
 	Absence   *health.Absence
 	Draws     *health.Draws
+	Removals  *health.Removals
 	Addresses *holder.Addresses
 	Mover     *holder.Mover
 	Orders    *holder.Orders
@@ -102,11 +103,11 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	ip := flow.Local.Addr()
 	late := e.Outages.JustBack(e.Addresses.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
-	absent, undrawn := e.Absence.Before(at), e.Draws.Before(flow, at)
+	absent, undrawn, removed := e.Absence.Before(at), e.Draws.Before(flow, at), e.Removals.Before(ip, at)
 	if e.Addresses.Concerning(ip, absent.To).IsZero() {
 		absent = call.Outage{}
 	}
-	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From), To: txn.Latest(absent.To, undrawn.To)}
+	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From, removed.From), To: txn.Latest(absent.To, undrawn.To, removed.To)}
 	if late && message.CSeq().MethodName == sipgo.BYE { // Its call may not know that the end sends to this address.
 		for _, lapse := range e.Lapses([]netip.Addr{ip}) {
 			if at.Sub(lapse.To) < txn.T2+txn.T1 {

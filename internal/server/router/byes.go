@@ -2,6 +2,7 @@ package router
 
 import (
 	"crypto/sha256"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -45,4 +46,30 @@ func (b byes) first(message peer.ToOwner) (first peer.ToOwner, later bool) {
 	}
 	earliest.Message, earliest.Data, message.SIP = received.Message, received.Data, &earliest
 	return message, true
+}
+
+// byeDates knows the date that this server gave each arrival of a BYE which another passed on. A server whose clock is
+// behind dates by age, which differs with each trip. An arrival that is sent again would then pass for a later copy.
+type byeDates struct {
+	*recent.Map[byeArrival, time.Time]
+}
+
+type byeArrival struct {
+	digest [sha256.Size]byte
+	at     int64 // By the sender's clock.
+}
+
+func newByeDates() byeDates { return byeDates{recent.New[byeArrival, time.Time](keptByes)} }
+
+// settle returns date, unless the message is an arrival of a BYE that has one already.
+func (d byeDates) settle(received *peer.SIP, date time.Time) time.Time {
+	if !isBye(received) {
+		return date
+	}
+	key := byeArrival{sha256.Sum256(received.Text()), received.At.UnixNano()}
+	if earlier, known := d.Get(key); known {
+		return earlier
+	}
+	d.Put(key, date)
+	return date
 }

@@ -64,7 +64,8 @@ type Router struct {
 	lookups   map[ident.CallID]*lookup
 	inLookups int
 	replaying
-	byes byes
+	byes     byes
+	byeDates byeDates
 }
 
 type lookup struct {
@@ -74,7 +75,7 @@ type lookup struct {
 
 // New returns a Router that holds no message.
 func New(cfg Config) *Router {
-	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, byes: newByes()}
+	return &Router{Config: cfg, lookups: map[ident.CallID]*lookup{}, byes: newByes(), byeDates: newByeDates()}
 }
 
 // Forwarded handles what another server took for this one's.
@@ -85,7 +86,7 @@ func (r *Router) Forwarded(message peer.ToOwner) {
 			r.Log.Error("a forwarded message does not parse", "call", message.Call, "error", err)
 			return
 		}
-		received.At, message.SIP = txn.Earliest(received.At, r.Now().Add(-received.Age)), &received
+		received.At, message.SIP = r.byeDates.settle(&received, txn.Earliest(received.At, r.Now().Add(-received.Age))), &received
 	}
 	if message.Report != nil {
 		report := *message.Report

@@ -185,3 +185,24 @@ func TestACopyOfAByeNeverReachesItsOwnerAheadOfTheFirst(t *testing.T) {
 		}
 	}
 }
+
+// The owner's clock is behind, so it dates a message by its age, to which each trip adds a little.
+func TestOneArrivalOfAByeHasOneDateHoweverOftenItIsSent(t *testing.T) {
+	r := newRig()
+	var dates []time.Time
+	r.Deliver = func(message peer.ToOwner) bool { dates = append(dates, message.SIP.At); return true }
+	bye := []byte("BYE sip:call SIP/2.0\r\nVia: SIP/2.0/UDP phone;branch=z9hG4bK1\r\nFrom: <sip:a@b>;tag=1\r\nTo: <sip:c@b>;tag=2\r\n" +
+		"Call-ID: call\r\nCSeq: 1 BYE\r\nContent-Length: 0\r\n\r\n")
+	const behind, gap = 40 * time.Millisecond, 500 * time.Millisecond
+	first := r.Now()
+	forward := func(at time.Time, age time.Duration) {
+		r.Forwarded(peer.ToOwner{Call: "call", SIP: &peer.SIP{Data: bye, At: at.Add(behind), Age: age}})
+	}
+	forward(first, 0)
+	r.loop.Advance(gap)
+	forward(first, gap-time.Microsecond)
+	forward(first.Add(gap), 0)
+	if !slices.Equal(dates, []time.Time{first, first, first.Add(gap)}) {
+		t.Errorf("the first copy, that again and the second are dated %v", dates)
+	}
+}

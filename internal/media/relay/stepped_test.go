@@ -111,11 +111,14 @@ func (c *stepped) carries(speaker, listener *end) {
 	c.hears(listener, speaker.speak())
 }
 
-// drops sends one packet, which must not arrive.
+// drops sends one packet, which must not arrive, at once or after it could have been parked.
 func (c *stepped) drops(speaker, listener *end) {
 	c.t.Helper()
 	speaker.speak()
-	if got, from := c.receive(listener.port); got != nil {
-		c.t.Fatalf("%s got %.12x from %s", listener.at(), got, from)
+	for _, wait := range []time.Duration{0, parkTime, parkTime} {
+		c.pass(wait)
+		if got, from := c.receive(listener.port); got != nil {
+			c.t.Fatalf("%s got %.12x from %s", listener.at(), got, from)
+		}
 	}
 }

@@ -120,6 +120,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a report that waited for a stalled heir dated a loss too late":              {30122420},
 		"a move and the network each lost a copy of a BYE":                           {30007388},
 		"an owner was lost with the unsaved stop of an end that was out of touch":    {30232385},
+		"a leg changed calls while a request of its own waited in its lane":          {30342613},
 		"hurried work overtook the rest of a frozen handler":                         {24104999, 24141077},
 		"an heir did not know of the first of several faults":                        {2209270, 20025426, 20212408},
 		"a heartbeat or a BYE was dated from a server's waking":                      {2210362, 9718318},

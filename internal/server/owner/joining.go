@@ -114,4 +114,7 @@ func (o *Owner) tryJoin(idle *hosted) {
 	o.save(giver, taker)
 }
 
-func (c *hosted) joinable() bool { return !c.busy && len(c.queue) == 0 && c.admitted() }
+// joinable is false while a request waits in its lane, since the leg's next one would leave from the other call's.
+func (c *hosted) joinable() bool {
+	return !c.busy && len(c.queue) == 0 && c.admitted() && c.findLane((*lane).waits) == nil
+}

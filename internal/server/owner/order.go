@@ -108,7 +108,9 @@ func (o *Owner) flushed(c *hosted, l *lane) {
 	for _, then := range waiting {
 		then()
 	}
-	o.handOverSoon(c)
+	if o.handOverSoon(c); c.joining != nil || o.joins[c.id] != nil {
+		o.Loop.Post(func() { o.run(c) })
+	}
 }
 
 func (o *Owner) send(c *hosted, message call.Message) {

@@ -35,3 +35,5 @@ Three are weaker, each in one respect.
 | `TestDrainLosesNoPacket` | It runs on the stepped clock, and never skips. | Stricter |
 | `TestAudioForALapsedServerWaitsForItsHeir`, `TestAudioForAnExpectedAddressWaitsForItsAnchor` | They have one try, where any of many could pass. | Stricter |
 | `TestAnOrderToTheHeirEndsTheOldAnchor` | `drops` replaces `misses`. | **Weaker.** It watches 8 ms of the relay's time, where it watched 150 ms, so a packet that a timer sent on later would pass. It is stricter in that a busy machine cannot drop the packet for it. `drops` should move the clock past `parkTime`. |
+
+After this reading, `drops` was made to watch for twice `parkTime`, and the test of a stalled phone got its first form back. The test of an unknown cipher no longer calls `Reset`; its phone sends a keep-alive. Nobody has read those three changes a second time.

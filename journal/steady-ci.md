@@ -45,11 +45,12 @@ the ledger, the sinks, the admin API and the lab's parts, each ten times over. O
 
 `TestABackupOfMuchMusicAndLargeRecordsIsRestored` failed once on three cores that it shared with the interop tests: its client lost the connection, which takes a ping that is unanswered for 2 s.
 The node and `backup` pass music one piece at a time, but the test read all 280 MB into one buffer. Its heap reached 1.5 GB, and one collection during the buffer's growth took 920 ms. It now reads as `backup` does, and compares the same bytes.
-That is the likely cause and no more, since four further runs of the old test passed, two of them on one core.
+That is the likely cause and no more, since four further runs of the old test passed, two of them on one core. [`backup` itself once failed so too](bug-backup-of-many-phones-loses-its-connection.md).
+That was the only failure in ten runs each of the command's tests without the lab's and of the interop tests, side by side on three cores. The packages that CI judges under the race detector passed six runs of six there.
 
 `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` later failed 4 times in 20 runs of the transport's tests, half of which were beside busy loops. It passed only if the phone's delayed ACK came after the crash and drew a reset, and with a pause before the crash it failed at once. The phone now sends a keep-alive in that ACK's place. A silent phone is reset because the registrar asks for it, as it does for every binding without a connection. Another test covers that.
 The transport's tests of outages gave the heir an outage of a millisecond or so. A delay in making a mark could then date the phone's last bytes after the heir's start, which failed a new test 3 times in 150 beside other processes. The rig now leaves 2 s.
-With about 200 test processes on three cores, that test still missed its phone's stall 4 times in 500, perhaps because the phone's kernel had not yet sent the bytes. It now declares the stall itself, and the tests with a carrier, which never missed one, cover finding it.
+With about 200 test processes on three cores, that test still missed its phone's stall 4 times in 500, perhaps because the phone's kernel had not yet sent the bytes. A form that declared the stall itself was weaker, so the first form is back. It passed 40 runs of 40 at a usual load, and those four misses are not traced.
 Under the same load, `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage` lost a message once in 1,150 runs, and one dial never connected. Neither was traced.
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
@@ -71,3 +72,5 @@ Under the race detector, eight at a time beside other suites on three cores, ele
 One lab run of seven ran 520 ms late itself, and failed on a drain's gap and on refused calls. In those audits the median error of an attended transfer's bill was 0 ms, so the tail is taken for starvation. The single cases were not traced.
 
 The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.
+
+A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had found [a real bug](bug-store-copy-cleared-by-stale-comparison.md).

@@ -29,15 +29,14 @@ func (p *crashPhone) stallAtAnHeir() {
 
 func TestACallIsToldThatItsPhoneIsStalledAndTheConnectionIsKept(t *testing.T) {
 	withPhone(t, func(r *crashRig, p *crashPhone) {
-		r.takeOver(r.crash(), func() {})
-		await(t, r.site(nearEnd).arrivals.settled)
-		stall(r.streamOf(p.flow))
+		p.stallAtAnHeir()
 		probe := bytes.Replace(p.Request("OPTIONS", "100"), []byte(">\r\nCall-ID"), []byte(">;tag=2\r\nCall-ID"), 1)
 		r.Send(sip.Packet{Flow: p.flow, Call: "call", Data: probe})
 		if failed := await(t, r.failures); failed.Call != "call" {
 			t.Error(failed)
 		}
 		p.want("OPTIONS")
+		r.path.lose(p.port, nil)
 		request := p.Register()
 		p.send(request)
 		p.wantAnswered(request)

@@ -17,6 +17,5 @@ A call whose audio needs a re-INVITE is claimed at once, as before.
 **Test.** `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` on the virtual clock, and `TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder`. The simulation has no marks, and does not wait. With a wait of the full second patched in, 14,000 unseen seeds gave one failure, of a bill, which is the same without it.
 `random-faults` seed 5101 was run with 35 faults on 3 cores, cut down to 5 servers and 1,000 phones, nine in ten of them on connections. Without the wait the strict judge counted 12 stale requests, and with it the run passed. That is one run each.
 
-**Cost.** The audio waits only for an end with SRTP that has had four SSRCs, and so needs its owner's grant. A model that tested the fix measured 1.05 s of silence for that, against 0.07 to 0.14 s before, when the call's other end was on TCP and out of reach. Claiming such a call at once would bring the bug back for it, so the wait stays.
-The wait also [darkened lamps](bug-phones-lamp-dark-while-claim-waits.md), which is mended. A call with an end on a connection can be claimed an adoption and a round trip later, and a hold or a hang-up in that time waits as long. A share is claimed in several writes. There are two new messages between servers.
+**Cost.** The wait [silenced an end with SRTP](bug-phones-srtp-silent-while-claim-waits.md) and [darkened lamps](bug-phones-lamp-dark-while-claim-waits.md). Both are mended. A call with an end on a connection can be claimed an adoption and a round trip later, and a hold or a hang-up in that time waits as long. A share is claimed in several writes. There are two new messages between servers.
 A holder that runs c33e5c9 or cannot be reached gives no answer, so calls with an end there are claimed after 1 s.

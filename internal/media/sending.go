@@ -1,10 +1,15 @@
 package media
 
-import "stayline/internal/base/ident"
+import (
+	"cmp"
+
+	"stayline/internal/base/ident"
+)
 
 // An end with SRTP must never get one index twice under one SSRC, and some ends take only eight SSRCs in a call. A new
 // holder cannot know how far the last one went. So the first few holders use SSRCs of their own, which needs no save.
 // Later ones share two lanes, and use only the indexes that the call's owner has granted them, and saved first.
+// A call's owner may be lost together with its sender, so each sender leaves the last of its indexes to its heir.
 
 const (
 	// Lanes is the number of SSRCs that a sender has at one time. With two, each change of stream is one of SSRC.
@@ -15,6 +20,8 @@ const (
 	// GrantAhead is how few indexes a sender has left when it is granted more: 41 s of speech. It then has twice as many,
 	// and so the end sees a jump of 4,096 at most, where 32,767 would still tell it the rollover (RFC 3711 §3.3.1).
 	GrantAhead = 2048
+	// SpareIndexes is how many a sender leaves: 5 s of speech, which is more than a call waits to be claimed.
+	SpareIndexes = 256
 	// LateIndex is where a stream is too near its first rollover, or past it, for an end that starts to count afresh.
 	LateIndex = 3 << 14
 )
@@ -44,7 +51,12 @@ type Grant struct {
 	SSRC   uint32 `cbor:"3,keyasint,omitempty"`
 	From   uint64 `cbor:"4,keyasint,omitempty"`
 	To     uint64 `cbor:"5,keyasint,omitempty"`
+	// Tenure is that of the sender's Sent. If it is set, the sender uses no index from SpareFrom on.
+	Tenure ident.Epoch `cbor:"6,keyasint,omitempty"`
 }
+
+// SpareFrom returns the first of the indexes that the sender leaves to its heir.
+func (g Grant) SpareFrom() uint64 { return g.To - min(g.To-g.From, SpareIndexes) }
 
 // Sent is what an anchor reports of its SRTP sender. The zero Sent says nothing.
 type Sent struct {
@@ -54,6 +66,8 @@ type Sent struct {
 	Own     int         `cbor:"3,keyasint,omitempty"`
 	Forgets bool        `cbor:"4,keyasint,omitempty"`
 	Wants   [Lanes]Want `cbor:"5,keyasint,omitzero"`
+	// Tenure is the epoch of the anchor's address. It is 0 from a release whose senders leave no spare indexes.
+	Tenure ident.Epoch `cbor:"6,keyasint,omitempty"`
 }
 
 // Want asks for a lane. Indexes for RTP are given only to a sender that has RTP to send, since all that are given
@@ -90,20 +104,25 @@ func (s *Sending) Take(sent Sent, epoch ident.Epoch) (granted bool) {
 	before := s.Lanes
 	for i, want := range sent.Wants {
 		if want.Lane {
-			s.grant(&s.Lanes[i], want, epoch)
+			s.grant(&s.Lanes[i], want, sent.Tenure, epoch)
 		}
+	}
+	// One that still has an SSRC of its own asks for nothing, and would have nothing to leave.
+	if sent.Tenure != 0 && s.Own > 0 && s.Thrifty(s.Sender, s.Own) && s.Lanes[0].Sender != s.Sender && s.Lanes[1].Sender != s.Sender {
+		s.grant(&s.Lanes[1], Want{RTP: true}, sent.Tenure, epoch)
 	}
 	return s.Lanes != before
 }
 
-func (s *Sending) grant(lane *Grant, want Want, epoch ident.Epoch) {
+func (s *Sending) grant(lane *Grant, want Want, tenure, epoch ident.Epoch) {
 	if lane.Sender != s.Sender {
 		if s.Turns++; lane.Sender == 0 {
 			lane.SSRC = LaneSSRC(s.Key, epoch, s.Turns)
 			s.Others++
 		}
-		lane.Turn, lane.Sender, lane.From = s.Turns, s.Sender, lane.To
+		lane.Turn, lane.Sender, lane.From, lane.Tenure = s.Turns, s.Sender, lane.To, 0
 	}
+	lane.Tenure = cmp.Or(lane.Tenure, tenure)
 	next := lane.From
 	if want.Turn == lane.Turn {
 		next = min(want.Next, lane.To)
@@ -111,6 +130,17 @@ func (s *Sending) grant(lane *Grant, want Want, epoch ident.Epoch) {
 	if want.RTP && lane.To < next+GrantAhead {
 		lane.To = next + 2*GrantAhead
 	}
+}
+
+// Spares returns the grants whose spare indexes go to the holder of that tenure, given the last save of a lost owner.
+// They are those of that owner's own sender. Any other may live on, and be granted its spare indexes by the next owner.
+func (s *Sending) Spares(lost ident.Incarnation, tenure ident.Epoch) (spares [Lanes]Grant) {
+	for i, lane := range s.Lanes {
+		if lane.Tenure != 0 && lane.Tenure+1 == tenure && lane.SpareFrom() < lane.To && lane.Sender == OwnSSRC(s.Key, lost, lane.Sender^s.Key) {
+			spares[i] = lane
+		}
+	}
+	return spares
 }
 
 // Renegotiated notes an offer and answer that changed the session.

@@ -346,3 +346,48 @@ func TestEncryptedPhoneKeepsItsSSRCWhenItsPeerChangesAnchors(t *testing.T) {
 		t.Error("another peer with the same SSRC is taken for the last")
 	}
 }
+
+func TestAnHeirSendsSpareIndexesOnceWhileTheCallIsUnclaimed(t *testing.T) {
+	s := newSite(t)
+	x, y := s.server(), s.server()
+	remoteKey, _ := newKey()
+	localKey, unseal := newKey()
+	phone, carrier := s.call(x, y, func(a, _ *media.Spec) {
+		a.SRTP = media.SRTP{Suite: "AES_CM_128_HMAC_SHA1_80", RemoteKey: remoteKey, LocalKey: localKey}
+	})
+	hear := func() (heard packet.RTP) {
+		t.Helper()
+		eventually(t, "the phone heard the carrier", func() bool {
+			carrier.speak()
+			heard, _ = phone.receive(hush)
+			return heard != nil
+		})
+		return must(unseal.DecryptRTP(nil, heard, nil))
+	}
+	hear()
+	sent := x.reported(t, phone.spec.Anchor, func(r media.Report) bool { return r.Sent.Own > 0 }).Sent
+	saved := media.Sending{Key: sent.Key, Others: 3}
+	saved.Take(sent, 1)
+
+	x.Close()
+	s.change(move(x.ip, y, false))
+	phone.spec.Sending, phone.spec.Owner, phone.spec.Unclaimed = saved, x.config.Incarnation, true
+	phone.reopenAt(y)
+	lane := saved.Lanes[1]
+	p := hear()
+	for p.SSRC() == media.OwnSSRC(saved.Key, x.config.Incarnation, p.SSRC()^saved.Key) { // Left from the first holder.
+		p = hear()
+	}
+	if p.SSRC() != lane.SSRC || uint64(p.Sequence()) <= lane.SpareFrom() {
+		t.Fatalf("the phone heard %#x number %d, and the grant is %+v", p.SSRC(), p.Sequence(), lane)
+	}
+
+	y.Remove(phone.spec.Anchor, phone.spec.Call, phone.spec.Epoch)
+	y.Reserve([]netip.AddrPort{phone.spec.Anchor})
+	phone.install()
+	for last := p.Sequence(); p.SSRC() == lane.SSRC; last = p.Sequence() {
+		if p = hear(); p.SSRC() == lane.SSRC && p.Sequence() <= last {
+			t.Fatalf("number %d came after %d", p.Sequence(), last)
+		}
+	}
+}

@@ -75,7 +75,8 @@ type Relay struct {
 	closed  bool
 	view    *cluster.View
 	tenures map[netip.Addr]tenure
-	lapsed  map[ident.Incarnation]bool // See Await.
+	lapsed  map[ident.Incarnation]bool     // See Await.
+	spared  map[netip.AddrPort]ident.Epoch // See passSpares.
 	anchors engine.Table[anchor]
 	busy    busyPorts
 	// speakers holds the streams that each port last had, long after its anchors are gone.
@@ -107,6 +108,7 @@ func start(ctx context.Context, c Config, timer timer) (*Relay, error) {
 		config: c, timer: timer, stopped: make(chan struct{}), names: &secure.Names{Holder: c.Incarnation},
 		news: make(chan *anchor, 4096), reserved: make(chan struct{}, 1),
 		view: &cluster.View{}, busy: busyPorts{}, tenures: map[netip.Addr]tenure{}, playing: map[*anchor]struct{}{},
+		spared: map[netip.AddrPort]ident.Epoch{},
 	}
 	r.prober.peers = map[ident.Incarnation]*probed{}
 	r.publishRoutes()

@@ -35,7 +35,7 @@ func (s *Sender) Follow(sending media.Sending) {
 	}
 	for i, grant := range sending.Lanes {
 		s.takeGrant(i, grant)
-		s.news = s.news || s.asking[i].asks > 0 // The last ask may have gone to an owner that is gone.
+		s.news = s.news || s.asking[i].asks > 0 || s.lanes[i].onSpare() // The last ask may have gone to an owner that is gone.
 	}
 	if renegotiated {
 		s.closeLateLanes()
@@ -51,13 +51,13 @@ func (s *Sender) takeGrant(i int, grant media.Grant) {
 	case grant.Turn < a.turn || l.open && !l.granted || grant.Turn >= maxRTCP/rtcpPerTurn:
 		return
 	case mine && grant.Turn > a.turn:
-		*l = lane{
-			source: l.source, open: true, granted: true, ssrc: grant.SSRC, window: spentUpTo(grant.From), limit: grant.To,
-			rtcp: grant.Turn * rtcpPerTurn, rtcpLimit: (grant.Turn + 1) * rtcpPerTurn,
+		if !l.granted || l.ssrc != grant.SSRC || l.limit != grant.From { // Otherwise it goes on from spare indexes, without a jump.
+			*l = lane{source: l.source, open: true, granted: true, ssrc: grant.SSRC, window: spentUpTo(grant.From)}
 		}
+		l.limit, l.rtcp, l.rtcpLimit = grant.SpareFrom(), grant.Turn*rtcpPerTurn, (grant.Turn+1)*rtcpPerTurn
 		a.turn = grant.Turn
 	case mine && l.granted && grant.SSRC == l.ssrc:
-		l.limit = max(l.limit, grant.To)
+		l.limit = max(l.limit, grant.SpareFrom())
 	case grant.Turn > a.turn && grant.SSRC != l.ssrc:
 		*l = lane{source: l.source} // The owner has given it up.
 	}
@@ -85,6 +85,26 @@ func (s *Sender) obtain(i int, rtp bool, now time.Duration) bool {
 	return true
 }
 
+// Inherit gives the Sender the spare indexes of those grants. No other Sender may ever be given them.
+func (s *Sender) Inherit(spares [media.Lanes]media.Grant) { s.spares = spares }
+
+// useSpare is for a lane whose first ask has had no answer. It returns a lane that now carries its stream, if there is one.
+func (s *Sender) useSpare(waiting int) (i int, found bool) {
+	if s.asking[waiting].asks < 2 {
+		return 0, false
+	}
+	for _, i := range [...]int{waiting, 1 - waiting} {
+		if spare := s.spares[i]; spare.Sender != 0 && spare == s.sending.Lanes[i] && !s.lanes[i].open {
+			from := s.lanes[waiting].source
+			s.lanes[waiting].source, s.asking[waiting] = source{}, asking{turn: s.asking[waiting].turn}
+			s.lanes[i] = lane{source: from, open: true, granted: true, ssrc: spare.SSRC, window: spentUpTo(spare.SpareFrom()), limit: spare.To}
+			s.spares[i], s.asking[i] = media.Grant{}, asking{turn: spare.Turn}
+			return i, true
+		}
+	}
+	return 0, false
+}
+
 // HasNews reports, once, that the call's owner should have Sent at once.
 func (s *Sender) HasNews() bool {
 	news := s.news
@@ -97,7 +117,7 @@ func (s *Sender) Sent() media.Sent {
 	sent := s.report
 	for i, l := range s.lanes {
 		a := s.asking[i]
-		if low := l.granted && l.shifted && l.limit < l.next()+media.GrantAhead; low || a.asks > 0 {
+		if low := l.low(); low || a.asks > 0 {
 			sent.Wants[i] = media.Want{Lane: true, RTP: low || a.rtp}
 			if l.granted {
 				sent.Wants[i].Turn, sent.Wants[i].Next = a.turn, l.next()
@@ -106,3 +126,11 @@ func (s *Sender) Sent() media.Sent {
 	}
 	return sent
 }
+
+// low reports whether the owner would now extend the lane's grant.
+func (l *lane) low() bool {
+	return l.granted && l.shifted && l.limit+media.SpareIndexes < l.next()+media.GrantAhead
+}
+
+// onSpare reports whether the lane has only inherited indexes, with which come none for SRTCP.
+func (l *lane) onSpare() bool { return l.granted && l.rtcpLimit == 0 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,9 @@ func (l *leg) move() {
 }
 
 func (l *leg) report() {
-	l.sending.Take(l.sender.Sent(), 1)
+	sent := l.sender.Sent()
+	sent.Tenure = ident.Epoch(l.holder)
+	l.sending.Take(sent, 1)
 	l.sender.Follow(l.sending)
 }
 
@@ -150,6 +153,64 @@ func TestASenderWithoutAGrantMakesDo(t *testing.T) {
 	}
 }
 
+func TestAnHeirSendsBeforeItsCallIsClaimed(t *testing.T) {
+	l := newLeg(t)
+	for range 20 {
+		l.hears(7, 10)
+		l.move()
+		l.sender.Inherit(l.sending.Spares(l.holder-1, ident.Epoch(l.holder)))
+		var last packet.RTP
+		for n := range 100 {
+			if n == 60 { // The claim.
+				l.report()
+			}
+			l.sequence++
+			l.now += 20 * time.Millisecond
+			sealed := l.sender.RTP(nil, audio(7, l.sequence), origin, l.now)
+			if sealed == nil && n <= 7 && last == nil {
+				continue
+			}
+			plain, err := l.end.DecryptRTP(nil, sealed, nil)
+			if err != nil {
+				t.Fatalf("holder %d, packet %d: %v", l.holder, n, err)
+			}
+			p := packet.RTP(plain)
+			if last != nil && (p.SSRC() != last.SSRC() || p.Sequence() != last.Sequence()+1) {
+				t.Fatalf("holder %d, packet %d does not follow the last", l.holder, n)
+			}
+			last, l.ssrcs[p.SSRC()] = p, true
+		}
+	}
+	if l.hears(7, 2*media.GrantAhead); len(l.ssrcs) > 6 {
+		t.Errorf("the end got %d SSRCs", len(l.ssrcs))
+	}
+}
+
+func TestSpareIndexesGoToOneHeirAlone(t *testing.T) {
+	l := newLeg(t)
+	for range 6 {
+		l.move()
+		l.hears(7, 10)
+	}
+	lane, next := l.sending.Lanes[l.sender.newest], ident.Epoch(l.holder+1)
+	for n := range 3 * media.GrantAhead { // Its owner grants no more.
+		if p := packet.RTP(l.sender.RTP(nil, audio(7, l.sequence+1+n), origin, l.now)); p != nil && uint64(p.Sequence()) >= lane.SpareFrom() {
+			t.Fatalf("the sender used index %d of %+v", p.Sequence(), lane)
+		}
+	}
+	var want, none [media.Lanes]media.Grant
+	if want[l.sender.newest] = lane; l.sending.Spares(l.holder, next) != want {
+		t.Errorf("the heir gets %+v", l.sending.Spares(l.holder, next))
+	}
+	if l.sending.Spares(l.holder, next+1) != none || l.sending.Spares(l.holder+1, next) != none {
+		t.Error("a later holder gets them, or the heir of an owner that was not the sender")
+	}
+	earlier := media.Sent{Key: l.sending.Key, Sender: media.OwnSSRC(l.sending.Key, l.holder+1, 1), Wants: [media.Lanes]media.Want{{Lane: true, RTP: true}, {Lane: true, RTP: true}}}
+	if l.sending.Take(earlier, 1); l.sending.Spares(l.holder+1, next) != none || l.sending.Spares(l.holder+1, 1) != none {
+		t.Error("the sender of an earlier release is taken to leave indexes")
+	}
+}
+
 // Every plaintext is zeros, so each ciphertext is its keystream. Earlier holders go on sending, and reports and orders
 // come late, twice or never.
 func TestNoKeystreamIsUsedTwice(t *testing.T) {
@@ -161,6 +222,11 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 		var s *Sender
 		var senders []*Sender
 		names, reports, orders := &Names{Holder: 1}, []media.Sent{{}}, []media.Sending{{}}
+		sentNow := func() media.Sent {
+			sent := s.Sent()
+			sent.Tenure = ident.Epoch(s.names.Holder)
+			return sent
+		}
 		take := func(sent media.Sent) {
 			if sending.Take(sent, epoch) {
 				saved = sending
@@ -175,7 +241,7 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 				used[string(sealed[12:28])] = true
 			}
 			if s.HasNews() && prompt {
-				take(s.Sent())
+				take(sentNow())
 				s.Follow(sending)
 			}
 		}
@@ -213,6 +279,17 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 				names = &Names{Holder: names.Holder + 1}
 				open()
 			},
+			"lost with the owner": func(*rapid.T) {
+				lost := names.Holder
+				senders = slices.DeleteFunc(senders, func(s *Sender) bool { return s.names.Holder == lost })
+				names, sending, epoch = &Names{Holder: lost + 1}, saved, epoch+1
+				open()
+				s.Inherit(saved.Spares(lost, ident.Epoch(names.Holder)))
+				was := prompt
+				prompt = false
+				talk(30)
+				prompt = was
+			},
 			"earlier holder": func(t *rapid.T) { s = senders[rapid.IntRange(0, len(senders)-1).Draw(t, "holder")] },
 			"new owner":      func(*rapid.T) { sending, epoch = saved, epoch+1 },
 			"owner that knows no grants": func(*rapid.T) {
@@ -223,7 +300,7 @@ func TestNoKeystreamIsUsedTwice(t *testing.T) {
 				s.Follow(sending)
 			},
 			"slow owner": func(t *rapid.T) { prompt = rapid.Bool().Draw(t, "prompt") },
-			"report":     func(*rapid.T) { take(s.Sent()) },
+			"report":     func(*rapid.T) { take(sentNow()) },
 			"old report": func(t *rapid.T) { take(rapid.SampledFrom(reports).Draw(t, "report")) },
 			"order":      func(t *rapid.T) { s.Follow(rapid.SampledFrom(orders).Draw(t, "order")) },
 		})

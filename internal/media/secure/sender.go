@@ -33,6 +33,7 @@ type Sender struct {
 	report  media.Sent // But for its Wants.
 	sending media.Sending
 	asking  [media.Lanes]asking
+	spares  [media.Lanes]media.Grant // Inherited, and not yet used.
 }
 
 // SenderPerPacket is the size of the fields that every packet needs.
@@ -98,10 +99,13 @@ func (s *Sender) RTP(buffer []byte, p packet.RTP, peer netip.AddrPort, now time.
 		l.source = source{}
 		i = s.laneOf(from)
 	}
-	l := &s.lanes[i]
-	if (!l.open || l.next() >= l.limit) && !s.obtain(i, true, now) {
-		return nil
+	if l := &s.lanes[i]; (!l.open || l.next() >= l.limit) && !s.obtain(i, true, now) {
+		var found bool
+		if i, found = s.useSpare(i); !found {
+			return nil
+		}
 	}
+	l := &s.lanes[i]
 	index := l.indexOf(p)
 	if l.restarts = false; !l.shifted || l.granted && index > int64(l.next())+windowSize || index >= int64(l.limit) {
 		if index = int64(l.next()); !l.window.started() {

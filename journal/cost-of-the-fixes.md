@@ -30,3 +30,21 @@ c33e5c9 and 66e7602 ran in the same way, with rates of 1,500 to 3,500 calls a se
 
 The first run of 66e7602 failed the lab's limits, with one false takeover and two stale packets or requests, while the lab itself ran 3.2 s late. Its logs were not kept.
 A call costs about 5% more CPU. All 284,596 records of 66e7602 were right.
+
+## With connections
+
+c33e5c9 and 2ee7bed ran in the same way. The silence is that of `bench/adoption/run` on `all-transports`, with a warm-up of 22 s and a run of 12 s, so 45% of the phones are on TCP or TLS. All six runs passed the lab's limits.
+
+| Measure | c33e5c9 | 2ee7bed |
+|---|---|---|
+| Time that the cores waited for the host, s | 37, 19, 79 | 16, 7, 11 |
+| Worst silence after a machine loss, ms | 290, 179, 133 | 129, 147, 97 |
+| Until all 3,369 connections were adopted, ms | 293, 229, 387 | 380, 291, 259 |
+| The same for phones in a call | 204, 140, 153 | 174, 117, 94 |
+| Marks confirmed within 1 ms | 77, 77, 59% | 53, 59, 50% |
+| Set-up p99 at 2,000 calls a second, ms | 45, 39, 47 | 48, 70, 48 |
+| The same at 3,500 | 168 with 88 refused, 102, 149 | 217, 270, 146 |
+| CPU for each of those calls, ms | 2.85, 2.77, 2.75 | 2.89, 2.92, 2.87 |
+| Relayed calls for each core | 2,015, 1,927, 1,860 | 2,072, 2,105, 2,179 |
+
+The old build's runs waited more for their host, so the better silence and the better relay are not shown to be gains. Marks are slower, probably because each now goes to three backups. A call costs about 4% more CPU, and its set-up is slower at the highest rate.

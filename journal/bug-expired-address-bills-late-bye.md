@@ -17,4 +17,4 @@ The script `test/repro/expired-address-bills-late-bye` billed a call of 6.0 s as
 The script's first version renamed the interface to keep the address away. That showed nothing, since the server takes it for a deleted interface and begins afresh.
 
 **Cost.** After such an absence each silent end on the address is probed, and each anchor reports once more. A silent end that hangs up in it is not billed for any of it.
-Only floating addresses are watched. A fixed one is the operator's, and the server does not put it back.
+A fixed address [is watched too](bug-missing-fixed-address-bills-late-bye.md).

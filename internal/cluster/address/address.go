@@ -67,7 +67,7 @@ type Config struct {
 func New(c Config) (Mover, error) {
 	switch c.Mode {
 	case config.ModeFixed:
-		return bound{link: c.Link}, nil
+		return newFixed(c.Link), nil
 	case config.ModeLoopback:
 		return bound{loopback: true}, nil
 	case config.ModeARP:

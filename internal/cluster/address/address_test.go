@@ -196,6 +196,27 @@ func TestAnAddressThatSomethingRemovesComesBack(t *testing.T) {
 	}
 }
 
+func TestAFixedAddressIsKnownToBeMissingUntilTheOperatorPutsItBack(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	l, own := newLAN(t), &netlink.Addr{IPNet: netlink.NewIPNet(service.AsSlice())}
+	mover, err := New(Config{Addresses: config.Addresses{Mode: config.ModeFixed}})
+	nettest.Must(t, err)
+	defer mover.Close()
+	nettest.Must(t, mover.Hold(service, 1))
+	eventually(t, "an absence that lasts", func() bool {
+		nettest.Must(t, netlink.AddrAdd(l.near, own))
+		time.Sleep(2 * watchEvery)
+		nettest.Must(t, netlink.AddrDel(l.near, own))
+		time.Sleep(2 * watchEvery)
+		from, to := mover.Missing(service)
+		return !from.IsZero() && to.IsZero()
+	})
+	nettest.Must(t, netlink.AddrAdd(l.near, own))
+	eventually(t, "its end", func() bool { from, to := mover.Missing(service); return to.After(from) })
+}
+
 // Nothing of a server is left to remove its addresses when its warden is killed with it.
 func TestAnAddressThatNobodyRenewsGoesEvenWithoutTheGate(t *testing.T) {
 	if !nettest.Isolate(t) {

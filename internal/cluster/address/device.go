@@ -76,8 +76,17 @@ func (d *device) restore(ip netip.Addr) (added bool, err error) {
 
 // isLocal reports whether the machine takes the address's packets already. The kernel refuses a node without privileges before it looks.
 func isLocal(ip netip.Addr) bool {
+	local, _ := lookUpLocal(ip)
+	return local
+}
+
+// lookUpLocal fails only if the kernel could not be asked.
+func lookUpLocal(ip netip.Addr) (local bool, err error) {
 	routes, err := netlink.RouteGet(ip.AsSlice())
-	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL
+	if errors.Is(err, unix.ENETUNREACH) || errors.Is(err, unix.EHOSTUNREACH) {
+		return false, nil
+	}
+	return len(routes) > 0 && routes[0].Type == unix.RTN_LOCAL, err
 }
 
 // renew starts the address's lifetime again.

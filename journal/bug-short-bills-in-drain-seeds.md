@@ -1,14 +1,17 @@
-# About one drain seed in 1,500 still gives a short bill
+# About one drain seed in 1,500 gave a short bill
 
-**Found by** a model that ran unseen seeds of `TestDrainSeeds`, in which ends mute at any time and a third of them ignore OPTIONS. Three of 4,000 from 31700000 remain.
+**Found by** a model that ran unseen seeds, chiefly of `TestDrainSeeds`, in which ends mute at any time and a third of them ignore OPTIONS.
 
-| Seed | Short by | What the trace shows |
-|---|---|---|
-| 31701533 | 1.3 s | A server's probes went unanswered, with no fault near, so it took a BYE for a late copy. The end had just muted and had answered no probe, so it was billed to its last packet. |
-| 31703977 | 2.2 s | A server took itself for cut off for 0.2 s, with no fault near, and was drained. A silent end's bill then ended 2 s before that drain. |
-| 31701760 | 1.4 s | The link between a talking end's holder and its owner was blocked for 3.5 s, and the holder was replaced. What its anchor had heard meanwhile was lost with it. |
+| Seed | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| Drain 31701533 | 1.3 s short | A server doubted that it reached its ends, though one had just answered a re-INVITE. That end had changed calls in an attended transfer. The server awaited the answer under the new call's id, and the end's tag named the old one. For the same reason a drain waited 6 s for an INVITE that had been answered. | A packet carries the call that its tag names, where that differs. | `TestDrainDoesNotWaitForAnAnsweredReinviteOfAnEndThatHasChangedCalls` |
+| Drain 31703977 | 2.2 s short | All the ends of a server ignored OPTIONS. It cannot tell that from a cut, so it took a silent end's BYE for a late copy. | Such a BYE is left unanswered for up to 0.6 s. Only the second copy follows the one before by 0.5 s, so the end itself shows whether it was the first. This also dates a hang-up just after a real fault. | `TestSilentEndIsBilledUntilItsByeThoughItsServerHasDoubtedThatItIsReached` |
+| Drain 31701760 | 1.4 s short | The link from a holder to an owner was blocked. The holder was replaced 0.7 s after a BYE, before it had sent that by way of a third server. | Once a link is known to be blocked, requests go round it at once. | `TestByeGoesRoundALinkThatIsKnownToBeBlocked` |
+| 90035730 | 1.5 s too long | The network and a planned move each lost a copy of a BYE. It was not dated midway, because an outage 2 s earlier had marked it as late too. | It is dated midway in both cases. | Two cases of `TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond` |
 
-**What was tried.** [Eight other causes](bug-short-bills-in-rare-seeds.md) in such seeds are mended. Nothing was built for these. In the first two a server cannot tell ends that ignore its probes from a lost way, though it could count other
-messages that arrive meanwhile, and the simulation does not tell it of those as a real node does. In the third the holder could send its reports by way of another server, as it does a BYE.
+Each test was seen to fail without its fix.
 
-**Test.** `go test ./internal/sim -run 'TestDrainSeeds$' -first 31703977 -seeds 1`, for as long as no change makes that seed play differently.
+**Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field.
+
+**Wrong guesses.** The first two seeds were put down to the simulation's not counting received messages, as a real node does. In the second no message came at all. In the first one did, and was not recognised.
+Ignoring the silence of ends that are known to ignore OPTIONS was weighed and not built: in a real cut their bills would then be too long.

@@ -28,7 +28,7 @@ Each test was seen to fail without its fix, but for those of 30232385 and 315126
 In 24104999 and 24141077 the model was wrong, and not the judge. Hurried work overtook the rest of a frozen handler, so a server's batches reached the ledger out of order. `TestNothingOvertakesTheRestOfAFrozenHandler` holds the model to that.
 The saved call that stayed silent, in 24170861, had [its own cause](bug-moved-phone-taken-for-local.md).
 
-A few drain seeds [still fail](bug-short-bills-in-drain-seeds.md).
+Later seeds had [other causes](bug-short-bills-in-drain-seeds.md).
 
 **Cost.** A call stores two more times, which older builds ignore. After an outage of over 1.5 s, the re-INVITEs of claimed calls that have audio are not paced, as those of a server's own calls are not. A server writes a few more heartbeats after an outage. A silent end that hangs up in two windows of about 0.1 s after a planned move is billed 0.75 s short.
 

@@ -27,6 +27,7 @@ func (s *Server) SetView(view *cluster.View) {
 		}
 	}
 	s.reach.NoteView()
+	s.router.NoteView(before)
 	s.reconcile()
 	s.owner.Repair(before)
 	s.edge.NoteView(before)

@@ -151,15 +151,21 @@ func TestHeirsEarlierDoubtDoesNotMakeAByeLateOnAnAddressThatItWasGivenSince(t *t
 // The move loses the BYE's first copy, and the network its second. The servers get the same from an end that hangs up
 // 1.5 s later.
 func TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond(t *testing.T) {
-	tellEach(t, Plan{}, []time.Duration{0, 1500 * time.Millisecond}, func(s *stage, after time.Duration) {
+	type story struct{ after, earlierOutage time.Duration }
+	const third, outage = 1500 * time.Millisecond, 1100 * time.Millisecond
+	tellEach(t, Plan{}, []story{{0, 0}, {third, 0}, {0, outage}, {third, outage}}, func(s *stage, c story) {
 		w := s.world
 		caller, callee := s.heldByCallee()
+		if c.earlierOutage > 0 { // The BYE then counts as late for that too.
+			w.faults.strike(Fault{Kind: Blackout, For: c.earlierOutage}, s.owner().node)
+			s.pause(c.earlierOutage + 300*time.Millisecond)
+		}
 		ip := callee.Server().Addr()
 		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, w.routes[ip].node)
 		s.await(time.Second, func() bool { return len(w.moves[ip]) > 0 })
 		w.street.dropped = "BYE "
 		w.after(time.Second, func() { w.street.dropped = "" })
-		s.pause(after)
+		s.pause(c.after)
 		callee.HangUp(trace.HungUp)
 		s.expectBill(caller, callee, billingError)
 	})
@@ -249,5 +255,60 @@ func TestCallThatIsBeingHandedOverHearsOfAnAddressLostMeanwhile(t *testing.T) {
 			s.broken("nobody has asked %v", callee)
 		}
 		s.expectBill(caller, callee, billingError)
+	})
+}
+
+// The server's probes go unanswered, which it cannot tell from a cut. It then takes each BYE for a late copy.
+func TestSilentEndIsBilledUntilItsByeThoughItsServerHasDoubtedThatItIsReached(t *testing.T) {
+	tell(t, func(s *stage) {
+		caller, callee := s.heldByCallee()
+		s.pause(2 * time.Second)
+		s.world.faults.unheard = s.world.nodes
+		s.pause(2200 * time.Millisecond)
+		s.world.faults.unheard = nil
+		s.pause(100 * time.Millisecond)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
+		if !s.await(time.Second, func() bool { return !s.bob.Leaving() }) {
+			s.broken("the BYE has had no answer")
+		}
+	})
+}
+
+// The holder is replaced before a request would have waited long enough to be sent another way.
+func TestByeGoesRoundALinkThatIsKnownToBeBlocked(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{-200 * time.Millisecond, 100 * time.Millisecond, 400 * time.Millisecond}, func(s *stage, after time.Duration) {
+		caller, callee := s.call(s.alice, carol, s.carol)
+		s.hold(callee, caller, true)
+		owner, holder := s.owner().node, s.world.routes[callee.Server().Addr()].node
+		s.world.faults.noteBlow(span{s.world.now, time.Minute}, owner, holder)
+		s.world.faults.block(owner, holder, 6*time.Second)
+		s.pause(noticeTime + after)
+		callee.HangUp(trace.HungUp)
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}
+
+// The end's messages still name the call that it has left.
+func TestDrainDoesNotWaitForAnAnsweredReinviteOfAnEndThatHasChangedCalls(t *testing.T) {
+	tellIn(t, Plan{Seed: 2, Connected: true}, func(s *stage) {
+		w := s.world
+		if s.bob.stream == nil {
+			s.broken("the target has no connection that a move would cut")
+		}
+		customer, transferor := s.call(s.carol, alice, s.alice)
+		s.hold(transferor, customer, true)
+		consulting, target := s.call(s.alice, bob, s.bob)
+		transferor.Refer(bob, consulting.Leg)
+		s.transferred(transferor, customer)
+		transferor.HangUp(trace.Transferred)
+		s.bob.Quirks.IgnoresOptions, target.muted = true, true
+		s.pause(2 * time.Second)
+		holder := w.routes[target.Server().Addr()]
+		w.faults.strike(Fault{Kind: Drain, For: time.Minute}, holder.node)
+		if !s.await(2*time.Second, func() bool { return w.routes[target.Server().Addr()] != holder }) {
+			s.broken("the address has not moved")
+		}
+		s.hangUp(customer, target)
 	})
 }

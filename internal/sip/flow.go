@@ -48,6 +48,8 @@ type Packet struct {
 	Call ident.CallID `cbor:"4,keyasint,omitempty"`
 	// Spare says that the sender has another flow to the end, and so wants a stalled connection given up soon.
 	Spare bool `cbor:"5,keyasint,omitempty"`
+	// Tagged is the call that the dialog's tag names, as will the end's messages, if the leg has since joined another.
+	Tagged ident.CallID `cbor:"6,keyasint,omitempty"`
 }
 
 // ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.

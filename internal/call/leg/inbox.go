@@ -118,8 +118,11 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.Route().followPhone(e.Flow)
 		s.In.send(s.Side)
 	case repeated:
-		if earlier.send(s.Side, server); req.Method == sipgo.BYE {
+		if req.Method == sipgo.BYE {
 			s.Life.HungUpAgain(e.At)
+		}
+		if s.Replies.bye == nil {
+			earlier.send(s.Side, server)
 		}
 	case s.Replies.Owed.find(server.Seq) != nil:
 		s.Replies.Owed.find(server.Seq).Flow = server.Flow
@@ -150,8 +153,8 @@ func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
 	give := func(r Reply) { s.Replies.give(s.Side, server, r) }
 	switch {
 	case req.Method == sipgo.BYE:
-		give(Reply{Status: sipgo.StatusOK})
 		s.hungUp(e)
+		s.Replies.giveBye(s.Side, server)
 	case req.Method == sipgo.PRACK:
 		give(s.In.pracked(s.Side, req))
 	case s.State == Clearing:
@@ -193,6 +196,7 @@ func (s Inbox) hungUp(e Received) {
 		s.Call.Departed(s.Leg, routing.Completed, e.At)
 	}
 	s.Life.HungUp(s.arrival(e))
+	s.Life.DrawCopy(s.Now)
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -43,6 +45,8 @@ type Replies struct {
 
 	// overStream is the last that went over a connection, on which the end will not repeat its request.
 	overStream *sentReply
+	// bye is the end's, while it is left unanswered so that its next copy may date it.
+	bye *txn.Server
 }
 
 type sentReply struct {
@@ -58,6 +62,23 @@ func (r *Replies) give(s Side, server txn.Server, reply Reply) {
 	if reply.send(s, server); server.Flow.Transport != sip.UDP {
 		r.overStream = &sentReply{server, reply, s.Now}
 	}
+}
+
+func (r *Replies) giveBye(s Side, server txn.Server) {
+	reply := Reply{Seq: server.Seq, Status: sipgo.StatusOK}
+	if s.Life.DrawsCopy() {
+		r.Kept, r.bye = keepLast(r.Kept, reply), &server
+	} else {
+		r.give(s, server, reply)
+	}
+}
+
+func (r *Replies) settle(s Side) {
+	if r.bye != nil && !s.Life.DrawsCopy() {
+		Reply{Status: sipgo.StatusOK}.send(s, *r.bye)
+		r.bye = nil
+	}
+	r.Owed.settle(s)
 }
 
 func keepLast[T any](kept []T, next T) []T {

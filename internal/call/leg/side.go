@@ -54,7 +54,7 @@ func (s Side) SettleSession() {
 // soon as SIP allows.
 func (s Side) SettleRequests(replacedByCallback bool) {
 	s.Presence().settleNews()
-	s.Replies.Owed.settle(s)
+	s.Replies.settle(s)
 	switch in := s.In; {
 	case s.State != Clearing || s.Life.HoldsBye():
 	case s.Out != nil:

@@ -78,7 +78,13 @@ func (w wire) write(d *dialog.Dialog, r dialog.Request) Message {
 	} else if digit != nil && digit.Flow.Transport == sip.UDP && flow.Transport == sip.UDP {
 		via = w.origin(digit.Flow) // It names the transaction (RFC 3261 §17.2.3).
 	}
-	return Message{Packet: sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial, Spare: w.Route().hasSpare(flow)}, Anchor: w.Audio.Anchor, Leg: w.ID}
+	return w.message(sip.Packet{Flow: flow, Data: d.Write(via, r), Dial: way.Dial})
+}
+
+func (w wire) message(packet sip.Packet) Message {
+	packet.Spare = w.Route().hasSpare(packet.Flow)
+	packet.Tagged, _ = CallOfTag(w.LocalTag)
+	return Message{Packet: packet, Anchor: w.Audio.Anchor, Leg: w.ID}
 }
 
 // accept begins the transaction of an end's request.
@@ -91,11 +97,11 @@ func (w wire) accept(req *sipgo.Request, flow sip.Flow) txn.Server {
 }
 
 func (w wire) respond(server *txn.Server, content txn.Content) {
-	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content), Spare: w.Route().hasSpare(server.Flow)}
+	packet := sip.Packet{Flow: server.Flow, Data: server.Response(content)}
 	if server.Flow == w.Path.Flow {
 		packet.Dial = w.Path.Dial // RFC 3261 §18.2.2.
 	}
-	w.Messages = append(w.Messages, Message{Packet: packet, Anchor: w.Audio.Anchor, Leg: w.ID})
+	w.Messages = append(w.Messages, w.message(packet))
 }
 
 // introduction returns the headers of a message that sets up or refreshes the dialog.

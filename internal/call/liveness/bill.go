@@ -63,6 +63,7 @@ type Bill struct {
 	testDue time.Time // When that test is given up.
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
+	drawsCopy        bool      // That BYE is left unanswered meanwhile.
 	endDue           time.Time // When the stage ends.
 	askAt            time.Time // When to ask the anchor again.
 }
@@ -94,11 +95,12 @@ func (e *End) HungUp(a Arrival) {
 	}
 	b.Until, b.Over, b.Spoke, b.Bye = txn.Earliest(b.Until, a.At), true, true, true
 	denied := b.Stage == Denied
+	sent := a.At
+	if a.MayBeThird { // Or the first. The middle halves the error, and its audio may tell more.
+		sent = sent.Add(-thirdCopy / 2)
+	}
 	if b.advance(Gone); e.dates(a) && !denied {
-		if a.MayBeThird { // Or the first. The middle halves the error, and its audio may tell more.
-			a.At = a.At.Add(-thirdCopy / 2)
-		}
-		e.prove(a.At)
+		e.prove(sent)
 		return
 	}
 	if denied && e.Touch == InTouch && !a.Late && !a.Stream && a.At.Sub(e.Seen) < fourthCopy {
@@ -112,7 +114,7 @@ func (e *End) HungUp(a Arrival) {
 	if e.Touch != InTouch && !e.Echoed.Before(e.Back) && !e.Rerouted {
 		e.Echoed = time.Time{} // A stack may keep the dialog until its BYE is answered.
 	}
-	lostAt := b.Until
+	lostAt := txn.Earliest(b.Until, sent)
 	// A connection may go on backing off long after the audio is back.
 	if e.Seen.Before(a.After.To) || a.Stream && e.crossedAt.Before(a.After.To) {
 		lostAt = txn.Earliest(lostAt, a.After.From)
@@ -134,10 +136,22 @@ func (e *End) HungUpAgain(at time.Time) {
 	b.lateBye = time.Time{} // Copies that came in a bunch were dated when a frozen machine woke.
 }
 
-// awaitsCopy reports whether such a copy may be just behind a BYE that has waited long to be read.
+// DrawCopy follows HungUp. If nothing else can date a BYE that may be late, its answer waits for such a copy.
+func (e *End) DrawCopy(now time.Time) {
+	b := e.Bill
+	if b != nil && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.Known()) >= presumedFreely {
+		b.drawsCopy = true
+	}
+}
+
+// DrawsCopy reports whether that answer must still wait.
+func (e *End) DrawsCopy() bool { return e.Bill != nil && e.Bill.drawsCopy }
+
+// awaitsCopy reports whether a copy is being drawn, or may be just behind a BYE that has waited long to be read.
 func (b *Bill) awaitsCopy(now time.Time) bool {
-	if b.copyDue = cmp.Or(b.copyDue, now.Add(closeEnough)); b.lateBye.IsZero() || now.Sub(b.lateBye) < LongOutage || txn.Due(b.copyDue, now) {
-		b.lateBye, b.copyDue = time.Time{}, time.Time{}
+	expected := !b.lateBye.IsZero() && (b.drawsCopy || now.Sub(b.lateBye) >= LongOutage)
+	if b.copyDue = cmp.Or(b.copyDue, txn.Latest(now, b.lateBye.Add(txn.T1)).Add(closeEnough)); !expected || txn.Due(b.copyDue, now) {
+		b.lateBye, b.copyDue, b.drawsCopy = time.Time{}, time.Time{}, false
 	}
 	return !b.copyDue.IsZero()
 }
@@ -220,7 +234,8 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	awaitsCopy := b.awaitsCopy(now)
 	awaitsCopy = e.awaitsBye(now) || awaitsCopy
-	if next.TestStack = e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && !awaitsCopy && b.Stage == Gone {
+	// A stack may keep the dialog until its BYE is answered.
+	if next.TestStack = !b.drawsCopy && e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && !awaitsCopy && b.Stage == Gone {
 		return Inquiry{Settled: true}
 	}
 	anchorLate := txn.Due(b.askAt, now)

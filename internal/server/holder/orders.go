@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/netip"
 	"time"
@@ -190,11 +191,12 @@ func (o *Orders) answer(order peer.ToHolder, anchor netip.AddrPort, err error) {
 
 // noteSent reads only the start line, so any final response counts. That at worst ends a wait early.
 func (o *Orders) noteSent(packet sip.Packet) {
+	id := cmp.Or(packet.Tagged, packet.Call)
 	if isInvite(packet) {
-		o.OnInvite(packet.Call, packet.Flow)
-		o.Mover.NoteInvite(packet.Call, packet.Flow, true)
+		o.OnInvite(id, packet.Flow)
+		o.Mover.NoteInvite(id, packet.Flow, true)
 	} else if status, ok := bytes.CutPrefix(packet.Data, []byte("SIP/2.0 ")); ok && !bytes.HasPrefix(status, []byte("1")) {
-		o.Mover.NoteInvite(packet.Call, packet.Flow, false)
+		o.Mover.NoteInvite(id, packet.Flow, false)
 	}
 }
 

@@ -115,7 +115,9 @@ func (o *Owner) flushed(c *hosted, l *lane) {
 
 func (o *Owner) send(c *hosted, message call.Message) {
 	packet := message.Packet
-	packet.Call = c.id
+	if packet.Call = c.id; packet.Tagged == c.id {
+		packet.Tagged = ""
+	}
 	if o.Trace != nil {
 		o.Trace(c.id, max(c.epoch, 1), o.Now(), packet.Flow, true, packet.Data)
 	}

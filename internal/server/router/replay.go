@@ -80,8 +80,11 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 		r.soleAt = r.Now()
 	}
 	message.Hops = 0
-	r.kept = append(r.kept, kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole, false})
-	r.forgetKept()
+	k := kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole, false}
+	r.kept = append(r.kept, k)
+	if r.forgetKept(); blocked(r.View, r.Self, to) && r.unanswered(k) {
+		r.detour(k)
+	}
 }
 
 // noteCopy takes a message that comes in a suspension, and reports whether to keep it. Beside each first copy that is a
@@ -147,14 +150,39 @@ func (r *Router) Detour() {
 		}
 	}
 	for _, k := range slices.Backward(stuck) {
-		others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
-			return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to
-		})
-		if len(others) > 0 {
-			k.message, _ = r.byes.first(k.message) // The first copy's own detour may have failed.
-			k.message.Hops = 1
-			r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
+		r.detour(k)
+	}
+}
+
+// NoteView does not leave requests to Detour once their link is known to be blocked. One of its ends is about to be replaced.
+func (r *Router) NoteView(before *cluster.View) {
+	for _, server := range r.View.SortedServers() {
+		if to := server.Incarnation; blocked(r.View, r.Self, to) && !blocked(before, r.Self, to) {
+			for _, k := range slices.Clone(r.kept) {
+				if k.to == to && !k.checked && r.unanswered(k) {
+					r.detour(k)
+				}
+			}
 		}
+	}
+}
+
+// blocked reports whether either of two servers has found that no signalling passes between them.
+func blocked(view *cluster.View, a, b ident.Incarnation) bool {
+	says := func(server, of ident.Incarnation) bool {
+		return slices.Contains(view.Servers[server].Health.Links, cluster.BadLink{Peer: of, Fault: cluster.NoSignalling})
+	}
+	return says(a, b) || says(b, a)
+}
+
+func (r *Router) detour(k kept) {
+	others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
+		return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to || blocked(r.View, r.Self, s.Incarnation)
+	})
+	if len(others) > 0 {
+		k.message, _ = r.byes.first(k.message) // The first copy's own detour may have failed.
+		k.message.Hops = 1
+		r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)
 	}
 }
 

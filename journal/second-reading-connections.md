@@ -36,4 +36,4 @@ Three are weaker, each in one respect.
 | `TestAudioForALapsedServerWaitsForItsHeir`, `TestAudioForAnExpectedAddressWaitsForItsAnchor` | They have one try, where any of many could pass. | Stricter |
 | `TestAnOrderToTheHeirEndsTheOldAnchor` | `drops` replaces `misses`. | **Weaker.** It watches 8 ms of the relay's time, where it watched 150 ms, so a packet that a timer sent on later would pass. It is stricter in that a busy machine cannot drop the packet for it. `drops` should move the clock past `parkTime`. |
 
-After this reading, `drops` was made to watch for twice `parkTime`, and the test of a stalled phone got its first form back. The test of an unknown cipher no longer calls `Reset`; its phone sends a keep-alive. Nobody has read those three changes a second time.
+After this reading, `drops` was made to watch for twice `parkTime`, and the test of a stalled phone got its first form back. The test of an unknown cipher no longer calls `Reset`; its phone sends a keep-alive. Those three changes were [read a second time](second-reading-late-fixes.md) too.

@@ -10,6 +10,7 @@ import (
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
+	"stayline/internal/media"
 	"stayline/internal/server/callstore"
 	"stayline/internal/server/part/parttest"
 )
@@ -51,5 +52,27 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	}
 	if len(s.undelivered) > 0 {
 		t.Errorf("%v are left", s.undelivered)
+	}
+}
+
+func TestAWaitingCallsAudioFollowsItsAddress(t *testing.T) {
+	const lost, self, other = ident.Incarnation(1), ident.Incarnation(2), ident.Incarnation(3)
+	anchor := netip.MustParseAddrPort("192.0.2.2:10000")
+	ip, view, loop := anchor.Addr(), parttest.View(3), looptest.New()
+	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
+	view.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip, Holder: self, Epoch: 2}}
+	s := survivor(loop, view, tally{self: self})
+	var orderedAt []ident.Incarnation
+	s.do.Order = func(peer.ToHolder) { orderedAt = append(orderedAt, s.View.Addresses[ip].Holder) }
+	s.do.AskDelivery, s.do.Reserve, s.do.Claim = func(ident.Incarnation, peer.Delivery) {}, func([]netip.AddrPort) {}, func([]Bid) {}
+	s.NoteFences()
+	owned := cluster.Owned{ID: "deaf", Owner: lost, Via: ip, Summary: cluster.CallSummary{Ends: []cluster.End{{Signal: ip, Anchor: anchor}}}}
+	s.takeShare(s.lost[lost], &callstore.Listing{Calls: []callstore.Listed{{Owned: owned, Anchors: []media.Spec{{Anchor: anchor}}}}})
+	loop.Advance(deliveryTime / 4)
+	drained := *view
+	drained.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip, Holder: other, Epoch: 3, Planned: true}}
+	s.View = &drained
+	if loop.Advance(2 * claimAfter); !slices.Equal(orderedAt, []ident.Incarnation{self, other}) {
+		t.Errorf("the anchor was ordered at the servers %v", orderedAt)
 	}
 }

@@ -79,7 +79,8 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 	for _, o := range share {
 		t.reopen(o)
 	}
-	var silent, paced []Bid
+	var silent []Bid
+	var paced []pending
 	for _, o := range share {
 		if l.inheriting[o.ID] {
 			continue
@@ -88,7 +89,7 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 			silent = append(silent, b)
 		} else {
 			b.Paced = true
-			paced = append(paced, b)
+			paced = append(paced, pending{b, o})
 		}
 	}
 	t.do.Claim(silent)

@@ -10,8 +10,8 @@ type presence struct {
 	mu sync.Mutex
 	// seenAt is when the address was last known to be there. It is zero unless the address is being kept.
 	seenAt time.Time
-	// from and to bound the last absence. While that lasts, to is zero.
-	from, to time.Time
+	// goneAt is the start of the present absence, if there is one. from and to bound the last that is over and worth reading.
+	goneAt, from, to time.Time
 }
 
 // removed takes the kernel's notice, which is not dated and may be read long after the address expired.
@@ -31,36 +31,44 @@ func (p *presence) foundGone() {
 	p.begin(p.seenAt)
 }
 
-// begin joins absences that follow each other closely, so that a short one hides no long one before that is read.
 func (p *presence) begin(at time.Time) {
-	if p.seenAt.IsZero() || p.lasts() {
-		return
+	if !p.seenAt.IsZero() && p.goneAt.IsZero() {
+		p.goneAt = at
 	}
-	if at.Sub(p.to) >= joinedWithin {
-		p.from = at
-	}
-	p.to = time.Time{}
 }
 
-// joinedWithin is longer than the server takes to read an absence.
-const joinedWithin = 200 * time.Millisecond
-
-func (p *presence) lasts() bool { return !p.from.IsZero() && p.to.IsZero() }
+// readWithin is longer than the server takes to read an absence.
+const readWithin = 200 * time.Millisecond
 
 // found takes a look that began and ended at the given times, and after which the address was there.
 func (p *presence) found(began, ended time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.seenAt = began; p.lasts() {
-		p.to = ended
+	if p.seenAt = began; p.goneAt.IsZero() {
+		return
 	}
+	switch back, away := p.goneAt.Sub(p.to), ended.Sub(p.goneAt); {
+	case back < readWithin && back <= away: // It was hardly back, so the two are one.
+		p.to = ended
+	case back >= readWithin || away > p.to.Sub(p.from): // A short one must not hide a longer one before that is read.
+		p.from, p.to = p.goneAt, ended
+	}
+	p.goneAt = time.Time{}
 }
 
 // end says that the address is no longer kept.
 func (p *presence) end(now time.Time) { p.found(time.Time{}, now) }
 
+// missing returns the last absence. While that lasts, to is zero.
 func (p *presence) missing() (from, to time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	switch {
+	case p.goneAt.IsZero():
+	case p.goneAt.Sub(p.to) < readWithin:
+		return p.from, time.Time{}
+	default:
+		return p.goneAt, time.Time{}
+	}
 	return p.from, p.to
 }

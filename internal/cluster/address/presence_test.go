@@ -27,8 +27,15 @@ func TestTheTimeInWhichAnAddressWasMissing(t *testing.T) {
 		"no notice comes":     {func(p *presence) { putBack(p, 1500) }, 1000, 1500},
 		"the notice is late":  {func(p *presence) { putBack(p, 2500); p.removed(at(2501)); p.found(at(2502), at(2503)) }, 1000, 2503},
 		"it is deleted again": {func(p *presence) { putBack(p, 2500); p.removed(at(2900)); putBack(p, 2902) }, 2900, 2902},
-		"it is given up":      {func(p *presence) { p.removed(at(1400)); p.end(at(2000)) }, 1400, 2000},
-		"it is released":      {func(p *presence) { p.end(at(1200)); p.removed(at(1500)) }, 0, 0},
+		"a short one follows": {func(p *presence) { putBack(p, 2500); p.removed(at(2550)); putBack(p, 2552) }, 1000, 2500},
+		"it is deleted often": {func(p *presence) {
+			for ms := 1100; ms <= 2000; ms += 150 {
+				p.removed(at(ms))
+				putBack(p, ms+2)
+			}
+		}, 2000, 2002},
+		"it is given up": {func(p *presence) { p.removed(at(1400)); p.end(at(2000)) }, 1400, 2000},
+		"it is released": {func(p *presence) { p.end(at(1200)); p.removed(at(1500)) }, 0, 0},
 	} {
 		var p presence
 		p.found(at(1000), at(1001))

@@ -63,6 +63,10 @@ func (e *Edge) screenNew(id ident.CallID, dir directory.Directory, request *sipg
 		e.SendSIP(*refusal)
 		return true
 	}
+	// After an outage a connection's INVITEs are taken for old. One that answers a challenge is no older than that.
+	if challenged := auth.ChallengedAt(request, e.Self); challenged.After(at) && !challenged.After(e.Now()) {
+		at = challenged
+	}
 	e.Queue.Offer(admission.Call{
 		ID: id, Tenant: call.TenantOf(dir, caller, request), Emergency: emergency, At: at,
 		Admit: func() {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/keys"
 	"stayline/internal/base/loop/looptest"
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
@@ -109,6 +111,25 @@ func TestATrunkIsNotToldToStayAway(t *testing.T) {
 	d := newFullDoor(t, auth.Caller{Trunk: "carrier"})
 	d.Queue.Tick(d.Now().Add(admission.Patience))
 	d.expect("SIP/2.0 503", "Retry-After: 0")
+}
+
+func TestAnInviteIsNoOlderThanTheChallengeThatItAnswers(t *testing.T) {
+	dir, err := directory.Build(directory.File{Tenants: []directory.Tenant{{Name: "acme", Domain: "acme.test", Phones: []directory.Phone{{Extension: "100", Password: "secret"}}}}})
+	nettest.Must(t, err)
+	for since, refused := range map[time.Duration]bool{0: false, admission.Patience: true} {
+		d, loop := newFullDoor(t, auth.Caller{}), looptest.New()
+		d.Loop, d.Guard, d.Directory = counter{loop, d}, auth.NewGuard(keys.NewSecret(), d.Self), func() directory.Directory { return dir }
+		phone := siptest.Phone{Extension: "100", Domain: "acme.test", Password: "secret", CallID: "c", Flow: sip.Flow{Remote: netip.MustParseAddrPort("192.0.2.7:5060")}}
+		outage := d.Now().Add(-10 * time.Second)
+		d.Screen(siptest.Parse[*sipgo.Request](t, phone.Invite("101")), phone.Flow, outage)
+		phone.Learn(siptest.Parse[*sipgo.Response](t, d.sent[0]))
+		loop.Advance(since)
+		d.Screen(siptest.Parse[*sipgo.Request](t, phone.Invite("101")), phone.Flow, outage)
+		d.Queue.Tick(d.Now().Add(admission.TickEvery))
+		if slices.ContainsFunc(d.sent, func(m []byte) bool { return bytes.HasPrefix(m, []byte("SIP/2.0 503")) && bytes.Contains(m, []byte("acme.test")) }) != refused {
+			t.Errorf("%v after its challenge, the phone has got %q", since, d.sent)
+		}
+	}
 }
 
 // known is a store in which every call is over, or else is another server's.

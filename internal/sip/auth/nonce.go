@@ -83,8 +83,7 @@ func (n *nonces) open(now time.Time, text string, request *sipgo.Request, flow s
 	if err != nil || len(raw) != nonceSize || !hmac.Equal(raw, n.sign(raw[:nonceBody:nonceBody], flow)) {
 		return nonceID{}, false
 	}
-	issued := time.UnixMicro(int64(binary.BigEndian.Uint64(raw)))
-	id := nonceID{issuer: binary.BigEndian.Uint32(raw[8:]), serial: binary.BigEndian.Uint32(raw[12:])}
+	id, issued := readNonce(raw)
 	life := nonceLife
 	if id.issuer != n.self {
 		if binary.BigEndian.Uint64(raw[16:]) != contextOf(request, flow) {
@@ -95,6 +94,24 @@ func (n *nonces) open(now time.Time, text string, request *sipgo.Request, flow s
 		}
 	}
 	return id, now.Sub(issued).Abs() < life && issued.After(n.forgotten)
+}
+
+func readNonce(raw []byte) (id nonceID, issued time.Time) {
+	be := binary.BigEndian
+	return nonceID{issuer: be.Uint32(raw[8:]), serial: be.Uint32(raw[12:])}, time.UnixMicro(int64(be.Uint64(raw)))
+}
+
+// ChallengedAt returns when the given server made the challenge that an INVITE answers, or zero. It verifies nothing, and
+// so is for a request that Check has accepted.
+func ChallengedAt(request *sipgo.Request, by ident.Incarnation) (at time.Time) {
+	for _, value := range sip.Values(request, asProxy.response) {
+		if raw, _ := base64.RawURLEncoding.DecodeString(parseCredentials(value).nonce); len(raw) == nonceSize {
+			if id, issued := readNonce(raw); id.issuer == uint32(by) && issued.After(at) {
+				at = issued
+			}
+		}
+	}
+	return at
 }
 
 // spend reports whether the credentials are new, or belong to a retransmission of the request that used them.

@@ -20,7 +20,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | A server that is cut off from its phones is not replaced if none of its ends answers OPTIONS. | **Open.** Servers could probe each other's service addresses by way of the phones' router. |
 | Such a server gets its addresses back untested, and its calls are silent again for about 3 s if it is still cut off. | **Open.** A spare address from which to probe would close it. |
 | A fault that over a third of the servers share replaces nobody, and a hung server waits if another asked within 30 s. | **Unavoidable** if all share it. **Open** otherwise, since the limits are fixed and do not look at the room that the others have. |
-| A request that the old owner had written on a connection can arrive after the claim, if its end cannot be reached for 1 s. | **Unavoidable**, like any packet that the network delays: [the proof](bug-old-request-follows-the-claim.md). The lab counts it as a failure. |
+| A request that the old owner had written on a connection can arrive after the claim, if its end cannot be reached for 1 s. | **Open**, as [a known issue](bug-old-request-reaches-an-end-late.md). A longer wait leaves the other end's hang-up unanswered, and a reset breaks P5. The lab counts it as a failure. |
 | A carrier with a limit on re-INVITEs is paced only if the trunk says so. | No call is lost, since a refusal leaves the call up where addresses move. |
 | A tenant with no number sends its extension to the emergency service. | **Unavoidable**, since there is no number to give. Provisioning and `doctor` warn. |
 | A cluster of 100 servers does not pass, and some seeds of the simulation fail. | **Open.** [Performance](../docs/performance.md) and [the bills' entry](billed-length.md#still-open) have the cases. |

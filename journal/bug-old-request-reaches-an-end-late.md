@@ -1,0 +1,26 @@
+# An end that is out of reach in a takeover gets the old owner's request after the claim
+
+**Open.** It breaks P3, and the lab counts it as a failure.
+
+**Found by** a model that read the manual against the last release's. It is what [the wait for a claim](bug-old-request-follows-the-claim.md) left.
+
+**How it shows.** The old owner has written a request to an end on TCP or TLS, and the end is out of reach for over 1 s of the takeover. The call is claimed, and the end gets the request when it is back. That is always ahead of the new owner's requests.
+
+**Cause.** The heir must send the same bytes or reset the connection, and the claim waits for their acknowledgement for only 1 s.
+
+**What was tried.** A build let the claim wait for 35 s, which outlasts the connection's own limit of 30 s, and kept the other end's requests for as long. It passed this bug's script. It was then run with an end that was out of reach for 15 s:
+
+| Meanwhile | With a wait of 1 s | With the long wait |
+|---|---|---|
+| The other end hangs up | Its BYE is answered at once. | Its BYE is answered after 14.2 s, and the call stays bridged until then. |
+| The heir is drained | A gap of 0.03 s | A gap of 13.9 s |
+
+The drain's gap was [mended](bug-phones-drain-while-claim-waits.md), but for ends whose SRTP needs a grant. The first row cannot be. Only an owner can answer a hold or a hang-up and cut the audio, and a new owner needs a new epoch. The other end's re-INVITE would wait too, though the brief wants it within seconds.
+One phone that had lost power would also keep the lost server in the cluster for 30 s, and no address goes home meanwhile.
+
+Two more were thought through and not built:
+
+- A claim that waits until the other end asks for something makes the bug rarer and does not close it. It has the long wait's other costs.
+- A reset of the connection before the claim closes it, and breaks P5 for every phone that misses one second.
+
+**Test.** `test/repro/old-request-reaches-an-end-late`.

@@ -126,7 +126,10 @@ func TestAnInviteIsNoOlderThanTheChallengeThatItAnswers(t *testing.T) {
 		loop.Advance(since)
 		d.Screen(siptest.Parse[*sipgo.Request](t, phone.Invite("101")), phone.Flow, outage)
 		d.Queue.Tick(d.Now().Add(admission.TickEvery))
-		if slices.ContainsFunc(d.sent, func(m []byte) bool { return bytes.HasPrefix(m, []byte("SIP/2.0 503")) && bytes.Contains(m, []byte("acme.test")) }) != refused {
+		refusal := func(m []byte) bool {
+			return bytes.HasPrefix(m, []byte("SIP/2.0 503")) && bytes.Contains(m, []byte("acme.test"))
+		}
+		if slices.ContainsFunc(d.sent, refusal) != refused {
 			t.Errorf("%v after its challenge, the phone has got %q", since, d.sent)
 		}
 	}

@@ -10,3 +10,5 @@
 A holder that remembered the digits it had sent could take copies. That was not built.
 
 **Test.** `TestDigitIsConfirmedOnlyIfItArrives`, and `test/repro/calls-digit-lost-in-link-blip`. The script first asked for both digits, and waited for the first one's 200 before it ended the blip. It now asks that exactly the confirmed ones arrive.
+
+**Cost.** None beyond [that of confirming a digit late](bug-digit-confirmed-and-dropped.md): one more write for each digit. A digit that meets such a blip must be pressed again, and the leg's later requests wait behind it for 3 s.

@@ -136,7 +136,7 @@ func (s *Server) wire(cfg Config) {
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
 		WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
 	})
-	s.absence = health.NewAbsence(env, s.outages, s.reach, func(outage call.Outage) { s.owner.Unreached(env.Self, outage, call.AudioInDoubt) })
+	s.absence = health.NewAbsence(env, s.outages, s.reach, func(event call.Unreached) { s.owner.UnreachedAt(event) })
 	s.draws = health.NewDraws(health.DrawsConfig{
 		Env: env, InheritedAt: s.addresses.InheritedAt, Drawn: cfg.Addresses.Drawn, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
 	})

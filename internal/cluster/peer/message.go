@@ -29,6 +29,7 @@ type Message struct {
 	Unreached *call.Outage `cbor:"16,keyasint,omitempty"`
 	Refusals  *Refusals    `cbor:"17,keyasint,omitempty"`
 	// Undrawn is a time in which the network did not yet deliver an address to the sender, or in which that was off its interface.
+	// It also stands in for Unreached where that would not be true of all the sender's addresses.
 	Undrawn *call.Unreached `cbor:"21,keyasint,omitempty"`
 	// AskDelivery is for the holder of its address, and Delivered is the answer.
 	AskDelivery *Delivery `cbor:"30,keyasint,omitempty"`

@@ -103,7 +103,7 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	ip := flow.Local.Addr()
 	late := e.Outages.JustBack(e.Addresses.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
-	absent, undrawn, removed := e.Absence.Before(at), e.Draws.Before(flow, at), e.Removals.Before(ip, at)
+	absent, undrawn, removed := e.Absence.Before(ip, at), e.Draws.Before(flow, at), e.Removals.Before(ip, at)
 	if e.Addresses.Concerning(ip, absent.To).IsZero() {
 		absent = call.Outage{}
 	}

@@ -1,10 +1,12 @@
 package health
 
 import (
+	"net/netip"
 	"time"
 
 	"stayline/internal/call"
 	"stayline/internal/call/liveness"
+	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/part"
 	"stayline/internal/sip/txn"
@@ -15,6 +17,8 @@ const (
 	lateCopies = 2500 * time.Millisecond
 	// doubtLasts joins the doubts of a server that runs out of ends to ask, and then finds more.
 	doubtLasts = 10 * time.Second
+	// doubtBegins is how long a server whose ends stop answering may take to be in doubt.
+	doubtBegins = probeRest + doubtProbes*ProbeEvery
 )
 
 // Absence is the account of when the ends could not reach this server: its own outages, and the times in which no probe
@@ -24,7 +28,7 @@ type Absence struct {
 	outages *Outages
 	reach   *Reach
 	// tell tells this server's own calls.
-	tell func(call.Outage)
+	tell func(call.Unreached)
 
 	received  uint64
 	heardAt   time.Time   // When a message last came from any end.
@@ -33,7 +37,7 @@ type Absence struct {
 }
 
 // NewAbsence returns the account of a server that has not been absent.
-func NewAbsence(env *part.Env, outages *Outages, reach *Reach, tell func(call.Outage)) *Absence {
+func NewAbsence(env *part.Env, outages *Outages, reach *Reach, tell func(call.Unreached)) *Absence {
 	return &Absence{Env: env, outages: outages, reach: reach, tell: tell}
 }
 
@@ -65,16 +69,48 @@ func (a *Absence) Check() {
 }
 
 func (a *Absence) announce(outage call.Outage) {
-	tellOthers(a.Env, peer.Message{Unreached: &outage})
-	a.tell(outage)
+	var shorter []call.Unreached
+	whole, all := call.Unreached{Since: outage.From, Until: outage.To}, true
+	for _, address := range a.View.SortedAddresses() {
+		switch own := shareOf(address, outage); {
+		case address.Holder != a.Self:
+		case own == outage:
+			whole.IPs = append(whole.IPs, address.IP)
+		default:
+			if all = false; own.To.Sub(own.From) > lateCopies {
+				shorter = append(shorter, call.Unreached{IPs: []netip.Addr{address.IP}, Since: own.From, Until: own.To})
+			}
+		}
+	}
+	if all { // The form that servers of every release understand.
+		tellOthers(a.Env, peer.Message{Unreached: &outage})
+		a.tell(whole)
+		return
+	}
+	for _, event := range append(shorter, whole) {
+		tellOthers(a.Env, peer.Message{Undrawn: &event})
+		a.tell(event)
+	}
 }
 
-// Before returns the absence in which earlier copies of a message may have been lost, if it arrived at the given time.
-func (a *Absence) Before(at time.Time) (absent call.Outage) {
+// shareOf returns the part of a time without answers that concerns an address. One that was handed over in that time, by a
+// server that went on reaching its ends, has no share in what came before.
+func shareOf(address cluster.Address, silence call.Outage) call.Outage {
+	handover := address.Handover
+	if address.Planned && address.Refusals == 0 && handover.At.Sub(silence.From) > doubtBegins && handover.MissedUntil.Before(silence.From) {
+		silence.From = txn.Earliest(handover.At, silence.To)
+	}
+	return silence
+}
+
+// Before returns the absence in which earlier copies of a message may have been lost, if it came to the address at the given time.
+func (a *Absence) Before(ip netip.Addr, at time.Time) (absent call.Outage) {
 	a.Check()
-	absences := []call.Outage{{From: a.outages.awaySince, To: a.outages.backAt}, a.unreached}
-	if a.doubt.To.Sub(a.doubt.From) > liveness.LongOutage {
-		absences = append(absences, a.doubt)
+	absences := []call.Outage{{From: a.outages.awaySince, To: a.outages.backAt}}
+	for _, silence := range []call.Outage{a.unreached, a.doubt} {
+		if own := shareOf(a.View.Addresses[ip], silence); own.To.Sub(own.From) > liveness.LongOutage {
+			absences = append(absences, own)
+		}
 	}
 	for _, o := range absences {
 		// What arrived well before an outage ended was taken by a kernel that was running.

@@ -152,6 +152,7 @@ func (s *Server) wire(cfg Config) {
 		Sound:   func() bool { return s.links.Sound() && s.serving.Sound() },
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
+	responses := holder.NewResponses()
 	s.orders = holder.NewOrders(holder.OrdersConfig{
 		Env: env, Addresses: s.addresses, Mover: s.mover, Routes: s.routes, Relay: cfg.Relay, OnFarInvite: s.reach.NoteFarEnd, OnFull: s.serving.NoteFailure,
 		OnInvite: func(id ident.CallID, flow sip.Flow) {
@@ -159,7 +160,7 @@ func (s *Server) wire(cfg Config) {
 			s.serving.NoteInvite(flow.Local.Addr())
 		},
 		SendSIP: func(packet sip.Packet) {
-			cfg.SendSIP(packet)
+			cfg.SendSIP(responses.Settle(packet, env.Now()))
 			s.edge.NoteSent(packet)
 		},
 		Tell: func(owner ident.Incarnation, message peer.ToOwner) { s.router.Tell(owner, message) },

@@ -32,6 +32,8 @@ type board struct {
 	asking   loop.Timer
 	sources  []*source
 	sessions uint64
+	// lost has the fenced servers that are still in the view, since some of their calls may be unclaimed.
+	lost map[ident.Incarnation]loss
 
 	calls   map[ident.CallID]*entry
 	byPhone map[Phone][]*entry
@@ -43,6 +45,11 @@ type source struct {
 	session, seq uint64
 	tenants      int       // How many it has shown.
 	soundAt      time.Time // When it last had news, and had shown all.
+}
+
+type loss struct {
+	tenants int // How many it had shown.
+	at      time.Time
 }
 
 type entry struct {
@@ -68,6 +75,7 @@ func newBoard(l loop.Loop, send func(ident.Incarnation, Message), changed func(P
 }
 
 func (b *board) setView(view *cluster.View) {
+	b.noteLosses(view)
 	b.sources = slices.DeleteFunc(b.sources, func(s *source) bool {
 		lost := !view.Live(s.incarnation)
 		if lost {
@@ -81,6 +89,34 @@ func (b *board) setView(view *cluster.View) {
 			b.begin(b.sources[len(b.sources)-1])
 		}
 	}
+}
+
+func (b *board) noteLosses(view *cluster.View) {
+	lost := map[ident.Incarnation]loss{}
+	for incarnation, server := range view.Servers {
+		if !server.Fenced {
+			continue
+		}
+		l, known := b.lost[incarnation]
+		if !known {
+			l.at = b.loop.Now()
+		}
+		if s := b.source(incarnation); s != nil {
+			l.tenants = s.tenants
+		}
+		lost[incarnation] = l
+	}
+	b.lost = lost
+}
+
+// awaitsHeir reports whether a phone that seems idle may be in a call of a lost server, which that never showed here.
+func (b *board) awaitsHeir(phone Phone) bool {
+	for _, l := range b.lost {
+		if l.tenants <= b.position[phone.Tenant] && b.loop.Now().Sub(l.at) < heirTime {
+			return len(b.byPhone[phone]) == 0
+		}
+	}
+	return false
 }
 
 func (b *board) source(incarnation ident.Incarnation) *source {

@@ -366,3 +366,23 @@ func TestALampStaysLitWhileItsCallWaitsToBeClaimed(t *testing.T) {
 	w.want("the lamp after the claim", kept.shown, "confirmed")
 	w.want("the lamp of a call that nobody claims", dead.shown, idle)
 }
+
+func TestANewLampWaitsForALostServersCalls(t *testing.T) {
+	for name, fencedAfter := range map[string]time.Duration{"after the fence": 0, "before the fence": 250 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.services[1].Show(talking("kept", 1, "101"))
+			w.services[1].env.SendPeer = func(ident.Incarnation, Message) {}
+			w.After(fencedAfter, func() { w.beginMove(1, 2, true) })
+			desk := w.device("100", 3)
+			kept, dead := desk.subscribe("dialog", "101"), desk.subscribe("dialog", "102")
+			w.Advance(time.Second)
+			w.want("the lamp before the claim", kept.shown, "")
+			w.services[2].Show(talking("kept", 2, "101"))
+			w.Advance(100 * time.Millisecond)
+			w.want("the lamp after the claim", kept.shown, "confirmed")
+			w.Advance(heirTime)
+			w.want("the lamp of an idle phone", dead.shown, idle)
+		})
+	}
+}

@@ -31,8 +31,8 @@ const (
 	paceStep       = 5 * time.Millisecond
 	changesPerStep = 100
 	checksPerStep  = 5
-	// boardPatience is how long a first NOTIFY waits for a server to show its calls.
-	boardPatience = 100 * time.Millisecond
+	// boardPatience is how long a first NOTIFY waits for a server to show its calls. One that has died is fenced by then.
+	boardPatience = 500 * time.Millisecond
 	// followAfter is the interval between copies from which on the subscriber is looked for.
 	followAfter = 2 * txn.T1
 )
@@ -279,7 +279,7 @@ func (n *notifier) notify(sub *subscription) {
 	watched := l.topic.Phone
 	tenant, _ := dir.Tenant(watched.Tenant)
 	if l.state == "" && l.topic.Event == dialogEvent {
-		if n.Loop.Now().Sub(l.since) < boardPatience && !n.board.complete(watched.Tenant) {
+		if n.Loop.Now().Sub(l.since) < boardPatience && !n.board.complete(watched.Tenant) || n.board.awaitsHeir(watched) {
 			n.Loop.After(paceStep, func() { n.hurry(sub) })
 			return
 		}

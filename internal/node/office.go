@@ -34,9 +34,12 @@ func (o office) FindRinging(wanted lamps.Search, done func(ident.CallID)) {
 }
 
 func (o office) Alert(alert call.Alert, done func()) {
-	tenant, _ := o.directory().Tenant(alert.Tenant)
+	receiver := func() alarm.Receiver {
+		tenant, _ := o.directory().Tenant(alert.Tenant)
+		return alarm.Receiver{URL: tenant.EmergencyWebhook, Secret: tenant.EmergencyWebhookSecret}
+	}
 	go func() {
-		if tenant.EmergencyWebhook == "" || alarm.Post(o.ctx, o.log, alarm.Receiver{URL: tenant.EmergencyWebhook, Secret: tenant.EmergencyWebhookSecret}, alert) {
+		if alarm.Post(o.ctx, o.log, receiver, alert) {
 			done()
 		}
 	}()

@@ -34,12 +34,17 @@ var client = http.Client{
 // Receiver is a tenant's webhook. Without a secret, what it is sent is not signed.
 type Receiver struct{ URL, Secret string }
 
-// Post sends an alert as JSON until the receiver takes it, and reports whether it did.
-func Post(ctx context.Context, log *slog.Logger, to Receiver, alert call.Alert) bool {
+// Post sends an alert as JSON until the receiver takes it, or there is none, and reports whether that came about.
+// It asks for the receiver at each try, since an operator may have corrected it.
+func Post(ctx context.Context, log *slog.Logger, receiver func() Receiver, alert call.Alert) bool {
 	ctx, cancel := context.WithTimeout(ctx, call.AlertTime)
 	defer cancel()
 	body, _ := json.Marshal(alert) // It has only strings and a time.
 	for wait := firstWait; ; wait = min(2*wait, lastWait) {
+		to := receiver()
+		if to.URL == "" {
+			return true
+		}
 		err := post(ctx, to, string(alert.Call), body)
 		if err == nil {
 			return true

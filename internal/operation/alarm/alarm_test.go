@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"stayline/internal/call"
 )
@@ -30,7 +31,7 @@ func TestAlertIsRepeatedUntilItIsTaken(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if !Post(t.Context(), slog.New(slog.DiscardHandler), Receiver{URL: receiver.URL}, want) || tries.Load() < 2 {
+	if !Post(t.Context(), slog.New(slog.DiscardHandler), func() Receiver { return Receiver{URL: receiver.URL} }, want) || tries.Load() < 2 {
 		t.Errorf("not delivered after %d tries", tries.Load())
 	}
 }
@@ -46,7 +47,7 @@ func TestAlertIsSigned(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	if !Post(t.Context(), slog.New(slog.DiscardHandler), Receiver{receiver.URL, secret}, call.Alert{Call: "c"}) {
+	if !Post(t.Context(), slog.New(slog.DiscardHandler), func() Receiver { return Receiver{receiver.URL, secret} }, call.Alert{Call: "c"}) {
 		t.Error("not delivered")
 	}
 }
@@ -69,5 +70,29 @@ func TestNoTryUsesAnEarlierConnection(t *testing.T) {
 		if err := post(t.Context(), Receiver{URL: receiver.URL}, "c", nil); err != nil || connections.Load() != i+1 {
 			t.Fatalf("try %d is on connection %d: %v", i+1, connections.Load(), err)
 		}
+	}
+}
+
+func TestAWaitingAlertGoesToACorrectedWebhook(t *testing.T) {
+	var corrected, taken atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/right" {
+			corrected.Store(true)
+			http.NotFound(w, r)
+			return
+		}
+		taken.Store(true)
+	}))
+	defer server.Close()
+	receiver := func() Receiver {
+		if corrected.Load() {
+			return Receiver{URL: server.URL + "/right"}
+		}
+		return Receiver{URL: server.URL + "/wrong"}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if !Post(ctx, slog.New(slog.DiscardHandler), receiver, call.Alert{Call: "c"}) || !taken.Load() {
+		t.Error("the corrected webhook did not get the alert")
 	}
 }

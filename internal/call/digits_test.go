@@ -228,3 +228,46 @@ func TestDigitWhoseConnectionFailsIsNotRepeatedOnTheNext(t *testing.T) {
 		expect(w, "the copies", len(*copies), 1)
 	})
 }
+
+func TestDigitInDoubtHoldsUpATakeoverOnlyUntilItsConnectionAnswers(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		w.sendDigit(desk, func() { desk.Off = true })
+		w.wait(2 * latency)
+		desk.Off = false
+		w.crash(3 * time.Second)
+		w.wait(4500 * time.Millisecond)
+		expect(w, "the digits", len(desk.Requests(sipgo.INFO)), 1)
+		expect(w, "the re-INVITEs", desk.Calls[0].Reinvites, 1)
+	})
+}
+
+// TCP's back-off may hold up the response to the first.
+func TestDigitInDoubtIsNotRepeatedWhileItsConnectionIsStalled(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.Flow.Transport, desk.flows[0].Transport = sip.TCP, sip.TCP
+		copies := w.sendDigit(desk, func() {})
+		response := w.intercept(desk, func() { w.wait(2 * latency) })
+		desk.Off = true
+		w.crash(3 * time.Second)
+		w.wait(8 * time.Second)
+		desk.Off = false
+		w.feed(w.calls()[0], response)
+		w.wait(20 * time.Second)
+		expect(w, "the copies", len(*copies), 1)
+	})
+}
+
+func TestDigitIsNotSentOnceItsSenderHasBeenRefused(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		copies := w.sendDigit(desk, func() { desk.Off = true })
+		w.wait(17 * time.Second)
+		sent := len(*copies)
+		desk.Off = false
+		w.wait(20 * time.Second)
+		expect(w, "the copies", len(*copies), sent)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/sip"
+	"stayline/internal/sip/dialog"
 	"stayline/internal/sip/txn"
 )
 
@@ -17,6 +18,9 @@ const replayedFor = 4 * time.Second
 
 // digitsAhead is how long all its digits together may hold an end's BYE back, which a carrier bills. It allows for one lost copy.
 const digitsAhead = 900 * time.Millisecond
+
+// answerTime is how long the response to a digit may take once its connection works, if it is slow or has to be replayed.
+const answerTime = 1200 * time.Millisecond
 
 // digit is what is saved of an INFO before it first leaves. A digit that is played twice is worse than one lost, so a copy is
 // sent only if the end would know it for one, or cannot have had the first. The methods take nil for any other request.
@@ -28,6 +32,8 @@ type digit struct {
 
 	// owed says that a fault may have kept it from its connection, so that one copy is due.
 	owed bool
+	// probe is the Call-ID of the OPTIONS that has followed it on its connection since the last fault.
+	probe string
 }
 
 // inherit reports whether a new owner can go on with the transaction. An end on UDP remembers it (RFC 3261 §17.2.2). A
@@ -47,13 +53,33 @@ func (d *digit) inherit(s Side) bool {
 func (d *digit) inDoubt() bool { return d != nil && d.InDoubt }
 
 // putOff is for a copy after a fault, and reports whether that must first leave time for a response on the connection.
-// This may have to wait out a back-off of TCP's, which is at most about as long as the fault.
+// This may have to wait out a back-off of TCP's, which is at most about as long as the fault. The response to a probe shows
+// that it is over. The probe is in no dialog, since the end would refuse the copy after a higher CSeq.
 func (d *digit) putOff(s Side, client *txn.Client) bool {
-	waits := d != nil && d.Flow.Transport != sip.UDP
-	if waits {
-		client.Next, d.InDoubt, d.owed = s.Now.Add(time.Second+2*min(s.Now.Sub(d.At), replayedFor)), true, true
+	if d == nil || d.Flow.Transport == sip.UDP {
+		return false
 	}
-	return waits
+	client.Next, d.InDoubt, d.owed, d.probe = s.Now.Add(time.Second+2*min(s.Now.Sub(d.At), replayedFor)), true, true, ""
+	if s.State == Up && !d.stranded(s, client) {
+		d.probe = s.NewCallID()
+		s.wire().sendOutside(d.probe)
+	}
+	return true
+}
+
+// sendOutside sends OPTIONS along the dialog's way but outside it, once, and only on a connection that is open.
+func (w wire) sendOutside(callID string) {
+	outside := w.Dialog
+	outside.CallID, outside.RemoteTag = callID, ""
+	m := w.write(&outside, dialog.Request{Method: sipgo.OPTIONS, Seq: w.Seq, OwnBranch: true})
+	m.Dial = ""
+	w.Messages = append(w.Messages, m)
+}
+
+// probedBy reports whether a message is a response to the probe that has followed the digit in flight.
+func (q *Queue) probedBy(m sipgo.Message) bool {
+	_, isResponse := m.(*sipgo.Response)
+	return isResponse && q.inFlight() && q.head().Digit != nil && q.head().Digit.probe != "" && q.head().Digit.probe == m.CallID().Value()
 }
 
 // stranded reports whether to give it up in place of a further copy. The responses to one from an address that the leg has left

@@ -60,7 +60,7 @@ func (o *Owed) settle(s Side) {
 			continue
 		}
 		for _, l := range s.Call.Legs() {
-			l.Queue = slices.DeleteFunc(l.Queue, func(r *request) bool { return carries(r) && r.Seq == 0 })
+			l.Queue = slices.DeleteFunc(l.Queue, carries) // No copy may follow the refusal.
 		}
 		if s.State == Clearing {
 			d.answer(s, sipgo.StatusRequestTerminated)

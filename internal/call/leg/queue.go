@@ -136,6 +136,9 @@ func (r *request) send(s Side) {
 func (q *Queue) response(s Side, res *sipgo.Response) {
 	r := q.head()
 	switch {
+	case q.probedBy(res):
+		r.Next, r.Digit.probe = txn.Earliest(r.Next, s.Now.Add(answerTime)), ""
+		return
 	case r == nil || !r.Matches(res):
 		return
 	case res.IsProvisional():

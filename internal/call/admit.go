@@ -17,7 +17,7 @@ import (
 // IsEmergency reports whether an INVITE leads to an emergency number.
 func IsEmergency(dir directory.Directory, req *sipgo.Request, now time.Time) bool {
 	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
-	return routing.IsEmergency(dir, tenant.Name, sip.User(req.Recipient), now)
+	return routing.IsEmergency(dir, routing.Dial(dir, tenant.Name, sip.User(req.Recipient)), now)
 }
 
 // Place returns the phone that a trunk's call will most likely ring.
@@ -79,8 +79,9 @@ func (s *step) invited(e Invited) {
 	if header := req.MaxForwards(); header != nil {
 		hops = int(min(header.Val(), 70))
 	}
+	excused := func() bool { return pickup == nil && routing.IsEmergency(s.Directory, target, s.Now) }
 	offer, refusal := leg.ReadOffer(req)
-	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.Emergency && !leg.MayHideOffer(&req.MessageData) {
+	if refusal.Status == sipgo.StatusUnsupportedMediaType && excused() && !leg.MayHideOffer(&req.MessageData) {
 		refusal = leg.Reply{} // It goes on as one without an offer.
 	}
 	plain := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer)
@@ -92,7 +93,7 @@ func (s *step) invited(e Invited) {
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
-	case plain.Status != 0 && !s.Emergency:
+	case plain.Status != 0 && !excused():
 		s.end(plain, s.Now)
 	case sip.Value(req, "Replaces") != "" && pickup == nil:
 		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.

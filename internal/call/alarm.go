@@ -107,7 +107,7 @@ func (a *alarm) settle(s *step) (over bool) {
 
 // located sends each of a desk's devices a MESSAGE (RFC 3428), on a leg that has nothing else to do.
 func (a *alarm) located(s *step, e Located) {
-	if a == nil || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
+	if a == nil || !s.Admitted || e.Err != nil || e.Phone.Tenant != a.Alert.Tenant || !slices.Contains(a.Desks, e.Phone.Extension) {
 		return
 	}
 	a.Desks, s.SaveSoon = slices.DeleteFunc(a.Desks, func(desk string) bool { return desk == e.Phone.Extension }), true

@@ -176,9 +176,9 @@ func (d *dialler) releaseInvites(s *step) {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
 		if early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
-			l.Out.GiveUp = s.Now.Add(hostPatience)
+			l.Out.Limit(s.On(l), hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
-			l.Out.GiveUp = s.Now.Add(leg.PhonePatience)
+			l.Out.Limit(s.On(l), leg.PhonePatience)
 		}
 	}
 }

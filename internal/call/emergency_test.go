@@ -290,3 +290,59 @@ func TestCallThatProvisioningSendsToAnEmergencyNumberIsOne(t *testing.T) {
 		}
 	}
 }
+
+func withPanicButton(group directory.Group) func(*directory.File) {
+	group.Extension = "555"
+	return func(f *directory.File) { office(f); f.Tenants[0].Groups = append(f.Tenants[0].Groups, group) }
+}
+
+func TestEmergencyCallThroughAGroupOutlastsItsRingTime(t *testing.T) {
+	for _, inOrder := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911"}, InOrder: inOrder}))
+			service := w.carrier("first")
+			a := w.phone("101").Dial("555")
+			b := w.rings(service)
+			w.wait(5 * time.Minute)
+			expect(w, "the CANCELs", len(service.Requests(sipgo.CANCEL)), 0)
+			b.Answer()
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestGroupStopsRingingOnceItsEmergencyMemberHasFailed(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911", "100"}}))
+		service, desk := w.carrier("first"), w.phone("100")
+		a := w.phone("101").Dial("555")
+		b, other := w.rings(service), w.rings(desk)
+		w.wait(2 * time.Minute)
+		b.Refuse(486, "")
+		w.clears(a, other)
+	})
+}
+
+func TestEmergencyCallThroughAGroupIsNotRefusedForItsBodyOrEncryption(t *testing.T) {
+	for name, dial := range map[string]func(*end){
+		"no encryption": func(desk *end) { desk.Dial("555") },
+		"a location alone": func(desk *end) {
+			desk.Headers = "Geolocation: <cid:here@a>\r\nContent-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n"
+			desk.DialWith("555", "<presence/>")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(func(f *directory.File) {
+					withPanicButton(directory.Group{Members: []directory.Destination{"911"}})(f)
+					f.Tenants[0].Phones[1].RequireEncryption = name == "no encryption"
+				})
+				service := w.carrier("first")
+				service.OnRequest = func(*sipgo.Request) (int, string) { return 486, "" }
+				dial(w.phone("101"))
+				w.wait(time.Second)
+				expect(w, "the INVITEs", len(service.Requests(sipgo.INVITE)), 1)
+			})
+		})
+	}
+}

@@ -247,3 +247,21 @@ func TestPhoneOnAnAddressThatTheOwnerHasYetToLearnOfIsRung(t *testing.T) {
 		})
 	}
 }
+
+func TestAckFollowsACalleeWhoseNATPortChangedWhileItRang(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.phone("100")
+		desk.hidden = true
+		a := w.carrier("first").Dial(reception)
+		b := w.rings(desk)
+		w.wait(time.Second)
+		desk.Flow.Remote = netip.AddrPortFrom(desk.Flow.Remote.Addr(), 6000)
+		desk.flows = []sip.Flow{desk.Flow}
+		send := desk.Send
+		desk.Send = func(_ sip.Flow, data []byte) { send(desk.Flow, data) }
+		b.Answer()
+		w.wait(40 * time.Second)
+		expect(w, "the callee, which gives up after 32 s without an ACK", b.State, calltest.Up)
+		w.talks(a, b)
+	})
+}

@@ -62,7 +62,7 @@ func (m *limits) counted(s *step, e Counted) {
 		trunk, _ := s.Directory.Trunk(l.Trunk)
 		tenantFull := !l.Party.Feature && uses[tenantScope(l)] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
 		trunkFull := uses[trunkScope(l)] > cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
-		if !tenantFull && !trunkFull {
+		if !tenantFull && !trunkFull || !l.Ours && s.seeksHelp() {
 			continue
 		}
 		for _, scope := range usesOf(l) {
@@ -88,10 +88,15 @@ func (s *step) limitLength(l *leg.Leg) {
 	}
 }
 
+// seeksHelp reports whether the call is an emergency call, or is being put through to an emergency service.
+func (c *call) seeksHelp() bool {
+	return c.Emergency || c.findLeg(func(l *leg.Leg) bool { return l.Place.Emergency && l.State != leg.Clearing }) != nil
+}
+
 // lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never. It waits while
 // the call is being put through to an emergency service.
 func (c *call) lengthLimit() time.Time {
-	if c.Emergency || c.Ended || c.findLeg(func(l *leg.Leg) bool { return l.Place.Emergency && l.State != leg.Clearing }) != nil {
+	if c.Ended || c.seeksHelp() {
 		return time.Time{}
 	}
 	limit := c.Until

@@ -129,3 +129,19 @@ func TestProbesKeepToACarriersRateAndHoldUpNoTakeover(t *testing.T) {
 		t.Errorf("%d re-INVITEs in 20 s, and the turns are taken for %v", got, w.lastTurn.Sub(w.now))
 	}
 }
+
+func TestAHostThatIsSilentAfterItsChallengeIsPassedOver(t *testing.T) {
+	scripted(t, func(w *world) {
+		first, spare := w.carrier("first"), w.carrier("second")
+		first.OnCall = (*calltest.Call).Trying
+		a := w.phone("100").Dial(outside)
+		w.wait(time.Second)
+		first.Calls[0].Refuse(401, "WWW-Authenticate: Digest realm=\"first\", nonce=\"n\"\r\n")
+		w.wait(latency + latency/2)
+		first.Off = true
+		w.wait(5 * time.Second)
+		expect(w, "the spare's calls", len(spare.Calls), 1)
+		spare.Calls[0].Answer()
+		w.talks(a, spare.Calls[0])
+	})
+}

@@ -169,12 +169,25 @@ func (b *Branch) takeLastResort(w World) {
 // Deadline is when Advance should next be called; zero for never.
 func (t *Tree) Deadline() time.Time {
 	next := t.gather
-	for _, b := range t.Branches {
+	for i, b := range t.Branches {
 		if !b.Closed {
-			next = txn.Earliest(next, b.Until, b.askAt, b.pause, b.pollAt)
+			next = txn.Earliest(next, t.ringsUntil(i), b.askAt, b.pause, b.pollAt)
 		}
 	}
 	return next
+}
+
+// ringsUntil returns the end of a branch's ring time, or zero while it leads to an emergency service that is being tried.
+func (t *Tree) ringsUntil(i int) time.Time {
+	if t.Branches[i].Until.IsZero() {
+		return time.Time{}
+	}
+	for j, b := range t.Branches {
+		if b.Target.Emergency && !b.Closed && slices.Contains(t.Path(j), t.Branches[i]) {
+			return time.Time{}
+		}
+	}
+	return t.Branches[i].Until
 }
 
 // Path returns a branch and its ancestors, nearest first.
@@ -260,7 +273,7 @@ func (t *Tree) advance(w World, i int) bool {
 	if b.Closed {
 		return false
 	}
-	if txn.Expired(&b.Until, w.Now) {
+	if txn.Due(t.ringsUntil(i), w.Now) {
 		t.abandon(w, i)
 		b.Failure = routing.NoAnswer
 	}

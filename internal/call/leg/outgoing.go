@@ -55,7 +55,9 @@ type Outgoing struct {
 	Phase Phase  `cbor:"18,keyasint,omitempty"`
 	// GiveUp is when to try elsewhere, if there has been no response at all.
 	GiveUp time.Time `cbor:"9,keyasint,omitzero"`
-	RSeq   uint32    `cbor:"10,keyasint,omitempty"`
+	// Patience is the time that GiveUp leaves each of its transactions; zero if there is nowhere else to try.
+	Patience time.Duration `cbor:"41,keyasint,omitempty"`
+	RSeq     uint32        `cbor:"10,keyasint,omitempty"`
 	// Elsewhere says that another leg answered, so that the phone shows no missed call (RFC 3326).
 	Elsewhere bool `cbor:"12,keyasint,omitempty"`
 	// SentBy is the address in its Via, which names the transaction even when we send from another.
@@ -111,6 +113,13 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 func (o *Outgoing) Release(s Side) {
 	o.Phase = Sent
 	o.start(s)
+}
+
+// Limit has the end passed over if it gives no response in the given time. Zero sets no limit.
+func (o *Outgoing) Limit(s Side, patience time.Duration) {
+	if patience > 0 {
+		o.Patience, o.GiveUp = patience, s.Now.Add(patience)
+	}
 }
 
 // CountQuiet is for a first INVITE that is watched at intervals. It returns how many in a row have had no response or audio.
@@ -213,6 +222,9 @@ func (o *Outgoing) response(s Side, res *sipgo.Response, flow sip.Flow) {
 	case tag != s.RemoteTag || !answered:
 		s.Unwanted.add(s, res, flow) // A second fork beyond a proxy answered.
 	default:
+		if seq == s.Ack.Seq {
+			s.Route().followAnswer(flow)
+		}
 		s.Ack.send(s, seq)
 	}
 }
@@ -232,6 +244,7 @@ func (o *Outgoing) ownResponse(s Side, res *sipgo.Response) {
 		s.Queue.withdraw()
 		o.Seq, o.RSeq, o.Forks, o.Early, s.Save = s.Next(), 0, nil, early{}, s.Save || o.first() || o.replacing()
 		o.startInTurn(s)
+		o.Limit(s, o.Patience)
 	case o.replacing():
 		s.Out = nil
 		s.Replacement.answered(s, o, res)

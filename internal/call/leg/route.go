@@ -188,6 +188,14 @@ func (s Route) followPhone(flow sip.Flow) {
 	}
 }
 
+// followAnswer is for a phone that repeats its 200, and so lacks our ACK. Its NAT may have given it another port or address
+// since our INVITE.
+func (s Route) followAnswer(flow sip.Flow) {
+	if s.datagrams() && flow.Transport == sip.UDP && flow.Local == s.Path.Flow.Local {
+		s.followPhone(flow)
+	}
+}
+
 // tick looks for a lost end again, while there is something to send it.
 func (s Route) tick() {
 	s.askResolver()

@@ -46,7 +46,7 @@ func TestEmergencyNumberAfterAPrefix(t *testing.T) {
 		dir := build(t, directory.Tenant{CountryCode: country})
 		for dialled, want := range numbers {
 			target := Dial(dir, "t", dialled)
-			if target.Emergency != (want != "") || IsEmergency(dir, "t", dialled, time.Time{}) != target.Emergency || target.Emergency && target.Name != want {
+			if target.Emergency != (want != "") || IsEmergency(dir, target, time.Time{}) != target.Emergency || target.Emergency && target.Name != want {
 				t.Errorf("%s: %+v", dialled, target)
 			}
 		}

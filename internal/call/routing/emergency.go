@@ -28,10 +28,10 @@ const (
 // maxEmergencySteps bounds the destinations that IsEmergency follows.
 const maxEmergencySteps = 32
 
-// IsEmergency reports whether what a tenant's phone has dialled rings an emergency number at once, even through groups and
-// forwards. It is cheap, for a server in overload.
-func IsEmergency(dir directory.Directory, tenant, dialled string, now time.Time) bool {
-	targets := []Target{Dial(dir, tenant, dialled)}
+// IsEmergency reports whether a target rings an emergency number at once, even through groups and forwards. It is cheap,
+// for a server in overload.
+func IsEmergency(dir directory.Directory, first Target, now time.Time) bool {
+	targets := []Target{first}
 	for i := 0; i < len(targets); i++ {
 		target := targets[i].At(now)
 		if target.Emergency {

@@ -11,7 +11,7 @@
 |---|---|---|
 | A probe could trail the BYE from another address. | Gone | [A request that overtakes](bug-sim-request-overtaken.md) |
 | Any fault on any node, even an election or a drain, excused a short bill. | Only one that struck the end's addresses, its call's owner or the majority. Others can only prolong that. | Nothing by itself |
-| A BYE was no evidence for 4.5 s after any move of its address. | Only after a loss, a refusal, a fixed address's return, or 0.4 s without a holder | Short bills after drains |
+| A BYE was no evidence for 4.5 s after any move of its address. | Only after a refusal, a fixed address's return, or 0.4 s without a holder | Short bills after drains |
 | A callee could be billed from as late as our ACK. | From the first 200 that a surviving server read | One seed in 120 |
 | An end that we cleared in a fault could be billed to the fault's start. | Its anchor counts, as for any other. | Nothing |
 | A caller's start was in doubt if a fault came within 850 ms. | Within a round trip and 100 ms, unless the ACK was lost or the store was slow | The ACK's late save |
@@ -63,6 +63,9 @@ first reading, and must be made otherwise. That includes one whose owner saved i
 
 **The first packet after a gap** counted only after 200 ms of service, and that of a new anchor at once. Both now count after 5 ms, which is the most that the report and its write take in the model when neither is held up. A slow write or link excuses nothing, as at 1bec263. The 5 ms begin only once an election that is under way is over and the client has tried again, 50 ms later, since the store takes no write until then (harsh 20313657).
 If the machine dies sooner, the survivors have the same as from an end that never sent the packet. The old judge was wrong by those 5 ms. The system was wrong by 60 ms, and is [mended](bug-short-bills-in-rare-seeds.md).
+
+A third reader found four places still wider than they need be, and each was narrowed. A lost address no longer adds 4.5 s of trouble once its heir serves it. The stop of a drained server is no fault.
+An anchor that outlives an election counts all that it heard in it. An end that went unseen is billed no more than 32 s short.
 
 ## Tests that were changed
 

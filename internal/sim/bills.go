@@ -201,6 +201,9 @@ func (j *judge) leftBy(e *end) time.Duration {
 // probeTime is how long it may take to find that an end which has just muted is still there.
 const probeTime = 2 * time.Second
 
+// probedWithin is how long a silent end may go without a probe.
+const probedWithin = 32 * time.Second
+
 // unsavedTime is how long a save may wait that nothing waits for.
 const unsavedTime = 250*time.Millisecond + lateCommit
 
@@ -219,7 +222,7 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 		left = min(left, at)
 	}
 	if j.wentUnseen(e) {
-		return min(left, j.lastRead(e))
+		return min(left, max(j.lastRead(e), left-probedWithin))
 	}
 	trouble, found := j.troubleAt(e, left)
 	if !found {

@@ -279,7 +279,6 @@ func (f *faults) drain(n *node, in *incarnation, downFor time.Duration) {
 			f.repair(500*time.Millisecond, func() {
 				if !in.loop.ended {
 					f.world.note("%s is drained and stops", in)
-					f.noteBlow(span{f.world.now, f.world.now + downFor + recoveryTime}, n) // It strikes only what it could not give away.
 					in.leave()
 					n.crash()
 					f.repair(downFor, n.restart)

@@ -176,7 +176,7 @@ func (r *relay) countFirst(a *anchor, at time.Duration) {
 	if a.countedAt = max(at, w.store.stalled+storeRetry, w.store.ledgerStalled+storeRetry) + quickSave; w.now < a.countedAt {
 		w.after(a.countedAt-w.now, func() { r.countFirst(a, at) })
 	} else if r.canSave(a) {
-		a.servedAt = max(a.servedAt, at)
+		a.servedAt = max(a.servedAt, a.heardAt)
 	}
 }
 

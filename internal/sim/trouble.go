@@ -71,7 +71,7 @@ func (j *judge) noteServed(ip netip.Addr, by *incarnation) {
 		j.servers[ip] = by
 		return
 	}
-	if since == 0 || w.now-since >= briefGap || address.Fixed || address.Refusals > 0 {
+	if since != 0 && w.now-since >= briefGap || address.Fixed || address.Refusals > 0 {
 		j.gaps[ip] = append(j.gaps[ip], span{cmp.Or(since, w.now), w.now + copyGap})
 	}
 	j.servers[ip], j.unserved[ip] = by, 0

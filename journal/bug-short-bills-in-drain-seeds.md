@@ -8,8 +8,10 @@
 | Drain 31703977 | 2.2 s short | All the ends of a server ignored OPTIONS. It cannot tell that from a cut, so it took a silent end's BYE for a late copy. | Such a BYE is left unanswered for up to 0.6 s. Only the second copy follows the one before by 0.5 s, so the end itself shows whether it was the first. This also dates a hang-up just after a real fault. | `TestSilentEndIsBilledUntilItsByeThoughItsServerHasDoubtedThatItIsReached` |
 | Drain 31701760 | 1.4 s short | The link from a holder to an owner was blocked. The holder was replaced 0.7 s after a BYE, before it had sent that by way of a third server. | Once a link is known to be blocked, requests go round it at once. | `TestByeGoesRoundALinkThatIsKnownToBeBlocked` |
 | 90035730 | 1.5 s too long | The network and a planned move each lost a copy of a BYE. It was not dated midway, because an outage 2 s earlier had marked it as late too. | It is dated midway in both cases. | Two cases of `TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond` |
+| Harsh 90131089, 90131273, 90120095 | 7 to 19 s too long | The second fix above caused this. A BYE that lay in a frozen machine is dated at the thaw, which its next copy happened to follow by 0.5 s. | No copy is drawn for a BYE that is dated at its server's waking. | `TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy` |
+| Harsh 90101805 | 1.01 s short | After a power cut a loss is dated by a heartbeat, to within 0.5 s. A talking end was still out of touch from an earlier fault, so 0.5 s more were left out. | That is not done for an end that has been heard since, and has kept its address and its flow. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`. Its case for 30232385 now loses its address, as that seed did. |
 
-Each test was seen to fail without its fix.
+Each test was seen to fail without its fix, but for the last, whose seed was.
 
 **Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field.
 

@@ -312,3 +312,13 @@ func TestDrainDoesNotWaitForAnAnsweredReinviteOfAnEndThatHasChangedCalls(t *test
 		s.hangUp(customer, target)
 	})
 }
+
+// The copies that lay in the socket are dated at the thaw, which the next one happens to follow by T1.
+func TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy(t *testing.T) {
+	tell(t, func(s *stage) {
+		_, callee := s.heldByCallee()
+		s.world.faults.strike(Fault{Kind: Blackout, For: 12 * time.Second}, s.owner().node)
+		s.pause(time.Second)
+		s.hangUpBilledNoLonger(callee)
+	})
+}

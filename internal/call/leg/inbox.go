@@ -19,6 +19,8 @@ type Received struct {
 	At      time.Time // When it reached the cluster, which may be long before the step.
 	// Late says that earlier copies may have been lost, or that it lay unread, in an outage that was just over.
 	Late bool
+	// Calm is how long before At that outage was over; zero if even At is in doubt.
+	Calm time.Duration
 	// After is that outage, if it was one of the server that took the message.
 	After liveness.Outage
 	// MayBeThird says that a planned move may have lost one of its first two copies.
@@ -146,7 +148,11 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 
 func (s Inbox) arrival(e Received) liveness.Arrival {
 	detoured := s.Path.StaleContact && e.Flow.Local != s.Path.LastContact
-	return liveness.Arrival{At: e.At, Late: e.Late || detoured, Detoured: detoured, After: e.After, MayBeThird: e.MayBeThird, Stream: e.Flow.Transport != sip.UDP}
+	stream := e.Flow.Transport != sip.UDP
+	return liveness.Arrival{
+		At: e.At, Late: e.Late || detoured, Calm: e.Calm, Detoured: detoured, After: e.After, MayBeThird: e.MayBeThird,
+		Stream: stream, InOrder: stream && e.Flow == s.Path.Flow,
+	}
 }
 
 func (s Inbox) newRequest(req *sipgo.Request, server txn.Server, e Received) {
@@ -196,7 +202,7 @@ func (s Inbox) hungUp(e Received) {
 		s.Call.Departed(s.Leg, routing.Completed, e.At)
 	}
 	s.Life.HungUp(s.arrival(e))
-	s.Life.DrawCopy(s.Now)
+	s.Life.DrawCopy(s.arrival(e), s.Now)
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}

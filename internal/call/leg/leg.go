@@ -178,7 +178,10 @@ func (l *Leg) Cleared() bool {
 }
 
 // Saved notes that the leg has been stored, and that its messages waited for that.
-func (l *Leg) Saved() { l.savedSeq = l.Seq }
+func (l *Leg) Saved() {
+	l.savedSeq = l.Seq
+	l.Life.Saved()
+}
 
 // Deadline is when the leg next needs a step; zero for never.
 func (l *Leg) Deadline() time.Time {

@@ -57,10 +57,11 @@ type Bill struct {
 	// Bye says that a BYE of its own has come.
 	Bye bool `cbor:"6,keyasint,omitempty"`
 
-	byeDue  time.Time // Until when one is waited for.
-	direct  bool      // It would have had our requests.
-	cleared bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
-	testDue time.Time // When that test is given up.
+	byeDue   time.Time // Until when one is waited for.
+	direct   bool      // It would have had our requests.
+	cleared  bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
+	accepted bool      // It has accepted our BYE, and an echo stands in for that.
+	testDue  time.Time // When that test is given up.
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
 	drawsCopy        bool      // That BYE is left unanswered meanwhile.
@@ -137,9 +138,10 @@ func (e *End) HungUpAgain(at time.Time) {
 }
 
 // DrawCopy follows HungUp. If nothing else can date a BYE that may be late, its answer waits for such a copy.
-func (e *End) DrawCopy(now time.Time) {
+// That is no use if its own date may be that of a frozen machine's waking.
+func (e *End) DrawCopy(a Arrival, now time.Time) {
 	b := e.Bill
-	if b != nil && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.Known()) >= presumedFreely {
+	if b != nil && (!a.Late || a.Calm > 0) && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.Known()) >= presumedFreely {
 		b.drawsCopy = true
 	}
 }
@@ -160,17 +162,27 @@ func (b *Bill) awaitsCopy(now time.Time) bool {
 // a connection that has lasted. So one that knows no dialog and sends none had gone before, without a word.
 func (e *End) awaitsBye(now time.Time) bool {
 	b := e.Bill
+	// One that has accepted our BYE need send none. It has then shown as much as a silent end in touch can.
+	stayed := b.accepted && e.Touch == Interrupted && (!e.audio.expected || e.Pauses)
 	due := txn.Latest(e.Back, b.Until).Add(twoCopies)
-	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !b.cleared && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
-	if b.byeDue = (time.Time{}); !testable || !e.Presumed || e.LostAt.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely {
-		return false
+	if stayed {
+		due = e.Back.Add(twoCopies)
 	}
-	if now.Before(due) {
+	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !b.cleared && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
+	atStake := e.LostAt
+	if stayed {
+		atStake = b.Until
+	}
+	switch b.byeDue = (time.Time{}); {
+	case !testable || !e.Presumed || atStake.Sub(txn.Latest(e.Seen, e.FlowedUntil, e.Echoed)) < presumedFreely:
+	case now.Before(due):
 		b.byeDue = due
-	} else {
+	case stayed:
+		e.prove(b.Until)
+	default:
 		e.Presumed = false
 	}
-	return e.Presumed
+	return !b.byeDue.IsZero()
 }
 
 // Cleared takes the 200 to our BYE.
@@ -182,7 +194,7 @@ func (e *End) Cleared() {
 	if e.Touch == InTouch && !e.Rerouted || e.Echoed.Before(b.Until) {
 		e.prove(b.Until)
 	}
-	b.Over, b.Spoke = true, true
+	b.Over, b.Spoke, b.accepted = true, true, true
 	b.advance(Gone)
 }
 

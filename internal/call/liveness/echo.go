@@ -64,9 +64,9 @@ func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
 		q.answered = true
 		e.regainTouch(q.at)
 	case spared:
-		e.probes.againAt = copiesOver
+		e.probes.againAt, e.probes.openAt = copiesOver, q.at
 	default:
-		e.probes.insisting = true
+		e.probes.insisting, e.probes.openAt = true, q.at
 		return true
 	}
 	return false

@@ -88,6 +88,7 @@ type End struct {
 	movedAt        time.Time // When its connection changed servers.
 	requestedAt    time.Time // When its last request came, however late that may have been.
 	crossedAt      time.Time // When the last request was made whose crossing showed that its signalling works.
+	savedFlowing   bool      // The stored call says that its audio flows.
 	audio          audio
 	probes         probes
 	news           News
@@ -122,6 +123,9 @@ func (e *End) TakeNews() News {
 	e.news = News{}
 	return news
 }
+
+// Saved notes that the end has been stored.
+func (e *End) Saved() { e.savedFlowing = e.Flowing }
 
 // Known returns the last time at which the end is known to have been in the call, leaving out the presumption that
 // still holds while it is in touch.
@@ -237,13 +241,13 @@ func (e *End) MoveAnchor(o Outage) {
 	}
 }
 
-// LoseOwner is InterruptReports for the loss of the call's owner. For an end that was out of touch, a stop is the only
-// sign of a hang-up, and the owner may have had one that it had yet to save.
+// LoseOwner is InterruptReports for the loss of the call's owner. Where a BYE may not have got through, a stop is the
+// only sign of a hang-up, and the owner may have had one that it had yet to save.
 func (e *End) LoseOwner(o Outage) {
 	if b := e.Bill; b != nil {
 		b.cleared = b.Stage == Clearing && e.Touch == InTouch
 	}
-	if e.Touch != InTouch {
+	if outlived := e.Touch == Interrupted && e.Seen.After(e.Back) && !e.Rerouted && !e.Severed; e.Touch != InTouch && !outlived {
 		o.From = o.From.Add(-stopSaved)
 	}
 	e.InterruptReports(o)
@@ -298,12 +302,15 @@ func (e *End) Report(r media.Report) {
 	e.prove(last)
 	e.heard(a.beganAt, last)
 	flowing := r.Flowing() && e.Back.Sub(last) < closeEnough
-	e.news.Save = e.news.Save || flowing != e.Flowing && (e.Touch != InTouch || !flowing && e.talking())
+	e.news.Save = e.news.Save || flowing != e.Flowing && (e.Touch != InTouch || !flowing && (e.talking() || e.savedFlowing))
 	e.Flowing, e.FlowedUntil = flowing, time.Time{}
 	if a.lastAt, a.unheard, e.StoppedAt = txn.Latest(a.lastAt, last), false, last; r.Flowing() {
 		e.StoppedAt = time.Time{}
 	} else {
 		a.brokeAt = last
+	}
+	if echoed := e.probes.openAt; flowing && e.Touch == Interrupted && e.Bill == nil && !echoed.IsZero() && last.After(echoed) {
+		e.regainTouch(echoed)
 	}
 }
 
@@ -323,6 +330,8 @@ type Arrival struct {
 	At time.Time
 	// Late says that the server which took it may have missed earlier copies, or have left it unread.
 	Late bool
+	// Calm is for how long before At nothing had been wrong that makes it Late; zero if even At is in doubt.
+	Calm time.Duration
 	// After is the outage of that server which makes it Late, if it had one. The call may have heard of no other.
 	After Outage
 	// MayBeThird says that a planned move may have lost one of its first two copies.
@@ -331,6 +340,14 @@ type Arrival struct {
 	Detoured bool
 	// Stream says that it came over a connection, which may have been backing off for any length of time.
 	Stream bool
+	// InOrder says that the end's answers take the same connection, and so cannot have overtaken it.
+	InOrder bool
+}
+
+// outlasted reports whether the end has shown, since whatever makes a request Late, that it is there and gets through.
+func (e *End) outlasted(a Arrival) bool {
+	over := a.At.Add(-a.Calm - closeEnough)
+	return a.Calm > 0 && !a.Detoured && e.Touch == InTouch && e.crossedAt.After(over) && (e.Seen.After(over) || a.InOrder)
 }
 
 // dates reports whether a request was sent when it arrived.
@@ -339,7 +356,7 @@ func (e *End) dates(a Arrival) bool {
 	// there after the outage was not delayed by it.
 	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && e.Back.Sub(a.At) < LongOutage && e.Seen.Sub(e.Back) < closeEnough
 	interrupted := e.Touch == Interrupted || a.At.Before(e.unresponsiveAt)
-	return !a.Late && (e.Touch == InTouch || interrupted && !a.Stream && !afterOutage)
+	return (!a.Late || e.outlasted(a)) && (e.Touch == InTouch || interrupted && !a.Stream && !afterOutage)
 }
 
 // Requested takes a new request of the end's, other than ACK and BYE. An end sends an ACK, or the copy of a request,

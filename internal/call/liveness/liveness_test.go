@@ -81,6 +81,20 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		until float64
 		tell  func(s *story)
 	}{
+		{"its owner's loss, heard since an earlier outage", 19.65, func(s *story) {
+			s.outage(10, 11)
+			s.audio(12, 12)
+			s.inherit()
+			s.LoseOwner(Outage{at(20), at(60)})
+			s.clear(60)
+		}},
+		{"its BYE, on a connection that has carried an answer since the outage", 25, func(s *story) {
+			s.outage(20, 21)
+			s.ask(21)
+			s.Probed(s.seq, Accepted, false)
+			s.Leave(at(25))
+			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
+		}},
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},
@@ -104,7 +118,8 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},
 		{"a second outage, while it is out of touch", 20, func(s *story) { s.outage(20, 30); s.inherit(); s.outage(40, 41); s.clear(42) }},
 		{"the same while its audio flows", 39.65, func(s *story) { s.outage(20, 30); s.audio(31, 31); s.inherit(); s.outage(40, 41); s.clear(42) }},
-		{"the same if its owner was lost, which may not have saved a stop", 39.15, func(s *story) {
+		{"the same if its address was lost, and then its owner, which may not have saved a stop", 39.15, func(s *story) {
+			s.Reroute()
 			s.outage(20, 30)
 			s.audio(31, 31)
 			s.inherit()
@@ -316,5 +331,62 @@ func TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone(t *testing.T) {
 	}
 	if until := s.Close(); !until.Equal(at(19.8)) {
 		t.Errorf("it is billed until %v", until.Sub(start))
+	}
+}
+
+// Its stack accepts OPTIONS for any dialog, and its re-INVITE still waits for its carrier's turn.
+func TestSilentEndThatAcceptsOurByeAfterAFaultIsBilledUntilThatUnlessItsOwnFollows(t *testing.T) {
+	for ownBye, want := range map[bool]float64{false: 22, true: 20} {
+		s, ways := &story{End: &End{}}, Ways{End: true, Direct: true}
+		s.CalleeAnswered(start)
+		s.outage(20, 20.2)
+		s.Leave(at(22))
+		for range 2 { // The second tests its stack.
+			s.Inquire(at(22), ways)
+			s.ask(22)
+			s.Probed(s.seq, Accepted, true)
+			s.Cleared()
+		}
+		for now := at(22); !s.Inquire(now, ways).Settled; {
+			if now = s.Deadline(); ownBye {
+				s.HungUp(Arrival{At: at(23.6), Late: true})
+			}
+		}
+		if until := s.Close(); !until.Equal(at(want)) {
+			t.Errorf("with a BYE of its own (%t) it is billed until %v", ownBye, until.Sub(start))
+		}
+	}
+}
+
+func TestAnswerToOptionsAndAudioBringAnEndBackInTouchInEitherOrder(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true, start)
+	s.audio(19, 19)
+	s.outage(20, 24)
+	s.ask(24)
+	s.Probed(s.seq, Accepted, false)
+	s.audio(24.1, 24.1)
+	s.Leave(at(33))
+	s.HungUp(Arrival{At: at(33), Stream: true})
+	if until := s.billedUntil(); !until.Equal(at(33)) {
+		t.Errorf("it is billed until %v", until.Sub(start))
+	}
+}
+
+// An heir would take the audio to have flowed until the fault.
+func TestStopOfAnEndThatHoldsIsSavedIfTheStoredCallSaysThatItsAudioFlows(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CalleeAnswered(start)
+	for i, stored := range []bool{true, false} {
+		when := float64(5 + 5*i)
+		if s.audio(when, when); stored {
+			s.Saved()
+		}
+		s.TakeNews()
+		if s.audio(when+1, when+1.5); s.TakeNews().Save != stored {
+			t.Errorf("stored as flowing: %t, and saved: %t", stored, !stored)
+		}
+		s.Saved()
 	}
 }

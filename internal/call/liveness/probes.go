@@ -40,6 +40,7 @@ type probes struct {
 	tested, acceptsAny bool // See TestsStack.
 	postponedAt        time.Time
 	spared             bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
+	openAt             time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
 	againAt            time.Time     // When to ask again, after such a 200 that came too soon.
 	waited             time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }

@@ -115,6 +115,8 @@ type SIP struct {
 	Age time.Duration `cbor:"6,keyasint,omitempty"`
 	// Late says that it came soon after an outage of its holder or its address, so that At may be long after it was sent.
 	Late bool `cbor:"7,keyasint,omitempty"`
+	// Calm is how long before At that outage was over; zero if even At is in doubt.
+	Calm time.Duration `cbor:"41,keyasint,omitempty"`
 	// After is that outage, if it was the holder's.
 	After call.Outage `cbor:"23,keyasint,omitzero"`
 	// MayBeThird says that a planned move may have lost one of its first two copies.
@@ -123,7 +125,7 @@ type SIP struct {
 
 // Received returns the message as its call takes it.
 func (s *SIP) Received() call.Received {
-	return call.Received{Message: s.Message, Flow: s.Flow, At: s.At, Late: s.Late, After: s.After, MayBeThird: s.MayBeThird}
+	return call.Received{Message: s.Message, Flow: s.Flow, At: s.At, Late: s.Late, Calm: s.Calm, After: s.After, MayBeThird: s.MayBeThird}
 }
 
 // Lookup is where a phone was found.

@@ -102,7 +102,8 @@ func (e *Edge) Receive(message sipgo.Message, flow sip.Flow, at time.Time) {
 
 func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, at time.Time) peer.ToOwner {
 	ip := flow.Local.Addr()
-	late := e.Outages.JustBack(e.Addresses.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
+	missed := txn.Latest(e.Addresses.Concerning(ip, e.Reach.DoubtedAt()), e.Addresses.MissedUntil(ip))
+	late := e.Outages.JustBack(missed)
 	absent, undrawn, removed := e.Absence.Before(ip, at), e.Draws.Before(flow, at), e.Removals.Before(ip, at)
 	if e.Addresses.Concerning(ip, absent.To).IsZero() {
 		absent = call.Outage{}
@@ -115,8 +116,12 @@ func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, a
 			}
 		}
 	}
+	var calm time.Duration
+	if late = late || !after.To.IsZero(); late {
+		calm = e.Outages.Calm(at, txn.Latest(missed, after.To))
+	}
 	return peer.ToOwner{Call: id, SIP: &peer.SIP{
-		Message: message, Flow: flow, At: at, Late: late || !after.To.IsZero(), After: after,
+		Message: message, Flow: flow, At: at, Late: late, Calm: calm, After: after,
 		MayBeThird: flow.Transport == sip.UDP && e.Addresses.MayBeThird(ip, at),
 	}}
 }

@@ -121,6 +121,16 @@ func (o *Outages) JustBack(others ...time.Time) bool {
 	return o.Now().Sub(o.pausedAt) < WakeEvery || o.backAt.After(since) || slices.ContainsFunc(others, since.Before)
 }
 
+// Calm returns for how long before a time neither the server's own outages nor another, that ended at the given time, had kept ends from it.
+// It is zero only for a message that may have lain unread in one of its own, and so may not have arrived at that time.
+func (o *Outages) Calm(at, other time.Time) time.Duration {
+	own := txn.Latest(o.pausedAt, o.backAt)
+	if o.Suspended() || at.Sub(own) < WakeEvery {
+		return 0
+	}
+	return max(1, at.Sub(txn.Latest(other, own)))
+}
+
 // Unsettled reports whether the server has only just started, is in an outage, or is JustBack.
 func (o *Outages) Unsettled() bool { return o.Suspended() || o.JustBack(o.beganAt) }
 

@@ -152,7 +152,7 @@ func (o *Owner) drop(c *hosted) {
 		switch event := event.(type) {
 		case call.Received:
 			o.Router.LookUp(peer.ToOwner{Call: c.id, SIP: &peer.SIP{
-				Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, After: event.After, MayBeThird: event.MayBeThird,
+				Message: event.Message, Flow: event.Flow, At: event.At, Late: event.Late, Calm: event.Calm, After: event.After, MayBeThird: event.MayBeThird,
 			}})
 		case call.HangUp:
 			o.Router.LookUp(peer.ToOwner{Call: c.id, HangUp: true})

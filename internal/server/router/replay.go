@@ -93,7 +93,7 @@ func (r *Router) noteCopy(message peer.ToOwner) (keep bool) {
 	digest := sha256.Sum256(message.SIP.Text())
 	switch first := r.copies[digest]; {
 	case first != nil && message.SIP.At.Before(first.At): // It has waited for its call's owner to be found.
-		first.At, first.Late, first.After = message.SIP.At, message.SIP.Late, message.SIP.After
+		first.At, first.Late, first.Calm, first.After = message.SIP.At, message.SIP.Late, message.SIP.Calm, message.SIP.After
 		first.direct = first.direct && first.At.After(r.Outages.SuspendedAt())
 		return false
 	case first != nil && !first.followed && message.SIP.At.After(first.At):
@@ -218,7 +218,7 @@ func (r *Router) Suspend(at time.Time) {
 func (r *Router) Resume(since time.Time) {
 	for _, first := range r.copies {
 		if first.late(r.Now()) {
-			first.Late, first.After = true, call.Outage{From: txn.Earliest(first.After.From, since), To: first.At}
+			first.Late, first.Calm, first.After = true, 0, call.Outage{From: txn.Earliest(first.After.From, since), To: first.At}
 		}
 	}
 	r.copies = nil

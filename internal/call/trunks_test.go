@@ -10,6 +10,8 @@ import (
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/auth"
 )
 
 func TestAHostThatSeemsDownIsTriedWhenNoOtherIsLeft(t *testing.T) {
@@ -143,5 +145,24 @@ func TestAHostThatIsSilentAfterItsChallengeIsPassedOver(t *testing.T) {
 		expect(w, "the spare's calls", len(spare.Calls), 1)
 		spare.Calls[0].Answer()
 		w.talks(a, spare.Calls[0])
+	})
+}
+
+func TestARingingCarrierOnAConnectionIsRefusedOnceItsTrunkHasMoved(t *testing.T) {
+	play(t, crashFixed, -1, func(w *world) {
+		carrier := w.addEnd("+12125550100", "first.test", auth.Caller{Trunk: "first"}, 2)
+		carrier.Flow.Transport = sip.TCP
+		a := carrier.Dial(reception)
+		b := w.rings(w.phone("100"))
+		w.wait(time.Second)
+		lost, server := address(2).Addr(), w.view.Servers[2]
+		server.Fenced, w.downTrunks = true, []string{"first"}
+		w.view.Servers[2] = server
+		w.feed(w.calls()[0], call.Moved{IP: lost})
+		w.clears(b)
+		w.wait(time.Second)
+		w.downTrunks, carrier.Flow.Local = nil, w.home
+		w.wait(time.Second)
+		expect(w, "the carrier's response", a.Status, sipgo.StatusServiceUnavailable)
 	})
 }

@@ -219,6 +219,9 @@ func (s Route) tick() {
 	if s.Trunk != "" {
 		s.takeTrunkFlow()
 	}
+	if !s.View.Reachable(s.Path.Flow.Local.Addr()) {
+		s.lose() // Its trunk is still moving, and no failure is reported from an address that is gone.
+	}
 	s.resend()
 }
 

@@ -61,6 +61,8 @@ func (b bridge) Failed(l *leg.Leg, failure routing.Failure, failOver bool) {
 	b.s.Hunt.failed(b.s, l, failure, failOver)
 }
 
+func (b bridge) Spares(l *leg.Leg) bool { return b.s.Hunt.passOver(l) }
+
 func (b bridge) Redial(l *leg.Leg) {
 	b.s.Hunt.branchOf(l).Restart(b.s.Now)
 	b.s.leave(l)

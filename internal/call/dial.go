@@ -273,10 +273,11 @@ func (s huntLegs) add(branch int, party routing.Party, way path.Path) *leg.Leg {
 }
 
 func (s huntLegs) Ringing(branch int) bool {
-	b := s.Hunt.Branches[branch]
-	return s.findLeg(func(l *leg.Leg) bool {
-		return l.Calling() && l.Place.Branch == branch && (!l.Place.Vigil.Overdue || !b.HasMore())
-	}) != nil
+	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && !l.Place.Vigil.Overdue }) != nil
+}
+
+func (s huntLegs) Overdue(branch int) bool {
+	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && l.Place.Vigil.Overdue }) != nil
 }
 
 func (s huntLegs) Lingering(branch int) bool {

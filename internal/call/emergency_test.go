@@ -346,3 +346,26 @@ func TestEmergencyCallThroughAGroupIsNotRefusedForItsBodyOrEncryption(t *testing
 		})
 	}
 }
+
+func TestEmergencyCallKeepsASilentHostWhileItTriesTheNext(t *testing.T) {
+	for name, spoil := range map[string]func(spare *end){
+		"the spare is dead": func(spare *end) { spare.Off = true },
+		"the spare refuses": func(spare *end) { spare.OnCall = func(c *calltest.Call) { c.Refuse(503, "") } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(withSpare)
+				desk, first := w.phone("100"), w.carrier("first")
+				spoil(w.carrier("second"))
+				first.Off = true
+				a := desk.Dial("911")
+				w.wait(5 * time.Second)
+				first.Off = false
+				w.wait(3 * time.Second)
+				expect(w, "the first host's calls", len(first.Calls), 1)
+				first.Calls[0].Answer()
+				w.talks(a, first.Calls[0])
+			})
+		})
+	}
+}

@@ -47,6 +47,14 @@ func (d *dialler) keepVigil(s *step) {
 	}
 }
 
+// passOver has the next host tried beside an emergency leg that has had no response, since the way to it may be back first.
+// It reports false for any other leg, and for one whose host is to be tried anew from its trunk's new address.
+func (d *dialler) passOver(l *leg.Leg) bool {
+	b := d.branchOf(l)
+	l.Place.Vigil.Overdue = b.Target.Emergency && b.HasTried(l.Trunk, l.Path.Flow)
+	return l.Place.Vigil.Overdue
+}
+
 // answersProbes covers a host that ignores copies of an INVITE.
 func answersProbes(view *cluster.View, l *leg.Leg) bool {
 	return slices.ContainsFunc(view.Trunks[l.Trunk].Hosts, func(host cluster.TrunkHost) bool {

@@ -34,6 +34,8 @@ const (
 type Legs interface {
 	// Ringing reports whether the branch must wait for a leg to answer or fail.
 	Ringing(branch int) bool
+	// Overdue reports whether it has a leg that may still answer, but holds up no other attempt.
+	Overdue(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
 	Dial(branch int, attempt Attempt)
@@ -134,6 +136,11 @@ func (b *Branch) Forget(trunk string, flow sip.Flow) {
 	b.Tried = slices.DeleteFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote })
 }
 
+// HasTried reports whether a host has had an attempt that counts.
+func (b *Branch) HasTried(trunk string, flow sip.Flow) bool {
+	return slices.ContainsFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote })
+}
+
 // HasMore reports whether there is another host or trunk to try.
 func (b *Branch) HasMore() bool {
 	return len(b.Extra)+len(b.Flows) > 0 || b.Next < len(b.Target.Trunks)
@@ -158,7 +165,7 @@ func (b *Branch) takeLastResort(w World) {
 			return
 		}
 		for _, flow := range flows {
-			if !slices.ContainsFunc(b.Tried, func(a Attempt) bool { return a.Trunk == trunk && a.Flow.Remote == flow.Remote }) {
+			if !b.HasTried(trunk, flow) {
 				b.Extra = append(b.Extra, Attempt{Trunk: trunk, Flow: flow})
 			}
 		}
@@ -296,6 +303,9 @@ func (t *Tree) advance(w World, i int) bool {
 	}
 	if t.tryNext(w, i) {
 		return true
+	}
+	if w.Legs.Overdue(i) {
+		return false
 	}
 	b.stop()
 	b.Failure = cmp.Or(b.Failure, routing.Unreachable)

@@ -372,7 +372,7 @@ func (o *Outgoing) tick(s Side) {
 		return
 	}
 	action := o.Tick(s.Now)
-	if (txn.Expired(&o.GiveUp, s.Now) || action == txn.TimedOut) && s.Calling() {
+	if overdue := txn.Expired(&o.GiveUp, s.Now); s.Calling() && (action == txn.TimedOut || overdue && !s.Call.Spares(s.Leg)) {
 		noResponse(s)
 	}
 	switch action {

@@ -33,6 +33,8 @@ type Call interface {
 	Refused(l *Leg, res *sipgo.Response)
 	Failed(l *Leg, failure routing.Failure, failOver bool)
 	Redial(l *Leg)
+	// Spares reports whether a leg that has had no response by its GiveUp is to go on all the same.
+	Spares(l *Leg) bool
 
 	// CallerAnswered says that the caller is being given its 200.
 	CallerAnswered()

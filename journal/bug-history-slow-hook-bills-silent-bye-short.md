@@ -7,7 +7,7 @@
 **Cause.** Each message counted as late for 4.5 s after the move, whatever its end had shown since.
 
 **Fix.** A late message says how long ago its cause was over. A request is dated by its arrival if its end has since given proof, or has answered on the same connection, where nothing overtakes.
-Over UDP [the BYE's next copy](bug-short-bills-in-drain-seeds.md) dates it otherwise. An answer to OPTIONS and the end's audio now bring it back in touch in either order; before, the audio had to come first.
+Over UDP [the BYE's next copy](bug-short-bills-in-drain-seeds.md) dates it otherwise, also where the bill would rest on a 200 to OPTIONS, which a test of the stack may discredit. An answer to OPTIONS and the end's audio now bring it back in touch in either order; before, the audio had to come first.
 
 **Test.** A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`, and `TestAnswerToOptionsAndAudioBringAnEndBackInTouchInEitherOrder`. The script is `test/repro/history-slow-hook-bills-silent-bye-short`.
 

@@ -10,8 +10,9 @@
 | 90035730 | 1.5 s too long | The network and a planned move each lost a copy of a BYE. It was not dated midway, because an outage 2 s earlier had marked it as late too. | It is dated midway in both cases. | Two cases of `TestByeThatAPlannedMoveAndTheNetworkHaveBothDelayedIsBilledWithinASecond` |
 | Harsh 90131089, 90131273, 90120095 | 7 to 19 s too long | The second fix above caused this. A BYE that lay in a frozen machine is dated at the thaw, which its next copy happened to follow by 0.5 s. | No copy is drawn for a BYE that is dated at its server's waking. | `TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy` |
 | Harsh 90101805 | 1.01 s short | After a power cut a loss is dated by a heartbeat, to within 0.5 s. A talking end was still out of touch from an earlier fault, so 0.5 s more were left out. | That is not done for an end that has been heard since, and has kept its address and its flow. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`. Its case for 30232385 now loses its address, as that seed did. |
+| Harsh 90141176 | 1.1 s short | The same, for a talking phone that had lost its connection. It had long been back, but nothing had asked it. | It gets one OPTIONS, which waits for its new connection. | `TestTalkingEndThatHasLostItsConnectionIsAskedAtOnce` |
 
-Each test was seen to fail without its fix, but for the last, whose seed was.
+Each test was seen to fail without its fix, but for those of 90101805 and 90141176, whose seeds were.
 
 **Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field.
 

@@ -141,7 +141,7 @@ func (e *End) HungUpAgain(at time.Time) {
 // That is no use if its own date may be that of a frozen machine's waking.
 func (e *End) DrawCopy(a Arrival, now time.Time) {
 	b := e.Bill
-	if b != nil && (!a.Late || a.Calm > 0) && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.Known()) >= presumedFreely {
+	if b != nil && (!a.Late || a.Calm > 0) && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.knownWithoutEcho()) >= presumedFreely {
 		b.drawsCopy = true
 	}
 }

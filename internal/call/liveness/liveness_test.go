@@ -390,3 +390,14 @@ func TestStopOfAnEndThatHoldsIsSavedIfTheStoredCallSaysThatItsAudioFlows(t *test
 		s.Saved()
 	}
 }
+
+// Until it answers, an heir would bill it as one whose BYE may be lost.
+func TestTalkingEndThatHasLostItsConnectionIsAskedAtOnce(t *testing.T) {
+	s := &story{End: &End{}}
+	s.CalleeAnswered(start)
+	s.ExpectAudio(true, start)
+	s.audio(5, 5)
+	if s.Disconnect(at(6)); s.NextProbe(false).After(at(6)) {
+		t.Errorf("it is asked at %v", s.NextProbe(false).Sub(start))
+	}
+}

@@ -122,7 +122,7 @@ func (e *End) probeDue(sparing bool) time.Time {
 	switch untried := e.Touch != InTouch && (asked.IsZero() || asked.Before(e.Back) || e.probes.last.answered); {
 	case e.Missing && !e.probes.againAt.IsZero():
 		return e.probes.againAt
-	case untried && (e.Missing || !e.Flowing && (e.quiet() || !e.audio.expected)):
+	case untried && (e.Missing || e.Touch == Unresponsive && e.Severed && e.Flowing || !e.Flowing && (e.quiet() || !e.audio.expected)):
 		return txn.Latest(e.Back, e.Seen)
 	case untried && !e.Flowing:
 		return txn.Latest(e.Back, e.Seen).Add(reportGrace)

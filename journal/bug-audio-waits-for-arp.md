@@ -9,9 +9,10 @@ The kernel gives up after three tries, so none is older than 3 s. The gate comes
 
 **Cause.** Both engines hand a packet to the kernel while its next hop is unknown, and the kernel queues it until ARP is answered. The relay's limit of 100 ms ends where the kernel begins.
 
-**What was tried.** With `unres_qlen_bytes` at 0, one packet still came late, and the setting would drop SIP and other programs' packets too. Two more were thought through and not built:
+**What was tried.** With `unres_qlen_bytes` at 0, one packet still came late, and the setting would drop SIP and other programs' packets too. One more was thought through and not built, and one was built and not kept:
 
 - The ring could drop audio for a hop that it knows to be unresolved. A flow's first packets come before it knows, and dropping those would cost every drain a gap.
-- A watcher could delete a neighbour that has been unresolved for 100 ms, which empties its queue. That needs `CAP_NET_ADMIN`, which the `sockets` engine lacks, and also drops what other programs have queued.
+- The ring deleted a neighbour that was still unresolved 100 ms after audio had been queued for it, which empties its queue. After a cut of 2.5 s no packet came late, against 125 without it, in one run each. The server sent 31 frames in the cut instead of 9, since each deletion starts ARP again.
+  This bug's test still failed, which was not traced. The deletion also drops the SIP and store packets that wait for that neighbour, and the `sockets` engine lacks the privilege. That is a worse risk than audio which a jitter buffer drops.
 
 **Test.** `TestAudioThatWaitedForARPIsDropped`, under the build tag `open`.

@@ -8,7 +8,10 @@
 
 **Cause.** The holder's position is stored only every 16,384 packets, and when the end falls silent.
 
-**What was tried.** Nothing was built. Refusing packets whose timestamps are from before the fault would narrow it, but not for ends whose timestamps jump. A holder that accepted only indexes granted ahead, with an heir that refused all of the
+**What was tried.** An heir was built that refuses every index which its predecessor may have accepted, that is, up to 16,384 past the stored position. It refused an honest end's next packet in `TestAnHeirRefusesAllThatWasSentUpToTheStoredPosition`, which would be up to 5 minutes of silence and break P1.
+It also still accepted this bug's replay, probably by the rule that lets linphone count afresh: a spent index is taken if its timestamp is newer than the stored one. Any bound on indexes would then need one on timestamps too.
+
+Refusing packets whose timestamps are from before the fault would narrow it, but not for ends whose timestamps jump. A holder that accepted only indexes granted ahead, with an heir that refused all of the
 last grant, would close it. A grant must then be short enough to lose within the 5 s of a takeover, so each encrypted call would be saved every 2 s or so, and every crash would silence it for that much longer.
 It would also stop such a call's audio whenever one save is slow.
 

@@ -52,6 +52,8 @@ That was the only failure in ten runs each of the command's tests without the la
 The transport's tests of outages gave the heir an outage of a millisecond or so. A delay in making a mark could then date the phone's last bytes after the heir's start, which failed a new test 3 times in 150 beside other processes. The rig now leaves 2 s.
 With about 200 test processes on three cores, that test still missed its phone's stall 4 times in 500, perhaps because the phone's kernel had not yet sent the bytes. A form that declared the stall itself was weaker, so the first form is back. It passed 40 runs of 40 at a usual load, and those four misses are not traced.
 Under the same load, `TestAnHeirDatesTheInvitesThatWaitedThroughAnOutage` lost a message once in 1,150 runs, and one dial never connected. Neither was traced.
+Both tests' misses were later drawn with one long delay each, though nothing shows that the load caused them in this way. An heir that takes 7.5 s from its start to the adoption no longer assumes an outage, and so never looks for the stall. A phone whose bytes stay lost for 25 s more at the second heir is never heard.
+The test of the stall passed 40 runs on a path that lagged by up to 300 ms a packet, and 60 in which its process was stopped again and again for up to 100 ms. So neither test was changed.
 
 The packages of the store's members, the ledger's log and the archive passed three times of three. `TestAMemberThatWasAwayIsNotFlooded`, whose count depends on timing, saw 1 to 56 MB in 23 runs, and allows 166.
 

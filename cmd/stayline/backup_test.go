@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -53,22 +52,18 @@ func TestABackupOfMuchMusicAndLargeRecordsIsRestored(t *testing.T) {
 		nettest.Must(t, old.client().Do(t.Context(), api.Request{Method: http.MethodPost, Path: "/v1/records", Body: []records.Record{call}}, nil))
 	}
 	contents := func(o *operator) [sha256.Size]byte {
-		// One piece at a time: growing a buffer for all 280 MB can stall this process for longer than its client waits for a ping.
 		var file directory.File
-		music := map[string][sha256.Size]byte{}
 		err := o.client().Stream(t.Context(), api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
-			file, err = directory.ReadFile(json.NewDecoder(body), func(name, encoded string) error {
-				music[name] = sha256.Sum256([]byte(encoded))
-				return nil
-			})
+			file, err = directory.ReadWhole(body)
 			return err
 		})
+		music := file.Audio
 		if err != nil || len(music) != tenants {
 			t.Fatalf("%d pieces of music: %v", len(music), err)
 		}
 		sum := sha256.New()
 		for _, tenant := range file.Tenants {
-			fmt.Fprint(sum, tenant.Name, tenant.Music, tenant.Phones[0].HA1, music[tenant.Music])
+			fmt.Fprint(sum, tenant.Name, tenant.Music, tenant.Phones[0].HA1, sha256.Sum256([]byte(music[tenant.Music])))
 		}
 		fmt.Fprint(sum, o.run("records --json --dir c", 0, ""))
 		return [sha256.Size]byte(sum.Sum(nil))

@@ -35,7 +35,11 @@ func init() {
 			if complete {
 				request.Path += "/complete"
 			}
-			file, err := api.Fetch[directory.File](cmd.Context(), client, request)
+			var file directory.File
+			err := client.Stream(cmd.Context(), request, func(body io.Reader) (err error) {
+				file, err = directory.ReadWhole(body)
+				return err
+			})
 			if err != nil {
 				return err
 			}

@@ -146,30 +146,22 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 	return changed, nil
 }
 
-func (s *provisioningAPI) export(ctx context.Context, _ *none) (directory.File, error) {
-	snapshot, err := s.latest(ctx)
-	if err != nil {
-		return directory.File{}, err
-	}
-	file := snapshot.Export(false)
-	for i, tenant := range file.Tenants {
-		file.Tenants[i] = shownTo(ctx, tenant).(directory.Tenant)
-	}
-	return file, nil
-}
-
-// exportComplete is a stream, since the music may be more than the node could hold a second time.
-func (s *provisioningAPI) exportComplete(ctx context.Context, _ *none) (*huma.StreamResponse, error) {
-	snapshot, err := s.latest(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &huma.StreamResponse{Body: func(call huma.Context) {
-		call.SetHeader("Content-Type", "application/json")
-		if snapshot.WriteComplete(call.BodyWriter()) != nil {
-			panic(http.ErrAbortHandler) // The client has gone.
+// export answers with a stream, since the provisioning may be more than the node could hold a second time.
+func (s *provisioningAPI) export(complete bool) func(context.Context, *none) (*huma.StreamResponse, error) {
+	return func(ctx context.Context, _ *none) (*huma.StreamResponse, error) {
+		snapshot, err := s.latest(ctx)
+		if err != nil {
+			return nil, err
 		}
-	}}, nil
+		shown := func(tenant directory.Tenant) directory.Tenant { return shownTo(ctx, tenant).(directory.Tenant) }
+		return &huma.StreamResponse{Body: func(call huma.Context) {
+			call.SetHeader("Content-Type", "application/json")
+			call.SetStatus(http.StatusOK)
+			if snapshot.WriteExport(call.BodyWriter(), complete, shown) != nil {
+				panic(http.ErrAbortHandler) // The client has gone.
+			}
+		}}, nil
+	}
 }
 
 func (s *provisioningAPI) latest(ctx context.Context) (*directory.Snapshot, error) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"reflect"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -10,6 +11,7 @@ import (
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/operation/admin/console"
+	"stayline/internal/provision/directory"
 )
 
 // routes lists the whole API, and returns it with its description.
@@ -47,10 +49,13 @@ func (s *service) routes(r router) (http.Handler, *huma.OpenAPI) {
 	register(r, route{pattern: "DELETE /v1/members/{name}", summary: "Start to remove a member; it has gone once it is not listed"}, s.members.retireMember)
 
 	handle(r, route{pattern: "POST /v1/changes", summary: "Change any amount of provisioning at once", timeout: changeTimeout, maxBody: maxChangeBytes}, s.provisioning.change)
-	handle(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.provisioning.export)
-	register(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.provisioning.exportComplete)
-	paths := r.api.OpenAPI().Paths
-	paths["/v1/export/complete"].Get.Responses = paths["/v1/export"].Get.Responses
+	register(r, route{pattern: "GET /v1/export", summary: "Get the provisioning, without secrets or music", timeout: changeTimeout}, s.provisioning.export(false))
+	register(r, route{pattern: "GET /v1/export/complete", summary: "Get the provisioning with hashes, trunks' passwords and music", access: secret, timeout: changeTimeout}, s.provisioning.export(true))
+	described := r.api.OpenAPI()
+	file := described.Components.Schemas.Schema(reflect.TypeFor[directory.File](), true, "")
+	for _, path := range []string{"/v1/export", "/v1/export/complete"} {
+		described.Paths[path].Get.Responses["200"].Content = map[string]*huma.MediaType{"application/json": {Schema: file}}
+	}
 	handle(r, route{pattern: "GET /v1/warnings", summary: "List what is provisioned in a way that is unlikely to be meant"}, s.provisioning.provisioningWarnings)
 	provisioningRoutes(r, s.provisioning)
 

@@ -172,11 +172,13 @@ func (e *edit) fail(at place, field, message string, args ...any) {
 	}
 }
 
+const givenTwice = "%s was given earlier with other values; remove one of the two"
+
 // put refuses a thing that the change gives twice in different ways, since either might be the one meant.
 func (e *edit) put(at place, ref Ref, value []byte) {
 	key := ref.key()
 	if _, twice := e.named[key]; twice && !bytes.Equal(e.writes[key], value) {
-		e.fail(at, "", "%s was given earlier with other values; remove one of the two", ref)
+		e.fail(at, "", givenTwice, ref)
 	}
 	e.named[key], e.writes[key] = struct{}{}, value
 }

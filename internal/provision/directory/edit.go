@@ -189,15 +189,23 @@ func (e *edit) music(at place, name string, given map[string]string) {
 		}
 		return
 	}
-	audio, err := base64.StdEncoding.DecodeString(encoded)
-	if err != nil || len(audio) == 0 || len(audio) > 2*MaxMusicSamples || !text.fits(name) {
-		e.fail(at, "music", "audio %q must be up to ten minutes of 16-bit samples in base64", name)
+	audio, err := decodeMusic(name, encoded)
+	if err != nil {
+		e.fail(at, "music", "%v", err)
 		return
 	}
 	e.deleteAll(prefix(kindAudio, name))
 	for i, part := range slices.Collect(slices.Chunk(audio, audioPart)) {
 		e.writes[Ref{kindAudio, name, fmt.Sprintf("%04d", i)}.key()] = part
 	}
+}
+
+func decodeMusic(name, encoded string) ([]byte, error) {
+	audio, err := base64.StdEncoding.DecodeString(encoded)
+	if err != nil || len(audio) == 0 || len(audio) > 2*MaxMusicSamples || !text.fits(name) {
+		return nil, fmt.Errorf("audio %q must be up to ten minutes of 16-bit samples in base64", name)
+	}
+	return audio, nil
 }
 
 func (e *edit) dropUnusedAudio() {

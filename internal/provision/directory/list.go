@@ -116,18 +116,19 @@ func collect[T any](s *Snapshot, kind Kind, tenant string) (all []T) {
 // Export returns a file that changes nothing when applied. Only a complete one, which has the phones' hashes,
 // the trunks' passwords and the music, can fill an empty cluster.
 func (s *Snapshot) Export(complete bool) File {
-	file := s.exportThings(complete)
+	file := s.exportRest(complete)
+	file.Tenants, file.Audio = slices.Collect(s.exportTenants(complete)), map[string]string{}
 	if complete {
-		for _, name := range file.MusicNames() {
+		for _, name := range s.musicNames() {
 			file.Audio[name] = base64.StdEncoding.EncodeToString(s.audio(name))
 		}
 	}
 	return file
 }
 
-// MusicNames lists the music that the file's tenants name, each once.
-func (f File) MusicNames() (names []string) {
-	for _, tenant := range f.Tenants {
+// musicNames lists the music that the tenants name, each once.
+func (s *Snapshot) musicNames() (names []string) {
+	for _, tenant := range collect[Tenant](s, KindTenant, "") {
 		if tenant.Music != "" {
 			names = append(names, tenant.Music)
 		}
@@ -136,28 +137,30 @@ func (f File) MusicNames() (names []string) {
 	return slices.Compact(names)
 }
 
-// exportThings is Export without the audio.
-func (s *Snapshot) exportThings(complete bool) File {
-	file := File{
-		Tenants:   collect[Tenant](s, KindTenant, ""),
-		Trunks:    collect[Trunk](s, KindTrunk, ""),
-		Routes:    collect[Route](s, KindRoute, ""),
-		Emergency: collect[Emergency](s, KindEmergency, ""),
-		Audio:     map[string]string{},
-	}
-	for i := range file.Tenants {
-		tenant := &file.Tenants[i]
-		tenant.Phones, tenant.Groups = collect[Phone](s, KindPhone, tenant.Name), collect[Group](s, KindGroup, tenant.Name)
-		for _, number := range collect[NumberRow](s, KindNumber, tenant.Name) {
-			tenant.Numbers = append(tenant.Numbers, number.Bare())
-		}
-		if !complete {
-			tenant.EmergencyWebhookSecret = ""
-			for j, phone := range tenant.Phones {
-				tenant.Phones[j] = phone.withoutSecrets()
+// exportTenants yields the tenants of Export.
+func (s *Snapshot) exportTenants(complete bool) iter.Seq[Tenant] {
+	return func(yield func(Tenant) bool) {
+		for _, tenant := range collect[Tenant](s, KindTenant, "") {
+			tenant.Phones, tenant.Groups = collect[Phone](s, KindPhone, tenant.Name), collect[Group](s, KindGroup, tenant.Name)
+			for _, number := range collect[NumberRow](s, KindNumber, tenant.Name) {
+				tenant.Numbers = append(tenant.Numbers, number.Bare())
+			}
+			if !complete {
+				tenant.EmergencyWebhookSecret = ""
+				for i, phone := range tenant.Phones {
+					tenant.Phones[i] = phone.withoutSecrets()
+				}
+			}
+			if !yield(tenant) {
+				return
 			}
 		}
 	}
+}
+
+// exportRest is Export without the tenants and the audio.
+func (s *Snapshot) exportRest(complete bool) File {
+	file := File{Trunks: collect[Trunk](s, KindTrunk, ""), Routes: collect[Route](s, KindRoute, ""), Emergency: collect[Emergency](s, KindEmergency, "")}
 	if complete {
 		file.FormerTenants = s.formerTenants()
 	} else {

@@ -1,59 +1,116 @@
 package directory
 
 import (
+	"bytes"
 	"encoding/json"
-	"iter"
 )
 
-// Refs yields each thing that the file names.
-func (f File) Refs() iter.Seq[Ref] {
-	return func(yield func(Ref) bool) {
-		more := true
-		f.each(func(ref Ref, _ any, _ func(*File)) { more = more && yield(ref) })
+// Parts passes a complete Export without its audio to a function, in files of about so many bytes of JSON. A thing may
+// refer to one in a later part.
+func (s *Snapshot) Parts(bytes int, take func(part File, last bool) error) error {
+	c := cutter{limit: bytes, take: take}
+	c.add(s.exportRest(true))
+	for tenant := range s.exportTenants(true) {
+		if c.add(File{Tenants: []Tenant{tenant}}); c.err != nil {
+			break
+		}
 	}
+	return c.finish()
 }
 
-// Parts cuts a file without audio into files of about so many bytes of JSON. A thing may refer to one in a later part.
-func (f File) Parts(bytes int) []File {
-	parts, size := []File{{FormerTenants: f.FormerTenants}}, 0
-	f.each(func(_ Ref, thing any, addTo func(*File)) {
-		if size >= bytes {
-			parts, size = append(parts, File{}), 0
+// Lacks counts the things of a complete Export that the snapshot does not have just so.
+func (s *Snapshot) Lacks(f File) (count int) {
+	f.each(func(t item) {
+		if !s.holds(t.ref) || !bytes.Equal(asJSON(t.value), asJSON(s.thing(t.ref))) {
+			count++
 		}
-		text, _ := json.Marshal(thing) // Every thing can be written.
-		size += len(text)
-		addTo(&parts[len(parts)-1])
 	})
-	return parts
+	return count
 }
 
-// each visits every thing, with what adds it to another file. A tenant's own things follow it at once.
-func (f File) each(visit func(ref Ref, thing any, addTo func(*File))) {
-	for _, trunk := range f.Trunks {
-		visit(Ref{Kind: KindTrunk, Name: trunk.Name}, trunk, func(to *File) { to.Trunks = append(to.Trunks, trunk) })
+func (s *Snapshot) holds(ref Ref) bool { return s.table.Get(ref.key()) != nil }
+
+func asJSON(thing any) []byte {
+	text, _ := json.Marshal(thing) // Every thing can be written.
+	return text
+}
+
+// cutter gathers things into parts. It takes none after an error.
+type cutter struct {
+	limit int
+	take  func(part File, last bool) error
+
+	part File
+	size int
+	err  error
+}
+
+func (c *cutter) add(f File) {
+	if f.FormerTenants != nil {
+		c.part.FormerTenants = f.FormerTenants
 	}
-	for _, emergency := range f.Emergency {
-		visit(Ref{Kind: KindEmergency, Name: emergency.Number}, emergency, func(to *File) { to.Emergency = append(to.Emergency, emergency) })
+	f.each(func(t item) {
+		if c.size >= c.limit {
+			c.cut(false)
+		}
+		c.size += len(asJSON(t.value))
+		t.addTo(&c.part)
+	})
+}
+
+func (c *cutter) cut(last bool) {
+	if c.err == nil {
+		c.err = c.take(c.part, last)
 	}
-	for _, tenant := range f.Tenants {
-		in := func(to *File) *Tenant {
-			if n := len(to.Tenants); n == 0 || to.Tenants[n-1].Name != tenant.Name {
-				to.Tenants = append(to.Tenants, tenant.settings())
-			}
-			return &to.Tenants[len(to.Tenants)-1]
-		}
-		visit(Ref{Kind: KindTenant, Name: tenant.Name}, tenant.settings(), func(to *File) { in(to) })
-		for _, phone := range tenant.Phones {
-			visit(Ref{KindPhone, tenant.Name, phone.Extension}, phone, func(to *File) { t := in(to); t.Phones = append(t.Phones, phone) })
-		}
-		for _, group := range tenant.Groups {
-			visit(Ref{KindGroup, tenant.Name, group.Extension}, group, func(to *File) { t := in(to); t.Groups = append(t.Groups, group) })
-		}
-		for _, number := range tenant.Numbers {
-			visit(Ref{Kind: KindNumber, Name: number.Number}, number, func(to *File) { t := in(to); t.Numbers = append(t.Numbers, number) })
-		}
+	c.part, c.size = File{}, 0
+}
+
+func (c *cutter) finish() error {
+	c.cut(true)
+	return c.err
+}
+
+// item is one thing of a file.
+type item struct {
+	at    place
+	ref   Ref
+	value any         // As Snapshot.thing gives it.
+	addTo func(*File) // Adds it to another file.
+}
+
+// each visits every thing. A tenant's own things follow it at once.
+func (f File) each(visit func(item)) {
+	for i, trunk := range f.Trunks {
+		visit(item{place{"file.trunks", i}, Ref{Kind: KindTrunk, Name: trunk.Name}, trunk, func(to *File) { to.Trunks = append(to.Trunks, trunk) }})
 	}
-	for _, route := range f.Routes {
-		visit(Ref{KindRoute, route.Tenant, route.Prefix}, route, func(to *File) { to.Routes = append(to.Routes, route) })
+	for i, number := range f.Emergency {
+		visit(item{place{"file.emergency", i}, Ref{Kind: KindEmergency, Name: number.Number}, number, func(to *File) { to.Emergency = append(to.Emergency, number) }})
+	}
+	for i, route := range f.Routes {
+		visit(item{place{"file.routes", i}, Ref{KindRoute, route.Tenant, route.Prefix}, route, func(to *File) { to.Routes = append(to.Routes, route) }})
+	}
+	for i, tenant := range f.Tenants {
+		tenant.each(place{"file.tenants", i}, visit)
+	}
+}
+
+func (t Tenant) each(at place, visit func(item)) {
+	begin := func(to *File) { to.Tenants = append(to.Tenants, t.settings()) }
+	in := func(to *File) *Tenant {
+		if len(to.Tenants) == 0 { // The tenant began in an earlier part.
+			begin(to)
+		}
+		return &to.Tenants[len(to.Tenants)-1]
+	}
+	visit(item{at, Ref{Kind: KindTenant, Name: t.Name}, t.settings(), begin})
+	phones, groups, numbers := at.path(phonesField), at.path(groupsField), at.path(numbersField)
+	for i, phone := range t.Phones {
+		visit(item{place{phones, i}, Ref{KindPhone, t.Name, phone.Extension}, phone, func(to *File) { o := in(to); o.Phones = append(o.Phones, phone) }})
+	}
+	for i, group := range t.Groups {
+		visit(item{place{groups, i}, Ref{KindGroup, t.Name, group.Extension}, group, func(to *File) { o := in(to); o.Groups = append(o.Groups, group) }})
+	}
+	for i, number := range t.Numbers {
+		visit(item{place{numbers, i}, Ref{Kind: KindNumber, Name: number.Number}, number.In(t.Name), func(to *File) { o := in(to); o.Numbers = append(o.Numbers, number) }})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -22,14 +23,13 @@ const (
 )
 
 // header is the first line of a file, which is JSON lines under gzip. Each further line is a record.
+// The provisioning is in its field provisioningField, and is never in memory all at once.
 // The gzip trailer is what tells a whole file from one that was cut short.
 type header struct {
 	Format        int       `json:"stayline_backup"`
 	Cluster       string    `json:"cluster"`
 	LaterSecrets  []string  `json:"later_secrets,omitempty"` // As api.Identity has them.
 	CompleteUntil time.Time `json:"complete_until"`
-	// Provisioning is in the field provisioningField. Its audio is never in memory all at once, and so not here.
-	Provisioning directory.File `json:"-"`
 }
 
 // FileError says that a file is not a sound backup.
@@ -76,21 +76,42 @@ func (w *writer) begin(head header, provisioning io.Reader) (int, error) {
 	if _, err := fmt.Fprintf(w.packed, "%s,%q:", text[:len(text)-1], provisioningField); err != nil {
 		return 0, err
 	}
-	out := directory.FileWriter{To: w.packed}
-	file, err := directory.ReadFile(json.NewDecoder(provisioning), out.Audio)
+	out, count := directory.NewFileWriter(w.packed), 0
+	rest, err := directory.ReadFile(json.NewDecoder(provisioning), receiver{out.Audio, func(tenant directory.Tenant) error {
+		count++
+		return out.Tenant(tenant)
+	}})
 	if err == nil {
-		err = out.Finish(file)
+		err = out.Finish(rest)
 	}
 	if err == nil {
 		_, err = io.WriteString(w.packed, "}\n")
 	}
-	return len(file.Tenants), err
+	return count, err
 }
 
 func (w *writer) add(record records.Record) error { return json.NewEncoder(w.packed).Encode(record) }
 
-// read passes a file's music to audio and then its records to each, and returns its header.
-func read(path string, audio func(name, encoded string) error, each func(records.Record) error) (head header, err error) {
+// receiver makes a directory.Receiver of two functions.
+type receiver struct {
+	audio  func(name, encoded string) error
+	tenant func(directory.Tenant) error
+}
+
+func (r receiver) Audio(name, encoded string) error { return r.audio(name, encoded) }
+func (r receiver) Tenant(t directory.Tenant) error  { return r.tenant(t) }
+
+// contents is what read does not pass on.
+type contents struct {
+	header
+	rest    directory.File
+	tenants int
+	// players has the names of the tenants that play each piece of music.
+	players map[string][]string
+}
+
+// read passes a file's music and tenants to a receiver, and then its records to each.
+func read(path string, to directory.Receiver, each func(records.Record) error) (head contents, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return head, FileError{err}
@@ -105,14 +126,22 @@ func read(path string, audio func(name, encoded string) error, each func(records
 	}
 	lines, pieces := json.NewDecoder(unpacked), map[string]bool{}
 	var stopped error
-	err = directory.DecodeAround(lines, &head, provisioningField, func() (err error) {
-		head.Provisioning, err = directory.ReadFile(lines, func(name, encoded string) error {
-			pieces[name], stopped = true, audio(name, encoded)
-			return stopped
-		})
+	head.players = map[string][]string{}
+	noting := receiver{func(name, encoded string) error {
+		pieces[name], stopped = true, to.Audio(name, encoded)
+		return stopped
+	}, func(tenant directory.Tenant) error {
+		if head.tenants++; tenant.Music != "" {
+			head.players[tenant.Music] = append(head.players[tenant.Music], tenant.Name)
+		}
+		stopped = to.Tenant(tenant)
+		return stopped
+	}}
+	err = directory.DecodeAround(lines, &head.header, map[string]func() error{provisioningField: func() (err error) {
+		head.rest, err = directory.ReadFile(lines, noting)
 		return err
-	})
-	names := head.Provisioning.MusicNames()
+	}})
+	names := slices.Sorted(maps.Keys(head.players))
 	switch missing := slices.IndexFunc(names, func(name string) bool { return !pieces[name] }); {
 	case stopped != nil:
 		return head, stopped

@@ -1,54 +1,53 @@
 package backup
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 
 	"stayline/internal/provision/directory"
 )
 
-// changer changes a cluster's provisioning, or says what that would do.
-type changer func(change directory.Change, dryRun bool) (directory.Diff, error)
+// survey compares a cluster's provisioning with a backup's.
+type survey struct {
+	wanted *directory.Snapshot
+	// others counts the things that a restore of this backup cannot have left.
+	others int
+	// withMusic has the tenants whose music has arrived.
+	withMusic map[string]bool
+}
 
-// loadParts refuses a cluster that has anything but what an interrupted load of the same parts has left.
-func loadParts(parts []directory.File, present directory.File, change changer) error {
-	others, err := countOthers(parts, present, change)
-	if err != nil {
-		return err
+// surveyOf reads a cluster's complete export.
+func surveyOf(export io.Reader, wanted *directory.Snapshot) (*survey, error) {
+	s := &survey{wanted: wanted, withMusic: map[string]bool{}}
+	rest, err := directory.ReadFile(json.NewDecoder(export), s)
+	s.others += wanted.Lacks(rest)
+	return s, err
+}
+
+func (*survey) Audio(string, string) error { return nil }
+
+func (s *survey) Tenant(present directory.Tenant) error {
+	if s.withMusic[present.Name] = present.Music != ""; present.Music == "" {
+		wanted, _ := s.wanted.Tenant(present.Name)
+		present.Music = wanted.Music
 	}
-	if others > 0 {
-		return fmt.Errorf("nothing was restored: the cluster is not empty, and %d of its things would be changed or deleted", others)
-	}
-	for i, part := range parts {
-		if _, err := change(directory.Change{File: part, Restored: true, Unfinished: i+1 < len(parts)}, false); err != nil {
-			return err
-		}
-	}
+	s.others += s.wanted.Lacks(directory.File{Tenants: []directory.Tenant{present}})
 	return nil
 }
 
-// countOthers counts the things of a cluster that the parts lack or, if there are none, that they would change.
-func countOthers(parts []directory.File, present directory.File, change changer) (others int, _ error) {
-	lacking := map[directory.Ref]bool{}
-	for ref := range present.Refs() {
-		lacking[ref] = true
+// load makes the changes that bring the cluster all but the music, in parts of about so many bytes. It refuses a
+// cluster that has anything but what an interrupted restore of the same backup has left.
+func (s *survey) load(bytes int, change func(directory.Change) error) error {
+	if s.others > 0 {
+		return fmt.Errorf("nothing was restored: the cluster is not empty, and %d of its things would be changed or deleted", s.others)
 	}
-	if len(lacking) == 0 {
-		return 0, nil
-	}
-	for _, part := range parts {
-		for ref := range part.Refs() {
-			delete(lacking, ref)
+	return s.wanted.Parts(bytes, func(part directory.File, last bool) error {
+		for i, tenant := range part.Tenants {
+			if !s.withMusic[tenant.Name] {
+				part.Tenants[i].Music = ""
+			}
 		}
-	}
-	if len(lacking) > 0 {
-		return len(lacking), nil
-	}
-	for _, part := range parts {
-		planned, err := change(directory.Change{File: part, MoveNumbers: true, Restored: true, Unfinished: true}, true)
-		if err != nil {
-			return 0, err
-		}
-		others += planned.Updated
-	}
-	return others, nil
+		return change(directory.Change{File: part, Restored: true, Unfinished: !last})
+	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"reflect"
 	"strings"
@@ -14,7 +15,7 @@ import (
 func tangled(t *testing.T, name string) *directory.Snapshot {
 	built, _, err := directory.Open(nil).With(directory.Change{File: directory.File{
 		Tenants: []directory.Tenant{{
-			Name: "acme", Domain: "acme.test", EmergencyNotify: []string{"101"},
+			Name: "acme", Domain: "acme.test", Music: "tune", EmergencyNotify: []string{"101"},
 			Phones: []directory.Phone{
 				{Extension: "100", Password: "hush", Name: name, Forward: &directory.Forward{Busy: "200", NoAnswer: "trunk:pbx/mail"}},
 				{Extension: "101", Password: "hush", Forward: &directory.Forward{Busy: "100"}},
@@ -22,6 +23,7 @@ func tangled(t *testing.T, name string) *directory.Snapshot {
 			Groups:  []directory.Group{{Extension: "200", Members: []directory.Destination{"100", "101"}}},
 			Numbers: []directory.Number{{Number: "+12025550100", Destination: "200"}},
 		}, {Name: "beta", Domain: "beta.test"}},
+		Audio:     map[string]string{"tune": "AAA="},
 		Trunks:    []directory.Trunk{{Name: "carrier", Host: "carrier.test"}, {Name: "pbx", Host: "pbx.test", Serves: []string{"acme"}}},
 		Routes:    []directory.Route{{Prefix: "+1", Tenant: "beta", Trunks: []string{"carrier"}}},
 		Emergency: []directory.Emergency{{Number: "911", Trunks: []string{"carrier"}}},
@@ -33,45 +35,62 @@ func tangled(t *testing.T, name string) *directory.Snapshot {
 var errInterrupted = errors.New("interrupted")
 
 // load stops after so many changes, and returns what the cluster then has.
-func load(cluster *directory.Snapshot, parts []directory.File, changes int) (*directory.Snapshot, error) {
-	err := loadParts(parts, cluster.Export(false), func(change directory.Change, dryRun bool) (directory.Diff, error) {
-		next, diff, err := cluster.With(change)
-		if err != nil || dryRun {
-			return diff, err
-		}
+func load(t *testing.T, cluster, saved *directory.Snapshot, changes int) (*directory.Snapshot, error) {
+	present, err := surveyOf(exportOf(t, cluster), saved)
+	nettest.Must(t, err)
+	err = present.load(1, func(change directory.Change) error {
 		if changes--; changes < 0 {
-			return diff, errInterrupted
+			return errInterrupted
 		}
+		next, _, err := cluster.With(change)
+		nettest.Must(t, err)
 		cluster = next
-		return diff, nil
+		return nil
 	})
 	return cluster, err
 }
 
+func exportOf(t *testing.T, cluster *directory.Snapshot) *bytes.Buffer {
+	var text bytes.Buffer
+	nettest.Must(t, cluster.WriteExport(&text, true, func(tenant directory.Tenant) directory.Tenant { return tenant }))
+	return &text
+}
+
+func with(t *testing.T, cluster *directory.Snapshot, file directory.File) *directory.Snapshot {
+	next, _, err := cluster.With(directory.Change{File: file})
+	nettest.Must(t, err)
+	return next
+}
+
 func TestProvisioningIsRestoredInPartsWhereverItIsCutOrInterrupted(t *testing.T) {
-	saved := tangled(t, "Ann").Export(true)
-	parts := saved.Parts(1)
-	if len(parts) != 10 {
-		t.Fatalf("10 things are in %d parts", len(parts))
-	}
-	for done := range parts {
-		cluster, err := load(directory.Open(nil), parts, done)
+	const things = 10
+	saved := tangled(t, "Ann")
+	acme, _ := saved.Tenant("acme")
+	music := directory.File{Tenants: []directory.Tenant{acme}, Audio: saved.Export(true).Audio}
+	for done := range things {
+		cluster, err := load(t, directory.Open(nil), saved, done)
 		if !errors.Is(err, errInterrupted) {
-			t.Fatal(err)
+			t.Fatalf("after %d parts: %v", done, err)
 		}
-		if cluster, err = load(cluster, parts, len(parts)); err != nil || !reflect.DeepEqual(cluster.Export(true), saved) {
+		if cluster, err = load(t, cluster, saved, things); err != nil || !reflect.DeepEqual(with(t, cluster, music).Export(true), saved.Export(true)) {
 			t.Errorf("after %d parts and a second try, it has %+v: %v", done, cluster.Export(true), err)
 		}
+	}
+	if cluster, err := load(t, saved, saved, things); err != nil || !reflect.DeepEqual(cluster.Export(true), saved.Export(true)) {
+		t.Errorf("after the music and a second try, it has %+v: %v", cluster.Export(true), err)
 	}
 }
 
 func TestNoPartIsLoadedOverOtherProvisioning(t *testing.T) {
 	saved := tangled(t, "Ann")
-	larger, _, err := saved.With(directory.Change{File: directory.File{Trunks: []directory.Trunk{{Name: "other", Host: "other.test"}}}})
-	nettest.Must(t, err)
-	for _, cluster := range []*directory.Snapshot{larger, tangled(t, "Bob")} {
-		if _, err := load(cluster, saved.Export(true).Parts(1), 0); err == nil || !strings.Contains(err.Error(), "1 of its things") {
-			t.Error(err)
+	for name, cluster := range map[string]*directory.Snapshot{
+		"another name":  tangled(t, "Bob"),
+		"another trunk": with(t, saved, directory.File{Trunks: []directory.Trunk{{Name: "other", Host: "other.test"}}}),
+		"a password":    with(t, saved, directory.File{Trunks: []directory.Trunk{{Name: "carrier", Host: "carrier.test", Password: "hush"}}}),
+		"music":         with(t, saved, directory.File{Tenants: []directory.Tenant{{Name: "beta", Domain: "beta.test", Music: "tune"}}}),
+	} {
+		if _, err := load(t, cluster, saved, 0); err == nil || !strings.Contains(err.Error(), "1 of its things") {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -1,12 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
-	"slices"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -29,24 +30,47 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 		err := l.salvage(ctx, path, recordsOnly)
 		return l.Summary, err
 	}
-	skipAudio := func(string, string) error { return ctx.Err() }
-	head, err := read(path, skipAudio, func(records.Record) error { return ctx.Err() })
-	if err != nil {
-		return Summary{}, err
-	}
-	l.CompleteUntil = head.CompleteUntil
-	audio := skipAudio
-	if !recordsOnly {
-		if err := l.provision(ctx, head); err != nil {
-			return l.Summary, err
+	skipping := receiver{func(string, string) error { return ctx.Err() }, func(directory.Tenant) error { return ctx.Err() }}
+	loading := skipping
+	if recordsOnly {
+		saved, err := read(path, skipping, func(records.Record) error { return ctx.Err() })
+		if err != nil {
+			return Summary{}, err
 		}
-		l.Tenants = len(head.Provisioning.Tenants)
-		audio = func(name, encoded string) error { return l.addMusic(ctx, head.Provisioning.Tenants, name, encoded) }
+		l.CompleteUntil = saved.CompleteUntil
+	} else {
+		saved, wanted, err := rehearse(ctx, path)
+		if err == nil {
+			err = l.provision(ctx, saved.header, wanted)
+		}
+		if err != nil {
+			return Summary{}, err
+		}
+		l.CompleteUntil, l.Tenants = saved.CompleteUntil, saved.tenants
+		loading.audio = func(name, encoded string) error { return l.addMusic(ctx, wanted, saved.players[name], name, encoded) }
 	}
-	if _, err = read(path, audio, func(record records.Record) error { return l.addRecord(ctx, record) }); err == nil {
+	_, err := read(path, loading, func(record records.Record) error { return l.addRecord(ctx, record) })
+	if err == nil {
 		err = l.flush(ctx)
 	}
 	return l.Summary, err
+}
+
+// rehearse refuses a file of which a cluster would refuse any part, and returns its provisioning.
+func rehearse(ctx context.Context, path string) (contents, *directory.Snapshot, error) {
+	rehearsal := directory.NewRehearsal()
+	saved, err := read(path, receiver{
+		func(name, encoded string) error { return cmp.Or(ctx.Err(), rehearsal.Audio(name, encoded)) },
+		func(tenant directory.Tenant) error { return cmp.Or(ctx.Err(), rehearsal.Tenant(tenant)) },
+	}, func(records.Record) error { return ctx.Err() })
+	if err != nil {
+		return saved, nil, err
+	}
+	wanted, err := rehearsal.Finish(saved.rest)
+	if err != nil {
+		return saved, nil, FileError{fmt.Errorf("nothing was restored: %s has provisioning that is not valid:\n%w", path, err)}
+	}
+	return saved, wanted, nil
 }
 
 // loader sends music and records in requests of bounded size.
@@ -62,7 +86,7 @@ type loader struct {
 }
 
 // provision loads all but the music, which follows.
-func (l *loader) provision(ctx context.Context, head header) error {
+func (l *loader) provision(ctx context.Context, head header, wanted *directory.Snapshot) error {
 	identity, err := identify(ctx, l.client)
 	if err != nil {
 		return err
@@ -73,33 +97,24 @@ func (l *loader) provision(ctx context.Context, head header) error {
 		return errors.New("nothing was restored: this cluster has the secret of the one that was backed up; " +
 			"make a new cluster with `stayline init`, or add just the records with --records-only")
 	}
-	present, err := api.Fetch[directory.File](ctx, l.client, api.Request{Path: "/v1/export"})
+	var present *survey
+	err = l.client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
+		present, err = surveyOf(body, wanted)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	loaded := map[string]string{} // By a restore that was interrupted.
-	for _, tenant := range present.Tenants {
-		loaded[tenant.Name] = tenant.Music
-	}
-	file := head.Provisioning
-	file.Tenants = slices.Clone(file.Tenants)
-	for i, tenant := range file.Tenants {
-		if loaded[tenant.Name] != tenant.Music {
-			file.Tenants[i].Music = ""
-		}
-	}
-	return loadParts(file.Parts(partBytes), present, func(change directory.Change, dryRun bool) (directory.Diff, error) {
-		changed, err := l.client.ChangeWith(ctx, change, dryRun, func(string) {})
-		return changed.Diff, err
+	return present.load(partBytes, func(change directory.Change) error {
+		_, err := l.client.Change(ctx, change)
+		return err
 	})
 }
 
-func (l *loader) addMusic(ctx context.Context, tenants []directory.Tenant, name, encoded string) error {
-	for _, tenant := range tenants {
-		if tenant.Music == name {
-			tenant.Phones, tenant.Groups, tenant.Numbers = nil, nil, nil
-			l.music.Tenants = append(l.music.Tenants, tenant)
-		}
+func (l *loader) addMusic(ctx context.Context, wanted *directory.Snapshot, players []string, name, encoded string) error {
+	for _, player := range players {
+		tenant, _ := wanted.Tenant(player)
+		l.music.Tenants = append(l.music.Tenants, tenant)
 	}
 	if l.music.Audio == nil {
 		l.music.Audio = map[string]string{}

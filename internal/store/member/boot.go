@@ -197,6 +197,9 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	if _, seated := quorum.Find(seats, leader.ID); !seated {
 		return plan{}, errNoMajority // Another answered in its place.
 	}
+	if err := b.withdraw("the others have a majority"); err != nil {
+		return plan{}, err
+	}
 	if own.ID != 0 && !own.related(leader) {
 		// This comes first, since nothing would show that the member belongs here once its seat has been removed.
 		b.log.Warn("store member gives up the disk of another cluster", "leader", leader.Member.Name)

@@ -10,7 +10,9 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"stayline/internal/base/codec"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/quorum"
 )
@@ -63,6 +65,25 @@ func (m *Member) Still(do func()) {
 func (m *Member) Tallied() bool {
 	r := m.root.running().(*raftServer)
 	return int64(r.tally.last().Rev) >= r.KV().Rev()
+}
+
+// UnmarkedCopy returns the tally file of a member that has only just joined.
+func UnmarkedCopy() []byte { return codec.Encode(mark{Copied: true}) }
+
+// Sound reports whether the root runs, and its database is what its tally expects.
+func (m *Member) Sound(ctx context.Context) bool {
+	r, runs := m.root.running().(*raftServer)
+	if !runs {
+		return false
+	}
+	found, err := r.digest(ctx, store.Revision(r.KV().Rev()))
+	return err == nil && !found.Flawed
+}
+
+// Follows reports whether both logs run and know a leader.
+func (m *Member) Follows() bool {
+	root, ledger := m.root.running(), m.ledger.running()
+	return root != nil && ledger != nil && root.leaderID() != 0 && ledger.leaderID() != 0
 }
 
 // Applied returns the last index that the root has applied.

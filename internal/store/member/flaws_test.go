@@ -15,6 +15,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/base/nettest"
 	"stayline/internal/store"
+	"stayline/internal/store/member"
 	"stayline/internal/store/probe"
 	"stayline/internal/store/storetest"
 )
@@ -204,6 +205,16 @@ func TestACopyGoesOnComparingWhileAVoterIsSilent(t *testing.T) {
 			t.Fatal("the flaw is not found")
 		}
 	}
+}
+
+func TestACopyThatCrashedBeforeItsFirstMarkIsSound(t *testing.T) {
+	s := newSite(t, 5)
+	storetest.Do(t, s.client, storetest.Put(plainKey, plainValue))
+	storetest.Eventually(t, "the node has the value", func() bool { return s.valueAt(3, plainKey) == plainValue })
+	s.Stop(5, 3)
+	nettest.Must(t, os.WriteFile(filepath.Join(s.raftDir(3), "tally"), member.UnmarkedCopy(), 0o600))
+	s.Up(3)
+	storetest.Eventually(t, "it finds its database sound", func() bool { return s.Nodes[3].Sound(t.Context()) })
 }
 
 // A member of 1bec263 compares only with those that answer this, and gives its disk up if it can read no answer.

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,19 @@ func Force(dataDir string) error {
 	return nil
 }
 
+// withdraw takes back an order that has not been carried out, so that it cannot apply to some later start.
+// The ledger's goes with the root's.
+func (m *supervisor) withdraw(because string) error {
+	if !m.force.given() {
+		return nil
+	}
+	m.log.Error("store member withdraws the operator's order", "because", because)
+	if err := ledgerOrder(m.dir).clear(); err != nil {
+		return err
+	}
+	return m.force.clear()
+}
+
 // obey follows the root, so that a force which that refuses leaves the ledger as it is.
 func (l *ledgerLog) obey(found *disk) error {
 	if l.root.running() == nil {
@@ -63,10 +77,7 @@ func (l *rootLog) obey(found *disk) error {
 	switch own, seated := quorum.Find(found.Seats, found.ID); {
 	case !seated:
 		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")
-		l.log.Error("store member withdraws the operator's order", "because", refusal)
-		ledgerOrder(l.dir).clear()
-		l.force.clear()
-		return refusal
+		return cmp.Or(l.withdraw(refusal.Error()), refusal)
 	case !own.Learner:
 		return found.save(state, nil, l.log)
 	}

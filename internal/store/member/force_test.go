@@ -52,6 +52,31 @@ func TestALearnerCanBeForced(t *testing.T) {
 	s.expectAll()
 }
 
+func (s *site) ordered(i int) bool {
+	orders, _ := filepath.Glob(filepath.Join(s.DataDir(i), "store", "force*"))
+	return len(orders) > 0
+}
+
+func TestALearnerThatHasALeaderKeepsNoOrderToForce(t *testing.T) {
+	s := newSite(t, 3)
+	s.write()
+	s.Stop(3)
+	s.Wipe(t, 3)
+	nettest.Must(t, os.MkdirAll(filepath.Join(s.DataDir(3), "store"), 0o700))
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	s.Launch(3)
+	storetest.Eventually(t, "it has joined", func() bool { return s.seatsItself(3) })
+	if s.ordered(3) {
+		t.Fatal("it has joined the others, and may still overthrow them")
+	}
+	storetest.Eventually(t, "both logs follow a leader", func() bool {
+		return len(member.Seats(t.Context(), s.client, s.Member(3))[1]) == 3 && s.Nodes[3].Follows()
+	})
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	storetest.Eventually(t, "an order that comes while it runs is withdrawn", func() bool { return !s.ordered(3) })
+}
+
 func TestAForceOfARemovedMemberIsWithdrawn(t *testing.T) {
 	s := newSite(t, 3)
 	s.write()

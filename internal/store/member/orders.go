@@ -21,4 +21,4 @@ func (o order) given() bool {
 	return err == nil
 }
 
-func (o order) clear() { _ = durable.Remove(string(o)) } // It is tried again while the order stands.
+func (o order) clear() error { return durable.Remove(string(o)) }

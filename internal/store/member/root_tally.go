@@ -146,7 +146,7 @@ func (t *tally) reject() {
 
 // keepTally follows the database from a mark, and begins anew whenever it cannot.
 func (r *raftServer) keepTally(ctx context.Context, from mark) {
-	if from.Rev > r.startRev {
+	if from.Rev == 0 || from.Rev > r.startRev { // A mark without a revision says only that the database is a copy.
 		from = mark{}
 	}
 	for pause := time.Duration(0); clock.Pause(ctx, pause); pause, from = retryEvery, (mark{}) {

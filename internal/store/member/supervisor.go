@@ -207,9 +207,10 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			}
 			m.wait("")
 			pause = healthEvery
-			if m.force.given() && r.settled(ctx) {
-				m.force.clear() // It must not apply to some later start.
-			}
+		}
+		// An order must not apply to some later start. One that is being carried out stands until the member votes.
+		if m.force.given() && (!r.alone() || m.reason() == "") && r.settled(ctx) {
+			_ = m.force.clear() // It is tried again while the order stands.
 		}
 		led = time.Now()
 	}

@@ -15,6 +15,8 @@ const (
 	month = `(?i:janv?|ene|gen|feb|f[ée]vr?|mars?|mrz|mär|mrt|apr|avr|abr|ma[yig]|mei|jun|juin|giu|jul|juil|lug|aug|août|ago|sept?|set|o[ckut]t|nov|d[eé][cz]|dic)\.?`
 	// day also stands for a month's number.
 	day, year = `(?:0?[1-9]|[12]\d|3[01])`, `(?:19|20)\d\d`
+	// grouped has its thousands set off, and cents has the two decimals that money and percentages are given.
+	grouped, cents = `\d{1,3}(?:[,'’]\d{3})+`, `\d+[.,]\d\d`
 )
 
 var (
@@ -23,8 +25,10 @@ var (
 	// bareFormula is that as programs write it for Excel, without the quoting that CSV asks for.
 	bareFormula = regexp.MustCompile(`(?m)(^|[,;\t|])="([^",;\t|\n]+)"`)
 	// quantity and date are what a spreadsheet makes of a value that it takes for one.
-	quantity = regexp.MustCompile(`^\+?(?:\d(?:[.,]\d+)?[Ee]\+\d+|\d+[.,]0+|\d{1,3}(?:[,'’]\d{3})+|[1-9]\d?\.\d{3})$`)
-	date     = regexp.MustCompile(`^(?:` + strings.Join([]string{
+	quantity = regexp.MustCompile(`^(?:\+?(?:\d+[.,]0+|` + grouped + `(?:\.\d\d)?|[1-9]\d?\.\d{3})|[-+]?(?:` + strings.Join([]string{
+		`\d(?:[.,]\d+)?[Ee]\+\d+`, `\d(?:[.,]\d+)?E-\d\d+`, cents + `\pZ?[%\p{Sc}]`, `\p{Sc}(?:` + cents + `|` + grouped + `(?:\.\d\d)?)`,
+	}, "|") + `))$`)
+	date = regexp.MustCompile(`^(?:` + strings.Join([]string{
 		day + `(?:[-/]|\. ?)` + month + `(?:[- ]\d\d)?`, month + `[-/]\d\d`, day + `月` + day + `日`, `\d\d?:\d\d:00(?: [AP]M)?`,
 		`\d\d?/\d\d?/(?:\d\d)?\d\d`, day + `[-.]` + day + `[-.]` + year, year + `[-/]` + day + `[-/]` + day,
 	}, "|") + `)$`)
@@ -32,6 +36,8 @@ var (
 	errorValue = regexp.MustCompile(`^(?:#[¡¿]?\p{Lu}[\p{Lu}_/. ]+(?:/0)?[!?]?|#+|\p{Lu}\p{Ll}+\.? ?:5\d\d)$`)
 	// unmet is what an IF without a second value gives, in the languages of month.
 	unmet = regexp.MustCompile(`^(?:FALSE|FALSCH|FAUX|FALSO|ONWAAR)$`)
+	// truth is what else becomes of true and false, in whatever case they were typed.
+	truth = regexp.MustCompile(`^(?:TRUE|WAHR|VRAI|VERDADERO|VERO|VERDADEIRO|WAAR|True|False)$`)
 )
 
 func blank(cells []string) bool {
@@ -52,6 +58,8 @@ func tidy(cell string, column Column) (string, error) {
 		return "", fmt.Errorf("%s holds a spreadsheet's error in place of its value; %s", column.Name, fix)
 	case tidied == "0" && !column.Dialled, unmet.MatchString(tidied):
 		return "", fmt.Errorf("%s holds what a formula gives when it finds nothing; empty the cell, or write =\"…\" around it if it is right", column.Name)
+	case truth.MatchString(tidied):
+		return "", fmt.Errorf("a spreadsheet has turned %s into a truth value; %s", column.Name, fix)
 	case quantity.MatchString(tidied):
 		return "", fmt.Errorf("a spreadsheet has turned %s into a quantity; %s", column.Name, fix)
 	case date.MatchString(tidied):

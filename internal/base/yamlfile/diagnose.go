@@ -76,7 +76,7 @@ func misfitField(node *yaml.Node, want reflect.Type) *Error {
 		if !known {
 			return &Error{Line: key.Line, Message: unknownField(key.Value, slices.Sorted(maps.Keys(fields)))}
 		}
-		if mistake := misfit(pair[1], field, key.Value); mistake != nil {
+		if mistake := cmp.Or(hidden(key, pair[1], field), misfit(pair[1], field, key.Value)); mistake != nil {
 			return mistake
 		}
 	}

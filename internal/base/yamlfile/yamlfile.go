@@ -76,7 +76,7 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	} else if err != nil {
 		return nil, source.explain(err, target)
 	}
-	if mayMisread.Match(text) {
+	if mayMisread.Match(text) || mayHide.Match(text) {
 		if mistake := diagnose(source.root(), target); mistake != nil {
 			mistake.File = path
 			return nil, mistake

@@ -117,6 +117,28 @@ func TestANewDomainKeepsPasswordsWorking(t *testing.T) {
 	}
 }
 
+func TestANewDomainKeepsStoredHashesWorking(t *testing.T) {
+	s := built(t)
+	before, _ := s.Phone("acme", "100")
+	file := s.Export(true)
+	file.Tenants[0].Domain = "new.example"
+	for range 2 {
+		s, _ = with(t, s, Change{File: file})
+		if phone, _ := s.Phone("acme", "100"); phone.Realm != "acme.example" || phone.HA1 != before.HA1 {
+			t.Errorf("the realm is %q", phone.Realm)
+		}
+	}
+	for want, given := range map[string]Phone{
+		"":            {Extension: "100", HA1: strings.Repeat("a", 32)},
+		"new.example": {Extension: "100", HA1: before.HA1, Realm: "new.example"},
+	} {
+		next, _ := with(t, s, Change{File: File{Tenants: []Tenant{{Name: "acme", Phones: []Phone{given}}}}})
+		if phone, _ := next.Phone("acme", "100"); phone.Realm != want {
+			t.Errorf("the realm is %q, not %q", phone.Realm, want)
+		}
+	}
+}
+
 // undated returns all that the snapshot stores, but for the dates on which tenants were deleted.
 func undated(s *Snapshot) map[string][]byte {
 	entries := maps.Collect(s.table.Scan("", ""))

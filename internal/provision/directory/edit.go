@@ -109,6 +109,8 @@ func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 		}
 	case phone.HA1 == "" && phone.HA1SHA256 == "":
 		phone = e.keepCredentials(at, tenant, phone)
+	case phone.Realm == "":
+		phone.Realm = e.realmOfHashes(tenant, phone)
 	}
 	e.put(at, Ref{KindPhone, tenant.Name, phone.Extension}, encodePhone(phone))
 }
@@ -141,6 +143,20 @@ func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
 		phone.Realm = realm
 	}
 	return phone
+}
+
+// realmOfHashes returns the realm with which the phone's hashes are stored already, unless that is the tenant's domain.
+func (e *edit) realmOfHashes(tenant Tenant, phone Phone) string {
+	old, exists := e.base.Phone(tenant.Name, phone.Extension)
+	same := func(given, stored string) bool { return given == "" || strings.EqualFold(given, stored) }
+	if !exists || !same(phone.HA1, old.HA1) || !same(phone.HA1SHA256, old.HA1SHA256) {
+		return ""
+	}
+	oldTenant, _ := e.base.Tenant(tenant.Name)
+	if realm := cmp.Or(old.Realm, oldTenant.Domain); realm != tenant.Domain {
+		return e.kept("realm", realm)
+	}
+	return ""
 }
 
 // keepRealms lets a tenant's other phones go on using their passwords when its domain changes.

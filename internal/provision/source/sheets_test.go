@@ -50,7 +50,8 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 		"#ERROR!", "Err:509", "Fehler:502", "#NUM!", "#NULL!", "#SPILL!", "#NOM?", "#WERT!", "#¿NOMBRE?", "#¡DIV/0!", "#ИМЯ?", "#NV", "#N/D", "#GETTING_DATA", "####",
 		"1.23457e+11", "123456.0", `"1,234"`, "2-Jan", "Mar-25", "1/2/2027",
 		"05.Jan", "05. Mrz", "05-janv", "5-ene", "05/dez", "gen-25", "2024-01-05", "2024/1/5", "05.01.2024", "5-1-2024", "1月5日", "12:30:00", "1.001",
-		"0", "FALSE", "FALSCH", "FAUX",
+		"0", "FALSE", "FALSCH", "FAUX", "TRUE", "True", "False", "WAHR", "VRAI", "VERDADERO",
+		"50.00%", `"5,50 %"`, "-1.20%", "1.50E-05", "-1.2E+11", `"1,234.50"`, "$100.00", `"$1,234"`, `"100,00 €"`,
 	} {
 		for column, row := range map[string]string{"password": "a,a.example,100," + damage + ",x", "auth_user": "a,a.example,100,x," + damage} {
 			if _, err := Phones(saved(t, "p.csv", "tenant,domain,extension,password,auth_user\n"+row)); err == nil || !strings.Contains(err.Error(), column) {
@@ -58,7 +59,10 @@ func TestEveryColumnIsCheckedForASpreadsheetsDamage(t *testing.T) {
 			}
 		}
 	}
-	for cell, want := range map[string]string{`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12", `="0"`: "0"} {
+	for cell, want := range map[string]string{
+		`="#NUM!"`: "#NUM!", `"=""2-Jan"""`: "2-Jan", "#Summer!": "#Summer!", "#ABC123!": "#ABC123!", "5-Januar1": "5-Januar1", "2024-55-01": "2024-55-01", "Jan 12": "Jan 12", `="0"`: "0",
+		`="TRUE"`: "TRUE", "true": "true", "Vero": "Vero", "50%": "50%", "$100": "$100", "1e-5": "1e-5", "True1": "True1",
+	} {
 		if source, err := Phones(saved(t, "p.csv", heading+"a,a.example,100,"+cell)); err != nil || source.Change.Phones[0].Password != want {
 			t.Errorf("the password %s: %v", cell, err)
 		}

@@ -1,0 +1,32 @@
+package yamlfile
+
+import (
+	"reflect"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+var (
+	// mayHide spares a file without such a value its second parse.
+	mayHide = regexp.MustCompile(`:[ \t]+(?:[!&]|#\S)`)
+	// Any other value behind a # was most likely turned off on purpose.
+	secretName     = regexp.MustCompile(`(?:password|secret)$`)
+	commentedValue = regexp.MustCompile(`^#\S`)
+)
+
+// hidden finds text that the library takes for a tag, an anchor or a comment. An omitted password stays as it is,
+// so nothing else would show that the new one was dropped.
+func hidden(key, value *yaml.Node, want reflect.Type) *Error {
+	if want.Kind() != reflect.String || value.Kind != yaml.ScalarNode {
+		return nil
+	}
+	empty := value.Value == "" && value.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
+	tag := value.Style&yaml.TaggedStyle != 0 && (empty || !strings.HasPrefix(value.Tag, "!!"))
+	comment := secretName.MatchString(key.Value) && commentedValue.MatchString(key.LineComment+value.LineComment)
+	if tag || empty && (value.Anchor != "" || comment) {
+		return &Error{Line: key.Line, Message: key.Value + " starts with !, & or #, which YAML does not read as text; put it in quotes"}
+	}
+	return nil
+}

@@ -46,6 +46,9 @@ type writer struct {
 
 // write replaces the file only once all of it is on disk. Only its owner can read it.
 func write(path string, fill func(*writer) error) error {
+	if present, err := os.Lstat(path); err == nil && !present.Mode().IsRegular() {
+		return FileError{fmt.Errorf("%s is not a plain file, and a backup would take its place; name a plain file", path)}
+	}
 	opened := false
 	err := durable.Write(path, 0o600, func(file *os.File) error {
 		opened = true

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision/directory"
@@ -25,6 +26,9 @@ const partBytes = 32 << 20
 // recordsOnly it adds just the records, to any cluster, and the file may also be a stopped member's archive.
 // A restore that was interrupted can be run again.
 func Restore(ctx context.Context, client *api.Client, path string, recordsOnly bool, progress func(records int)) (Summary, error) {
+	if present, err := os.Stat(path); err == nil && !present.Mode().IsRegular() {
+		return Summary{}, FileError{fmt.Errorf("%s is not a plain file, and a backup is read twice; save it to one first", path)}
+	}
 	l := &loader{client: client, progress: progress}
 	if archive.IsFile(path) {
 		err := l.salvage(ctx, path, recordsOnly)

@@ -411,6 +411,9 @@ components:
       properties:
         endpoint:
           type: string
+        lacks_records:
+          description: Why a member that is up does not hold every call record.
+          type: string
         leads_ledger:
           description: It leads the ledger. That is the root's leader, but for 2 s after an election.
           type: boolean
@@ -1109,6 +1112,9 @@ components:
       properties:
         build:
           type: string
+        lacks_records:
+          description: Why its member does not hold every call record.
+          type: string
         lease_ms:
           format: int64
           type: integer
@@ -1123,6 +1129,9 @@ components:
           format: int64
           minimum: 0
           type: integer
+        reseals:
+          description: Its build opens what is stored under a later secret than the first.
+          type: boolean
         secrets:
           description: The fingerprint of the cluster secret that it uses and, during a change, of the other that it accepts.
           items:

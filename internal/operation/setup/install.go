@@ -159,8 +159,18 @@ func shareWithService(folder string, files ...string) error {
 	err = errors.Join(os.Chown(folder, owner, id), durable.Sync(folder))
 	for _, file := range files {
 		if err == nil {
-			err = errors.Join(os.Chown(file, -1, id), os.Chmod(file, 0o640), durable.Sync(file))
+			err = letGroupRead(id, file)
 		}
 	}
 	return err
+}
+
+// letGroupRead also opens the file's folder to the group, if the umask has closed that to others.
+func letGroupRead(group int, file string) error {
+	folder := filepath.Dir(file)
+	info, err := os.Stat(folder)
+	if err == nil && info.Mode()&0o001 == 0 {
+		err = errors.Join(os.Chown(folder, -1, group), os.Chmod(folder, info.Mode()|0o050), durable.Sync(folder))
+	}
+	return errors.Join(err, os.Chown(file, -1, group), os.Chmod(file, 0o640), durable.Sync(file))
 }

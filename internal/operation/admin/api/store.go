@@ -12,7 +12,7 @@ type Member struct {
 	Endpoint     string         `json:"endpoint"`
 	Role         string         `json:"role" enum:"leader,follower,down,joining,leaving"`
 	LeadsLedger  bool           `json:"leads_ledger,omitempty" doc:"It leads the ledger. That is the root's leader, but for 2 s after an election."`
-	LacksRecords string         `json:"lacks_records,omitempty" hidden:"true" doc:"Why a member that is up does not hold every call record."`
+	LacksRecords string         `json:"lacks_records,omitempty" doc:"Why a member that is up does not hold every call record."`
 }
 
 // Identity tells clusters apart.

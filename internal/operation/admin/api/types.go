@@ -54,12 +54,12 @@ type Self struct {
 	StartedAt    time.Time      `json:"started_at"`
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
 	Waiting      string         `json:"waiting,omitempty" doc:"Why its member does not vote."`
-	LacksRecords string         `json:"lacks_records,omitempty" hidden:"true" doc:"Why its member does not hold every call record."`
+	LacksRecords string         `json:"lacks_records,omitempty" doc:"Why its member does not hold every call record."`
 	LeaseMS      int64          `json:"lease_ms"`
 	OpenFiles    uint64         `json:"open_files_limit"`
 	Provisioning uint64         `json:"provisioning" doc:"The version that it uses."`
 	Troubles     []Trouble      `json:"troubles,omitempty"`
-	Reseals      bool           `json:"reseals,omitempty" hidden:"true" doc:"Its build opens what is stored under a later secret than the first."`
+	Reseals      bool           `json:"reseals,omitempty" doc:"Its build opens what is stored under a later secret than the first."`
 	Secrets      []string       `json:"secrets" doc:"The fingerprint of the cluster secret that it uses and, during a change, of the other that it accepts."`
 }
 

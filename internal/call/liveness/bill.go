@@ -22,6 +22,8 @@ const (
 	thirdCopy, fourthCopy = 3 * txn.T1, 7 * txn.T1
 	// copySlack is how far an end's timer and the network may shift a copy.
 	copySlack = 50 * time.Millisecond
+	// tryingTime allows for the 200 ms in which an end responds to an INVITE (RFC 3261 §17.2.1), and a round trip.
+	tryingTime = 300 * time.Millisecond
 	// askAgain is when a question to an anchor is taken for lost.
 	askAgain = time.Second
 )
@@ -62,6 +64,8 @@ type Bill struct {
 	cleared  bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
 	accepted bool      // It has accepted our BYE, and an echo stands in for that.
 	testDue  time.Time // When that test is given up.
+	// ignoredAt is when a re-INVITE was made that has had no response, after its audio had stopped. Its connection may have stalled.
+	ignoredAt time.Time
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
 	drawsCopy        bool      // That BYE is left unanswered meanwhile.
@@ -79,7 +83,11 @@ func (b *Bill) advance(to Stage) {
 
 // Leave opens the bill of an answered end that is being taken out of its call.
 func (e *End) Leave(now time.Time) {
-	e.Bill, e.probes.overdueAt = &Bill{Until: now, Due: now.Add(billPatience)}, time.Time{}
+	e.Bill = &Bill{Until: now, Due: now.Add(billPatience)}
+	if e.stoppedBefore(now) && !e.probes.overdueAt.IsZero() {
+		e.Bill.ignoredAt = e.probes.overdueAt.Add(-probePatience)
+	}
+	e.probes.overdueAt = time.Time{}
 	if !e.Confirmed() {
 		e.Bill.Stage = Gone // It would answer a probe in an early dialog too.
 	}
@@ -97,7 +105,10 @@ func (e *End) HungUp(a Arrival) {
 	b.Until, b.Over, b.Spoke, b.Bye = txn.Earliest(b.Until, a.At), true, true, true
 	denied := b.Stage == Denied
 	sent := a.At
-	if a.MayBeThird { // Or the first. The middle halves the error, and its audio may tell more.
+	switch stalled := a.Stream && !b.ignoredAt.IsZero(); {
+	case stalled && a.At.Sub(b.ignoredAt) > tryingTime:
+		sent = e.StoppedAt
+	case stalled || a.MayBeThird: // Or it came at once. The middle halves the error, and its audio may tell more.
 		sent = sent.Add(-thirdCopy / 2)
 	}
 	if b.advance(Gone); e.dates(a) && !denied {

@@ -95,6 +95,20 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Leave(at(25))
 			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
 		}},
+		{"midway to its BYE, on a connection that may have been silent since its audio stopped", 10.45, func(s *story) {
+			s.audio(10, 10.5)
+			s.Insist()
+			s.ask(11)
+			s.Leave(at(11.2))
+			s.HungUp(Arrival{At: at(11.2), Stream: true})
+		}},
+		{"its last packet, on one that has", 10, func(s *story) {
+			s.audio(10, 10.5)
+			s.Insist()
+			s.ask(11)
+			s.Leave(at(11.6))
+			s.HungUp(Arrival{At: at(11.6), Stream: true})
+		}},
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},

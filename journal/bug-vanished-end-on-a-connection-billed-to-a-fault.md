@@ -1,6 +1,6 @@
 # A silent end that vanishes can be billed until a later fault
 
-**Fixed for a phone whose connection outlives the fault, and otherwise open.**
+**Fixed for a phone whose connection outlives the fault, and for an end that never connects again. Otherwise open.**
 
 **Found by** a model that went through the narrowed promises.
 
@@ -11,14 +11,15 @@ No end on a connection was tested so.
 
 **Fix.** An heir adopts the connection, and a phone's TCP repeats a BYE just as well. So the same test now holds for a phone that has neither lost nor changed its flow since it was last in touch.
 If it says nothing, or knows no dialog and sends no BYE, it is billed to its last sign.
+An end that had hung up in the fault would also find its connection dead and make another. So one that has answered on none for 32 s after the fault is billed to its last sign too.
 
-**Test.** `TestSilentEndThatWentWithoutAByeOnItsConnectionIsNotBilledUntilALaterFault`. `TestSilentEndWhoseConnectionDiesInAFaultIsBilledUntilThat` keeps the other side.
+**Test.** `TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault`, which was the open bug's test. `TestSilentEndThatWentWithoutAByeOnItsConnectionIsNotBilledUntilALaterFault`. `TestSilentEndWhoseConnectionDiesInAFaultIsBilledUntilThat` keeps the other side.
 
-**Cost.** Such a record comes 8.5 s later. A stored leg has one more optional field.
+**Cost.** Such a record comes 8.5 s later. A stored leg has one more optional field. A silent phone that stays in its call through a fault, but never notices its dead connection, is billed up to 30 s shorter than before.
 
 ## What is open
 
-The bill is still too long if the phone's connection is lost, if the end is a carrier on TCP or TLS, if the fault takes its fixed address, or if it lasts over 23 s.
+The bill is still too long if the end has forgotten the call and is reached on a new connection, if it is a carrier on TCP or TLS that can still be reached, if the fault takes its fixed address, or if it lasts over 23 s.
 A BYE that was sent in the fault then dies, so the cluster gets the same from an end that vanished before the fault and from one that hung up in it. No rule can bill both within 1 s from the packets that there are. Neither way on was built:
 
 - Drop the presumption. No bill is then too long, but every silent end whose BYE dies in a fault is billed up to 30 s short. That is far the commoner case, and the lab's and the simulation's judges fail it.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"stayline/internal/lab/endpoint/ua"
 	"stayline/internal/lab/trace"
 )
 
@@ -320,5 +321,22 @@ func TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy(t *testing.T) {
 		s.world.faults.strike(Fault{Kind: Blackout, For: 12 * time.Second}, s.owner().node)
 		s.pause(time.Second)
 		s.hangUpBilledNoLonger(callee)
+	})
+}
+
+// One that had hung up in the fault would have found its connection dead, and made another.
+func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T) {
+	tell(t, func(s *stage) {
+		s.bob.stream = &stream{party: s.bob, patient: true, port: 40000}
+		s.bob.Flows = []ua.Flow{s.bob.stream}
+		s.bob.stream.connect()
+		s.pause(time.Second)
+		caller, callee := s.call(s.bob, alice, s.alice)
+		s.hold(caller, callee, true)
+		caller.Drop(trace.HungUp)
+		s.pause(20 * time.Second)
+		s.world.faults.strike(Fault{Kind: Crash}, s.owner().node)
+		s.pause(3 * time.Minute)
+		s.expectBill(caller, caller, billingError)
 	})
 }

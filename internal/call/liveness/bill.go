@@ -61,6 +61,7 @@ type Bill struct {
 
 	byeDue   time.Time // Until when one is waited for.
 	direct   bool      // It would have had our requests.
+	absent   bool      // It has had the time since a fault to make a new connection, and has made none.
 	cleared  bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
 	accepted bool      // It has accepted our BYE, and an echo stands in for that.
 	testDue  time.Time // When that test is given up.
@@ -234,6 +235,7 @@ type Ways struct {
 	Anchor bool // Its anchor's address is in service.
 	End    bool // The end has a connection, or needs none.
 	Direct bool // It needs none or has kept its own, and the way to it is known.
+	Absent bool // It has lost its connection, and answered on no other.
 }
 
 // Inquiry says what an open bill needs now.
@@ -252,7 +254,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	b := e.Bill
 	proved := b.Until.Sub(e.Seen) < closeEnough
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
-	b.direct = ways.Direct
+	b.direct, b.absent = ways.Direct, ways.Absent && e.Back.After(e.LostAt) && now.Sub(e.Back) >= txn.Timeout
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	awaitsCopy := b.awaitsCopy(now)
@@ -302,9 +304,9 @@ func (e *End) review(now time.Time, ways Ways) {
 // Close ends the bill, and returns the time until which the end is billed. One that never showed that it had the
 // answer is billed nothing.
 func (e *End) Close() time.Time {
-	// An end that had hung up in the fault would still be repeating its BYE, or answer. This one went without a word, so
-	// the lack of a BYE before the fault shows nothing.
-	if e.Bill.direct && !e.Bill.Spoke && !e.Rerouted && e.Back.Sub(e.LostAt) < txn.Timeout {
+	// An end that had hung up in the fault would still be repeating its BYE, or answer, or have connected again. This one went
+	// without a word, so the lack of a BYE before the fault shows nothing.
+	if b := e.Bill; !b.Spoke && !e.Rerouted && (b.absent || b.direct && e.Back.Sub(e.LostAt) < txn.Timeout) {
 		e.Presumed = false
 	}
 	until, known := e.Bill.Until, e.Known()

@@ -229,10 +229,14 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 
 func (in *incarnation) directory() directory.Directory { return in.node.provisioning.Current() }
 
-// drain asks the server to drain, and reports whether it has.
-func (in *incarnation) drain(ctx context.Context) bool {
+// drain asks the server to drain, and reports whether it has, and for how long carriers' turns still need it.
+func (in *incarnation) drain(ctx context.Context) (bool, time.Duration) {
 	var drained bool
-	return in.ask(ctx, func() { drained = in.server.Drain() }) && drained
+	var needed time.Duration
+	if !in.ask(ctx, func() { drained, needed = in.server.Drain(), in.server.Needed() }) {
+		return false, 0
+	}
+	return drained, needed
 }
 
 // ask runs a function on the server's loop, and reports whether it has. If not, it still may.

@@ -16,7 +16,11 @@ import (
 const (
 	rejoinPause = 250 * time.Millisecond
 
-	drainTime = 30 * time.Second
+	// A stop gives its drain drainTime. While ends wait for their carrier's turns, it lasts until afterTurns past the last
+	// one, but no longer than longestDrain.
+	drainTime    = 30 * time.Second
+	afterTurns   = 5 * time.Second
+	longestDrain = 10 * time.Minute
 	// lingerTime lets a drained server pass on the audio that is still on its way to it.
 	lingerTime = 500 * time.Millisecond
 	pollEvery  = 50 * time.Millisecond
@@ -103,21 +107,44 @@ func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server,
 	return server, err
 }
 
-// leave drains the node. It gives up after drainTime, and the survivors then take over what is left.
+// leave drains the node. If it has to give up, the survivors take over what is left.
 func (n *node) leave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, drainTime)
-	defer cancel()
 	n.log.Info("draining before stopping")
-	for running := n.running.Load(); running != nil && ctx.Err() == nil; running = n.running.Load() {
-		if running.drain(ctx) {
-			clock.Pause(ctx, lingerTime)
-			break
+	over := awaitDrain(ctx, func(ctx context.Context) (bool, time.Duration) {
+		running := n.running.Load()
+		if running == nil {
+			return true, 0
 		}
-		clock.Pause(ctx, pollEvery)
+		drained, needed := running.drain(ctx)
+		if drained {
+			clock.Pause(ctx, lingerTime)
+		}
+		return drained, needed
+	})
+	if !over {
+		return
 	}
-	ctx, cancel = context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	n.resign(ctx)
+}
+
+// awaitDrain asks until a drain is over or has had its time, and reports whether it is over.
+func awaitDrain(ctx context.Context, ask func(context.Context) (over bool, needed time.Duration)) bool {
+	ctx, cancel := context.WithTimeout(ctx, longestDrain)
+	defer cancel()
+	until, limit := time.Now().Add(drainTime), time.AfterFunc(drainTime, cancel)
+	defer limit.Stop()
+	for {
+		over, needed := ask(ctx)
+		if needed > 0 && needed+afterTurns > time.Until(until) {
+			until = time.Now().Add(needed + afterTurns)
+			limit.Reset(needed + afterTurns)
+		}
+		if over || !clock.Pause(ctx, pollEvery) {
+			return over
+		}
+	}
 }
 
 // HangUp implements admin.Local.

@@ -88,6 +88,9 @@ func (s *Server) HangingUp(id ident.CallID) (runs, unsaved bool) { return s.owne
 // Drain marks the server as draining. It reports whether the server has nothing left, or nobody to give it to.
 func (s *Server) Drain() bool { return s.drain.Begin() && s.router.Settled() }
 
+// Needed returns for how long a drain has still to wait for carriers' turns.
+func (s *Server) Needed() time.Duration { return s.mover.Needed() }
+
 // Suspected says that a majority of grantors have not heard the incarnation for half its lease.
 func (s *Server) Suspected(inc ident.Incarnation) { s.takeover.Suspected(inc) }
 

@@ -70,6 +70,14 @@ func (m *Mover) stay(ip netip.Addr, wait time.Duration) {
 	m.addresses.held[ip] = held
 }
 
+// Needed returns for how long a held address has still to stay for ends that wait for their turns.
+func (m *Mover) Needed() (longest time.Duration) {
+	for _, held := range m.addresses.held {
+		longest = max(longest, held.neededUntil.Sub(m.Now()))
+	}
+	return longest
+}
+
 // ForgetInvites forgets the INVITEs whose answer is no longer expected here.
 func (m *Mover) ForgetInvites() {
 	maps.DeleteFunc(m.invites, func(invite connectedCall, at time.Time) bool {

@@ -73,4 +73,5 @@ An anchor that outlives an election counts all that it heard in it. An end that 
 |---|---|---|
 | `TestOwnerThatIsLostSoonAfterAnOutageDoesNotMakeABillShorter`, `TestEndThatHoldsThroughATakeoverIsBilledToALaterOutage`, `TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilThen` | Each has two cases. If the silent end sends a BYE, whose first copies are lost, the assertion is the old one. If it sends none, as it did at first, the bill must end at its last message, within the same margin. | The second proof above. |
 | The scripted ends of `internal/call` | They give 481 to OPTIONS whose tag is their own with an "x", where they reported a fault. | That is [the test of a stack](bug-history-fixed-drain-bills-listener-short.md). Any other wrong tag is still a fault. |
+| The judge of a leg's bill | Of two dialogs that one INVITE made, it takes the earlier if only that was given audio. The limits are the same. | In harsh 90201092 a target's 200 waited 31.6 s, and was taken just after the target had given up. The leg rightly billed that dialog, and was held against a second one that was cleared at once. |
 | The simulated servers | No two messages are read in the same nanosecond. Nothing overtakes the rest of a handler that a freeze interrupted. | Neither happens on a real one. |

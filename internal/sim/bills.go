@@ -64,12 +64,8 @@ func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var legs []records.Leg
 	for _, leg := range record.Legs {
-		// A transfer's target that gave up in an outage is rung again by the same INVITE.
-		for _, e := range slices.Backward(j.world.street.ends) {
-			if e.SIPCallID == leg.SIPCallID && e.Answered != 0 {
-				ends, legs = append(ends, e), append(legs, leg)
-				break
-			}
+		if e := j.endOf(leg); e != nil {
+			ends, legs = append(ends, e), append(legs, leg)
 		}
 	}
 	caller := slices.IndexFunc(ends, func(e *end) bool { return e.SIPCallID == record.SIPCallID })
@@ -107,6 +103,17 @@ func (j *judge) checkBills(record records.Record) {
 		}
 		j.checkBill(e, legs[i].BillableMS, j.answering(e), end)
 	}
+}
+
+// endOf returns the answered dialog that a leg bills, if any. A transfer's target that gave up in an outage is rung again
+// by the same INVITE. The leg is then the later dialog, unless only the earlier one was given audio.
+func (j *judge) endOf(leg records.Leg) (billed *end) {
+	for _, e := range j.world.street.ends {
+		if e.SIPCallID == leg.SIPCallID && e.Answered != 0 && (billed == nil || j.bridged(e) || !j.bridged(billed)) {
+			billed = e
+		}
+	}
+	return billed
 }
 
 func (j *judge) checkBill(what any, ms int64, start, end span) {

@@ -14,4 +14,6 @@
 
 **What failed.** At first the BYE for a stray response did not wait, and in harsh seed 20209824 overtook a probe that did.
 
+In seed 77004556 a 200 with a newer description overtook a re-INVITE that had been given up, so the end saw its versions go back. Such a 200 now waits too (`TestAnswerWithADescriptionWaitsForTheHolderOfAnOlderInvite`).
+
 **What remains.** The wait ends after 1 s, since a broken link may be why the end moved, and its audio may depend on the request. A request that a link holds for longer cannot be called back. To the end it is a datagram that the network delayed, which RFC 3261 §12.2.2 has it refuse.

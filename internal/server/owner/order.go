@@ -31,6 +31,12 @@ type lane struct {
 
 func (l *lane) waits() bool { return l.ticket != 0 }
 
+// outdatedBy reports whether a response has a newer description than an INVITE that may not have left yet (RFC 3264 §8).
+func (l *lane) outdatedBy(response call.Message) bool {
+	return bytes.HasPrefix(l.unanswered, []byte("INVITE ")) && bytes.HasPrefix(response.Data, []byte("SIP/2.0 200")) &&
+		!bytes.HasSuffix(response.Data, []byte("\r\n\r\n"))
+}
+
 func (c *hosted) findLane(match func(*lane) bool) *lane {
 	if i := slices.IndexFunc(c.lanes, match); i >= 0 {
 		return c.lanes[i]
@@ -58,7 +64,7 @@ func (o *Owner) sendInOrder(c *hosted, message call.Message) {
 	ip := message.Flow.Local.Addr()
 	// The answer to a stray message may end the dialog of any leg that has gone.
 	ahead := c.findLane(func(l *lane) bool {
-		return (message.Repeated && l.leg == message.Leg || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(l, ip)
+		return (l.leg == message.Leg && (message.Repeated || l.outdatedBy(message)) || message.Leg == 0 && (l.waits() || l.unanswered != nil)) && o.mayTrail(l, ip)
 	})
 	if ahead != nil {
 		o.afterFlush(c, ahead, func() { o.sendInOrder(c, message) })

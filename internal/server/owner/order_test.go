@@ -3,6 +3,7 @@ package owner
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,5 +126,19 @@ func TestCallLeavesTheStoreOnlyAfterItsLastRequest(t *testing.T) {
 				t.Errorf("the call was removed %d times", store.saves)
 			}
 		})
+	}
+}
+
+func TestAnswerWithADescriptionWaitsForTheHolderOfAnOlderInvite(t *testing.T) {
+	h := newTwoHolders()
+	h.request("INVITE ", 1, first)
+	for _, data := range []string{"SIP/2.0 200 OK\r\n\r\nv=0\r\n", "SIP/2.0 200 OK\r\n\r\n"} {
+		h.sendInOrder(h.call, call.Message{Packet: sip.Packet{Flow: sip.Flow{Local: netip.AddrPortFrom(second, 5060)}, Data: []byte(data)}, Leg: 1})
+	}
+	if len(h.sent) != 2 || strings.Contains(h.sent[1], "v=0") {
+		t.Fatalf("before the first holder has answered, %q are sent", h.sent)
+	}
+	if h.Deliver(peer.ToOwner{Call: h.call.id, Answer: &peer.Answer{Ticket: h.ticket}}); len(h.sent) != 3 {
+		t.Errorf("in the end, %q are sent", h.sent)
 	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestDigitWhoseConnectionFailsIsNotRepeatedOnTheNext`.
 
-**Cost.** A digit that was given to a connection which was dead already is refused too, where it used to arrive on the next.
+**Cost.** A digit that was given to a connection which was dead already is refused too, where it used to arrive on the next. One that no connection took [still does](bug-trunks-digit-lost-after-idle-close.md).

@@ -113,7 +113,11 @@ type (
 	// Reported is an anchor's report.
 	Reported struct{ media.Report }
 	// FlowFailed says that a message found no connection on its flow. The phone is being prompted to reconnect.
-	FlowFailed struct{ Flow sip.Flow }
+	FlowFailed struct {
+		Flow sip.Flow
+		// Untaken is the message, if it is an INFO of which nothing has left.
+		Untaken []byte
+	}
 	// Adopted is the first event after the call was decoded by a new owner.
 	Adopted struct {
 		Epoch ident.Epoch

@@ -271,3 +271,19 @@ func TestDigitIsNotSentOnceItsSenderHasBeenRefused(t *testing.T) {
 		expect(w, "the copies", len(*copies), sent)
 	})
 }
+
+func TestDigitThatFoundNoConnectionGoesByTheNext(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.Flow.Transport = sip.TCP
+		listening := carrier.Flow
+		carrier.Flow.Connection++
+		_, b := w.connect(carrier, reception, w.phone("100"))
+		w.wait(time.Second)
+		carrier.Flow = listening // It has closed its idle connection.
+		b.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", "5")
+		w.wait(20 * time.Second)
+		expect(w, "the response", b.Last, 200)
+		expect(w, "the digits", len(carrier.Requests(sipgo.INFO)), 1)
+	})
+}

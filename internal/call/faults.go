@@ -196,7 +196,7 @@ func (s faults) anyCutOff() bool {
 func (s faults) flowFailed(e FlowFailed) {
 	for _, l := range s.Legs {
 		if l.Path.Flow == e.Flow {
-			s.On(l).Route().FlowFailed()
+			s.On(l).Route().FlowFailed(e.Untaken)
 		}
 	}
 }

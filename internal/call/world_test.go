@@ -402,7 +402,7 @@ func (w *world) send(h *hosted, packets []call.Message) {
 			}
 			w.after(delay, func() { e.Receive(p.Flow, p.Data) })
 		case h != nil && p.Flow.Transport != sip.UDP:
-			w.after(time.Millisecond, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
+			w.after(time.Millisecond, func() { w.feed(h, call.FlowFailed{Flow: p.Flow, Untaken: p.Data}) })
 		}
 	}
 }

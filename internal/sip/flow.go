@@ -50,6 +50,8 @@ type Packet struct {
 	Spare bool `cbor:"5,keyasint,omitempty"`
 	// Tagged is the call that the dialog's tag names, as will the end's messages, if the leg has since joined another.
 	Tagged ident.CallID `cbor:"6,keyasint,omitempty"`
+	// Untaken is set on a packet that comes back because no connection took it, as opposed to one whose connection broke.
+	Untaken bool `cbor:"-"`
 }
 
 // ParseTransport reads a transport's name in either case. Anything but TCP and TLS is UDP, the default.

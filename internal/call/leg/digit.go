@@ -112,6 +112,17 @@ func (q *Queue) digitAt(seq uint32) *digit {
 	return q.head().Digit
 }
 
+// takeBack has the digit in flight sent afresh, if the given message, which has not left, was its only copy.
+func (q *Queue) takeBack(s Side, untaken []byte) {
+	m, err := sip.Parse(untaken)
+	if err != nil || m.CallID().Value() != s.CallID {
+		return
+	}
+	if d := q.digitAt(m.CSeq().SeqNo); d != nil && !d.InDoubt && d.Flow.Transport != sip.UDP {
+		q.head().Client, q.head().Digit = txn.Client{Method: sipgo.INFO}, nil
+	}
+}
+
 // limitDigits gives up those that an end which has left the call has not taken in time. None of them has been confirmed.
 func (q *Queue) limitDigits(s Side) {
 	*q = slices.DeleteFunc(*q, func(r *request) bool {

@@ -40,8 +40,8 @@ func (s Route) Located(contacts []registrar.Contact) {
 	}
 }
 
-// FlowFailed says that a message found no connection on the leg's flow.
-func (s Route) FlowFailed() {
+// FlowFailed says that a message found no connection on the leg's flow. Untaken is that message, if it is known not to have left.
+func (s Route) FlowFailed(untaken []byte) {
 	if s.In != nil && s.State == Ringing {
 		s.In.Connection = max(s.In.Connection, Severed)
 	}
@@ -53,6 +53,7 @@ func (s Route) FlowFailed() {
 		s.Out = nil
 	case s.hasHop() && s.takeNextWay(), s.takeSpare(),
 		!s.hasHop() && s.Trunk != "" && s.Path.Dial == "" && !s.datagrams() && s.takeTrunkFlow():
+		s.Queue.takeBack(s.Side, untaken)
 		s.resend()
 	default:
 		s.lose()

@@ -84,6 +84,8 @@ type ToOwner struct {
 	Answer     *Answer       `cbor:"4,keyasint,omitempty"`
 	Report     *media.Report `cbor:"5,keyasint,omitempty"`
 	FlowFailed *sip.Flow     `cbor:"6,keyasint,omitempty"`
+	// Untaken, with FlowFailed, is the message, if it is an INFO that no connection took.
+	Untaken []byte `cbor:"30,keyasint,omitempty"`
 	// YieldTo asks that the call be handed to that server, for an attended transfer.
 	YieldTo ident.Incarnation `cbor:"7,keyasint,omitempty"`
 	HangUp  bool              `cbor:"8,keyasint,omitempty"`

@@ -32,7 +32,7 @@ func (o *Owner) deliver(c *hosted, message peer.ToOwner) {
 		o.reportFor(c, *message.Report)
 	case message.FlowFailed != nil:
 		o.tellMoves(c) // Or the end would seem to have been lost before the fault.
-		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed})
+		o.feed(c, call.FlowFailed{Flow: *message.FlowFailed, Untaken: message.Untaken})
 	case message.HangUp:
 		o.feed(c, call.HangUp{})
 	case message.Refused:

@@ -111,8 +111,12 @@ func (r *Router) Report(report media.Report) {
 
 // FlowFailed tells a call that one of its messages found no connection.
 func (r *Router) FlowFailed(packet sip.Packet) {
+	message := peer.ToOwner{Call: packet.Call, FlowFailed: &packet.Flow}
+	if packet.Untaken && bytes.HasPrefix(packet.Data, []byte("INFO ")) {
+		message.Untaken = packet.Data
+	}
 	if packet.Call != "" {
-		r.Route(peer.ToOwner{Call: packet.Call, FlowFailed: &packet.Flow})
+		r.Route(message)
 	}
 }
 

@@ -208,6 +208,7 @@ func (t *Transport) Send(packet sip.Packet) {
 				t.quota.expect(packet.Flow.Remote.Addr())
 				t.resets.hurry(packet.Flow)
 			}
+			packet.Untaken = true
 			t.failed(packet)
 		}
 	}

@@ -11,10 +11,18 @@
 | Harsh 90131089, 90131273, 90120095 | 7 to 19 s too long | The second fix above caused this. A BYE that lay in a frozen machine is dated at the thaw, which its next copy happened to follow by 0.5 s. | No copy is drawn for a BYE that is dated at its server's waking. | `TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy` |
 | Harsh 90101805 | 1.01 s short | After a power cut a loss is dated by a heartbeat, to within 0.5 s. A talking end was still out of touch from an earlier fault, so 0.5 s more were left out. | That is not done for an end that has been heard since, and has kept its address and its flow. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`. Its case for 30232385 now loses its address, as that seed did. |
 | Harsh 90141176 | 1.1 s short | The same, for a talking phone that had lost its connection. It had long been back, but nothing had asked it. | It gets one OPTIONS, which waits for its new connection. | `TestTalkingEndThatHasLostItsConnectionIsAskedAtOnce` |
+| Drain 91000050 | 2.9 s short | A server whose ends ignored OPTIONS was drained as cut off. A muted phone gave 100 Trying to the next re-INVITE and hung up, and its BYE counted as late. | A request that follows such a response on one connection is dated by its arrival. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 
-Each test was seen to fail without its fix, but for those of 90101805 and 90141176, whose seeds were.
+Each test was seen to fail without its fix, but for those of 90101805, 90141176 and 91000050, whose seeds were.
 
 **Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field.
 
 **Wrong guesses.** The first two seeds were put down to the simulation's not counting received messages, as a real node does. In the second no message came at all. In the first one did, and was not recognised.
 Ignoring the silence of ends that are known to ignore OPTIONS was weighed and not built: in a real cut their bills would then be too long.
+
+## What is open
+
+Two of 6,000 later drain seeds failed, and one still does. In 91002968 a carrier mutes, ignores its probe, and hangs up a second later. Its BYE is on the way as its server crashes, and it is billed to the mute, 1.04 s short.
+That is one of [the known errors](../docs/call-records.md#known-errors), which the judge allows only for a BYE that was sent after the crash. The second copy that arrives could be told from a third by waiting 1 s more, which was not built.
+
+`go test ./internal/sim -run 'TestDrainSeeds$' -first 91002968 -seeds 1` shows it, for as long as no change makes that seed play differently.

@@ -69,7 +69,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	}
 	method := res.CSeq().MethodName
 	if res.StatusCode == sipgo.StatusTrying {
-		s.Life.Trying()
+		s.Life.Trying(res.CSeq().SeqNo)
 	} else if !dialogFailed(res.StatusCode) {
 		s.Path.Found()
 		if showsEnd(res) {

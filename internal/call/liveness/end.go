@@ -352,6 +352,10 @@ func (e *End) outlasted(a Arrival) bool {
 
 // dates reports whether a request was sent when it arrived.
 func (e *End) dates(a Arrival) bool {
+	// It follows, on one connection, a response to a request from after every outage.
+	if tried := e.probes.triedAt; a.InOrder && e.Touch == Interrupted && tried.After(e.Back) && (!a.Late || a.At.Sub(tried) < a.Calm) && !a.Detoured {
+		return true
+	}
 	// A datagram that came well before an outage ended was taken by a server that was running. One from an end that was
 	// there after the outage was not delayed by it.
 	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && e.Back.Sub(a.At) < LongOutage && e.Seen.Sub(e.Back) < closeEnough

@@ -109,6 +109,13 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Leave(at(11.6))
 			s.HungUp(Arrival{At: at(11.6), Stream: true})
 		}},
+		{"its BYE, behind its 100 Trying on a connection", 26, func(s *story) {
+			s.outage(20, 24)
+			s.ask(25)
+			s.Trying(s.seq)
+			s.Leave(at(26))
+			s.HungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
+		}},
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},

@@ -41,6 +41,7 @@ type probes struct {
 	postponedAt        time.Time
 	spared             bool          // A 200 to OPTIONS brings it back, once no BYE can be on its way.
 	openAt             time.Time     // When the last OPTIONS was made that showed the way to be open, and not that the end was there.
+	triedAt            time.Time     // When the last request was made that got 100 Trying.
 	againAt            time.Time     // When to ask again, after such a 200 that came too soon.
 	waited             time.Duration // For probes, since the end last sent RTP or had a re-INVITE for one.
 }
@@ -166,7 +167,11 @@ func (e *End) Insist() (reinvite bool) {
 }
 
 // Trying takes a 100 Trying. It may be a proxy's and so proves nothing, but the way to the end is open.
-func (e *End) Trying() { e.probes.overdueAt = time.Time{} }
+func (e *End) Trying(seq uint32) {
+	if e.probes.overdueAt = (time.Time{}); e.probes.last.seq == seq {
+		e.probes.triedAt = e.probes.last.at
+	}
+}
 
 // Tick notes that a probe has gone unanswered, if it has.
 func (e *End) Tick(now time.Time) {

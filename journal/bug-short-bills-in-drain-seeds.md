@@ -12,17 +12,13 @@
 | Harsh 90101805 | 1.01 s short | After a power cut a loss is dated by a heartbeat, to within 0.5 s. A talking end was still out of touch from an earlier fault, so 0.5 s more were left out. | That is not done for an end that has been heard since, and has kept its address and its flow. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere`. Its case for 30232385 now loses its address, as that seed did. |
 | Harsh 90141176 | 1.1 s short | The same, for a talking phone that had lost its connection. It had long been back, but nothing had asked it. | It gets one OPTIONS, which waits for its new connection. | `TestTalkingEndThatHasLostItsConnectionIsAskedAtOnce` |
 | Drain 91000050 | 2.9 s short | A server whose ends ignored OPTIONS was drained as cut off. A muted phone gave 100 Trying to the next re-INVITE and hung up, and its BYE counted as late. | A request that follows such a response on one connection is dated by its arrival. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Drain 91002968 | 1.04 s short | A carrier muted, ignored its probe, and hung up a second later. A crash took its BYE's first copy, so it was billed to the mute. | The gaps of 1 s and 2 s tell the second and the third copy too. They are waited for only if that would add 0.9 s to the bill. Every later gap is 4 s, so nothing dates a later copy. | `TestEndThatHasJustMutedIsBilledUntilAByeWhoseFirstCopiesACrashTook` |
+| Drain 83000437 | 1.4 s short | A muted phone had answered on its connection since a crash, which shows that its next request is not late. A transfer then handed its call to another server, and that answer's time was not stored. | It is stored. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Drain 83003799 | 1.4 s short | A muted phone seemed to ignore a re-INVITE, so its connection counted as stalled. The re-INVITE was still waiting for a slow store. | The time to answer counts from when it leaves. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 
 Each test was seen to fail without its fix, but for those of 90101805, 90141176 and 91000050, whose seeds were.
 
-**Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field.
+**Cost.** A silent end that hangs up over UDP within 4.5 s of a fault may wait 0.6 s for its 200, or rarely 2.1 s, and the record waits as long. The other end is cleared at once. A packet between servers has one more optional field, and so has a stored leg.
 
 **Wrong guesses.** The first two seeds were put down to the simulation's not counting received messages, as a real node does. In the second no message came at all. In the first one did, and was not recognised.
 Ignoring the silence of ends that are known to ignore OPTIONS was weighed and not built: in a real cut their bills would then be too long.
-
-## What is open
-
-Two of 6,000 later drain seeds failed, and one still does. In 91002968 a carrier mutes, ignores its probe, and hangs up a second later. Its BYE is on the way as its server crashes, and it is billed to the mute, 1.04 s short.
-That is one of [the known errors](../docs/call-records.md#known-errors), which the judge allows only for a BYE that was sent after the crash. The second copy that arrives could be told from a third by waiting 1 s more, which was not built.
-
-`go test ./internal/sim -run 'TestDrainSeeds$' -first 91002968 -seeds 1` shows it, for as long as no change makes that seed play differently.

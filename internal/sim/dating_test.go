@@ -340,3 +340,21 @@ func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T
 		s.expectBill(caller, caller, billingError)
 	})
 }
+
+// Nothing but the BYE shows that the end outlived its audio. The crash takes its first copy, and the network may take the second.
+func TestEndThatHasJustMutedIsBilledUntilAByeWhoseFirstCopiesACrashTook(t *testing.T) {
+	tellEach(t, Plan{}, []time.Duration{100 * time.Millisecond, 700 * time.Millisecond}, func(s *stage, lostFor time.Duration) {
+		w := s.world
+		caller, callee := s.call(s.alice, outside, s.carrier)
+		s.carrier.Quirks.IgnoresOptions = true
+		callee.muted, callee.mutedAt = true, w.now
+		w.street.dropped = "INVITE "
+		s.pause(1200 * time.Millisecond)
+		w.street.dropped = "BYE "
+		callee.HangUp(trace.HungUp)
+		w.faults.strike(Fault{Kind: Crash}, w.routes[callee.Server().Addr()].node)
+		s.pause(lostFor)
+		w.street.dropped = ""
+		s.expectBill(caller, callee, 200*time.Millisecond)
+	})
+}

@@ -59,6 +59,7 @@ func (e *End) Sent(at time.Time) {
 	if a := &e.Answer; a.unsent {
 		a.Given, a.unsent, e.Seen = txn.Latest(a.Given, at), false, txn.Latest(e.Seen, at)
 	}
+	e.probes.sent(at)
 }
 
 // Acknowledged takes a message that the end sends as soon as it has the answer: its ACK, or its 200 to a re-INVITE.

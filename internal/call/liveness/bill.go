@@ -106,7 +106,7 @@ func (e *End) HungUp(a Arrival) {
 	b.Until, b.Over, b.Spoke, b.Bye = txn.Earliest(b.Until, a.At), true, true, true
 	denied := b.Stage == Denied
 	sent := a.At
-	switch stalled := a.Stream && !b.ignoredAt.IsZero(); {
+	switch stalled := a.Stream && txn.Due(b.ignoredAt, a.At); {
 	case stalled && a.At.Sub(b.ignoredAt) > tryingTime:
 		sent = e.StoppedAt
 	case stalled || a.MayBeThird: // Or it came at once. The middle halves the error, and its audio may tell more.
@@ -129,22 +129,30 @@ func (e *End) HungUp(a Arrival) {
 	}
 	lostAt := txn.Earliest(b.Until, sent)
 	// A connection may go on backing off long after the audio is back.
-	if e.Seen.Before(a.After.To) || a.Stream && e.crossedAt.Before(a.After.To) {
+	if e.Seen.Before(a.After.To) || a.Stream && e.Crossed.Before(a.After.To) {
 		lostAt = txn.Earliest(lostAt, a.After.From)
 	}
 	// Its audio tells more than a BYE that may be late, and one that also follows a 481 may be of any age.
 	e.loseTouch(Interrupted, lostAt, !e.Rerouted && !e.talking() && (!a.Late || !denied))
 }
 
-// HungUpAgain takes a copy of the end's BYE. Only the second copy follows the one before it by T1, so that one was the
-// first, and dates the hang-up although it lay in a frozen server's socket.
+// tellingGaps follow the first three copies of a BYE (RFC 3261 §17.1.2.2). Every later one is followed by T2.
+var tellingGaps = [...]time.Duration{txn.T1, 2 * txn.T1, 4 * txn.T1}
+
+// leftIf returns when the end left, if the next copy of its late BYE follows that by the given gap.
+func (b *Bill) leftIf(gap time.Duration) time.Time { return b.lateBye.Add(txn.T1 - gap) }
+
+// HungUpAgain takes a copy of the end's BYE. The gap before it says which copy the last one was, and so dates the
+// hang-up. Unless it was drawn, only T1 counts: that dates a first copy which lay in a frozen server's socket.
 func (e *End) HungUpAgain(at time.Time) {
 	b := e.Bill
 	if b == nil || b.lateBye.IsZero() || !at.After(b.lateBye) {
 		return
 	}
-	if (at.Sub(b.lateBye) - txn.T1).Abs() < copySlack {
-		e.prove(b.lateBye)
+	for _, gap := range tellingGaps {
+		if (at.Sub(b.lateBye)-gap).Abs() < copySlack && (gap == txn.T1 || b.drawsCopy) {
+			e.prove(b.leftIf(gap))
+		}
 	}
 	b.lateBye = time.Time{} // Copies that came in a bunch were dated when a frozen machine woke.
 }
@@ -162,7 +170,14 @@ func (e *End) DrawCopy(a Arrival, now time.Time) {
 func (e *End) DrawsCopy() bool { return e.Bill != nil && e.Bill.drawsCopy }
 
 // awaitsCopy reports whether a copy is being drawn, or may be just behind a BYE that has waited long to be read.
-func (b *Bill) awaitsCopy(now time.Time) bool {
+// A longer gap is waited for only if it would add much to the bill.
+func (e *End) awaitsCopy(now time.Time) bool {
+	b := e.Bill
+	for _, gap := range tellingGaps[1:] {
+		if b.drawsCopy && txn.Due(b.copyDue, now) && txn.Earliest(b.Until, b.leftIf(gap)).Sub(e.knownWithoutEcho()) >= presumedFreely {
+			b.copyDue = b.lateBye.Add(gap + closeEnough)
+		}
+	}
 	expected := !b.lateBye.IsZero() && (b.drawsCopy || now.Sub(b.lateBye) >= LongOutage)
 	if b.copyDue = cmp.Or(b.copyDue, txn.Latest(now, b.lateBye.Add(txn.T1)).Add(closeEnough)); !expected || txn.Due(b.copyDue, now) {
 		b.lateBye, b.copyDue, b.drawsCopy = time.Time{}, time.Time{}, false
@@ -257,7 +272,7 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	b.direct, b.absent = ways.Direct, ways.Absent && e.Back.After(e.LostAt) && now.Sub(e.Back) >= txn.Timeout
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
-	awaitsCopy := b.awaitsCopy(now)
+	awaitsCopy := e.awaitsCopy(now)
 	awaitsCopy = e.awaitsBye(now) || awaitsCopy
 	// A stack may keep the dialog until its BYE is answered.
 	if next.TestStack = !b.drawsCopy && e.wantsTest(now); txn.Due(b.Due, now) || !wantsAnchor && !next.TestStack && !awaitsCopy && b.Stage == Gone {

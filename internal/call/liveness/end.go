@@ -80,6 +80,8 @@ type End struct {
 	IgnoredSince time.Time `cbor:"16,keyasint,omitzero"`
 	// Severed says that it has lost or changed its flow since it last showed that it is in touch. A BYE may have died with that.
 	Severed bool `cbor:"30,keyasint,omitempty"`
+	// Crossed is when the last request was made whose crossing showed that its signalling works.
+	Crossed time.Time `cbor:"31,keyasint,omitzero"`
 	// Bill is set from when an answered end leaves the call until its length is final.
 	Bill *Bill `cbor:"11,keyasint,omitempty"`
 
@@ -87,7 +89,6 @@ type End struct {
 	unresponsiveAt time.Time // When this owner last found it Unresponsive.
 	movedAt        time.Time // When its connection changed servers.
 	requestedAt    time.Time // When its last request came, however late that may have been.
-	crossedAt      time.Time // When the last request was made whose crossing showed that its signalling works.
 	savedFlowing   bool      // The stored call says that its audio flows.
 	audio          audio
 	probes         probes
@@ -192,7 +193,7 @@ func (e *End) regainTouch(at time.Time) {
 	e.news.Save = e.news.Save || e.Touch != InTouch
 	e.news.Returned = e.news.Returned || e.Missing || e.Touch != InTouch
 	e.Touch, e.LostAt, e.Presumed, e.Missing = InTouch, time.Time{}, false, false
-	e.crossedAt, e.Severed = txn.Latest(e.crossedAt, at), false
+	e.Crossed, e.Severed = txn.Latest(e.Crossed, at), false
 	if at.After(e.FlowedUntil) {
 		e.FlowedUntil = time.Time{}
 	}
@@ -347,7 +348,7 @@ type Arrival struct {
 // outlasted reports whether the end has shown, since whatever makes a request Late, that it is there and gets through.
 func (e *End) outlasted(a Arrival) bool {
 	over := a.At.Add(-a.Calm - closeEnough)
-	return a.Calm > 0 && !a.Detoured && e.Touch == InTouch && e.crossedAt.After(over) && (e.Seen.After(over) || a.InOrder)
+	return a.Calm > 0 && !a.Detoured && e.Touch == InTouch && e.Crossed.After(over) && (e.Seen.After(over) || a.InOrder)
 }
 
 // dates reports whether a request was sent when it arrived.

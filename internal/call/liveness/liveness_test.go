@@ -95,12 +95,27 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Leave(at(25))
 			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
 		}},
+		{"the same, though its call has been handed over since", 25, func(s *story) {
+			s.outage(20, 21)
+			s.answers(21)
+			s.inherit()
+			s.Leave(at(25))
+			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
+		}},
 		{"midway to its BYE, on a connection that may have been silent since its audio stopped", 10.45, func(s *story) {
 			s.audio(10, 10.5)
 			s.Insist()
 			s.ask(11)
 			s.Leave(at(11.2))
 			s.HungUp(Arrival{At: at(11.2), Stream: true})
+		}},
+		{"its BYE, on one whose re-INVITE was still waiting for the store", 11.6, func(s *story) {
+			s.audio(10, 10.5)
+			s.Insist()
+			s.ask(11)
+			s.Sent(at(11.7))
+			s.Leave(at(11.6))
+			s.HungUp(Arrival{At: at(11.6), Stream: true})
 		}},
 		{"its last packet, on one that has", 10, func(s *story) {
 			s.audio(10, 10.5)

@@ -35,6 +35,7 @@ type probes struct {
 	insisting          bool // The next request is a probe that the end must answer.
 	deciding           bool // Such a probe has been made, and the end has given no sign since.
 	overdueAt          time.Time
+	unsent             bool // That probe may be waiting for the store.
 	sinceFlowing       bool // One has been made since FlowedUntil was set.
 	restUntil          time.Time
 	tested, acceptsAny bool // See TestsStack.
@@ -67,8 +68,16 @@ func (e *End) AskedLightly(seq uint32, now time.Time) {
 // Asked notes that a request with a new CSeq is being sent to the end.
 func (e *End) Asked(seq uint32, now time.Time) {
 	if e.AskedLightly(seq, now); e.probes.insisting && e.Bill == nil {
-		e.probes.insisting, e.probes.deciding, e.probes.overdueAt = false, true, now.Add(probePatience)
+		e.probes.insisting, e.probes.deciding, e.probes.unsent, e.probes.overdueAt = false, true, true, now.Add(probePatience)
 	}
+}
+
+// sent counts the end's time to answer from when the probe left.
+func (p *probes) sent(at time.Time) {
+	if p.unsent && !p.overdueAt.IsZero() {
+		p.overdueAt = txn.Latest(p.overdueAt, at.Add(probePatience))
+	}
+	p.unsent = false
 }
 
 // Responded takes a response that only the dialog can give. The end repeats it for each copy of our request, even

@@ -28,7 +28,7 @@ func office(f *directory.File) {
 
 // mayPickUp is the manual's rule, written apart from the lamps' own.
 func mayPickUp(wanted lamps.Search, d lamps.Dialog) bool {
-	named := []string{"", d.Phone.Extension, d.Group}
+	named := append(strings.Fields(d.Groups), "", d.Phone.Extension)
 	ownCall := d.For != "" && d.For == wanted.Picker
 	return d.Early && d.Incoming && d.Phone.Tenant == wanted.Phone.Tenant && slices.Contains(named, wanted.Phone.Extension) && !ownCall
 }
@@ -335,4 +335,21 @@ func TestPickupWithoutAnOfferOfACallWithoutOne(t *testing.T) {
 		w.ringsOn(w.phone("100"))
 		w.pickUp(a, func() *calltest.Call { return w.phone("101").DialWith("**100", "") })
 	})
+}
+
+func TestCallIsPickedUpByEachGroupThatItRingsThrough(t *testing.T) {
+	for _, group := range []string{"555", "556", "557"} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				f.Tenants[0].Groups = append(f.Tenants[0].Groups,
+					directory.Group{Extension: "555", Members: []directory.Destination{"556"}},
+					directory.Group{Extension: "556", Members: []directory.Destination{"557"}},
+					directory.Group{Extension: "557", Members: []directory.Destination{"100"}})
+			})
+			desk, picker := w.phone("100"), w.phone("102")
+			a := w.phone("101").Dial("555")
+			w.rings(desk)
+			w.talks(a, picker.Dial("**"+group))
+		})
+	}
 }

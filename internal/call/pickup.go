@@ -23,7 +23,7 @@ import (
 var (
 	pickedUp    = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "picked_up"}
 	noSuchCall  = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
-	pickupCodes = []string{lamps.PickupCode, "*8"}
+	pickupCodes = []string{lamps.PickupCode, routing.PickupCode}
 )
 
 // pickup is the search for the call that a phone wants.
@@ -115,7 +115,7 @@ func (p *pickup) mayTake(ringing *call, picker *leg.Leg) bool {
 		if p.Replaces.Ours != "" {
 			return p.Replaces.Matches(&l.Dialog)
 		}
-		return slices.Contains([]string{"", l.Party.Extension, ringing.Hunt.groupOf(l)}, p.Wanted.Extension)
+		return slices.Contains(append(ringing.Hunt.groupsOf(l), "", l.Party.Extension), p.Wanted.Extension)
 	})
 }
 
@@ -150,14 +150,14 @@ func mayShareCodec(a, b *leg.Leg) bool {
 	return !a.Session.Remote.Known() || !b.Session.Remote.Known() || a.Session.Codecs().Shared(b.Session.Remote.Codecs) != nil
 }
 
-// groupOf returns the ring group of its own tenant through which a leg is being called, or "".
-func (d *dialler) groupOf(l *leg.Leg) string {
+// groupsOf returns the ring groups of its own tenant through which a leg is being called, nearest first.
+func (d *dialler) groupsOf(l *leg.Leg) (groups []string) {
 	for _, b := range d.Path(l.Place.Branch) {
 		if b.Target.Kind == routing.Group && b.Target.Tenant == l.Party.Tenant {
-			return b.Target.Name
+			groups = append(groups, b.Target.Name)
 		}
 	}
-	return ""
+	return groups
 }
 
 // Dialogs includes a phone that has not said yet that it rings. That is never saved, and an heir must name it too.
@@ -169,7 +169,7 @@ func (c *call) Dialogs() (dialogs []lamps.Dialog) {
 		d := lamps.Dialog{Phone: lamps.Phone(l.Phone()), Tag: l.LocalTag, Early: l.State != leg.Up, Incoming: l.Ours}
 		if l.Calling() {
 			start := strings.LastIndexByte(l.Local, '<')
-			d.CallID, d.PhoneTag, d.Group = l.CallID, l.RemoteTag, c.Hunt.groupOf(l)
+			d.CallID, d.PhoneTag, d.Groups = l.CallID, l.RemoteTag, strings.Join(c.Hunt.groupsOf(l), " ")
 			if waiting := c.leg(c.Hunt.For).Party; waiting.Tenant == l.Party.Tenant {
 				d.For = waiting.Extension
 			}

@@ -12,6 +12,9 @@ import (
 // habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line, in either order.
 var habit = regexp.MustCompile(`^(?:(?:\*\d\d#?|#\d\d#)?[089]{0,2}|[089]{1,2}(?:\*\d\d#?|#\d\d#))$`)
 
+// PickupCode is dialled to answer a call that rings elsewhere.
+const PickupCode = "*8"
+
 // maxEmergencyDigits keeps ordinary numbers from costing any lookups.
 const maxEmergencyDigits = 6
 
@@ -64,6 +67,18 @@ func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (direct
 		}
 	}
 	return directory.Emergency{}, false
+}
+
+// codedExtension reports whether one of our own codes was dialled before an extension: *82112 picks up 2112.
+func (r router) codedExtension(tenant, dialled string) bool {
+	for _, code := range append(withholdingCodes[:], PickupCode) {
+		if rest, found := strings.CutPrefix(dialled, code); found {
+			_, exists := r.extension(tenant, rest)
+			_, emergency := r.dir.Emergency(rest)
+			return exists && !emergency
+		}
+	}
+	return false
 }
 
 // emergencyIdentity is never withheld, and is a number that can be called back if there is any.

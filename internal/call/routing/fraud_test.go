@@ -39,7 +39,7 @@ func TestAServicesDigitsGoOutOnlyBehindTheCountryCode(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, dialled := range []string{"9115550123", "+13112000012"} {
+		for _, dialled := range []string{"9115550123", "+13112000012", "+1442079460123"} {
 			if target := Dial(dir, "t", dialled); (target.Kind == Trunks) != sent {
 				t.Errorf("%s on a trunk with %s: %+v", dialled, format, target)
 			}

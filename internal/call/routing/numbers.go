@@ -81,15 +81,15 @@ func (p plan) misreads(number string) bool {
 }
 
 var (
-	americanPrefix  = regexp.MustCompile(`^[01]`)
-	americanService = regexp.MustCompile(`^\+1\d11`)
+	americanPrefix = regexp.MustCompile(`^[01]`)
+	needsItsOne    = regexp.MustCompile(`^\+1(?:\d11|\d{11})`)
 )
 
 // misreadBy reports whether a trunk's carrier would dial another number than this. One that is sent without its country code
-// may also stop at a service's three digits, such as 911.
+// may also stop at a service's three digits, such as 911, or be long enough to pass for one abroad.
 func misreadBy(trunk directory.Trunk, number string) bool {
 	p := planOf(trunk.CountryCode, "", "")
-	return p.misreads(number) || p.country == northAmerica && trunk.NumberFormat == "national" && americanService.MatchString(number)
+	return p.misreads(number) || p.country == northAmerica && trunk.NumberFormat == "national" && needsItsOne.MatchString(number)
 }
 
 // FromTrunk returns a number that a carrier wrote, in E.164; or unchanged, if it is not a public number.

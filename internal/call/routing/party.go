@@ -20,6 +20,8 @@ type Party struct {
 	Nameless  bool `cbor:"7,keyasint,omitempty"`
 	// Feature says that it is a feature server, which acts for Tenant. Number is then whom it says it calls for.
 	Feature bool `cbor:"8,keyasint,omitempty"`
+	// Alias is shown in place of Number while another tenant transfers it. It may be Anonymous.
+	Alias string `cbor:"-"`
 }
 
 // Anonymous stands in a record for a number that its tenant must not learn.
@@ -65,6 +67,10 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 		}
 		public := PublicNumber(dir, party.Tenant, party.Number, target)
 		return Identity{public, party.ShownName(), party.Withheld || public == "", cmp.Or(target.Number, public)}
+	case party.Alias == Anonymous:
+		return Identity{Withheld: true, Asserted: cmp.Or(target.Number, payer.CallerID)}
+	case party.Alias != "":
+		return Identity{Number: party.Alias, Asserted: cmp.Or(target.Number, payer.CallerID, party.Alias)}
 	case party.Extension == "":
 		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
 	case inside:
@@ -116,10 +122,12 @@ func digitsIn(text string) (digits int) {
 	return digits
 }
 
+var withholdingCodes = [...]string{"*67", "#31#"}
+
 // CutWithholding takes off a code by which a caller hides its number for one call: *67 in North America, #31#
 // elsewhere.
 func CutWithholding(dir directory.Directory, tenant, dialled string) (number string, withheld bool) {
-	for _, code := range [...]string{"*67", "#31#"} {
+	for _, code := range withholdingCodes {
 		if number, withheld = strings.CutPrefix(dialled, code); withheld {
 			return number, Dial(dir, tenant, dialled).Kind == Refusal // An extension may begin so.
 		}

@@ -23,7 +23,7 @@ type Dialog struct {
 	PhoneTag   string `cbor:"6,keyasint,omitempty"`
 	Caller     string `cbor:"7,keyasint,omitempty"` // A URI, as the phone itself is shown it.
 	CallerName string `cbor:"8,keyasint,omitempty"`
-	Group      string `cbor:"9,keyasint,omitempty"` // Through which it is rung.
+	Groups     string `cbor:"9,keyasint,omitempty"` // Through which it is rung, with spaces between.
 	// Since is when the call began to ring, in Unix milliseconds, and For the extension of the same tenant that waits.
 	Since int64  `cbor:"10,keyasint,omitempty"`
 	For   string `cbor:"11,keyasint,omitempty"`

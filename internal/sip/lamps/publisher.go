@@ -3,6 +3,7 @@ package lamps
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"stayline/internal/base/ident"
@@ -183,7 +184,7 @@ func (p *publisher) answer(q question) answer {
 // Matches reports whether the dialog is of a call that the search is for.
 func (s Search) Matches(d Dialog) bool {
 	return d.rings() && d.Phone.Tenant == s.Phone.Tenant && (d.For == "" || d.For != s.Picker) &&
-		(s.Phone.Extension == "" || d.Phone == s.Phone || d.Group == s.Phone.Extension)
+		(s.Phone.Extension == "" || d.Phone == s.Phone || slices.Contains(strings.Fields(d.Groups), s.Phone.Extension))
 }
 
 // or returns the answer whose call has rung longer, from the server that has that call if either does.

@@ -13,4 +13,4 @@ The new tests showed one more fault. If the group also rang the front desk, the 
 
 **Test.** `TestEmergencyCallThroughAGroupOutlastsItsRingTime`, `TestGroupStopsRingingOnceItsEmergencyMemberHasFailed`, `TestEmergencyCallThroughAGroupIsNotRefusedForItsBodyOrEncryption`, and `test/repro/calls-panic-button-cancelled-in-queue`.
 
-**Cost.** The group's other members ring for as long as the service does, and a group's `no_answer` or next member waits until the service has failed. No format changes.
+**Cost.** A group's `no_answer` or next member waited until the service had failed, which [was a bug too](bug-calls-panic-group-waits-at-stuck-carrier.md). No format changes.

@@ -55,6 +55,9 @@ func (d *dialler) settle(s *step) {
 	d.keepVigil(s)
 	for s.Hunt != nil { // A transfer that fails may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
+		if !over && s.Hunt.shorten(s) {
+			continue
+		}
 		if !over {
 			return
 		}
@@ -175,7 +178,7 @@ func (d *dialler) releaseInvites(s *step) {
 		if early {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
-		if early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
+		if early || b.HasMore() || mayFragment(l) || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
 			l.Out.Limit(s.On(l), hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
 			l.Out.Limit(s.On(l), leg.PhonePatience)
@@ -255,9 +258,13 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 // caller returns the waiting party, as it is to be shown.
 func (d *dialler) caller(s *step) routing.Party {
 	party := s.leg(d.For).Party
-	if s.Transfer != nil && s.Transfer.Withheld {
+	if s.Transfer == nil {
+		return party
+	}
+	if s.Transfer.Withheld {
 		party.Withheld, party.KeepsName = true, false
 	}
+	party.Alias = s.aliasOf(party, s.Transfer.Party.Tenant)
 	return party
 }
 

@@ -369,3 +369,73 @@ func TestEmergencyCallKeepsASilentHostWhileItTriesTheNext(t *testing.T) {
 		})
 	}
 }
+
+func TestEmergencyCallGetsThroughWhereFragmentsDoNot(t *testing.T) {
+	document := "<presence>" + strings.Repeat("12 Main St ", 200) + "</presence>"
+	body := "--b\r\nContent-Type: application/sdp\r\n\r\n" + offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n") +
+		"\r\n--b\r\nContent-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n\r\n" + document + "\r\n--b--\r\n"
+	const unfragmented, short, whole = 1472, "911|<https://lis.test/acme>", "911|<cid:here@a>"
+	for name, c := range map[string]struct {
+		largest []int // For each host.
+		taker   int
+		within  time.Duration
+		want    string
+	}{
+		"to the only host": {[]int{unfragmented}, 0, 5 * time.Second, short},
+		"to either host":   {[]int{unfragmented, unfragmented}, 0, 9 * time.Second, short},
+		"to the first":     {[]int{unfragmented, 0}, 1, 5 * time.Second, whole},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				trunks := []string{"first", "second"}[:len(c.largest)]
+				w.provision(func(f *directory.File) { office(f); f.Emergency[0].Trunks = trunks })
+				desk := w.phone("101")
+				desk.Headers = "Geolocation: <cid:here@a>\r\nContent-Type: multipart/mixed;boundary=b\r\n"
+				var hosts []*end
+				for i, trunk := range trunks {
+					hosts = append(hosts, w.carrier(trunk))
+					hosts[i].largest = c.largest[i]
+				}
+				a := desk.DialWith("911", body)
+				w.wait(c.within)
+				expect(w, "the host's calls", len(hosts[c.taker].Calls), 1)
+				b := hosts[c.taker].Calls[0]
+				expect(w, "the location", told(b, "Geolocation"), c.want)
+				b.Answer()
+				w.wait(time.Second)
+				expect(w, "the caller", a.State, calltest.Up)
+			})
+		})
+	}
+}
+
+func TestGroupGoesOnBesideAnEmergencyHostThatIsStuck(t *testing.T) {
+	for name, group := range map[string]directory.Group{
+		"the next member":        {Members: []directory.Destination{"911", "100"}, InOrder: true},
+		"no_answer":              {Members: []directory.Destination{"911"}, NoAnswer: "100"},
+		"after another has rung": {Members: []directory.Destination{"911", "102"}, NoAnswer: "100"},
+	} {
+		for _, serviceAnswers := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				scripted(t, func(w *world) {
+					group.RingSeconds = 10
+					w.provision(withPanicButton(group))
+					service, guard, _ := w.carrier("first"), w.phone("100"), w.phone("102")
+					service.OnCall = (*calltest.Call).Trying
+					a := w.phone("101").Dial("555")
+					w.wait(11 * time.Second)
+					expect(w, "the guard's calls", len(guard.Calls), 1)
+					winner, loser := guard.Calls[0], service.Calls[0]
+					if serviceAnswers {
+						winner, loser = loser, winner
+						w.wait(5 * time.Minute)
+					}
+					expect(w, "the service's CANCELs", len(service.Requests(sipgo.CANCEL)), 0)
+					winner.Answer()
+					w.talks(a, winner)
+					w.clears(loser)
+				})
+			})
+		}
+	}
+}

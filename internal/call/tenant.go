@@ -1,9 +1,12 @@
 package call
 
 import (
+	"cmp"
+
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
@@ -16,6 +19,20 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 	}
 	party, _ := route(dir, caller, req)
 	return party.Tenant
+}
+
+// aliasOf returns the public number that hides another tenant's outside party from the given tenant, or "" if the party needs none.
+func (s *step) aliasOf(party routing.Party, viewer string) string {
+	if party.Extension != "" || party.Tenant == viewer || s.Record.For(viewer).From == party.String() {
+		return ""
+	}
+	for _, reached := range s.Record.Reached {
+		if owner, _, _ := s.Directory.Number(reached.To); owner == party.Tenant {
+			return reached.To
+		}
+	}
+	tenant, _ := s.Directory.Tenant(party.Tenant)
+	return cmp.Or(tenant.CallerID, routing.Anonymous)
 }
 
 // othersSummaries describes the call to each other tenant that has a leg in it, as its record will.

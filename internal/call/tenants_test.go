@@ -40,3 +40,27 @@ func TestAnHeirGoesOnWithAnAlertForTenMinutes(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferDoesNotShowWhereAnotherTenantForwards(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		colleague := w.phone("102")
+		a, _ := w.connect(w.phone("101"), "3125550702", w.carrier("first"))
+		a.Transfer("102")
+		c := w.rings(colleague)
+		expect(w, "the caller", c.Invite.From().Address.User, "+13125550702")
+		c.Answer()
+	})
+}
+
+func TestTransferShowsACallerThatAnotherTenantHasForwarded(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		colleague, carrier := w.phone("102"), w.carrier("first")
+		_, b := w.connect(carrier, "+13125550701", w.phone("100"))
+		b.Transfer("102")
+		c := w.rings(colleague)
+		expect(w, "the caller", c.Invite.From().Address.User, carrier.User)
+		c.Answer()
+	})
+}

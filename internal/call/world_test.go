@@ -96,6 +96,8 @@ type end struct {
 	hidden bool
 	// broken is a flow that loses everything.
 	broken sip.Flow
+	// largest, if set, is the size of the largest message that reaches the end.
+	largest int
 }
 
 // stallLimit is when the transport gives up a silent connection for a packet that has another way.
@@ -394,6 +396,8 @@ func (w *world) send(h *hosted, packets []call.Message) {
 			if p.Spare && p.Flow.Transport != sip.UDP {
 				w.after(stallLimit, func() { w.feed(h, call.FlowFailed{Flow: p.Flow}) })
 			}
+		case e != nil && e.largest > 0 && len(p.Data) > e.largest:
+			w.note("%s x- %s", e.User, summary(p.Data))
 		case e != nil:
 			w.note("%s <- %s", e.User, summary(p.Data))
 			delay := latency

@@ -101,6 +101,8 @@ type Branch struct {
 	pollAt, movedBy time.Time
 	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
 	pause time.Time
+	// stalled says that it has had only overdue legs left, here or below. It is kept, and holds up no other branch.
+	stalled bool
 }
 
 // Found ends the branch's lookup. The flows are those of a URI's host.
@@ -151,6 +153,13 @@ func (b *Branch) stop() {
 	b.Until, b.askAt, b.pollAt = time.Time{}, time.Time{}, time.Time{}
 }
 
+// stall reports whether that is news.
+func (b *Branch) stall() bool {
+	news := !b.stalled
+	b.stalled = true
+	return news
+}
+
 // takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
 // any trunk that is moving.
 func (b *Branch) takeLastResort(w World) {
@@ -184,13 +193,13 @@ func (t *Tree) Deadline() time.Time {
 	return next
 }
 
-// ringsUntil returns the end of a branch's ring time, or zero while it leads to an emergency service that is being tried.
+// ringsUntil returns the end of a branch's ring time, or zero while it leads to an emergency service that has yet to stall.
 func (t *Tree) ringsUntil(i int) time.Time {
-	if t.Branches[i].Until.IsZero() {
+	if b := t.Branches[i]; b.Until.IsZero() || b.stalled {
 		return time.Time{}
 	}
 	for j, b := range t.Branches {
-		if b.Target.Emergency && !b.Closed && slices.Contains(t.Path(j), t.Branches[i]) {
+		if b.Target.Emergency && !b.Closed && !b.stalled && slices.Contains(t.Path(j), t.Branches[i]) {
 			return time.Time{}
 		}
 	}
@@ -294,7 +303,7 @@ func (t *Tree) advance(w World, i int) bool {
 	if txn.Expired(&b.pause, w.Now); !w.Legs.Lingering(i) {
 		b.pause = time.Time{}
 	}
-	if w.Legs.Ringing(i) || t.hasOpenChild(i) || !b.pause.IsZero() {
+	if w.Legs.Ringing(i) || t.hasBusyChild(i) || !b.pause.IsZero() {
 		return false
 	}
 	b.pollAt = time.Time{}
@@ -305,15 +314,18 @@ func (t *Tree) advance(w World, i int) bool {
 		return true
 	}
 	if w.Legs.Overdue(i) {
-		return false
+		return b.stall()
 	}
 	b.stop()
-	b.Failure = cmp.Or(b.Failure, routing.Unreachable)
-	if to, reason := routing.Fallback(w.Directory, b.Target, b.Failure); to != "" && !b.Grouped && !b.FellBack {
+	failure := cmp.Or(b.Failure, routing.Unreachable)
+	if to, reason := routing.Fallback(w.Directory, b.Target, failure); to != "" && !b.Grouped && !b.FellBack {
 		t.Divert(w, i, routing.Follow(w.Directory, b.Target.Tenant, to), reason)
 		return true
 	}
-	if b.Closed = true; b.Parent != root {
+	if t.hasOpenChild(i) {
+		return b.stall()
+	}
+	if b.Closed, b.Failure = true, failure; b.Parent != root {
 		t.Branches[b.Parent].Fail(b.Failure, true)
 	}
 	return true
@@ -331,14 +343,18 @@ func (t *Tree) hasOpenChild(i int) bool {
 	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Parent == i && !b.Closed })
 }
 
-// abandon stops everything under a branch.
+func (t *Tree) hasBusyChild(i int) bool {
+	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Parent == i && !b.Closed && !b.stalled })
+}
+
+// abandon stops everything under a branch, but for what has stalled.
 func (t *Tree) abandon(w World, i int) {
 	t.Branches[i].stop()
 	w.Legs.Cancel(i)
 	for j, child := range t.Branches {
-		if child.Parent == i && !child.Closed {
+		if child.Parent == i && !child.Closed && !child.stalled {
 			t.abandon(w, j)
-			child.Closed = true
+			child.Closed = !t.hasOpenChild(j)
 		}
 	}
 }

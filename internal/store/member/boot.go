@@ -178,7 +178,10 @@ func (b *boot) acquaintances() []cluster.Member {
 	})
 }
 
-var errNoMajority = errors.New("waiting for a majority of the other members")
+var (
+	errNoMajority = errors.New("waiting for a majority of the other members")
+	errRetired    = errors.New("this member is retired")
+)
 
 // besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
 func (b *boot) besideMajority(ctx context.Context, own, leader report, answers []report) (plan, error) {
@@ -190,14 +193,14 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	proving, cancel := context.WithTimeout(ctx, b.patience)
 	defer cancel()
 	b.patience = min(2*b.patience, storePatience)
-	seats, term, err := b.raftLog.prove(proving, leader.Member)
-	if err != nil {
-		return plan{}, err
+	seats, term, refusal := b.raftLog.prove(proving, leader.Member)
+	if refusal != nil && !errors.Is(refusal, errRetired) {
+		return plan{}, refusal
 	}
 	if _, seated := quorum.Find(seats, leader.ID); !seated {
 		return plan{}, errNoMajority // Another answered in its place.
 	}
-	if err := b.withdraw("the others have a majority"); err != nil {
+	if err := cmp.Or(b.withdraw("the others have a majority"), refusal); err != nil {
 		return plan{}, err
 	}
 	if own.ID != 0 && !own.related(leader) {
@@ -211,6 +214,9 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	}
 	// The proof is gone once the seat is, and the join may fail after that.
 	b.found.spare = b.found.spare || !errors.Is(b.ended, errOutvoted) && supersedes(leader, seats, term, b.found.history(b.self))
+	if err := b.raftLog.mayJoin(ctx, seats); err != nil {
+		return plan{}, err
+	}
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}

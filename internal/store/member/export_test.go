@@ -140,3 +140,6 @@ func Terms(ctx context.Context, client *etcd.Client, of cluster.Member) (terms [
 	}
 	return terms
 }
+
+// MayJoinLedgerAtOnce reports whether the member's next join of the ledger would not be slowed down.
+func (m *Member) MayJoinLedgerAtOnce() bool { return m.ledger.joins.Tokens() >= 1 }

@@ -145,3 +145,35 @@ func TestAForceKeepsEveryConfirmedWriteThatItsMemberHolds(t *testing.T) {
 		})
 	}
 }
+
+// removedWhileDown returns a site whose third member is stopped, and does not know that it was removed.
+func removedWhileDown(t *testing.T) *site {
+	s := newSite(t, 3)
+	s.Stop(3)
+	s.write()
+	storetest.Eventually(t, "the removal is accepted", func() bool { return s.operator().Retire(t.Context(), s.Member(3).Name) == nil })
+	s.awaitRoles(2)
+	return s
+}
+
+func TestARemovedMemberThatFindsALeaderKeepsNoOrderToForce(t *testing.T) {
+	s := removedWhileDown(t)
+	nettest.Must(t, os.RemoveAll(s.raftDir(3))) // Or a slow answer to its first greeting would let it carry the order out.
+	nettest.Must(t, member.Force(s.DataDir(3)))
+	s.Launch(3)
+	storetest.Eventually(t, "it has found the leader", func() bool { return strings.Contains(s.Nodes[3].Waiting(), "is retired") })
+	if s.ordered(3) {
+		t.Fatal("it has found the others' majority, and may still overthrow it")
+	}
+}
+
+func TestWaitingForTheRootDoesNotSlowTheLedgersJoin(t *testing.T) {
+	s := removedWhileDown(t)
+	s.Launch(3)
+	storetest.Eventually(t, "its ledger waits", func() bool { return s.Nodes[3].LedgerWaiting() == "waiting for a seat in the root" })
+	if !s.Nodes[3].MayJoinLedgerAtOnce() {
+		t.Error("it has taken no seat, and is slowed down as if its joins had failed")
+	}
+	nettest.Must(t, s.operator().Readmit(t.Context(), s.Member(3).Name))
+	s.AwaitVoting(3)
+}

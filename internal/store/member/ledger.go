@@ -216,12 +216,18 @@ func (l *ledgerLog) spendVotes(found *disk, term uint64) error {
 	return l.open.Vote(term)
 }
 
-// join follows the root, which alone decides who may be a member.
-func (l *ledgerLog) join(ctx context.Context, leader cluster.Member, _ []seat) (plan, error) {
+// mayJoin follows the root, which alone decides who may be a member.
+func (l *ledgerLog) mayJoin(ctx context.Context, _ []seat) error {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
 	current, err := readRoster(ctx, l.client)
 	if err != nil || current.retired[l.self.Name] || l.root.running() == nil {
-		return plan{}, errors.New("waiting for a seat in the root")
+		return errors.New("waiting for a seat in the root")
 	}
+	return nil
+}
+
+func (l *ledgerLog) join(ctx context.Context, leader cluster.Member, _ []seat) (plan, error) {
 	self := seat{ID: quorum.NewID(), Member: l.self}
 	if _, err := joinLedger.Call(ctx, l.client.Probe(), leader.Endpoint, self); err != nil {
 		return plan{}, fmt.Errorf("joining the ledger: %w", err)

@@ -16,7 +16,7 @@ type raftLog interface {
 	readDisk() *disk
 	// found begins the log, for a member without a disk that finds no leader. Its error says what it waits for.
 	found(ctx context.Context, b *boot, answers []report) (plan, error)
-	// prove has the others commit a write, and returns their seats and term from after it.
+	// prove has the others commit a write, and returns their seats and term from after it, also with errRetired.
 	prove(ctx context.Context, leader cluster.Member) ([]seat, uint64, error)
 	// spendVotes records that the member has voted in every term up to one in which the others committed without it,
 	// since an old disk may have forgotten such a vote. One forgotten in a later term is harmless: that candidate's
@@ -24,6 +24,8 @@ type raftLog interface {
 	spendVotes(found *disk, term uint64) error
 	// obey readies a disk to start as the only member, on the operator's order.
 	obey(found *disk) error
+	// mayJoin says what the member has to wait for before it tries to join. It changes nothing.
+	mayJoin(ctx context.Context, seats []seat) error
 	// join gives up the member's old seat and takes a new one as a learner. The old disk is set aside last, when a
 	// majority has committed that it no longer counts.
 	join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error)

@@ -89,7 +89,7 @@ func (l *rootLog) prove(ctx context.Context, leader cluster.Member) (seats []sea
 		return nil, 0, errNoMajority
 	}
 	if retired {
-		return nil, 0, fmt.Errorf("this member is retired (`stayline members add %s` lets it back in)", l.self.Name)
+		return seats, term, fmt.Errorf("%w (`stayline members add %s` lets it back in)", errRetired, l.self.Name)
 	}
 	return seats, term, nil
 }
@@ -115,6 +115,15 @@ func (l *rootLog) answerSize(context.Context, struct{}) (uint64, error) {
 	return 0, errStopped
 }
 
+func (l *rootLog) mayJoin(_ context.Context, seats []seat) error {
+	for _, s := range seats {
+		if s.Member.Name == l.self.Name && s.Member.Endpoint != l.self.Endpoint {
+			return fmt.Errorf("joining the store: the member at %s has the same name: remove it first", s.Member.Endpoint)
+		}
+	}
+	return nil
+}
+
 func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error) {
 	size, _ := askSize.Call(ctx, l.client.Probe(), leader.Endpoint, struct{}{}) // An earlier build does not say.
 	needed := resumeFree + size>>24<<24                                         // In steps, so that the reason stays the same.
@@ -127,13 +136,10 @@ func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat)
 	err := l.client.At(leader, func(conn grpc.ClientConnInterface) (err error) {
 		raft := pb.NewClusterClient(conn)
 		for _, s := range seats {
-			switch {
-			case s.Member.Endpoint == l.self.Endpoint:
+			if s.Member.Endpoint == l.self.Endpoint {
 				if _, err := raft.MemberRemove(ctx, &pb.MemberRemoveRequest{ID: uint64(s.ID)}); err != nil {
 					return err
 				}
-			case s.Member.Name == l.self.Name:
-				return fmt.Errorf("the member at %s has the same name: remove it first", s.Member.Endpoint)
 			}
 		}
 		added, err = raft.MemberAdd(ctx, &pb.MemberAddRequest{PeerURLs: []string{peerURL(l.self.Endpoint)}, IsLearner: true})

@@ -181,6 +181,7 @@ func (c *core) commit(m *raftpb.Message) {
 		if roll, change := c.roll.After(entry); change != nil {
 			c.setRoll(roll)
 			c.node.ApplyConfChange(change)
+			c.reads.startOver()
 			c.writer.add(writeJob{sync: true}) // A restart must not bring a removed member back.
 		}
 	}

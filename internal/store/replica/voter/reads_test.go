@@ -3,6 +3,7 @@ package voter
 import (
 	"io"
 	"log/slog"
+	"net/netip"
 	"testing"
 
 	"go.etcd.io/raft/v3"
@@ -24,8 +25,8 @@ func (c *counter) Read([]byte) []byte                 { return []byte{c.batches}
 func (*counter) Snapshot() func(io.Writer) error      { return func(io.Writer) error { return nil } }
 func (*counter) Restore(io.Reader) error              { return nil }
 
-// The commit index is not synced, so after a crash a lone member's lies before batches that it has confirmed.
-func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testing.T) {
+// loneLeader returns a member that has restarted with one batch in its log, and has just been elected.
+func loneLeader(t *testing.T) (v *Voter, turn func()) {
 	dir, self, state := t.TempDir(), quorum.Seat{ID: 1}, NewState(&counter{})
 	log, err := disk.Create(dir, self)
 	nettest.Must(t, err)
@@ -35,14 +36,14 @@ func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testi
 	nettest.Must(t, log.Close())
 	log, err = disk.Open(dir)
 	nettest.Must(t, err)
-	v, err := Start(Config{Disk: log, State: state, Log: slog.New(slog.DiscardHandler)})
+	v, err = Start(Config{Disk: log, State: state, Log: slog.New(slog.DiscardHandler)})
 	nettest.Must(t, err)
-	defer v.Close()
+	t.Cleanup(v.Close)
 
 	// From here on the test takes the turns of the writer and the applier.
 	v.stop(nil)
 	v.tasks.Wait()
-	turn := func() {
+	turn = func() {
 		for _, job := range v.writer.jobs.Take(nil) {
 			nettest.Must(t, v.writer.gather(job))
 		}
@@ -54,14 +55,53 @@ func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testi
 	for v.Campaign(); v.Status().Leader != self.ID; {
 		turn()
 	}
-	var answer []byte
+	return v, turn
+}
+
+func read(t *testing.T, v *Voter, answer *[]byte) {
 	nettest.Must(t, v.whileLeading(v.Status().Term, func(*raft.RawNode) {
-		v.reads.waiting = append(v.reads.waiting, request{ctx: t.Context(), reply: func(a []byte) { answer = a }})
+		v.reads.waiting = append(v.reads.waiting, request{ctx: t.Context(), reply: func(a []byte) { *answer = a }})
 	}))
+}
+
+// The commit index is not synced, so after a crash a lone member's lies before batches that it has confirmed.
+func TestALoneMemberThatHasRestartedAnswersNoReadFromBeforeItsLastBatch(t *testing.T) {
+	v, turn := loneLeader(t)
+	var answer []byte
+	read(t, v, &answer)
 	for range 3 {
 		turn()
 	}
 	if len(answer) != 1 || answer[0] != 1 {
 		t.Errorf("the read saw %v batches", answer)
+	}
+}
+
+func TestReadsGoOnWhenTheOnlyOtherVoterIsRemovedBeforeItConfirmsOne(t *testing.T) {
+	v, turn := loneLeader(t)
+	other := quorum.Seat{ID: 2}
+	other.Member.Endpoint.AddrPort = netip.MustParseAddrPort("127.0.0.2:7400") // A stopped voter dials nobody.
+	step := func(do func(*raft.RawNode) error) {
+		v.drive(func(node *raft.RawNode) { nettest.Must(t, do(node)) })
+		for range 3 {
+			turn()
+		}
+	}
+	step(func(*raft.RawNode) error { return nil })
+	for _, kind := range []raftpb.ConfChangeType{raftpb.ConfChangeAddLearnerNode, raftpb.ConfChangeAddNode, raftpb.ConfChangeRemoveNode} {
+		step(func(node *raft.RawNode) error { return node.ProposeConfChange(disk.Change(kind, other)) })
+	}
+	var during, after []byte
+	read(t, v, &during)
+	if turn(); during != nil {
+		t.Fatal("a read was answered without a majority")
+	}
+	step(func(node *raft.RawNode) error {
+		status := node.Status()
+		return node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(other.ID)), Term: status.Term, Index: new(status.Progress[status.ID].Match)})
+	})
+	read(t, v, &after)
+	if turn(); during == nil || after == nil {
+		t.Errorf("with the seats %v, the read during the removal got %v, and the one after it %v", v.Status().Seats, during, after)
 	}
 }

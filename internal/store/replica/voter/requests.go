@@ -109,6 +109,11 @@ func (r *reads) confirm(node *raft.RawNode, rounds *uint64) {
 	}
 }
 
+// startOver gives up the round under way when the voters change. Raft ends a round only at an answer, and may have nobody left to give one.
+func (r *reads) startOver() {
+	r.waiting, r.confirming = append(r.confirming, r.waiting...), nil
+}
+
 func (r *reads) note(states []raft.ReadState) {
 	for _, state := range states {
 		if bytes.Equal(state.RequestCtx, r.round) {

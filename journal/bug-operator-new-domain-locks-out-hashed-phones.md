@@ -10,4 +10,4 @@
 
 **Test.** `TestANewDomainKeepsStoredHashesWorking`.
 
-**Cost.** Hashes that were stored under a wrong realm are mended by naming the right one, and no longer by leaving it out.
+**Cost.** Hashes that were stored under a wrong realm are mended by naming the right one, and no longer by leaving it out. Another platform's hash [is now refused without one](bug-operator-corrected-domain-keeps-wrong-realm.md).

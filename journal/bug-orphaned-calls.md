@@ -12,7 +12,7 @@
 - After any other failure the server asks who owns the call. If that is itself and it does not run the call, it fences itself in the ledger, and heirs take all its calls.
 - A call whose value is unreadable is ended with a record made from its ownership record, with the cause `server_lost` and no bill.
 
-**Test.** The four in `internal/sim/orphans_test.go`.
+**Test.** `TestCallWhoseSaveFailsGoesOn` and the three others in `internal/sim/orphans_test.go`.
 
 **Cost.** A result that is lost costs a takeover of the whole server. The ends of an unreadable call get no BYE, since their dialogs are in that value.
 

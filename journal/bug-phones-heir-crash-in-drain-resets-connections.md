@@ -8,7 +8,7 @@
 
 **Fix.** A holder keeps its own marks for 20 s after its tenure. An heir whose named backup is lost asks the holder that named it. That holder's marks include all that it has sent, and it confirms none once it has been asked. A new holder waits up to 5 s for its first backup while either of the two is alive.
 
-**Test.** `TestTheGiverKeepsTheMarksAgainstTheCrashOfAnHeirThatWasTheBackup`. `TestAFencedBackupIsNeitherWaitedForNorAsked` now fences the holder too, which it had left alive. The script is `test/repro/phones-heir-crash-in-drain-resets-connections`.
+**Test.** `TestTheGiverKeepsTheMarksAgainstTheCrashOfAnHeirThatWasTheBackup`. The test of a fenced backup, now `TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt`, had left the holder alive and was made to fence it too. The script is `test/repro/phones-heir-crash-in-drain-resets-connections`.
 
 **Cost.** The marks stay in the old holder's memory for 20 s. A drained server that has already stopped, or one of the last release, cannot be asked.
 

@@ -11,4 +11,4 @@ A phone's is kept, since its TCP tries again within 2 minutes and some phones ta
 
 **Cost.** What such a carrier had queued is lost with the reset, as is a BYE that it sent in the outage. The call then finds the end gone by its probe.
 
-**Test.** `internal/sip/transport/stall_test.go`. The script is `test/repro/trunks-stalled-connection-delays-emergency`.
+**Test.** `TestANewCallDoesNotWaitForACarriersStalledConnection` and the others in `internal/sip/transport/stall_test.go`. The script is `test/repro/trunks-stalled-connection-delays-emergency`.

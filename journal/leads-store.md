@@ -22,6 +22,8 @@
 | The era of a force comes from the wall clock. | Reading, and a test with an era ten years ahead | [A bug, fixed](bug-store-force-ordered-by-clock-alone.md). A clock that is ahead harms no later force that knows of this one. |
 | Members of 1bec263 cannot compare digests with today's. | Three processes were upgraded in turn, and rolled back. | [A bug, fixed](bug-store-upgrade-sets-sound-disk-aside.md) |
 | A PostgreSQL batch shrinks only after long time-outs. | Reading | True, and only a delay. If transactions of 1,000 rows suddenly cost 1 s a row, one sender's time-outs add up to 155 s before rows go again. Shrinking sooner [starved a database whose commits are slow](bug-records-slow-commit-shrinks-to-one-row.md). |
+| PATCH passes over a nested field in another case. | A test | [A bug, fixed](bug-api-patch-ignores-field-in-other-case.md) |
+| A returning member joins the ledger 6 to 10 s after the root. | Members returned with kept disks, with empty ones and after a removal. | [A bug, fixed](bug-store-ledger-joins-late.md). Only the last case showed it. |
 
 The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
 [a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).

@@ -28,4 +28,4 @@ The long bill [is mended](bug-bills-in-a-run-of-faults.md) for talking ends and 
 ## The listed bugs
 
 The seeds of b2 were [mended earlier](bug-bills-after-two-faults.md). The rows of b4 are in [the exceptions](exceptions.md#records-and-bills), and b5 is N19 and N21.
-The lab runs of b3 are chiefly calls that end while their only witness has no power. Of those, only `busy-programs` is known to have been run after these fixes, and it shows [an open bug](bug-starved-server-bills-long.md).
+The lab runs of b3 are chiefly calls that end while their only witness has no power. Of those, only `busy-programs` is known to have been run after these fixes, and it showed [another bug](bug-starved-server-bills-long.md), which is fixed.

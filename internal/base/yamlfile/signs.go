@@ -14,6 +14,8 @@ var (
 	// Any other value behind a # was most likely turned off on purpose.
 	secretName     = regexp.MustCompile(`(?:password|secret)$`)
 	commentedValue = regexp.MustCompile(`^#\S`)
+	// restOfAnchor is what the library leaves of one word that starts with &.
+	restOfAnchor = regexp.MustCompile(`^(?:$|[?:])`)
 )
 
 // hidden finds text that the library takes for a tag, an anchor or a comment. An omitted password stays as it is,
@@ -22,10 +24,12 @@ func hidden(key, value *yaml.Node, want reflect.Type) *Error {
 	if want.Kind() != reflect.String || value.Kind != yaml.ScalarNode {
 		return nil
 	}
-	empty := value.Value == "" && value.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
+	bare := value.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) == 0
+	empty := bare && value.Value == ""
+	anchor := bare && value.Anchor != "" && restOfAnchor.MatchString(value.Value)
 	tag := value.Style&yaml.TaggedStyle != 0 && (empty || !strings.HasPrefix(value.Tag, "!!"))
 	comment := secretName.MatchString(key.Value) && commentedValue.MatchString(key.LineComment+value.LineComment)
-	if tag || empty && (value.Anchor != "" || comment) {
+	if tag || anchor || empty && comment {
 		return &Error{Line: key.Line, Message: key.Value + " starts with !, & or #, which YAML does not read as text; put it in quotes"}
 	}
 	return nil

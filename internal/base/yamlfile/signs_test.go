@@ -5,28 +5,33 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestTextThatBeginsWithASignIsReadAsWrittenOrRefused(t *testing.T) {
 	for text, refused := range map[string]bool{
 		"password: !Xk9q-7": true, "password: !!Xk9q-7": true, "password: &Xk9q-7": true, "password: #Xk9q-7": true, "password: !Xk9q 7": true,
 		"{password: !Xk9q-7 }": true, "password: #Xk9q-7\r\nname: Ann": true, "hook_secret: #Xk9q-7": true, "name: !Xk9q-7": true,
-		"name: Ann\npassword: #Xk9q-7\n": true, "hook_secret: !Xk9q-7": true,
+		"name: Ann\npassword: #Xk9q-7\n": true, "hook_secret: !Xk9q-7": true, "password: &Xk9q?7": true, "password: &Xk9q:7": true,
 		`password: "!Xk9q-7"`: false, "password: Xk9q-7! #new": false, "password: # as before": false, "password:\n#name: Ann": false,
-		"password: &all Xk9q-7\nhook_secret: *all": false, "password: !!str 0100": false, "name: #Ann": false,
+		"password: &all Xk9q-7\nhook_secret: *all": false, "password: !!str 0100": false, "name: #Ann": false, `password: &all "?7"`: false,
 	} {
 		var file struct {
 			Name     string `yaml:"name"`
 			Password string `yaml:"password"`
 			Secret   string `yaml:"hook_secret"`
 		}
-		path := filepath.Join(t.TempDir(), "f.yaml")
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		_, err := Load(path, &file)
-		if (err != nil) != refused || refused && (!strings.Contains(err.Error(), "put it in quotes") || strings.Contains(err.Error(), "Xk9q")) {
-			t.Errorf("%q gives %v", text, err)
+		wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text) // It is ASCII.
+		for _, text := range []string{text, wide} {
+			path := filepath.Join(t.TempDir(), "f.yaml")
+			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			_, err := Load(path, &file)
+			if (err != nil) != refused || refused && (!strings.Contains(err.Error(), "put it in quotes") || strings.Contains(err.Error(), "Xk9q")) {
+				t.Errorf("%q gives %v", text, err)
+			}
 		}
 	}
 }

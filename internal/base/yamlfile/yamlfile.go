@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Error is a mistake in a user's file. Line is 0 if it has no single place.
@@ -66,6 +68,10 @@ func load(path string, target any, tidy func([]byte) []byte) (*Source, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, &Error{File: path, Message: errors.Unwrap(err).Error()}
+	}
+	// The library reads UTF-16 too, but the patterns here do not.
+	if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text); err != nil {
+		return nil, &Error{File: path, Message: err.Error()}
 	}
 	text = tidy(text)
 	source := &Source{path: path, text: text}

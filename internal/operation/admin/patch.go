@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"reflect"
 	"strings"
@@ -17,22 +18,41 @@ import (
 // mergePatch is the body of a PATCH (RFC 7396): the fields to change, with null for those to clear.
 type mergePatch map[string]any
 
-// normal returns the patch with its fields in lower case, since they are decoded in any, and those that it clears.
-func (p mergePatch) normal() (lower mergePatch, cleared []string) {
+// lower returns the patch with its fields in lower case at every depth, since they are decoded in any case but merged in one.
+func (p mergePatch) lower() (lower mergePatch, err error) {
 	lower = mergePatch{}
 	for field, value := range p {
-		if lower[strings.ToLower(field)] = value; value == nil {
-			cleared = append(cleared, strings.ToLower(field))
+		field = strings.ToLower(strings.ToUpper(field)) // The decoder folds as Unicode does, where "ſ" is an "s".
+		if _, twice := lower[field]; twice {
+			return nil, fmt.Errorf("%s is given twice", field)
+		}
+		if inner, nested := value.(map[string]any); nested {
+			if value, err = mergePatch(inner).lower(); err != nil {
+				return nil, err
+			}
+		}
+		lower[field] = value
+	}
+	return lower, nil
+}
+
+func (p mergePatch) cleared() (fields []string) {
+	for field, value := range p {
+		if value == nil {
+			fields = append(fields, field)
 		}
 	}
-	return lower, cleared
+	return fields
 }
 
 var errChangedMeanwhile = errors.New("the thing was changed meanwhile")
 
 // patch starts again if another change reaches the thing first, so that neither is lost.
 func (c collection[T]) patch(ctx context.Context, ref directory.Ref, given mergePatch) (api.Changed, error) {
-	patch, cleared := given.normal()
+	patch, err := given.lower()
+	if err != nil {
+		return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %v", err)
+	}
 	for {
 		before, err := c.get(ctx, ref)
 		if err != nil {
@@ -42,7 +62,7 @@ func (c collection[T]) patch(ctx context.Context, ref directory.Ref, given merge
 		if err != nil {
 			return api.Changed{}, refuse(http.StatusUnprocessableEntity, "nothing was changed: %v", err)
 		}
-		changed, err := c.put(ctx, ref, after, cleared, func(snapshot *directory.Snapshot) error {
+		changed, err := c.put(ctx, ref, after, patch.cleared(), func(snapshot *directory.Snapshot) error {
 			if now, _ := snapshot.Get(ref); !reflect.DeepEqual(now, before) {
 				return errChangedMeanwhile
 			}

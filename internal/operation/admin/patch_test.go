@@ -21,3 +21,23 @@ func TestNullClearsASecretOrIsRefused(t *testing.T) {
 		{"PATCH /v1/tenants/acme", `{"emergency_webhook_secret":null}`, 200, `"fields":["emergency_webhook_secret"]`},
 	})
 }
+
+func TestNoPartOfAPatchIsPassedOver(t *testing.T) {
+	h := newHarness(t)
+	const phone = "/v1/tenants/acme/phones/100"
+	h.expect(h.client, "hush", []exchange{
+		{"PATCH " + phone, `{"forward":{"always":"+12025550123","busy":"+12025550124"}}`, 200, `"updated":1`},
+		{"PATCH " + phone, `{"forward":{"Busy":null}}`, 200, `"updated":1`},
+		{"PATCH " + phone, `{"forward":{"always":null,"Always":"+12025550125"}}`, 422, "always is given twice"},
+		{"PATCH " + phone, `{"name":"Ann","NAME":"Bob"}`, 422, "name is given twice"},
+		{"GET " + phone, "", 200, `"forward":{"always":"+12025550123"}`},
+	})
+}
+
+func TestABodyWithAStrayBracketIsRefused(t *testing.T) {
+	for _, body := range []string{`{"name":"Ann"}},"forward":null}`, `{"name":"Ann"}]`} {
+		if decodeBody([]byte(body), new(mergePatch)) == nil {
+			t.Errorf("only the start of %s was read", body)
+		}
+	}
+}

@@ -139,6 +139,22 @@ func TestANewDomainKeepsStoredHashesWorking(t *testing.T) {
 	}
 }
 
+func TestAnotherPlatformsHashIsGivenNoRealmByGuess(t *testing.T) {
+	given := func(domain, realm string) Change {
+		return Change{File: File{Tenants: []Tenant{{Name: "moved", Domain: domain, Phones: []Phone{{Extension: "100", HA1: strings.Repeat("a", 32), Realm: realm}}}}}}
+	}
+	s, _ := with(t, built(t), given("mistyped.example", ""))
+	s, _ = with(t, s, given("mistyped.example", ""))
+	if _, _, err := s.With(given("moved.example", "")); err == nil || !strings.Contains(err.Error(), "file.tenants.0.phones.0.realm") {
+		t.Errorf("a hash that may be for either domain gives %v", err)
+	}
+	s, _ = with(t, s, given("moved.example", "moved.example"))
+	s, _ = with(t, s, given("moved.example", ""))
+	if phone, _ := s.Phone("moved", "100"); phone.Realm != "" {
+		t.Errorf("the realm is %q", phone.Realm)
+	}
+}
+
 // undated returns all that the snapshot stores, but for the dates on which tenants were deleted.
 func undated(s *Snapshot) map[string][]byte {
 	entries := maps.Collect(s.table.Scan("", ""))

@@ -110,7 +110,7 @@ func (e *edit) phone(at place, tenant Tenant, phone Phone) {
 	case phone.HA1 == "" && phone.HA1SHA256 == "":
 		phone = e.keepCredentials(at, tenant, phone)
 	case phone.Realm == "":
-		phone.Realm = e.realmOfHashes(tenant, phone)
+		phone.Realm = e.realmOfHashes(at, tenant, phone)
 	}
 	e.put(at, Ref{KindPhone, tenant.Name, phone.Extension}, encodePhone(phone))
 }
@@ -146,17 +146,22 @@ func (e *edit) keepCredentials(at place, tenant Tenant, phone Phone) Phone {
 }
 
 // realmOfHashes returns the realm with which the phone's hashes are stored already, unless that is the tenant's domain.
-func (e *edit) realmOfHashes(tenant Tenant, phone Phone) string {
+func (e *edit) realmOfHashes(at place, tenant Tenant, phone Phone) string {
 	old, exists := e.base.Phone(tenant.Name, phone.Extension)
 	same := func(given, stored string) bool { return given == "" || strings.EqualFold(given, stored) }
 	if !exists || !same(phone.HA1, old.HA1) || !same(phone.HA1SHA256, old.HA1SHA256) {
 		return ""
 	}
 	oldTenant, _ := e.base.Tenant(tenant.Name)
-	if realm := cmp.Or(old.Realm, oldTenant.Domain); realm != tenant.Domain {
-		return e.kept("realm", realm)
+	realm := e.kept("realm", cmp.Or(old.Realm, oldTenant.Domain))
+	if realm == "" || realm == tenant.Domain {
+		return ""
 	}
-	return ""
+	// A password gives both hashes. One alone was made elsewhere, so the stored realm may be the mistake that is being mended.
+	if old.HA1 == "" || old.HA1SHA256 == "" {
+		e.fail(at, "realm", "the hash of phone %s is stored with the realm %s; give it the realm that it was made for, that or %s", phone.Extension, realm, tenant.Domain)
+	}
+	return realm
 }
 
 // keepRealms lets a tenant's other phones go on using their passwords when its domain changes.

@@ -15,6 +15,7 @@
 | Drain 91002968 | 1.04 s short | A carrier muted, ignored its probe, and hung up a second later. A crash took its BYE's first copy, so it was billed to the mute. | The gaps of 1 s and 2 s tell the second and the third copy too. They are waited for only if that would add 0.9 s to the bill. Every later gap is 4 s, so nothing dates a later copy. | `TestEndThatHasJustMutedIsBilledUntilAByeWhoseFirstCopiesACrashTook` |
 | Drain 83000437 | 1.4 s short | A muted phone had answered on its connection since a crash, which shows that its next request is not late. A transfer then handed its call to another server, and that answer's time was not stored. | It is stored. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Drain 83003799 | 1.4 s short | A muted phone seemed to ignore a re-INVITE, so its connection counted as stalled. The re-INVITE was still waiting for a slow store. | The time to answer counts from when it leaves. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Drain 83002793 | 2.0 s short | The link from an anchor's holder to the owner was blocked from the answer on. The holder was replaced with all that it had heard, and the end's BYE died with its connection. | Once such a link is found, the owner asks its anchors there, and the questions and reports go by way of a third server. | `TestReportGoesRoundALinkThatIsKnownToBeBlocked` |
 
 Each test was seen to fail without its fix, but for those of 90101805, 90141176 and 91000050, whose seeds were.
 

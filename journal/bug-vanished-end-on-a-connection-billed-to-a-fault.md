@@ -25,4 +25,10 @@ A BYE that was sent in the fault then dies, so the cluster gets the same from an
 - Drop the presumption. No bill is then too long, but every silent end whose BYE dies in a fault is billed up to 30 s short. That is far the commoner case, and the lab's and the simulation's judges fail it.
 - Probe each silent end, and save its answer, every second. That is right in both cases, for a request and a write a second for each call on hold. An end that ignores OPTIONS, or accepts it for any dialog, would need a re-INVITE each second.
 
+## Why no rule can close it
+
+Take two runs in which a silent end answers a probe at 0 s, and a fault at 25 s takes the way by which its BYE would come. In the first it forgets the call at 1 s. In the second it hangs up at 25.1 s, and the BYE dies.
+Between 0 and 25 s it sends nothing in either, and afterwards it gives 481 in both. So the survivors have the same packets and the same stored call, and must write the same bill for lengths that are 24 s apart.
+The same holds for any two times between probes. Only a saved answer from every silent end at least every 2 s keeps the error within 1 s, which is the second way above.
+
 `go test -tags open ./internal/sim -run TestSilentEndOnAConnectionThatVanishesIsNotBilledUntilALaterFault` shows it. In the simulation no connection outlives a crash.

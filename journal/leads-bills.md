@@ -8,3 +8,4 @@
 | What a server knew of an outage is lost when it is fenced, and its heartbeat holds only one time. | Tracing the seeds that failed | A bug, [fixed](bug-bills-after-two-faults.md) in [two steps](bug-bills-in-a-run-of-faults.md) |
 | Digits ahead of a BYE delay it with no total limit. | A carrier that takes a second for each of ten | [A bug, fixed](bug-digits-delay-a-bye.md) |
 | A BYE over TCP is billed 1.7 s late after a stall. | A firewall that drops the ends' TCP for 1.4 s | [A bug, fixed](bug-history-stalled-connection-bills-late-bye.md) for ends that talk |
+| A muted end that vanishes is billed too long. | 320 stories: UDP and TCP, four times of muting and of vanishing, and then a BYE, a crash, a drain, an outage or nothing | [A bug, fixed](bug-denied-call-billed-to-a-fault.md). Where the fault also takes its connection, it is [the open one](bug-vanished-end-on-a-connection-billed-to-a-fault.md). |

@@ -98,6 +98,7 @@ func (s *step) invited(e Invited) {
 	case sip.Value(req, "Replaces") != "" && pickup == nil:
 		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.
 	default:
+		s.Excused = plain.Status != 0
 		l.In.TakeFirst(s.On(l), req, offer)
 		if s.Pickup = pickup; pickup != nil {
 			return

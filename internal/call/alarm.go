@@ -82,6 +82,13 @@ func (a *alarm) alerted() {
 	}
 }
 
+// prolong gives the desks their time anew after an outage.
+func (a *alarm) prolong(now time.Time) {
+	if a != nil && len(a.Desks) > 0 {
+		a.Until = txn.Earliest(now.Add(deskTime), a.Alert.At.Add(AlertTime))
+	}
+}
+
 // settle reports whether the alarm is over.
 func (a *alarm) settle(s *step) (over bool) {
 	if a == nil {

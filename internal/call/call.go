@@ -34,6 +34,8 @@ type call struct {
 	Transfer *transfer.Transfer `cbor:"9,keyasint,omitempty"`
 	// Until is the end of the longest call that the tenant may make.
 	Until time.Time `cbor:"10,keyasint,omitzero"`
+	// Excused says that the caller lacks the encryption that it needs, and was let in only since it calls for help.
+	Excused bool `cbor:"80,keyasint,omitempty"`
 	// Emergency lifts every limit.
 	Emergency bool   `cbor:"11,keyasint,omitempty"`
 	Music     string `cbor:"12,keyasint,omitempty"`
@@ -137,6 +139,9 @@ func (c *call) Anchors() []media.Spec {
 		if l.Audio.Anchor.IsValid() && (l.State != leg.Clearing || l.Described()) {
 			spec := l.Spec(c.peer(l), c.Music)
 			spec.Call, spec.Epoch = c.Record.ID, c.Epoch
+			if c.Transfer != nil && c.Transfer.Target == l.ID { // baresip drops a stream that follows only a few packets of another.
+				spec.Music = media.Music{}
+			}
 			specs = append(specs, spec)
 			if spare, has := l.SpareSpec(spec); has {
 				specs = append(specs, spare)

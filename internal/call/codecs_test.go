@@ -295,3 +295,20 @@ func TestEndsThatCannotAgreeOnANumberAreNotAskedWithoutEnd(t *testing.T) {
 		carrier.OnRequest = nil
 	})
 }
+
+// baresip drops a stream that follows only a few packets of another.
+func TestTransferTargetHearsNoMusicWhileCodecsAreMatched(t *testing.T) {
+	scripted(t, func(w *world) {
+		caller, desk, target := w.phone("100"), w.phone("101"), w.phone("102")
+		caller.Codecs, desk.Codecs, target.Codecs = []string{pcmu, pcma}, []string{pcmu}, []string{pcma}
+		a, b := w.connect(caller, "101", desk)
+		b.Transfer("102")
+		c := w.rings(target)
+		c.Answer()
+		music := w.until(time.Second, func() bool {
+			return slices.ContainsFunc(w.calls()[0].anchors, func(spec media.Spec) bool { return spec.Anchor == c.Server.Anchor && spec.Music.On })
+		})
+		expect(w, "that the target heard music", music, false)
+		w.talks(a, c)
+	})
+}

@@ -186,18 +186,26 @@ func (d *dialler) releaseInvites(s *step) {
 	}
 }
 
-// progressed passes early media on while only one callee rings.
+// passEarlyMedia lets the caller hear a callee if no other rings, and reports whether it did. An emergency service's host
+// counts only once it has said so.
+func (d *dialler) passEarlyMedia(s *step, l *leg.Leg) bool {
+	rival := s.findLeg(func(other *leg.Leg) bool {
+		return other != l && other.Calling() && (!other.Place.Emergency || other.Place.Vigil.Rang)
+	})
+	if rival != nil || s.Transfer != nil || !s.leg(d.For).Session.Remote.Known() {
+		return false
+	}
+	s.Pair[1], d.Progress = l.ID, sipgo.StatusSessionInProgress
+	return true
+}
+
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
-	alone := s.findLeg(func(other *leg.Leg) bool {
-		return other != l && other.Calling() && (!other.Place.Vigil.Overdue || other.Place.Vigil.Rang)
-	}) == nil
 	switch {
 	case s.Transfer != nil:
 		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 		s.Save = s.Save || p.Reliable
-	case p.EarlyMedia && alone && s.leg(d.For).Session.Remote.Known():
-		s.Pair[1], d.Progress = l.ID, sipgo.StatusSessionInProgress
+	case p.EarlyMedia && d.passEarlyMedia(s, l):
 	case p.EarlyMedia || p.Status != sipgo.StatusSessionInProgress:
 		d.Progress = sipgo.StatusRinging
 	}

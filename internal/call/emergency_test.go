@@ -439,3 +439,47 @@ func TestGroupGoesOnBesideAnEmergencyHostThatIsStuck(t *testing.T) {
 		}
 	}
 }
+
+func TestEmergencyCallerHearsTheOnlyHostThatRings(t *testing.T) {
+	for name, spoil := range map[string]func(*world, *end){
+		"the spare is dead": func(_ *world, spare *end) { spare.Off = true },
+		"the spare rings, and then refuses": func(w *world, spare *end) {
+			spare.OnCall = func(c *calltest.Call) {
+				c.Ring()
+				w.after(2*time.Second, func() { c.Refuse(503, "") })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				w.provision(withSpare)
+				desk, first := w.phone("100"), w.carrier("first")
+				spoil(w, w.carrier("second"))
+				first.OnCall = (*calltest.Call).Trying
+				a := desk.Dial("911")
+				w.wait(9 * time.Second)
+				b := first.Calls[0]
+				b.Progress(false)
+				w.wait(2 * time.Second)
+				expect(w, "that the caller hears the service", w.hears(a, b), true)
+				b.Answer()
+				w.talks(a, b)
+			})
+		})
+	}
+}
+
+func TestCallThatWasSparedItsEncryptionIsNotTransferred(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			withPanicButton(directory.Group{Members: []directory.Destination{"911", "102"}})(f)
+			f.Tenants[0].Phones[1].RequireEncryption = true
+		})
+		w.carrier("first")
+		a, b := w.connect(w.phone("101"), "555", w.phone("102"))
+		b.Transfer(outside)
+		w.wait(time.Second)
+		expect(w, "the response to the REFER", b.Last, 403)
+		w.talks(a, b)
+	})
+}

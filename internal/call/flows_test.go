@@ -265,3 +265,31 @@ func TestAckFollowsACalleeWhoseNATPortChangedWhileItRang(t *testing.T) {
 		w.talks(a, b)
 	})
 }
+
+// A response keeps to its request's flow, so the answer is lost. The phone must not be left in a call of its own.
+func TestPhoneThatAnswersOverASilentFlowIsClearedOverItsSecond(t *testing.T) {
+	for _, overTLS := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			desk := w.phone("101")
+			if overTLS {
+				w.overTLS(desk)
+			}
+			fail, send := breakFlow(desk), desk.Send
+			desk.Send = func(flow sip.Flow, data []byte) {
+				if flow != desk.broken {
+					send(flow, data)
+				}
+			}
+			a := w.phone("100").Dial("101")
+			b := w.rings(desk)
+			w.wait(time.Second)
+			fail()
+			b.Answer()
+			w.wait(5 * time.Second)
+			a.HangUp()
+			w.wait(stallLimit + 6*time.Second)
+			expect(w, "the phone's call", b.State, calltest.Down)
+			expect(w, "the bill", w.recordOf(a).BillableMS, 0)
+		})
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	sipgo "github.com/emiago/sipgo/sip"
+
 	"stayline/internal/call"
 )
 
@@ -62,5 +64,18 @@ func TestTransferShowsACallerThatAnotherTenantHasForwarded(t *testing.T) {
 		c := w.rings(colleague)
 		expect(w, "the caller", c.Invite.From().Address.User, carrier.User)
 		c.Answer()
+	})
+}
+
+func TestDeskIsToldOfAnEmergencyCallAfterALongOutage(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(office)
+		desk := w.phone("100")
+		w.carrier("first")
+		w.phone("101").Dial("911")
+		w.until(time.Second, func() bool { return len(w.stored) > 0 })
+		w.crash(40 * time.Second)
+		w.wait(45 * time.Second)
+		expect(w, "the desk's messages", len(desk.Requests(sipgo.MESSAGE)), 1)
 	})
 }

@@ -27,7 +27,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	switch {
 	case t == nil:
 		return reply
-	case s.Emergency || s.LastLeg >= maxLegs || l.Queue.Full():
+	case s.Emergency || s.Excused || s.LastLeg >= maxLegs || l.Queue.Full():
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
 		return leg.Reply{Status: sipgo.StatusRequestPending}
@@ -284,7 +284,7 @@ func (s transfers) join(o transfers) {
 // mayGiveAway reports whether the leg is the transferor's, in a call that can be handed to the transferee.
 func (s transfers) mayGiveAway(replaced *leg.Leg, transferor routing.Party) bool {
 	if replaced == nil || replaced.Phone() != (Phone{Tenant: transferor.Tenant, Extension: transferor.Extension}) ||
-		replaced.Party.Feature != transferor.Feature || s.Pickup != nil || s.Transfer != nil || s.Emergency {
+		replaced.Party.Feature != transferor.Feature || s.Pickup != nil || s.Transfer != nil || s.Emergency || s.Excused {
 		return false
 	}
 	if s.Hunt != nil {

@@ -35,6 +35,9 @@ func (d *dialler) keepVigil(s *step) {
 		if d == nil || !l.Calling() {
 			continue
 		}
+		if s.Pair[1] == 0 && v.Rang && l.Session.Remote.Known() { // A host that rang beside it may have failed.
+			d.passEarlyMedia(s, l)
+		}
 		v.Overdue = txn.Expired(&v.Until, s.Now) || v.Overdue
 		if !txn.Expired(&v.Round, s.Now) {
 			continue

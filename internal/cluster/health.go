@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"stayline/internal/base/ident"
 	"stayline/internal/store"
 )
@@ -49,4 +51,32 @@ func (v *View) Latest(name ident.NodeName) (latest Server, found bool) {
 		}
 	}
 	return latest, found
+}
+
+// Blocked reports whether either of two servers has found that no signalling passes between them.
+func (v *View) Blocked(a, b ident.Incarnation) bool {
+	says := func(server, of ident.Incarnation) bool {
+		return slices.Contains(v.Servers[server].Health.Links, BadLink{Peer: of, Fault: NoSignalling})
+	}
+	return says(a, b) || says(b, a)
+}
+
+// Thirds returns the other servers to which one can give a message for another.
+func (v *View) Thirds(from, to ident.Incarnation) []Server {
+	return slices.DeleteFunc(v.SortedServers(), func(s Server) bool {
+		return s.Fenced || s.Incarnation == from || s.Incarnation == to || v.Blocked(from, s.Incarnation)
+	})
+}
+
+// NextHop returns a third server that reaches both, if the link between two is blocked. Otherwise it returns to.
+func (v *View) NextHop(from, to ident.Incarnation) ident.Incarnation {
+	if !v.Blocked(from, to) {
+		return to
+	}
+	for _, third := range v.Thirds(from, to) {
+		if !v.Blocked(third.Incarnation, to) {
+			return third.Incarnation
+		}
+	}
+	return to
 }

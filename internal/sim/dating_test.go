@@ -358,3 +358,20 @@ func TestEndThatHasJustMutedIsBilledUntilAByeWhoseFirstCopiesACrashTook(t *testi
 		s.expectBill(caller, callee, 200*time.Millisecond)
 	})
 }
+
+// The end goes without a BYE as its holder is replaced, so only what its anchor has reported can date that.
+func TestReportGoesRoundALinkThatIsKnownToBeBlocked(t *testing.T) {
+	tell(t, func(s *stage) {
+		w := s.world
+		caller, callee := s.call(s.alice, carol, s.carol)
+		owner, holder := s.owner().node, w.routes[callee.anchor.Addr()]
+		w.faults.noteBlow(span{w.now, time.Minute}, owner, holder.node)
+		w.faults.block(owner, holder.node, 6*time.Second)
+		s.pause(noticeTime + 300*time.Millisecond)
+		callee.Drop(trace.HungUp)
+		if !s.await(2*time.Second, func() bool { return w.store.view.Fenced(holder.self.Incarnation) }) {
+			s.broken("the holder has not been replaced")
+		}
+		s.expectBill(caller, callee, 500*time.Millisecond)
+	})
+}

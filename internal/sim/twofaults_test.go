@@ -186,3 +186,16 @@ func TestHolderThatDiesAsItWakesIsTakenToHaveStoppedWhenItStalled(t *testing.T) 
 		s.hangUpBilledNoLonger(callee)
 	})
 }
+
+// Its probe has had 481, and its bill still waits for a BYE when the fault comes.
+func TestEndThatHasJustDeniedItsCallIsNotPresumedToHaveStayedUntilAFault(t *testing.T) {
+	tellEach(t, Plan{}, []FaultKind{Crash, NoMajority}, func(s *stage, kind FaultKind) {
+		caller, callee := s.call(s.bob, alice, s.alice)
+		s.hold(caller, callee, true)
+		caller.Drop(trace.HungUp)
+		s.await(time.Minute, callee.Over)
+		s.pause(time.Second)
+		s.world.faults.strike(Fault{Kind: kind, For: 5 * time.Second}, s.ownerNode())
+		s.billedToItsBye(caller)
+	})
+}

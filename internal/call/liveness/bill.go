@@ -58,6 +58,8 @@ type Bill struct {
 
 	// Bye says that a BYE of its own has come.
 	Bye bool `cbor:"6,keyasint,omitempty"`
+	// WasDenied says that the bill has been at that stage, so that any fault came after the end had gone.
+	WasDenied bool `cbor:"7,keyasint,omitempty"`
 
 	byeDue   time.Time // Until when one is waited for.
 	direct   bool      // It would have had our requests.
@@ -65,6 +67,8 @@ type Bill struct {
 	cleared  bool      // It may have accepted the BYE of an owner that was lost, and then sends none.
 	accepted bool      // It has accepted our BYE, and an echo stands in for that.
 	testDue  time.Time // When that test is given up.
+	disowned bool      // It knows no dialog.
+	goneBy   time.Time // When that was learnt.
 	// ignoredAt is when a re-INVITE was made that has had no response, after its audio had stopped. Its connection may have stalled.
 	ignoredAt time.Time
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
@@ -150,7 +154,8 @@ func (e *End) HungUpAgain(at time.Time) {
 		return
 	}
 	for _, gap := range tellingGaps {
-		if (at.Sub(b.lateBye)-gap).Abs() < copySlack && (gap == txn.T1 || b.drawsCopy) {
+		doubled := txn.Due(b.goneBy, b.leftIf(gap).Add(-closeEnough)) // The end had gone before, so the network made this copy.
+		if (at.Sub(b.lateBye)-gap).Abs() < copySlack && !doubled && (gap == txn.T1 || b.drawsCopy) {
 			e.prove(b.leftIf(gap))
 		}
 	}
@@ -195,7 +200,8 @@ func (e *End) awaitsBye(now time.Time) bool {
 	if stayed {
 		due = e.Back.Add(twoCopies)
 	}
-	testable := e.LostAt.Before(b.Until) && b.direct && b.Stage == Gone && b.Spoke && !b.Bye && !b.cleared && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
+	testable := (e.LostAt.Before(b.Until) || b.WasDenied) && b.direct && b.Stage == Gone && b.Spoke &&
+		!b.Bye && !b.cleared && !e.Rerouted && due.Sub(e.LostAt) < txn.Timeout
 	atStake := e.LostAt
 	if stayed {
 		atStake = b.Until
@@ -231,7 +237,8 @@ func (e *End) Disowned() {
 	if b == nil {
 		return
 	}
-	if b.Over, b.Spoke = true, true; e.Touch == InTouch && !e.Rerouted {
+	if b.Over, b.Spoke, b.disowned = true, true, true; e.Touch == InTouch && !e.Rerouted {
+		b.WasDenied = true
 		b.advance(Denied)
 	} else {
 		b.advance(Gone)
@@ -270,6 +277,9 @@ func (e *End) Inquire(now time.Time, ways Ways) (next Inquiry) {
 	proved := b.Until.Sub(e.Seen) < closeEnough
 	anchorOpen := ways.Anchor && b.Until.Sub(e.audio.reportAt) >= closeEnough
 	b.direct, b.absent = ways.Direct, ways.Absent && e.Back.After(e.LostAt) && now.Sub(e.Back) >= txn.Timeout
+	if b.disowned {
+		b.goneBy = cmp.Or(b.goneBy, now)
+	}
 	e.review(now, ways)
 	wantsAnchor := anchorOpen && (e.startInDoubt() || !proved)
 	awaitsCopy := e.awaitsCopy(now)

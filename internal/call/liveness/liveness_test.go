@@ -210,6 +210,14 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.clear(31)
 		}},
 		{"a late BYE whose next copy follows as only the second does", 22, func(s *story) { s.outage(20, 30); s.bye(22, true); s.HungUpAgain(at(22.5)) }},
+		{"a late BYE that the network has doubled, from an end that knew no dialog before it", 20, func(s *story) {
+			s.outage(20, 30)
+			s.Leave(at(30.1))
+			s.Disowned()
+			s.Inquire(at(30.1), Ways{Anchor: true})
+			s.HungUp(Arrival{At: at(31), Late: true})
+			s.HungUpAgain(at(31.5))
+		}},
 		{"copies that were read in a bunch, and the next by chance", 20, func(s *story) {
 			s.outage(20, 30)
 			s.bye(29, true)

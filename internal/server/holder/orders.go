@@ -113,6 +113,13 @@ func (o *Orders) dispatch(order peer.ToHolder) bool {
 		part.Dropped.WithLabelValues("holder").Inc()
 	case address.Epoch < order.AddressEpoch || address.Holder == o.Self || !o.View.Live(address.Holder):
 		return false
+	case order.Ask != nil && o.View.Blocked(order.Owner, address.Holder):
+		order.AddressEpoch = address.Epoch
+		to := address.Holder
+		if order.Owner == o.Self {
+			to = o.View.NextHop(o.Self, to)
+		}
+		o.SendPeer(to, peer.Message{ToHolder: &order})
 	case order.Owner == o.Self || order.Send != nil || order.Allocate != nil || order.Flush:
 		// Another owner's Install or Remove is not passed on: it could overtake a newer one.
 		order.AddressEpoch = address.Epoch

@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
+	"stayline/internal/cluster/peer"
 	"stayline/internal/store"
 )
 
@@ -46,6 +47,7 @@ func (o *Owner) watchSince(c *hosted, seen store.Revision) {
 // Repair reopens the anchors on addresses that have a new holder, all of them before any re-INVITE.
 func (o *Owner) Repair(before *cluster.View) {
 	o.saveAfterRewrites(before)
+	o.askBlocked(before)
 	moved := movedAddresses(before, o.View)
 	if len(moved) == 0 {
 		return
@@ -67,6 +69,23 @@ func (o *Owner) Repair(before *cluster.View) {
 		for _, asked := range c.allocations {
 			if o.askedTheLost(asked) {
 				o.Loop.Post(asked.again)
+			}
+		}
+	}
+}
+
+// askBlocked asks the anchors behind a link that has just been found blocked. Their reports have been lost, and their holder
+// may be about to be replaced with all that it has heard.
+func (o *Owner) askBlocked(before *cluster.View) {
+	for _, server := range o.View.SortedServers() {
+		if !o.View.Blocked(o.Self, server.Incarnation) || before.Blocked(o.Self, server.Incarnation) {
+			continue
+		}
+		for _, c := range o.sortedCalls() {
+			for _, a := range c.anchors {
+				if at := a.spec.Anchor; o.View.Addresses[at.Addr()].Holder == server.Incarnation {
+					o.Orders.Submit(o.order(c, at.Addr(), peer.ToHolder{Ask: &at}))
+				}
 			}
 		}
 	}

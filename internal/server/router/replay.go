@@ -82,7 +82,7 @@ func (r *Router) keepForReplay(message peer.ToOwner, to ident.Incarnation) {
 	message.Hops = 0
 	k := kept{message, to, r.Now(), r.Now().Add(ReplayTime), sole, false}
 	r.kept = append(r.kept, k)
-	if r.forgetKept(); blocked(r.View, r.Self, to) && r.unanswered(k) {
+	if r.forgetKept(); r.View.Blocked(r.Self, to) && r.unanswered(k) {
 		r.detour(k)
 	}
 }
@@ -157,7 +157,7 @@ func (r *Router) Detour() {
 // NoteView does not leave requests to Detour once their link is known to be blocked. One of its ends is about to be replaced.
 func (r *Router) NoteView(before *cluster.View) {
 	for _, server := range r.View.SortedServers() {
-		if to := server.Incarnation; blocked(r.View, r.Self, to) && !blocked(before, r.Self, to) {
+		if to := server.Incarnation; r.View.Blocked(r.Self, to) && !before.Blocked(r.Self, to) {
 			for _, k := range slices.Clone(r.kept) {
 				if k.to == to && !k.checked && r.unanswered(k) {
 					r.detour(k)
@@ -167,19 +167,8 @@ func (r *Router) NoteView(before *cluster.View) {
 	}
 }
 
-// blocked reports whether either of two servers has found that no signalling passes between them.
-func blocked(view *cluster.View, a, b ident.Incarnation) bool {
-	says := func(server, of ident.Incarnation) bool {
-		return slices.Contains(view.Servers[server].Health.Links, cluster.BadLink{Peer: of, Fault: cluster.NoSignalling})
-	}
-	return says(a, b) || says(b, a)
-}
-
 func (r *Router) detour(k kept) {
-	others := slices.DeleteFunc(r.View.SortedServers(), func(s cluster.Server) bool {
-		return s.Fenced || s.Incarnation == r.Self || s.Incarnation == k.to || blocked(r.View, r.Self, s.Incarnation)
-	})
-	if len(others) > 0 {
+	if others := r.View.Thirds(r.Self, k.to); len(others) > 0 {
 		k.message, _ = r.byes.first(k.message) // The first copy's own detour may have failed.
 		k.message.Hops = 1
 		r.Tell(others[r.Rand.IntN(len(others))].Incarnation, k.message)

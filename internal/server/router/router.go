@@ -103,7 +103,7 @@ func (r *Router) Report(report media.Report) {
 	case report.Owner != r.Self && r.Outages.Suspended():
 		r.keepReport(report)
 	case r.View.Live(report.Owner):
-		r.Tell(report.Owner, message)
+		r.Tell(r.View.NextHop(r.Self, report.Owner), message)
 	case r.View.Fenced(report.Owner) && !listed:
 		r.Route(message)
 	}

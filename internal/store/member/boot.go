@@ -64,6 +64,7 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	}
 	hindrance := b.hindrance()
 	if b.unable.Store(hindrance != nil); hindrance != nil {
+		b.reviewOrder(ctx)
 		return plan{}, hindrance
 	}
 	answers := b.canvass(ctx)
@@ -121,6 +122,18 @@ func (b *boot) hindrance() error {
 		return b.ended
 	}
 	return nil
+}
+
+// reviewOrder keeps an order that cannot be carried out yet from outliving the others' return.
+func (b *boot) reviewOrder(ctx context.Context) {
+	if !b.force.given() {
+		return
+	}
+	answers := b.canvass(ctx)
+	own, _ := b.report() // It has read its disk.
+	if leader, found := leaderFor(own, answers); found {
+		_, _, _ = b.proveMajority(ctx, leader, answers) // It is tried again while the order stands.
+	}
 }
 
 func (b *boot) resume(alone bool) plan {
@@ -183,8 +196,8 @@ var (
 	errRetired    = errors.New("this member is retired")
 )
 
-// besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
-func (b *boot) besideMajority(ctx context.Context, own, leader report, answers []report) (plan, error) {
+// proveMajority has the others commit a write, and then withdraws any order to go on without them.
+func (b *boot) proveMajority(ctx context.Context, leader report, answers []report) ([]seat, uint64, error) {
 	for _, answer := range answers {
 		if answer.Leader == leader.ID {
 			b.client.Introduce(answer.Member)
@@ -195,12 +208,18 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	b.patience = min(2*b.patience, storePatience)
 	seats, term, refusal := b.raftLog.prove(proving, leader.Member)
 	if refusal != nil && !errors.Is(refusal, errRetired) {
-		return plan{}, refusal
+		return nil, 0, refusal
 	}
 	if _, seated := quorum.Find(seats, leader.ID); !seated {
-		return plan{}, errNoMajority // Another answered in its place.
+		return nil, 0, errNoMajority // Another answered in its place.
 	}
-	if err := cmp.Or(b.withdraw("the others have a majority"), refusal); err != nil {
+	return seats, term, cmp.Or(b.withdraw("the others have a majority"), refusal)
+}
+
+// besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
+func (b *boot) besideMajority(ctx context.Context, own, leader report, answers []report) (plan, error) {
+	seats, term, err := b.proveMajority(ctx, leader, answers)
+	if err != nil {
 		return plan{}, err
 	}
 	if own.ID != 0 && !own.related(leader) {
@@ -220,7 +239,7 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	joined, err := b.raftLog.join(ctx, leader.Member, seats)
 	if err == nil {

@@ -143,3 +143,6 @@ func Terms(ctx context.Context, client *etcd.Client, of cluster.Member) (terms [
 
 // MayJoinLedgerAtOnce reports whether the member's next join of the ledger would not be slowed down.
 func (m *Member) MayJoinLedgerAtOnce() bool { return m.ledger.joins.Tokens() >= 1 }
+
+// DiskHangs reports whether a write has taken so long that the member does not count in a removal.
+func (m *Member) DiskHangs() bool { return m.site.health.stall() > hungAfter }

@@ -177,3 +177,15 @@ func TestWaitingForTheRootDoesNotSlowTheLedgersJoin(t *testing.T) {
 	nettest.Must(t, s.operator().Readmit(t.Context(), s.Member(3).Name))
 	s.AwaitVoting(3)
 }
+
+func TestAMemberWithAFullDiskThatFindsALeaderKeepsNoOrderToForce(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	s := smallDisk(t)
+	s.Stop(1)
+	s.fill(32 << 20)
+	nettest.Must(t, member.Force(s.DataDir(1)))
+	s.Launch(1)
+	storetest.Eventually(t, "the order is withdrawn", func() bool { return !s.ordered(1) })
+}

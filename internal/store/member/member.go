@@ -92,6 +92,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	greeting.Serve(mux, m.greeter.answer)
 	s.tasks.Go(func() { m.greeter.run(ctx) })
 	describe.Serve(mux, m.describe)
+	reachMajority.Serve(mux, s.answerReach)
 	if config.Archive != nil {
 		serveArchive(mux, config.Archive)
 	}

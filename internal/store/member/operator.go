@@ -36,8 +36,11 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 			return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
 		}
 		rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
-		if alive := o.countVoters(ctx, rest); alive < store.Majority(len(rest)) {
+		if alive := countVoters(ctx, o.Client.Probe(), rest, func(report) bool { return true }); alive < store.Majority(len(rest)) {
 			return fmt.Errorf("%w: without %s, only %d of %d members would be alive", ErrRefused, name, alive, len(rest))
+		}
+		if err := checkRest(ctx, o.Client.Probe(), name, rest); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		// The count holds only while the list is the same, and none of the rest has been retired as well.
 		txn := store.Txn{If: []store.Cond{{Key: cluster.MembersKey, Rev: current.rev}}, Then: []store.Op{{Key: retiredKey(name)}}}
@@ -48,19 +51,6 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 			return err
 		}
 	}
-}
-
-// countVoters counts those that have a vote in both logs, even in the middle of an election. It stops at a majority.
-func (o Operator) countVoters(ctx context.Context, members []cluster.Member) (count int) {
-	for _, reports := range describe.Each(ctx, o.Client.Probe(), members, 2*storePatience, struct{}{}) {
-		if !slices.ContainsFunc(reports, func(r report) bool { return !r.Running || r.role() == Joining }) {
-			count++
-		}
-		if count >= store.Majority(len(members)) {
-			break
-		}
-	}
-	return count
 }
 
 // Readmit lets a retired name join again.

@@ -122,6 +122,9 @@ func (m *rootLog) delist(ctx context.Context, current roster, name ident.NodeNam
 			return fmt.Errorf("without %s, only %d of %d members would be alive", name, alive, len(rest))
 		}
 	}
+	if err := checkRest(ctx, m.client.Probe(), name, rest); err != nil {
+		return err
+	}
 	if m.archive != nil {
 		if err := m.archive.HeldBy(ctx, rest); err != nil {
 			return err

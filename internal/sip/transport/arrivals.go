@@ -163,6 +163,7 @@ func (r *arrivals) place(a *arrival) (replaced *stream) {
 		replaced = s.streams.put(c)
 	}
 	c.watch.owe(a.parcel)
+	c.inherited.Store(true)
 	c.stored.Store(a.Stored)
 	if a.Kept {
 		c.kept.Store(true)

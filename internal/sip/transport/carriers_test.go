@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -90,4 +91,47 @@ func TestADialledConnectionComesStraightBackWithItsAddress(t *testing.T) {
 		r.Send(carrier.notice("second"))
 		carrier.want("second")
 	})
+}
+
+func TestARequestGoesByANewConnectionIfTheInheritedOneHasClosed(t *testing.T) {
+	withPhone(t, func(r *crashRig, _ *crashPhone) {
+		carrier := r.dialCarrier()
+		listener := r.listenAsCarrier()
+		defer listener.Close()
+		eventually(t, "the mark has nothing to send again", func() (empty bool) {
+			carrier.send([]byte("\r"))
+			time.Sleep(lull)
+			r.backup.locked(func() {
+				for _, p := range r.backup.latest {
+					empty = empty || p.Flow == carrier.flow && len(p.TCP.Unacknowledged) == 0
+				}
+			})
+			return empty
+		})
+		left := r.crash()
+		r.path.loseUntilRedialled()
+		nettest.Must(t, carrier.Conn.(*net.TCPConn).CloseWrite())
+		r.takeOver(left, func() { r.Send(carrier.dialled("second")) })
+		conn, err := listener.Accept()
+		nettest.Must(t, err)
+		carrier.client = newClient(t, conn)
+		carrier.want("second")
+	})
+}
+
+func TestADeadConnectionThatACarrierOpenedFailsSoon(t *testing.T) {
+	r := newCrashRig(t)
+	if r == nil {
+		return
+	}
+	r.cfg.IsCarrier = func(sip.Flow) bool { return true }
+	r.takeOver(r.crash(), func() {})
+	await(t, r.site(nearEnd).arrivals.settled)
+	carrier := r.newPhone("carrier", nil)
+	r.path.lose(carrier.port, everything)
+	began := time.Now()
+	r.Send(carrier.notice("news"))
+	if await(t, r.failures); time.Since(began) >= lastWayLimit {
+		t.Errorf("it failed after %v", time.Since(began))
+	}
 }

@@ -27,6 +27,7 @@ const carrierPort = 15070
 type segment struct {
 	port    uint16
 	toPhone bool
+	syn     bool
 	offset  uint32
 	data    []byte
 }
@@ -74,7 +75,7 @@ func (p *path) forward() {
 			continue
 		}
 		tcp := packet[20:]
-		s := segment{port: be.Uint16(tcp), offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
+		s := segment{port: be.Uint16(tcp), syn: tcp[13]&2 != 0, offset: be.Uint32(tcp[4:]), data: tcp[tcp[12]>>4*4:]}
 		if to := be.Uint16(tcp[2:]); s.port == sipPort || s.port == tlsPort || to == carrierPort {
 			s.port, s.toPhone = to, true
 		}
@@ -120,6 +121,15 @@ func (p *path) lose(port uint16, rule func(segment) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.loses[port] = rule
+}
+
+// loseUntilRedialled lets nothing reach the carrier before the server opens a new connection to it.
+func (p *path) loseUntilRedialled() {
+	redialled := false
+	p.lose(carrierPort, func(s segment) bool {
+		redialled = redialled || s.toPhone && s.syn
+		return !redialled && s.toPhone
+	})
 }
 
 // sent returns how many different bytes have left for a phone.

@@ -23,10 +23,9 @@ const (
 // stall follows an adopted connection whose peer holds back all that it sends, behind bytes that were lost in an outage.
 // A phone's is kept, since that ends within longestBackOff, and some phones take longer to reconnect.
 func stall(c *stream) {
-	t := c.site.t
 	hasten(c)
 	c.unheard.Store(true)
-	if c.dialled || t.cfg.IsCarrier != nil && t.cfg.IsCarrier(c.flow) {
+	if c.isCarriers() {
 		time.AfterFunc(carrierStall, func() {
 			if c.stalled() && c.watch.running() && c.site.open() {
 				c.resetForGap()

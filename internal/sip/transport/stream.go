@@ -29,6 +29,8 @@ type stream struct {
 	proven  atomic.Bool // A message has come on it, or it came from another holder.
 	flooded atomic.Bool // Its queue has overflowed.
 	unheard atomic.Bool // Its peer had sent bytes that did not come when they were asked for.
+	// inherited says that it was the last holder's, whether or not it can go on here.
+	inherited atomic.Bool
 
 	reader reader
 	writer writer
@@ -122,12 +124,18 @@ func (c *stream) dial(name string) (net.Conn, error) {
 func (c *stream) serve(conn net.Conn) {
 	c.begin(conn)
 	// A carrier may send a call's next request on any connection that it has, and never sends it twice.
-	if t := c.site.t; !c.dialled && t.cfg.IsCarrier != nil && t.cfg.IsCarrier(c.flow) {
-		if t.quota.keep(c); c.marker.sending(nil, nil) == nil && c.marker.marked() {
+	if !c.dialled && c.isCarriers() {
+		if c.site.t.quota.keep(c); c.marker.sending(nil, nil) == nil && c.marker.marked() {
 			c.wire.hush.end()
 		}
 	}
 	c.run()
+}
+
+// isCarriers reports whether the peer is a carrier, and so can be dialled, whichever side opened the connection.
+func (c *stream) isCarriers() bool {
+	isCarrier := c.site.t.cfg.IsCarrier
+	return c.dialled || isCarrier != nil && isCarrier(c.flow)
 }
 
 // begin makes the stream ready to be read, written and moved.
@@ -203,10 +211,11 @@ func (c *stream) fail(packets []sip.Packet, written bool) {
 }
 
 // hadWorked is false for a connection that ended at once, so that a packet which ends each one is not sent for ever.
+// An inherited one may have ended while its address had no holder.
 func (c *stream) hadWorked() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.proven.Load() && !c.flooded.Load() && time.Since(c.wire.since) > watchEvery
+	return !c.flooded.Load() && (c.inherited.Load() || c.proven.Load() && time.Since(c.wire.since) > watchEvery)
 }
 
 func (c *stream) sequence() sip.Sequence {

@@ -6,7 +6,7 @@ A model that had written none of the changes read them at 2ee7bed, against 1bec2
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestAnOrderToTheHeirEndsTheOldAnchor` (16417e3) | `drops` moves the clock twice by `parkTime`. | Stricter than its first form, and still **weaker** than `misses`. The first jump expires whatever is parked. A mutant that parks a held end's packet for 30 ms and then sends it passes. With the clock moved a tick at a time, that mutant fails and the true code passes. |
+| `TestAnOrderToTheHeirEndsTheOldAnchor` (16417e3) | `drops` moves the clock twice by `parkTime`. | Stricter than its first form, and still **weaker** than `misses`. The first jump expires whatever is parked. A mutant that parks a held end's packet for 30 ms and then sends it passes. With the clock moved a tick at a time, that mutant fails and the true code passes. `drops` now moves it 5 ms at a time, since single ticks took 43 s. |
 | `TestAMarkWithACipherThatThisReleaseLacksEndsInAReset` (9c41b6f) | Its phone sends a keep-alive, and the test no longer calls `Reset`. | As strict as at 0d40c38, where a delayed ACK drew the reset. Neither form shows that a phone which sends nothing is reset. |
 | `TestACallIsToldThatItsPhoneIsStalledAndTheConnectionIsKept` (c71e19f, 2ee7bed) | Changed, and changed back | The same. The file equals that of 1838f34, and neither older commit has it. |
 | `test/repro/calls-digit-lost-in-link-blip` (e9c80dc) | It wants the confirmed digits, where it wanted both. | **Weaker**, and more so than the new promise needs. Its control no longer wants the first digit on UDP, which does arrive. The second digit waits for the first one's response, so it is no longer sent just after the blip. It sees a repeat only under a new branch, since the kit drops copies. It would also fail a digit that got 500 and arrived once, which the manual allows. |

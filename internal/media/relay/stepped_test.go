@@ -115,10 +115,9 @@ func (c *stepped) carries(speaker, listener *end) {
 func (c *stepped) drops(speaker, listener *end) {
 	c.t.Helper()
 	speaker.speak()
-	for _, wait := range []time.Duration{0, parkTime, parkTime} {
-		c.pass(wait)
-		if got, from := c.receive(listener.port); got != nil {
-			c.t.Fatalf("%s got %.12x from %s", listener.at(), got, from)
-		}
+	const step = parkTime / 16 // One of parkTime would expire a parked packet unsent.
+	for range 2 * parkTime / step {
+		c.pass(step)
 	}
+	listener.hearsNothing()
 }

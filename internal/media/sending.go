@@ -41,6 +41,8 @@ type Sending struct {
 	// Turns counts the changes of the lanes' Turn.
 	Turns uint32       `cbor:"7,keyasint,omitempty"`
 	Lanes [Lanes]Grant `cbor:"8,keyasint,omitzero"`
+	// Playing is the SSRC of the lane that last carried RTP; 0 if that is not known.
+	Playing uint32 `cbor:"9,keyasint,omitempty"`
 }
 
 // Grant gives the indexes from From up to To to one sender. No other has had any from From on.
@@ -68,6 +70,8 @@ type Sent struct {
 	Wants   [Lanes]Want `cbor:"5,keyasint,omitzero"`
 	// Tenure is the epoch of the anchor's address. It is 0 from a release whose senders leave no spare indexes.
 	Tenure ident.Epoch `cbor:"6,keyasint,omitempty"`
+	// Playing is the SSRC of its last RTP packet, if that is a lane's.
+	Playing uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // Want asks for a lane. Indexes for RTP are given only to a sender that has RTP to send, since all that are given
@@ -101,6 +105,7 @@ func (s *Sending) Take(sent Sent, epoch ident.Epoch) (granted bool) {
 		s.Sender, s.Own, s.Others = sent.Sender, 0, s.Others+s.Own
 	}
 	s.Own, s.Forgets = max(s.Own, sent.Own), s.Forgets || sent.Forgets
+	s.Playing = cmp.Or(sent.Playing, s.Playing)
 	before := s.Lanes
 	for i, want := range sent.Wants {
 		if want.Lane {
@@ -130,6 +135,19 @@ func (s *Sending) grant(lane *Grant, want Want, tenure, epoch ident.Epoch) {
 	if want.RTP && lane.To < next+GrantAhead {
 		lane.To = next + 2*GrantAhead
 	}
+}
+
+// Heard returns the lane to which the end was most likely listening.
+func (s *Sending) Heard() int {
+	for i, lane := range s.Lanes {
+		if lane.Sender != 0 && lane.SSRC == s.Playing {
+			return i
+		}
+	}
+	if s.Lanes[1].Turn > s.Lanes[0].Turn {
+		return 1
+	}
+	return 0
 }
 
 // Spares returns the grants whose spare indexes go to the holder of that tenure, given the last save of a lost owner.

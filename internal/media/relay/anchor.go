@@ -172,6 +172,9 @@ func (a *anchor) heedSender() {
 	if a.srtp.out.HasNews() {
 		a.hasNews, a.urgent = true, true
 	}
+	if a.srtp.out.Switched() {
+		a.hasNews = true
+	}
 }
 
 // news changes when there is more to announce.

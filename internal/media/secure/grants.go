@@ -30,8 +30,8 @@ func (s *Sender) Follow(sending media.Sending) {
 	if sending.Key != s.report.Key {
 		sending = media.Sending{Round: sending.Round}
 	}
-	if s.sending = sending; first && sending.Lanes[1].Turn > sending.Lanes[0].Turn {
-		s.newest = 1 // The end was most likely listening to that.
+	if s.sending = sending; first {
+		s.newest = sending.Heard()
 	}
 	for i, grant := range sending.Lanes {
 		s.takeGrant(i, grant)
@@ -94,8 +94,9 @@ func (s *Sender) useSpare(waiting int) (i int, found bool) {
 		return 0, false
 	}
 	for _, i := range [...]int{waiting, 1 - waiting} {
-		if spare := s.spares[i]; spare.Sender != 0 && spare == s.sending.Lanes[i] && !s.lanes[i].open {
-			from := s.lanes[waiting].source
+		// A peer's stream goes on where the end last heard it. Music starts afresh, and so needs the other SSRC.
+		from := s.lanes[waiting].source
+		if spare := s.spares[i]; spare.Sender != 0 && spare == s.sending.Lanes[i] && !s.lanes[i].open && (from.peer.IsValid() || spare.SSRC != s.sending.Playing) {
 			s.lanes[waiting].source, s.asking[waiting] = source{}, asking{turn: s.asking[waiting].turn}
 			s.lanes[i] = lane{source: from, open: true, granted: true, ssrc: spare.SSRC, window: spentUpTo(spare.SpareFrom()), limit: spare.To}
 			s.spares[i], s.asking[i] = media.Grant{}, asking{turn: spare.Turn}
@@ -110,6 +111,13 @@ func (s *Sender) HasNews() bool {
 	news := s.news
 	s.news = false
 	return news
+}
+
+// Switched reports, once, that the end's RTP has gone to another lane. No audio waits for the owner to learn of that.
+func (s *Sender) Switched() bool {
+	switched := s.switched
+	s.switched = false
+	return switched
 }
 
 // Sent returns what the call's owner should know, and what it is asked for.

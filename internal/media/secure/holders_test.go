@@ -186,6 +186,34 @@ func TestAnHeirSendsBeforeItsCallIsClaimed(t *testing.T) {
 	}
 }
 
+// A new holder's music has timestamps of its own, which only a change of SSRC tells the end.
+func TestAnHeirsStreamComesUnderAnotherSSRCThanTheLast(t *testing.T) {
+	for streams := range uint32(4) {
+		l := newLeg(t)
+		for range 6 {
+			l.move()
+			l.hears(7, 10)
+		}
+		for n := range streams {
+			l.hears(8+n, 10)
+		}
+		l.report()
+		last := l.sender.lanes[l.sender.newest].ssrc
+		l.move()
+		l.sender.Inherit(l.sending.Spares(l.holder-1, ident.Epoch(l.holder)))
+		for n := range 20 { // The claim is slow.
+			l.now += 20 * time.Millisecond
+			if p := packet.RTP(l.sender.RTP(nil, audio(1, n), netip.AddrPort{}, l.now)); p != nil && p.SSRC() == last {
+				t.Fatalf("after %d changes of stream, music goes on under the last SSRC", streams)
+			}
+		}
+		l.move()
+		if l.hears(1, 10); l.sender.lanes[l.sender.newest].ssrc == last {
+			t.Errorf("after %d changes of stream, the heir goes on under the last SSRC", streams)
+		}
+	}
+}
+
 func TestSpareIndexesGoToOneHeirAlone(t *testing.T) {
 	l := newLeg(t)
 	for range 6 {

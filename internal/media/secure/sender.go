@@ -25,9 +25,10 @@ const (
 type Sender struct {
 	// The fields that every packet needs come first.
 	session
-	newest int // The lane of the last RTP packet.
-	news   bool
-	lanes  [media.Lanes]lane
+	newest   int // The lane of the last RTP packet.
+	news     bool
+	switched bool
+	lanes    [media.Lanes]lane
 
 	names   *Names
 	report  media.Sent // But for its Wants.
@@ -117,7 +118,9 @@ func (s *Sender) RTP(buffer []byte, p packet.RTP, peer netip.AddrPort, now time.
 		return nil
 	}
 	l.window.use(uint64(index))
-	s.newest = i
+	if s.newest = i; l.granted && s.report.Playing != l.ssrc {
+		s.report.Playing, s.switched = l.ssrc, true
+	}
 	p.SetSSRC(l.ssrc)
 	p.SetSequence(uint16(index))
 	return s.transform.seal(buffer, p, uint64(index))

@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
+	"stayline/internal/sip"
 )
 
 const pcmu, pcma, g729, keypad = "0 PCMU/8000", "8 PCMA/8000", "18 G729/8000", "101 telephone-event/8000"
@@ -310,5 +312,25 @@ func TestTransferTargetHearsNoMusicWhileCodecsAreMatched(t *testing.T) {
 		})
 		expect(w, "that the target heard music", music, false)
 		w.talks(a, c)
+	})
+}
+
+// So baresip refuses a codec, and then sends its speech as keypad events.
+func TestEndThatAcceptsOnlyTheKeypadIsOfferedItsCodecAgain(t *testing.T) {
+	scripted(t, func(w *world) {
+		caller, gateway := w.phone("100"), w.phone("101")
+		a, b := w.connect(caller, "101", gateway)
+		send := caller.Send
+		caller.Codecs = []string{pcmu, pcma, keypad}
+		caller.Send = func(flow sip.Flow, data []byte) {
+			send(flow, bytes.Replace(data, []byte("RTP/AVP 8 101"), []byte("RTP/AVP   101"), 1))
+		}
+		gateway.Codecs = []string{pcma, keypad}
+		b.Reinvite()
+		w.wait(5 * time.Second)
+		gateway.Codecs = nil
+		expect(w, "the gateway's answer", b.Last, 488)
+		expect(w, "the caller's codec", slices.Contains(a.Codecs(), pcmu), true)
+		w.talks(a, b)
 	})
 }

@@ -287,3 +287,16 @@ func TestDigitThatFoundNoConnectionGoesByTheNext(t *testing.T) {
 		expect(w, "the digits", len(carrier.Requests(sipgo.INFO)), 1)
 	})
 }
+
+func TestDigitReachesAPhoneThatHasReconnected(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk := w.overTLS(w.phone("101"))
+		a, _ := w.connect(w.phone("100"), "101", desk)
+		w.wait(time.Second)
+		disconnect(desk)()
+		a.Request(sipgo.INFO, "Content-Type: application/dtmf\r\n", "5")
+		w.wait(time.Second)
+		expect(w, "the response", a.Last, 200)
+		expect(w, "the digits", len(desk.Requests(sipgo.INFO)), 1)
+	})
+}

@@ -375,3 +375,16 @@ func TestReportGoesRoundALinkThatIsKnownToBeBlocked(t *testing.T) {
 		s.expectBill(caller, callee, 500*time.Millisecond)
 	})
 }
+
+// Both copies of the BYE are replayed when the outage is over, one after the other.
+func TestSilentEndThatHangsUpLateInAnOutageIsBilledToItsFirstCopy(t *testing.T) {
+	const outage = 8 * time.Second
+	tellEach(t, Plan{}, []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond, 1200 * time.Millisecond}, func(s *stage, before time.Duration) {
+		caller, callee := s.call(s.alice, bob, s.bob)
+		s.hold(caller, callee, true)
+		s.loseMajority(outage)
+		s.pause(outage - before)
+		caller.HangUp(trace.HungUp)
+		s.expectBill(caller, caller, 200*time.Millisecond)
+	})
+}

@@ -123,6 +123,16 @@ func (q *Queue) takeBack(s Side, untaken []byte) {
 	}
 }
 
+// holdBack is takeBack for an end that has still to be looked for. Each digit waits for that once.
+func (q *Queue) holdBack(s Side, untaken []byte) {
+	if !q.inFlight() || q.head().held {
+		return
+	}
+	if q.takeBack(s, untaken); !q.inFlight() {
+		q.head().held, q.head().heldUntil = true, s.Now.Add(txn.T1)
+	}
+}
+
 // limitDigits gives up those that an end which has left the call has not taken in time. None of them has been confirmed.
 func (q *Queue) limitDigits(s Side) {
 	*q = slices.DeleteFunc(*q, func(r *request) bool {

@@ -202,7 +202,7 @@ func (s Inbox) hungUp(e Received) {
 		s.Call.Departed(s.Leg, routing.Completed, e.At)
 	}
 	s.Life.HungUp(s.arrival(e))
-	s.Life.DrawCopy(s.arrival(e), s.Now)
+	s.Life.DrawCopy(s.Now)
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}

@@ -29,6 +29,9 @@ type request struct {
 	From sender `cbor:"6,keyasint,omitzero"`
 
 	yieldAt time.Time // When a digit gives way to the BYE.
+	// held says that a digit has found no connection. It waits for a new one until heldUntil.
+	held      bool
+	heldUntil time.Time
 }
 
 // Add queues a request.
@@ -56,7 +59,7 @@ func (q *Queue) inFlight() bool { return len(*q) > 0 && q.head().Seq != 0 }
 
 func (q *Queue) deadline() time.Time {
 	if r := q.head(); r != nil {
-		return txn.Earliest(r.Deadline(), r.yieldAt)
+		return txn.Earliest(r.Deadline(), r.yieldAt, r.heldUntil)
 	}
 	return time.Time{}
 }
@@ -97,6 +100,10 @@ func (q *Queue) settle(s Side) {
 	if r == nil || q.inFlight() {
 		return
 	}
+	if s.Path.Searching() && s.Now.Before(r.heldUntil) {
+		return
+	}
+	r.heldUntil = time.Time{}
 	if s.Out != nil && !s.Out.first() && !s.Out.Proceeding {
 		return // It would overtake a re-INVITE whose first copy was lost, which the end would then refuse.
 	}

@@ -144,18 +144,21 @@ func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 		local.RTP, local.Crypto.Key = out.Offer.RTP, out.Offer.Crypto.Key
 	}
 	s.Route().followDialog()
+	restore := false
 	if answer, _ := readDescription(&res.MessageData); !s.takeAnswer(out.Offer, out.Version, answer) {
 		// An end that accepts with no usable answer goes on as before, at our new address.
-		s.Session.Local, s.Session.Origin.Version, s.Session.RefusesChange = out.Offer, out.Version, true
-		if remote.Codecs.Shared(out.Offer.Codecs) == nil {
+		s.Session.Local, s.Session.RefusesChange = out.Offer, true
+		if restore = remote.Codecs.Shared(out.Offer.Codecs) == nil; restore { // It may have dropped the old codecs.
 			s.Session.Local.Codecs = local.Codecs
+		} else {
+			s.Session.Origin.Version = out.Version
 		}
 	}
 	s.Session.RefusesChange = s.Session.RefusesChange || s.misnumbered()
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}
-	s.Ack, s.Reinvite.Wanted, s.Reinvite.Refusals = Ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, false, 0
+	s.Ack, s.Reinvite.Wanted, s.Reinvite.Refusals = Ack{Seq: out.Seq, Credentials: out.Credentials.Fields}, restore && s.Session.Codecs() != nil, 0
 	s.Timer.Renew(session.GrantedTimer(res), s.Now)
 	s.Ack.send(s.Side, out.Seq)
 	// Narrowing our own offer to the codecs in use is no change.

@@ -56,6 +56,7 @@ func (s Route) FlowFailed(untaken []byte) {
 		s.Queue.takeBack(s.Side, untaken)
 		s.resend()
 	default:
+		s.Queue.holdBack(s.Side, untaken)
 		s.lose()
 	}
 }

@@ -73,6 +73,7 @@ type Bill struct {
 	ignoredAt time.Time
 	// lateBye is the arrival of a BYE that may not be its first copy. The next may be waited for until copyDue.
 	lateBye, copyDue time.Time
+	readAtOnce       bool      // Its date is not that of a frozen machine's waking.
 	drawsCopy        bool      // That BYE is left unanswered meanwhile.
 	endDue           time.Time // When the stage ends.
 	askAt            time.Time // When to ask the anchor again.
@@ -126,7 +127,7 @@ func (e *End) HungUp(a Arrival) {
 		return
 	}
 	if !a.Stream && !a.Detoured && !denied {
-		b.lateBye = a.At
+		b.lateBye, b.readAtOnce = a.At, !a.Late || a.Calm > 0
 	}
 	if e.Touch != InTouch && !e.Echoed.Before(e.Back) && !e.Rerouted {
 		e.Echoed = time.Time{} // A stack may keep the dialog until its BYE is answered.
@@ -164,9 +165,9 @@ func (e *End) HungUpAgain(at time.Time) {
 
 // DrawCopy follows HungUp. If nothing else can date a BYE that may be late, its answer waits for such a copy.
 // That is no use if its own date may be that of a frozen machine's waking.
-func (e *End) DrawCopy(a Arrival, now time.Time) {
+func (e *End) DrawCopy(now time.Time) {
 	b := e.Bill
-	if b != nil && (!a.Late || a.Calm > 0) && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.knownWithoutEcho()) >= presumedFreely {
+	if b != nil && b.readAtOnce && now.Sub(b.lateBye) < txn.T1 && !e.talking() && b.Until.Sub(e.knownWithoutEcho()) >= presumedFreely {
 		b.drawsCopy = true
 	}
 }
@@ -183,7 +184,8 @@ func (e *End) awaitsCopy(now time.Time) bool {
 			b.copyDue = b.lateBye.Add(gap + closeEnough)
 		}
 	}
-	expected := !b.lateBye.IsZero() && (b.drawsCopy || now.Sub(b.lateBye) >= LongOutage)
+	age := now.Sub(b.lateBye)
+	expected := !b.lateBye.IsZero() && (b.drawsCopy || age >= LongOutage || age >= txn.T1 && b.readAtOnce)
 	if b.copyDue = cmp.Or(b.copyDue, txn.Latest(now, b.lateBye.Add(txn.T1)).Add(closeEnough)); !expected || txn.Due(b.copyDue, now) {
 		b.lateBye, b.copyDue, b.drawsCopy = time.Time{}, time.Time{}, false
 	}

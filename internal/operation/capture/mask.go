@@ -11,7 +11,7 @@ import (
 var (
 	// secrets matches credentials (a digest response lets a password be guessed offline), SDP keys, locations, and digits
 	// that are to be sent after the answer.
-	secrets = regexp.MustCompile(`(?im)^(?:(?:proxy-)?authorization|x-dtmf[\w-]*|signal|geolocation|p-access-network-info)[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|` +
+	secrets = regexp.MustCompile(`(?im)^(?:(?:proxy-)?auth(?:orization|entication-info)|x-dtmf[\w-]*|signal|geolocation|p-access-network-info)[ \t]*:[ \t]*(.*(?:\n[ \t].*)*)|inline:([^|\s]+)|` +
 		`^(?:k=|a=ice-pwd:|a=key-mgmt:)(.*)|;postd=([^;@>\s]+)`)
 	contentType = regexp.MustCompile(`(?im)^(?:content-type|c)[ \t]*:(.*(?:\n[ \t].*)*)`)
 	// shownBodies are the kinds that hold no keypad digits. Digits travel in too many others to list.

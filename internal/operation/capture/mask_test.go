@@ -44,3 +44,12 @@ func TestALocationInAHeaderIsHidden(t *testing.T) {
 		}
 	}
 }
+
+func TestACarriersProofOfThePasswordIsHidden(t *testing.T) {
+	for _, name := range []string{"Authentication-Info", "proxy-authentication-info"} {
+		data := []byte("SIP/2.0 200 OK\r\n" + name + ": qop=auth,\r\n rspauth=\"HUSH\"\r\nServer: kept\r\n\r\n")
+		if mask(data); strings.Contains(string(data), "HUSH") || !strings.Contains(string(data), "kept") {
+			t.Errorf("%q", data)
+		}
+	}
+}

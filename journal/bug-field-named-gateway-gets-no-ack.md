@@ -10,4 +10,4 @@
 
 **Test.** `TestRequestsGoToTheGatewayBehindAProxy`, `TestANamedGatewayKeepsItsCallThroughATakeover`, `TestAGatewaysNameIsLookedUpAgainAfterAFailure`, `TestCancelFollowsItsInviteAndAnUnknownNameItsFlow` and `TestRouting`. The script is `test/repro/field-named-gateway-gets-no-ack`.
 
-**Cost.** One lookup for each such dialog, and a request in its first moments waits up to 5 s if DNS is silent. A lookup that fails is made up to five times, at least 6 s apart, and the call keeps to its flow meanwhile. On TCP and TLS only A records are read.
+**Cost.** One lookup for each such dialog, and a request in its first moments waits up to 5 s if DNS is silent. A lookup that fails is made up to five times, at least 6 s apart, and the call keeps to its flow meanwhile. On TCP and TLS only A records were read, until [a later fix](bug-trunks-uri-on-tcp-skips-srv.md).

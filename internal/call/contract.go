@@ -98,7 +98,7 @@ type (
 	}
 	// Resolved answers Effects.Resolve.
 	Resolved struct {
-		Host    string
+		Host    sip.Host
 		Remotes []netip.AddrPort
 	}
 	// Anchored answers Effects.Allocate.
@@ -213,7 +213,7 @@ type Effects struct {
 
 	Send     []Message
 	Locate   []Phone
-	Resolve  []string // Hosts of SIP URIs, with a port if they have one.
+	Resolve  []sip.Host
 	Allocate []Allocation
 	Ask      []netip.AddrPort // Anchors that are to report at once.
 	Stays    []leg.Stay

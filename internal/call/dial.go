@@ -2,10 +2,8 @@ package call
 
 import (
 	"cmp"
-	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -77,7 +75,7 @@ func (d *dialler) resolved(s *step, e Resolved) {
 		if !b.Looking || b.Target.Kind != routing.URI {
 			continue
 		}
-		if host, transport := hostOf(b.Target.Name); host == e.Host {
+		if transport := e.Host.Transport; hostOf(b.Target.Name) == e.Host {
 			var flows []sip.Flow
 			for _, remote := range e.Remotes {
 				flows = append(flows, sip.Flow{Transport: transport, Local: s.env.homeFor(transport), Remote: remote})
@@ -87,18 +85,15 @@ func (d *dialler) resolved(s *step, e Resolved) {
 	}
 }
 
-// hostOf returns the host of a provisioned URI, with its port if it has one or is not reached on the usual one.
-func hostOf(text string) (string, sip.Transport) {
+// hostOf returns the host of a provisioned URI.
+func hostOf(text string) sip.Host {
 	var uri sipgo.Uri
 	_ = sip.ParseURI(text, &uri) // The directory has checked it.
 	transport := sip.ParseTransport(uri.UriParams.GetOr("transport", ""))
 	if uri.IsEncrypted() {
 		transport = sip.TLS
 	}
-	if uri.Port == 0 && transport == sip.UDP {
-		return uri.Host, transport
-	}
-	return net.JoinHostPort(uri.Host, strconv.Itoa(cmp.Or(uri.Port, int(transport.DefaultPort())))), transport
+	return sip.HostAt(uri.Host, uri.Port, transport)
 }
 
 func (d *dialler) located(s *step, e Located) {
@@ -316,7 +311,7 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 	l.Place.Emergency, l.Place.Shed = b.Target.Emergency, attempt.Shed
 	var host string
 	if b.Target.Kind == routing.URI {
-		host, _ = hostOf(b.Target.Name)
+		host = hostOf(b.Target.Name).Name
 		l.Target = b.Target.Name
 	} else {
 		trunk, _ := s.Directory.Trunk(attempt.Trunk)
@@ -332,8 +327,7 @@ func (s huntLegs) Look(target routing.Target) {
 		s.Locate(Phone{Tenant: target.Tenant, Extension: target.Name})
 		return
 	}
-	host, _ := hostOf(target.Name)
-	s.Hosts = append(s.Hosts, host)
+	s.Hosts = append(s.Hosts, hostOf(target.Name))
 }
 
 // Flows takes an emergency call from this server if the trunk's own address is gone.

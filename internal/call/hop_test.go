@@ -57,9 +57,10 @@ func TestRequestsGoToTheGatewayBehindAProxy(t *testing.T) {
 		transport sip.Transport
 		contact   string
 	}{
-		"by name":    {sip.UDP, "second.test"},
-		"by address": {sip.UDP, "198.51.100.2"},
-		"on TCP":     {sip.TCP, "198.51.100.2;transport=tcp"},
+		"by name":        {sip.UDP, "second.test"},
+		"by address":     {sip.UDP, "198.51.100.2"},
+		"on TCP":         {sip.TCP, "198.51.100.2;transport=tcp"},
+		"by name on TCP": {sip.TCP, "second.test;transport=tcp"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scripted(t, func(w *world) {
@@ -80,6 +81,29 @@ func TestRequestsGoToTheGatewayBehindAProxy(t *testing.T) {
 					expect(w, "where "+method+" went", sent[method].Flow.Remote, gateway)
 				}
 			})
+		})
+	}
+}
+
+func TestAGatewayIsLookedUpForItsTransportAndWithNoPortButItsOwn(t *testing.T) {
+	for contact, c := range map[string]struct {
+		flow sip.Transport
+		want sip.Host
+	}{
+		"second.test":                    {sip.UDP, sip.Host{Name: "second.test"}},
+		"second.test;transport=TCP":      {sip.UDP, sip.Host{Name: "second.test", Transport: sip.TCP}},
+		"second.test;transport=tcp":      {sip.TCP, sip.Host{Name: "second.test", Transport: sip.TCP}},
+		"second.test;transport=tls":      {sip.TLS, sip.Host{Name: "second.test", Transport: sip.TLS}},
+		"second.test:5070;transport=tcp": {sip.TCP, sip.Host{Name: "second.test:5070", Transport: sip.TCP}},
+	} {
+		scripted(t, func(w *world) {
+			proxy := w.carrier("first")
+			proxy.Flow.Transport = c.flow
+			w.naming(proxy, contact)
+			w.phone("100").Dial(outside)
+			w.rings(proxy).Answer()
+			w.wait(time.Second)
+			expect(w, "the lookup of "+contact, w.lastLookup, c.want)
 		})
 	}
 }
@@ -250,10 +274,11 @@ func TestAURIOnTLSIsGivenOurTLSPort(t *testing.T) {
 	w.provision(func(f *directory.File) {
 		f.Tenants[0].Phones[1].Forward = &directory.Forward{Always: "sip:box@voicemail.test;transport=tls"}
 	})
-	box := w.carrier("voicemail.test:5061") // The world finds a host by its trunk's name.
+	box := w.carrier("voicemail") // The world finds a host by its trunk's name.
 	box.Flow.Transport, box.Flow.Local = sip.TLS, netip.AddrPortFrom(w.home.Addr(), 5061)
 	w.phone("100").Dial("101")
 	expect(w, "the Contact's port", w.rings(box).Invite.Contact().Address.Port, 5061)
+	expect(w, "the lookup", w.lastLookup, sip.Host{Name: "voicemail.test", Transport: sip.TLS})
 }
 
 func TestAUDPTrunksNextHopMayAskForTCPOrBeBehindANAT(t *testing.T) {

@@ -64,6 +64,7 @@ type world struct {
 	local []netip.Addr
 	// downTrunks leave their probes unanswered.
 	downTrunks []string
+	lastLookup sip.Host
 	// turnEvery, if set, is the time between the turns of all carriers.
 	turnEvery time.Duration
 	lastTurn  time.Time
@@ -428,7 +429,8 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 	}
 	for _, host := range effects.Resolve {
 		resolved := call.Resolved{Host: host}
-		for _, flow := range w.Flows(strings.TrimSuffix(host, ".test")) {
+		w.lastLookup = host
+		for _, flow := range w.Flows(strings.TrimSuffix(host.Name, ".test")) {
 			resolved.Remotes = append(resolved.Remotes, flow.Remote)
 		}
 		later(resolved)

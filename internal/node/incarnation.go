@@ -221,8 +221,8 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
 		},
-		Resolve: func(host string, done func([]netip.AddrPort)) {
-			dns.Resolve(host, sip.UDP, func(remotes []netip.AddrPort, _ error) { done(remotes) })
+		Resolve: func(host sip.Host, done func([]netip.AddrPort)) {
+			dns.Resolve(host.Name, host.Transport, func(remotes []netip.AddrPort, _ error) { done(remotes) })
 		},
 	}, in.view)
 }

@@ -67,7 +67,7 @@ type Config struct {
 	Silence func(ip netip.Addr) (length time.Duration, ends int)
 	// SamplePhones finds the flows of up to n phones that are registered on the server's addresses.
 	SamplePhones func(n int, done func([]sip.Flow))
-	Resolve      func(host string, done func([]netip.AddrPort))
+	Resolve      func(host sip.Host, done func([]netip.AddrPort))
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()
 	// Vitals measures the links and the machine. Raise names a trouble.

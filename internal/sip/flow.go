@@ -3,6 +3,7 @@ package sip
 
 import (
 	"net/netip"
+	"strconv"
 	"strings"
 
 	"stayline/internal/base/ident"
@@ -20,6 +21,20 @@ const (
 
 // String returns the transport as Via writes it.
 func (t Transport) String() string { return [...]string{"UDP", "TCP", "TLS"}[t] }
+
+// Host is a URI's host, with its port if it has one. Without one, the transport chooses its SRV records (RFC 3263 §4.2).
+type Host struct {
+	Name      string
+	Transport Transport
+}
+
+// HostAt takes 0 for the port of a URI that has none.
+func HostAt(name string, port int, transport Transport) Host {
+	if port != 0 {
+		name += ":" + strconv.Itoa(port)
+	}
+	return Host{name, transport}
+}
 
 // Flow is the path between a service address and an end (RFC 5626 §3.1), as seen on the wire.
 type Flow struct {

@@ -46,22 +46,25 @@ func (s Route) hopOf(d *dialog.Dialog) (netip.AddrPort, bool) {
 	if s.IsPhone() || hop.Host == "" || !s.datagrams() && (flow.Transport == sip.TLS) != hop.Secure() {
 		return netip.AddrPort{}, false
 	}
-	name, lookup := hop.Address(flow.Transport), &s.Path.Lookup
-	if remote, literal := flow.Transport.Literal(name); literal {
+	host, lookup := hop.Address(s.transportTo(hop)), &s.Path.Lookup
+	if s.datagrams() && sip.ParseTransport(hop.Transport) != sip.TCP {
+		host.Transport = sip.UDP // An end on UDP stays there, whatever its trunk's transport.
+	}
+	if remote, literal := host.Transport.Literal(host.Name); literal {
 		return remote, s.mayUse(remote)
 	}
 	if s.onHost(flow.Remote.Addr()) && s.namesTrunk(d) {
 		return netip.AddrPort{}, false // Of the trunk's own hosts, this one has the dialog.
 	}
-	if lookup.Name != name {
-		*lookup = path.Lookup{Name: name, Pending: true}
+	if lookup.Host() != host {
+		*lookup = path.Lookup{Name: host.Name, Transport: host.Transport, Pending: true}
 		s.askResolver()
 	}
 	return lookup.Remote, lookup.Remote.IsValid()
 }
 
 func (s Route) namesTrunk(d *dialog.Dialog) bool {
-	return strings.EqualFold(d.NextHop().Address(sip.UDP), s.TrunkOf(s.Leg).Host)
+	return strings.EqualFold(d.NextHop().Address(sip.UDP).Name, s.TrunkOf(s.Leg).Host)
 }
 
 // needsConnection reports whether a hop beyond the end that we reach by UDP asks for TCP.
@@ -79,15 +82,15 @@ func scopeOf(ip netip.Addr) [3]bool {
 
 func (s Route) askResolver() {
 	if s.Path.Lookup.Due(s.Now) {
-		s.Hosts = append(s.Hosts, s.Path.Lookup.Name)
+		s.Hosts = append(s.Hosts, s.Path.Lookup.Host())
 	}
 }
 
 // Resolved takes the addresses of a name, and sends what has waited for them. Of several, the one in use is kept.
-func (s Route) Resolved(name string, remotes []netip.AddrPort) {
+func (s Route) Resolved(host sip.Host, remotes []netip.AddrPort) {
 	lookup, before := &s.Path.Lookup, s.Path.Flow
 	remotes = slices.DeleteFunc(slices.Clone(remotes), func(r netip.AddrPort) bool { return !s.mayUse(r) })
-	if lookup.Name != name || !lookup.Pending && (lookup.Remote.IsValid() || len(remotes) == 0) {
+	if lookup.Host() != host || !lookup.Pending && (lookup.Remote.IsValid() || len(remotes) == 0) {
 		return
 	}
 	if lookup.Pending = false; len(remotes) > 0 {
@@ -154,13 +157,19 @@ func (s Route) knownWayTo(hop netip.AddrPort) bool {
 		slices.ContainsFunc(s.hosts(), func(f sip.Flow) bool { return f.Remote == hop }))
 }
 
+// transportTo returns the transport by which a hop is reached. TLS is neither left nor taken up.
+func (s Route) transportTo(hop dialog.Hop) sip.Transport {
+	if now := s.Path.Flow.Transport; now == sip.TLS || s.Trunk == "" && hop.Transport == "" {
+		return now
+	}
+	return min(sip.ParseTransport(cmp.Or(hop.Transport, s.TrunkOf(s.Leg).Transport)), sip.TCP)
+}
+
 // wayTo returns a way to a dialog's next hop. A certificate there must be for its name or, if it has none, for the
 // host that we would otherwise call.
 func (s Route) wayTo(d *dialog.Dialog, remote netip.AddrPort) path.Way {
 	hop, trunk, flow := d.NextHop(), s.TrunkOf(s.Leg), s.Path.Flow
-	if flow.Transport != sip.TLS && (s.Trunk != "" || hop.Transport != "") {
-		flow.Transport = min(sip.ParseTransport(cmp.Or(hop.Transport, trunk.Transport)), sip.TCP)
-	}
+	flow.Transport = s.transportTo(hop)
 	if !s.View.Reachable(flow.Local.Addr()) {
 		flow.Local = netip.AddrPortFrom(s.Home.Addr(), flow.Local.Port())
 	}

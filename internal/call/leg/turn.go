@@ -98,7 +98,7 @@ type Effects struct {
 	Save, SaveSoon bool
 	Messages       []Message
 	Phones         []Phone
-	Hosts          []string
+	Hosts          []sip.Host
 	Allocations    []Allocation
 	Reports        []netip.AddrPort
 	Stays          []Stay

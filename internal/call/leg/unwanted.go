@@ -26,7 +26,7 @@ type farewell struct {
 // add acknowledges a 200, and ends its dialog unless that is under way.
 func (u *Unwanted) add(s Side, res *sipgo.Response, flow sip.Flow) {
 	f := &farewell{Dialog: dialog.Answered(res), Flow: flow}
-	hop, literal := sip.UDP.Literal(f.Dialog.NextHop().Address(sip.UDP))
+	hop, literal := sip.UDP.Literal(f.Dialog.NextHop().Address(sip.UDP).Name)
 	if literal && !s.IsPhone() && flow.Transport == sip.UDP && s.Route().mayUse(hop) {
 		f.Flow.Remote = hop // A carrier's gateway listens at the address that it names.
 	}

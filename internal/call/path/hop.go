@@ -26,11 +26,15 @@ type Lookup struct {
 	// Pending says that the resolver has not answered yet, and that requests wait for it.
 	Pending bool `cbor:"2,keyasint,omitempty"`
 	// Remote is unset if the name has no address that may be used.
-	Remote netip.AddrPort `cbor:"3,keyasint,omitzero"`
+	Remote    netip.AddrPort `cbor:"3,keyasint,omitzero"`
+	Transport sip.Transport  `cbor:"4,keyasint,omitempty"`
 
 	askedAt time.Time
 	asked   int
 }
+
+// Host returns what is looked up.
+func (l *Lookup) Host() sip.Host { return sip.Host{Name: l.Name, Transport: l.Transport} }
 
 // Due reports, once, that the resolver should be asked.
 func (l *Lookup) Due(now time.Time) bool {

@@ -53,7 +53,7 @@ type Config struct {
 	Directory func() directory.Directory
 	Trunks    call.Trunks
 	Locate    func(phone call.Phone, done func([]registrar.Contact, error))
-	Resolve   func(host string, done func([]netip.AddrPort))
+	Resolve   func(host sip.Host, done func([]netip.AddrPort))
 	Office    Office
 	// AskReplacement asks the grantors to report this server, for the next second.
 	AskReplacement func()

@@ -123,13 +123,8 @@ func (d *Dialog) NextHop() Hop {
 // Secure reports whether the hop asks for TLS.
 func (h Hop) Secure() bool { return sip.ParseTransport(h.Transport) == sip.TLS }
 
-// Address returns the host, with its port if it has one or is not reached by UDP.
-func (h Hop) Address(transport sip.Transport) string {
-	if h.Port == 0 && transport == sip.UDP {
-		return h.Host
-	}
-	return h.Host + ":" + strconv.Itoa(cmp.Or(h.Port, int(transport.DefaultPort())))
-}
+// Address returns the host, as it is reached by that transport.
+func (h Hop) Address(transport sip.Transport) sip.Host { return sip.HostAt(h.Host, h.Port, transport) }
 
 // parameter finds one of a URI's parameters, whose names have no case (§19.1.4).
 func parameter(uri sipgo.Uri, name string) (string, bool) {

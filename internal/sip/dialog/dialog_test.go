@@ -26,7 +26,7 @@ func TestRouting(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		hop, _ := sip.UDP.Literal(d.NextHop().Address(sip.UDP))
+		hop, _ := sip.UDP.Literal(d.NextHop().Address(sip.UDP).Name)
 		if m.(*sipgo.Request).Recipient.String() != c.uri || !slices.Equal(sip.Values(m, "Route"), c.sent) || hop.String() != c.hop {
 			t.Errorf("%s: to %s:\n%s", name, hop, m)
 		}

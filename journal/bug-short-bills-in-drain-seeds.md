@@ -16,6 +16,8 @@
 | Drain 83000437 | 1.4 s short | A muted phone had answered on its connection since a crash, which shows that its next request is not late. A transfer then handed its call to another server, and that answer's time was not stored. | It is stored. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Drain 83003799 | 1.4 s short | A muted phone seemed to ignore a re-INVITE, so its connection counted as stalled. The re-INVITE was still waiting for a slow store. | The time to answer counts from when it leaves. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Drain 83002793 | 2.0 s short | The link from an anchor's holder to the owner was blocked from the answer on. The holder was replaced with all that it had heard, and the end's BYE died with its connection. | Once such a link is found, the owner asks its anchors there, and the questions and reports go by way of a third server. | `TestReportGoesRoundALinkThatIsKnownToBeBlocked` |
+| None | Too long, by reading | The fix for 91000050 also dated a BYE that a phone had repeated on a new connection. | A response counts only on its own connection. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
+| Harsh 82017992 | 1.04 s short | As in 90101805. The earlier fault was the same power cut, which the end's holder had dated 0.5 ms sooner. | No more is left out than the time for which the end had been out of touch. | The same |
 
 Each test was seen to fail without its fix, but for those of 90101805, 90141176 and 91000050, whose seeds were.
 

@@ -12,3 +12,4 @@
 | A REFER to `*67` and a number gets 404, and so does `*8` beside the picker's own call. | Tests | [Two](bug-calls-withheld-number-shown.md) [bugs](bug-calls-pickup-takes-wrong-call.md), fixed |
 | Imports take dates of other countries for passwords. | A test | [A bug](bug-operator-import-takes-dates-of-other-countries.md), fixed |
 | `+1976` is barred, but an exchange 976 under another area code is not. | Reading | Left as it is. The manual lists prefixes, and barring that exchange everywhere would also refuse ordinary numbers where it is no longer a premium one. |
+| A stopped server with a paced carrier had not left after 120 s, once, on two crowded cores. | Three runs of `calls-stop-cuts-paced-drain-short` on three cores, and reading | It left after 48 to 53 s. Each turn that an end takes prolongs a stop, up to the 10 minutes that the manual gives. The slow run kept no log, so its cause is not known. |

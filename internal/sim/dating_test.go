@@ -328,7 +328,7 @@ func TestByeThatIsDatedAtAThawIsNotTakenForTheFirstCopy(t *testing.T) {
 func TestSilentEndThatNeverConnectsAgainIsNotBilledUntilALaterFault(t *testing.T) {
 	tell(t, func(s *stage) {
 		s.bob.stream = &stream{party: s.bob, patient: true, port: 40000}
-		s.bob.Flows = []ua.Flow{s.bob.stream}
+		s.bob.Flows, s.world.street.streams = []ua.Flow{s.bob.stream}, append(s.world.street.streams, s.bob.stream)
 		s.bob.stream.connect()
 		s.pause(time.Second)
 		caller, callee := s.call(s.bob, alice, s.alice)

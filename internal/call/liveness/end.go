@@ -249,7 +249,11 @@ func (e *End) LoseOwner(o Outage) {
 		b.cleared = b.Stage == Clearing && e.Touch == InTouch
 	}
 	if outlived := e.Touch == Interrupted && e.Seen.After(e.Back) && !e.Rerouted && !e.Severed; e.Touch != InTouch && !outlived {
-		o.From = o.From.Add(-stopSaved)
+		unsaved := stopSaved
+		if e.Touch == Interrupted && !e.Rerouted { // Until LostAt its BYE would have come.
+			unsaved = min(unsaved, max(0, o.From.Sub(e.LostAt)))
+		}
+		o.From = o.From.Add(-unsaved)
 	}
 	e.InterruptReports(o)
 }
@@ -272,7 +276,7 @@ func (e *End) Disconnect(now time.Time) {
 }
 
 // Sever notes that the end's flow has failed, or been left for another.
-func (e *End) Sever() { e.Severed = true }
+func (e *End) Sever() { e.Severed, e.probes.triedAt = true, time.Time{} }
 
 // Reroute notes that the end's service address is gone, or is about to go.
 func (e *End) Reroute() { e.Rerouted = true }

@@ -131,6 +131,22 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Leave(at(26))
 			s.HungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
 		}},
+		{"the outage, if that BYE comes on another connection", 20, func(s *story) {
+			s.outage(20, 24)
+			s.ask(25)
+			s.Trying(s.seq)
+			s.Sever()
+			s.Leave(at(26))
+			s.HungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
+		}},
+		{"its owner's loss, in the fault that took its holder", 19.65, func(s *story) {
+			s.audio(12, 12)
+			s.inherit()
+			s.Interrupt(Outage{at(19.999), at(60)}, at(60))
+			s.LoseOwner(Outage{at(20), at(60)})
+			s.Leave(at(61))
+			s.HungUp(Arrival{At: at(61), Late: true, After: Outage{at(19.999), at(60)}})
+		}},
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},

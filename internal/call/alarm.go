@@ -58,9 +58,10 @@ func newAlarm(dir directory.Directory, id ident.CallID, caller routing.Party, ta
 	}
 	shown := routing.Present(dir, caller, target)
 	alert := Alert{Call: id, Tenant: tenant.Name, Number: target.Name, At: now.UTC(), Extension: routing.Anonymous}
-	switch {
-	case caller.Tenant == tenant.Name && caller.Extension != "":
-		alert.Extension, alert.Name, alert.Callback, alert.Location = caller.Extension, shown.Name, shown.Number, provisionedLocation(dir, caller)
+	phone, _ := callingPhone(dir, caller)
+	switch extension := cmp.Or(caller.Extension, phone.Extension); {
+	case caller.Tenant == tenant.Name && extension != "":
+		alert.Extension, alert.Name, alert.Callback, alert.Location = extension, cmp.Or(phone.Name, shown.Name), shown.Number, provisionedLocation(dir, caller)
 	case !caller.Withheld: // The tenant has put somebody else through.
 		alert.Extension, alert.Callback = shown.Number, shown.Number
 	}

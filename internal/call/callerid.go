@@ -146,7 +146,7 @@ func (p *presentation) mailbox() string {
 func (p *presentation) diversions() (fields txn.Fields) {
 	for i, b := range p.path {
 		if b.Target.Number != "" && (b.Target.Kind == routing.Trunks || b.Target.Kind == routing.URI) {
-			fields += p.diversion(b.Target.Number, "unconditional", false)
+			fields += p.diversion(b.Target.Number, "unconditional", p.hides(b.Target.Tenant))
 		}
 		if i == len(p.path)-1 {
 			break
@@ -160,7 +160,7 @@ func (p *presentation) diversions() (fields txn.Fields) {
 		case b.Reason != "" || b.Target.Kind == routing.Trunks || b.Target.Tenant != by.Tenant:
 			phone, _ := p.dir.Phone(by.Tenant, by.Name)
 			number := cmp.Or(by.Number, routing.PublicNumber(p.dir, by.Tenant, by.Name, p.target))
-			fields += p.diversion(cmp.Or(number, routing.Anonymous), cmp.Or(b.Reason, "unconditional"), phone.Withhold)
+			fields += p.diversion(cmp.Or(number, routing.Anonymous), cmp.Or(b.Reason, "unconditional"), phone.Withhold || p.hides(by.Tenant))
 		}
 	}
 	for _, earlier := range p.hunt.Diversions {
@@ -170,6 +170,12 @@ func (p *presentation) diversions() (fields txn.Fields) {
 		fields = fields.With("Diversion", earlier)
 	}
 	return fields
+}
+
+// hides reports whether the caller belongs to the tenant and is hidden, so that any number of that tenant would give it away.
+func (p *presentation) hides(tenant string) bool {
+	belongs := p.caller.Tenant == tenant && (p.caller.Extension != "" || p.caller.Feature)
+	return belongs && routing.Present(p.dir, p.caller, p.target).Withheld
 }
 
 func (p *presentation) diversion(by, reason string, private bool) txn.Fields {

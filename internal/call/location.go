@@ -56,11 +56,16 @@ func documentIn(req *sipgo.Request, id string) *leg.Document {
 	return nil
 }
 
-func provisionedLocation(dir directory.Directory, caller routing.Party) string {
+// callingPhone returns the caller's own phone, or the one for which a feature server says that it calls.
+func callingPhone(dir directory.Directory, caller routing.Party) (directory.Phone, bool) {
 	if caller.Feature {
-		caller.Extension = caller.Number // It says for whom it calls.
+		caller.Extension = caller.Number
 	}
-	phone, isPhone := dir.Phone(caller.Tenant, caller.Extension)
+	return dir.Phone(caller.Tenant, caller.Extension)
+}
+
+func provisionedLocation(dir directory.Directory, caller routing.Party) string {
+	phone, isPhone := callingPhone(dir, caller)
 	if tenant, _ := dir.Tenant(caller.Tenant); isPhone {
 		return cmp.Or(phone.Location, tenant.Location)
 	}

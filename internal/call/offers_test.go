@@ -221,3 +221,26 @@ func TestHeldEndHearsTheMusicOfTheTenantThatHolds(t *testing.T) {
 		expect(w, "the music", w.specOf(a).Music.Name, "")
 	})
 }
+
+func TestCallWithoutAnOfferOffersSRTPToAPhoneThatOnlyAcceptsIt(t *testing.T) {
+	scripted(t, func(w *world) {
+		secure := w.phone("110")
+		a := w.phone("100").DialWith("110", "")
+		b := w.rings(secure)
+		b.Answer()
+		w.talks(a, b)
+		expect(w, "that the callee has a key", b.Server.Key != "", true)
+	})
+}
+
+func TestCallerWithoutAnOfferIsToldOfEarlyMediaAsRinging(t *testing.T) {
+	scripted(t, func(w *world) {
+		carrier := w.carrier("first")
+		carrier.OnCall = func(c *calltest.Call) { c.Progress(false) }
+		a := w.phone("100").DialWith(outside, "")
+		b := w.rings(carrier)
+		expect(w, "the caller's last response", a.Status, sipgo.StatusRinging)
+		b.Answer()
+		w.talks(a, b)
+	})
+}

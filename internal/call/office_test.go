@@ -353,3 +353,27 @@ func TestCallIsPickedUpByEachGroupThatItRingsThrough(t *testing.T) {
 		})
 	}
 }
+
+func TestAlertNamesThePhoneThatAFeatureServerCallsFor(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(office)
+		pbx := w.carrier("pbx")
+		pbx.User = "100"
+		w.connect(pbx, "911", w.carrier("first"))
+		alert := w.alerts[0]
+		expect(w, "the alert", fmt.Sprintln(alert.Extension, alert.Name, alert.Callback, alert.Location), "100 Reception +13125550911 https://lis.test/acme\n")
+	})
+}
+
+func TestColleaguesWhoPickUpAtOnceEachTakeACallWhileOneRings(t *testing.T) {
+	scripted(t, func(w *world) {
+		for _, pair := range [][2]string{{"120", "100"}, {"121", "101"}} {
+			away := w.phone(pair[1])
+			w.phone(pair[0]).Dial(pair[1])
+			w.ringsOn(away)
+		}
+		pickers := []*calltest.Call{w.phone("102").Dial("*8"), w.phone("103").Dial("*8"), w.phone("125").Dial("*8")}
+		w.wait(time.Second)
+		expect(w, "the responses", fmt.Sprint(pickers[0].Last, pickers[1].Last, pickers[2].Last), "200 200 404")
+	})
+}

@@ -20,6 +20,9 @@ import (
 // call of its own until the two are on one server. Its leg then moves into the ringing call as the one that
 // answered, so the caller keeps one record.
 
+// searchAgain gives a rival the time to take the call that both have found.
+const searchAgain = 100 * time.Millisecond
+
 var (
 	pickedUp    = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "picked_up"}
 	noSuchCall  = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
@@ -60,13 +63,6 @@ func pickupIn(req *sipgo.Request, caller routing.Party, target routing.Target, n
 	return nil
 }
 
-func (p *pickup) failure() routing.Failure {
-	if p.Replaces.Ours != "" {
-		return noSuchCall
-	}
-	return routing.NotFound
-}
-
 // The methods that every step calls do nothing for a call without a pickup.
 
 func (p *pickup) deadline() time.Time {
@@ -97,9 +93,16 @@ func (p *pickup) found(s *step, other ident.CallID) {
 	switch {
 	case p == nil || p.Other != "":
 	case other == "":
-		s.end(p.failure(), s.Now)
+		s.end(routing.NotFound, s.Now)
 	default:
 		p.Other, p.askAt = other, time.Time{}
+	}
+}
+
+// missed is for a call that was found but cannot be had, as when a colleague is taking it. Another may fit the same code.
+func (p *pickup) missed(s *step) {
+	if p.Other, p.askAt = "", s.Now.Add(searchAgain); p.Replaces.Ours != "" {
+		s.end(noSuchCall, s.Now)
 	}
 }
 
@@ -126,7 +129,7 @@ func (p *pickup) join(own, ringing *step) {
 		return
 	}
 	if !p.mayTake(ringing.call, picker) {
-		own.end(p.failure(), own.Now)
+		p.missed(own)
 		return
 	}
 	waiting := ringing.leg(ringing.Hunt.For)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
 )
 
 func TestFeatureServerHidesAnExtensionThatWithholds(t *testing.T) {
@@ -40,4 +41,33 @@ func TestTransferCanWithholdTheNumber(t *testing.T) {
 		b.Transfer("*67" + outside)
 		expect(w, "who calls", w.rings(carrier).Invite.From().Address.User, "anonymous")
 	})
+}
+
+func TestHiddenCallerIsNotShownByAForwardOfItsOwnTenant(t *testing.T) {
+	const rest = ";reason=unconditional;counter=1"
+	for _, c := range []struct{ caller, dialled, want string }{
+		{"125", "130", "<sip:anonymous@anonymous.invalid>" + rest + ";privacy=full"},
+		{"101", "*67130", "<sip:anonymous@anonymous.invalid>" + rest + ";privacy=full"},
+		{"101", "130", "<sip:" + reception + "@next.test>" + rest},
+		{"125", "120", "<sip:" + reception + "@first.test>" + rest + ";privacy=full"},
+		{"125", "+13125550120", "<sip:+13125550120@first.test>" + rest + ";privacy=full"},
+		{"125", "+13125550131", "<sip:+13125550131@first.test>" + rest + ";privacy=full"},
+		{"125", "+13125550702", "<sip:+13125550702@first.test>" + rest},
+	} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				withNeighbour(f)
+				acme := &f.Tenants[0]
+				acme.Phones = append(acme.Phones, directory.Phone{Extension: "130", Forward: &directory.Forward{Always: "+13125550700"}})
+				acme.Numbers = append(acme.Numbers, directory.Number{Number: "+13125550131", Destination: outside})
+			})
+			callee := w.carrier("first")
+			if strings.HasSuffix(c.dialled, "130") {
+				callee = w.phone("700")
+				callee.caller.Tenant = "next"
+			}
+			_, b := w.connect(w.phone(c.caller), c.dialled, callee)
+			expect(w, "the Diversion of "+c.dialled, calltest.Header(b.Invite, "Diversion"), c.want)
+		})
+	}
 }

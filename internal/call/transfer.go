@@ -98,7 +98,7 @@ func (s transfers) tick() {
 func (s transfers) joinFailed(e JoinFailed) {
 	switch {
 	case s.Pickup != nil:
-		s.end(s.Pickup.failure(), s.Now)
+		s.Pickup.missed(s.step)
 	case s.joining() && e.NoDialog:
 		s.failed(noSuchCall)
 	case s.joining():

@@ -97,8 +97,9 @@ func (o *Outgoing) Prepare(s Side, waiting *Leg) {
 		// The waiting end can be offered another codec, if the new one has none of those in use.
 		codecs = waiting.Session.Wants().With(sdp.Codecs{sdp.PCMU, sdp.PCMA})
 	}
-	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams()) {
+	if len(codecs) == 0 && (!s.datagrams() || !waiting.datagrams() || s.EncryptionOf(s.Leg).offered) {
 		// Without an offer, the callee's audio would wait for two ACKs, and one that dies with its connection for the phone's return.
+		// And a callee that accepts SRTP need not offer it.
 		codecs = sdp.Common
 	}
 	if len(codecs) > 0 {
@@ -288,7 +289,11 @@ func (o *Outgoing) proceeding(s Side, res *sipgo.Response) {
 		s.Queue.Add(sipgo.PRACK, txn.Content{Fields: txn.Fields("").With("RAck", rack)})
 	}
 	answer, _ := readDescription(&res.MessageData)
-	s.Call.Progressed(s.Leg, Progress{Status: res.StatusCode, EarlyMedia: o.takeAnswer(s, answer), Reliable: reliable})
+	status := res.StatusCode
+	if answer.Known() && !o.Offer.Known() {
+		status = sipgo.StatusRinging // Its early media cannot be passed on, so the caller must play its own tone.
+	}
+	s.Call.Progressed(s.Leg, Progress{Status: status, EarlyMedia: o.takeAnswer(s, answer), Reliable: reliable})
 }
 
 // accepted takes the 200 to a first INVITE.

@@ -267,7 +267,7 @@ func (d *dialler) caller(s *step) routing.Party {
 	if s.Transfer.Withheld {
 		party.Withheld, party.KeepsName = true, false
 	}
-	party.Alias = s.aliasOf(party, s.Transfer.Party.Tenant)
+	party.Alias, party.Transferor = s.aliasOf(party, s.Transfer.Party.Tenant), s.Transfer.Party.Extension
 	return party
 }
 

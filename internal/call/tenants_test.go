@@ -8,6 +8,8 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call"
+	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
 )
 
 func TestALiveCallShowsEachTenantItsOwnPart(t *testing.T) {
@@ -78,4 +80,32 @@ func TestDeskIsToldOfAnEmergencyCallAfterALongOutage(t *testing.T) {
 		w.wait(45 * time.Second)
 		expect(w, "the desk's messages", len(desk.Requests(sipgo.MESSAGE)), 1)
 	})
+}
+
+func TestCarrierIsAskedToBillANumberOfATenantWithoutACallerID(t *testing.T) {
+	const own = "+13125550120"
+	for transferor, want := range map[string]string{own: own, "": reception} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				office(f)
+				f.Tenants[0].CallerID, f.Tenants[0].Phones[0].CallerID = "", transferor
+			})
+			carrier, pbx := w.carrier("first"), w.carrier("pbx")
+			bills := func(c *calltest.Call, number string) {
+				expect(w, "whom to bill", calltest.Header(c.Invite, "P-Asserted-Identity"), "<sip:"+number+"@first.test>")
+			}
+			a, b := w.connect(w.carrier("second"), reception, w.phone("100"))
+			b.Transfer(outside)
+			c := w.rings(carrier)
+			bills(c, want)
+			c.Answer()
+			w.talks(a, c)
+
+			_, c = w.connect(pbx, outside, carrier)
+			bills(c, reception)
+			pbx.User = own
+			_, c = w.connect(pbx, outside, carrier)
+			bills(c, own)
+		})
+	}
 }

@@ -22,6 +22,8 @@ type Party struct {
 	Feature bool `cbor:"8,keyasint,omitempty"`
 	// Alias is shown in place of Number while another tenant transfers it. It may be Anonymous.
 	Alias string `cbor:"-"`
+	// Transferor is the extension that is transferring it, if any is.
+	Transferor string `cbor:"-"`
 }
 
 // Anonymous stands in a record for a number that its tenant must not learn.
@@ -55,7 +57,6 @@ type Identity struct {
 // Present returns how a party appears to a target. A phone's identity comes from the directory, never from
 // what the phone wrote.
 func Present(dir directory.Directory, party Party, target Target) Identity {
-	payer, _ := dir.Tenant(target.Tenant)
 	phone, _ := dir.Phone(party.Tenant, party.Extension)
 	inside := target.Tenant == party.Tenant && (target.Kind != Trunks || target.Feature)
 	switch {
@@ -68,11 +69,11 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 		public := PublicNumber(dir, party.Tenant, party.Number, target)
 		return Identity{public, party.ShownName(), party.Withheld || public == "", cmp.Or(target.Number, public)}
 	case party.Alias == Anonymous:
-		return Identity{Withheld: true, Asserted: cmp.Or(target.Number, payer.CallerID)}
+		return Identity{Withheld: true, Asserted: billable(dir, party, target)}
 	case party.Alias != "":
-		return Identity{Number: party.Alias, Asserted: cmp.Or(target.Number, payer.CallerID, party.Alias)}
+		return Identity{Number: party.Alias, Asserted: cmp.Or(billable(dir, party, target), party.Alias)}
 	case party.Extension == "":
-		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(target.Number, payer.CallerID, party.Number)}
+		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(billable(dir, party, target), party.Number)}
 	case inside:
 		return Identity{Number: party.Extension, Name: phone.Name}
 	}
@@ -82,9 +83,22 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 	public := PublicNumber(dir, party.Tenant, party.Extension, target)
 	id := Identity{public, party.ShownName(), party.Withheld || public == "", public}
 	if target.Tenant != party.Tenant {
-		id.Asserted = cmp.Or(target.Number, payer.CallerID)
+		id.Asserted = billable(dir, party, target)
 	}
 	return id
+}
+
+// billable returns a number of the tenant that sends somebody else's call to a target, or "" if it has none.
+func billable(dir directory.Directory, party Party, target Target) string {
+	payer, _ := dir.Tenant(target.Tenant)
+	transferor, _ := dir.Phone(target.Tenant, party.Transferor)
+	if number := cmp.Or(target.Number, payer.CallerID, transferor.CallerID); number != "" || target.Kind != Trunks {
+		return number
+	}
+	if owner, _, ours := dir.Number(party.Number); ours && owner == target.Tenant {
+		return party.Number
+	}
+	return dir.Callback(target.Tenant, "")
 }
 
 // PublicNumber returns the caller ID that an extension shows a target: its own, else its tenant's, else the extension if that is

@@ -14,6 +14,8 @@ const (
 	FrameTime = 20 * time.Millisecond
 	rate      = 8000
 	frameSize = int(rate * FrameTime / time.Second)
+	// keepAliveFrames is RTCP's usual interval (RFC 3550 §6.2).
+	keepAliveFrames = int64(5 * time.Second / FrameTime)
 )
 
 // The payload types of G.711 (RFC 3551 §6).
@@ -29,9 +31,10 @@ type Player struct {
 	sequence  uint16
 	timestamp uint32 // Of frame 0.
 
-	samples  []int16
-	position int
-	begins   bool
+	samples   []int16
+	position  int
+	begins    bool
+	quietFrom int64 // The frame from which the next keep-alive is timed.
 }
 
 // NewPlayer starts a stream. It serves every hold of one listener, since some phones accept only a few SSRCs.
@@ -71,4 +74,20 @@ func (p *Player) Next(buffer []byte, frame int64, payloadType uint8) packet.RTP 
 		}
 	}
 	return out
+}
+
+// KeepAlive stands in for Next where that has no packet, since an end may hang up if nothing comes for long.
+// It writes an empty RTCP report into buffer (RFC 6263 §4.3), or returns nil if none is due.
+func (p *Player) KeepAlive(buffer []byte, frame int64) packet.RTCP {
+	const receiverReport, description, cname = 201, 202, 1
+	if p.begins {
+		p.begins, p.quietFrom = false, frame
+	}
+	if frame < p.quietFrom+keepAliveFrames {
+		return nil
+	}
+	p.quietFrom = frame
+	out := binary.BigEndian.AppendUint32(append(buffer[:0], 0x80, receiverReport, 0, 1), p.ssrc)
+	out = binary.BigEndian.AppendUint32(append(out, 0x81, description, 0, 3), p.ssrc)
+	return append(append(out, cname, 5), "music\x00"...)
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/pion/rtcp"
 )
 
 // The decoders follow G.711's tables 1 and 2, scaled to 16 bits.
@@ -65,5 +67,24 @@ func TestBuiltInIsAudibleAndSmooth(t *testing.T) {
 		if jump := int(sample) - int(samples[(i+1)%len(samples)]); max(jump, -jump) > 6000 {
 			t.Fatalf("a click of %d at sample %d", jump, i)
 		}
+	}
+}
+
+func TestAKeepAliveIsAValidReportEveryFiveSecondsOfAHold(t *testing.T) {
+	p := NewPlayer()
+	var frames []int64
+	for _, began := range []int64{10, 5000} {
+		p.Cue(nil)
+		for frame := began; frame < began+600; frame++ {
+			if data := p.KeepAlive(nil, frame); data != nil {
+				if err := new(rtcp.CompoundPacket).Unmarshal(data); err != nil {
+					t.Errorf("%x: %v", data, err)
+				}
+				frames = append(frames, frame)
+			}
+		}
+	}
+	if !slices.Equal(frames, []int64{260, 510, 5250, 5500}) {
+		t.Errorf("they came at the frames %v", frames)
 	}
 }

@@ -162,6 +162,21 @@ func TestMusicReplacesThePeerWithoutSteppingBack(t *testing.T) {
 	}
 }
 
+func TestAHeldEndWithoutG711GetsRTCP(t *testing.T) {
+	s := newSteppedSite(t)
+	x := s.server()
+	a, b := s.call(x, x)
+	s.clock.carries(a, b)
+	b.spec.Music = media.Music{On: true, PayloadType: media.Silence}
+	b.install()
+	eventually(t, "a report", func() bool {
+		s.clock.pass(time.Second)
+		data, _ := b.control.receive(2 * music.FrameTime)
+		return packet.Classify(data) == packet.IsRTCP
+	})
+	b.hearsNothing()
+}
+
 func TestReportsCountLoss(t *testing.T) {
 	s := newSite(t)
 	x := s.server()

@@ -71,7 +71,10 @@ func (a *anchor) play(frame int64, w *worker) bool {
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
 		return false // Music is not handed back, so the next holder's would play over it.
 	}
-	p, news := a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType), a.news()
+	p, news := []byte(a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType)), a.news()
+	if p == nil {
+		p = a.player.KeepAlive(w.plain[:], frame)
+	}
 	ready := p != nil && a.prepare(p, fromMusic, w)
 	if a.news() != news {
 		w.relay.announce(a)

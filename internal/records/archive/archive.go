@@ -157,11 +157,5 @@ func (a *Archive) repeat(ctx context.Context, name string, every time.Duration, 
 func (a *Archive) Serve(mux *http.ServeMux) {
 	askHolding.Serve(mux, a.offer)
 	askCopy.Serve(mux, a.copyAfter)
-	askList.Serve(mux, func(ctx context.Context, query records.Query) (records.Packed, error) {
-		db, _, err := a.collect(ctx)
-		if err != nil {
-			return records.Packed{}, err
-		}
-		return db.list(ctx, query)
-	})
+	askList.Serve(mux, a.list)
 }

@@ -49,6 +49,7 @@ func (a *Archive) readLocal(ctx context.Context) (now local, _ error) {
 }
 
 // collect returns, with the file to read, once that holds every record written before it was called.
+// It returns the file with errFull too, if that lacks only records which are still in the ledger.
 func (a *Archive) collect(ctx context.Context) (*database, local, error) {
 	select {
 	case a.turn <- struct{}{}:
@@ -78,7 +79,10 @@ func (a *Archive) collect(ctx context.Context) (*database, local, error) {
 				return nil, now, err
 			}
 		}
-		return db, now, db.takePending(ctx, now)
+		if err = db.takePending(ctx, now); err == nil {
+			db.waiting.forget()
+		}
+		return db, now, err
 	}
 }
 

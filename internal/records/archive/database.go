@@ -88,6 +88,8 @@ type database struct {
 	// held is nil until the file is known to be this cluster's. It may be ahead of the stored one by serials that wrote no record.
 	held   atomic.Pointer[holding]
 	damage atomic.Pointer[error]
+
+	waiting waiting
 }
 
 func openDatabase(path string) (*database, error) {

@@ -76,10 +76,7 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 		case err != nil:
 			return err
 		case !earlier.StartedAt.Equal(record.StartedAt):
-			// An id comes from the INVITE, so a caller that repeats one much later makes a second call with the
-			// same id. That call is billed too, under an id that every member derives alike.
-			sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
-			record.ID = ident.CallID(hex.EncodeToString(sum[:12]))
+			record.ID = secondID(&record)
 			r.Body = codec.Encode(record)
 		case supersedes(&record, &earlier) || stored.Place.Serial == orphanSerial && !supersedes(&earlier, &record):
 			if _, err := tx.ExecContext(ctx, `DELETE FROM records WHERE id = ?`, record.ID); err != nil {
@@ -89,6 +86,13 @@ func addRow(tx *sql.Tx, insert *sql.Stmt, r row, record records.Record) (err err
 			return nil
 		}
 	}
+}
+
+// secondID is for a call whose id is taken. An id comes from the INVITE, so a caller that repeats one much later makes
+// a second call with the same id. That call is billed too, under an id that every member derives alike.
+func secondID(record *records.Record) ident.CallID {
+	sum := sha256.Sum256(fmt.Append(nil, record.ID, record.StartedAt.UnixMicro()))
+	return ident.CallID(hex.EncodeToString(sum[:12]))
 }
 
 // supersedes chooses between two records of one call. A member that is forced to go on alone may take over a call that had

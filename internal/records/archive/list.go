@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -27,29 +28,39 @@ func parseCursor(cursor string) (bound, error) {
 	return bound{micros, ident.CallID(id)}, nil
 }
 
-// selection turns a query into one range of one index, whatever its filters and however deep its page. With reached,
-// it selects the calls of other tenants that came to the query's.
-func selection(query records.Query, reached bool) (statement string, args []any, err error) {
-	low, high, order := bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}, "ended, id"
+// bounds returns the positions between which a page lies.
+func bounds(query records.Query) (low, high bound, _ error) {
+	low, high = bound{ended: math.MinInt64}, bound{ended: math.MaxInt64}
 	if !query.Since.IsZero() {
 		low.ended = query.Since.UnixMicro()
 	}
 	if !query.Until.IsZero() {
 		high.ended = query.Until.UnixMicro()
 	}
-	if query.NewestFirst {
-		order = "ended DESC, id DESC"
-	}
 	if query.Cursor != "" {
 		cursor, err := parseCursor(query.Cursor)
 		switch {
 		case err != nil:
-			return "", nil, err
+			return low, high, err
 		case query.NewestFirst && cursor.ended < high.ended:
 			high = cursor
 		case !query.NewestFirst && cursor.ended >= low.ended:
 			low = cursor
 		}
+	}
+	return low, high, nil
+}
+
+// selection turns a query into one range of one index, whatever its filters and however deep its page. With reached,
+// it selects the calls of other tenants that came to the query's.
+func selection(query records.Query, reached bool) (statement string, args []any, err error) {
+	low, high, err := bounds(query)
+	if err != nil {
+		return "", nil, err
+	}
+	order := "ended, id"
+	if query.NewestFirst {
+		order = "ended DESC, id DESC"
 	}
 	index, filters := "INDEXED BY by_end", ""
 	args = []any{low.ended, low.id, high.ended, high.id}
@@ -78,11 +89,26 @@ func (d *database) selected(ctx context.Context, query records.Query, reached bo
 	return d.query(ctx, statement, args...)
 }
 
-func (d *database) list(ctx context.Context, query records.Query) (page records.Packed, err error) {
+func (a *Archive) list(ctx context.Context, query records.Query) (records.Packed, error) {
+	var unstored []row
+	db, now, err := a.collect(ctx)
+	if db != nil && errors.Is(err, errFull) {
+		unstored, err = db.waiting.selected(ctx, db, now, query)
+	}
+	if err != nil {
+		return records.Packed{}, err
+	}
+	return db.list(ctx, query, unstored...)
+}
+
+func (d *database) list(ctx context.Context, query records.Query, unstored ...row) (page records.Packed, err error) {
 	defer d.noteDamage(&err)
 	rows, err := d.selected(ctx, query, false)
 	if err == nil && query.Tenant != "" {
 		rows, err = d.withReached(ctx, query, rows)
+	}
+	if err == nil {
+		rows, err = merge(query, rows, unstored)
 	}
 	if err != nil {
 		return page, err

@@ -26,10 +26,18 @@ func addReached(ctx context.Context, tx *sql.Tx, record *records.Record) error {
 // withReached merges the calls that reached a tenant into those of its own.
 func (d *database) withReached(ctx context.Context, query records.Query, own []row) ([]row, error) {
 	reached, err := d.selected(ctx, query, true)
-	if err != nil || len(reached) == 0 {
-		return own, err
+	if err != nil {
+		return nil, err
 	}
-	rows, ended := slices.Concat(own, reached), map[ident.CallID]time.Time{}
+	return merge(query, own, reached) // A restored record may name its own tenant, and so be in both.
+}
+
+// merge puts two selections in the query's order, with each record once.
+func merge(query records.Query, selected, more []row) ([]row, error) {
+	if len(more) == 0 {
+		return selected, nil
+	}
+	rows, ended := slices.Concat(selected, more), map[ident.CallID]time.Time{}
 	for _, r := range rows {
 		heading, err := codec.Decode[records.Heading](r.Body)
 		if err != nil {
@@ -43,7 +51,7 @@ func (d *database) withReached(ctx context.Context, query records.Query, own []r
 		}
 		return cmp.Or(ended[a.Place.ID].Compare(ended[b.Place.ID]), cmp.Compare(a.Place.ID, b.Place.ID))
 	})
-	return slices.CompactFunc(rows, func(a, b row) bool { return a.Place == b.Place }), nil // A restored record may name its own tenant.
+	return slices.CompactFunc(rows, func(a, b row) bool { return a.Place.ID == b.Place.ID }), nil
 }
 
 // narrow leaves in each record only one tenant's part.

@@ -6,10 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"modernc.org/sqlite"
+	sqlitelib "modernc.org/sqlite/lib"
 
 	"stayline/internal/records"
 )
@@ -33,20 +38,19 @@ func Salvage(ctx context.Context, path string, each func(records.Record) error) 
 	if path, err = filepath.Abs(path); err != nil {
 		return false, err
 	}
-	// Without writable_schema, SQLite refuses all of a file that is cut short.
-	db, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "mode=ro&_pragma=writable_schema(true)"}).String())
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = db.Close() }()
-	after, err := db.PrepareContext(ctx, `SELECT rowid, body FROM records WHERE rowid > ? ORDER BY rowid`)
-	if err == nil {
-		defer func() { _ = after.Close() }()
-		_, err = db.ExecContext(ctx, `SELECT body FROM records LIMIT 0`)
+	db, err := openStopped(ctx, path, "")
+	if failure, is := errors.AsType[*sqlite.Error](err); is && slices.Contains([]int{sqlitelib.SQLITE_CANTOPEN, sqlitelib.SQLITE_READONLY}, failure.Code()&0xff) {
+		db, err = openStopped(ctx, path, withoutWriting(path))
 	}
 	if err != nil {
 		return false, fmt.Errorf("%s cannot be read as the archive of a stopped member: %w", path, err)
 	}
+	defer func() { _ = db.Close() }()
+	after, err := db.PrepareContext(ctx, `SELECT rowid, body FROM records WHERE rowid > ? ORDER BY rowid`)
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = after.Close() }()
 	s := salvager{each: each}
 	// The steps over what is unreadable grow, since that may reach to the end.
 	for skipped := int64(0); skipped < math.MaxInt64/4; skipped += 1 + skipped/64 {
@@ -59,6 +63,26 @@ func Salvage(ctx context.Context, path string, each func(records.Record) error) 
 		}
 	}
 	return true, nil
+}
+
+func openStopped(ctx context.Context, path, options string) (*sql.DB, error) {
+	// Without writable_schema, SQLite refuses all of a file that is cut short.
+	db, err := sql.Open("sqlite", (&url.URL{Scheme: "file", Path: path, RawQuery: "mode=ro&_pragma=writable_schema(true)" + options}).String())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := db.ExecContext(ctx, `SELECT body FROM records LIMIT 0`); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+// withoutWriting returns the options with which SQLite makes neither a journal nor an index of one beside a file.
+func withoutWriting(path string) string {
+	if _, err := os.Stat(path + "-wal"); errors.Is(err, fs.ErrNotExist) {
+		return "&immutable=1" // That would ignore a journal.
+	}
+	return "&vfs=unix-none&_pragma=locking_mode(exclusive)"
 }
 
 type salvager struct {

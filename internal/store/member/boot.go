@@ -72,11 +72,11 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	if leader, found := leaderFor(own, answers); found {
+	if leader, found := leaderFor(own, answers); found && !b.binding.given() {
 		return b.besideMajority(ctx, own, leader, answers)
 	}
 	b.patience = quickPatience
-	if b.found.ID != 0 && b.force.given() {
+	if b.found.ID != 0 && b.ordered() {
 		if b.found.Problem != nil {
 			return plan{}, fmt.Errorf("%w, and can be forced only there", b.found.Problem)
 		}
@@ -99,13 +99,19 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err := b.noted.outdates(b.found.history(b.self)); err != nil {
 		return plan{}, err
 	}
-	if reason := coldStart(own, answers); reason != "" {
+	paused := !own.sole() && onlyPaused(own, b.peers.reports()) && dispute(own, answers) == ""
+	if paused && !b.raftLog.readDisk().continues(b.found) { // Whoever made room may have put another disk there.
+		return plan{}, errReadAgain
+	}
+	if reason := coldStart(own, answers); reason != "" && !paused {
 		return plan{}, errors.New(reason)
 	}
 	if own.sole() && time.Since(b.began) < recently {
 		return plan{}, errors.New("listening for members that this disk does not know")
 	}
-	return b.resume(false), nil
+	resumed := b.resume(false)
+	resumed.unbroken = paused
+	return resumed, nil
 }
 
 // hindrance says what keeps the member from starting with any disk.

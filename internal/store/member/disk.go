@@ -50,6 +50,11 @@ func (d *disk) hasSpent(term uint64) bool {
 	return d.state.GetTerm() > term || d.state.GetTerm() == term && d.state.GetVote() != 0
 }
 
+// continues reports whether it is the same disk as before, with a log that is no shorter.
+func (d *disk) continues(before *disk) bool {
+	return d.Problem == nil && d.ID == before.ID && d.Last.Index >= before.Last.Index
+}
+
 func (d *disk) sole() bool { return report{ID: d.ID, Seats: d.Seats}.sole() }
 
 func (d *disk) empty() bool { return d.ID == 0 && d.Problem == nil }

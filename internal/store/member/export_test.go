@@ -146,3 +146,14 @@ func (m *Member) MayJoinLedgerAtOnce() bool { return m.ledger.joins.Tokens() >= 
 
 // DiskHangs reports whether a write has taken so long that the member does not count in a removal.
 func (m *Member) DiskHangs() bool { return m.site.health.stall() > hungAfter }
+
+// AmongUnbroken reports whether the member could go on in both logs as after a pause.
+func (m *Member) AmongUnbroken() bool { return m.AmongUnbrokenInRoot() && m.ledger.amongUnbroken() }
+
+// AmongUnbrokenInRoot is that for the root.
+func (m *Member) AmongUnbrokenInRoot() bool { return m.root.amongUnbroken() }
+
+func (m *supervisor) amongUnbroken() bool {
+	own, _ := m.report() // One that fails is not Unbroken.
+	return onlyPaused(own, m.peers.reports())
+}

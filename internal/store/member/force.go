@@ -52,11 +52,17 @@ func (m *supervisor) withdraw(because string) error {
 		return nil
 	}
 	m.log.Error("store member withdraws the operator's order", "because", because)
-	if err := ledgerOrder(m.dir).clear(); err != nil {
+	err := ledgerOrder(m.dir).clear()
+	if err == nil && m.force == rootOrder(m.dir) {
+		err = bindingOrder(m.dir).clear()
+	}
+	if err != nil {
 		return err
 	}
 	return m.force.clear()
 }
+
+func (m *supervisor) ordered() bool { return m.force.given() || m.binding.given() }
 
 // obey follows the root, so that a force which that refuses leaves the ledger as it is.
 func (l *ledgerLog) obey(found *disk) error {
@@ -74,11 +80,15 @@ func (l *rootLog) obey(found *disk) error {
 		return err
 	}
 	state := &raftpb.HardState{Term: &term, Vote: new(uint64(found.ID)), Commit: new(min(found.Committed, found.Last.Index))}
-	switch own, seated := quorum.Find(found.Seats, found.ID); {
-	case !seated:
+	own, seated := quorum.Find(found.Seats, found.ID)
+	if !seated {
 		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")
 		return cmp.Or(l.withdraw(refusal.Error()), refusal)
-	case !own.Learner:
+	}
+	if err := bindingOrder(l.dir).give(); err != nil {
+		return err
+	}
+	if !own.Learner {
 		return found.save(state, nil, l.log)
 	}
 	entries, err := found.promotionAlone(term)

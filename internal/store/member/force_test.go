@@ -13,6 +13,7 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/quorum"
@@ -188,4 +189,56 @@ func TestAMemberWithAFullDiskThatFindsALeaderKeepsNoOrderToForce(t *testing.T) {
 	nettest.Must(t, member.Force(s.DataDir(1)))
 	s.Launch(1)
 	storetest.Eventually(t, "the order is withdrawn", func() bool { return !s.ordered(1) })
+}
+
+func TestALedgerThatAForceBeganStands(t *testing.T) {
+	for name, past := range map[string]func(*site){
+		"after an earlier force": func(s *site) {
+			s.Stop(1, 2, 3)
+			nettest.Must(s.t, member.Force(s.DataDir(2)))
+			s.Up(2)
+			s.Up(1, 3)
+			s.awaitRoles(3)
+		},
+		"with a root that does not know the ledger": func(s *site) {
+			storetest.Do(s.t, s.client, store.Txn{Then: []store.Op{{Key: "member/ledger", Delete: true}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &site{Cluster: storetest.New(t, 3), t: t}
+			s.SeatsDir = t.TempDir()
+			s.Up(1, 2, 3)
+			s.client = s.Client(t)
+			s.awaitRoles(3)
+			past(s)
+			s.catchUp(1)
+			s.Stop(1, 2, 3)
+			ledgers := func() []string {
+				dirs, _ := filepath.Glob(filepath.Join(s.DataDir(1), "store", "ledger-*"))
+				return dirs
+			}
+			nettest.Must(t, os.RemoveAll(ledgers()[0]))
+			nettest.Must(t, member.Force(s.DataDir(1)))
+			s.Up(1)
+			begun := ledgers()
+			s.Up(2, 3)
+			if s.awaitRoles(3); !slices.Equal(ledgers(), begun) {
+				t.Error("it gave its ledger up for the one that it had left behind")
+			}
+		})
+	}
+}
+
+func TestAForcedRootTakesItsLedgerAlong(t *testing.T) {
+	s := newSite(t, 3)
+	s.Stop(1, 2, 3)
+	nettest.Must(t, member.Force(s.DataDir(1)))
+	// The ledger withdraws its order if it finds the others' leader while the root's disk is still being read.
+	nettest.Must(t, os.Remove(filepath.Join(s.DataDir(1), "store", "force-ledger")))
+	s.Up(1)
+	storetest.Eventually(t, "no order is left", func() bool { return !s.ordered(1) })
+	s.Up(2, 3)
+	s.expectAside(1, false)
+	s.expectAside(2, true)
 }

@@ -156,11 +156,12 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	if err != nil {
 		return plan{}, err
 	}
-	roll, forced := ledgerdisk.Roll{Seats: agreed.Seats}, l.force.given() && slices.Equal(current.List, []cluster.Member{l.self})
+	alone := []cluster.Member{l.self}
+	roll, forced := ledgerdisk.Roll{Seats: agreed.Seats}, l.binding.given() || l.force.given() && slices.Equal(current.List, alone)
 	if forced {
 		// It removes every disk that it has heard of, so that any that returns knows its history to be left behind.
-		roll.Removed = slices.DeleteFunc(l.peers.mention(report{Seats: agreed.Seats}), func(id raftID) bool { return id == 0 })
-		agreed = newFounding(current.List)
+		roll.Removed = slices.DeleteFunc(l.peers.mention(report{Seats: slices.Concat(agreed.Seats, l.noted.seats)}), func(id raftID) bool { return id == 0 })
+		agreed = newFounding(alone)
 		roll.Seats = agreed.Seats
 	}
 	own := slices.IndexFunc(agreed.Seats, func(s seat) bool { return s.Member == l.self })
@@ -175,7 +176,10 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	if err := l.create(agreed.Seats[own]); err != nil {
 		return plan{}, err
 	}
-	return plan{fresh: true, alone: forced}, l.open.Begin(roll, agreed.Fork, l.state.Empty)
+	if err = l.open.Begin(roll, agreed.Fork, l.state.Empty); err == nil && forced {
+		err = l.open.Vote(l.forcedTerm(b.found))
+	}
+	return plan{fresh: true, alone: forced}, err
 }
 
 func newFounding(members []cluster.Member) founding {

@@ -104,5 +104,6 @@ type plan struct {
 	founding string
 	alone    bool
 	sole     bool   // A kept disk has no other voter.
+	unbroken bool   // See report.Unbroken.
 	logStart uint64 // The index of a kept disk's last snapshot.
 }

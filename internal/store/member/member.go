@@ -81,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	if config.Ledger != nil {
 		m.ledger = m.supervisor(mux, "ledger", "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
 		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain}
-		m.ledger.raftLog, m.ledger.dirs = ledger, ledgerDirs
+		m.ledger.raftLog, m.ledger.dirs, m.ledger.binding = ledger, ledgerDirs, bindingOrder(s.dir)
 		ledger.serve(mux)
 		s.tasks.Go(func() {
 			defer ledger.closeDisk()

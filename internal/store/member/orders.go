@@ -14,6 +14,9 @@ func rootOrder(dir string) order { return order(filepath.Join(dir, "force")) }
 
 func ledgerOrder(dir string) order { return order(filepath.Join(dir, "force-ledger")) }
 
+// bindingOrder is the root's to the ledger, once the root has been forced. No majority of the ledger withdraws it.
+func bindingOrder(dir string) order { return order(filepath.Join(dir, "force-ledger-with-root")) }
+
 func (o order) give() error { return durable.WriteFile(string(o), nil, 0o600) }
 
 func (o order) given() bool {

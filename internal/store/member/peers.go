@@ -50,6 +50,8 @@ type report struct {
 	Committed uint64   `cbor:"14,keyasint,omitempty"`
 	// Unable marks a stopped member that cannot start, whatever its log holds.
 	Unable bool `cbor:"15,keyasint,omitempty"`
+	// Unbroken says that this process has voted under a leader, and has since stopped the log only in good order.
+	Unbroken bool `cbor:"16,keyasint,omitempty"`
 }
 
 // peers is what this process has heard from other members.
@@ -140,7 +142,7 @@ func (p *peers) reports() (reports []report) {
 
 // report describes this member. It fails while the member is between running and having read its disk.
 func (m *supervisor) report() (report, error) {
-	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load())}
+	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load()), Unbroken: m.unbroken.Load()}
 	if r := m.running(); r != nil {
 		own.ID, own.Running = r.id(), true
 		// A learner names its last leader for ever.

@@ -152,3 +152,9 @@ func needed(own report, all []seat, reports []report) bool {
 	place := slices.Index(stopped, own.ID)
 	return place >= 0 && running+place < store.Majority(len(all))
 }
+
+// onlyPaused reports whether a member may go on with nobody to vouch for it, as if it had never stopped. Any other whose
+// disk may be old rules that out, since that one may have started in a bare majority while this one was stopped.
+func onlyPaused(own report, lastHeard []report) bool {
+	return own.Unbroken && !slices.ContainsFunc(lastHeard, func(r report) bool { return !r.Unbroken && own.expects(r) })
+}

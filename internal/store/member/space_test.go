@@ -155,3 +155,32 @@ func TestTheStoreShrinksAgain(t *testing.T) {
 	awaitSizes("the file has shrunk", func(size int64) bool { return size < 32<<20 })
 	s.expectAll()
 }
+
+func TestAMemberWhoseDiskWasFullResumesThoughAnotherIsDead(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	s := smallDisk(t)
+	time.Sleep(time.Second) // Until no greeting from before they voted is under way.
+	storetest.Eventually(t, "it has heard that the others vote", s.Nodes[1].AmongUnbroken)
+	s.Stop(3)
+	s.write()
+	pause := func(meanwhile func()) {
+		free := s.fill(32 << 20)
+		s.expectWaiting("the disk is full", 1)
+		meanwhile()
+		free()
+	}
+	pause(func() {})
+	s.AwaitVoting(1, 2)
+	s.write()
+	s.expectAll()
+
+	// A member that has restarted may have an old disk.
+	pause(func() {
+		s.Stop(2)
+		s.Launch(2)
+		storetest.Eventually(t, "it has heard of the restart", func() bool { return !s.Nodes[1].AmongUnbrokenInRoot() })
+	})
+	s.expectWaiting("waiting for m3", 1, 2)
+}

@@ -49,6 +49,7 @@ type supervisor struct {
 	dirs            diskDirs
 	exchange        probe.Method[report, report]
 	force           order
+	binding         order // Only the ledger has one.
 	noted           *seatNote
 	log             *slog.Logger
 	onWait, onStart func()
@@ -57,11 +58,12 @@ type supervisor struct {
 	peers *peers
 	lost  chan ident.NodeName // Nodes reported dead.
 	// disk is what the stopped member's disk holds, or held when it started, and nil while that is not known.
-	disk    atomic.Pointer[disk]
-	unable  atomic.Bool
-	server  atomic.Pointer[server] // nil while it does not run.
-	waiting atomic.Pointer[string]
-	last    atomic.Pointer[disk] // The history that its server last reported.
+	disk     atomic.Pointer[disk]
+	unable   atomic.Bool
+	unbroken atomic.Bool
+	server   atomic.Pointer[server] // nil while it does not run.
+	waiting  atomic.Pointer[string]
+	last     atomic.Pointer[disk] // The history that its server last reported.
 }
 
 // running returns nil while no server runs.
@@ -105,9 +107,13 @@ func (m *supervisor) supervise(ctx context.Context) {
 		if !failed {
 			found = m.readDisk()
 		}
+		if !errors.Is(ended, errDiskFull) || !found.continues(m.last.Load()) {
+			m.unbroken.Store(false)
+		}
 		m.disk.Store(found)
 		plan, err := m.decide(ctx, found, ended, reread)
 		if errors.Is(err, errReadAgain) {
+			m.unbroken.Store(false)
 			if failed {
 				if err := m.dirs.renew(m.dir); err != nil {
 					m.log.Warn("store member cannot use its files again yet", "error", err)
@@ -149,6 +155,7 @@ func (m *supervisor) run(ctx context.Context, plan plan) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	m.last.Store(m.disk.Load())
+	m.unbroken.Store(plan.unbroken)
 	r, err := m.raftLog.start(ctx, plan)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errCannotStart, err)
@@ -178,7 +185,7 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		}
 		own, _ := m.report() // It runs.
 		m.last.Store(&disk{ID: own.ID, Last: own.Last, Seats: own.Seats, Removed: own.Removed})
-		if reason := own.replaced(m.peers.reports()); reason != "" && (!r.alone() || !m.force.given()) {
+		if reason := own.replaced(m.peers.reports()); reason != "" && (!r.alone() || !m.ordered()) {
 			return errors.New(reason)
 		}
 		switch leaderless := r.leaderID() == 0; {
@@ -188,7 +195,7 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			_ = m.resign(resigning) // Failing that, the others elect.
 			cancel()
 			return errDiskFull
-		case leaderless && !r.alone() && m.force.given():
+		case !r.alone() && (leaderless && m.force.given() || m.binding.given()):
 			return errors.New("the operator ordered a restart as the only member")
 		case leaderless && !r.followed() && time.Since(led) > firstLeaderPatience:
 			return errors.New("no leader has made contact since the member took its seat")
@@ -205,12 +212,16 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			if err := m.noted.keep(own); err != nil {
 				m.log.Warn("store member cannot note the seats outside its disk", "error", err)
 			}
+			m.unbroken.Store(true)
 			m.wait("")
 			pause = healthEvery
 		}
 		// An order must not apply to some later start. One that is being carried out stands until the member votes.
-		if m.force.given() && (!r.alone() || m.reason() == "") && r.settled(ctx) {
+		if m.ordered() && (!r.alone() || m.reason() == "") && r.settled(ctx) {
 			_ = m.force.clear() // It is tried again while the order stands.
+			if r.alone() && m.binding.given() {
+				_ = m.binding.clear()
+			}
 		}
 		led = time.Now()
 	}

@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/base/ident"
+	"stayline/internal/records"
+)
+
+// waiting indexes the records for which a full archive has no room, so that it can still answer queries.
+// Their bodies stay in the member's copy of the ledger.
+type waiting struct {
+	mu      sync.Mutex
+	indexed holding // The last record that it has looked at.
+	entries []*waitingRecord
+	byID    map[ident.CallID]*waitingRecord
+}
+
+type waitingRecord struct {
+	row
+	at      bound
+	tenants []string // Its own, and those that it reached.
+}
+
+func (b bound) compare(other bound) int {
+	return cmp.Or(cmp.Compare(b.ended, other.ended), cmp.Compare(b.id, other.id))
+}
+
+func (w *waiting) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.indexed, w.entries, w.byID = holding{}, nil, nil
+}
+
+// selected is database.selected for the records that wait. The file must be read after it, since it may take some meanwhile.
+func (w *waiting) selected(ctx context.Context, db *database, now local, query records.Query) (rows []row, _ error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	low, high, err := bounds(query)
+	if err := cmp.Or(err, w.update(ctx, db, now)); err != nil {
+		return nil, err
+	}
+	ordered := slices.All(w.entries)
+	if query.NewestFirst {
+		ordered = slices.Backward(w.entries)
+	}
+	for _, e := range ordered {
+		if e.at.compare(low) > 0 && e.at.compare(high) < 0 && (query.ID == "" || query.ID == e.at.id) &&
+			(query.Tenant == "" || slices.Contains(e.tenants, query.Tenant)) {
+			if rows = append(rows, e.row); len(rows) > pageSize(query) {
+				break
+			}
+		}
+	}
+	return rows, nil
+}
+
+// update keeps what it has done if ctx ends, so that the next query gets further.
+func (w *waiting) update(ctx context.Context, db *database, now local) error {
+	held, err := db.holding()
+	if err != nil || held.Fork != now.Fork() {
+		return cmp.Or(err, errBehind)
+	}
+	if w.byID == nil || w.indexed.Fork != held.Fork {
+		w.indexed, w.entries, w.byID = held, nil, map[ident.CallID]*waitingRecord{}
+	}
+	w.entries = slices.DeleteFunc(w.entries, func(e *waitingRecord) bool {
+		taken := e.Place.Serial <= held.Serial
+		if taken {
+			delete(w.byID, e.at.id)
+		}
+		return taken
+	})
+	for _, pending := range now.pending[len(now.upTo(max(held.Serial, w.indexed.Serial))):] {
+		if err := w.add(ctx, db, row{place{Serial: pending.Serial}, pending.Body}); err != nil {
+			return err
+		}
+		w.indexed.Serial = pending.Serial - 1 // The next may have the same serial.
+	}
+	w.indexed.Serial = max(w.indexed.Serial, now.Serial)
+	slices.SortFunc(w.entries, func(a, b *waitingRecord) int { return a.at.compare(b.at) })
+	return nil
+}
+
+// add treats an id that is taken as addRow will.
+func (w *waiting) add(ctx context.Context, db *database, r row) error {
+	record, err := codec.Decode[records.Record](r.Body)
+	if err != nil {
+		return err
+	}
+	switch earlier, err := w.find(ctx, db, record.ID); {
+	case err != nil:
+		return err
+	case earlier == nil:
+	case !earlier.StartedAt.Equal(record.StartedAt):
+		record.ID = secondID(&record)
+		return w.add(ctx, db, row{r.Place, codec.Encode(record)})
+	case supersedes(&record, earlier):
+		return errFull // Only the file can replace a record.
+	default:
+		return nil
+	}
+	r.Place.ID = record.ID
+	added := &waitingRecord{r, bound{record.EndedAt.UnixMicro(), record.ID}, []string{record.Tenant}}
+	for _, reached := range record.Reached {
+		added.tenants = append(added.tenants, reached.Tenant)
+	}
+	w.entries, w.byID[record.ID] = append(w.entries, added), added
+	return nil
+}
+
+// find returns nil if no record has the id, here or in the file.
+func (w *waiting) find(ctx context.Context, db *database, id ident.CallID) (*records.Record, error) {
+	rows, err := db.selected(ctx, records.Query{ID: id}, false)
+	if e := w.byID[id]; e != nil {
+		rows = append(rows, e.row)
+	}
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	record, err := rows[0].decode()
+	return &record, err
+}

@@ -333,3 +333,22 @@ func TestCallWhoseTransferOrRingBackIsAnsweredGoesOnAfterItsTransferorLeft(t *te
 		})
 	}
 }
+
+func TestTransferIsMadeWhateverTheNamesInItsRefer(t *testing.T) {
+	for _, headers := range []string{
+		`Refer-To: "The 19\" rack, left" <sip:101@acme.test>`,
+		"Refer-To: sip:101@acme.test",
+		"Refer-To: <sip:101@acme.test>\r\nReferred-By: Reception",
+	} {
+		t.Run(headers, func(t *testing.T) {
+			scripted(t, func(w *world) {
+				target := w.phone("101")
+				a, b := w.connect(w.carrier("first"), reception, w.phone("100"))
+				b.Request(sipgo.REFER, headers+"\r\n", "")
+				c := w.rings(target)
+				c.Answer()
+				w.talks(a, c)
+			})
+		})
+	}
+}

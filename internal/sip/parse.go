@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,10 +37,22 @@ func tooLarge() *Malformed {
 }
 
 var (
-	headerParser = sipgo.HeadersParser(sipgo.DefaultHeadersParser())
-	crlf         = []byte("\r\n")
-	blankLine    = []byte("\r\n\r\n")
+	crlf      = []byte("\r\n")
+	blankLine = []byte("\r\n\r\n")
 )
+
+// headerParser leaves Referred-By as text, since nothing reads it. sipgo's own parser of Refer-To misses the URI after
+// a name with an escaped quote.
+var headerParser = func() sipgo.HeadersParser {
+	parsers := maps.Clone(sipgo.DefaultHeadersParser())
+	delete(parsers, "referred-by")
+	parsers["refer-to"] = func(_ []byte, text string) (sipgo.Header, error) {
+		var header sipgo.ReferToHeader
+		_, err := sipgo.ParseAddressValue(text, &header.Address, new(sipgo.HeaderParams))
+		return &header, err
+	}
+	return parsers
+}()
 
 // Parse reads one message, and keeps no reference to data. The message has a Via and exactly one From, To,
 // Call-ID and CSeq. Compact header names are spelt out, and the names of those headers' and Contact's

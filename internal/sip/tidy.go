@@ -42,7 +42,7 @@ var knownKinds = func() map[string]headerKind {
 		{name: "Subject", compact: "s"},
 		{name: "Event", compact: "o"},
 		{name: "Allow-Events", compact: "u"},
-		{name: "Refer-To", compact: "r", addresses: true},
+		{name: "Refer-To", compact: "r", list: true, addresses: true},
 		{name: "Referred-By", compact: "b"},
 		{name: "Session-Expires", compact: "x"},
 	} {

@@ -16,7 +16,7 @@ import (
 
 const (
 	maxDepth    = 10  // Forwards and groups on one path.
-	maxBranches = 128 // In one hunt.
+	maxBranches = 128 // In one hunt, after which no group gets more. The other branches form one path.
 	// gatherTime is how long INVITEs wait for one another, so that one save admits a whole ring group. It is
 	// also when a caller must have 100 Trying (RFC 3261 §17.2.1).
 	gatherTime = 200 * time.Millisecond
@@ -241,27 +241,22 @@ func (t *Tree) Start(w World, target routing.Target) { t.open(w, root, target, "
 
 func (t *Tree) open(w World, parent int, target routing.Target, reason string) {
 	path, target := t.Path(parent), target.At(w.Now)
-	if len(path) >= maxDepth || len(t.Branches) >= maxBranches || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
+	member := parent != root && path[0].Target.Kind == routing.Group && reason == ""
+	grouped := member || parent != root && path[0].Grouped
+	if len(path) >= maxDepth || grouped && len(t.Branches) >= maxBranches || slices.ContainsFunc(path, func(b *Branch) bool { return b.Target.Same(target) }) {
 		t.Branches[parent].Fail(routing.Loop, true)
 		return
 	}
-	b := &Branch{Parent: parent, Target: target, Reason: reason, Failure: target.Failure}
+	b := &Branch{Parent: parent, Target: target, Reason: reason, Grouped: grouped, Failure: target.Failure}
 	ring := target.Ring
-	if target.InOrder {
+	if target.InOrder || grouped {
 		ring = 0
 	}
-	if parent != root {
-		above := path[0]
-		member := above.Target.Kind == routing.Group && reason == ""
-		if b.Grouped = above.Grouped || member; b.Grouped {
-			ring = 0
-		}
-		if b.Grouped && target.Closed { // Its voicemail would take the call from the members that are open.
-			b.Failure = routing.Unreachable
-		}
-		if member && above.Target.InOrder {
-			ring = above.Target.Ring
-		}
+	if grouped && target.Closed { // Its voicemail would take the call from the members that are open.
+		b.Failure = routing.Unreachable
+	}
+	if member && path[0].Target.InOrder {
+		ring = path[0].Target.Ring
 	}
 	if ring > 0 {
 		b.Until = w.Now.Add(ring)

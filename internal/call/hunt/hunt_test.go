@@ -1,6 +1,7 @@
 package hunt
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func (o *office) Reached(*routing.Target)            {}
 
 func call(t *testing.T, number string) *office {
 	t.Helper()
-	dir, err := directory.Build(directory.File{
+	file := directory.File{
 		Tenants: []directory.Tenant{{
 			Name: "acme", Domain: "acme.test", CallerID: "+13125550100",
 			Phones: []directory.Phone{
@@ -43,7 +44,15 @@ func call(t *testing.T, number string) *office {
 		}},
 		Trunks: []directory.Trunk{{Name: "first", Host: "198.51.100.1"}, {Name: "second", Host: "198.51.100.2"}},
 		Routes: []directory.Route{{Prefix: "+1", Trunks: []string{"first", "second"}}},
-	})
+	}
+	acme, mobiles := &file.Tenants[0], directory.Group{Extension: "202", NoAnswer: "100"}
+	for i := range maxBranches / 2 {
+		extension := fmt.Sprint(300 + i)
+		acme.Phones = append(acme.Phones, directory.Phone{Extension: extension, Forward: &directory.Forward{Always: directory.Destination("+12125550" + extension)}})
+		mobiles.Members = append(mobiles.Members, directory.Destination(extension))
+	}
+	acme.Groups = append(acme.Groups, mobiles)
+	dir, err := directory.Build(file)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,4 +117,11 @@ func TestNextTrunkIsTriedOnlyAfterAFailureOfTheCarrier(t *testing.T) {
 		o.refuse(status)
 		o.expect(t, next...)
 	}
+}
+
+func TestGroupThatFillsTheSearchStillHasItsForward(t *testing.T) {
+	o := call(t, "202")
+	o.expect(t, slices.Repeat([]string{"first"}, maxBranches/2-1)...)
+	o.Now = o.Now.Add(time.Minute)
+	o.expect(t, "100")
 }

@@ -386,3 +386,20 @@ func TestANewLampWaitsForALostServersCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestLampThatChangesWhileARefreshIsStoredEndsRight(t *testing.T) {
+	w := newWorld(t, 1)
+	desk := w.device("100", 1)
+	lamp := desk.subscribe("dialog", "101")
+	w.Advance(soon)
+	w.storeLag, desk.contact = 3*soon, desk.contact+";line=2"
+	desk.ask(lamp)
+	for _, call := range []Call{talking("a", 1, "101"), talking("a", 1)} {
+		w.Advance(soon)
+		w.services[1].Show(call)
+	}
+	w.Advance(3 * soon)
+	w.services[1].Show(talking("b", 1, "101"))
+	w.Advance(soon)
+	w.want("the refresh and the lamp", fmt.Sprint(lamp.status, " ", lamp.shown), "200 confirmed")
+}

@@ -262,6 +262,7 @@ func (s *subscriptions) accept(held *holding, sub *subscription, asked terms, re
 	next.Dialog.Target, next.Dialog.NextRemote, next.Flow, next.Credential = asked.Dialog.Target, asked.Dialog.NextRemote, asked.Flow, asked.Credential
 	next.Interval, next.SentBy = max(next.Interval, asked.Interval), asked.SentBy
 	grant := func() {
+		next.Dialog.Seq = sub.Dialog.Seq // NOTIFYs go on during the write.
 		if sub.terms = next; isNew {
 			s.notifier.add(sub)
 		}

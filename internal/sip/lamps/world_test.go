@@ -43,6 +43,8 @@ type world struct {
 	devices  map[netip.AddrPort]*device
 	// loss is the share of all messages that the network drops.
 	loss float64
+	// storeLag is added to each write of a subscription.
+	storeLag time.Duration
 
 	stored    map[netip.Addr]map[string][]byte
 	mailboxes map[string]string
@@ -162,7 +164,7 @@ func (w *world) PutSubscription(address cluster.Address, id string, value []byte
 	if w.stored[address.IP][id] = value; value == nil {
 		delete(w.stored[address.IP], id)
 	}
-	w.After(delay, func() { done(nil) })
+	w.After(delay+w.storeLag, func() { done(nil) })
 }
 
 func (w *world) Subscriptions(address cluster.Address, cursor string, done func([][]byte, string, error)) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestAGatewayIsLookedUpForItsTransportAndWithNoPortButItsOwn` and `TestAURIOnTLSIsGivenOurTLSPort`. Both fail if the usual port is added again. The script is `test/repro/trunks-uri-on-tcp-skips-srv`.
 
-**Cost.** One more query for such a name, and the lookup fails if DNS leaves that query unanswered. A stored call has a new field, which earlier releases ignore. A call that passes between releases may look its gateway up once more.
+**Cost.** One more query for such a name. At first [the lookup failed with that query](bug-trunks-forward-on-tcp-fails-without-srv-answer.md). A stored call has a new field, which earlier releases ignore. A call that passes between releases may look its gateway up once more.

@@ -221,9 +221,7 @@ func (in *incarnation) wire(steadyAfter time.Duration) {
 		SamplePhones: func(n int, done func([]sip.Flow)) {
 			in.registrarLoop.Post(func() { done(in.registrar.Sample(n)) })
 		},
-		Resolve: func(host sip.Host, done func([]netip.AddrPort)) {
-			dns.Resolve(host.Name, host.Transport, func(remotes []netip.AddrPort, _ error) { done(remotes) })
-		},
+		Resolve: dns.ResolveURI,
 	}, in.view)
 }
 

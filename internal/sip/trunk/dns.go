@@ -22,6 +22,8 @@ const (
 	dnsTimeout = 5 * time.Second
 	maxLookups = 256 // At once. Past it a lookup fails.
 	maxHosts   = 16
+	// srvPatience is how long SRV may hold up a URI on TCP or TLS whose name has an address of its own.
+	srvPatience = time.Second
 )
 
 // Records is the part of net.Resolver that DNS uses.
@@ -46,6 +48,17 @@ func NewDNS(ctx context.Context, records Records) *DNS {
 
 // Resolve implements Resolver. It never blocks. Without an error there is at least one address.
 func (d *DNS) Resolve(host string, transport sip.Transport, done func([]netip.AddrPort, error)) {
+	d.start(host, transport, d.resolve, done)
+}
+
+// ResolveURI is Resolve for a call, which unlike a trunk has no earlier addresses to keep while DNS fails.
+func (d *DNS) ResolveURI(host sip.Host, done func([]netip.AddrPort)) {
+	d.start(host.Name, host.Transport, d.resolveURI, func(remotes []netip.AddrPort, _ error) { done(remotes) })
+}
+
+type resolveFunc func(ctx context.Context, host string, transport sip.Transport) ([]netip.AddrPort, error)
+
+func (d *DNS) start(host string, transport sip.Transport, resolve resolveFunc, done func([]netip.AddrPort, error)) {
 	if remote, literal := transport.Literal(host); literal {
 		done([]netip.AddrPort{remote}, nil)
 		return
@@ -53,12 +66,40 @@ func (d *DNS) Resolve(host string, transport sip.Transport, done func([]netip.Ad
 	started := d.lookups.TryGo(func() error {
 		ctx, cancel := context.WithTimeout(d.ctx, dnsTimeout)
 		defer cancel()
-		done(d.resolve(ctx, host, transport))
+		done(resolve(ctx, host, transport))
 		return nil
 	})
 	if !started {
 		done(nil, errors.New("too many DNS lookups wait"))
 	}
+}
+
+// resolveURI makes do with the name's own address if SRV fails or is slow. That may be another machine, which on UDP
+// would swallow the call instead of refusing a connection.
+func (d *DNS) resolveURI(ctx context.Context, host string, transport sip.Transport) ([]netip.AddrPort, error) {
+	if transport == sip.UDP || strings.Contains(host, ":") {
+		return d.resolve(ctx, host, transport)
+	}
+	bySRV := make(chan []netip.AddrPort, 1)
+	go func() { // It may outlast this call, since a query under way ends only at ctx's deadline.
+		defer close(bySRV)
+		remotes, _ := d.resolve(ctx, host, transport)
+		bySRV <- remotes
+	}()
+	select {
+	case remotes := <-bySRV:
+		if len(remotes) > 0 {
+			return remotes, nil
+		}
+	case <-time.After(srvPatience):
+	}
+	own, err := d.resolve(ctx, sip.HostAt(host, int(transport.DefaultPort()), transport).Name, transport)
+	if err != nil {
+		if late := <-bySRV; len(late) > 0 {
+			return late, nil
+		}
+	}
+	return own, err
 }
 
 func (d *DNS) resolve(ctx context.Context, host string, transport sip.Transport) ([]netip.AddrPort, error) {

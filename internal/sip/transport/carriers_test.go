@@ -119,19 +119,22 @@ func TestARequestGoesByANewConnectionIfTheInheritedOneHasClosed(t *testing.T) {
 	})
 }
 
-func TestADeadConnectionThatACarrierOpenedFailsSoon(t *testing.T) {
-	r := newCrashRig(t)
-	if r == nil {
-		return
+// withCarrier is withPhone for a connection that a carrier has opened.
+func withCarrier(t *testing.T, test func(r *crashRig, carrier *crashPhone)) {
+	if r := newCrashRig(t); r != nil {
+		r.cfg.IsCarrier = func(sip.Flow) bool { return true }
+		r.takeOver(r.crash(), func() {})
+		await(t, r.site(nearEnd).arrivals.settled)
+		test(r, r.newPhone("carrier", nil))
 	}
-	r.cfg.IsCarrier = func(sip.Flow) bool { return true }
-	r.takeOver(r.crash(), func() {})
-	await(t, r.site(nearEnd).arrivals.settled)
-	carrier := r.newPhone("carrier", nil)
-	r.path.lose(carrier.port, everything)
-	began := time.Now()
-	r.Send(carrier.notice("news"))
-	if await(t, r.failures); time.Since(began) >= lastWayLimit {
-		t.Errorf("it failed after %v", time.Since(began))
-	}
+}
+
+func TestAConnectionThatACarrierOpenedOutlivesAShortCut(t *testing.T) {
+	withCarrier(t, func(r *crashRig, carrier *crashPhone) {
+		r.path.lose(carrier.port, everything)
+		r.Send(carrier.notice("news"))
+		time.Sleep(stallLimit + 3*watchEvery)
+		r.path.lose(carrier.port, nil)
+		carrier.want("news")
+	})
 }

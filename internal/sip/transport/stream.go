@@ -132,7 +132,7 @@ func (c *stream) serve(conn net.Conn) {
 	c.run()
 }
 
-// isCarriers reports whether the peer is a carrier, and so can be dialled, whichever side opened the connection.
+// isCarriers reports whether the peer is a carrier, whichever side opened the connection.
 func (c *stream) isCarriers() bool {
 	isCarrier := c.site.t.cfg.IsCarrier
 	return c.dialled || isCarrier != nil && isCarrier(c.flow)

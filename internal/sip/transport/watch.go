@@ -69,7 +69,7 @@ type flight struct {
 func (w *watch) begin(socket *wire) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.wire, w.timer = socket, time.AfterFunc(silenceLimit, w.check)
+	w.wire, w.dialable, w.timer = socket, w.stream.dialled, time.AfterFunc(silenceLimit, w.check)
 }
 
 func (w *watch) running() bool {
@@ -234,7 +234,7 @@ func (w *watch) limit() time.Duration {
 	if !w.probing && slices.ContainsFunc(w.unacknowledged(), invites) { // An heir's probe may precede its address.
 		return inviteLimit
 	}
-	if w.replaced || w.dialable || w.spared() || w.stream.isCarriers() {
+	if w.replaced || w.dialable || w.spared() {
 		return stallLimit
 	}
 	return lastWayLimit

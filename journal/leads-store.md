@@ -24,6 +24,9 @@
 | A PostgreSQL batch shrinks only after long time-outs. | Reading | True, and only a delay. If transactions of 1,000 rows suddenly cost 1 s a row, one sender's time-outs add up to 155 s before rows go again. Shrinking sooner [starved a database whose commits are slow](bug-records-slow-commit-shrinks-to-one-row.md). |
 | PATCH passes over a nested field in another case. | A test | [A bug, fixed](bug-api-patch-ignores-field-in-other-case.md) |
 | A returning member joins the ledger 6 to 10 s after the root. | Members returned with kept disks, with empty ones and after a removal. | [A bug, fixed](bug-store-ledger-joins-late.md). Only the last case showed it. |
+| Records that are only in a returning disk's ledger are not merged back after a force. | A test | [A bug, fixed](bug-store-returning-ledger-loses-records.md) |
+| An import hung for 8 s while another server lost its packets of over 1,400 bytes. | Reading | No bug. An import waits until every live server uses it, and at its time limit names those that do not. |
+| A `records.db` beside a journal from another time may give part of a listing. | Reading | Not shown. SQLite cannot tell that the two do not belong together. The check at each start should find the broken pages or indexes, but queries are answered while it runs. |
 
 The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
 [a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).

@@ -10,6 +10,8 @@ import (
 
 	"stayline/internal/cluster"
 	"stayline/internal/store/probe"
+	"stayline/internal/store/replica"
+	"stayline/internal/store/replica/voter"
 )
 
 // Archive is the member's copy of the call records.
@@ -21,11 +23,14 @@ type Archive interface {
 	HeldBy(ctx context.Context, members []cluster.Member) error
 	// Lacks says why the archive does not hold every record that has left the store. It is empty when it does.
 	Lacks() string
+	// Rescue adds to the ledger the records that wait in an old copy of it, which replay loads into a machine.
+	Rescue(ctx context.Context, replay func(replica.Machine) error) error
 }
 
 const (
-	askLacks      probe.Method[struct{}, string] = "/member/lacks"
-	lacksPatience                                = time.Second
+	askLacks       probe.Method[struct{}, string] = "/member/lacks"
+	lacksPatience                                 = time.Second
+	rescuePatience                                = time.Minute
 )
 
 func serveArchive(mux *http.ServeMux, archive Archive) {
@@ -51,6 +56,21 @@ func (m *supervisor) promoteIfWhole(ctx context.Context, r server, s seat) error
 		return fmt.Errorf("%s does not hold every call record: %s", s.Member.Name, reason)
 	}
 	return r.promote(ctx, s)
+}
+
+// The root holds no call records.
+func (*rootLog) rescue(context.Context) {}
+
+// rescue may fail, since the others may have no room for the records until this member has joined them.
+func (l *ledgerLog) rescue(ctx context.Context) {
+	if l.archive == nil || l.open == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	if err := l.archive.Rescue(ctx, func(machine replica.Machine) error { return voter.Replay(l.open, machine) }); err != nil {
+		l.log.Error("call records that waited in the member's old ledger may not all be merged back", "error", err)
+	}
 }
 
 // noteArchives asks the members that are up what they lack.

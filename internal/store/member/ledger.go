@@ -44,9 +44,10 @@ type standing struct {
 // ledgerLog is the ledger, as a raftLog.
 type ledgerLog struct {
 	*supervisor
-	root   *supervisor
-	state  *voter.State
-	retain int
+	root    *supervisor
+	state   *voter.State
+	retain  int
+	archive Archive
 	// open is the disk from when it is read or made until a voter takes it.
 	open *ledgerdisk.Log
 }

@@ -80,7 +80,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	askDigest.Serve(mux, root.answerDigest)
 	if config.Ledger != nil {
 		m.ledger = m.supervisor(mux, "ledger", "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
-		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain}
+		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain, archive: config.Archive}
 		m.ledger.raftLog, m.ledger.dirs, m.ledger.binding = ledger, ledgerDirs, bindingOrder(s.dir)
 		ledger.serve(mux)
 		s.tasks.Go(func() {

@@ -155,6 +155,24 @@ func (a *applier) apply(entry *raftpb.Entry) (result []byte, err error) {
 	return result, err
 }
 
+// Replay brings a new machine to the end of a disk's log, committed or not. No voter may have taken the disk.
+func Replay(log *disk.Log, machine replica.Machine) error {
+	a := newApplier(nil, NewState(machine))
+	file, err := log.Snapshots.Open(log.Found.Start.Index)
+	if err != nil {
+		return err
+	}
+	if err := a.restore(file, log.Found.Start); err != nil {
+		return err
+	}
+	for _, entry := range log.Found.Entries {
+		if _, err := a.apply(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // restore closes the file.
 func (a *applier) restore(file *os.File, point disk.Point) error {
 	defer func() { _ = file.Close() }()

@@ -13,3 +13,9 @@
 | An outage of minutes, or one at a fixed address, resets a busy connection. | Tested both. | [A bug](bug-phones-outage-resets-busy-connection.md), fixed. |
 | The 3 s for an INVITE can reset a phone's only live connection. | Read the code, and tested with a stalled backup. | [A bug](bug-phones-stalled-backup-resets-connection.md) where the server was the cause, fixed. It also happens if the phone's other flow is registered but dead, and this one loses everything for 3 s as a call comes. That is the documented limit, and stays: an INVITE that was left in the connection could ring the phone after its call had ended on the other flow. |
 | TLS 1.2 with RSA key exchange, or with CBC and SHA-256, is refused. | Read the list of suites. | The manual was too wide, and now lists them. The first has no forward secrecy, and Go has no defence against Lucky 13 for the second. |
+| A next hop on TCP is not looked up by SRV. | A script with a name server | [A bug](bug-trunks-uri-on-tcp-skips-srv.md), fixed. |
+| HEP shows `Authentication-Info`. | A test of the mask | [A bug](bug-trace-shows-authentication-info.md), fixed. |
+| An offer with `rtp/avp` in lower case gets 488. | Read the parser; not run. | It is refused, and that stays. SDP's values have case, and no end is known to write it so. |
+| A crypto line with an MKI is refused. | Read the parser and `TestParse`. | As the manual says. The offer's next usable line is taken. |
+| TLS renegotiation | `openssl s_client` asked for one on TLS 1.2. | The connection is reset, since the server does not renegotiate. The manual now says so. |
+| A drain with hooks counted 1.3 s of `silent_ms`. | One call through a drain and one through a SIGTERM, each with hooks of 0, 1.3 and 3 s | It did not repeat. The records had 0.1 s at most, as had the ends' longest gaps. No load was tried. |

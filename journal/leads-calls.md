@@ -27,3 +27,4 @@
 | A fixed drain loses the 200 of a ringing transfer target. | 42 blind transfers in the simulation, with the target's, the owner's or the transferor's server drained, and an answer after 0 to 19 s. | Each was made if the answer came while the address stayed, which was 6 s. After that the target is cancelled and rung anew, as [P2](../docs/promises.md#p2-a-drain-leaves-a-gap-under-200-ms) allows. |
 | An heir sends a needless CANCEL and BYE. | Read `TakeOver` and `clearUnanswered`. | No bug. It cannot know what became of an INVITE since the last save, and a 200 may have died with the owner. [The manual](../docs/calls.md#where-stayline-bends-the-rfcs) says so. |
 | Lamps are wrong after a restart of the whole cluster. | 1,500 seeds of the office's stories, each with a power cut of 1 to 37 s. | No lamp was wrong. They showed two other bugs, both fixed: [the first](bug-desk-untold-after-outage.md) and [the second](bug-doubled-bye-billed-through-outage.md). |
+| New calls get 503 after a restart of the whole cluster. | On real nodes, 60 inbound calls in the 25 s after three servers had their power back. | Each rang. |

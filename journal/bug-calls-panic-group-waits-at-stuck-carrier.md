@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](bug-calls-panic-button-cancelled-in-queue.md) stopped every ring time on the way to the service, and a host that answers probes is never given up.
 
-**Fix.** A branch whose hosts are all overdue has stalled. It is kept, but holds up nothing: ring times apply to the other members again, and the next member or `no_answer` rings beside it. The first answer wins.
+**Fix.** A service is stuck while all its hosts are overdue. Ring times then apply again, but leave its legs alone: the next member rings beside it, and so does `no_answer` if no host has rung. The first answer wins.
 
 **Test.** `TestGroupGoesOnBesideAnEmergencyHostThatIsStuck`, and `test/repro/calls-panic-group-waits-at-stuck-carrier`.
 
-**Cost.** After 45 s in the service's queue, whoever the group names next can take the call, even its voicemail.
+**Cost.** The next member can then take the call from the service. A stored hunt has one more optional field.

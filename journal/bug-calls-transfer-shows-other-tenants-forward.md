@@ -6,7 +6,7 @@
 
 **Cause.** A party without an extension was shown by its number to any tenant. For a leg that we called, that is the destination of the forward.
 
-**Fix.** Another tenant's outside party is shown by that tenant's public number, or else as anonymous. A caller whose number the transferor has already been shown keeps it, and an emergency service gets the real one.
+**Fix.** Another tenant's outside party is shown by the number that the transferor has dialled or been shown, or else as anonymous. A caller whose number the transferor has already been shown keeps it, and an emergency service gets the real one.
 
 **Test.** `TestTransferDoesNotShowWhereAnotherTenantForwards`, and `test/repro/calls-transfer-shows-other-tenants-forward`. `TestTransferShowsACallerThatAnotherTenantHasForwarded` keeps the other side.
 

@@ -23,7 +23,7 @@
 | An end with five SSRCs heard nothing for 0.5 s in a fixed drain. | Read the way of a grant, then six drains in the lab with SRTP on every phone. | Two bugs, fixed: [the first](bug-srtp-ask-waits-for-sweep.md) and [the second](bug-srtp-new-ssrc-when-peer-moves.md). The lab also showed [a third](bug-ringing-caller-left-on-dead-fixed-address.md). |
 | A fixed drain ignores `reinvites_per_s`. | Read the manual and the brief, then a test. | [A bug](bug-fixed-drain-ignores-carriers-rate.md), fixed. |
 | A phone with two flows answers over one that has been cut in silence, and the call rings on. | `TestPhoneThatAnswersOverASilentFlowIsClearedOverItsSecond`. | It does ring on. A phone sends its answer only the way that the INVITE came (RFC 3261 §18.2.2), so no server gets it. When the call ends, the phone is cleared over its second flow, and nothing is billed. |
-| An emergency INVITE that is lost as fragments is not tried in a smaller form. | A test. | [A bug](bug-emergency-invite-lost-as-fragments.md), fixed. |
+| An emergency INVITE that is lost as fragments is not tried in a smaller form. | A test. | [An open bug](bug-emergency-invite-lost-as-fragments.md). |
 | A fixed drain loses the 200 of a ringing transfer target. | 42 blind transfers in the simulation, with the target's, the owner's or the transferor's server drained, and an answer after 0 to 19 s. | Each was made if the answer came while the address stayed, which was 6 s. After that the target is cancelled and rung anew, as [P2](../docs/promises.md#p2-a-drain-leaves-a-gap-under-200-ms) allows. |
 | An heir sends a needless CANCEL and BYE. | Read `TakeOver` and `clearUnanswered`. | No bug. It cannot know what became of an INVITE since the last save, and a 200 may have died with the owner. [The manual](../docs/calls.md#where-stayline-bends-the-rfcs) says so. |
 | Lamps are wrong after a restart of the whole cluster. | 1,500 seeds of the office's stories, each with a power cut of 1 to 37 s. | No lamp was wrong. They showed two other bugs, both fixed: [the first](bug-desk-untold-after-outage.md) and [the second](bug-doubled-bye-billed-through-outage.md). |

@@ -53,9 +53,6 @@ func (d *dialler) settle(s *step) {
 	d.keepVigil(s)
 	for s.Hunt != nil { // A transfer that fails may start another.
 		failure, over := s.Hunt.Advance(huntLegs{s}.world())
-		if !over && s.Hunt.shorten(s) {
-			continue
-		}
 		if !over {
 			return
 		}
@@ -173,7 +170,7 @@ func (d *dialler) releaseInvites(s *step) {
 		if early {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
-		if early || b.HasMore() || mayFragment(l) || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
+		if early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
 			l.Out.Limit(s.On(l), hostPatience)
 		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
 			l.Out.Limit(s.On(l), leg.PhonePatience)
@@ -182,10 +179,10 @@ func (d *dialler) releaseInvites(s *step) {
 }
 
 // passEarlyMedia lets the caller hear a callee if no other rings, and reports whether it did. An emergency service's host
-// counts only once it has said so.
+// counts only once it has said so, and beside it nobody else does.
 func (d *dialler) passEarlyMedia(s *step, l *leg.Leg) bool {
 	rival := s.findLeg(func(other *leg.Leg) bool {
-		return other != l && other.Calling() && (!other.Place.Emergency || other.Place.Vigil.Rang)
+		return other != l && other.Calling() && (other.Place.Vigil.Rang || !other.Place.Emergency && !l.Place.Emergency)
 	})
 	if rival != nil || s.Transfer != nil || !s.leg(d.For).Session.Remote.Known() {
 		return false
@@ -201,6 +198,7 @@ func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 		s.Save = s.Save || p.Reliable
 	case p.EarlyMedia && d.passEarlyMedia(s, l):
+	case s.hearsService() && !l.Place.Emergency:
 	case p.EarlyMedia || p.Status != sipgo.StatusSessionInProgress:
 		d.Progress = sipgo.StatusRinging
 	}
@@ -288,6 +286,10 @@ func (s huntLegs) Ringing(branch int) bool {
 
 func (s huntLegs) Overdue(branch int) bool {
 	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && l.Place.Vigil.Overdue }) != nil
+}
+
+func (s huntLegs) Rang(branch int) bool {
+	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && l.Place.Vigil.Rang }) != nil
 }
 
 func (s huntLegs) Lingering(branch int) bool {

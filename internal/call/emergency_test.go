@@ -370,45 +370,6 @@ func TestEmergencyCallKeepsASilentHostWhileItTriesTheNext(t *testing.T) {
 	}
 }
 
-func TestEmergencyCallGetsThroughWhereFragmentsDoNot(t *testing.T) {
-	document := "<presence>" + strings.Repeat("12 Main St ", 200) + "</presence>"
-	body := "--b\r\nContent-Type: application/sdp\r\n\r\n" + offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n") +
-		"\r\n--b\r\nContent-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n\r\n" + document + "\r\n--b--\r\n"
-	const unfragmented, short, whole = 1472, "911|<https://lis.test/acme>", "911|<cid:here@a>"
-	for name, c := range map[string]struct {
-		largest []int // For each host.
-		taker   int
-		within  time.Duration
-		want    string
-	}{
-		"to the only host": {[]int{unfragmented}, 0, 5 * time.Second, short},
-		"to either host":   {[]int{unfragmented, unfragmented}, 0, 9 * time.Second, short},
-		"to the first":     {[]int{unfragmented, 0}, 1, 5 * time.Second, whole},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scripted(t, func(w *world) {
-				trunks := []string{"first", "second"}[:len(c.largest)]
-				w.provision(func(f *directory.File) { office(f); f.Emergency[0].Trunks = trunks })
-				desk := w.phone("101")
-				desk.Headers = "Geolocation: <cid:here@a>\r\nContent-Type: multipart/mixed;boundary=b\r\n"
-				var hosts []*end
-				for i, trunk := range trunks {
-					hosts = append(hosts, w.carrier(trunk))
-					hosts[i].largest = c.largest[i]
-				}
-				a := desk.DialWith("911", body)
-				w.wait(c.within)
-				expect(w, "the host's calls", len(hosts[c.taker].Calls), 1)
-				b := hosts[c.taker].Calls[0]
-				expect(w, "the location", told(b, "Geolocation"), c.want)
-				b.Answer()
-				w.wait(time.Second)
-				expect(w, "the caller", a.State, calltest.Up)
-			})
-		})
-	}
-}
-
 func TestGroupGoesOnBesideAnEmergencyHostThatIsStuck(t *testing.T) {
 	for name, group := range map[string]directory.Group{
 		"the next member":        {Members: []directory.Destination{"911", "100"}, InOrder: true},
@@ -481,5 +442,110 @@ func TestCallThatWasSparedItsEncryptionIsNotTransferred(t *testing.T) {
 		w.wait(time.Second)
 		expect(w, "the response to the REFER", b.Last, 403)
 		w.talks(a, b)
+	})
+}
+
+func TestGroupKeepsToAnEmergencyServiceThatRingsWithinItsRingTime(t *testing.T) {
+	for _, inOrder := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911"}, InOrder: inOrder, NoAnswer: "100"}))
+			service, voicemail := w.carrier("first"), w.phone("100")
+			service.OnCall = (*calltest.Call).Trying
+			a := w.phone("101").Dial("555")
+			w.wait(19 * time.Second)
+			b := service.Calls[0]
+			b.Ring()
+			w.wait(5 * time.Minute)
+			expect(w, "the calls to no_answer", len(voicemail.Calls), 0)
+			b.Answer()
+			w.talks(a, b)
+		})
+	}
+}
+
+func TestInnerGroupGoesOnBesideAnEmergencyHostThatIsStuck(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) {
+			withPanicButton(directory.Group{Members: []directory.Destination{"556"}, RingSeconds: 7})(f)
+			f.Tenants[0].Groups = append(f.Tenants[0].Groups, directory.Group{Extension: "556", Members: []directory.Destination{"911", "112"}, InOrder: true, RingSeconds: 5})
+			f.Emergency = append(f.Emergency, directory.Emergency{Number: "112", Trunks: []string{"second"}})
+		})
+		stuck, other := w.carrier("first"), w.carrier("second")
+		stuck.OnCall = (*calltest.Call).Trying
+		a := w.phone("101").Dial("555")
+		w.wait(9 * time.Second)
+		expect(w, "the calls to 112", len(other.Calls), 1)
+		other.Calls[0].Answer()
+		w.talks(a, other.Calls[0])
+	})
+}
+
+func TestGroupInOrderGoesOnBesideAnEmergencyServiceThatNeverAnswers(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911", "100"}, InOrder: true}))
+		service, guard := w.carrier("first"), w.phone("100")
+		service.OnCall = func(c *calltest.Call) { c.Progress(false) }
+		a := w.phone("101").Dial("555")
+		w.wait(46 * time.Second)
+		expect(w, "the guard's calls", len(guard.Calls), 1)
+		expect(w, "the caller's last response", a.Status, 183)
+		service.Calls[0].Answer()
+		w.talks(a, service.Calls[0])
+	})
+}
+
+func TestPanicGroupsCallerHearsTheServiceRatherThanAnotherMember(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withPanicButton(directory.Group{Members: []directory.Destination{"911", "102"}}))
+		service, guard := w.carrier("first"), w.phone("102")
+		service.OnCall, guard.OnCall = (*calltest.Call).Trying, func(c *calltest.Call) { c.Progress(false) }
+		a := w.phone("101").Dial("555")
+		w.wait(time.Second)
+		b := service.Calls[0]
+		b.Progress(false)
+		w.wait(time.Second)
+		expect(w, "that the caller hears the service", w.hears(a, b), true)
+		b.Answer()
+		w.talks(a, b)
+	})
+}
+
+// dialLocated makes an emergency call with a location document of about the given size.
+func dialLocated(desk *end, size int) *calltest.Call {
+	desk.Headers = "Geolocation: <cid:here@a>\r\nContent-Type: multipart/mixed;boundary=b\r\n"
+	return desk.DialWith("911", "--b\r\nContent-Type: application/sdp\r\n\r\n"+offer("198.51.100.1", "m=audio 4000 RTP/AVP 0\r\n")+
+		"\r\n--b\r\nContent-Type: application/pidf+xml\r\nContent-ID: <here@a>\r\n\r\n<presence>"+strings.Repeat("x", size)+"</presence>\r\n--b--\r\n")
+}
+
+func TestEmergencyCallKeepsItsLocationThroughACut(t *testing.T) {
+	scripted(t, func(w *world) {
+		host := w.carrier("first")
+		host.Off = true
+		dialLocated(w.phone("101"), 10)
+		w.wait(3700 * time.Millisecond)
+		host.Off = false
+		w.wait(6 * time.Second)
+		expect(w, "the host's calls", len(host.Calls), 1)
+		expect(w, "the location", told(host.Calls[0], "Geolocation"), "911|<cid:here@a>")
+		host.Calls[0].Answer()
+	})
+}
+
+func TestEmergencyCallKeepsASilentHostThatIsTriedAgainAfterAMove(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) { f.Trunks[0].Register = true })
+		host, record := w.carrier("first"), cluster.Trunk{IP: w.home.Addr()}
+		w.view.Trunks = map[string]cluster.Trunk{"first": record}
+		host.OnRequest = func(*sipgo.Request) (int, string) { return 403, "" }
+		a := dialLocated(w.phone("101"), 2000)
+		w.wait(time.Second)
+		record.Registered, host.OnRequest, host.Off = true, nil, true
+		w.view.Trunks["first"] = record
+		w.wait(5 * time.Second)
+		host.Off = false
+		w.wait(3 * time.Second)
+		w.rings(host).Answer()
+		w.wait(time.Second)
+		expect(w, "the caller", a.State, calltest.Up)
 	})
 }

@@ -21,18 +21,21 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 	return party.Tenant
 }
 
-// aliasOf returns the public number that hides another tenant's outside party from the given tenant, or "" if the party needs none.
+// aliasOf returns what the viewer has dialled or been shown for another tenant's party, or "" if the party's own identity tells no more.
 func (s *step) aliasOf(party routing.Party, viewer string) string {
-	if party.Extension != "" || party.Tenant == viewer || s.Record.For(viewer).From == party.String() {
+	if party.Tenant == viewer {
 		return ""
 	}
-	for _, reached := range s.Record.Reached {
-		if owner, _, _ := s.Directory.Number(reached.To); owner == party.Tenant {
-			return reached.To
-		}
+	seen := s.Record.For(viewer)
+	switch dialled, _, _ := s.Directory.Number(seen.To); {
+	case seen.Direction != "inbound" && dialled != "" && dialled != viewer && (dialled != party.Tenant || party.Extension == ""):
+		return seen.To
+	case party.Extension != "" || seen.From == party.String():
+		return ""
+	case seen.Direction == "inbound":
+		return cmp.Or(seen.From, routing.Anonymous)
 	}
-	tenant, _ := s.Directory.Tenant(party.Tenant)
-	return cmp.Or(tenant.CallerID, routing.Anonymous)
+	return routing.Anonymous
 }
 
 // othersSummaries describes the call to each other tenant that has a leg in it, as its record will.

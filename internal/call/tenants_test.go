@@ -109,3 +109,17 @@ func TestCarrierIsAskedToBillANumberOfATenantWithoutACallerID(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferOfAnotherTenantsPartyCanBeWithheld(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withNeighbour)
+		carrier := w.carrier("first")
+		a, _ := w.connect(w.phone("101"), "3125550702", carrier)
+		a.Transfer("*674155550199")
+		c := w.rings(carrier)
+		expect(w, "the caller", c.Invite.From().Address.User, "anonymous")
+		c.Answer()
+		w.wait(time.Second)
+		c.HangUp()
+	})
+}

@@ -4,11 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"stayline/internal/call/hunt"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
-	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
 
@@ -35,7 +33,7 @@ func (d *dialler) keepVigil(s *step) {
 		if d == nil || !l.Calling() {
 			continue
 		}
-		if s.Pair[1] == 0 && v.Rang && l.Session.Remote.Known() { // A host that rang beside it may have failed.
+		if !s.hearsService() && v.Rang && l.Session.Remote.Known() { // A host that rang beside it may have failed.
 			d.passEarlyMedia(s, l)
 		}
 		v.Overdue = txn.Expired(&v.Until, s.Now) || v.Overdue
@@ -60,23 +58,10 @@ func (d *dialler) passOver(l *leg.Leg) bool {
 	return l.Place.Vigil.Overdue
 }
 
-// mayFragment reports whether a leg's INVITE is a datagram with a location in it. Many networks drop fragments.
-func mayFragment(l *leg.Leg) bool {
-	return l.Out != nil && l.Out.Location != nil && l.Path.Flow.Transport == sip.UDP
-}
-
-// shorten has a host that ignores such an INVITE tried without the document, once no other is left that might take it
-// whole. It reports whether it found one.
-func (d *dialler) shorten(s *step) bool {
-	l := s.findLeg(func(l *leg.Leg) bool {
-		v := l.Place.Vigil
-		return l.Calling() && v.Overdue && !v.Shortened && mayFragment(l) && !l.Out.Proceeding && !huntLegs{s}.Ringing(l.Place.Branch)
-	})
-	if l != nil {
-		l.Place.Vigil.Shortened = true
-		d.branchOf(l).Retry(hunt.Attempt{Trunk: l.Trunk, Flow: l.Path.Flow, Shed: routing.ShedDocument})
-	}
-	return l != nil
+// hearsService reports whether the caller has an emergency service's early media.
+func (c *call) hearsService() bool {
+	l := c.leg(c.Pair[1])
+	return l != nil && l.Place.Emergency
 }
 
 // answersProbes covers a host that ignores copies of an INVITE.

@@ -36,6 +36,8 @@ type Legs interface {
 	Ringing(branch int) bool
 	// Overdue reports whether it has a leg that may still answer, but holds up no other attempt.
 	Overdue(branch int) bool
+	// Rang reports whether any of its legs has said that it rings.
+	Rang(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
 	Dial(branch int, attempt Attempt)
@@ -94,6 +96,8 @@ type Branch struct {
 	Extra []Attempt `cbor:"13,keyasint,omitempty"`
 	// LastResort says that the hosts which seem to be down are being tried, since no other is left.
 	LastResort bool `cbor:"14,keyasint,omitempty"`
+	// Overtime says that it would have been closed, but for an emergency service that is being tried here or below.
+	Overtime bool `cbor:"15,keyasint,omitempty"`
 
 	askAt       time.Time
 	lookedTwice bool
@@ -101,8 +105,8 @@ type Branch struct {
 	pollAt, movedBy time.Time
 	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
 	pause time.Time
-	// stalled says that it has had only overdue legs left, here or below. It is kept, and holds up no other branch.
-	stalled bool
+	// stuck says that all the hosts of an emergency service are overdue.
+	stuck bool
 }
 
 // Found ends the branch's lookup. The flows are those of a URI's host.
@@ -153,13 +157,6 @@ func (b *Branch) stop() {
 	b.Until, b.askAt, b.pollAt = time.Time{}, time.Time{}, time.Time{}
 }
 
-// stall reports whether that is news.
-func (b *Branch) stall() bool {
-	news := !b.stalled
-	b.stalled = true
-	return news
-}
-
 // takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
 // any trunk that is moving.
 func (b *Branch) takeLastResort(w World) {
@@ -193,17 +190,24 @@ func (t *Tree) Deadline() time.Time {
 	return next
 }
 
-// ringsUntil returns the end of a branch's ring time, or zero while it leads to an emergency service that has yet to stall.
+// ringsUntil returns the end of a branch's ring time, or zero while it leads to an emergency service that is not stuck.
 func (t *Tree) ringsUntil(i int) time.Time {
-	if b := t.Branches[i]; b.Until.IsZero() || b.stalled {
+	if t.Branches[i].Until.IsZero() {
 		return time.Time{}
 	}
 	for j, b := range t.Branches {
-		if b.Target.Emergency && !b.Closed && !b.stalled && slices.Contains(t.Path(j), t.Branches[i]) {
+		if b.Target.Emergency && !b.Closed && !b.stuck && slices.Contains(t.Path(j), t.Branches[i]) {
 			return time.Time{}
 		}
 	}
 	return t.Branches[i].Until
+}
+
+// ringsOut reports whether a branch's ring time is over. Of those that an emergency service has held up, the earliest goes first.
+func (t *Tree) ringsOut(i int, now time.Time) bool {
+	until := t.ringsUntil(i)
+	earlier := func(b *Branch) bool { return !b.Closed && b.stuck && !b.Until.IsZero() && b.Until.Before(until) }
+	return txn.Due(until, now) && !slices.ContainsFunc(t.Branches, earlier)
 }
 
 // Path returns a branch and its ancestors, nearest first.
@@ -284,9 +288,16 @@ func (t *Tree) advance(w World, i int) bool {
 	if b.Closed {
 		return false
 	}
-	if txn.Due(t.ringsUntil(i), w.Now) {
+	if stuck := b.Target.Emergency && w.Legs.Overdue(i) && !w.Legs.Ringing(i) && !b.HasMore(); stuck != b.stuck {
+		b.stuck = stuck
+		return true
+	}
+	if t.ringsOut(i, w.Now) {
 		t.abandon(w, i)
-		b.Failure = routing.NoAnswer
+		if b.Failure = routing.NoAnswer; b.Target.Emergency && b.Parent != root {
+			t.advance(w, b.Parent) // Its next member comes before an outer group's ring time.
+		}
+		return true
 	}
 	if b.Looking {
 		if txn.Expired(&b.askAt, w.Now); b.askAt.IsZero() {
@@ -309,16 +320,21 @@ func (t *Tree) advance(w World, i int) bool {
 		return true
 	}
 	if w.Legs.Overdue(i) {
-		return b.stall()
+		return false
 	}
 	b.stop()
 	failure := cmp.Or(b.Failure, routing.Unreachable)
 	if to, reason := routing.Fallback(w.Directory, b.Target, failure); to != "" && !b.Grouped && !b.FellBack {
+		if t.ringsBelow(w, i) { // Voicemail would take the caller out of an emergency service's queue.
+			return false
+		}
 		t.Divert(w, i, routing.Follow(w.Directory, b.Target.Tenant, to), reason)
 		return true
 	}
 	if t.hasOpenChild(i) {
-		return b.stall()
+		news := !b.Overtime
+		b.Overtime = true
+		return news
 	}
 	if b.Closed, b.Failure = true, failure; b.Parent != root {
 		t.Branches[b.Parent].Fail(b.Failure, true)
@@ -338,18 +354,38 @@ func (t *Tree) hasOpenChild(i int) bool {
 	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Parent == i && !b.Closed })
 }
 
-func (t *Tree) hasBusyChild(i int) bool {
-	return slices.ContainsFunc(t.Branches, func(b *Branch) bool { return b.Parent == i && !b.Closed && !b.stalled })
+func (t *Tree) ringsBelow(w World, i int) bool {
+	for j, b := range t.Branches {
+		if b.Parent == i && !b.Closed && (w.Legs.Rang(j) || t.ringsBelow(w, j)) {
+			return true
+		}
+	}
+	return false
 }
 
-// abandon stops everything under a branch, but for what has stalled.
+// hasBusyChild leaves out those that only wait, past their time, for an emergency service that is stuck.
+func (t *Tree) hasBusyChild(i int) bool {
+	for j, b := range t.Branches {
+		if b.Parent == i && !b.Closed && (!b.Overtime || b.Target.Emergency && !b.stuck || t.hasBusyChild(j)) {
+			return true
+		}
+	}
+	return false
+}
+
+// abandon stops everything under a branch, but for an emergency service.
 func (t *Tree) abandon(w World, i int) {
-	t.Branches[i].stop()
+	b := t.Branches[i]
+	if b.Target.Emergency {
+		b.Overtime, b.Until = true, time.Time{}
+		return
+	}
+	b.stop()
 	w.Legs.Cancel(i)
 	for j, child := range t.Branches {
-		if child.Parent == i && !child.Closed && !child.stalled {
+		if child.Parent == i && !child.Closed {
 			t.abandon(w, j)
-			child.Closed = !t.hasOpenChild(j)
+			child.Closed = !child.Target.Emergency && !t.hasOpenChild(j)
 		}
 	}
 }

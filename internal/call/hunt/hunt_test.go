@@ -20,6 +20,7 @@ type office struct {
 
 func (o *office) Ringing(branch int) bool            { return o.ringing[branch] != "" }
 func (o *office) Overdue(int) bool                   { return false }
+func (o *office) Rang(int) bool                      { return false }
 func (o *office) Lingering(int) bool                 { return false }
 func (o *office) Dial(branch int, a Attempt)         { o.ringing[branch] = a.Trunk }
 func (o *office) AllFlows(string) ([]sip.Flow, bool) { return []sip.Flow{{}}, false }

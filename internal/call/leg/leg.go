@@ -119,8 +119,6 @@ type Vigil struct {
 	Overdue bool `cbor:"3,keyasint,omitempty"`
 	// Round is when to see next whether the host lives.
 	Round time.Time `cbor:"4,keyasint,omitzero"`
-	// Shortened says that the same host is tried beside it, without the caller's document.
-	Shortened bool `cbor:"5,keyasint,omitempty"`
 }
 
 // New returns a leg of the given call, which has the given epoch.

@@ -65,12 +65,12 @@ func TestEmergencyCallShowsANumberThatCanBeCalledBack(t *testing.T) {
 	}
 }
 
-func TestCodeBeforeAnExtensionIsNoEmergencyCall(t *testing.T) {
+func TestPickupIsNoEmergencyCallUnlessItBeginsLikeACallerIDCode(t *testing.T) {
 	dir := build(t, directory.Tenant{
 		Phones: []directory.Phone{{Extension: "2112", Password: "secret"}, {Extension: "112", Password: "secret"}},
 		Groups: []directory.Group{{Extension: "4911", Members: []directory.Destination{"100"}}},
 	})
-	for dialled, want := range map[string]bool{"*82112": false, "*84911": false, "*678911": false, "#31#8911": false, "*82911": true, "*67112": true} {
+	for dialled, want := range map[string]bool{"*82112": true, "*84911": false, "*678911": true, "#31#8911": true, "*82911": true, "*67112": true} {
 		if target := Dial(dir, "t", dialled); target.Emergency != want || !want && target.Failure != NotFound {
 			t.Errorf("%s: %+v", dialled, target)
 		}

@@ -69,16 +69,11 @@ func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (direct
 	return directory.Emergency{}, false
 }
 
-// codedExtension reports whether one of our own codes was dialled before an extension: *82112 picks up 2112.
-func (r router) codedExtension(tenant, dialled string) bool {
-	for _, code := range append(withholdingCodes[:], PickupCode) {
-		if rest, found := strings.CutPrefix(dialled, code); found {
-			_, exists := r.extension(tenant, rest)
-			_, emergency := r.dir.Emergency(rest)
-			return exists && !emergency
-		}
-	}
-	return false
+// picksUp reports whether the pickup code was dialled before an extension, as in *84911. *82 is a caller-ID code first.
+func (r router) picksUp(tenant, dialled string) bool {
+	extension, found := strings.CutPrefix(dialled, PickupCode)
+	_, exists := r.extension(tenant, extension)
+	return found && exists && !strings.HasPrefix(dialled, "*82")
 }
 
 // emergencyIdentity is never withheld, and is a number that can be called back if there is any.

@@ -20,7 +20,7 @@ type Party struct {
 	Nameless  bool `cbor:"7,keyasint,omitempty"`
 	// Feature says that it is a feature server, which acts for Tenant. Number is then whom it says it calls for.
 	Feature bool `cbor:"8,keyasint,omitempty"`
-	// Alias is shown in place of Number while another tenant transfers it. It may be Anonymous.
+	// Alias is shown in place of its own number while another tenant transfers it. It may be Anonymous.
 	Alias string `cbor:"-"`
 	// Transferor is the extension that is transferring it, if any is.
 	Transferor string `cbor:"-"`
@@ -71,7 +71,7 @@ func Present(dir directory.Directory, party Party, target Target) Identity {
 	case party.Alias == Anonymous:
 		return Identity{Withheld: true, Asserted: billable(dir, party, target)}
 	case party.Alias != "":
-		return Identity{Number: party.Alias, Asserted: cmp.Or(billable(dir, party, target), party.Alias)}
+		return Identity{Number: party.Alias, Withheld: party.Withheld, Asserted: cmp.Or(billable(dir, party, target), party.Alias)}
 	case party.Extension == "":
 		return Identity{party.Number, party.ShownName(), party.Withheld, cmp.Or(billable(dir, party, target), party.Number)}
 	case inside:

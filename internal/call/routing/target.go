@@ -179,7 +179,7 @@ func (r router) dial(tenant, dialled string) Target {
 	}
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)
-	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.codedExtension(tenant, dialled) {
+	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.picksUp(tenant, dialled) {
 		return emergencyTarget(tenant, emergency)
 	}
 	number, whole := p.e164(dialled)

@@ -18,6 +18,7 @@
 | Drain 83002793 | 2.0 s short | The link from an anchor's holder to the owner was blocked from the answer on. The holder was replaced with all that it had heard, and the end's BYE died with its connection. | Once such a link is found, the owner asks its anchors there, and the questions and reports go by way of a third server. | `TestReportGoesRoundALinkThatIsKnownToBeBlocked` |
 | None | Too long, by reading | The fix for 91000050 also dated a BYE that a phone had repeated on a new connection. | A response counts only on its own connection. | A case of `TestEndIsBilledUntilItIsLastKnownToHaveBeenThere` |
 | Harsh 82017992 | 1.04 s short | As in 90101805. The earlier fault was the same power cut, which the end's holder had dated 0.5 ms sooner. | No more is left out than the time for which the end had been out of touch. | The same |
+| Drain 83100305 | 1.4 s short | A muted end's BYE came just before its owner crashed, and was replayed to the heir. It was doubted for having come within 1.5 s of the outage's end. | One that came before the outage began is not doubted. | The same |
 
 Each test was seen to fail without its fix, but for those of 90101805, 90141176 and 91000050, whose seeds were.
 
@@ -25,3 +26,12 @@ Each test was seen to fail without its fix, but for those of 90101805, 90141176 
 
 **Wrong guesses.** The first two seeds were put down to the simulation's not counting received messages, as a real node does. In the second no message came at all. In the first one did, and was not recognised.
 Ignoring the silence of ends that are known to ignore OPTIONS was weighed and not built: in a real cut their bills would then be too long.
+
+## What is open
+
+Three of 5,000 later drain seeds failed, and two still do. There was no time to try a fix for them.
+
+- In 83100155 a callee on TCP answers at 2.6 s, and its leg is billed from 4.1 s.
+- In 83103003 a muted end accepts our BYE. Its owner, which has a blocked link, is replaced 0.9 s later without having saved that. The call is 2.1 s short.
+
+`go test ./internal/sim -run 'TestDrainSeeds$' -first 83103003 -seeds 1` shows the second, for as long as no change makes that seed play differently.

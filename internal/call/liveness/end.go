@@ -363,7 +363,8 @@ func (e *End) dates(a Arrival) bool {
 	}
 	// A datagram that came well before an outage ended was taken by a server that was running. One from an end that was
 	// there after the outage was not delayed by it.
-	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && e.Back.Sub(a.At) < LongOutage && e.Seen.Sub(e.Back) < closeEnough
+	afterOutage := (e.Missing || e.Back.Sub(e.LostAt) > txn.T1) && !a.At.Before(e.LostAt) &&
+		e.Back.Sub(a.At) < LongOutage && e.Seen.Sub(e.Back) < closeEnough
 	interrupted := e.Touch == Interrupted || a.At.Before(e.unresponsiveAt)
 	return (!a.Late || e.outlasted(a)) && (e.Touch == InTouch || interrupted && !a.Stream && !afterOutage)
 }

@@ -147,6 +147,12 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Leave(at(61))
 			s.HungUp(Arrival{At: at(61), Late: true, After: Outage{at(19.999), at(60)}})
 		}},
+		{"its BYE, which came before the outage and is replayed after it", 11.9, func(s *story) {
+			s.audio(10, 10.5)
+			s.inherit()
+			s.outage(12, 12.6)
+			s.bye(11.9, false)
+		}},
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},

@@ -8,7 +8,7 @@
 
 **Cause.** A star and any two digits pass for a caller-ID code before an emergency number, and a pickup is tried only if routing finds nothing.
 
-**Fix.** `*8` before an extension or group of the tenant is a pickup, as in `*84911`. But `*82` is a real caller-ID code, so `*82112` is the same INVITE whichever is meant. Preferring the pickup [missed emergency calls](bug-calls-unblock-code-misses-emergency.md), and was undone. `**2112` picks that call up.
+**Fix.** `*8` before an extension or group of the tenant is a pickup, as in `*84911`. But `*82` is a real caller-ID code, so `*82112` is the same INVITE whichever is meant. Preferring the pickup [missed emergency calls](bug-calls-unblock-code-misses-emergency.md), and was undone. `*82112#` reaches the service too. `**2112` picks that call up.
 
 **Rejected.** Calling the service if nothing rings there would make every late pickup a false alarm.
 

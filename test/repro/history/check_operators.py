@@ -64,11 +64,11 @@ def check_phones() -> None:
         rule("S4 no old device rings", "old" not in n["rang"], n)
     for n in notes["ring_new"]:
         rule("S1, B7 a new binding rings", n["rang"] == ["new"] or n["status"] in (0, 503) and near(n["from"], n["to"]) != "calm", n)
-    everyone = {leg["who"] for leg in legs if leg["role"] == "binding" and leg["who"][0] != "@"}
+    flows = Counter(leg["who"] for leg in legs if leg["role"] == "binding" and leg["who"][0] != "@")
     for n in notes["registrations"]:
         got = Counter(n["phones"])
-        wrong = {p: got[p] for p in everyone if got[p] != 1}
-        rule("B8, S3 each phone is listed once", not wrong, n, f"{len(wrong)} {wrong}")
+        wrong = {p: got[p] for p in flows if got[p] != flows[p]}
+        rule("B8, S3 each flow is listed once", not wrong, n, f"{len(wrong)} {wrong}")
 
 
 def check_limits() -> None:

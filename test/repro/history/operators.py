@@ -214,6 +214,7 @@ def new_password(n: int) -> None:
     def ring(step: str) -> None:
         since, carrier.server, caller = time.time(), random.choice(ADDRESSES), f"+1992{random.randrange(10**7):07}"
         got = final(carrier.towards(f"+19930000{extension}", caller).offer)
+        time.sleep(0.2)  # A device files an INVITE only after it has refused it.
         note(step, since, status=got, extension=extension, rang=["new" if d is new else "old" for d in devices if any(caller in m["From"] for m in d.inbox[-200:])])
 
     steps = [lambda: ring("ring_none"), *([lambda: register("old_password", old, former)] if former else [])]

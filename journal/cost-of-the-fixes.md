@@ -48,3 +48,19 @@ c33e5c9 and 2ee7bed ran in the same way. The silence is that of `bench/adoption/
 | Relayed calls for each core | 2,015, 1,927, 1,860 | 2,072, 2,105, 2,179 |
 
 The old build's runs waited more for their host, so the better silence and the better relay are not shown to be gains. Marks are slower, probably because each now goes to three backups. A call costs about 4% more CPU, and its set-up is slower at the highest rate.
+
+## With nearly all fixes
+
+c33e5c9 and 21e421b ran in the same way, with each rate for 6 s. All six runs of the silence passed the lab's limits, and all 210,000 records were right.
+
+| Measure | c33e5c9 | 21e421b |
+|---|---|---|
+| Time that the cores waited for the host, s | 9, 28, 68 | 6, 11, 14 |
+| Worst silence after a machine loss, ms | 119, 219, 83 | 82, 120, 95 |
+| Set-up p99 at 2,000 calls a second, ms | 45, 41, 50 | 72, 61, 67 |
+| The same at 3,500 | 140, 110, 147 | **840**, 288, **710** |
+| CPU for each of those calls, ms | 2.81, 2.72, 2.88 | 3.00, 2.92, 2.94 |
+| Relayed calls for each core | 2,056, 1,975, 2,020 | 1,785, 2,020, 2,739 |
+
+A call costs about 5% more CPU, and that shows at the limit. Twelve cores sustained 3,500 calls a second in every run of the old build, and in one of three of the new. We did not find out which fix costs most.
+The silence and the relay are within the spread between runs.

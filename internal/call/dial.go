@@ -228,6 +228,9 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 func (d *dialler) failed(s *step, l *leg.Leg, failure routing.Failure, failOver bool) {
 	b := d.branchOf(l)
 	b.Fail(failure, failOver || b.Target.Emergency)
+	if s.Pair[1] == l.ID && s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) != nil {
+		d.Progress = sipgo.StatusRinging // Its early media ends, and others ring on.
+	}
 	s.leave(l)
 }
 

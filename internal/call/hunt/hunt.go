@@ -325,10 +325,11 @@ func (t *Tree) advance(w World, i int) bool {
 	b.stop()
 	failure := cmp.Or(b.Failure, routing.Unreachable)
 	if to, reason := routing.Fallback(w.Directory, b.Target, failure); to != "" && !b.Grouped && !b.FellBack {
-		if t.ringsBelow(w, i) { // Voicemail would take the caller out of an emergency service's queue.
+		next := routing.Follow(w.Directory, b.Target.Tenant, to)
+		if !next.Emergency && t.ringsBelow(w, i) { // Voicemail would take the caller out of an emergency service's queue.
 			return false
 		}
-		t.Divert(w, i, routing.Follow(w.Directory, b.Target.Tenant, to), reason)
+		t.Divert(w, i, next, reason)
 		return true
 	}
 	if t.hasOpenChild(i) {
@@ -338,6 +339,7 @@ func (t *Tree) advance(w World, i int) bool {
 	}
 	if b.Closed, b.Failure = true, failure; b.Parent != root {
 		t.Branches[b.Parent].Fail(b.Failure, true)
+		t.advance(w, b.Parent) // Its next member comes before an outer ring time that an emergency service has held up.
 	}
 	return true
 }

@@ -76,3 +76,8 @@ One lab run of seven ran 520 ms late itself, and failed on a drain's gap and on 
 The test that once failed CI after 514 s cannot be named, since that log is gone. `.ci/run` now ends with the names of the tests that failed.
 
 A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had found [a real bug](bug-store-copy-cleared-by-stale-comparison.md).
+
+## A true record that the audit called wrong
+
+On a crowded host, the audit's short run failed for two records with 50 ms of `silent_ms` and no fault. A listener had missed 100 ms during both calls, so the records were right. Probably a 30 ms lease had lapsed; the nodes' logs were not kept.
+The rule allowed such silence only if the recorder itself had stalled, but one core can stall alone. It now also allows as much as some listener missed during that call. Silence that nobody heard still fails it.

@@ -12,6 +12,8 @@ const (
 	staleAfter history.Time = 1
 	// calmSilence is too long for a call that meets no fault; it shows a loss in a talk too short for crashSilence.
 	calmSilence history.Time = 2
+	// usualGap is the longest gap of an undisturbed call.
+	usualGap history.Time = 0.04
 	// handOver is how long a drained address may pass on audio that was on its way.
 	handOver history.Time = 0.3
 	// parting is how long audio may go on after a hold or a transfer: its response and its order to the relay travel apart.
@@ -31,6 +33,27 @@ func (c *checker) gaps(talk history.Span, listener, speaker history.LegID) []his
 	return append(gaps, history.Span{From: since, To: max(since, talk.To)})
 }
 
+// heardSilence returns the most of a span that any one listener missed. A lease can lapse while the recorder runs on.
+func (c *checker) heardSilence(span history.Span) (most history.Time) {
+	for _, call := range c.Calls {
+		for _, talk := range call.Talks {
+			if talk.Overlap(span) <= 0 || c.givenUp(talk) {
+				continue
+			}
+			for i, listener := range talk.Legs {
+				var missed history.Time
+				for _, gap := range c.gaps(talk.Span, listener, talk.Legs[1-i]) {
+					if gap.To-gap.From > usualGap {
+						missed += max(0, gap.Overlap(span))
+					}
+				}
+				most = max(most, missed)
+			}
+		}
+	}
+	return most
+}
+
 // silence checks P1 and P2 in each direction of each talk.
 func (c *checker) silence() {
 	worst, where := map[string]history.Time{}, map[string]history.Span{}
@@ -42,7 +65,7 @@ func (c *checker) silence() {
 			}
 			for i, listener := range talk.Legs {
 				for _, gap := range c.gaps(talk.Span, listener, talk.Legs[1-i]) {
-					if gap.To-gap.From > 0.04 {
+					if gap.To-gap.From > usualGap {
 						if kind, length := c.judgeGap(gap, listener, talk.Legs[1-i]); length > worst[kind] {
 							worst[kind], where[kind], calls[kind] = length, gap, call.ID
 						}

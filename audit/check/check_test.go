@@ -261,6 +261,14 @@ func calm(then change) change {
 	}
 }
 
+// lapse has a record with 80 ms of silence and no fault, and a listener that missed the given time.
+func lapse(missed history.Time) change {
+	return calm(func(h *history.History) {
+		h.Audio[1].From = h.Audio[0].To + missed
+		records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))(h)
+	})
+}
+
 func nothing(*history.History) {}
 
 var good = callRecord("r1", "in", "t", 30000, 30000)
@@ -289,7 +297,7 @@ var breaches = map[string][]change{
 	"troubles: the status names a node that works badly":           {lossy(0, nothing), lossy(0, named("starved", 28)), lossy(0, named("audio_link", 10)), cutOff(`["a"]`), cutOffUnseen},
 	"troubles: audio is whole again within 5 s":                    {lossy(10, named("audio_link", 28)), lossy(10, cutOff("[]"))},
 	"records: status and silence are the call's": {
-		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), calm(records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))),
+		calm(records(strings.Replace(good, `"status":200`, `"status":486`, 1))), lapse(0), lapse(0.07),
 	},
 	"lamps: a busy lamp follows its phone": {lamp(1, 41, 3), lamp(2, 30, 3), lamp(2, 46, 3), lamp(2, 41, 2)},
 	"secret: a retired one is refused": {func(h *history.History) {
@@ -454,6 +462,7 @@ func TestWhatIsAllowedPasses(t *testing.T) {
 		"no fault":                        calm(nothing),
 		"a surge's call that is set up":   surge(history.Attempt{Status: 486}, surgeRecord("busy", 0)),
 		"a surge's call that is refused":  surge(history.Attempt{Status: 503, RetryAfter: "1"}),
+		"a lapse that was heard":          lapse(0.1),
 		"a 503 in a takeover":             shed(21),
 		"a lossy link that is dealt with": lossy(2, named("audio_link", 28)),
 		"a server lost with its backups":  reset(5, false, func(h *history.History) { h.Faults[0].Nodes = []string{"s1", "s3", "s4", "s5"} }),

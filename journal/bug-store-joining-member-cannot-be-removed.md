@@ -1,13 +1,13 @@
 # A member that is still joining cannot be removed
 
+**Open.**
+
 **Found by** a model that tested the store and had written none of it.
 
-**How it showed.** A new member had too little room for the call records, and stayed `joining`. `members remove` said that it was not a member.
+**How it shows.** A new member has too little room for the call records, and stays `joining`. `members remove` says that it is not a member.
 
-**Cause.** A removal looked only at the list of members, which a learner enters once it votes.
+**Cause.** A removal looks only at the list of members, which a learner enters once it votes.
 
-**Fix.** A name with a seat in the root can be removed too.
+**What was tried.** Any name with a seat in the root could be removed. That [lost records](bug-store-removed-joiner-takes-records-along.md), and was undone. A removal of a learner needs the same wait for its records as that of a voter.
 
-**Test.** `TestAMemberThatIsStillJoiningCanBeRemoved`. The script is `test/repro/store-joining-member-cannot-be-removed`.
-
-**Cost.** None.
+**Test.** `test/repro/store-joining-member-cannot-be-removed`.

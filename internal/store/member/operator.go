@@ -33,9 +33,7 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 			return err
 		}
 		if !current.lists(name) {
-			if err := o.checkJoining(ctx, name); err != nil {
-				return err
-			}
+			return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
 		}
 		rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
 		if alive := countVoters(ctx, o.Client.Probe(), rest, func(report) bool { return true }); alive < store.Majority(len(rest)) {
@@ -53,15 +51,6 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 			return err
 		}
 	}
-}
-
-// checkJoining refuses a name that is not listed, unless it has a seat.
-func (o Operator) checkJoining(ctx context.Context, name ident.NodeName) error {
-	list, err := o.Client.Seats(ctx)
-	if err == nil && !slices.ContainsFunc(seatsIn(list), func(s seat) bool { return s.Member.Name == name }) {
-		return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
-	}
-	return err
 }
 
 // Readmit lets a retired name join again.

@@ -41,7 +41,7 @@ Each is either *unavoidable*, with the reason, or *open*, with what would close 
 | Two old disks at once, or a disk that drops what it synced, can lose writes. | **Unavoidable** with three members, since no copy is left. |
 | Past 10,000 refused records, or 384 MiB of unarchived ones, records wait or ordinary calls are refused. | No record is lost, and emergency calls have a reserve. |
 | A sole founder whose whole machine goes back confirms what is later set aside. | **Unavoidable** while a cluster of one may restart by itself, and [marked as open](bug-store-sole-founder-goes-back-whole.md). |
-| A few drain seeds give a bill that is 1 to 2.2 s short. | [Fixed, but for one that is **open**.](bug-short-bills-in-drain-seeds.md) |
+| A few drain seeds give a bill that is 1 to 2.2 s short. | [Fixed, but for two that are **open**.](bug-short-bills-in-drain-seeds.md) |
 
 ## Privacy
 

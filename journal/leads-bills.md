@@ -10,3 +10,9 @@
 | A BYE over TCP is billed 1.7 s late after a stall. | A firewall that drops the ends' TCP for 1.4 s | [A bug, fixed](bug-history-stalled-connection-bills-late-bye.md) for ends that talk |
 | A muted end that vanishes is billed too long. | 320 stories: UDP and TCP, four times of muting and of vanishing, and then a BYE, a crash, a drain, an outage or nothing | [A bug, fixed](bug-denied-call-billed-to-a-fault.md). Where the fault also takes its connection, it is [the open one](bug-vanished-end-on-a-connection-billed-to-a-fault.md). |
 | A carrier on TCP was billed 3.3 s short after an outage. | 24 calls on real nodes around an outage of 8 s. The carrier talked or held, and sent its BYE on our connection or its own. | All that talked, and all that hung up 1 s or more after the store's members thawed, were within 0.2 s. The four that held and hung up sooner were billed to the outage's start, which is [a known error](../docs/call-records.md#known-errors). |
+
+## Seen once in a checked record, and not traced
+
+- After all nodes were killed, a silent call that ended at 5 s was billed 9.3 s, one emergency call got 408, and two lamps were wrong for 2.7 s.
+- An heir twice answered an UPDATE with an SDP version below that of its refused re-INVITE.
+- A run with a slow hook had 1.56 s of silence outside any fault, and two calls without a final response.

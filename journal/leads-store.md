@@ -30,3 +30,11 @@
 
 The other leads of the lists have their own files: [the year 10000](bug-records-time-past-json.md), [a sender that is cut off](bug-records-cut-off-sender-keeps-role.md), [repeated commands](bug-api-repeated-command-reports-failure.md),
 [a resumed history](bug-api-history-resumed-in-snapshot.md), [a location in a trace](bug-api-trace-shows-geolocation.md) and [another tenant's music](bug-wrong-tenants-music.md).
+
+## Read in the last fixes, and not tried
+
+- With full archives, a waiting record that supersedes an earlier one may still stop every query and backup (`waiting.add`).
+- Beside a member of c33e5c9, a removal does not check that the rest can reach each other, and a member whose disk was full still waits for a dead one.
+- A removal takes a disk for hung after 1 s, so slow disks may get a good removal refused.
+- A crash between the root's force and the ledger's may leave the ledger's order behind.
+- A rescued record that was never committed may supersede a true bill.

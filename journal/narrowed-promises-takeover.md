@@ -19,6 +19,7 @@ that is cut off from the majority stops within its lease. A registration outlive
 | N15. The lease is the last one asked for, up to 640 ms or 3 s. | **No narrowing.** The server stops within the lease that it holds, and no heir acts before that has run out. The longest still leaves 2 s of the 5. |
 | N16. Packets can leave late without the gate, or from a machine that is paused with its clock. | The first is the operator's choice against the default. For the second **no fix is possible**: that machine has no sign that time has passed, and phones know no epochs. |
 | N17. A packet that a shaper or a paused link already holds can leave after the lease. | It left the server's gate within the lease, so it is a packet that the network delays. **No fix is possible**, since a switch can hold it as well. The list of assumptions now names it. |
+| N28. Recorded runs broke P1 to P7, and a rolling upgrade with the ledger was untried. | **Partly mended.** The upgrade from c33e5c9 and its roll-back pass under calls. Later runs of `outage-at-peak` and `random-faults` left no call without a record. The runs that still fail are bugs, which the README's known issues list. One `boot-storm` on crowded cores that missed 62 records was never traced. |
 
 Three pairs of pages disagreed here. K8: a carrier gets the billable number in `Diversion` when a call is signed, since a changed `P-Asserted-Identity` would break the signature, and the page now says so.
 K14: a server that is replaced again and again waits longer each time, which keeps it from silencing calls over and over; both pages now say that. K16: the gate needs `CAP_NET_ADMIN` in every mode of addresses.

@@ -264,7 +264,7 @@ func calm(then change) change {
 // lapse has a record with 80 ms of silence and no fault, and a listener that missed the given time.
 func lapse(missed history.Time) change {
 	return calm(func(h *history.History) {
-		h.Audio[1].From = h.Audio[0].To + missed
+		h.Audio[1].From, h.Audio[3].From = h.Audio[0].To+missed, h.Audio[2].To
 		records(strings.Replace(good, `"status":200`, `"status":200,"silent_ms":80`, 1))(h)
 	})
 }

@@ -16,3 +16,11 @@
 - After all nodes were killed, a silent call that ended at 5 s was billed 9.3 s, one emergency call got 408, and two lamps were wrong for 2.7 s.
 - An heir twice answered an UPDATE with an SDP version below that of its refused re-INVITE.
 - A run with a slow hook had 1.56 s of silence outside any fault, and two calls without a final response.
+- Around drains with a hook of 1 s, some callees' legs were billed 1.5 to 1.7 s short. Those that were read fit a listed error.
+- A lamp was wrong for 7.4 s around a pause with fixed addresses, and 40 SRTP packets were unreadable while a server was cut off from its ends.
+
+The last check, of 956 calls at 6966c96 on a crowded machine, had no record missing or doubled. It left these:
+
+- Just after a drain, ten ends had gaps of up to 0.25 s, a PATCH had no answer in 4.5 s, and one call's record had an outcome that the checker did not expect.
+- A callee that answered in a pause has a leg without a status in its record.
+- After a kill, an audio port was used again 3.6 s after its last call.

@@ -80,4 +80,5 @@ A later CI failed on `TestAFlawThatALearnerCopiesIsMendedInBoth`, which had foun
 ## A true record that the audit called wrong
 
 On a crowded host, the audit's short run failed for two records with 50 ms of `silent_ms` and no fault. A listener had missed 100 ms during both calls, so the records were right. Probably a 30 ms lease had lapsed; the nodes' logs were not kept.
-The rule allowed such silence only if the recorder itself had stalled, but one core can stall alone. It now also allows as much as some listener missed during that call. Silence that nobody heard still fails it.
+The rule allowed such silence only if the recorder itself had stalled, but one core can stall alone. It now also allows as much as one of that call's listeners missed, or any listener if nobody talks in it. Silence that nobody heard still fails it.
+A model that had not written the change agreed that the old rule was wrong, and showed that a first version let any call's gap excuse another's record. That is still so for calls without talk, for which the rule is looser than it was.

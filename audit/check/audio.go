@@ -33,9 +33,14 @@ func (c *checker) gaps(talk history.Span, listener, speaker history.LegID) []his
 	return append(gaps, history.Span{From: since, To: max(since, talk.To)})
 }
 
-// heardSilence returns the most of a span that any one listener missed. A lease can lapse while the recorder runs on.
-func (c *checker) heardSilence(span history.Span) (most history.Time) {
-	for _, call := range c.Calls {
+// heardSilence returns the most of a span that one of a call's listeners missed, since a lease can lapse while the recorder runs on.
+// For a call in which nobody talks, the other calls' listeners stand in.
+func (c *checker) heardSilence(own history.Call, span history.Span) (most history.Time) {
+	witnesses := c.Calls
+	if len(own.Talks) > 0 {
+		witnesses = []history.Call{own}
+	}
+	for _, call := range witnesses {
 		for _, talk := range call.Talks {
 			if talk.Overlap(span) <= 0 || c.givenUp(talk) {
 				continue

@@ -86,7 +86,7 @@ func (c *checker) recordOf(call history.Call, caller history.Leg, records []reco
 	if r.Tenant != call.Tenant {
 		c.broken("isolation: a record names the call's tenant", caller.From, "%s is billed to %s", c.describe(caller.ID), r.Tenant)
 	}
-	if calm := !c.troubled(caller.Span); calm && (r.Status != caller.Status || len(c.Stalls) == 0 && r.Silent > 0 && history.Time(r.Silent)/1000 > c.heardSilence(caller.Span)) || r.Silent > r.Billable {
+	if calm := !c.troubled(caller.Span); calm && (r.Status != caller.Status || len(c.Stalls) == 0 && r.Silent > 0 && history.Time(r.Silent)/1000 > c.heardSilence(call, caller.Span)) || r.Silent > r.Billable {
 		c.broken("records: status and silence are the call's", caller.From, "%s got %d; record %s has %d, and %d of %d ms silent", c.describe(caller.ID), caller.Status, r.ID, r.Status, r.Silent, r.Billable)
 	}
 	switch {

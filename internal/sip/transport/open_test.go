@@ -26,3 +26,19 @@ func TestADeadConnectionThatACarrierOpenedFailsSoon(t *testing.T) {
 		}
 	})
 }
+
+func TestADialledConnectionComesStraightBackWithItsAddress(t *testing.T) {
+	withPhone(t, func(r *crashRig, _ *crashPhone) {
+		carrier := r.dialCarrier()
+		packed, unpacked := make(chan [][]byte), make(chan struct{})
+		r.Pack(nearEnd, func(parcels [][]byte) { packed <- parcels })
+		parcels := await(t, packed)
+		r.Release(nearEnd)
+		r.Unpack(parcels, func() { close(unpacked) })
+		await(t, unpacked)
+		r.hold(nearEnd, r.epoch+1)
+		close(r.backup.mayFetch)
+		r.Send(carrier.notice("second"))
+		carrier.want("second")
+	})
+}

@@ -89,6 +89,10 @@ groups:
         expr: changes(process_start_time_seconds{job="stayline"}[15m]) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has restarted; unless that was planned, its log says why"}
+      - alert: StaylinePanicked
+        expr: increase(stayline_panics_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A bug ended a {{ $labels.scope }} on {{ $labels.instance }}; its log has the stack"}
       - alert: StaylineCertificateExpiring
         expr: stayline_sip_certificate_expiry_seconds - time() < 14 * 86400
         for: 10m

@@ -230,6 +230,8 @@ type Effects struct {
 // Machine is a call as its owner drives it. New makes one and Decode restores one.
 type Machine interface {
 	Step(env *Env, event Event) Effects
+	// Abandon ends a call that was just decoded, without a step.
+	Abandon(env *Env, event Broken) Effects
 	// Join moves the far leg of other into this call, for an attended transfer; for a pickup, this call's
 	// leg moves into other. Both calls are saved in one
 	// transaction, and from then on messages for other's id go to whichever of the two Claims them.

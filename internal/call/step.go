@@ -25,11 +25,16 @@ type step struct {
 	out Effects
 }
 
-func (c *call) begin(env *Env) *step {
+func (c *call) newStep(env *Env) *step {
 	s := &step{call: c, env: env, Turn: leg.Turn{
 		Now: env.Now, View: env.View, Directory: env.Directory, Rand: env.Rand, Home: env.Home, Trunks: env.Trunks,
 	}}
 	s.Call = bridge{s}
+	return s
+}
+
+func (c *call) begin(env *Env) *step {
+	s := c.newStep(env)
 	for _, l := range c.Legs {
 		l.Life.Sent(env.SentAt)
 	}
@@ -80,6 +85,8 @@ func (c *call) Step(env *Env, event Event) Effects {
 		faults{s}.refused()
 	case Withheld:
 		faults{s}.withheld(e)
+	case Broken:
+		s.broken(e)
 	case HangUp:
 		s.end(routing.ByOperator, s.Now)
 	case JoinFailed:

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/base/panics"
 	"stayline/internal/base/trouble"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
@@ -97,6 +98,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 			closer()
 		}
 	}()
+	defer panics.Exit()
 
 	in.gate = gate.New(gate.Config{Interface: n.cfg.Addresses.Interface, Until: &n.page.Until, OnMended: onGateMended, Log: n.log})
 	err := in.openMover()

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/loop"
+	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
@@ -127,6 +128,8 @@ func (in *incarnation) onPeer(from ident.Incarnation, message peer.Message) {
 	}
 	if message.ToOwner != nil && message.ToOwner.SIP != nil {
 		_ = message.ToOwner.SIP.Parse() // To spare the loop, which reports a failure.
+		offer(in.loop, "peer", messageBacklog, func() { panics.Contain(panics.Message, in.log, func() { in.server.FromPeer(from, message) }) })
+		return
 	}
 	offer(in.loop, "peer", messageBacklog, func() { in.server.FromPeer(from, message) })
 }

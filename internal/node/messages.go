@@ -6,6 +6,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/loop"
+	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/sip"
 	"stayline/internal/sip/lamps"
@@ -16,8 +17,20 @@ import (
 func (in *incarnation) onSIP(message sipgo.Message, flow sip.Flow, at time.Time) {
 	in.received.Add(1)
 	request, _ := message.(*sipgo.Request)
-	if request == nil || !in.guard.Recall(in.loop.Now(), in.directory(), request, flow, func() { go in.dispatch(message, flow, at) }) {
-		in.dispatch(message, flow, at)
+	dispatch := func() { in.dispatch(message, flow, at) }
+	in.contain(request, flow, func() {
+		if request == nil || !in.guard.Recall(in.loop.Now(), in.directory(), request, flow, func() { go in.contain(request, flow, dispatch) }) {
+			dispatch()
+		}
+	})
+}
+
+// contain lets a panic end only the message that is being handled. A request, if it is one, gets 500.
+func (in *incarnation) contain(request *sipgo.Request, flow sip.Flow, handle func()) {
+	if panics.Contain(panics.Message, in.log, handle) && request != nil && !request.IsAck() {
+		in.contain(nil, flow, func() {
+			in.transport.Send(sip.Reply(request, flow, sipgo.StatusInternalServerError, "Server Internal Error"))
+		})
 	}
 }
 
@@ -43,8 +56,9 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 	case request != nil && !request.IsCancel() && !request.To().Params.Has("tag"):
 		to = inbox{in.loop, "new", newCallBacklog, &in.calling}
 	}
+	contained := func() { in.contain(request, flow, handle) }
 	switch {
-	case to.offer(flow, handle):
+	case to.offer(flow, contained):
 	case flow.Transport == sip.UDP:
 		shed.WithLabelValues(to.kind).Inc()
 	case to.sources == &in.calling && request.IsInvite() && !call.IsEmergency(in.directory(), request, in.loop.Now()):
@@ -52,7 +66,7 @@ func (in *incarnation) dispatch(message sipgo.Message, flow sip.Flow, at time.Ti
 		in.transport.Send(sip.Reply(request, flow, sipgo.StatusServiceUnavailable, "Service Unavailable"))
 	default:
 		handled := make(chan struct{})
-		to.loop.Post(func() { handle(); close(handled) })
+		to.loop.Post(func() { contained(); close(handled) })
 		select {
 		case <-handled:
 		case <-in.ctx.Done():

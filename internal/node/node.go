@@ -17,6 +17,7 @@ import (
 	"stayline/internal/base/durable"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/panics"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/address"
@@ -138,6 +139,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		}
 		defer stop()
 	}
+	defer panics.Exit()
 	group.Go(func() error { return n.mirror(ctx) })
 
 	n.provisioning = provision.New(provision.Config{Store: n.store, Secret: n.secret, Log: n.log, Changed: func(directory.Directory) {

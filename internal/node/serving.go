@@ -8,6 +8,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/panics"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/bgp"
 	"stayline/internal/cluster/gate"
@@ -50,6 +51,7 @@ func (n *node) serve(ctx context.Context) error {
 		defer speaker.Close()
 		n.routers = speaker
 	}
+	defer panics.Exit()
 	var waits probation
 	steadyAfter, draining := firstSteady, false
 	for again, stalled := false, false; n.awaitNetwork(ctx, again); again = true {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stayline/internal/base/loop"
+	"stayline/internal/base/panics"
 )
 
 // A loop hangs when one function keeps it for hungLooks looks. One that is behind, however far, still finishes some.
@@ -27,7 +28,10 @@ var errHung = errors.New("a loop of the server hangs, and only a restart can end
 func runWatched(ctx context.Context, askReplacement func(), log *slog.Logger, loops ...*loop.Real) error {
 	var running sync.WaitGroup
 	for _, l := range loops {
-		running.Go(func() { l.Run(ctx) })
+		running.Go(func() {
+			defer panics.Exit() // The runtime would first print every goroutine.
+			l.Run(ctx)
+		})
 	}
 	returned := make(chan struct{})
 	go func() {

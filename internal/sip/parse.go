@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/panics"
 )
 
 // The limits on one message. Past them a request gets 513.
@@ -57,7 +60,14 @@ var headerParser = func() sipgo.HeadersParser {
 // Parse reads one message, and keeps no reference to data. The message has a Via and exactly one From, To,
 // Call-ID and CSeq. Compact header names are spelt out, and the names of those headers' and Contact's
 // parameters are in lower case. The error is a *Malformed.
-func Parse(data []byte) (sipgo.Message, error) {
+func Parse(data []byte) (message sipgo.Message, err error) {
+	if panics.Contain(panics.Message, slog.Default(), func() { message, err = parse(data) }) {
+		return nil, &Malformed{Code: sipgo.StatusInternalServerError, Reason: "Server Internal Error"}
+	}
+	return message, err
+}
+
+func parse(data []byte) (sipgo.Message, error) {
 	head, body, complete := bytes.Cut(bytes.TrimLeft(data, "\r\n"), blankLine)
 	startLine, fields, _ := bytes.Cut(head, crlf)
 	message, fault := parseStartLine(startLine)

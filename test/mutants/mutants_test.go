@@ -5,6 +5,7 @@
 package mutants
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -138,7 +139,7 @@ func overlay(t *testing.T, cuts []cut) string {
 	for _, c := range cuts {
 		original, err := filepath.Abs(filepath.Join("../../internal", c.file))
 		nettest.Must(t, err)
-		source, err := os.ReadFile(original)
+		source, err := os.ReadFile(cmp.Or(replaced[original], original))
 		nettest.Must(t, err)
 		pattern := regexp.MustCompile(c.pattern)
 		if !pattern.Match(source) {

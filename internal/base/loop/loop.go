@@ -112,7 +112,6 @@ func (l *Real) Run(ctx context.Context) {
 		}
 	}
 	var helpers sync.WaitGroup
-	defer helpers.Wait()
 	for range l.crew.size {
 		helpers.Go(func() { l.crew.help(ctx) })
 	}
@@ -150,4 +149,5 @@ func (l *Real) Run(ctx context.Context) {
 	clear(l.timers)
 	l.waiting.Close()
 	l.urgent.Close()
+	helpers.Wait() // Deferred, it would turn a panic into a hang.
 }

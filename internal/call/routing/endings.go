@@ -13,4 +13,6 @@ var (
 	ServerLost  = Failure{Status: sipgo.StatusServiceUnavailable, Cause: "server_lost"}
 	Overloaded  = Failure{Status: sipgo.StatusServiceUnavailable, Cause: "overloaded"}
 	ByOperator  = Failure{Status: sipgo.StatusGlobalDecline, Cause: "operator"}
+
+	InternalError = Failure{Status: sipgo.StatusInternalServerError, Cause: "internal_error"}
 )

@@ -1,7 +1,6 @@
 package callstore
 
 import (
-	"stayline/internal/base/ident"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -17,8 +16,9 @@ type Claim struct{ Was, Owned cluster.Owned }
 type Claimed struct {
 	Won     bool
 	Version Version
-	Machine call.Machine
-	Err     error // It was won, but its stored value is unreadable.
+	Value   []byte
+	Machine call.Machine // Decoded from Value.
+	Err     error        // It was won, but its stored value is unreadable.
 }
 
 // Claim takes and reads the calls in one step. Each is won or lost by itself. After an error none is won,
@@ -33,17 +33,11 @@ func (s *Store) Claim(claims []Claim, done func([]Claimed, error)) {
 		for i, value := range answer.Values {
 			if outcome := &outcomes[i]; value != nil && err == nil {
 				outcome.Won, outcome.Version = true, Version{answer.Serial}
-				outcome.Machine, outcome.Err = s.decode(claims[i].Was.ID, value)
+				if outcome.Value, outcome.Err = s.sealer.open(claims[i].Was.ID, value); outcome.Err == nil {
+					outcome.Machine, outcome.Err = call.Decode(outcome.Value)
+				}
 			}
 		}
 		done(outcomes, err)
 	}))
-}
-
-func (s *Store) decode(id ident.CallID, stored []byte) (call.Machine, error) {
-	value, err := s.sealer.open(id, stored)
-	if err != nil {
-		return nil, err
-	}
-	return call.Decode(value)
 }

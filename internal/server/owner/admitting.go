@@ -31,7 +31,8 @@ type admitting struct {
 // Start begins a call with its authenticated first INVITE. It is refused if the store has not admitted it within
 // admission.Patience or, for an emergency call, for as long as its caller waits.
 func (o *Owner) Start(id ident.CallID, request *sipgo.Request, invite *peer.SIP, emergency bool) {
-	c := o.host(&hosted{id: id, machine: call.New(id), admitting: admitting{invite: invite, emergency: emergency}, near: invite.Near})
+	c := o.host(&hosted{id: id, admitting: admitting{invite: invite, emergency: emergency}, near: invite.Near})
+	o.guard(c, call.New(id))
 	if c.due = invite.At.Add(admission.Patience); emergency {
 		c.due = invite.At.Add(txn.Timeout)
 	}
@@ -77,7 +78,7 @@ func (o *Owner) settleOverdue(st step, saves []callstore.Saved) {
 	c := st.call
 	o.overdue--
 	if c.writing = false; len(saves) > 0 && !st.effects.Done {
-		c.stored = saves[0].Version
+		c.stored, c.epoch, c.summary = saves[0].Version, saves[0].Owned.Epoch, st.summary
 	}
 	o.discard(c)
 }
@@ -88,6 +89,10 @@ func (o *Owner) discard(c *hosted) {
 	case !c.refused || c.writing:
 	case c.admitted():
 		write := callstore.Write{Was: c.stored, Record: c.machine.Step(o.env(c), call.HangUp{}).Record, Owned: o.owned(c, c.machine.Summary()), Done: true}
+		if c.broken {
+			o.writeOff(c, func() { o.drop(c) })
+			return
+		}
 		if write.Record != nil { // Else it ended in its first step.
 			write.Record.Cause = "overloaded"
 			write.Record.Status = sipgo.StatusServiceUnavailable

@@ -87,15 +87,16 @@ func (o *Owner) local(was cluster.Owned) []netip.Addr {
 // adopt starts the audio at once, and leaves the signalling until every claimed call has its audio. A paced call then
 // waits for its turn, or for a message from an end.
 func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
+	c.stored, c.breakage = claimed.Version, breakage{value: claimed.Value, summary: b.Was.Summary, adopted: new(b.Adopted)}
 	if err := claimed.Err; err != nil {
 		o.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
-		o.writeOff(claimed.Version, b)
+		o.writeOff(c, func() {})
 		return
 	}
 	if duplicate := o.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.
 		o.drop(duplicate)
 	}
-	c.machine, c.stored = claimed.Machine, claimed.Version
+	o.guard(c, claimed.Machine)
 	c.busy, c.queue = true, []call.Event{b.Adopted}
 	for _, outage := range o.outages {
 		if !b.Adopted.Back.IsZero() && outage.Until.After(b.Adopted.Back) { // The claim has waited through it.

@@ -12,7 +12,6 @@ import (
 	"stayline/internal/ledger"
 	"stayline/internal/records"
 	"stayline/internal/server/callstore"
-	"stayline/internal/server/takeover"
 )
 
 // No other server takes a call whose owner lives. So one that the ledger lists under this server, and that does not run
@@ -36,22 +35,29 @@ func (o *Owner) lookForOrphan(id ident.CallID) {
 	})
 }
 
-// writeOff ends a claimed call whose stored value is unreadable. Its ownership record still says whose call it was, but
-// not since when it was answered, so it is billed nothing. Its anchors go with their next reports.
-func (o *Owner) writeOff(version callstore.Version, b takeover.Bid) {
-	write := callstore.Write{Was: version, Owned: b.Was, Done: true}
-	if summary := b.Was.Summary; !summary.Ended {
+// writeOff ends a call whose stored value is unreadable, or panics whatever is done with it. Its ownership record still says
+// whose call it was, but not since when it was answered, so it is billed nothing. Its anchors go with their next reports.
+func (o *Owner) writeOff(c *hosted, done func()) {
+	write := callstore.Write{Was: c.stored, Owned: cluster.Owned{ID: c.id}, Done: true}
+	why := routing.InternalError
+	if c.machine == nil {
+		why = routing.ServerLost
+	}
+	if summary := c.summary; !summary.Ended {
 		now := o.Now().UTC()
 		write.Record = &records.Record{
-			ID: b.Was.ID, SIPCallID: summary.SIPCallID, Tenant: summary.Tenant, From: summary.From, To: summary.To,
-			StartedAt: cmp.Or(summary.StartedAt, now), EndedAt: now, Cause: routing.ServerLost.Cause, Status: routing.ServerLost.Status,
-			Takeovers: 1, Owners: []records.Owner{{Node: o.Name, Epoch: b.Adopted.Epoch, Since: now}},
+			ID: c.id, SIPCallID: summary.SIPCallID, Tenant: summary.Tenant, From: summary.From, To: summary.To,
+			StartedAt: cmp.Or(summary.StartedAt, now), EndedAt: now, Cause: why.Cause, Status: why.Status,
+			Owners: []records.Owner{{Node: o.Name, Epoch: c.epoch, Since: now}},
+		}
+		if c.adopted != nil && !c.adopted.Planned {
+			write.Record.Takeovers = 1
 		}
 		if summary.Answered {
 			write.Record.AnsweredAt, write.Record.Status = &now, sipgo.StatusOK
 		}
 	}
-	o.end(write, func() {})
+	o.end(write, done)
 }
 
 // end removes a call that takes no more steps.

@@ -114,6 +114,7 @@ type hosted struct {
 
 	admitting // admitting.go
 	anchoring // anchors.go
+	breakage  // broken.go
 
 	tickAt                   time.Time
 	tick, saveSoon, joinWait loop.Timer

@@ -26,6 +26,9 @@ func (o *Owner) save(steps ...step) {
 
 // commit calls done for each call once the write is acknowledged. A call whose write fails is dropped.
 func (o *Owner) commit(steps []step, done func(step, cluster.Owned)) {
+	if o.halt(steps...) {
+		return
+	}
 	writes := make([]callstore.Write, len(steps))
 	for i, st := range steps {
 		c := st.call
@@ -81,6 +84,7 @@ func (o *Owner) owned(c *hosted, summary cluster.CallSummary) cluster.Owned {
 func (o *Owner) committed(st step, saved callstore.Saved) {
 	c := st.call
 	c.stored, c.epoch, c.via, c.invite = saved.Version, saved.Owned.Epoch, saved.Owned.Via, nil
+	c.value, c.summary, c.adopted = st.value, st.summary, nil
 	c.patience.Stop()
 	o.Routes.Learn(c.id, o.Self, c.epoch)
 	o.watchAddresses(c, saved.Owned.Summary, false)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
@@ -19,9 +20,12 @@ const locatedLife = 100 * time.Millisecond
 
 // run steps the call until it has nothing to do or waits for the store.
 func (o *Owner) run(c *hosted) {
+	defer panics.Escalate() // A call that it left busy would never get its record.
 	o.Outages.NoticeStall()
 	for o.idle(c) {
 		switch {
+		case c.broken:
+			o.endBroken(c)
 		case len(c.queue) > 0 && o.Loop.Behind():
 			o.stepLater(c)
 			return
@@ -95,6 +99,7 @@ type step struct {
 // apply is the one place that holds to "store first, then send".
 func (o *Owner) apply(st step) {
 	switch {
+	case o.halt(st):
 	case st.saves && st.effects.Done:
 		o.afterRequests(st.call, func() { o.save(st) })
 	case st.saves:

@@ -1,0 +1,67 @@
+package owner
+
+import (
+	"log/slog"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/base/ident"
+	"stayline/internal/base/panics"
+	"stayline/internal/call"
+	"stayline/internal/cluster"
+	"stayline/internal/media"
+	"stayline/internal/sip/lamps"
+)
+
+// guarded is the only way into a call's code. A method that panics returns zero values, and marks the call as broken.
+// It embeds nothing, so that a new method cannot be left out.
+type guarded struct {
+	owner   *Owner
+	call    *hosted
+	machine call.Machine
+}
+
+func (o *Owner) guard(c *hosted, machine call.Machine) { c.machine = &guarded{o, c, machine} }
+
+func (g *guarded) try(f func()) {
+	if c := g.call; panics.Contain(panics.Call, g.owner.Log, f, slog.String("call", string(c.id))) {
+		c.broken = true
+		g.owner.Loop.Post(func() { g.owner.run(c) })
+	}
+}
+
+func get[T any](g *guarded, f func() T) (result T) {
+	g.try(func() { result = f() })
+	return result
+}
+
+func (g *guarded) Step(env *call.Env, event call.Event) call.Effects {
+	return get(g, func() call.Effects { return g.machine.Step(env, event) })
+}
+
+func (g *guarded) Abandon(env *call.Env, event call.Broken) call.Effects {
+	return get(g, func() call.Effects { return g.machine.Abandon(env, event) })
+}
+
+func (g *guarded) Join(env *call.Env, other call.Machine) (own, others call.Effects) {
+	g.try(func() { own, others = g.machine.Join(env, other.(*guarded).machine) })
+	return own, others
+}
+
+func (g *guarded) Seeks(other call.Machine) bool {
+	return get(g, func() bool { return g.machine.Seeks(other.(*guarded).machine) })
+}
+
+func (g *guarded) Claims(message sipgo.Message) bool {
+	return get(g, func() bool { return g.machine.Claims(message) })
+}
+
+func (g *guarded) Absorbed() []ident.CallID     { return get(g, g.machine.Absorbed) }
+func (g *guarded) Deadline() time.Time          { return get(g, g.machine.Deadline) }
+func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchors) }
+func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }
+func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summary) }
+func (g *guarded) Dialogs() []lamps.Dialog      { return get(g, g.machine.Dialogs) }
+func (g *guarded) Encode() []byte               { return get(g, g.machine.Encode) }
+func (g *guarded) Offer()                       { g.try(g.machine.Offer) }

@@ -68,6 +68,21 @@ The two cases are mirror images: a first source that fits badly, and a second th
 
 One slot for a challenger was too few: stray packets between the phone's kept it from ever counting five. There are three now. Only the last rule was built.
 
+## A pause in the first second
+
+A source that had not yet talked for a second gave way, after 100 ms of silence, to any stream that fitted the SDP as well. A phone with silence suppression pauses that early,
+so a neighbour who streamed to its anchor heard 20 packets in a pause of 0.4 s. The rule was meant for a phone that changes its port, but a phone does that only after signalling.
+
+| Rule | Verdict |
+|---|---|
+| Wait longer than 100 ms | It moves the leak to longer pauses. |
+| Refuse only a stream that ran beside the phone's | A neighbour who starts in the pause still wins. It is kept for the second after a hold or a new SDP, when the phone may really have moved. |
+| **A steady stream that began after the last signalling never loses by silence** | Chosen. |
+
+The price is that a stream left over from another call of the same office, which comes first and stops within a second, now keeps the latch. One that ran for over a second did so already.
+The heir had the same hole, since it knew only that the source was under a second old. A source now counts as settled at its fifth packet, which needs no new stored field. An heir therefore does not give way to a better fit in what is left of that second.
+A source with under five packets still gives way, or one stray packet would silence a call.
+
 ## Carriers
 
 The rules for phones did carriers harm. One that sends from one port and listens on its SDP's heard nothing, and one that moved to a new port and SSRC was not heard again. A carrier's address is shared with no stranger, so the anchor is now told which kind of end it has.

@@ -15,7 +15,7 @@ func (l *Latch) Learnt(now time.Duration) media.Learnt {
 	if !l.guarded {
 		return learnt // Each change costs a save, and the rest would tell its heir nothing.
 	}
-	learnt.Claim = media.Claim{Resumes: l.resumes, Loose: !l.final, Doubted: l.vetting.doubts(now), Displaced: l.displaced}
+	learnt.Claim = media.Claim{Resumes: l.resumes, Loose: !l.Settled(), Doubted: l.vetting.doubts(now), Displaced: l.displaced}
 	if l.former.known && (!l.final || l.former.ssrc != l.stream.ssrc) {
 		learnt.Claim.Former = l.former.ssrc
 	}
@@ -39,6 +39,3 @@ func (l *Latch) Inherit(learnt media.Learnt, now time.Duration) {
 		l.Loosen(now)
 	}
 }
-
-// Final reports whether the source has settled. Learnt changes when it does.
-func (l *Latch) Final() bool { return l.final }

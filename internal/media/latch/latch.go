@@ -2,8 +2,8 @@
 // (RFC 4961, RFC 7362).
 //
 // Only the IP addresses of the end's signalling and SDP are considered. Since a whole office may share
-// one, a phone that has talked for a second gives way only to a source that goes on with its RTP stream or holds
-// its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
+// one, a phone does not lose its place by pausing, and after a second gives way only to a source that goes on with its
+// RTP stream or holds its SRTP key. A carrier has no neighbours, so a new stream may also follow one that has stopped.
 package latch
 
 import (
@@ -22,6 +22,8 @@ const (
 	settleTime = time.Second
 	// yieldTime is the silence after which a source that is not yet final gives way to another.
 	yieldTime = 100 * time.Millisecond
+	// overlapTime is how long an end's old and new streams may run side by side.
+	overlapTime = 300 * time.Millisecond
 	// renameAfter is the number of packets in a row after which the end is known by a new SSRC.
 	// Some ends send DTMF under a second one.
 	renameAfter = 25
@@ -123,7 +125,7 @@ func (l *Latch) Shun(s Speakers) { l.shunned = s }
 // Loosen says that the end may now start a new stream from a new port, as after a hold that outlasted
 // its NAT's mapping.
 func (l *Latch) Loosen(now time.Duration) {
-	if l.final {
+	if l.Settled() {
 		l.former = l.stream
 	}
 	l.final, l.changed = false, now
@@ -221,9 +223,19 @@ func (l *Latch) yieldsTo(c *challenger, now time.Duration) bool {
 	case l.final:
 		return false
 	}
-	// A stream from before a hold can come back, so it loses nothing by giving way.
-	held := l.former.known && l.former.ssrc == l.stream.ssrc
-	return better > 0 || silent && (better == 0 || !l.stream.steady() || held)
+	if better > 0 || !l.stream.steady() {
+		return better > 0 || silent
+	}
+	succeeds := silent && l.heard-c.began < overlapTime
+	return succeeds && (l.resumed() || better == 0 && l.source == l.outgoing)
+}
+
+// resumed reports whether the source's stream is from before a hold. It can come back, so it loses nothing by giving way.
+func (l *Latch) resumed() bool { return l.former.known && l.former.ssrc == l.stream.ssrc }
+
+// Settled reports whether the source keeps the latch through any silence. Learnt changes when it does.
+func (l *Latch) Settled() bool {
+	return l.final || l.stream.steady() && !l.resumed() && l.source != l.outgoing
 }
 
 // AdmitRTCP is AdmitRTP for RTCP, which has a NAT mapping of its own.

@@ -354,10 +354,10 @@ func TestHeirFollowsAsTheOldHolderWould(t *testing.T) {
 		b.takes(colleague())
 		b.hears(phone, 1, true)
 	})
-	t.Run("in the call's first second", func(t *testing.T) {
+	t.Run("when the first source has sent only a few packets", func(t *testing.T) {
 		old, first := ringing(t)
 		old.connects()
-		old.hears(first, 10, true)
+		old.hears(first, steadyRun-1, true)
 		old.heir(natSpec, 0).takes(colleague())
 	})
 	t.Run("when a neighbour has filled the phone's silence", func(t *testing.T) {
@@ -430,5 +430,33 @@ func TestCarrierIsFollowedToAStreamThatBeginsAtOnce(t *testing.T) {
 			b.hears(next, steadyRun-1-min(test.overlap, 1), false)
 			b.hears(next, 100, true)
 		})
+	}
+}
+
+func TestANeighbourDoesNotFillAPhonesPause(t *testing.T) {
+	for _, talked := range []int{steadyRun, 20, 49} {
+		b, phone := ringing(t)
+		b.connects()
+		b.hears(phone, talked, true)
+		for _, holder := range []*bench{b.heir(natSpec, 0), b} {
+			holder.hears(colleague(), 500, false)
+			holder.hears(phone, 1, true)
+		}
+	}
+}
+
+func TestAStreamThatRanBesideThePhonesIsNotItsSuccessor(t *testing.T) {
+	moved := natSpec
+	moved.Remote = at("192.168.1.9:4010")
+	for _, spec := range []media.Spec{natSpec, moved} {
+		b, phone := settled(t)
+		b.Expect(&spec)
+		b.Loosen(b.now)
+		neighbour := colleague()
+		for range 15 {
+			b.hears(phone, 1, true)
+			b.hears(neighbour, 1, false)
+		}
+		b.hears(neighbour, 500, false)
 	}
 }

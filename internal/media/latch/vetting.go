@@ -30,9 +30,9 @@ type vetting struct {
 
 // challenger is a source other than the latched one.
 type challenger struct {
-	from   netip.AddrPort
-	stream stream
-	heard  time.Duration
+	from         netip.AddrPort
+	stream       stream
+	began, heard time.Duration
 	// rival says that it was there when the latched source began, and so is not that source's successor.
 	rival bool
 }
@@ -65,7 +65,7 @@ func (v *vetting) note(from netip.AddrPort, p packet.RTP, rival bool, now time.D
 		}
 	}
 	if c.from != from || c.stream.ssrc != p.SSRC() {
-		*c = challenger{from: from, rival: rival}
+		*c = challenger{from: from, began: now, rival: rival}
 	}
 	c.stream, c.heard = c.stream.after(p), now
 	return c

@@ -43,12 +43,12 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 		a.heedRestart()
 	}
 	source, ssrc := a.latch.Source()
-	final := a.latch.Final()
+	settled := a.latch.Settled()
 	if !a.latch.AdmitRTP(from, p, proven, w.now) {
 		strangers.Inc()
 		return nil
 	}
-	if from != source || p.SSRC() != ssrc || final != a.latch.Final() || a.srtp != nil && a.srtp.in.Position() != a.learnt.Received {
+	if from != source || p.SSRC() != ssrc || settled != a.latch.Settled() || a.srtp != nil && a.srtp.in.Position() != a.learnt.Received {
 		a.learn(w.now)
 	}
 	a.quality.Add(p, w.now, a.orders.clockRate)

@@ -145,12 +145,14 @@ func joinCommand() *cobra.Command {
 func installFlags(cmd *cobra.Command) func(invitation setup.Invitation, written func()) error {
 	path := cmd.Flags().String("config", setup.InstalledConfig, "where to write this node's configuration; the secret goes beside it")
 	noStart := cmd.Flags().Bool("no-start", false, "do not enable and start the systemd service")
+	site := cmd.Flags().String("site", "", "this machine's data centre or zone")
+	rack := cmd.Flags().String("rack", "", "this machine's rack in its site")
 	return func(invitation setup.Invitation, written func()) error {
 		networks, err := setup.Networks()
 		if err != nil {
 			return err
 		}
-		node, err := invitation.Install(*path, networks)
+		node, err := invitation.At(*site, *rack).Install(*path, networks)
 		if err != nil {
 			return badInput(err)
 		}

@@ -20,7 +20,7 @@ func TestAFloatingAddressIsLeavingIfNoHeirCanDrawIt(t *testing.T) {
 	} {
 		view := View{
 			Servers:   map[ident.Incarnation]Server{1: {Incarnation: 1, Mode: config.ModeHook, Draining: true}},
-			Addresses: map[netip.Addr]Address{ip: {IP: ip, Holder: 1}},
+			Addresses: map[netip.Addr]Address{ip: {IP: ip, Home: "s1", Holder: 1}},
 		}
 		for i, mode := range c.others {
 			view.Servers[ident.Incarnation(i+2)] = Server{Mode: mode}

@@ -64,8 +64,11 @@ type Server struct {
 	// Mode is how it draws addresses. Without one it is taken to draw any.
 	Mode config.AddressMode `cbor:"61,keyasint,omitempty"`
 	// ProbesWork says that an end has answered a probe, of this server or of one that it has seen in the view.
-	ProbesWork bool           `cbor:"62,keyasint,omitempty"`
-	Rev        store.Revision `cbor:"-"`
+	ProbesWork bool  `cbor:"62,keyasint,omitempty"`
+	Place      Place `cbor:"180,keyasint,omitzero"`
+	// Segments are the subnets in which it can announce an address by ARP. Without any it is taken to draw from anywhere.
+	Segments []netip.Prefix `cbor:"181,keyasint,omitempty"`
+	Rev      store.Revision `cbor:"-"`
 }
 
 // Key returns the server's key.
@@ -168,26 +171,26 @@ func (v *View) Reachable(ip netip.Addr) bool {
 	if !known || !v.Live(address.Holder) {
 		return known && !address.Fixed
 	}
-	return !address.Fixed && v.Servers[address.Holder].Mode != config.ModeFixed || v.Servers[address.Holder].Name == address.Home
+	return v.Servers[address.Holder].Draws(address)
 }
 
 // Leaving reports whether the address's server is draining and no heir can draw it: it still works, but its ends must move.
 func (v *View) Leaving(ip netip.Addr) bool {
 	address := v.Addresses[ip]
-	return v.Servers[address.Holder].Draining && v.Reachable(ip) && (address.Fixed || v.onlyFixedStay())
+	return v.Servers[address.Holder].Draining && v.Reachable(ip) && (address.Fixed || v.strands(address))
 }
 
-// onlyFixedStay reports whether there are servers to take a draining one's work, and none of them moves addresses.
-func (v *View) onlyFixedStay() (only bool) {
+// strands reports whether there are servers to take a draining one's work, and none of them draws the address.
+func (v *View) strands(address Address) (stranded bool) {
 	for _, server := range v.Servers {
 		if server.Fenced || server.Draining || server.Unfit || server.Limping {
 			continue
 		}
-		if only = server.Mode == config.ModeFixed; !only {
+		if stranded = !server.Draws(address); !stranded {
 			break
 		}
 	}
-	return only
+	return stranded
 }
 
 // Advertised returns the address to write in SIP and SDP for a service address.

@@ -40,6 +40,8 @@ func (n Node) mistakes() []mistake {
 	c.require(n.Lease >= minLease && n.Lease <= maxLease, "lease", "%v is not between %v and %v", n.Lease, minLease, maxLease)
 	c.require(n.KernelGate == GateRequired || n.KernelGate == GateOptional, "kernel_gate", "write required or optional")
 	c.require(n.MaxCalls > 0, "max_calls", "write a number above 0")
+	c.require(n.Site == "" || nodeName.MatchString(n.Site), "site", "give a name of letters, digits, dots and dashes, such as east")
+	c.require(n.Rack == "" || nodeName.MatchString(n.Rack), "rack", "give a name of letters, digits, dots and dashes, such as r1")
 	c.members(n)
 	c.records(n)
 	if n.Server {

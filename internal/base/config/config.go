@@ -18,6 +18,9 @@ type Node struct {
 	Endpoint ident.Endpoint `yaml:"endpoint"`
 	Server   bool           `yaml:"server"`
 	Member   bool           `yaml:"member"`
+	// Site and Rack name what the node can be lost together with: a data centre or a cloud's zone, and a part of that.
+	Site string `yaml:"site,omitempty"`
+	Rack string `yaml:"rack,omitempty"`
 	// Members are the store's founders; a node that is not among them joins through them.
 	Members []Member `yaml:"members"`
 	// Lease is the shortest time for which a server asks to act without a renewal: 30ms.

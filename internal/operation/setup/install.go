@@ -56,6 +56,34 @@ func Networks() ([]Network, error) {
 	return networks, nil
 }
 
+// Segments returns the subnets in which a server can announce addresses by ARP. It returns none if it does not use ARP,
+// or if its own addresses show that its link carries more than its interface says.
+func Segments(a config.Addresses, networks []Network) (segments []netip.Prefix) {
+	if a.Mode != config.ModeARP {
+		return nil
+	}
+	for _, n := range networks {
+		if subnet := n.Prefix.Masked(); n.Interface == a.Interface && subnet.Addr().Is4() && !subnet.IsSingleIP() && !slices.Contains(segments, subnet) {
+			segments = append(segments, subnet)
+		}
+	}
+	for _, ip := range a.Own {
+		if !slices.ContainsFunc(segments, func(subnet netip.Prefix) bool { return subnet.Contains(ip) }) {
+			return nil
+		}
+	}
+	return segments
+}
+
+// At returns the invitation as a machine in the given site and rack installs it.
+func (i Invitation) At(site, rack string) Invitation {
+	i.Nodes = slices.Clone(i.Nodes)
+	for n := range i.Nodes {
+		i.Nodes[n].Site, i.Nodes[n].Rack = site, rack
+	}
+	return i
+}
+
 // Install writes the configuration, the secret and the API's root certificate of the invitation's node that is
 // this machine. It never replaces a configuration or a secret, and takes no data directory that is in use.
 func (i Invitation) Install(path string, networks []Network) (config.Node, error) {
@@ -130,20 +158,19 @@ func (i Invitation) ownNode(networks []Network) (config.Node, error) {
 				return node, fmt.Errorf("none of the routers %v is on this machine's subnet, %s; add its routers to --bgp-peers", all, networks[home].Prefix.Masked())
 			}
 		case config.ModeARP:
-			// Any of the invitation's addresses may come here, so one interface must reach them all.
-			shared := slices.IndexFunc(networks, func(n Network) bool {
-				return !slices.ContainsFunc(i.Nodes, func(other config.Node) bool {
-					return slices.ContainsFunc(other.Addresses.Own, func(ip netip.Addr) bool { return !n.Prefix.Contains(ip) })
-				})
-			})
+			shared := slices.IndexFunc(networks, func(n Network) bool { return allWithin(n.Prefix, node) })
 			if shared < 0 {
-				return node, errors.New("no interface of this machine is on the subnet of all the service addresses, so ARP cannot move them; choose others, or use --bgp-peers or --hook")
+				return node, fmt.Errorf("no interface of this machine is on the subnet of its service addresses %v, so ARP cannot move them; choose others, or use --bgp-peers or --hook", node.Addresses.Own)
 			}
 			node.Addresses.Interface = networks[shared].Interface
 		}
 		return node, nil
 	}
 	return config.Node{}, fmt.Errorf("this machine has none of the addresses %v; run the command on one that does", invited)
+}
+
+func allWithin(subnet netip.Prefix, node config.Node) bool {
+	return !slices.ContainsFunc(node.Addresses.Own, func(ip netip.Addr) bool { return !subnet.Contains(ip) })
 }
 
 // shareWithService gives the service a folder to write in, and lets it read some files.

@@ -57,6 +57,7 @@ func Extend(o Options, like config.Node, member bool, roster Roster) ([]config.N
 	template := like // Every setting is copied, but for those that are each machine's own.
 	template.Member, template.Members = member || o.MembersOnly, roster.Members
 	template.DataDir, template.SecretFile, template.Addresses = "", "", config.Addresses{}
+	template.Site, template.Rack = "", ""
 	switch {
 	case !template.Member:
 		template.Records = config.Records{}

@@ -51,7 +51,7 @@ func (e *Edge) start(request *sipgo.Request, invite peer.ToOwner, caller auth.Ca
 	}
 	phone, ringsPhone := call.Place(e.Directory(), caller, request)
 	if !ringsPhone {
-		e.place(invite, e.Plan.Any(invite.Call))
+		e.place(invite, e.Plan.Near(invite.Call, e.Self))
 		return
 	}
 	var wait loop.Timer

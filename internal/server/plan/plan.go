@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"hash/fnv"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -19,11 +20,18 @@ type Plan struct {
 	view *cluster.View
 	// candidates may be given work, oldest first. It is empty only when no server is live.
 	candidates []cluster.Server
-	byName     map[ident.NodeName]cluster.Server       // The servers that are neither fenced nor draining.
-	drawers    map[config.AddressMode][]cluster.Server // The results of canDraw.
-	spare      []cluster.Address                       // The candidates' own addresses.
+	byName     map[ident.NodeName]cluster.Server // The servers that are neither fenced nor draining.
+	movers     []cluster.Server                  // Those of them that are sound and move addresses, oldest first.
+	near       map[string][]cluster.Server       // The candidates for the calls of each site.
+	spare      []spareAddress                    // The candidates' own addresses.
 	// heirs has an entry for each address whose holder is fenced or draining.
 	heirs map[netip.Addr]ident.Incarnation
+}
+
+type spareAddress struct {
+	ip     netip.Addr
+	holder ident.Incarnation
+	place  cluster.Place
 }
 
 // New plans for every fenced and draining server in the view.
@@ -32,36 +40,48 @@ func New(view *cluster.View) *Plan {
 	if len(plan.candidates) == 0 {
 		return plan
 	}
-	plan.byName, plan.drawers = map[ident.NodeName]cluster.Server{}, map[config.AddressMode][]cluster.Server{}
+	plan.byName, plan.near = map[ident.NodeName]cluster.Server{}, map[string][]cluster.Server{}
 	for inc, server := range view.Servers {
 		if plan.staying(inc) {
 			plan.byName[server.Name] = server
 		}
+		if site := server.Place.Site; plan.near[site] == nil {
+			plan.near[site] = plan.best(cluster.AsAnchor, server.Place, plan.candidates)
+		}
 	}
+	plan.movers = slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool {
+		return s.Fenced || s.Mode == config.ModeFixed || s.Draining || s.Limping || s.Unfit
+	})
 	// Addresses that cannot be at home are dealt out in turn, whoever holds them now. Counting what each
 	// server holds would balance better, but would change the plan with every claim that lands.
 	dealt := 0
 	for _, address := range view.SortedAddresses() {
 		heir, goesHome := plan.Home(address)
-		if !goesHome {
-			able := plan.able(address)
-			heir = able[dealt%len(able)].Incarnation
-			dealt++
-		}
-		if !plan.staying(address.Holder) {
+		switch staying := plan.staying(address.Holder); {
+		case !staying && goesHome:
 			plan.heirs[address.IP] = heir
-		} else if goesHome && heir == address.Holder && view.Servers[heir].Steady == plan.candidates[0].Steady {
-			plan.spare = append(plan.spare, address)
+		case !staying:
+			able := plan.able(address)
+			plan.heirs[address.IP] = able[dealt%len(able)].Incarnation
+		case heir == address.Holder && view.Servers[heir].Steady == plan.candidates[0].Steady:
+			plan.spare = append(plan.spare, spareAddress{address.IP, heir, view.Servers[heir].Place})
+		}
+		if !goesHome {
+			dealt++
 		}
 	}
 	return plan
 }
 
-// Without returns the plan that would follow from the server's fence.
-func (p *Plan) Without(inc ident.Incarnation) *Plan {
-	view, server := *p.view, p.view.Servers[inc]
-	view.Servers, server.Fenced = maps.Clone(view.Servers), true
-	view.Servers[inc] = server
+// Without returns the plan that would follow from the servers' fences.
+func (p *Plan) Without(lost ...ident.Incarnation) *Plan {
+	view := *p.view
+	view.Servers = maps.Clone(view.Servers)
+	for _, inc := range lost {
+		server := view.Servers[inc]
+		server.Fenced = true
+		view.Servers[inc] = server
+	}
 	return New(&view)
 }
 
@@ -75,36 +95,43 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 		heir = giver // The network still delivers it there.
 	}
 	// A draining server would hand the address straight back to a holder that is fit.
-	if heir.Unfit || heir.CutOff || heir.Mode == config.ModeFixed && heir.Name != address.Home || heir.Draining && !p.view.Servers[address.Holder].Unfit {
+	if heir.Unfit || heir.CutOff || !heir.Draws(address) || heir.Draining && !p.view.Servers[address.Holder].Unfit {
 		return 0
 	}
 	return heir.Incarnation
 }
 
-// able returns the servers among which an address is dealt: those of its own mode, else those of any mode that moves
-// addresses. If there are none, whoever holds it only moves its calls away.
+// able returns the servers among which an address is dealt: those on its segment, of its own mode if there are any, in
+// the best place. If none can draw it, whoever holds it only moves its calls away.
 func (p *Plan) able(address cluster.Address) []cluster.Server {
-	if address.Fixed {
-		return p.candidates
+	holder := p.view.Servers[address.Holder]
+	servers := slices.DeleteFunc(slices.Clone(p.movers), func(s cluster.Server) bool { return !s.OnSegment(address.IP) })
+	if address.Fixed || len(servers) == 0 {
+		return p.best(cluster.AsHeir, holder.Place, p.candidates)
 	}
-	mode := cmp.Or(p.byName[address.Home].Mode, p.view.Servers[address.Holder].Mode)
-	if p.drawers[mode] == nil {
-		p.drawers[mode] = p.canDraw(mode)
+	mode := cmp.Or(p.byName[address.Home].Mode, holder.Mode)
+	alike := func(s cluster.Server) bool { return mode == "" || s.Mode == mode || s.Mode == "" }
+	if slices.ContainsFunc(servers, alike) {
+		servers = slices.DeleteFunc(servers, func(s cluster.Server) bool { return !alike(s) })
 	}
-	return p.drawers[mode]
+	return p.best(cluster.AsHeir, holder.Place, candidates(servers))
 }
 
-func (p *Plan) canDraw(mode config.AddressMode) []cluster.Server {
-	servers := slices.DeleteFunc(p.view.SortedServers(), func(s cluster.Server) bool {
-		return s.Fenced || s.Mode == config.ModeFixed || s.Draining || s.Limping || s.Unfit
-	})
-	if len(servers) == 0 {
-		return p.candidates
+// best returns the servers that suit a role best. It returns them all if too few are left in the site to carry its work:
+// each would have twice the addresses of an even deal.
+func (p *Plan) best(role cluster.Role, from cluster.Place, servers []cluster.Server) []cluster.Server {
+	near, held := cluster.AsAnchor.Best(from, servers), 0
+	if len(near) < len(servers) {
+		for _, address := range p.view.Addresses {
+			if p.view.Servers[address.Holder].Place.Site == from.Site {
+				held++
+			}
+		}
+		if held*len(servers) >= 2*len(p.view.Addresses)*len(near) {
+			return servers
+		}
 	}
-	if alike := slices.DeleteFunc(slices.Clone(servers), func(s cluster.Server) bool { return s.Mode != mode && s.Mode != "" }); len(alike) > 0 && mode != "" {
-		return candidates(alike)
-	}
-	return candidates(servers)
+	return role.Best(from, near)
 }
 
 // candidates prefers steady servers, then any that stay; a draining server is better than one with a fault.
@@ -183,15 +210,22 @@ func (p *Plan) Via(call cluster.Owned) netip.Addr {
 			return address.IP
 		}
 	}
-	for i := range p.spare {
-		if address := p.spare[(hash(call.ID)+i)%len(p.spare)]; address.Holder != call.Owner {
-			return address.IP
-		}
-	}
-	if len(ends) == 0 {
-		return netip.Addr{}
+	if ip := p.spareFor(call); ip.IsValid() || len(ends) == 0 {
+		return ip
 	}
 	return ends[0].Signal
+}
+
+// spareFor spreads calls over the own addresses of the servers that suit best as their owner's heirs.
+func (p *Plan) spareFor(call cluster.Owned) (ip netip.Addr) {
+	from, first, lowest := p.view.Servers[call.Owner].Place, hash(call.ID), math.MaxInt
+	for i := range p.spare {
+		address := &p.spare[(first+i)%len(p.spare)]
+		if rank := cluster.AsHeir.Rank(from, address.place); address.holder != call.Owner && rank < lowest {
+			ip, lowest = address.ip, rank
+		}
+	}
+	return ip
 }
 
 // Adopter returns who takes the call. One whose address has been retired is in nobody's share.
@@ -202,7 +236,7 @@ func (p *Plan) Adopter(call cluster.Owned) ident.Incarnation {
 	case p.view.Fenced(call.Owner):
 		return p.Coordinator(call.Owner)
 	}
-	return p.Any(call.ID)
+	return p.Near(call.ID, call.Owner)
 }
 
 // Coordinator returns the one survivor that looks at all of a lost server's calls: it takes those that are in nobody's
@@ -249,6 +283,15 @@ func (p *Plan) Any(id ident.CallID) ident.Incarnation {
 		return 0
 	}
 	return p.candidates[hash(id)%len(p.candidates)].Incarnation
+}
+
+// Near is Any among the servers in another's site, while that has enough of them.
+func (p *Plan) Near(id ident.CallID, server ident.Incarnation) ident.Incarnation {
+	near := p.near[p.view.Servers[server].Place.Site]
+	if len(near) == 0 {
+		return p.Any(id)
+	}
+	return near[hash(id)%len(near)].Incarnation
 }
 
 func hash(id ident.CallID) int {

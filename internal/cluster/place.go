@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"net/netip"
+	"slices"
+
+	"stayline/internal/base/config"
+)
+
+// Place says what a node can be lost together with. Nodes that name no site, or no rack, share one.
+type Place struct {
+	Site string `cbor:"1,keyasint,omitempty"`
+	Rack string `cbor:"2,keyasint,omitempty"`
+}
+
+// Role is what a server is chosen for. It ranks the three distances from a place, and the lowest rank is the best.
+type Role struct{ sameRack, otherRack, otherSite int }
+
+// The roles.
+var (
+	// AsAnchor keeps a call and its audio in one site.
+	AsAnchor = Role{otherSite: 1}
+	// AsHeir does so too, and avoids the rack, which may be what is failing. It also suits a backup that an heir can read quickly.
+	AsHeir = Role{sameRack: 1, otherSite: 2}
+	// AsFarBackup outlives as large a loss as it can.
+	AsFarBackup = Role{sameRack: 2, otherRack: 1}
+)
+
+// Rank says how well a place suits the role, for work that is at another.
+func (r Role) Rank(from, to Place) int {
+	switch {
+	case from.Site != to.Site:
+		return r.otherSite
+	case from.Rack != to.Rack:
+		return r.otherRack
+	}
+	return r.sameRack
+}
+
+// Best returns those of the servers that have the lowest rank, in their order.
+func (r Role) Best(from Place, servers []Server) (best []Server) {
+	lowest := 0
+	for _, server := range servers {
+		switch rank := r.Rank(from, server.Place); {
+		case len(best) == 0 || rank < lowest:
+			best, lowest = append(best[:0], server), rank
+		case rank == lowest:
+			best = append(best, server)
+		}
+	}
+	return best
+}
+
+// Draws reports whether the ends' packets reach an address while the server holds it.
+func (s Server) Draws(address Address) bool {
+	return s.Name == address.Home || !address.Fixed && s.Mode != config.ModeFixed && s.OnSegment(address.IP)
+}
+
+// OnSegment reports whether the server's announcement of an address would be heard by the router that delivers it.
+func (s Server) OnSegment(ip netip.Addr) bool {
+	return len(s.Segments) == 0 || slices.ContainsFunc(s.Segments, func(segment netip.Prefix) bool { return segment.Contains(ip) })
+}
+
+// SuitsLeader reports whether a member at the place should lead the store. One that is far from every working server,
+// as a tie-breaker is, would add a round trip between sites to every write.
+func (v *View) SuitsLeader(place Place) bool {
+	working := slices.DeleteFunc(v.SortedServers(), func(s Server) bool { return s.Fenced || s.Draining || s.Place.Site == "" })
+	nearest := AsAnchor.Best(place, working)
+	return place.Site == "" || len(nearest) == 0 || nearest[0].Place.Site == place.Site
+}

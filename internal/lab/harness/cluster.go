@@ -22,6 +22,7 @@ const startTimeout = 2 * time.Minute
 func (h *harness) buildNetwork(ctx context.Context) (err error) {
 	s := h.Scenario
 	config := network.Config{Sites: h.sites(), AddressMove: s.Network.AddressMove.Duration()}
+	config.SiteLoss, config.SiteJitter, config.TiebreakerRTT = s.Network.ClusterLoss, s.Network.ClusterJitter.Duration(), s.Network.TiebreakerRTT.Duration()
 	if s.Network.Sites > 1 {
 		config.SiteRTT = s.Network.ClusterRTT.Duration()
 	}
@@ -40,7 +41,7 @@ func (h *harness) buildNetwork(ctx context.Context) (err error) {
 }
 
 func (h *harness) startCluster(ctx context.Context) error {
-	planned, err := h.plan()
+	planned, err := h.plan(ctx)
 	if err != nil {
 		return err
 	}

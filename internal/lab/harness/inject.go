@@ -81,6 +81,9 @@ func (h *harness) cut(plan scenario.Fault, nodes []*node) (heal func() error, er
 	for _, n := range nodes {
 		cut.Hosts = append(cut.Hosts, n.host)
 	}
+	if plan.Peer == scenario.OtherSites {
+		cut.Cluster, cut.Endpoints, cut.Others = false, false, h.inOtherSites(nodes)
+	}
 	mend, err := h.network.Cut(*cut)
 	if err != nil {
 		return nil, err
@@ -90,6 +93,16 @@ func (h *harness) cut(plan scenario.Fault, nodes []*node) (heal func() error, er
 		h.cuts = slices.DeleteFunc(h.cuts, func(c *network.Cut) bool { return c == cut })
 		return mend()
 	}, nil
+}
+
+// inOtherSites lists the hosts of the sites that have none of the nodes, but for the tie-breaker.
+func (h *harness) inOtherSites(nodes []*node) (hosts []network.Host) {
+	for _, other := range h.nodes {
+		if other.site != network.TiebreakerSite && !slices.ContainsFunc(nodes, func(n *node) bool { return n.site == other.site }) {
+			hosts = append(hosts, other.host)
+		}
+	}
+	return hosts
 }
 
 // powerOff silences the machines, so that the kill that follows sends no reset.

@@ -39,9 +39,7 @@ func (h *harness) endIsolation(n *node, at trace.Time) {
 func (h *harness) hasMajority(n *node) bool {
 	reached := 0
 	for _, member := range h.nodes {
-		severed := slices.ContainsFunc(h.cuts, func(cut *network.Cut) bool {
-			return cut.Cluster && cut.Loss >= 1 && slices.Contains(cut.Hosts, n.host) != slices.Contains(cut.Hosts, member.host)
-		})
+		severed := slices.ContainsFunc(h.cuts, func(cut *network.Cut) bool { return cut.Severs(n.host, member.host) })
 		if member.Member && member.running() && member.pauses == 0 && !severed {
 			reached++
 		}

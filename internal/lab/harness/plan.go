@@ -1,8 +1,13 @@
 package harness
 
 import (
+	"bytes"
+	"context"
+	"fmt"
 	"net/netip"
+	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
@@ -16,29 +21,62 @@ import (
 // addressesPerServer is the number of survivors over which a dead server's phones can spread.
 const addressesPerServer = 4
 
-// sites deals the members out evenly, and so the servers: both come in an unbroken row.
+// sites deals the members out evenly, and so the servers: both come in an unbroken row. A tie-breaker comes first.
 func (h *harness) sites() []int {
 	s := h.Scenario
-	count := s.Servers
+	count, sites := s.Servers, slices.Repeat([]int{network.TiebreakerSite}, h.tiebreakers())
 	if s.StorePlacement == scenario.Separate {
-		count += s.StoreMembers
+		count += s.StoreMembers - len(sites)
 	}
-	sites := make([]int, count)
-	for i := range sites {
-		sites[i] = i % s.Network.Sites
+	for i := range count {
+		sites = append(sites, i%s.Network.Sites)
 	}
 	return sites
 }
 
+func (h *harness) tiebreakers() int {
+	if h.Scenario.Network.TiebreakerRTT > 0 {
+		return 1
+	}
+	return 0
+}
+
+// knowsPlaces is false for a release that would refuse the settings.
+func (h *harness) knowsPlaces(ctx context.Context) bool {
+	help, _ := exec.CommandContext(ctx, h.Binary, "join", "--help").Output() // A program that does not run fails at its start.
+	return bytes.Contains(help, []byte("--site"))
+}
+
+// namePlaces tells each node its site and rack. The servers of a site are dealt out evenly, and so are its other nodes.
+func (h *harness) namePlaces(nodes []config.Node) {
+	layout, dealt := h.Scenario.Network, map[int]int{}
+	for i, site := range h.sites() {
+		if site == network.TiebreakerSite {
+			nodes[i].Site = "tiebreaker"
+			continue
+		}
+		if layout.Sites+h.tiebreakers() > 1 {
+			nodes[i].Site = fmt.Sprint("site", site+1)
+		}
+		if layout.Racks > 1 {
+			nodes[i].Rack = fmt.Sprint("r", dealt[site]%layout.Racks+1)
+		}
+		dealt[site]++
+	}
+}
+
 // plan returns the nodes' configurations, and lays out the endpoints.
-func (h *harness) plan() ([]config.Node, error) {
+func (h *harness) plan(ctx context.Context) ([]config.Node, error) {
 	s := h.Scenario
 	nodes, err := localcluster.Plan(localcluster.Options{
-		Servers: s.Servers, Members: s.StoreMembers, Separate: s.StorePlacement == scenario.Separate,
+		Servers: s.Servers, Members: s.StoreMembers, Separate: s.StorePlacement == scenario.Separate, Alone: h.tiebreakers(),
 		Net: h.Loopback, AddressesPerServer: addressesPerServer, Lease: s.Lease.Duration(),
 	})
 	if err != nil {
 		return nil, err
+	}
+	if h.knowsPlaces(ctx) {
+		h.namePlaces(nodes)
 	}
 	h.layout = &site.Layout{}
 	if h.AudioSample < 1 {

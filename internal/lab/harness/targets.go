@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/lab/network"
 	"stayline/internal/lab/scenario"
 	"stayline/internal/operation/admin/api"
 )
@@ -95,6 +96,23 @@ func (h *harness) adopters(ctx context.Context, id string) ([]ident.NodeName, er
 	return h.observer.Adopters(ctx, names(earlier.nodes), earlier.at)
 }
 
+// busiest returns the group of nodes that owns most calls, among those with a live server.
+func (h *harness) busiest(calls map[ident.NodeName]int, together func(a, b *node) bool) (busiest []ident.NodeName) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	most := -1
+	for _, first := range h.nodes {
+		group, owned := names(slices.DeleteFunc(slices.Clone(h.nodes), func(n *node) bool { return !together(first, n) })), 0
+		for _, name := range group {
+			owned += calls[name]
+		}
+		if first.Server && first.live() && owned > most {
+			busiest, most = group, owned
+		}
+	}
+	return busiest
+}
+
 // rank lists candidates, best first, and says how many of the live ones to take; 0 for all.
 func (h *harness) rank(plan scenario.Fault, status []api.Node) (ranked []ident.NodeName, count int) {
 	where := func(keep func(*node) bool) []ident.NodeName {
@@ -137,6 +155,12 @@ func (h *harness) rank(plan scenario.Fault, status []api.Node) (ranked []ident.N
 		return append([]ident.NodeName{leader.Name}, followers...), max(count, h.Scenario.StoreMembers/2+1)
 	case scenario.StoreLeaderSite:
 		return where(func(n *node) bool { return n.site == leader.site }), 0
+	case scenario.BusiestSite:
+		return h.busiest(calls, func(a, b *node) bool { return a.site == b.site }), 0
+	case scenario.BusiestRack:
+		return h.busiest(calls, func(a, b *node) bool { return a.site == b.site && a.Rack == b.Rack }), 0
+	case scenario.Tiebreaker:
+		return where(func(n *node) bool { return n.site == network.TiebreakerSite }), 1
 	case scenario.OldestServer:
 		ages := map[ident.NodeName]int{}
 		h.mu.Lock()

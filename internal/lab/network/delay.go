@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -16,29 +17,36 @@ import (
 // delayQueue holds a second of one busy server's frames. When it is full, the kernel's queue before it drops.
 const delayQueue = 1 << 17
 
-// delay passes on what read returns, each item after the same wait, until read fails or ctx ends.
-func delay[T any](ctx context.Context, n *Network, wait time.Duration, read func() (T, error), deliver func(T)) {
+// line passes items on in their order, each after its wait, until ctx ends.
+func line[T any](ctx context.Context, n *Network, deliver func(T)) (put func(item T, wait time.Duration)) {
 	type held struct {
 		item T
 		due  time.Time
 	}
 	queue := make(chan held, delayQueue)
 	n.running.Go(func() {
-		defer close(queue)
-		for {
-			item, err := read()
-			if err != nil {
-				return
-			}
-			queue <- held{item, time.Now().Add(wait)}
-		}
-	})
-	n.running.Go(func() {
-		for next := range queue {
-			if ctx.Err() == nil {
+		for ctx.Err() == nil {
+			select {
+			case next := <-queue:
 				time.Sleep(time.Until(next.due))
 				deliver(next.item)
+			case <-ctx.Done():
 			}
+		}
+	})
+	return func(item T, wait time.Duration) {
+		select {
+		case queue <- held{item, time.Now().Add(wait)}:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// pump gives what read returns to take, until read fails.
+func pump[T any](n *Network, read func() (T, error), take func(T)) {
+	n.running.Go(func() {
+		for item, err := read(); err == nil; item, err = read() {
+			take(item)
 		}
 	})
 }
@@ -58,12 +66,26 @@ func (n *Network) addDelayLine(ctx context.Context, host Host) error {
 	if err := errors.Join(netlink.LinkSetTxQLen(tap, 20_000), n.steer(host.farMAC(), host.tap())); err != nil {
 		return err
 	}
-	delay(ctx, n, n.config.SiteRTT/2, framesFor(file, host.farMAC()), func(frame []byte) {
+	deliver := func(frame []byte) {
 		frame[farByte] = 0
 		_, _ = file.Write(frame) // A frame that the bridge refuses is lost, as on a wire.
+	}
+	c, betweenSites, withTiebreaker := n.config, line(ctx, n, deliver), line(ctx, n, deliver)
+	tiebreaker := Host(slices.Index(c.Sites, TiebreakerSite))
+	pump(n, framesFor(file, host.farMAC()), func(frame []byte) {
+		switch jitter := rand.N(c.SiteJitter + 1); {
+		case rand.Float64() < c.SiteLoss:
+		case host == tiebreaker || senderOf(frame) == tiebreaker:
+			withTiebreaker(frame, c.TiebreakerRTT/2+jitter)
+		default:
+			betweenSites(frame, c.SiteRTT/2+jitter)
+		}
 	})
 	return nil
 }
+
+// senderOf reads the last byte of a frame's source address.
+func senderOf(frame []byte) Host { return Host(frame[11]) - 1 }
 
 // framesFor skips the broadcasts that the bridge floods to every port.
 func framesFor(tap *os.File, mac net.HardwareAddr) func() ([]byte, error) {
@@ -92,7 +114,8 @@ func (n *Network) delayMoves(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { _ = client.Close() })
 	follow := func(packet *arp.Packet) { _ = pin(n.bridge, packet.SenderIP, packet.SenderHardwareAddr) }
 	pinned := map[netip.Addr]bool{}
-	delay(ctx, n, n.config.AddressMove, func() (*arp.Packet, error) {
+	later := line(ctx, n, follow)
+	pump(n, func() (*arp.Packet, error) {
 		for {
 			packet, _, err := client.Read()
 			if err != nil {
@@ -107,6 +130,6 @@ func (n *Network) delayMoves(ctx context.Context) error {
 			}
 			return packet, nil
 		}
-	}, follow)
+	}, func(packet *arp.Packet) { later(packet, n.config.AddressMove) })
 	return nil
 }

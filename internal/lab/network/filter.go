@@ -14,12 +14,19 @@ import (
 type Cut struct {
 	Hosts              []Host // They still reach each other.
 	Cluster, Endpoints bool   // Whom they are cut from.
+	Others             []Host // Or only these.
 	Incoming, Outgoing bool
 	Loss               float64 // The share of frames dropped.
 	// EachOther cuts the hosts from each other instead.
 	EachOther bool
 	// Port, if set, is closed to the rest of the cluster, for TCP and UDP.
 	Port uint16
+}
+
+// Severs reports whether the cut lies between a host of its group and one that is not, and lets no round trip through.
+func (c Cut) Severs(a, b Host) bool {
+	across := slices.Contains(c.Hosts, a) != slices.Contains(c.Hosts, b)
+	return across && c.Loss >= 1 && (c.Cluster || slices.Contains(c.Others, a) || slices.Contains(c.Others, b))
 }
 
 // Cut applies to all its hosts at one instant, and lasts until heal is called.
@@ -104,6 +111,14 @@ func (f *filter) addRules(cut *Cut, forward, input *nftables.Chain, ports *nftab
 		for _, other := range cut.Hosts {
 			if cut.EachOther && other != host {
 				f.rule(forward, from, receiver(expr.CmpOpEq, other), drop)
+			}
+		}
+		for _, other := range cut.Others {
+			if cut.Outgoing {
+				f.rule(forward, from, receiver(expr.CmpOpEq, other), drop)
+			}
+			if cut.Incoming {
+				f.rule(forward, to, sender(expr.CmpOpEq, other), drop)
 			}
 		}
 		for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP} {

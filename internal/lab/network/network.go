@@ -23,10 +23,20 @@ import (
 
 // Config describes a network.
 type Config struct {
-	Sites       []int         // The site of each host.
-	SiteRTT     time.Duration // Between hosts of different sites.
-	AddressMove time.Duration // From a host's ARP announcement until the gateway follows it.
+	Sites   []int         // The site of each host.
+	SiteRTT time.Duration // Between hosts of different sites.
+	// SiteLoss and SiteJitter are the share of frames that are lost between sites, and the most by which one is late, each way.
+	SiteLoss      float64
+	SiteJitter    time.Duration
+	TiebreakerRTT time.Duration // Between TiebreakerSite and any other.
+	AddressMove   time.Duration // From a host's ARP announcement until the gateway follows it.
 }
+
+// TiebreakerSite is the place of a member that is alone.
+const TiebreakerSite = -1
+
+// apart reports whether frames between sites need a delay line.
+func (c Config) apart() bool { return c.SiteRTT+c.TiebreakerRTT+c.SiteJitter > 0 || c.SiteLoss > 0 }
 
 // Network is safe for concurrent use, but for calls about one host.
 type Network struct {
@@ -71,7 +81,7 @@ func (n *Network) build(ctx context.Context) (err error) {
 	if n.filter, err = newFilter(); err != nil {
 		return fmt.Errorf("set up nftables: %w", err)
 	}
-	if n.config.SiteRTT > 0 {
+	if n.config.apart() {
 		for host := range Host(len(n.config.Sites)) {
 			if err := n.addDelayLine(ctx, host); err != nil {
 				return fmt.Errorf("make a delay line between sites: %w", err)
@@ -165,7 +175,7 @@ func (n *Network) configure(host Host, fixed []netip.Addr) error {
 	}
 	for other := range Host(len(n.config.Sites)) {
 		mac := other.mac()
-		if n.config.SiteRTT > 0 && n.config.Sites[other] != n.config.Sites[host] {
+		if n.config.apart() && n.config.Sites[other] != n.config.Sites[host] {
 			mac = other.farMAC()
 		}
 		errs = append(errs, pin(link, other.IP(), mac))

@@ -107,6 +107,11 @@ func (s *Scenario) checkCluster(c *checker) {
 	within(c, "max_calls", s.MaxCalls, 1, MaxPhones)
 	within(c, "network.sites", s.Network.Sites, 1, max(1, s.Servers))
 	within(c, "network.cluster_rtt_ms", s.Network.ClusterRTT, 0, 10_000)
+	within(c, "network.cluster_loss", s.Network.ClusterLoss, 0, 1)
+	within(c, "network.cluster_jitter_ms", s.Network.ClusterJitter, 0, 10_000)
+	within(c, "network.tiebreaker_rtt_ms", s.Network.TiebreakerRTT, 0, 10_000)
+	c.require(s.Network.TiebreakerRTT == 0 || s.StoreMembers > 1, "network.tiebreaker_rtt_ms", "needs 3 or 5 store_members")
+	within(c, "network.racks", s.Network.Racks, 0, s.Servers)
 	ordered(c, "network.endpoint_rtt_ms", s.Network.EndpointRTT, 0, 10_000)
 	within(c, "network.endpoint_loss", s.Network.EndpointLoss, 0, 1)
 	within(c, "network.address_move_ms", s.Network.AddressMove, 0, 600_000)
@@ -192,7 +197,8 @@ func (s *Scenario) checkFault(c *checker, i int) {
 		refer("target", id)
 	} else {
 		oneOf(c, at+"target", fault.Target, BusiestServer, BusiestTrunkHolder, BusiestNumberHolder, MostRegistrations,
-			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, RandomServer, OldestServer, SameAs+":ID", AdopterOf+":ID")
+			StoreLeader, StoreFollower, StoreMajority, StoreLeaderSite, BusiestSite, BusiestRack, Tiebreaker, RandomServer, OldestServer, SameAs+":ID", AdopterOf+":ID")
+		c.require(kind != Tiebreaker || s.Network.TiebreakerRTT > 0, at+"target", "needs network.tiebreaker_rtt_ms")
 		c.require(kind != BusiestTrunkHolder || s.Trunks > 0, at+"target", "needs trunks")
 		c.require(kind != BusiestNumberHolder || s.Trunks > 0 && s.Numbers > 0, at+"target", "needs numbers and trunks")
 	}
@@ -210,7 +216,8 @@ func (s *Scenario) checkFault(c *checker, i int) {
 	}
 	only("whole_machine", fault.WholeMachine, Pause)
 	if only("peer", fault.Peer != "", Partition, OneWayPartition, PacketLoss) && fault.Peer != "" {
-		oneOf(c, at+"peer", fault.Peer, Cluster, Endpoints)
+		oneOf(c, at+"peer", fault.Peer, Cluster, Endpoints, OtherSites)
+		c.require(fault.Peer != OtherSites || s.Network.Sites > 1, at+"peer", "needs several sites")
 	}
 	if only("drop", fault.Drop != "", OneWayPartition) {
 		oneOf(c, at+"drop", fault.Drop, Incoming, Outgoing)

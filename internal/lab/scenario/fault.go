@@ -90,6 +90,9 @@ const (
 	StoreFollower       Target = "store_follower"
 	StoreMajority       Target = "store_majority"
 	StoreLeaderSite     Target = "store_leader_site"
+	BusiestSite         Target = "busiest_site"
+	BusiestRack         Target = "busiest_rack"
+	Tiebreaker          Target = "tiebreaker"
 	RandomServer        Target = "random_server"
 	OldestServer        Target = "oldest_server"
 	SameAs              Target = "same_as"
@@ -120,6 +123,8 @@ type Peer string
 const (
 	Cluster   Peer = "cluster"
 	Endpoints Peer = "endpoints"
+	// OtherSites leaves the ways to the tie-breaker and to the endpoints alone.
+	OtherSites Peer = "other_sites"
 )
 
 // Drop is the direction that a one-way partition loses, as its target sees it.

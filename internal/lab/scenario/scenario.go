@@ -99,12 +99,18 @@ const (
 
 // Network describes the paths between nodes, and between nodes and endpoints.
 type Network struct {
-	Sites        int           `yaml:"sites"`
-	ClusterRTT   Millis        `yaml:"cluster_rtt_ms"`
-	EndpointRTT  Range[Millis] `yaml:"endpoint_rtt_ms"`
-	EndpointLoss float64       `yaml:"endpoint_loss"`
-	AddressMove  Millis        `yaml:"address_move_ms"`
-	Router       router.Kind   `yaml:"router,omitempty"` // For BGP.
+	Sites      int    `yaml:"sites"`
+	ClusterRTT Millis `yaml:"cluster_rtt_ms"`
+	// ClusterLoss and ClusterJitter apply between sites, each way.
+	ClusterLoss   float64 `yaml:"cluster_loss,omitempty"`
+	ClusterJitter Millis  `yaml:"cluster_jitter_ms,omitempty"`
+	// TiebreakerRTT, unless zero, puts one member alone at a further place, this far from every site.
+	TiebreakerRTT Millis        `yaml:"tiebreaker_rtt_ms,omitempty"`
+	Racks         int           `yaml:"racks,omitempty"` // In each site.
+	EndpointRTT   Range[Millis] `yaml:"endpoint_rtt_ms"`
+	EndpointLoss  float64       `yaml:"endpoint_loss"`
+	AddressMove   Millis        `yaml:"address_move_ms"`
+	Router        router.Kind   `yaml:"router,omitempty"` // For BGP.
 }
 
 // RegisterInterval is the expiry that phones ask for.

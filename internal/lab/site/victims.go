@@ -103,7 +103,7 @@ func (l *Layout) AddFaults(s *scenario.Scenario, faults []Injected, links []Link
 // isolates reports whether the victims live on, and cannot renew their leases.
 func (f Injected) isolates() bool {
 	cut := f.Plan.Kind == scenario.Partition || f.Plan.Kind == scenario.OneWayPartition
-	return f.Plan.Kind == scenario.Pause || cut && f.Plan.Peer != scenario.Endpoints
+	return f.Plan.Kind == scenario.Pause || cut && f.Plan.Peer != scenario.Endpoints && f.Plan.Peer != scenario.OtherSites
 }
 
 // addIsolation trusts a watch only if it covered the fault and saw the server send, as one on the wrong link does not.

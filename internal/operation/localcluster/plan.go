@@ -18,6 +18,7 @@ type Options struct {
 	Members int // 3 or 5; or 1, for a single server.
 	// Separate gives the store nodes of its own, m1 and so on. Otherwise the first servers are its members.
 	Separate bool
+	Alone    int                // How many members are no servers, without Separate.
 	Mode     config.AddressMode // Loopback, if empty.
 	// Net is a /16 or wider. Server N has A.B.0.N for itself, and the service addresses A.B.N.1 and so on.
 	Net                netip.Prefix
@@ -51,7 +52,7 @@ func Plan(o Options) ([]config.Node, error) {
 		}
 	}
 	// With too few servers to share, the rest of the members stand alone, so that one loss leaves a majority.
-	shared := min(o.Members, o.Servers)
+	shared := min(o.Members-o.Alone, o.Servers)
 	if o.Separate {
 		shared = 0
 	}

@@ -45,7 +45,6 @@ func (n *node) startMember(ctx context.Context, group *errgroup.Group) (stop fun
 		records.Close()
 		return nil, err
 	}
-	n.archive = records
 	n.member.Store(voter)
 	group.Go(func() error {
 		opening.Run(ctx, n.store, n.ledger, n.log)

@@ -46,7 +46,6 @@ type node struct {
 	ledger       *replicaclient.Client
 	reserve      ledger.Reserve
 	member       atomic.Pointer[member.Member] // Nil unless the node is one.
-	archive      *archive.Archive              // Likewise.
 	provisioning *provision.Provisioning
 	capture      capture.Recorder
 	time         *agree.Keeper
@@ -152,7 +151,7 @@ func (n *node) run(ctx context.Context, group *errgroup.Group) (err error) {
 		Records: archive.NewReader(n.store, n.ledger), Members: member.Operator{Client: n.store}, Capture: &n.capture, Leader: n.leader, Troubles: &trouble.Node, Log: n.log,
 	}
 	if voter := n.member.Load(); voter != nil {
-		api.Waiting, api.LacksRecords = voter.Waiting, n.archive.Lacks
+		api.Waiting, api.LacksRecords = voter.Waiting, voter.LacksRecords
 	}
 	if n.cfg.Server {
 		api.Local, api.Lease = n, n.page.Lease

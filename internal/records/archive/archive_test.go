@@ -53,7 +53,11 @@ func newSite(t *testing.T, adjust func(*archive.Config)) *site {
 }
 
 func startSite(t *testing.T, adjust func(*archive.Config)) *site {
-	s := &site{Cluster: storetest.New(t, 3), t: t}
+	return foundSite(t, 3, adjust)
+}
+
+func foundSite(t *testing.T, size int, adjust func(*archive.Config)) *site {
+	s, founders := &site{Cluster: storetest.New(t, size), t: t}, []int{1, 2, 3}[:size]
 	var config archive.Config
 	s.Ledger = func(int) *voter.State {
 		config.State = ledger.New()
@@ -74,9 +78,9 @@ func startSite(t *testing.T, adjust func(*archive.Config)) *site {
 		}
 		return a, func() { a.Close(); own.Close() }
 	}
-	s.Launch(1, 2, 3)
+	s.Launch(founders...)
 	s.connect() // A founder that was late is a learner until the ledger is open.
-	s.AwaitVoting(1, 2, 3)
+	s.AwaitVoting(founders...)
 	return s
 }
 

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"slices"
 	"sort"
 	"time"
 
@@ -34,7 +33,7 @@ func (a *Archive) readLocal(ctx context.Context) (now local, _ error) {
 		more := a.config.Local.Inspect(func(replica.Index) {
 			now = local{ledger.Inspect(a.config.State, &ledger.GetStatus{}), a.config.State.Pending(0)}
 		})
-		if now.Open && now.Serial >= status.Serial && slices.ContainsFunc(now.Forks, func(f ledger.Fork) bool { return f.Name == status.Fork() }) {
+		if now.Open && now.Serial >= status.Serial && forkIndex(now.Forks, status.Fork()) >= 0 {
 			break
 		}
 		select {

@@ -31,9 +31,13 @@ func (a *Archive) goOnWithout(ctx context.Context, now local, held ident.Serial)
 	return err
 }
 
+func forkIndex(forks []ledger.Fork, name string) int {
+	return slices.IndexFunc(forks, func(fork ledger.Fork) bool { return fork.Name == name })
+}
+
 // shared returns the last serial that a history has in common with the last of forks.
 func shared(forks []ledger.Fork, history string) ident.Serial {
-	i := slices.IndexFunc(forks, func(fork ledger.Fork) bool { return fork.Name == history })
+	i := forkIndex(forks, history)
 	if i < 0 {
 		return 0
 	}

@@ -11,7 +11,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/store/probe"
 	"stayline/internal/store/replica"
-	"stayline/internal/store/replica/voter"
 )
 
 // Archive is the member's copy of the call records.
@@ -23,26 +22,47 @@ type Archive interface {
 	HeldBy(ctx context.Context, members []cluster.Member) error
 	// Lacks says why the archive does not hold every record that has left the store. It is empty when it does.
 	Lacks() string
-	// Rescue adds to the ledger the records that wait in an old copy of it, which replay loads into a machine.
-	Rescue(ctx context.Context, replay func(replica.Machine) error) error
+	// Merge adds to the ledger the records that only an old copy of it has, which replay loads into a machine.
+	// A copy that was alone may have gone on without a fork.
+	Merge(ctx context.Context, replay func(replica.Machine) error, alone bool) error
+	// Merging reports whether the archive has records that the ledger's present history lacks.
+	Merging(ctx context.Context) (bool, error)
 }
 
 const (
-	askLacks       probe.Method[struct{}, string] = "/member/lacks"
-	lacksPatience                                 = time.Second
-	rescuePatience                                = time.Minute
+	// askLacks is answered by Archive.Lacks, or by Member.LacksRecords if it is asked for an operator.
+	askLacks      probe.Method[lacksQuestion, string] = "/member/lacks"
+	lacksPatience                                     = time.Second
 )
 
-func serveArchive(mux *http.ServeMux, archive Archive) {
-	archive.Serve(mux)
-	askLacks.Serve(mux, func(context.Context, struct{}) (string, error) { return archive.Lacks(), nil })
+type lacksQuestion struct {
+	Operator bool `cbor:"210,keyasint,omitempty"`
 }
 
-// lacksAt is Archive.Lacks of another member. One that keeps no archive lacks nothing.
-func lacksAt(ctx context.Context, client *probe.Client, member cluster.Member) string {
+func (m *Member) serveArchive(mux *http.ServeMux) {
+	m.archive.Serve(mux)
+	askLacks.Serve(mux, func(_ context.Context, asked lacksQuestion) (string, error) {
+		if asked.Operator {
+			return m.LacksRecords(), nil
+		}
+		return m.archive.Lacks(), nil
+	})
+}
+
+// LacksRecords says why a member with an archive does not list every call record. It is empty when it does.
+func (m *Member) LacksRecords() string {
+	reason := m.archive.Lacks()
+	if paths := m.site.unmerged(); reason == "" && len(paths) > 0 {
+		return "it is merging back those in " + paths[0]
+	}
+	return reason
+}
+
+// lacksAt asks another member. One that keeps no archive lacks nothing.
+func lacksAt(ctx context.Context, client *probe.Client, member cluster.Member, question lacksQuestion) string {
 	ctx, cancel := context.WithTimeout(ctx, lacksPatience)
 	defer cancel()
-	reason, err := askLacks.Call(ctx, client, member.Endpoint, struct{}{})
+	reason, err := askLacks.Call(ctx, client, member.Endpoint, question)
 	if err != nil && !errors.Is(err, probe.ErrUnknownMethod) {
 		return "it does not answer"
 	}
@@ -52,25 +72,10 @@ func lacksAt(ctx context.Context, client *probe.Client, member cluster.Member) s
 // promoteIfWhole keeps a learner from voting until it holds the call records. Whoever replaces disks in turn
 // goes on to the next when this one votes.
 func (m *supervisor) promoteIfWhole(ctx context.Context, r server, s seat) error {
-	if reason := lacksAt(ctx, m.client.Probe(), s.Member); reason != "" {
+	if reason := lacksAt(ctx, m.client.Probe(), s.Member, lacksQuestion{}); reason != "" {
 		return fmt.Errorf("%s does not hold every call record: %s", s.Member.Name, reason)
 	}
 	return r.promote(ctx, s)
-}
-
-// The root holds no call records.
-func (*rootLog) rescue(context.Context) {}
-
-// rescue may fail, since the others may have no room for the records until this member has joined them.
-func (l *ledgerLog) rescue(ctx context.Context) {
-	if l.archive == nil || l.open == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
-	if err := l.archive.Rescue(ctx, func(machine replica.Machine) error { return voter.Replay(l.open, machine) }); err != nil {
-		l.log.Error("call records that waited in the member's old ledger may not all be merged back", "error", err)
-	}
 }
 
 // noteArchives asks the members that are up what they lack.
@@ -79,7 +84,7 @@ func (o Operator) noteArchives(ctx context.Context, states []State) {
 	for i, state := range states {
 		if state.Role != Down && state.Role != Leaving {
 			asking.Go(func() {
-				states[i].LacksRecords = lacksAt(ctx, o.Client.Probe(), cluster.Member{Name: state.Name, Endpoint: state.Endpoint})
+				states[i].LacksRecords = lacksAt(ctx, o.Client.Probe(), cluster.Member{Name: state.Name, Endpoint: state.Endpoint}, lacksQuestion{Operator: true})
 			})
 		}
 	}

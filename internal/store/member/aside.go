@@ -28,17 +28,17 @@ func (m *supervisor) giveUp() error {
 	if err != nil {
 		return err
 	}
-	found, aside := m.disk.Load(), filepath.Join(m.dir, asideDir)
+	found := m.disk.Load()
 	for _, old := range dirs {
-		if found.empty() {
+		switch name := time.Now().UTC().Format("20060102T150405.000Z-") + filepath.Base(old); {
+		case found.empty():
 			err = durable.Remove(old)
-		} else if err = durable.MkdirAll(aside, 0o700); err == nil {
-			to := filepath.Join(aside, time.Now().UTC().Format("20060102T150405.000Z-")+filepath.Base(old))
-			if found.spare {
-				to += spareMark
-			}
-			m.log.Warn("store member sets its files aside", "folder", to)
-			err = durable.Rename(old, to)
+		case found.spare:
+			err = m.move(old, asideDir, name+spareMark)
+		case found.unmerged:
+			err = m.move(old, unmergedDir, name)
+		default:
+			err = m.move(old, asideDir, name)
 		}
 		if err != nil {
 			return err
@@ -48,6 +48,15 @@ func (m *supervisor) giveUp() error {
 		m.disk.Store(&disk{})
 	}
 	return nil
+}
+
+func (m *supervisor) move(old, folder, name string) error {
+	to := filepath.Join(m.dir, folder, name)
+	if err := durable.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+		return err
+	}
+	m.log.Warn("store member sets its files aside", "folder", to)
+	return durable.Rename(old, to)
 }
 
 // makeRoom deletes spare files if less than so much is free, and says so if that is not enough.

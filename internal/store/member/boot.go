@@ -245,9 +245,7 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}
-	if own.ID != 0 && leader.era() > own.era() {
-		b.raftLog.rescue(ctx)
-	}
+	b.found.unmerged = b.merges && own.ID != 0 && !b.found.spare
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	joined, err := b.raftLog.join(ctx, leader.Member, seats)

@@ -36,9 +36,10 @@ type disk struct {
 	Problem   error // Why it must not be used.
 
 	// remnant is what is known of a disk with a Problem. It may lack the ID, or the seats.
-	remnant *disk
-	spare   bool // A majority has shown that it holds nothing of its own.
-	founder bool // It counts as empty while no member's log has begun, and has a founder's seat.
+	remnant  *disk
+	spare    bool // A majority has shown that it holds nothing of its own.
+	unmerged bool // It may hold call records of its own.
+	founder  bool // It counts as empty while no member's log has begun, and has a founder's seat.
 
 	start *walpb.Snapshot   // Where the root's log begins.
 	tail  []*raftpb.Entry   // The root's entries after Committed.

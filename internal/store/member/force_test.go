@@ -24,10 +24,11 @@ import (
 // lacking keeps its member a learner.
 type lacking struct{}
 
-func (lacking) Serve(*http.ServeMux)                                      {}
-func (lacking) HeldBy(context.Context, []cluster.Member) error            { return nil }
-func (lacking) Rescue(context.Context, func(replica.Machine) error) error { return nil }
-func (lacking) Lacks() string                                             { return "it is copying" }
+func (lacking) Serve(*http.ServeMux)                                           {}
+func (lacking) HeldBy(context.Context, []cluster.Member) error                 { return nil }
+func (lacking) Merge(context.Context, func(replica.Machine) error, bool) error { return nil }
+func (lacking) Merging(context.Context) (bool, error)                          { return false, nil }
+func (lacking) Lacks() string                                                  { return "it is copying" }
 
 func (s *site) seatsItself(i int) bool {
 	return slices.ContainsFunc(member.Seats(s.t.Context(), s.client, s.Member(i))[0], func(seat quorum.Seat) bool { return seat.Member == s.Member(i) })

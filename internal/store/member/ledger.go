@@ -115,6 +115,10 @@ func (l *ledgerLog) readDisk() *disk {
 		return &disk{Problem: fmt.Errorf("%w: %w", errBroken, err)}
 	}
 	l.open = open
+	return ledgerDisk(path, open)
+}
+
+func ledgerDisk(path string, open *ledgerdisk.Log) *disk {
 	held := open.Found
 	if held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm {
 		return &disk{} // It never took part in an election, or is a learner that was sent nothing.

@@ -26,8 +26,6 @@ type raftLog interface {
 	obey(found *disk) error
 	// mayJoin says what the member has to wait for before it tries to join. It changes nothing.
 	mayJoin(ctx context.Context, seats []seat) error
-	// rescue hands the others the call records of a disk that a force has left behind.
-	rescue(ctx context.Context)
 	// join gives up the member's old seat and takes a new one as a learner. The old disk is set aside last, when a
 	// majority has committed that it no longer counts.
 	join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error)

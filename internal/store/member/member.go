@@ -56,6 +56,7 @@ type Member struct {
 	root, ledger *supervisor
 	logs         []*supervisor
 	greeter      *greeter
+	archive      Archive
 	cancel       context.CancelFunc
 	gauge        sync.Mutex
 }
@@ -72,7 +73,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	m, mux := &Member{site: s, greeter: newGreeter(s), cancel: cancel}, http.NewServeMux()
+	m, mux := &Member{site: s, greeter: newGreeter(s), archive: config.Archive, cancel: cancel}, http.NewServeMux()
 	m.root = m.supervisor(mux, "root", "/member/exchange", rootOrder(s.dir), config.Log)
 	root := &rootLog{supervisor: m.root, archive: config.Archive, intact: config.Intact, history: cmp.Or(config.History, defaultHistory)}
 	m.root.raftLog, m.root.dirs = root, rootDirs
@@ -83,6 +84,10 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain, archive: config.Archive}
 		m.ledger.raftLog, m.ledger.dirs, m.ledger.binding = ledger, ledgerDirs, bindingOrder(s.dir)
 		ledger.serve(mux)
+		if m.ledger.merges = config.Archive != nil; m.ledger.merges {
+			askMerging.Serve(mux, ledger.answerMerging)
+			s.tasks.Go(func() { ledger.keepMerging(ctx) })
+		}
 		s.tasks.Go(func() {
 			defer ledger.closeDisk()
 			m.ledger.supervise(ctx)
@@ -94,7 +99,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	describe.Serve(mux, m.describe)
 	reachMajority.Serve(mux, s.answerReach)
 	if config.Archive != nil {
-		serveArchive(mux, config.Archive)
+		m.serveArchive(mux)
 	}
 	if config.Serve != nil {
 		config.Serve(mux)

@@ -32,8 +32,17 @@ func (o Operator) Retire(ctx context.Context, name ident.NodeName) error {
 		if err != nil || current.retired[name] {
 			return err
 		}
-		if !current.lists(name) {
+		seats, err := o.Client.Seats(ctx)
+		if err != nil {
+			return err
+		}
+		known := slices.Concat(current.List, membersOf(seatsIn(seats))) // One that is joining has only a seat.
+		leaving := slices.IndexFunc(known, func(m cluster.Member) bool { return m.Name == name })
+		if leaving < 0 {
 			return fmt.Errorf("%w: %s is not a member", ErrRefused, name)
+		}
+		if err := checkMerged(ctx, o.Client.Probe(), known[leaving], current.lists(name)); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		rest := slices.DeleteFunc(current.without(name), func(m cluster.Member) bool { return current.retired[m.Name] })
 		if alive := countVoters(ctx, o.Client.Probe(), rest, func(report) bool { return true }); alive < store.Majority(len(rest)) {

@@ -3,14 +3,17 @@ package member_test
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/nettest"
+	"stayline/internal/store/etcd"
 	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
@@ -57,4 +60,14 @@ func TestMembersThatCannotReachEachOtherDoNotCountInARemoval(t *testing.T) {
 		add rule ip cut in ip saddr %[1]s ip daddr %[2]s drop; add rule ip cut in ip saddr %[2]s ip daddr %[1]s drop`,
 		s.Member(leader%3+1).Endpoint.Addr(), s.Member((leader+1)%3+1).Endpoint.Addr()))
 	s.expectRemovalOnlyAfter(leader, func() { nft(t, "delete table ip cut") })
+}
+
+func TestAMemberThatIsStuckInJoiningCanBeRemoved(t *testing.T) {
+	s := newSite(t, 3)
+	s.Archive = func(int, *etcd.Client, *slog.Logger) (member.Archive, func()) { return lacking{}, func() {} }
+	s.Launch(4)
+	storetest.Eventually(t, "it has joined both logs", func() bool { return s.seatsItself(4) && s.Nodes[4].Follows() })
+	nettest.Must(t, s.operator().Retire(t.Context(), s.Member(4).Name))
+	s.awaitRoles(3)
+	storetest.Eventually(t, "it has stopped", func() bool { return strings.Contains(s.Nodes[4].Waiting(), "is retired") })
 }

@@ -50,6 +50,7 @@ type supervisor struct {
 	exchange        probe.Method[report, report]
 	force           order
 	binding         order // Only the ledger has one.
+	merges          bool  // Its disks hold call records.
 	noted           *seatNote
 	log             *slog.Logger
 	onWait, onStart func()

@@ -330,11 +330,11 @@ func TestEveryMemberIsReplaced(t *testing.T) {
 	s.expectAll()
 }
 
-// force does what `stayline members force` does, and starts the node.
-func (s *site) force(i int) {
+// forceFirst does to node 1 what `stayline members force` does, and starts it.
+func (s *site) forceFirst() {
 	s.t.Helper()
-	nettest.Must(s.t, errors.Join(archive.AcceptLoss(s.DataDir(i)), member.Force(s.DataDir(i))))
-	s.Up(i)
+	nettest.Must(s.t, errors.Join(archive.AcceptLoss(s.DataDir(1)), member.Force(s.DataDir(1))))
+	s.Up(1)
 	s.client.Close()
 	s.connect()
 }
@@ -342,7 +342,7 @@ func (s *site) force(i int) {
 // forceAndExpectAll has node 1 go on alone and take new records, and then brings node 2 back with the old ones.
 func (s *site) forceAndExpectAll() {
 	s.t.Helper()
-	s.force(1)
+	s.forceFirst()
 	s.write(10)
 	s.awaitTrim()
 	s.Up(2)

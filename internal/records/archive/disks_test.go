@@ -275,7 +275,7 @@ func TestEveryMemberKeepsTheSameOfTwoRecordsOfACall(t *testing.T) {
 	s.end(ended(0, "completed", 0), ended(1, "before", 0))
 	s.awaitTrim()
 	s.Stop(2, 3)
-	s.force(1)
+	s.forceFirst()
 	s.end(ended(0, "vanished", time.Minute), ended(1, "after", 0))
 	s.awaitTrim()
 	s.Up(2, 3)

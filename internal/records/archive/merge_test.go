@@ -49,7 +49,7 @@ func TestAMergeOutlastsAFullLedgerAndARestart(t *testing.T) {
 	s.end(record(s.written))
 	s.written++
 	s.Stop(2, 3)
-	s.force(1)
+	s.forceFirst()
 	s.Archive = withArchive
 	s.Up(2)
 	if err := s.operator().Retire(t.Context(), s.Member(2).Name); !errors.Is(err, member.ErrRefused) {
@@ -88,7 +88,7 @@ func TestRecordsThatASoleFoundersOldImageConfirmedAreMergedBack(t *testing.T) {
 
 func TestAJoinerIsNotRemovedWhileItAloneHoldsRecords(t *testing.T) {
 	s := stoppedWithOneBehind(t)
-	s.force(1)
+	s.forceFirst()
 	following := s.Ledger
 	s.Ledger = func(i int) *voter.State { // The archive is shown a copy that never advances, so it cannot merge.
 		following(i)

@@ -319,7 +319,7 @@ func TestADiskThatReturnsAfterAForceKeepsItsUnsentRecords(t *testing.T) {
 	s.write(20)
 	s.awaitTrim()
 	s.Stop(2, 3)
-	s.force(1)
+	s.forceFirst()
 	r.refuse(func(int) int { return 0 })
 	s.write(1)
 	r.await(t, 1)

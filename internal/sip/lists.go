@@ -29,6 +29,12 @@ func Address(message sipgo.Message, name string) (uri sipgo.Uri, found bool) {
 	return uri, ParseURI(text, &uri) == nil && validURI(&uri)
 }
 
+// NameAddress reads one item of such a header, with its display name.
+func NameAddress(item string) (name string, uri sipgo.Uri, found bool) {
+	name, err := sipgo.ParseAddressValue(strings.TrimSpace(item), &uri, new(sipgo.HeaderParams))
+	return name, uri, err == nil
+}
+
 // StatusBadEvent refuses an event package (RFC 6665 §8.3.2).
 const StatusBadEvent = 489
 

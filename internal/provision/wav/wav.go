@@ -85,10 +85,12 @@ func sampleReader(f format) func([]byte) float32 {
 	switch size := int(f.Bits / 8); {
 	case f.Tag == tagPCM && f.Bits == 8:
 		return func(b []byte) float32 { return (float32(b[0]) - 128) / 128 }
-	case f.Tag == tagPCM && slices.Contains([]uint16{16, 24, 32}, f.Bits):
+	case f.Tag == tagPCM && slices.Contains([]uint16{16, 24, 32, 64}, f.Bits):
 		return func(b []byte) float32 { return float32(int16(binary.LittleEndian.Uint16(b[size-2:]))) / (1 << 15) }
 	case f.Tag == tagFloat && f.Bits == 32:
 		return func(b []byte) float32 { return math.Float32frombits(binary.LittleEndian.Uint32(b)) }
+	case f.Tag == tagFloat && f.Bits == 64:
+		return func(b []byte) float32 { return float32(math.Float64frombits(binary.LittleEndian.Uint64(b))) }
 	case f.Tag == tagALaw && f.Bits == 8:
 		return func(b []byte) float32 { return float32(g711.DecodeAlawFrame(b[0])) / (1 << 15) }
 	case f.Tag == tagMuLaw && f.Bits == 8:

@@ -14,13 +14,16 @@ func tone(f format, hertz float64) []byte {
 	file = append(file, "data\xff\xff\xff\xff"...)
 	for i := range int(f.Rate) * int(f.Channels) {
 		level := 0.5 * math.Sin(2*math.Pi*hertz*float64(i/int(f.Channels))/float64(f.Rate))
-		bits := uint32(int32(level * (1 << 31)))
-		if f.Tag == tagFloat {
-			bits = math.Float32bits(float32(level))
-		} else if f.Bits == 8 {
-			bits ^= 1 << 31
+		bits := uint64(int64(level * (1 << 63)))
+		switch {
+		case f.Tag == tagFloat && f.Bits == 64:
+			bits = math.Float64bits(level)
+		case f.Tag == tagFloat:
+			bits = uint64(math.Float32bits(float32(level))) << 32
+		case f.Bits == 8:
+			bits ^= 1 << 63
 		}
-		file = append(file, binary.LittleEndian.AppendUint32(nil, bits)[4-f.Bits/8:]...)
+		file = append(file, binary.LittleEndian.AppendUint64(nil, bits)[8-f.Bits/8:]...)
 	}
 	return file
 }
@@ -43,7 +46,8 @@ func TestEveryFormatGivesTheSameTone(t *testing.T) {
 	for _, f := range []format{
 		{Tag: tagPCM, Channels: 1, Rate: 8000, Bits: 16}, {Tag: tagPCM, Channels: 1, Rate: 11025, Bits: 8},
 		{Tag: tagPCM, Channels: 2, Rate: 44100, Bits: 16}, {Tag: tagPCM, Channels: 2, Rate: 48000, Bits: 24},
-		{Tag: tagFloat, Channels: 1, Rate: 96000, Bits: 32},
+		{Tag: tagFloat, Channels: 1, Rate: 96000, Bits: 32}, {Tag: tagFloat, Channels: 2, Rate: 44100, Bits: 64},
+		{Tag: tagPCM, Channels: 1, Rate: 16000, Bits: 64},
 	} {
 		if worst := misfit(t, tone(f, 1000), 1000, 0.5); worst > 0.015 {
 			t.Errorf("%+v is off by %.3f", f, worst)

@@ -2,8 +2,6 @@ package session
 
 import (
 	"math/rand/v2"
-	"strconv"
-	"strings"
 	"time"
 
 	sipgo "github.com/emiago/sipgo/sip"
@@ -72,9 +70,8 @@ func (s *Schedule) Backoff(urgent bool) time.Duration {
 // together do not return together.
 func RetryWait(res *sipgo.Response, random *rand.Rand) time.Duration {
 	wait := time.Second
-	digits, _, _ := strings.Cut(strings.NewReplacer(";", " ", "(", " ").Replace(sip.Value(res, "Retry-After")), " ")
-	if seconds, err := strconv.ParseUint(digits, 10, 16); err == nil {
-		wait = min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	if asked, found := sip.RetryAfter(res); found {
+		wait = min(asked, maxRetryAfter)
 	}
 	return wait + time.Duration(1+random.IntN(500))*time.Millisecond
 }

@@ -109,6 +109,7 @@ func (l *line) followDirectory() {
 		l.record.Contact, l.record.Retired, l.record.Hosts, l.lookup = "", nil, nil, lookup{}
 	}
 	if moved || l.spec.Password != l.wanted.Password || l.spec.RegisterSeconds != l.wanted.RegisterSeconds {
+		l.retryAt = nil
 		l.registerSoon()
 	}
 	l.spec = l.wanted

@@ -22,6 +22,8 @@ const (
 	defaultSeconds  = 600
 	registerTimeout = 8 * time.Second
 	maxBackoff      = 32 * time.Second
+	// maxRetryAfter keeps one wrong header from taking a trunk out for days.
+	maxRetryAfter = time.Hour
 	// maxRepeats bounds the challenges and corrections within one attempt.
 	maxRepeats = 5
 	maxRetired = 8
@@ -40,6 +42,8 @@ type registration struct {
 	refusal string
 	// reconnectAt is the time of the last attempt for a lost connection, or of the next.
 	reconnectAt time.Time
+	// retryAt has the hosts that have asked for no REGISTER until then.
+	retryAt map[netip.AddrPort]time.Time
 }
 
 // attempt is one try at registering, with the requests that it takes to answer challenges.
@@ -106,6 +110,9 @@ func (l *line) registerIfDue() {
 		return
 	}
 	hosts := slices.DeleteFunc(bestFirst(l.record.Hosts), func(host cluster.TrunkHost) bool { return host.Unlisted })
+	if l.record.Contact != "" { // A last removal is tried only once, and a move may wait for it.
+		hosts = l.willing(hosts)
+	}
 	if len(hosts) == 0 {
 		return
 	}
@@ -174,6 +181,9 @@ func (l *line) conclude(a *attempt, response *sipgo.Response) {
 	if accepted || a.contact == "" && (l.record.Contact == "" || response != nil && response.IsClientError()) {
 		l.record.Retired = slices.DeleteFunc(l.record.Retired, func(old string) bool { return slices.Contains(a.retired, old) })
 	}
+	if response != nil && !accepted {
+		l.noteRetryAfter(a.remote, response)
+	}
 	switch {
 	case accepted:
 		l.failures, l.refusal = 0, ""
@@ -186,10 +196,7 @@ func (l *line) conclude(a *attempt, response *sipgo.Response) {
 		wait = l.failed(response)
 	}
 	if wait > 0 && !l.hurry {
-		l.rest = l.after(wait, func() {
-			l.rest = nil
-			l.advance()
-		})
+		l.restFor(wait)
 	}
 	l.asking, l.hurry = false, false
 	l.advance()
@@ -228,4 +235,40 @@ func (l *line) failed(response *sipgo.Response) time.Duration {
 		rounds = 0
 	}
 	return min(time.Second/2<<min(rounds, 16), maxBackoff)
+}
+
+func (l *line) restFor(wait time.Duration) {
+	l.rest = l.after(wait, func() {
+		l.rest = nil
+		l.advance()
+	})
+}
+
+// noteRetryAfter keeps the wait that a refusal asks for. A 503 speaks for its host alone (RFC 3261 §21.5.4), and any other for the account.
+func (l *line) noteRetryAfter(from netip.AddrPort, response *sipgo.Response) {
+	wait, asked := sip.RetryAfter(response)
+	if !asked {
+		return
+	}
+	times := map[netip.AddrPort]time.Time{}
+	for _, host := range l.record.Hosts {
+		if times[host.Remote] = l.retryAt[host.Remote]; host.Remote == from || response.StatusCode != sipgo.StatusServiceUnavailable {
+			times[host.Remote] = l.m.cfg.Loop.Now().Add(min(wait, maxRetryAfter))
+		}
+	}
+	l.retryAt = times
+}
+
+// willing leaves out the hosts whose wait is not over. If that is all of them, the line rests until the first is.
+func (l *line) willing(hosts []cluster.TrunkHost) []cluster.TrunkHost {
+	var waits []time.Duration
+	hosts = slices.DeleteFunc(hosts, func(host cluster.TrunkHost) bool {
+		wait := l.retryAt[host.Remote].Sub(l.m.cfg.Loop.Now())
+		waits = append(waits, wait)
+		return wait > 0
+	})
+	if len(hosts) == 0 && len(waits) > 0 {
+		l.restFor(slices.Min(waits))
+	}
+	return hosts
 }

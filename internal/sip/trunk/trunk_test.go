@@ -357,3 +357,18 @@ func TestATrunkRegistersAnewWhenItsConnectionIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryAfterIsKept(t *testing.T) {
+	for status, want := range map[int]int{503: 2, 480: 1} {
+		spec := account
+		spec.Host = "carrier.test"
+		w := newWorld(t, false, spec)
+		w.overloaded = map[netip.AddrPort]int{primary: status, backup: status}
+		if w.Advance(119 * time.Second); len(w.registers) != want {
+			t.Errorf("after %d, two hosts got %d requests", status, len(w.registers))
+		}
+		w.overloaded = nil
+		w.Advance(2 * time.Second)
+		w.wantRegistered(1)
+	}
+}

@@ -54,8 +54,9 @@ type world struct {
 	dead       map[netip.AddrPort]bool // Hosts that do not answer.
 	countFirst bool                    // The carrier refuses a new contact even in the request that removes the old.
 	minimum    uint32
-	grant      string               // The seconds that it grants; 20 if empty.
-	contacts   map[string]time.Time // Until when each is registered.
+	overloaded map[netip.AddrPort]int // Hosts that refuse with this status, and ask for two minutes.
+	grant      string                 // The seconds that it grants; 20 if empty.
+	contacts   map[string]time.Time   // Until when each is registered.
 	registers  []*sipgo.Request
 	last       sip.Flow // Of the last accepted REGISTER.
 }
@@ -153,6 +154,9 @@ func (w *world) register(request *sipgo.Request, flow sip.Flow) (int, []sipgo.He
 		w.t.Errorf("%v came after %v", request.CSeq(), w.registers[n-1].CSeq())
 	}
 	w.registers = append(w.registers, request)
+	if status := w.overloaded[flow.Remote]; status != 0 {
+		return status, []sipgo.Header{sipgo.NewHeader("Retry-After", "120 (maintenance);duration=60")}
+	}
 	challenge := &digest.Challenge{Realm: "carrier", Nonce: "n"}
 	want, _ := digest.Digest(challenge, digest.Options{Method: "REGISTER", URI: request.Recipient.String(), Username: request.To().Address.User, Password: "secret"})
 	if !strings.Contains(strings.Join(sip.Values(request, "Authorization"), ""), want.Response) {

@@ -1,17 +1,17 @@
 # A pickup could call the emergency service
 
-**Fixed but for `*82`, which is open.**
-
 **Found by** a model that tested clients and connectors and had written none of them.
 
 **How it showed.** A colleague dialled `*82112` to pick up extension 2112. The carrier got an emergency call to 112.
 
-**Cause.** A star and any two digits pass for a caller-ID code before an emergency number, and a pickup is tried only if routing finds nothing.
+**Cause.** A star and any two digits pass for a caller-ID code before an emergency number, and a pickup was tried only if routing found nothing.
 
-**Fix.** `*8` before an extension or group of the tenant is a pickup, as in `*84911`. But `*82` is a real caller-ID code, so `*82112` is the same INVITE whichever is meant. Preferring the pickup [missed emergency calls](bug-calls-unblock-code-misses-emergency.md), and was undone. `*82112#` reaches the service too. `**2112` picks that call up.
+**Fix.** `routing.Read` says once what the digits mean. `*8` before an extension or group of the tenant is a pickup, as in `*84911`. But `*82` is a real caller-ID code, so `*82112` is the same INVITE whichever is meant. It is a pickup if that extension rings, and otherwise an emergency call. Once a ringing call has been found, losing it to a colleague gives 404.
 
-**Rejected.** Calling the service if nothing rings there would make every late pickup a false alarm.
+**Rejected.** Always preferring the pickup [missed emergency calls](bug-calls-unblock-code-misses-emergency.md). Always preferring the service made every such pickup a false alarm. Refusing such extensions would stop tenants that have them from applying their files.
 
-**Test.** `TestPickupIsNoEmergencyCallUnlessItBeginsLikeACallerIDCode`, and `test/repro/calls-pickup-dials-emergency`.
+**What is left.** A pickup by `*82112` that comes after the ringing has stopped calls the service, and a call for help by those digits while 2112 rings picks that call up. Nothing that the cluster receives tells either from the other meaning. `**2112` and `112` have one meaning each.
 
-**Cost.** None.
+**Test.** `TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings`, and `test/repro/calls-pickup-dials-emergency`.
+
+**Cost.** Such an emergency call waits for one search, 0.4 s at most, and only in a tenant with that extension.

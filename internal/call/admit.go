@@ -1,8 +1,6 @@
 package call
 
 import (
-	"time"
-
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
@@ -14,18 +12,13 @@ import (
 	"stayline/internal/sip/privacy"
 )
 
-// IsEmergency reports whether an INVITE leads to an emergency number.
-func IsEmergency(dir directory.Directory, req *sipgo.Request, now time.Time) bool {
-	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
-	return routing.IsEmergency(dir, routing.Dial(dir, tenant.Name, sip.User(req.Recipient)), now)
-}
-
 // Place returns the phone that a trunk's call will most likely ring.
 func Place(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (Phone, bool) {
 	if caller.Trunk == "" {
 		return Phone{}, false
 	}
-	_, target := route(dir, caller, req)
+	_, meant := route(dir, caller, req)
+	target := meant.Target
 	if len(target.Members) > 0 {
 		target = routing.Follow(dir, target.Tenant, target.Members[0])
 	}
@@ -33,44 +26,46 @@ func Place(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (Pho
 }
 
 // route returns who is calling, and what.
-func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (routing.Party, routing.Target) {
+func route(dir directory.Directory, caller auth.Caller, req *sipgo.Request) (routing.Party, routing.Meaning) {
 	from, dialled := sip.User(req.From().Address), sip.User(req.Recipient)
 	wish := privacy.Asked(req)
 	party := routing.Party{Withheld: wish.Number, Nameless: wish.Name && !wish.Number, KeepsName: wish.Number && !wish.Name}
 	if caller.Trunk == "" {
 		party.Tenant, party.Extension = caller.Tenant, caller.Extension
-		if number, withheld := routing.CutWithholding(dir, caller.Tenant, dialled); withheld {
-			dialled, party.Withheld, party.KeepsName = number, true, false
+		meant := routing.Read(dir, caller.Tenant, dialled)
+		if meant.Withheld {
+			party.Withheld, party.KeepsName = true, false
 		}
-		return party, routing.Dial(dir, caller.Tenant, dialled)
+		return party, meant
 	}
 	trunk, _ := dir.Trunk(caller.Trunk)
 	if trunk.IsFeatureServer() {
 		tenant, allowed := auth.Served(dir, trunk, req)
 		if !allowed {
-			return party, routing.Refuse(routing.Barred)
+			return party, routing.Meaning{Target: routing.Refuse(routing.Barred)}
 		}
-		party.Tenant, party.Feature, party.Name = tenant, true, plainText(req.From().DisplayName)
+		party.Tenant, party.Feature, party.Name = tenant, true, callerName(req, trunk)
 		if _, isPhone := dir.Phone(tenant, from); !isPhone {
 			from = routing.FromTrunk(trunk, from)
 		}
 		party.Number = plainText(from)
-		return party, routing.Dial(dir, tenant, dialled)
+		return party, routing.Meaning{Target: routing.Dial(dir, tenant, dialled)}
 	}
 	// A carrier with which we register may address our Contact, and give the number only in To.
 	tenant, target := routing.Inbound(dir, trunk, dialled, sip.User(req.To().Address))
-	party.Tenant, party.Number, party.Name = tenant, plainText(routing.FromTrunk(trunk, from)), plainText(req.From().DisplayName)
-	return party, target
+	party.Tenant, party.Number, party.Name = tenant, plainText(routing.FromTrunk(trunk, from)), callerName(req, trunk)
+	return party, routing.Meaning{Target: target}
 }
 
 func (s *step) invited(e Invited) {
 	req := e.Request
-	party, target := route(s.Directory, e.Caller, req)
+	party, meant := route(s.Directory, e.Caller, req)
+	target := meant.Target
 	l := s.addLeg(leg.Ringing, party, path.Path{Flow: e.Flow})
 	l.Trunk = e.Caller.Trunk
 	s.On(l).Invited(req)
-	pickup := pickupIn(req, party, target, s.Now)
-	s.Pair[0], s.Emergency = l.ID, pickup == nil && target.At(s.Now).Emergency
+	pickup := pickupIn(req, party, meant, s.Now)
+	s.Pair[0], s.Emergency = l.ID, target.At(s.Now).Emergency && s.exemptFromChecks(req, target)
 	s.open(s.env, s.Epoch, l, target, sip.User(req.Recipient))
 	tenant, _ := s.Directory.Tenant(party.Tenant)
 	s.Music = tenant.Music
@@ -79,9 +74,8 @@ func (s *step) invited(e Invited) {
 	if header := req.MaxForwards(); header != nil {
 		hops = int(min(header.Val(), 70))
 	}
-	excused := func() bool { return pickup == nil && routing.IsEmergency(s.Directory, target, s.Now) }
 	offer, refusal := leg.ReadOffer(req)
-	if refusal.Status == sipgo.StatusUnsupportedMediaType && excused() && !leg.MayHideOffer(&req.MessageData) {
+	if refusal.Status == sipgo.StatusUnsupportedMediaType && s.exemptFromChecks(req, target) && !leg.MayHideOffer(&req.MessageData) {
 		refusal = leg.Reply{} // It goes on as one without an offer.
 	}
 	plain := s.EncryptionOf(l).Refusal(e.Flow.Transport, offer)
@@ -93,14 +87,15 @@ func (s *step) invited(e Invited) {
 		s.end(routing.Failure{Status: refusal.Status, Cause: "bad_request"}, s.Now)
 	case hops <= 1:
 		s.end(routing.Failure{Status: sipgo.StatusTooManyHops, Cause: routing.Loop.Cause}, s.Now)
-	case plain.Status != 0 && !excused():
+	case plain.Status != 0 && !s.exemptFromChecks(req, target):
 		s.end(plain, s.Now)
 	case sip.Value(req, "Replaces") != "" && pickup == nil:
 		s.end(routing.Barred, s.Now) // Only a phone may take a call over by INVITE, and only one that rings here.
 	default:
 		s.Excused = plain.Status != 0
 		l.In.TakeFirst(s.On(l), req, offer)
-		if s.Pickup = pickup; pickup != nil {
+		if pickup != nil && !s.Excused {
+			s.Pickup = pickup
 			return
 		}
 		s.startHunt(l, target, hops-1, diversionsOf(req, e.Caller))

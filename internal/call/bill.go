@@ -46,7 +46,7 @@ func (b *billing) open(env *Env, epoch ident.Epoch, caller *leg.Leg, target rout
 	switch {
 	case caller.Trunk != "" && !caller.Party.Feature:
 		r.Direction = "inbound"
-	case owner != r.Tenant && !target.Feature && (target.Emergency || strings.HasPrefix(r.To, "+")):
+	case owner != r.Tenant && !target.Feature && (target.Kind == routing.Trunks || strings.HasPrefix(r.To, "+")):
 		r.Direction = "outbound"
 	default:
 		r.Direction = "internal"

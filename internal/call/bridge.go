@@ -15,7 +15,7 @@ type bridge struct{ s *step }
 
 func (b bridge) Status() leg.Status {
 	c := b.s.call
-	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Transferring: c.Transfer != nil, Emergency: c.seeksHelp()}
+	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Transferring: c.Transfer != nil, Emergency: c.exemptFromClearing()}
 	if c.Hunt != nil {
 		status.Progress = c.Hunt.Progress
 	}

@@ -3,7 +3,9 @@ package call
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	sipgo "github.com/emiago/sipgo/sip"
 
@@ -215,4 +217,23 @@ func diversionsOf(req *sipgo.Request, caller auth.Caller) (values []string) {
 		}
 	}
 	return values
+}
+
+// callerName returns the name in a carrier's From or, failing that, the one that it asserts for the same number. Another
+// number there is that of whoever forwarded the call, or pays for it.
+func callerName(req *sipgo.Request, trunk directory.Trunk) string {
+	from := req.From()
+	if strings.ContainsFunc(from.DisplayName, unicode.IsLetter) { // Carriers that know no name give the number in its place.
+		return plainText(from.DisplayName)
+	}
+	number := func(uri sipgo.Uri) string { return routing.FromTrunk(trunk, sip.User(uri)) }
+	for _, list := range append(sip.Values(req, "P-Asserted-Identity"), sip.Values(req, "Remote-Party-ID")...) {
+		for _, item := range sip.Items(list) {
+			if name, uri, found := sip.NameAddress(item); found && name != "" &&
+				(routing.Names(trunk, sip.User(uri), number(from.Address)) || routing.Names(trunk, sip.User(from.Address), number(uri))) {
+				return plainText(name)
+			}
+		}
+	}
+	return plainText(from.DisplayName)
 }

@@ -170,12 +170,22 @@ func (d *dialler) releaseInvites(s *step) {
 		if early {
 			b.Forget(l.Trunk, l.Path.Flow)
 		}
-		if early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow) {
+		switch {
+		case early || b.HasMore() || b.LastResort && !slices.Contains(s.Trunks.Flows(l.Trunk), l.Path.Flow):
 			l.Out.Limit(s.On(l), hostPatience)
-		} else if to, _ := routing.Fallback(s.Directory, b.Target, routing.Unreachable); l.IsPhone() && to != "" {
+		case b.Target.Emergency || !d.holdsUpOthers(s, l):
+		case l.IsPhone():
 			l.Out.Limit(s.On(l), leg.PhonePatience)
+		default:
+			l.Out.Limit(s.On(l), hostPatience)
 		}
 	}
+}
+
+// holdsUpOthers reports whether a leg that gives no response would keep the caller from another target, or from another's
+// refusal. One that is the caller's only hope gets all of its transaction's time.
+func (d *dialler) holdsUpOthers(s *step, l *leg.Leg) bool {
+	return d.HasSequel(s.Directory, l.Place.Branch) || s.findLeg(func(other *leg.Leg) bool { return other != l && other.Calling() }) != nil
 }
 
 // passEarlyMedia lets the caller hear a callee if no other rings, and reports whether it did. An emergency service's host
@@ -222,6 +232,9 @@ func (d *dialler) refused(s *step, l *leg.Leg, res *sipgo.Response) {
 		b.Forget(l.Trunk, l.Path.Flow)
 	}
 	d.failed(s, l, failure, routing.FailsOver(res.StatusCode))
+	if l.IsPhone() && (res.StatusCode == sipgo.StatusGlobalBusyEverywhere || res.StatusCode == sipgo.StatusGlobalDecline) {
+		huntLegs{s}.Cancel(l.Place.Branch) // Its user speaks for the extension's other devices too (RFC 3261 §16.7).
+	}
 }
 
 // failed notes that a leg which we were calling will not answer. An emergency call goes on whatever the reason.
@@ -295,6 +308,12 @@ func (s huntLegs) Rang(branch int) bool {
 	return s.findLeg(func(l *leg.Leg) bool { return l.Calling() && l.Place.Branch == branch && l.Place.Vigil.Rang }) != nil
 }
 
+func (s huntLegs) Responded(branch int) bool {
+	return s.findLeg(func(l *leg.Leg) bool {
+		return l.Calling() && l.Place.Branch == branch && l.Out != nil && l.Out.Proceeding
+	}) != nil
+}
+
 func (s huntLegs) Lingering(branch int) bool {
 	return s.findLeg(func(l *leg.Leg) bool { return l.Place.Branch == branch && l.Out != nil && l.Out.ViaGone }) != nil
 }
@@ -312,6 +331,10 @@ func (s huntLegs) Dial(branch int, attempt hunt.Attempt) {
 		return
 	}
 	b, flow := s.Hunt.Branches[branch], attempt.Flow
+	if !b.Target.Emergency && !b.Target.Feature && s.keepsReturning() {
+		b.Fail(routing.Loop, false)
+		return
+	}
 	l := s.add(branch, routing.Party{Tenant: b.Target.Tenant, Number: b.Target.Name, Feature: b.Target.Feature}, path.Path{Flow: flow})
 	l.Place.Emergency, l.Place.Shed = b.Target.Emergency, attempt.Shed
 	var host string

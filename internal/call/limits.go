@@ -26,26 +26,29 @@ func trunkScope(l *leg.Leg) Scope  { return Scope("trunk/" + l.Trunk) }
 // limited reports whether the leg counts: every leg to the outside does, from its INVITE until it leaves.
 func limited(l *leg.Leg) bool { return !l.IsPhone() && (l.State == leg.Ringing || l.State == leg.Up) }
 
-func usesOf(l *leg.Leg) (uses []Scope) {
+func (c *call) usesOf(l *leg.Leg) (uses []Scope) {
 	if limited(l) && !l.Party.Feature { // A feature server is the tenant's inside.
 		uses = append(uses, tenantScope(l))
 	}
 	if limited(l) && l.Trunk != "" {
 		uses = append(uses, trunkScope(l))
 	}
+	if c.forwards(l) {
+		uses = append(uses, c.forwardScope())
+	}
 	return uses
 }
 
 func (c *call) Uses() (uses []Scope) {
 	for _, l := range c.Legs {
-		uses = append(uses, usesOf(l)...)
+		uses = append(uses, c.usesOf(l)...)
 	}
 	return uses
 }
 
 // needsCount reports whether the call has a leg that has still to pass the limits.
 func (c *call) needsCount() bool {
-	return !c.Emergency && c.findLeg(func(l *leg.Leg) bool { return limited(l) && !l.Place.Counted }) != nil
+	return c.findLeg(func(l *leg.Leg) bool { return limited(l) && !l.Place.Counted && !c.exemptFromCounts(l) }) != nil
 }
 
 // counted refuses the new legs that went past a limit. Each call is counted after it is stored, so calls that
@@ -54,26 +57,28 @@ func (m *limits) counted(s *step, e Counted) {
 	m.counting = false
 	uses := maps.Clone(e.Uses)
 	for _, l := range slices.Backward(s.Legs) {
-		if l.State != leg.Ringing || !limited(l) || l.Place.Counted || s.Emergency {
+		if l.State != leg.Ringing || !limited(l) || l.Place.Counted {
 			continue
 		}
 		l.Place.Counted = true
 		tenant, _ := s.Directory.Tenant(l.Party.Tenant)
 		trunk, _ := s.Directory.Trunk(l.Trunk)
-		tenantFull := !l.Party.Feature && uses[tenantScope(l)] > cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls)
-		trunkFull := uses[trunkScope(l)] > cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
-		if !tenantFull && !trunkFull || !l.Ours && s.seeksHelp() {
+		tenantLines, trunkLines := cmp.Or(tenant.MaxCalls, routing.DefaultTenantCalls), cmp.Or(trunk.MaxCalls, routing.DefaultTrunkCalls)
+		tenantFull, trunkFull := !l.Party.Feature && uses[tenantScope(l)] > tenantLines, uses[trunkScope(l)] > trunkLines
+		waits := s.forwards(l) && s.othersForwards(uses) >= max(min(tenantLines, trunkLines)/forwardShare, minForwards)
+		if !tenantFull && !trunkFull && !waits || s.exemptFromCounts(l) {
 			continue
 		}
-		for _, scope := range usesOf(l) {
+		for _, scope := range s.usesOf(l) {
 			uses[scope]--
 		}
 		switch {
 		case !l.Ours:
 			s.end(routing.Failure{Status: sipgo.StatusBusyHere, Cause: limitCause}, s.Now)
-		case s.Hunt.branchOf(l).Target.Emergency:
 		case tenantFull:
 			s.Hunt.failed(s, l, routing.Failure{Status: sipgo.StatusForbidden, Cause: limitCause}, false)
+		case !trunkFull:
+			s.Hunt.awaitTurn(s, l)
 		default:
 			s.Hunt.branchOf(l).Flows = nil
 			s.Hunt.failed(s, l, routing.Failure{Status: sipgo.StatusServiceUnavailable, Cause: limitCause}, true)
@@ -88,15 +93,9 @@ func (s *step) limitLength(l *leg.Leg) {
 	}
 }
 
-// seeksHelp reports whether the call is an emergency call, or is being put through to an emergency service.
-func (c *call) seeksHelp() bool {
-	return c.Emergency || c.findLeg(func(l *leg.Leg) bool { return l.Place.Emergency && l.State != leg.Clearing }) != nil
-}
-
-// lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never. It waits while
-// the call is being put through to an emergency service.
+// lengthLimit is when the call, or one of its legs, will have lasted as long as it may; zero for never.
 func (c *call) lengthLimit() time.Time {
-	if c.Ended || c.seeksHelp() {
+	if c.Ended || c.exemptFromClearing() {
 		return time.Time{}
 	}
 	limit := c.Until

@@ -35,7 +35,7 @@ func mayPickUp(wanted lamps.Search, d lamps.Dialog) bool {
 
 // serveOffice plays the lamps' search and the webhook.
 func (w *world) serveOffice(effects call.Effects, later func(call.Event)) {
-	if wanted := effects.FindRinging; wanted != nil {
+	if wanted := effects.FindRinging; wanted != nil && !w.searchLost {
 		var found call.FoundRinging
 		for _, h := range w.calls() {
 			if slices.ContainsFunc(h.machine.Dialogs(), func(d lamps.Dialog) bool { return mayPickUp(*wanted, d) }) {

@@ -23,13 +23,16 @@ import (
 // searchAgain gives a rival the time to take the call that both have found.
 const searchAgain = 100 * time.Millisecond
 
+// helpWait is the longest that the search holds up what may be an emergency call.
+const helpWait = 400 * time.Millisecond
+
 var (
-	pickedUp    = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "picked_up"}
-	noSuchCall  = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
-	pickupCodes = []string{lamps.PickupCode, routing.PickupCode}
+	pickedUp   = routing.Failure{Status: sipgo.StatusRequestTerminated, Cause: "picked_up"}
+	noSuchCall = routing.Failure{Status: sipgo.StatusCallTransactionDoesNotExists, Cause: routing.NotFound.Cause}
 )
 
-// pickup is the search for the call that a phone wants.
+// pickup is the search for the call that a phone wants. Digits such as *82911 are an emergency call too, and their call is
+// marked as one until a ringing call is found.
 type pickup struct {
 	// Wanted has no extension if any of the tenant's will do. Replaces names one dialog instead.
 	Wanted   Phone             `cbor:"1,keyasint"`
@@ -38,11 +41,12 @@ type pickup struct {
 	Other ident.CallID `cbor:"3,keyasint,omitempty"`
 	Until time.Time    `cbor:"4,keyasint"`
 
-	askAt time.Time
+	askAt    time.Time
+	location location // For that emergency call.
 }
 
-// pickupIn returns what a phone's INVITE would pick up, or nil for an ordinary call. An extension wins over a code.
-func pickupIn(req *sipgo.Request, caller routing.Party, target routing.Target, now time.Time) *pickup {
+// pickupIn returns what a phone's INVITE would pick up, or nil for an ordinary call.
+func pickupIn(req *sipgo.Request, caller routing.Party, meant routing.Meaning, now time.Time) *pickup {
 	p := &pickup{Wanted: Phone{Tenant: caller.Tenant}, Until: now.Add(JoinTime)}
 	if caller.Extension == "" {
 		return nil
@@ -54,13 +58,24 @@ func pickupIn(req *sipgo.Request, caller routing.Party, target routing.Target, n
 		}
 		return p
 	}
-	for _, code := range pickupCodes {
-		if extension, found := strings.CutPrefix(sip.User(req.Recipient), code); found && target.Failure == routing.NotFound {
-			p.Wanted.Extension = extension
-			return p
-		}
+	if !meant.PicksUp {
+		return nil
 	}
-	return nil
+	if p.Wanted.Extension = meant.Ringing; meant.Target.Emergency {
+		p.Until, p.location = now.Add(helpWait), locationIn(req)
+	}
+	return p
+}
+
+// giveUp ends a search that has found nothing.
+func (p *pickup) giveUp(s *step, why routing.Failure) {
+	if !s.Emergency {
+		s.end(why, s.Now)
+		return
+	}
+	s.Pickup = nil
+	s.startHunt(s.leg(callerLeg), routing.Dial(s.Directory, p.Wanted.Tenant, s.Record.To), transferHops, nil)
+	s.Hunt.Location = p.location
 }
 
 // The methods that every step calls do nothing for a call without a pickup.
@@ -79,7 +94,7 @@ func (p *pickup) settle(s *step) {
 	}
 	switch txn.Expired(&p.askAt, s.Now); {
 	case !s.Now.Before(p.Until):
-		s.end(routing.Unavailable, s.Now)
+		p.giveUp(s, routing.Unavailable)
 	case !p.askAt.IsZero():
 	case p.Other == "":
 		s.out.FindRinging = &lamps.Search{Phone: lamps.Phone(p.Wanted), Picker: s.leg(callerLeg).Party.Extension}
@@ -93,9 +108,12 @@ func (p *pickup) found(s *step, other ident.CallID) {
 	switch {
 	case p == nil || p.Other != "":
 	case other == "":
-		s.end(routing.NotFound, s.Now)
+		p.giveUp(s, routing.NotFound)
 	default:
-		p.Other, p.askAt = other, time.Time{}
+		if p.Other, p.askAt = other, (time.Time{}); s.Emergency {
+			s.Emergency, p.Until = false, s.Now.Add(JoinTime)
+			s.Record.To, s.Record.Direction = routing.PickupCode+p.Wanted.Extension, "internal"
+		}
 	}
 }
 

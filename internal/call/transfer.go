@@ -27,7 +27,7 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	switch {
 	case t == nil:
 		return reply
-	case s.Emergency || s.Excused || s.LastLeg >= maxLegs || l.Queue.Full():
+	case !s.mayBeTransferred() || s.LastLeg >= maxLegs || l.Queue.Full():
 		return leg.Reply{Status: sipgo.StatusForbidden}
 	case s.Transfer != nil || l.State != leg.Up || peer == nil || peer.State != leg.Up || peer.Ack.Waiting() || !peer.Described():
 		return leg.Reply{Status: sipgo.StatusRequestPending}
@@ -39,10 +39,9 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	if s.notify(sipgo.StatusTrying); t.Stage() == transfer.Joining {
 		s.askJoin()
 	} else {
-		if number, withheld := routing.CutWithholding(s.Directory, l.Party.Tenant, t.To); withheld {
-			t.To, t.Withheld = number, true
-		}
-		s.startHunt(peer, routing.Dial(s.Directory, l.Party.Tenant, t.To), transferHops, nil)
+		meant := routing.Read(s.Directory, l.Party.Tenant, t.To)
+		t.To, t.Withheld = meant.Number, meant.Withheld
+		s.startHunt(peer, meant.Target, transferHops, nil)
 	}
 	return reply
 }
@@ -284,7 +283,7 @@ func (s transfers) join(o transfers) {
 // mayGiveAway reports whether the leg is the transferor's, in a call that can be handed to the transferee.
 func (s transfers) mayGiveAway(replaced *leg.Leg, transferor routing.Party) bool {
 	if replaced == nil || replaced.Phone() != (Phone{Tenant: transferor.Tenant, Extension: transferor.Extension}) ||
-		replaced.Party.Feature != transferor.Feature || s.Pickup != nil || s.Transfer != nil || s.Emergency || s.Excused {
+		replaced.Party.Feature != transferor.Feature || s.Pickup != nil || s.Transfer != nil || !s.mayBeTransferred() {
 		return false
 	}
 	if s.Hunt != nil {

@@ -58,6 +58,8 @@ type world struct {
 	delayed func(data []byte) bool
 	// garble changes or, by returning nothing, loses the ends' messages.
 	garble func(data []byte) []byte
+	// searchLost leaves every search for a ringing call unanswered.
+	searchLost bool
 	// unreported loses the anchors' reports.
 	unreported bool
 	// local are the addresses of the heir.

@@ -38,6 +38,8 @@ type Legs interface {
 	Overdue(branch int) bool
 	// Rang reports whether any of its legs has said that it rings.
 	Rang(branch int) bool
+	// Responded reports whether any of those that are left has given any response.
+	Responded(branch int) bool
 	// Lingering reports whether one whose address was lost is still being cancelled.
 	Lingering(branch int) bool
 	Dial(branch int, attempt Attempt)
@@ -105,6 +107,8 @@ type Branch struct {
 	pollAt, movedBy time.Time
 	// pause is until when a new attempt waits for one on a lost address to be cleared, so that the two do not ring together.
 	pause time.Time
+	// resumeAt ends the wait of Postpone, which was first called at postponed.
+	resumeAt, postponed time.Time
 	// stuck says that all the hosts of an emergency service are overdue.
 	stuck bool
 }
@@ -124,7 +128,7 @@ func (b *Branch) LookOnceMore() bool {
 // Fail notes a reason why the branch may not be answered. Unless it fails over, no other host or trunk is tried.
 func (b *Branch) Fail(failure routing.Failure, failOver bool) {
 	if b.Failure = b.Failure.Or(failure); !failOver {
-		b.Next, b.Flows, b.Extra = exhausted, nil, nil
+		b.Next, b.Flows, b.Extra, b.resumeAt = exhausted, nil, nil, time.Time{}
 	}
 }
 
@@ -132,6 +136,13 @@ func (b *Branch) Fail(failure routing.Failure, failOver bool) {
 func (b *Branch) Restart(now time.Time) {
 	b.Next, b.Flows, b.Tried, b.Extra, b.LastResort = 0, nil, nil, nil, false
 	b.pause, b.movedBy = now.Add(askAgain), time.Time{}
+}
+
+// Postpone has the branch tried from its beginning after a wait. It returns for how long it has been put off so far.
+func (b *Branch) Postpone(now time.Time, wait time.Duration) time.Duration {
+	b.Restart(now)
+	b.resumeAt, b.postponed = now.Add(wait), cmp.Or(b.postponed, now)
+	return now.Sub(b.postponed)
 }
 
 // Retry has an attempt made once more, before any other.
@@ -154,7 +165,7 @@ func (b *Branch) HasMore() bool {
 
 func (b *Branch) stop() {
 	b.Next, b.Flows, b.Extra, b.Looking = exhausted, nil, nil, false
-	b.Until, b.askAt, b.pollAt = time.Time{}, time.Time{}, time.Time{}
+	b.Until, b.askAt, b.pollAt, b.resumeAt = time.Time{}, time.Time{}, time.Time{}, time.Time{}
 }
 
 // takeLastResort queues the hosts that have been passed over, once every trunk has had its turn. It first waits for
@@ -184,7 +195,7 @@ func (t *Tree) Deadline() time.Time {
 	next := t.gather
 	for i, b := range t.Branches {
 		if !b.Closed {
-			next = txn.Earliest(next, t.ringsUntil(i), b.askAt, b.pause, b.pollAt)
+			next = txn.Earliest(next, t.ringsUntil(i), b.askAt, b.pause, b.pollAt, b.resumeAt)
 		}
 	}
 	return next
@@ -217,6 +228,14 @@ func (t *Tree) Path(i int) []*Branch {
 		path = append(path, t.Branches[i])
 	}
 	return path
+}
+
+// HasSequel reports whether a group's next member or a forward would follow, were the branch unreachable.
+func (t *Tree) HasSequel(dir directory.Directory, i int) bool {
+	return slices.ContainsFunc(t.Path(i), func(b *Branch) bool {
+		to, _ := routing.Fallback(dir, b.Target, routing.Unreachable)
+		return b.Next < len(b.Target.Members) || to != "" && !b.Grouped && !b.FellBack
+	})
 }
 
 // Gathering reports whether INVITEs that are ready should wait for others.
@@ -293,10 +312,7 @@ func (t *Tree) advance(w World, i int) bool {
 		return true
 	}
 	if t.ringsOut(i, w.Now) {
-		t.abandon(w, i)
-		if b.Failure = routing.NoAnswer; b.Target.Emergency && b.Parent != root {
-			t.advance(w, b.Parent) // Its next member comes before an outer group's ring time.
-		}
+		t.ringOut(w, i)
 		return true
 	}
 	if b.Looking {
@@ -309,7 +325,7 @@ func (t *Tree) advance(w World, i int) bool {
 	if txn.Expired(&b.pause, w.Now); !w.Legs.Lingering(i) {
 		b.pause = time.Time{}
 	}
-	if w.Legs.Ringing(i) || t.hasBusyChild(i) || !b.pause.IsZero() {
+	if txn.Expired(&b.resumeAt, w.Now); w.Legs.Ringing(i) || t.hasBusyChild(i) || !b.pause.IsZero() || !b.resumeAt.IsZero() {
 		return false
 	}
 	b.pollAt = time.Time{}
@@ -342,6 +358,17 @@ func (t *Tree) advance(w World, i int) bool {
 		t.advance(w, b.Parent) // Its next member comes before an outer ring time that an emergency service has held up.
 	}
 	return true
+}
+
+// ringOut ends a branch's ring time. A busy extension stays so if its other devices never responded.
+func (t *Tree) ringOut(w World, i int) {
+	b := t.Branches[i]
+	if b.Target.Kind != routing.Phone || b.Failure.Cause != routing.Busy.Cause || w.Legs.Responded(i) {
+		b.Failure = routing.NoAnswer
+	}
+	if t.abandon(w, i); b.Target.Emergency && b.Parent != root {
+		t.advance(w, b.Parent) // Its next member comes before an outer group's ring time.
+	}
 }
 
 // Divert replaces all that a branch was ringing by one other target.

@@ -22,6 +22,7 @@ func (o *office) Ringing(branch int) bool            { return o.ringing[branch] 
 func (o *office) Overdue(int) bool                   { return false }
 func (o *office) Rang(int) bool                      { return false }
 func (o *office) Lingering(int) bool                 { return false }
+func (o *office) Responded(int) bool                 { return false }
 func (o *office) Dial(branch int, a Attempt)         { o.ringing[branch] = a.Trunk }
 func (o *office) AllFlows(string) ([]sip.Flow, bool) { return []sip.Flow{{}}, false }
 func (o *office) Cancel(branch int)                  { delete(o.ringing, branch) }

@@ -12,9 +12,6 @@ import (
 // habit matches what people dial before any outside number: a code for their caller ID, and digits for an outside line, in either order.
 var habit = regexp.MustCompile(`^(?:(?:\*\d\d#?|#\d\d#)?[089]{0,2}|[089]{1,2}(?:\*\d\d#?|#\d\d#))$`)
 
-// PickupCode is dialled to answer a call that rings elsewhere.
-const PickupCode = "*8"
-
 // maxEmergencyDigits keeps ordinary numbers from costing any lookups.
 const maxEmergencyDigits = 6
 
@@ -56,7 +53,7 @@ func emergencyTarget(tenant string, emergency directory.Emergency) Target {
 
 // prefixedEmergency finds an emergency number behind a habit, the plan's prefixes, or both: 9911, 1911, 9+1911.
 func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (directory.Emergency, bool) {
-	dialled = strings.TrimSuffix(strings.ReplaceAll(separators.Replace(dialled), ",", ""), "#")
+	dialled = strings.TrimSuffix(strings.ReplaceAll(dialled, ",", ""), "#")
 	for i := max(0, len(dialled)-maxEmergencyDigits); i < len(dialled); i++ {
 		for _, prefix := range [...]string{"", p.national, "+", "+" + p.country, p.international + p.country} {
 			if before, cut := strings.CutSuffix(dialled[:i], prefix); cut && len(before) <= len("#31#99") && habit.MatchString(before) {
@@ -67,13 +64,6 @@ func (p plan) prefixedEmergency(dir directory.Directory, dialled string) (direct
 		}
 	}
 	return directory.Emergency{}, false
-}
-
-// picksUp reports whether the pickup code was dialled before an extension, as in *84911. *82 is a caller-ID code first.
-func (r router) picksUp(tenant, dialled string) bool {
-	extension, found := strings.CutPrefix(dialled, PickupCode)
-	_, exists := r.extension(tenant, extension)
-	return found && exists && !strings.HasPrefix(dialled, "*82")
 }
 
 // emergencyIdentity is never withheld, and is a number that can be called back if there is any.

@@ -5,6 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"stayline/internal/provision/directory"
 )
@@ -38,13 +41,24 @@ func tenantPlan(t directory.Tenant) plan {
 	return p
 }
 
-var separators = strings.NewReplacer("-", "", ".", "", "(", "", ")", "", " ", "")
+// bare returns a number without what only lays it out: spaces, dashes and brackets, and the unseen marks that come with
+// one that is pasted.
+func bare(written string) string {
+	return strings.Map(func(r rune) rune {
+		if strings.ContainsRune("-./() ", r) || r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Z, unicode.Dash) {
+			return -1
+		}
+		return r
+	}, norm.NFKC.String(written))
+}
+
+func allDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
 // e164 returns dialled digits as a number with its plus, and whether they are a whole one. A local number is whole
 // only with the plan's area code.
 func (p plan) e164(dialled string) (number string, whole bool) {
-	digits, plus := strings.CutPrefix(separators.Replace(dialled), "+")
-	if len(digits) < minDigits && (plus || p.area == "") || digits == "" || strings.Trim(digits, "0123456789") != "" {
+	digits, plus := strings.CutPrefix(bare(dialled), "+")
+	if len(digits) < minDigits && (plus || p.area == "") || !allDigits(digits) || p.isService(digits) {
 		return "", false
 	}
 	american, whole := p.country == northAmerica, true
@@ -90,39 +104,6 @@ var (
 func misreadBy(trunk directory.Trunk, number string) bool {
 	p := planOf(trunk.CountryCode, "", "")
 	return p.misreads(number) || p.country == northAmerica && trunk.NumberFormat == "national" && needsItsOne.MatchString(number)
-}
-
-// FromTrunk returns a number that a carrier wrote, in E.164; or unchanged, if it is not a public number.
-func FromTrunk(trunk directory.Trunk, written string) string {
-	p, dialled := planOf(trunk.CountryCode, "", ""), written
-	national := trunk.NumberFormat == "national" && (p.country != northAmerica || len(separators.Replace(written)) <= americanDigits)
-	if !national && !strings.HasPrefix(written, "+") && !strings.HasPrefix(written, "0") {
-		dialled = "+" + written
-	}
-	if number, ok := p.e164(dialled); ok {
-		return number
-	}
-	return written
-}
-
-// ForTrunk returns a number as the carrier writes it. Anything but an E.164 number stays as it is.
-func ForTrunk(trunk directory.Trunk, number string) string {
-	digits, public := strings.CutPrefix(number, "+")
-	if !public {
-		return number
-	}
-	switch p := planOf(trunk.CountryCode, "", ""); {
-	case trunk.NumberFormat == "e164":
-		return digits
-	case trunk.NumberFormat != "national":
-		return number
-	case !strings.HasPrefix(digits, p.country):
-		return p.international + digits
-	case p.country == northAmerica:
-		return digits[len(p.country):]
-	default:
-		return p.national + digits[len(p.country):]
-	}
 }
 
 // costly lists the prefixes that are barred even inside the tenant's own country code: premium rates, and

@@ -135,16 +135,3 @@ func digitsIn(text string) (digits int) {
 	}
 	return digits
 }
-
-var withholdingCodes = [...]string{"*67", "#31#"}
-
-// CutWithholding takes off a code by which a caller hides its number for one call: *67 in North America, #31#
-// elsewhere.
-func CutWithholding(dir directory.Directory, tenant, dialled string) (number string, withheld bool) {
-	for _, code := range withholdingCodes {
-		if number, withheld = strings.CutPrefix(dialled, code); withheld {
-			return number, Dial(dir, tenant, dialled).Kind == Refusal // An extension may begin so.
-		}
-	}
-	return dialled, false
-}

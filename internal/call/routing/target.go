@@ -108,8 +108,7 @@ func Inbound(dir directory.Directory, trunk directory.Trunk, addressed, to strin
 		written = []string{to, addressed}
 	}
 	for _, text := range written {
-		national, _ := planOf(trunk.CountryCode, "", "").e164(text)
-		for _, number := range [...]string{FromTrunk(trunk, text), national} {
+		for _, number := range calledNumbers(trunk, text) {
 			if tenant, target, ours := (router{dir, maxRedirects}).number(number); ours {
 				return tenant, target
 			}
@@ -177,14 +176,27 @@ func (r router) dial(tenant, dialled string) Target {
 	if target, exists := r.extension(tenant, dialled); exists {
 		return target
 	}
+	// An extension's own name may have a dot or a dash, but whoever writes 9-911 does not mean extension 9911.
+	digits := bare(dialled)
+	target := r.dialPublic(tenant, digits)
+	if extension, exists := r.extension(tenant, digits); exists && target.Failure == NotFound {
+		return extension
+	}
+	return target
+}
+
+func (r router) dialPublic(tenant, dialled string) Target {
 	t, _ := r.dir.Tenant(tenant)
 	p := tenantPlan(t)
-	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.picksUp(tenant, dialled) {
+	if emergency, ok := p.prefixedEmergency(r.dir, dialled); ok && !r.onlyPicksUp(tenant, dialled) {
 		return emergencyTarget(tenant, emergency)
 	}
 	number, whole := p.e164(dialled)
 	if _, target, ours := r.number(number); ours {
 		return target
+	}
+	if isShort(dialled) && (!whole || r.hasOwnRoute(tenant, dialled)) {
+		return r.short(tenant, p, dialled)
 	}
 	if !whole {
 		return Refuse(NotFound)

@@ -1,0 +1,177 @@
+package call_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stayline/internal/call/calltest"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+)
+
+const forwarded = "+13125550120"
+
+// sendBack has a carrier return each call to a number of ours, with a fresh Max-Forwards.
+func sendBack(carrier *end, number string, keepsHistory bool) {
+	carrier.OnCall = func(c *calltest.Call) {
+		if c.Ring(); keepsHistory {
+			carrier.Headers = "Diversion: <sip:" + outside + "@first.test>;reason=unconditional\r\n"
+			for _, value := range sip.Values(c.Invite, "Diversion") {
+				carrier.Headers += "Diversion: " + value + "\r\n"
+			}
+		}
+		back := carrier.Dial(number)
+		var watch func()
+		watch = func() {
+			switch {
+			case back.State == calltest.Down:
+				c.Refuse(back.Status, "")
+			case c.State == calltest.Down:
+				back.HangUp()
+			default:
+				carrier.After(20*time.Millisecond, watch)
+			}
+		}
+		watch()
+	}
+}
+
+func TestALoopThroughACarrierLeavesTheLinesFree(t *testing.T) {
+	for keepsHistory, rounds := range map[bool]int{true: 3, false: 8} {
+		scripted(t, func(w *world) {
+			mobile := w.carrier("first")
+			sendBack(mobile, forwarded, keepsHistory)
+			a := mobile.Dial(forwarded)
+			w.wait(40 * time.Second)
+			expect(w, "the calls to the mobile", len(mobile.Requests("INVITE")), rounds)
+			w.refused(a, 482, "loop")
+		})
+	}
+}
+
+func TestALoopThroughAGroupDoesNotMultiply(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(withGroup(directory.Group{Members: []directory.Destination{outside, otherOutside, "+14155550178"}}))
+		mobiles := w.carrier("first")
+		sendBack(mobiles, "+13125550200", false)
+		mobiles.Dial("+13125550200")
+		w.wait(20 * time.Second)
+		expect(w, "the calls to the mobiles", len(mobiles.Requests("INVITE")), 9)
+	})
+}
+
+// The carrier shows every caller by one number, and names the dialled number in a Diversion of its own.
+func TestABusyForwardIsNoLoop(t *testing.T) {
+	for _, sameCaller := range []bool{true, false} {
+		scripted(t, func(w *world) {
+			from, service, limit := w.carrier("second"), w.carrier("first"), 25*time.Second
+			from.Headers = "Diversion: <sip:" + forwarded + "@second.test>;reason=unconditional\r\n"
+			service.OnCall = func(c *calltest.Call) { c.Ring(); w.after(3*time.Second, c.Answer) }
+			for i := range 40 {
+				if !sameCaller {
+					from.User, limit = fmt.Sprint("+12125550", 100+i), 4*time.Second
+				}
+				from.Dial(forwarded)
+			}
+			w.wait(limit)
+			for _, c := range from.Calls {
+				expect(w, "a caller", c.State, calltest.Up)
+			}
+		})
+	}
+}
+
+func TestADeclineStopsAnExtensionsOtherDevices(t *testing.T) {
+	scripted(t, func(w *world) {
+		desk, soft, cover := w.phone("121"), w.phone("121"), w.phone("101")
+		w.phone("100").Dial("121")
+		w.rings(desk).Refuse(603, "")
+		w.wait(time.Second)
+		expect(w, "the softphone", soft.Calls[0].State, calltest.Down)
+		expect(w, "the calls to the busy forward", len(cover.Calls), 1)
+	})
+	scripted(t, func(w *world) {
+		desk, colleague := w.phone("101"), w.phone("102")
+		w.phone("100").Dial("200")
+		w.rings(desk).Refuse(603, "")
+		w.rings(colleague)
+	})
+}
+
+func TestADeadDeviceDoesNotHoldUpBusy(t *testing.T) {
+	for _, ring := range []int{3, 60} {
+		scripted(t, func(w *world) {
+			w.provision(func(f *directory.File) {
+				f.Tenants[0].Phones[2].RingSeconds, f.Tenants[0].Phones[2].Forward = ring, &directory.Forward{Busy: "101"}
+			})
+			desk, cover := w.phone("102"), w.phone("101")
+			w.phone("102").Off = true
+			w.phone("100").Dial("102")
+			w.rings(desk).Refuse(486, "")
+			w.wait(8 * time.Second)
+			expect(w, "the calls to the busy forward", len(cover.Calls), 1)
+		})
+	}
+}
+
+func TestADeadMemberDoesNotHoldUpItsGroup(t *testing.T) {
+	for dead, patience := range map[directory.Destination]time.Duration{"trunk:pbx/queue": 5 * time.Second, "*97": 5 * time.Second, "103": 9 * time.Second} {
+		for _, group := range []directory.Group{
+			{Members: []directory.Destination{dead, "101"}, InOrder: true}, {Members: []directory.Destination{dead}, NoAnswer: "101"},
+		} {
+			scripted(t, func(w *world) {
+				w.provision(func(f *directory.File) { office(f); withGroup(group)(f) })
+				next := w.phone("101")
+				w.carrier("pbx").Off, w.phone("103").Off = true, true
+				w.phone("100").Dial("200")
+				w.wait(patience)
+				expect(w, "the calls to whoever is next", len(next.Calls), 1)
+			})
+		}
+	}
+}
+
+func TestACarriersAssertedNameIsShown(t *testing.T) {
+	for headers, want := range map[string]string{
+		`P-Asserted-Identity: "DOE, JANE" <tel:+12125550100>`:                             "DOE, JANE",
+		"P-Asserted-Identity: <tel:+12125550100>, Jane Doe <sip:+12125550100@first.test>": "Jane Doe",
+		`Remote-Party-ID: "Jane" <sip:2125550100@first.test>;party=calling`:               "Jane",
+		`P-Asserted-Identity: "Whoever Forwarded It" <sip:+13035550199@first.test>`:       "",
+		`P-Asserted-Identity: "Jane" <sip:+12125550100@first.test>` + "\r\nPrivacy: id":   "Anonymous",
+	} {
+		scripted(t, func(w *world) {
+			carrier := w.carrier("first")
+			carrier.Headers = headers + "\r\n"
+			_, b := w.connect(carrier, reception, w.phone("100"))
+			expect(w, "the name", b.Invite.From().DisplayName, want)
+		})
+	}
+}
+
+func with2911(f *directory.File) {
+	f.Tenants[0].Phones[4] = directory.Phone{Extension: "2911", Password: "a long enough secret"}
+}
+
+func TestDigitsThatMayBeAPickupOrAnEmergencyCallFollowWhatRings(t *testing.T) {
+	scripted(t, func(w *world) {
+		w.provision(func(f *directory.File) { office(f); with2911(f) })
+		carrier, desk := w.carrier("first"), w.phone("2911")
+		a := w.phone("103").Dial("2911")
+		w.rings(desk)
+		w.talks(a, w.phone("101").Dial("*82911"))
+		expect(w, "the emergency calls and alerts", len(carrier.Calls)+len(w.alerts), 0)
+		expect(w, "the pickup's record", w.records[0].To+" "+w.records[0].Direction, "*82911 internal")
+	})
+	for _, searchLost := range []bool{false, true} {
+		scripted(t, func(w *world) {
+			w.provision(with2911)
+			carrier, caller := w.carrier("first"), w.phone("101")
+			caller.Headers, w.searchLost = "Geolocation: <https://lis.test/101>\r\n", searchLost
+			caller.Dial("*82911")
+			w.wait(500 * time.Millisecond)
+			invite := lastRequest(w, carrier, "INVITE")
+			expect(w, "the call", invite.Recipient.User+" "+calltest.Header(invite, "Geolocation"), "911 <https://lis.test/101>")
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package call
+
+import (
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/routing"
+	"stayline/internal/provision/directory"
+	"stayline/internal/sip"
+	"stayline/internal/sip/privacy"
+)
+
+// This file decides all that an emergency call is exempt from. A rule that can refuse or end a call asks here, and does
+// not read the marks itself. How the service is hunted is in vigil.go, and whom it is shown in package routing.
+
+// IsEmergency reports whether an INVITE leads to an emergency number, and so is exempt from a server's limits on new calls.
+func IsEmergency(dir directory.Directory, req *sipgo.Request, now time.Time) bool {
+	tenant, _ := dir.TenantByDomain(privacy.Claimed(req).Host)
+	return routing.IsEmergency(dir, routing.Read(dir, tenant.Name, sip.User(req.Recipient)).Target, now)
+}
+
+// exemptFromChecks reports whether a new call is let in with a body that cannot be read, or without the encryption that it needs.
+func (s *step) exemptFromChecks(req *sipgo.Request, target routing.Target) bool {
+	return sip.Value(req, "Replaces") == "" && routing.IsEmergency(s.Directory, target, s.Now)
+}
+
+// exemptFromCounts reports whether a leg may pass the limits on concurrent calls. In a ring group only the caller and the
+// service may, and not the other members.
+func (c *call) exemptFromCounts(l *leg.Leg) bool {
+	return c.Emergency || l.Place.Emergency || !l.Ours && c.seeksHelp()
+}
+
+// exemptFromClearing reports whether the call goes on past its longest length, and rings on for a caller who does not respond.
+func (c *call) exemptFromClearing() bool { return c.seeksHelp() }
+
+// mayBeTransferred is false for a call that would take its exemptions to somebody else.
+func (c *call) mayBeTransferred() bool { return !c.Emergency && !c.Excused }
+
+// seeksHelp reports whether the call is an emergency call, or is being put through to an emergency service.
+func (c *call) seeksHelp() bool {
+	return c.Emergency || c.findLeg(func(l *leg.Leg) bool { return l.Place.Emergency && l.State != leg.Clearing }) != nil
+}

@@ -1,0 +1,66 @@
+package call
+
+import (
+	"cmp"
+	"time"
+
+	sipgo "github.com/emiago/sipgo/sip"
+
+	"stayline/internal/call/leg"
+	"stayline/internal/call/routing"
+	"stayline/internal/sip"
+)
+
+// A forward to a carrier may come back as a new call, at any server, with nothing of the old one but its two numbers.
+// Such a call cannot be told from a second caller who shows the same number, so it is not refused: it waits for one of
+// the others to be answered. In a loop none ever is (journal/forwarding-loops.md).
+const (
+	// A caller's unanswered forwards from one number may have one line in forwardShare, and at least minForwards.
+	forwardShare, minForwards = 12, 2
+	// forwardWait is how long another waits for its turn, and forwardPoll about how often it looks.
+	forwardWait, forwardPoll = 30 * time.Second, time.Second
+	// maxReturns is how often a call's Diversion headers may name the dialled number. Some carriers name it in every call.
+	maxReturns = 2
+)
+
+// forwards reports whether a leg takes an outside caller out again, and is still unanswered.
+func (c *call) forwards(l *leg.Leg) bool {
+	return c.Hunt != nil && c.Transfer == nil && l.Calling() && limited(l) && !l.Party.Feature && !l.Place.Emergency && !c.leg(c.Hunt.For).IsPhone()
+}
+
+func (c *call) forwardScope() Scope {
+	return Scope("forward/" + c.Record.Tenant + "/" + c.leg(c.Hunt.For).Party.Number + "/" + c.Record.To)
+}
+
+// othersForwards returns how many of the counted forwards belong to other calls. So a ring group's go out together.
+func (c *call) othersForwards(uses map[Scope]int) int {
+	others := uses[c.forwardScope()]
+	for _, l := range c.Legs {
+		if c.forwards(l) {
+			others--
+		}
+	}
+	return others
+}
+
+// awaitTurn withdraws a forward whose INVITE has not left, to be made again in a moment.
+func (d *dialler) awaitTurn(s *step, l *leg.Leg) {
+	s.Save = true // The leg's place is free only once that is stored.
+	if waited := d.branchOf(l).Postpone(s.Now, forwardPoll/2+time.Duration(s.Rand.Int64N(int64(forwardPoll)))); waited >= forwardWait {
+		d.failed(s, l, routing.Loop, false)
+		return
+	}
+	d.Progress = cmp.Or(d.Progress, sipgo.StatusRinging)
+	s.leave(l)
+}
+
+// keepsReturning reports whether the carrier's headers show that the dialled number has sent the call out again and again.
+func (s *step) keepsReturning() bool {
+	returns, trunk := 0, s.TrunkOf(s.leg(s.Hunt.For))
+	for _, diversion := range s.Hunt.Diversions {
+		if _, uri, found := sip.NameAddress(diversion); found && routing.Names(trunk, sip.User(uri), s.Record.To) {
+			returns++
+		}
+	}
+	return returns > maxReturns
+}

@@ -1,0 +1,54 @@
+package routing
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/nyaruka/phonenumbers"
+
+	"stayline/internal/provision/directory"
+)
+
+func TestAPastedNumberIsDialledAsItLooks(t *testing.T) {
+	const number = "+13035550199"
+	dir := build(t, directory.Tenant{Phones: []directory.Phone{{Extension: "ann.b", Password: "secret"}}})
+	for dialled, want := range map[string]string{
+		"\u202d+1 (303) 555-0199\u202c": number, "\u200e303\u2011555\u20130199": number, "\ufeff303\u00a0555\u202f0199": number, "303/555.0199": number,
+		"\uff0b\uff11\uff08303\uff095550199": number, "\u2066100\u2069": "100", "\u202d911\u202c": "911", "8-911": "911", "ann.b": "ann.b", "303555O199": "",
+	} {
+		if target := Dial(dir, "t", dialled); target.Name != want {
+			t.Errorf("%+q: %+v", dialled, target)
+		}
+	}
+}
+
+func TestACallersNumberInAnotherFormatIsNotGuessed(t *testing.T) {
+	for _, c := range []struct{ format, country, written, want string }{
+		{"national", "44", "442079460123", "+442079460123"}, {"national", "44", "2079460123", "+442079460123"}, {"national", "44", "14155550123", "+14155550123"},
+		{"national", "49", "493023125001", "+493023125001"}, {"national", "39", "390612345678", "+390612345678"}, {"national", "39", "3931234567", "+393931234567"},
+		{"national", "", "442079460123", "+442079460123"}, {"national", "", "6465550123", "+16465550123"}, {"national", "", "0612345678", "0612345678"},
+		{"national", "", "6834002", "6834002"}, {"e164", "1", "4155550123", "+14155550123"}, {"e164", "44", "02079460123", "+442079460123"},
+		{"", "", "14155550123", "+14155550123"}, {"", "", "4155550123", "4155550123"}, {"", "1", "6468350123", "6468350123"},
+		{"", "", "01132960123", "01132960123"}, {"", "", "011442079460123", "+442079460123"}, {"", "", "0000000000", "0000000000"}, {"", "", "Unknown", "Unknown"},
+	} {
+		if got := FromTrunk(directory.Trunk{NumberFormat: c.format, CountryCode: c.country}, c.written); got != c.want {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func TestEveryCountrysNumbersAreReadAsATrunkWritesThem(t *testing.T) {
+	for region := range phonenumbers.GetSupportedRegions() {
+		example := phonenumbers.GetExampleNumber(region)
+		number := phonenumbers.Format(example, phonenumbers.E164)
+		for _, country := range []string{"", "39", "44", "45", "49", strconv.Itoa(int(example.GetCountryCode()))} {
+			for _, format := range []string{"+e164", "e164", "national"} {
+				trunk := directory.Trunk{NumberFormat: format, CountryCode: country}
+				written := ForTrunk(trunk, number)
+				if got := FromTrunk(trunk, written); got != number && (got != written || len(written) >= minDigits) {
+					t.Errorf("a trunk of %q with %s reads %s as %s, not %s", country, format, written, got, number)
+				}
+			}
+		}
+	}
+}

@@ -1112,6 +1112,12 @@ components:
       properties:
         build:
           type: string
+        highest_level:
+          description: The highest level that its build knows.
+          format: int32
+          maximum: 255
+          minimum: 0
+          type: integer
         lacks_records:
           description: Why its member does not hold every call record.
           type: string
@@ -1157,6 +1163,7 @@ components:
       required:
         - name
         - build
+        - highest_level
         - started_at
         - serving
         - lease_ms
@@ -1167,6 +1174,12 @@ components:
     Status:
       additionalProperties: false
       properties:
+        level:
+          description: The cluster stores nothing that is newer than this. Finishing an upgrade raises it.
+          format: int32
+          maximum: 255
+          minimum: 0
+          type: integer
         majority:
           type: boolean
         nodes:
@@ -1211,6 +1224,7 @@ components:
         - nodes
         - trunks
         - majority
+        - level
         - revision
         - sequence
       type: object
@@ -1560,6 +1574,17 @@ components:
         - host
         - state
         - epoch
+      type: object
+    Upgraded:
+      additionalProperties: false
+      properties:
+        level:
+          format: int32
+          maximum: 255
+          minimum: 0
+          type: integer
+      required:
+        - level
       type: object
   securitySchemes:
     token:
@@ -3933,6 +3958,26 @@ paths:
       security:
         - token: []
       summary: Add or replace one trunk
+  /v1/upgrade/finish:
+    post:
+      description: Needs a token that may do everything.
+      operationId: post-v1-upgrade-finish
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Upgraded"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token: []
+      summary: Raise the cluster's level once every node is upgraded; there is no way back
   /v1/warnings:
     get:
       description: Not for a tenant's token.

@@ -10,6 +10,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/transfer"
 	"stayline/internal/cluster"
@@ -73,7 +74,7 @@ func Decode(data []byte) (Machine, error) {
 
 func (c *call) Offer() { c.Offered = true }
 
-func (c *call) Encode() []byte { return codec.Encode(c) }
+func (c *call) Encode(l level.Level) []byte { return codec.Encode(level.Trim(l, c)) }
 
 func (c *call) Deadline() time.Time {
 	next := txn.Earliest(c.lengthLimit(), c.Pickup.deadline(), c.Alarm.deadline())

@@ -19,6 +19,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/call/leg"
 	"stayline/internal/call/liveness"
 	"stayline/internal/cluster"
@@ -252,7 +253,7 @@ type Machine interface {
 	// Dialogs are what busy lamps show of the call.
 	Dialogs() []lamps.Dialog
 	// Encode returns what a stranger needs in order to go on with the call.
-	Encode() []byte
+	Encode(level.Level) []byte
 	// Offer comes before the save by which its owner hands it over.
 	Offer()
 }

@@ -10,6 +10,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
@@ -109,7 +110,7 @@ func BenchmarkCall(b *testing.B) {
 		step := func(event call.Event) call.Effects {
 			effects := machine.Step(env, event)
 			if effects.Save {
-				machine.Encode()
+				machine.Encode(level.Highest)
 				machine.Summary()
 			}
 			machine.Anchors()

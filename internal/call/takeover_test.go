@@ -9,6 +9,7 @@ import (
 
 	sipgo "github.com/emiago/sipgo/sip"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/media"
@@ -202,10 +203,10 @@ func TestStoredValueSurvivesDecoding(t *testing.T) {
 	scripted(t, func(w *world) {
 		kinds["SRTP to a plain carrier"](w)
 		machine := w.calls()[0].machine
-		restored, err := call.Decode(machine.Encode())
+		restored, err := call.Decode(machine.Encode(level.Highest))
 		expect(w, "the error", err, nil)
 		expect(w, "the same anchors", slices.Equal(restored.Anchors(), machine.Anchors()), true)
-		expect(w, "the value", string(restored.Encode()), string(machine.Encode()))
+		expect(w, "the value", string(restored.Encode(level.Highest)), string(machine.Encode(level.Highest)))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
 	"stayline/internal/cluster"
@@ -135,7 +136,7 @@ func newWorld(t testing.TB, f fault, at int) *world {
 		t: t, now: time.Date(2026, 1, 1, 9, 0, 0, 0, time.UTC), random: rand.New(rand.NewPCG(1, uint64(at))), fault: f, faultAt: at,
 		hosted: map[ident.CallID]*hosted{}, stored: map[ident.CallID]stored{}, gone: map[ident.CallID]bool{}, home: address(1), port: 20000,
 		stays: map[netip.Addr]time.Time{},
-		view:  &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
+		view:  &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}},
 	}
 	for i := 1; i <= 3; i++ {
 		name, inc := ident.NodeName(fmt.Sprint("s", i)), ident.Incarnation(i)
@@ -374,7 +375,7 @@ func (w *world) save(h *hosted, effects call.Effects) (counted map[call.Scope]in
 		return nil
 	}
 	uses := h.machine.Uses()
-	w.stored[h.id] = stored{h.machine.Encode(), max(before.epoch, 1), uses}
+	w.stored[h.id] = stored{h.machine.Encode(w.view.Level), max(before.epoch, 1), uses}
 	count := func(list []call.Scope, scope call.Scope) int {
 		return len(list) - len(slices.DeleteFunc(slices.Clone(list), func(s call.Scope) bool { return s == scope }))
 	}

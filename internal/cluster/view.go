@@ -14,6 +14,7 @@ import (
 	"stayline/internal/base/codec"
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -152,8 +153,11 @@ type View struct {
 	Trunks    map[string]Trunk
 	Members   Members
 	Last      ident.Incarnation // The newest incarnation ever made.
-	lastRev   store.Revision
-	gone      []ident.NodeName
+	// Level says what may be stored and sent. Every node knows the Floor, which is higher only while the level is raised.
+	Level, Floor level.Level
+
+	lastRev, membersRev, floorRev store.Revision
+	gone                          []ident.NodeName
 }
 
 // Fenced reports whether the incarnation is known to be fenced. One that is newer than the view is not.
@@ -236,6 +240,11 @@ func (v *View) apply(entry store.Entry) (err error) {
 		maps.DeleteFunc(v.Trunks, func(_ string, t Trunk) bool { return t.Key() == entry.Key })
 	case entry.Key == MembersKey:
 		v.Members, err = codec.Decode[Members](entry.Value)
+		v.membersRev = entry.Rev
+	case entry.Key == levelKey:
+		v.Level, err = codec.Decode[level.Level](entry.Value)
+	case entry.Key == floorKey:
+		err = v.applyFloor(entry)
 	case entry.Key == lastKey:
 		v.Last, err = codec.Decode[ident.Incarnation](entry.Value)
 		v.lastRev = entry.Rev

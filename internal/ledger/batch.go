@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
@@ -27,10 +28,13 @@ const (
 	notOpen
 	unreadable
 	forgotten // A late copy of a batch whose sender has had the result.
+	tooNew    // The level that it needs follows.
 )
 
 func errorOf(result []byte) error {
 	switch {
+	case len(result) == 2 && result[0] == tooNew:
+		return level.Refusal{What: "this request", Needs: level.Level(result[1])}
 	case len(result) == 0 || result[0] >= unreadable:
 		return ErrUnreadable
 	case result[0] == fenced:
@@ -128,6 +132,11 @@ func (s *State) serve(in *coder, kinds []kind, by ident.Incarnation) []byte {
 		return []byte{unreadable}
 	case !s.open && slices.ContainsFunc(requests, func(r request) bool { return !r.early }):
 		return []byte{notOpen}
+	}
+	for _, r := range requests {
+		if r.since > s.level {
+			return []byte{tooNew, byte(r.since)}
+		}
 	}
 	out := coder{data: append(make([]byte, 0, 1+16*len(requests)), served)}
 	for _, r := range requests {

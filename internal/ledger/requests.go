@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 )
 
 // Command is a change of the ledger, with an answer of type A. Commands are passed as pointers.
@@ -30,16 +31,19 @@ type kind struct {
 	run   func(s *State, by ident.Incarnation, request coded) coded
 	// early requests are served before Open.
 	early bool
+	// Below this level a request is refused, along with the rest of its batch.
+	since level.Level
 }
 
-// A request begins with its place in one of these lists. Logs on disk hold commands, so a new one goes at the end.
+// A request begins with its place in one of these lists. Logs on disk hold commands, so a new one goes at the end,
+// and has a method Since.
 var (
 	commands = []kind{
 		command[Save, Saved](), command[Claim, Claimed](), command[Fence, Fenced](), command[Alive, Done](),
 		command[Hold, Done](), command[Bind, Bound](), command[Dismiss, Done](),
 		command[AddRecords, Added](), command[Trim, Done](), command[GiveUp, Done](),
 		early(command[Import, Done]()), early(command[Open, Done]()),
-		command[PutNote, Noted](),
+		command[PutNote, Noted](), early(command[Raise, Done]()),
 	}
 	queries = []kind{
 		query[FindCall, Head](), query[GetCall, CallPage](), query[FindTakers, Takers](), query[ListShare, Share](), query[ListCalls, CallPage](),
@@ -56,6 +60,7 @@ func command[C, A any, PC interface {
 }, PA pointerTo[A]]() kind {
 	return kind{
 		fresh: func() coded { return PC(new(C)) },
+		since: sinceOf(PC(new(C))),
 		run:   func(s *State, by ident.Incarnation, request coded) coded { return PA(new(request.(PC).apply(s, by))) },
 	}
 }
@@ -66,8 +71,17 @@ func query[Q, A any, PQ interface {
 }, PA pointerTo[A]]() kind {
 	return kind{
 		fresh: func() coded { return PQ(new(Q)) },
+		since: sinceOf(PQ(new(Q))),
 		run:   func(s *State, _ ident.Incarnation, request coded) coded { return PA(new(request.(PQ).answer(s))) },
 	}
+}
+
+// sinceOf returns the level with which a type of request came.
+func sinceOf(request coded) level.Level {
+	if newer, is := request.(interface{ Since() level.Level }); is {
+		return newer.Since()
+	}
+	return level.Base
 }
 
 func early(k kind) kind {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -24,6 +25,7 @@ const (
 
 // head is all of a snapshot that is not in slots or records.
 type head struct {
+	level     level.Level
 	open      bool
 	serial    ident.Serial
 	forks     []Fork
@@ -37,8 +39,10 @@ type head struct {
 }
 
 func (h *head) code(c *coder) {
-	version := uint8(format)
-	if number(c, &version); version != format {
+	// The level counts the format on, so that no build takes a snapshot from above its own.
+	version := format + h.level
+	number(c, &version)
+	if h.level = version - format; h.level > level.Highest {
 		c.fail()
 	}
 	c.flag(&h.open)
@@ -88,7 +92,7 @@ func writeRecords(out *frameWriter, records []Record) {
 // Snapshot implements replica.Machine. It copies no call, binding or record, and equal states give equal bytes.
 func (s *State) Snapshot() func(io.Writer) error {
 	h := head{
-		open: s.open, serial: s.serial, forks: s.forks, seen: s.seen, seconds: s.seconds, trimmed: s.records.trimmed,
+		level: s.level, open: s.open, serial: s.serial, forks: s.forks, seen: s.seen, seconds: s.seconds, trimmed: s.records.trimmed,
 		ended: slices.Clone(s.ended), history: s.history,
 	}
 	for _, w := range s.writers {
@@ -156,7 +160,7 @@ func (s *State) Restore(snapshot io.Reader) error {
 	var h head
 	in.read(&h)
 	next.open, next.serial, next.forks, next.seen, next.seconds = h.open, h.serial, h.forks, h.seen, h.seconds
-	next.records.trimmed, next.ended, next.history = h.trimmed, h.ended, h.history
+	next.level, next.records.trimmed, next.ended, next.history = h.level, h.trimmed, h.ended, h.history
 	for i := range h.writers {
 		next.writers[h.writers[i].id] = &h.writers[i]
 	}

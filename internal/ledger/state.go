@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 	"stayline/internal/store/replica"
 )
@@ -23,6 +24,7 @@ const forkGap = 1 << 32
 // State is the ledger. It implements replica.Machine, and is not safe for concurrent use.
 type State struct {
 	open   bool // Open has been applied.
+	level  level.Level
 	serial ident.Serial
 	forks  []Fork
 	// seen is the newest revision of the root store that any server had seen when it wrote.

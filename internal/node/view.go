@@ -26,6 +26,7 @@ func (n *node) mirror(ctx context.Context) error {
 		defer n.mu.Unlock()
 		n.noteAilments(ctx, view)
 		n.view.Store(view)
+		n.store.NoteLevel(view.Level)
 		n.store.ShareWith(len(view.Servers))
 		close(n.changed)
 		n.changed = make(chan struct{})

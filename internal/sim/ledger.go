@@ -21,6 +21,7 @@ func (r *replicas) openLedger() {
 	r.ledger = ledger.New()
 	r.ledger.Fork(0, "founding")
 	r.ledger.Apply(0, ledger.Lone(&ledger.Open{}))
+	r.ledger.Apply(0, ledger.Lone(&ledger.Raise{To: r.world.plan.level()}))
 }
 
 func (in *incarnation) ledgerSession() *ledger.Session {

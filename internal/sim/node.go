@@ -69,7 +69,7 @@ func (w *world) found() {
 	}
 	w.store = replicas{world: w, view: &cluster.View{}}
 	w.store.openLedger()
-	w.store.apply(store.Txn{Then: []store.Op{{Key: cluster.MembersKey, Value: codec.Encode(members)}}})
+	w.store.apply(store.Txn{Then: append(cluster.StartAt(w.plan.level()), store.Op{Key: cluster.MembersKey, Value: codec.Encode(members)})})
 	w.store.leader = w.nodes[first+w.rand.IntN(founders)]
 	for _, n := range w.nodes {
 		n.main = w.newThread()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 )
 
 // Plan is one run.
@@ -39,11 +40,20 @@ type Plan struct {
 	Reticent bool
 	// Office adds feature servers and lamps, for OfficeStories.
 	Office bool
+	// Unfinished keeps the cluster at the lowest level, as in an upgrade that has not been finished.
+	Unfinished bool
 	// MaxCalls is each server's limit, if it is to be met.
 	MaxCalls int
 	// Calls names the stories that are played, at the same time.
 	Calls  []string
 	Faults []Fault
+}
+
+func (p Plan) level() level.Level {
+	if p.Unfinished {
+		return level.Base
+	}
+	return level.Highest
 }
 
 // Outcome is what a run found.

@@ -12,6 +12,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
@@ -63,6 +64,7 @@ func answered(t *testing.T, audio string) *rig {
 	r := &rig{t: t, peer: &Leg{}}
 	r.peer.Session.Remote.Codecs = sdp.Codecs{sdp.PCMU}
 	turn := &Turn{Now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Rand: rand.New(rand.NewPCG(1, 1)), Call: r, View: &cluster.View{
+		Level:     level.Highest,
 		Servers:   map[ident.Incarnation]cluster.Server{1: {Incarnation: 1, Name: "s1"}},
 		Addresses: map[netip.Addr]cluster.Address{flow.Local.Addr(): {IP: flow.Local.Addr(), Home: "s1", Holder: 1, Epoch: 1}},
 	}}

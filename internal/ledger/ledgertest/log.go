@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/ledger"
 	"stayline/internal/store/replica"
 )
@@ -32,6 +33,7 @@ func Unopened() *Log {
 func New() *Log {
 	l := Unopened()
 	_, _ = ledger.Do(context.Background(), l, &ledger.Open{}) // Nothing here can fail.
+	_, _ = ledger.Do(context.Background(), l, &ledger.Raise{To: level.Highest})
 	return l
 }
 

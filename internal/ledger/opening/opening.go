@@ -19,6 +19,7 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
 	"stayline/internal/store"
@@ -55,6 +56,9 @@ func run(ctx context.Context, root store.Client, log replica.Log, logger *slog.L
 	}
 	found, err := mark(ctx, root)
 	if err != nil {
+		return err
+	}
+	if err := ReachFloor(ctx, root, log); err != nil {
 		return err
 	}
 	if !status.Open {
@@ -97,6 +101,9 @@ func mark(ctx context.Context, root store.Client) (format, error) {
 			return format{}, err
 		}
 		txn := view.FenceAll()
+		if view.Last == 0 { // No server has ever run, so the cluster is new.
+			txn.Then = append(txn.Then, cluster.StartAt(level.Highest)...)
+		}
 		txn.If, txn.Then = append(txn.If, store.Cond{Key: formatKey}), append(txn.Then, store.Op{Key: formatKey, Value: codec.Encode(format{})})
 		if _, err := root.Do(ctx, txn); err != nil {
 			return format{}, err

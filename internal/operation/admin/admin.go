@@ -82,6 +82,7 @@ type service struct {
 	records       *recordsAPI
 	tokens        *tokensAPI
 	members       *membersAPI
+	upgrade       *upgradeAPI
 }
 
 func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
@@ -97,12 +98,13 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	}
 	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
 	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
-	s.provisioning = &provisioningAPI{Records: cfg.Records, Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued}
+	s.provisioning = &provisioningAPI{Records: cfg.Records, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued}
 	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}
 	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
 	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
 	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members, peers: others}
+	s.upgrade = &upgradeAPI{Ledger: cfg.Ledger, peers: others}
 	return s
 }
 

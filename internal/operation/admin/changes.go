@@ -17,11 +17,13 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
+	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/store"
+	"stayline/internal/store/replica"
 )
 
 const (
@@ -69,6 +71,7 @@ func decodeBody(data []byte, into any) error {
 // provisioningAPI reads and changes the provisioning.
 type provisioningAPI struct {
 	Store        store.Client
+	Ledger       replica.Log
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
@@ -97,6 +100,21 @@ func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Chan
 	return s.apply(ctx, in.Body, provision.Options{Request: request, DryRun: in.DryRun, Progress: progress})
 }
 
+// checkLevel refuses nothing on a stale view, nor before a new cluster has its level.
+func (s *provisioningAPI) checkLevel(ctx context.Context, change directory.Change) error {
+	if change.Fits(s.View().Level) == nil {
+		return nil
+	}
+	if _, err := ledger.AwaitOpen(ctx, s.Ledger); err != nil {
+		return err
+	}
+	view, err := s.peers.freshView(ctx)
+	if err != nil {
+		return err
+	}
+	return change.Fits(view.Level)
+}
+
 // apply returns once every live server uses the change.
 func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
 	// A tenant's tokens go with it. That is done before each change too, so that none outlives a crash to see its name reused.
@@ -106,6 +124,9 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 			return err
 		}
 		return allow(snapshot)
+	}
+	if err := s.checkLevel(ctx, change); err != nil {
+		return api.Changed{}, err
 	}
 	change, err := s.datingNamesakes(ctx, change)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/base/trouble"
 	"stayline/internal/base/version"
 	"stayline/internal/cluster"
@@ -109,7 +110,7 @@ func (s *selfAPI) self(ctx context.Context, in *selfInput) (api.Self, error) {
 		secrets = append(secrets, secret.Fingerprint())
 	}
 	return api.Self{
-		Build: version.String(), OpenFiles: files.Cur, Secrets: secrets, Reseals: true,
+		Build: version.String(), HighestLevel: level.Highest, OpenFiles: files.Cur, Secrets: secrets, Reseals: true,
 		Name: s.Node.Name, StartedAt: s.startedAt.UTC(), Serving: s.Local != nil && s.Local.Serving(),
 		LeaseMS: s.lease().Milliseconds(), Provisioning: uint64(s.Provisioning.Version()), Troubles: s.troubles(),
 		Waiting: reasonOf(s.Waiting), LacksRecords: reasonOf(s.LacksRecords),

@@ -61,7 +61,6 @@ func (s *membersAPI) retireMember(ctx context.Context, in *named) (*none, error)
 }
 
 func (s *membersAPI) answers(ctx context.Context, node api.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, memberPatience)
-	defer cancel()
-	return node.Admin != "" && s.peers.nodes.At(node.Admin).Do(ctx, api.Request{Path: "/v1/self"}, nil) == nil
+	_, answers := s.peers.describe(ctx, node)
+	return answers
 }

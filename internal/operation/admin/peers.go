@@ -22,6 +22,17 @@ func (s *peers) at(endpoint ident.Endpoint) *api.Client {
 	return s.nodes.At(endpoint.For(ident.Admin).String())
 }
 
+// describe asks a node what it says of itself.
+func (s *peers) describe(ctx context.Context, node api.Node) (self api.Self, answers bool) {
+	if node.Admin == "" {
+		return self, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	self, err := api.Fetch[api.Self](ctx, s.nodes.At(node.Admin), api.Request{Path: "/v1/self"})
+	return self, err == nil
+}
+
 // tell sends a server a request, and gives up as soon as the server is fenced.
 func (s *peers) tell(ctx context.Context, server cluster.Server, request api.Request) error {
 	var watcher sync.WaitGroup

@@ -90,7 +90,7 @@ func (s *statusAPI) status(ctx context.Context, _ *none) (api.Status, error) {
 			view.Members.List = append(view.Members.List, cluster.Member(founder))
 		}
 	}
-	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view), Removed: view.AllGone()}
+	status := api.Status{Nodes: roster(view), Trunks: trunkStates(s.Provisioning.Current(), view), Removed: view.AllGone(), Level: view.Level}
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -147,6 +147,9 @@ func trunkStates(snapshot *directory.Snapshot, view *cluster.View) []api.TrunkSt
 func warningsOf(s api.Status) (warnings []string) {
 	if !s.Majority {
 		warnings = append(warnings, "The store has no majority: no call flows, and the figures are missing or stale.")
+	}
+	if !slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return !s.Majority || n.Self == nil || n.Self.HighestLevel <= s.Level }) {
+		warnings = append(warnings, "Every node is upgraded. Once you will not roll back, run `stayline upgrade finish`: what is new in this release waits for it.")
 	}
 	var ungated []string
 	for _, node := range s.Nodes {

@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/ledger"
@@ -98,11 +99,11 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 		for _, scope := range w.Machine.Uses() {
 			write.Uses = append(write.Uses, string(scope))
 		}
-		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode()), w.Machine.Absorbed()
+		write.Value, write.Absorbed = s.sealer.seal(write.ID, w.Machine.Encode(s.env.View.Level)), w.Machine.Absorbed()
 		write.Audio = s.sealer.seal(write.ID, write.Audio)
 	}
 	if w.Record != nil {
-		write.Record = codec.Encode(w.Record)
+		write.Record = codec.Encode(level.Trim(s.env.View.Level, w.Record))
 	}
 	return write, saved
 }

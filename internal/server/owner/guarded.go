@@ -7,6 +7,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
@@ -63,5 +64,8 @@ func (g *guarded) Anchors() []media.Spec        { return get(g, g.machine.Anchor
 func (g *guarded) Uses() []call.Scope           { return get(g, g.machine.Uses) }
 func (g *guarded) Summary() cluster.CallSummary { return get(g, g.machine.Summary) }
 func (g *guarded) Dialogs() []lamps.Dialog      { return get(g, g.machine.Dialogs) }
-func (g *guarded) Encode() []byte               { return get(g, g.machine.Encode) }
 func (g *guarded) Offer()                       { g.try(g.machine.Offer) }
+
+func (g *guarded) Encode(l level.Level) []byte {
+	return get(g, func() []byte { return g.machine.Encode(l) })
+}

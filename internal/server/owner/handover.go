@@ -41,7 +41,7 @@ func (o *Owner) yield(c *hosted, heir ident.Incarnation) {
 func (o *Owner) handOver(c *hosted) {
 	began := o.Now()
 	c.machine.Offer()
-	o.commit([]step{c.outcome(call.Effects{Save: true})}, func(_ step, owned cluster.Owned) {
+	o.commit([]step{c.outcome(call.Effects{Save: true}, o.View.Level)}, func(_ step, owned cluster.Owned) {
 		o.drop(c)
 		o.offers++
 		owned.LastAlive = began

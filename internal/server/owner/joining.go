@@ -107,7 +107,7 @@ func (o *Owner) tryJoin(idle *hosted) {
 	own, others := c.machine.Join(o.env(c), other.machine)
 	own.Save, others.Save = true, true
 	// The call that gives a leg goes first: it must let go of the leg's anchor before the other can install it.
-	giver, taker := other.outcome(others), c.outcome(own)
+	giver, taker := other.outcome(others, o.View.Level), c.outcome(own, o.View.Level)
 	if own.Yields {
 		giver, taker = taker, giver
 	}

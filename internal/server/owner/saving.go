@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
 	"stayline/internal/server/callstore"
@@ -68,7 +69,7 @@ type encoded struct {
 	value []byte
 }
 
-func (e encoded) Encode() []byte { return e.value }
+func (e encoded) Encode(level.Level) []byte { return e.value }
 
 // owned returns the ownership record that the call's next save writes, but for its audio.
 func (o *Owner) owned(c *hosted, summary cluster.CallSummary) cluster.Owned {

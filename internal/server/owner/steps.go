@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/base/panics"
 	"stayline/internal/call"
 	"stayline/internal/cluster"
@@ -34,7 +35,7 @@ func (o *Owner) run(c *hosted) {
 		case c.heir != 0 && c.admitted() && !c.withholds():
 			o.handOver(c)
 		case c.saveDue && c.admitted():
-			o.save(c.outcome(call.Effects{Save: true}))
+			o.save(c.outcome(call.Effects{Save: true}, o.View.Level))
 		default:
 			o.tryJoin(c)
 			return
@@ -54,24 +55,24 @@ func (c *hosted) begin() call.Event {
 // step touches nothing but the call, and may run beside other calls' steps.
 func (o *Owner) step(c *hosted, env *call.Env, event call.Event) step {
 	o.flushTrace(c)
-	return c.outcome(c.machine.Step(env, event))
+	return c.outcome(c.machine.Step(env, event), env.View.Level)
 }
 
 // outcome works out all that carrying out the effects needs from the call's value.
-func (c *hosted) outcome(effects call.Effects) step {
+func (c *hosted) outcome(effects call.Effects, l level.Level) step {
 	st := step{call: c, effects: effects, saves: effects.Save || effects.Record != nil || effects.Done && c.admitted()}
 	st.deadline = c.machine.Deadline()
 	if !effects.Done && (st.saves || c.admitted()) {
 		st.anchors, st.dialogs = c.machine.Anchors(), c.machine.Dialogs()
 	}
 	if !effects.Done && st.saves {
-		st.value = c.machine.Encode()
+		st.value = c.machine.Encode(l)
 	}
 	if st.saves {
 		st.summary = c.machine.Summary()
 	}
 	if st.summary.Answered && !st.summary.Ended {
-		st.audio = codec.Encode(st.anchors)
+		st.audio = codec.Encode(level.Trim(l, st.anchors))
 	}
 	return st
 }

@@ -16,6 +16,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
 	"stayline/internal/store/probe"
@@ -48,6 +49,7 @@ type Client struct {
 	readTime, writeTime latency
 	fleeting            fleeting
 	servers             atomic.Int32
+	level               atomic.Uint32
 
 	mu      sync.Mutex
 	links   []*link
@@ -94,6 +96,12 @@ func (c *Client) Close() {
 func (c *Client) Self() cluster.Member {
 	return cluster.Member{Name: c.config.Name, Endpoint: c.config.Endpoint}
 }
+
+// Level returns the cluster's level, as the node last saw it. It is level.Base until the node has heard from a majority.
+func (c *Client) Level() level.Level { return level.Level(c.level.Load()) }
+
+// NoteLevel is called with the level of each view.
+func (c *Client) NoteLevel(l level.Level) { c.level.Store(uint32(l)) }
 
 // TLS returns the node's side of mutual TLS.
 func (c *Client) TLS() *tls.Config { return c.tls.Clone() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
@@ -20,7 +21,8 @@ type Status struct {
 	Trunks  []TrunkState     `json:"trunks"`
 	Removed []ident.NodeName `json:"removed,omitempty" doc:"Nodes that were removed. A server with such a name would inherit that one's addresses."`
 	// Majority is false when the store does not answer. The counts are then missing, and the rest may be stale.
-	Majority bool `json:"majority"`
+	Majority bool        `json:"majority"`
+	Level    level.Level `json:"level" doc:"The cluster stores nothing that is newer than this. Finishing an upgrade raises it."`
 	Position
 	Troubles []Trouble `json:"troubles,omitempty"`
 	Warnings []string  `json:"warnings,omitempty"`
@@ -51,6 +53,7 @@ type Node struct {
 type Self struct {
 	Name         ident.NodeName `json:"name"`
 	Build        string         `json:"build"`
+	HighestLevel level.Level    `json:"highest_level" doc:"The highest level that its build knows."`
 	StartedAt    time.Time      `json:"started_at"`
 	Serving      bool           `json:"serving" doc:"It holds a lease and serves its addresses."`
 	Waiting      string         `json:"waiting,omitempty" doc:"Why its member does not vote."`

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/base/loop"
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
@@ -36,7 +37,7 @@ func Env(l loop.Loop, view *cluster.View, self ident.Incarnation, session store.
 
 // View returns a view of steady servers, numbered from 1.
 func View(servers ident.Incarnation) *cluster.View {
-	view := &cluster.View{Servers: map[ident.Incarnation]cluster.Server{}, Last: servers}
+	view := &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Last: servers}
 	for inc := range servers {
 		view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1, Steady: true}
 	}

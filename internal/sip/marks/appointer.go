@@ -160,7 +160,7 @@ func (a *appointer) keep(view *cluster.View, wanted []ident.Incarnation) (kept [
 // awaitsFirst reports whether phones should wait on for the tenure's first backup. A server that is slow to get one
 // may be about to be replaced, and its heir will then need the marks that the store still names.
 func (a *appointer) awaitsFirst(view *cluster.View) bool {
-	for _, k := range a.tenure.inherited.keepers(view) {
+	for _, k := range a.tenure.inherited.Keepers {
 		if view.Live(k.Incarnation) && k.Incarnation != a.cfg.Self.Incarnation {
 			return time.Since(a.adoptedAt) < longestWait
 		}
@@ -177,9 +177,6 @@ func (a *appointer) choose(view *cluster.View) (best []ident.Incarnation) {
 		most = 1
 	}
 	for inc, server := range view.Servers {
-		if !server.Fenced && server.Mode == "" { // It runs c33e5c9, which as an heir would not compare replicas.
-			most = 1
-		}
 		if server.Fenced || inc == a.cfg.Self.Incarnation || time.Now().Before(a.rests[inc].until) && a.working(inc) == nil {
 			continue
 		}
@@ -220,9 +217,12 @@ func (a *appointer) name(ctx context.Context, links []*link) {
 	held, self := a.tenure.address, a.cfg.Self
 	keepers, others := []keeper{{Incarnation: self.Incarnation, Endpoint: self.Endpoint}}, []ident.Incarnation{}
 	for _, l := range links {
-		keepers, others = append(keepers, keeper{l.id.Backup, l.endpoint, l.id.Serial}), append(others, l.id.Backup)
+		keepers, others = append(keepers, keeper{l.id.Backup, l.backup.Endpoint, l.id.Serial}), append(others, l.id.Backup)
 	}
 	next := roster{replicaID: replicaID{IP: held.IP, Epoch: held.Epoch, Holder: held.Holder}}.with(keepers)
+	if !slices.ContainsFunc(links, func(l *link) bool { return a.failing[l].IsZero() }) {
+		a.tenure.doubtStore()
+	}
 	if !a.tenure.record(ctx, next) {
 		<-ctx.Done()
 		return

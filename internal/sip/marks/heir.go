@@ -26,14 +26,18 @@ type offer struct {
 	keeper keeper
 	from   channel
 	first  batch
-	err    error
+	// waits says that the keeper sends no more until it is asked.
+	waits bool
+	err   error
 }
 
 // lookUp finds the replicas that the last holder left. That holder can send nothing any more.
 func (t *Tenure) lookUp(ctx context.Context) {
 	defer close(t.lookedUp)
+	t.recording.Lock()
+	defer t.recording.Unlock()
 	// Holders in between have sent nothing new, or the entry would be theirs.
-	if left, _ := read[roster](ctx, t.service.cfg.Store, storeKey(t.address.IP)); left.Epoch < t.address.Epoch {
+	if left := t.readAddress(ctx); left.Epoch < t.address.Epoch {
 		t.inherited = left
 	}
 }
@@ -47,7 +51,7 @@ func (t *Tenure) Inherit(ctx context.Context, each func(Mark)) error {
 		if err == nil {
 			return nil
 		}
-		if !slices.ContainsFunc(left.keepers(t.service.view()), t.lives) || time.Since(began) > fetchTime || !clock.Pause(ctx, fetchRetry) {
+		if !slices.ContainsFunc(left.Keepers, t.lives) || time.Since(began) > fetchTime+allowance(t.service.farthest()) || !clock.Pause(ctx, fetchRetry) {
 			return errors.Join(ErrNoBackup, err)
 		}
 	}
@@ -78,18 +82,19 @@ func (t *Tenure) fetch(ctx context.Context, left *roster, each func(Mark)) error
 
 // collect asks every keeper, fenced or not. Once one has offered, it waits only for live backups, and only with patience.
 func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err error) {
-	silent := slices.Clone(left.keepers(t.service.view()))
+	silent := slices.Clone(left.Keepers)
 	answers := make(chan offer, len(silent))
-	backed := slices.ContainsFunc(silent, func(k keeper) bool { return k.Incarnation != left.Holder && t.lives(k) })
+	awaitedBackup := func(k keeper) bool { return k.Incarnation != left.Holder && t.lives(k) }
+	live, distance := slices.DeleteFunc(slices.Clone(silent), func(k keeper) bool { return !awaitedBackup(k) }), allowance(t.service.farthest())
 	for _, k := range silent {
 		t.service.workers.Go(func() {
-			if k.Incarnation == left.Holder && backed {
-				clock.Pause(ctx, holderWait)
+			if k.Incarnation == left.Holder && len(live) > 0 {
+				clock.Pause(ctx, holderWait+distance)
 			}
-			answers <- t.ask(ctx, k, left.at(k))
+			answers <- t.ask(ctx, k, hello{Replica: left.at(k), Heir: true, Compares: !slices.Equal(live, []keeper{k})})
 		})
 	}
-	awaited := func(k keeper) bool { return len(offers) == 0 || k.Incarnation != left.Holder && t.lives(k) }
+	awaited := func(k keeper) bool { return len(offers) == 0 || awaitedBackup(k) }
 	var impatient <-chan time.Time
 	for view := t.service.latest.Load(); slices.ContainsFunc(silent, awaited); view = t.service.latest.Load() {
 		select {
@@ -97,7 +102,7 @@ func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err 
 			silent = slices.DeleteFunc(silent, func(k keeper) bool { return k == answer.keeper })
 			if err = errors.Join(err, answer.err); answer.err == nil {
 				if offers = append(offers, answer); impatient == nil {
-					impatient = time.After(t.service.cfg.Patience)
+					impatient = time.After(t.service.cfg.Patience + distance)
 				}
 			}
 		case <-view.outdated:
@@ -108,9 +113,9 @@ func (t *Tenure) collect(ctx context.Context, left roster) (offers []offer, err 
 	return offers, err
 }
 
-func (t *Tenure) ask(ctx context.Context, k keeper, id replicaID) offer {
-	o := offer{keeper: k}
-	if o.from, o.err = t.service.dial(ctx, k.Endpoint, hello{Replica: id, Heir: true, Compares: true}); o.err == nil {
+func (t *Tenure) ask(ctx context.Context, k keeper, greeting hello) offer {
+	o := offer{keeper: k, waits: greeting.Compares}
+	if o.from, o.err = t.service.dial(ctx, k.Endpoint, greeting); o.err == nil {
 		o.first, o.err = o.from.nextBatch()
 	}
 	return o
@@ -118,7 +123,7 @@ func (t *Tenure) ask(ctx context.Context, k keeper, id replicaID) offer {
 
 // accept passes on the whole replica.
 func (o offer) accept(each func(Mark)) (err error) {
-	if o.first.Number != 0 {
+	if o.waits && o.first.Number != 0 {
 		err = o.from.Encode(o.first.Number)
 	}
 	for next := o.first; err == nil && !next.Final; next, err = o.from.nextBatch() {

@@ -8,12 +8,11 @@ import (
 	"time"
 
 	"stayline/internal/base/clock"
-	"stayline/internal/base/ident"
 	"stayline/internal/cluster"
 )
 
-// nudgeEvery is how often an empty batch follows one that is not confirmed. Its arrival shows TCP that an
-// earlier segment was lost, which a timeout would show only after 200 ms.
+// nudgeEvery, or a quarter of a longer round trip, is how often an empty batch follows one that is not confirmed.
+// Its arrival shows TCP that an earlier segment was lost, which a timeout would show only after 200 ms.
 const nudgeEvery = 5 * time.Millisecond
 
 var (
@@ -24,21 +23,28 @@ var (
 
 // link carries a tenure's marks to one replica. Once broken, it stays so.
 type link struct {
-	tenure   *Tenure
-	id       replicaID
-	endpoint ident.Endpoint
-	ctx      context.Context // Ends when the link breaks.
-	fail     context.CancelCauseFunc
+	tenure *Tenure
+	id     replicaID
+	backup cluster.Server
+	ctx    context.Context // Ends when the link breaks.
+	fail   context.CancelCauseFunc
 	// filled is set when the replica has every mark that has been confirmed.
 	filled    atomic.Bool
 	confirmed atomic.Uint64
 	// Each of these has room for one signal, and one goroutine that waits for it.
 	unsent, unconfirmed, progress chan struct{}
-	// late is set while a mark has waited too long.
+	// late is set while the backup has owed a confirmation for too long.
 	late atomic.Bool
+	// roundTrip is the shortest time.Duration in which the backup has answered.
+	roundTrip atomic.Int64
 
-	mu   sync.Mutex
-	next batch
+	mu sync.Mutex
+	// last is the number of the latest change, and batches have those that are yet to be sent.
+	last    uint64
+	batches []batch
+	final   bool
+	// busySince is when the link last went from owing nothing to owing a confirmation.
+	busySince time.Time
 }
 
 func signal(to chan struct{}) {
@@ -61,7 +67,7 @@ func (l *link) await(signal chan struct{}) bool {
 func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) *link {
 	l := &link{
 		tenure: t, id: replicaID{IP: t.address.IP, Holder: t.address.Holder, Epoch: t.address.Epoch, Backup: to.Incarnation, Serial: serial},
-		endpoint: to.Endpoint, unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
+		backup: to, unsent: make(chan struct{}, 1), unconfirmed: make(chan struct{}, 1), progress: make(chan struct{}, 1),
 	}
 	l.ctx, l.fail = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { signal(t.linkChanged) })
@@ -71,26 +77,41 @@ func openLink(ctx context.Context, t *Tenure, to cluster.Server, serial uint64) 
 
 func (l *link) run() {
 	service := l.tenure.service
-	c, err := service.dial(l.ctx, l.endpoint, hello{Replica: l.id})
+	c, err := service.dial(l.ctx, l.backup.Endpoint, hello{Replica: l.id})
 	if err != nil {
 		l.fail(err)
 		return
 	}
+	l.measure(c.roundTrip)
 	service.workers.Go(func() { l.fail(l.send(c)) })
 	service.workers.Go(func() { l.fail(l.receive(c)) })
 	service.workers.Go(func() { l.watch(service.cfg.Patience) })
 	l.fill()
 }
 
-// fill sends the marks from before the link, a batch at a time.
+// measure takes the time of one exchange.
+func (l *link) measure(took time.Duration) {
+	if shortest := time.Duration(l.roundTrip.Load()); shortest == 0 || took < shortest {
+		l.roundTrip.Store(int64(took))
+		l.tenure.service.shelf.roundTrips.Store(l.backup.Endpoint, took)
+	}
+}
+
+// fill sends the marks from before the link, a part at a time. A phone's mark may wait behind one part, so parts
+// grow only while they add less than a round trip.
 func (l *link) fill() {
-	for rest := l.tenure.join(l); ; {
-		part := rest[:min(len(rest), batchSize)]
+	for rest, size := l.tenure.join(l), batchSize; ; {
+		part, began := rest[:min(len(rest), size)], time.Now()
 		for number := l.tenure.repeat(l, part); l.confirmed.Load() < number; {
 			if !l.await(l.progress) {
 				l.tenure.leave(l) // The store cannot name a replica that was never filled.
 				return
 			}
+		}
+		if time.Since(began) < 2*time.Duration(l.roundTrip.Load()) {
+			size *= 4
+		} else {
+			size = max(size/2, batchSize)
 		}
 		if rest = rest[len(part):]; len(rest) == 0 {
 			l.filled.Store(true)
@@ -104,17 +125,30 @@ func (l *link) fill() {
 func (l *link) queue(number uint64, marks ...Mark) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.ctx.Err() == nil {
-		l.next.Number, l.next.Marks = number, append(l.next.Marks, marks...)
-		signal(l.unsent)
-		signal(l.unconfirmed)
+	if l.ctx.Err() != nil {
+		return
 	}
+	for i, mark := range marks {
+		if len(l.batches) == 0 || len(l.batches[len(l.batches)-1].Marks) == batchSize {
+			l.batches = append(l.batches, batch{Number: l.last})
+		}
+		open := &l.batches[len(l.batches)-1]
+		if open.Marks = append(open.Marks, mark); i == len(marks)-1 {
+			open.Number = number
+		}
+	}
+	if l.confirmed.Load() >= l.last {
+		l.busySince = time.Now()
+	}
+	l.last = number
+	signal(l.unsent)
+	signal(l.unconfirmed)
 }
 
 func (l *link) queued() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.next.Number
+	return l.last
 }
 
 // dismiss tells the backup to drop its replica, if it still listens.
@@ -122,22 +156,31 @@ func (l *link) dismiss() {
 	defer l.tenure.leave(l) // Afterwards, so that a link which joins only now is never filled.
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.next.Final = true
+	l.final = true
 	signal(l.unsent)
 	time.AfterFunc(dialTime, func() { l.fail(errDismissed) })
 }
 
 func (l *link) send(c channel) error {
 	for l.await(l.unsent) {
-		l.mu.Lock()
-		next := l.next
-		l.next.Marks = nil
-		l.mu.Unlock()
-		if err := c.Encode(next); err != nil {
-			return err
+		for _, next := range l.take() {
+			if err := c.Encode(next); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// take returns the batches that wait, or an empty one.
+func (l *link) take() (batches []batch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if batches, l.batches = l.batches, nil; len(batches) == 0 || l.final {
+		batches = []batch{{Final: l.final}}
+	}
+	batches[len(batches)-1].Number = l.last
+	return batches
 }
 
 func (l *link) receive(c channel) error {
@@ -146,28 +189,37 @@ func (l *link) receive(c channel) error {
 		if err := c.Decode(&number); err != nil {
 			return err
 		}
-		l.confirmed.Store(number)
+		l.mu.Lock()
+		if number > l.confirmed.Swap(number) {
+			l.measure(time.Since(l.busySince))
+		}
+		l.mu.Unlock()
 		l.tenure.release()
 		signal(l.progress)
 	}
 }
 
-// watch signals when a mark has waited too long. It counts its own turns rather than time, so that a
+// watch signals when the backup has confirmed nothing for too long. It counts its own turns rather than time, so that a
 // pause of this server is not held against the backup.
 func (l *link) watch(patience time.Duration) {
 	for l.await(l.unconfirmed) {
-		for due, waited := l.queued(), time.Duration(0); l.confirmed.Load() < due; waited += nudgeEvery {
-			if waited >= patience && !l.late.Swap(true) {
+		roundTrip, confirmed := time.Duration(l.roundTrip.Load()), l.confirmed.Load()
+		turn := max(nudgeEvery, roundTrip/4)
+		for waited := time.Duration(0); confirmed < l.queued(); {
+			if waited >= patience+allowance(roundTrip) && !l.late.Swap(true) {
 				signal(l.tenure.linkChanged)
 			}
 			if waited > 0 {
 				signal(l.unsent)
 			}
-			if !clock.Pause(l.ctx, nudgeEvery) {
+			if !clock.Pause(l.ctx, turn) {
 				return
 			}
+			if waited += turn; l.confirmed.Load() != confirmed {
+				confirmed, waited = l.confirmed.Load(), 0
+				l.late.Store(false)
+			}
 		}
-		l.late.Store(false)
 	}
 }
 

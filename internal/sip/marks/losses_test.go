@@ -59,6 +59,7 @@ func outsider(replicas []*replica) (inc ident.Incarnation) {
 }
 
 func TestMarksOutliveTheirHolderAndAnyTwoOthers(t *testing.T) {
+	t.Parallel()
 	for spared := range backups {
 		w := newWorld(t, 6, patience)
 		replicas := w.awaitBackups(backups)
@@ -70,6 +71,7 @@ func TestMarksOutliveTheirHolderAndAnyTwoOthers(t *testing.T) {
 }
 
 func TestAnHeirThatIsCutOffFromALiveBackupAsksAnother(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 5, patience)
 	replicas := w.awaitBackups(backups)
 	w.wantConfirmed(w.put(1, "kept"))
@@ -80,6 +82,7 @@ func TestAnHeirThatIsCutOffFromALiveBackupAsksAnother(t *testing.T) {
 }
 
 func TestAnHeirDoesNotWaitLongForALiveBackupThatHangs(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, lull)
 	hung := w.awaitBackups(2)[0]
 	w.wantConfirmed(w.put(1, "kept"))
@@ -91,6 +94,7 @@ func TestAnHeirDoesNotWaitLongForALiveBackupThatHangs(t *testing.T) {
 }
 
 func TestMarksOutliveTheFenceOfEveryServerThatHasThem(t *testing.T) {
+	t.Parallel()
 	for _, crashes := range []ident.Incarnation{1, 2} {
 		w := newWorld(t, 3, patience)
 		w.change(3, func(s *cluster.Server) { s.Limping = true })
@@ -108,6 +112,7 @@ func TestMarksOutliveTheFenceOfEveryServerThatHasThem(t *testing.T) {
 
 // An heir sends what its marks hold. Had the next an older mark, it would use those record numbers for another text.
 func TestNoHeirGetsAnOlderMarkThanTheLastOneDid(t *testing.T) {
+	t.Parallel()
 	for _, reachesBoth := range []bool{true, false} {
 		w := newWorld(t, 5, patience)
 		for _, inc := range []ident.Incarnation{4, 5} {
@@ -150,6 +155,7 @@ func TestNoHeirGetsAnOlderMarkThanTheLastOneDid(t *testing.T) {
 }
 
 func TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.put(1, "stale")
 	replicas := w.awaitBackups(2)
@@ -163,21 +169,5 @@ func TestAFencedBackupIsWaitedForUntilNoHeirCanAskIt(t *testing.T) {
 	w.wantConfirmed(confirmed)
 	w.crash(1, other.id.Backup)
 	w.beginAdopting(cluster.Address{IP: serviceIP, Holder: frozen.id.Backup, Epoch: 2, From: 1})
-	w.wantInherited()
-}
-
-func TestTheLastReleaseGetsOneBackupAndItsFencedOneIsNotAsked(t *testing.T) {
-	w := newWorld(t, 4, patience)
-	w.awaitBackups(backups)
-	w.change(4, func(s *cluster.Server) { s.Mode = "" })
-	sole := w.awaitBackups(1)[0]
-	w.wantConfirmed(w.put(1, "kept"))
-	w.crash(1)
-	w.store.apply(store.Txn{Then: []store.Op{{Key: storeKey(serviceIP), Value: codec.Encode(sole.id)}}})
-	heir := outsider([]*replica{sole})
-	w.beginAdopting(cluster.Address{IP: serviceIP, Holder: heir, Epoch: 2, From: 1})
-	w.wantInherited("kept")
-	w.fence(sole.id.Backup)
-	w.beginAdopting(cluster.Address{IP: serviceIP, Holder: heir, Epoch: 3, From: 1})
 	w.wantInherited()
 }

@@ -90,6 +90,7 @@ type Config struct {
 	// Leased reports whether the server may act now.
 	Leased func() bool
 	// Patience is how long a backup may take to confirm a mark before it is done without, and to answer an heir.
+	// The measured round trip adds to it.
 	Patience time.Duration
 	Log      *slog.Logger
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"stayline/internal/base/codec"
-	"stayline/internal/base/config"
 	"stayline/internal/base/ident"
 	"stayline/internal/base/keys"
 	"stayline/internal/base/nettest"
@@ -33,9 +32,11 @@ type keyValues struct {
 	mu       sync.Mutex
 	entries  map[string]store.Entry
 	rev      store.Revision
+	asked    atomic.Int32
 }
 
 func (s *keyValues) Submit(txn store.Txn, done func(store.Result)) {
+	s.asked.Add(1)
 	go func() {
 		if len(txn.Then) > 0 {
 			s.writable.Lock()
@@ -62,6 +63,10 @@ func (s *keyValues) apply(txn store.Txn) store.Result {
 		}
 	}
 	return result
+}
+
+func read[T any](ctx context.Context, session store.Session, key string) (T, store.Revision) {
+	return decode[T](submit(ctx, session, store.Txn{Reads: []store.Query{{Key: key}}}).Pages[0])
 }
 
 // node is a server's process.
@@ -92,7 +97,6 @@ func newWorld(t testing.TB, n int, limit time.Duration) *world {
 	for inc := ident.Incarnation(1); inc <= w.view.Last; inc++ {
 		ip = ip.Next()
 		self := cluster.Server{Incarnation: inc, Name: ident.NodeName(fmt.Sprint("s", inc)), Endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(ip, 7400)}}
-		self.Mode = config.ModeARP
 		secure, err := secret.TLS(string(self.Name), ip)
 		nettest.Must(t, err)
 		w.view.Servers[inc] = self
@@ -194,6 +198,7 @@ func (w *world) wantInherited(want ...string) {
 }
 
 func TestAnHeirGetsTheLatestMarksByRank(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	var want []string
 	for connection := uint64(3*batchSize + 1); connection > 2; connection-- { // Some come before the backup, and some after.
@@ -211,6 +216,7 @@ func TestAnHeirGetsTheLatestMarksByRank(t *testing.T) {
 }
 
 func TestAHolderThatWakesGetsNothingConfirmed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.awaitBackup(anyServer)
 	w.wantConfirmed(w.put(1, "before"))
@@ -221,6 +227,7 @@ func TestAHolderThatWakesGetsNothingConfirmed(t *testing.T) {
 }
 
 func TestASlowBackupIsGivenUpOnlyOnceTheStoreSaysSo(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, time.Second)
 	w.put(1, "stale")
 	slow := w.awaitBackup(anyServer)
@@ -238,6 +245,7 @@ func TestASlowBackupIsGivenUpOnlyOnceTheStoreSaysSo(t *testing.T) {
 }
 
 func TestALostBackupIsReplaced(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, patience)
 	w.put(1, "stale")
 	w.put(2, "untouched")
@@ -251,6 +259,7 @@ func TestALostBackupIsReplaced(t *testing.T) {
 }
 
 func TestAHolderWithoutItsLeaseKeepsItsBackup(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.wantConfirmed(w.put(1, "before"))
 	w.awaitBackup(anyServer)
@@ -266,6 +275,7 @@ func TestAHolderWithoutItsLeaseKeepsItsBackup(t *testing.T) {
 }
 
 func TestADrainingBackupIsReplacedWithoutAGap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	draining := w.awaitBackup(anyServer)
 	w.put(1, "kept")
@@ -283,6 +293,7 @@ func TestADrainingBackupIsReplacedWithoutAGap(t *testing.T) {
 }
 
 func TestMarksOutliveHoldersThatSentNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, patience)
 	w.put(1, "first")
 	w.put(2, "second")
@@ -299,6 +310,7 @@ func TestMarksOutliveHoldersThatSentNothing(t *testing.T) {
 }
 
 func TestAHolderThatCannotGetABackupKeepsTheEarlierMarksGood(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.put(1, "kept")
 	last := w.awaitBackup(anyServer).id.Backup
@@ -320,6 +332,7 @@ func TestAHolderThatCannotGetABackupKeepsTheEarlierMarksGood(t *testing.T) {
 }
 
 func TestMarksSkipNoHolderThatHasSent(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.put(1, "stale")
 	w.awaitBackup(anyServer)
@@ -341,6 +354,7 @@ func TestMarksSkipNoHolderThatHasSent(t *testing.T) {
 }
 
 func TestTheHomeOfAnAddressIsNotItsFirstBackup(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	for epoch, home := range []ident.Incarnation{2, 3} {
 		w.end()
@@ -352,6 +366,7 @@ func TestTheHomeOfAnAddressIsNotItsFirstBackup(t *testing.T) {
 }
 
 func TestPhonesWaitOnlyAWhileForABackupThatNoneCanReplace(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 2, patience)
 	w.awaitBackup(anyServer)
 	began := time.Now()
@@ -363,11 +378,13 @@ func TestPhonesWaitOnlyAWhileForABackupThatNoneCanReplace(t *testing.T) {
 }
 
 func TestALoneServerWaitsForNobody(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, patience)
 	w.wantConfirmed(w.put(1, "alone"))
 }
 
 func TestAnHeirGetsABackupBeforeTheStoreShowsItAsTheHolder(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 4, patience)
 	w.awaitBackup(anyServer)
 	w.end()
@@ -384,6 +401,7 @@ func TestAnHeirGetsABackupBeforeTheStoreShowsItAsTheHolder(t *testing.T) {
 
 // An address that is retired and brought back goes through its epochs again, and as a rule gets the same backup.
 func TestMarksFromBeforeAnAddressWasRetiredAreNotUsed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 3, patience)
 	w.change(2, func(s *cluster.Server) { s.Draining = true })
 	w.change(1, func(s *cluster.Server) { s.Draining = true })
@@ -403,6 +421,7 @@ func TestMarksFromBeforeAnAddressWasRetiredAreNotUsed(t *testing.T) {
 }
 
 func TestTheGiverKeepsTheMarksAgainstTheCrashOfAnHeirThatWasTheBackup(t *testing.T) {
+	t.Parallel()
 	for _, returns := range []bool{false, true} {
 		w := newWorld(t, 3, patience)
 		heir := w.awaitBackup(anyServer).id.Backup

@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/gob"
@@ -12,18 +13,20 @@ import (
 )
 
 const (
+	// dialTime is when the kernel would repeat a SYN, so a new try loses nothing.
 	dialTime = time.Second
-	// batchSize is how many marks go together when all are sent. A phone's mark may wait behind one batch.
+	// batchSize is the most marks that go together, so that a link which is behind still shows progress.
 	batchSize = 64
 )
 
 // A connection to a backup begins with a hello. Then a holder sends batches, and the backup answers each with
 // its Number. Or the backup sends batches to an heir, of which the last is Final.
-// Each has the Number of the replica's last change, except from c33e5c9.
+// Each has the Number of the replica's last change.
 type hello struct {
 	Replica replicaID
 	Heir    bool
-	// Compares says that the heir will answer the first batch with its Number if it wants the rest.
+	// Compares says that the heir will answer the first batch with its Number if it wants the rest. One that has
+	// no other replica to compare saves that round trip.
 	Compares bool
 }
 
@@ -50,29 +53,38 @@ type channel struct {
 	*gob.Encoder
 	*gob.Decoder
 	net.Conn
+	// roundTrip is that of the handshake, for the side that dialled.
+	roundTrip time.Duration
 }
 
 // newChannel's connection is closed when ctx ends.
 func newChannel(ctx context.Context, conn *tls.Conn) channel {
 	context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	return channel{gob.NewEncoder(conn), gob.NewDecoder(conn), conn}
+	return channel{Encoder: gob.NewEncoder(conn), Decoder: gob.NewDecoder(conn), Conn: conn}
 }
 
 // nextBatch is for an heir, whose keeper may have frozen or lost its machine.
 func (c channel) nextBatch() (next batch, err error) {
-	_ = c.SetReadDeadline(time.Now().Add(dialTime))
+	_ = c.SetReadDeadline(time.Now().Add(dialTime + allowance(c.roundTrip)))
 	err = c.Decode(&next)
 	return next, err
 }
 
 func (s *Service) dial(ctx context.Context, to ident.Endpoint, greeting hello) (channel, error) {
-	dialer := tls.Dialer{Config: s.shelf.tls, NetDialer: &net.Dialer{
-		Timeout: dialTime, LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.cfg.Self.Endpoint.Addr(), 0)),
-	}}
-	conn, err := dialer.DialContext(ctx, "tcp4", to.For(ident.Marks).String())
+	dialer := net.Dialer{Timeout: dialTime, Control: preferBBR}
+	conn, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(s.cfg.Self.Endpoint.Addr(), 0), to.For(ident.Marks))
 	if err != nil {
 		return channel{}, err
 	}
-	c := newChannel(ctx, conn.(*tls.Conn))
+	config := s.shelf.tls.Clone()
+	config.ServerName = cmp.Or(config.ServerName, to.Addr().String())
+	secure, began := tls.Client(conn, config), time.Now()
+	c := newChannel(ctx, secure)
+	_ = c.SetDeadline(began.Add(dialTime + allowance(s.farthest())))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return channel{}, err
+	}
+	c.roundTrip = time.Since(began)
+	_ = c.SetDeadline(time.Time{})
 	return c, c.Encode(greeting)
 }

@@ -13,7 +13,7 @@ import (
 
 // roster is the store's entry for an address: the replicas that an heir may use.
 type roster struct {
-	// replicaID has the first backup, or none. It is all that c33e5c9 reads and writes.
+	// replicaID has the first backup, or none.
 	replicaID
 	Keepers []keeper `cbor:"6,keyasint,omitempty"`
 }
@@ -44,19 +44,35 @@ func (r roster) with(keepers []keeper) roster {
 // at names a keeper's replica. The holder's own has no Backup.
 func (r roster) at(k keeper) replicaID { return r.with([]keeper{k}).replicaID }
 
-// keepers returns whom an heir may ask. A holder that lists none went on without a fenced backup before it told the store.
-func (r roster) keepers(view *cluster.View) []keeper {
-	if len(r.Keepers) == 0 && view.Live(r.Backup) {
-		return []keeper{{r.Backup, view.Servers[r.Backup].Endpoint, r.Serial}}
+// readAddress notes the revision on which writes of the roster depend, and returns the roster that the store has.
+// It is called with recording held.
+func (t *Tenure) readAddress(ctx context.Context) roster {
+	held := t.address
+	result := submit(ctx, t.service.cfg.Store, store.Txn{Reads: []store.Query{{Key: held.Key()}, {Key: storeKey(held.IP)}}})
+	if t.heldAt = 0; result.Err != nil {
+		return roster{}
 	}
-	return r.Keepers
+	// An heir that a fence names holds the address before the store shows that, or even the last holder.
+	stored, rev := decode[cluster.Address](result.Pages[0])
+	if held.From != 0 && stored.Epoch < held.Epoch || stored.Holder == held.Holder && stored.Epoch == held.Epoch {
+		t.heldAt = rev
+	}
+	named, _ := decode[roster](result.Pages[1])
+	return named
+}
+
+// doubtStore has the next write show first that the server hears the store. One that hears nothing is about to be
+// replaced, and would spoil the marks that its heir needs.
+func (t *Tenure) doubtStore() {
+	t.recording.Lock()
+	defer t.recording.Unlock()
+	t.heldAt = 0
 }
 
 // record replaces the store's entry, and reports false if the address is no longer this server's. An earlier holder's
 // roster never replaces this tenure's own.
 //
-// It first shows that the server hears the store and has its lease: one that is about to be replaced would
-// spoil the marks that its heir needs. Until then it could send nothing to a phone anyway.
+// It waits for the lease, without which the server could send nothing to a phone anyway.
 func (t *Tenure) record(ctx context.Context, next roster) bool {
 	t.recording.Lock()
 	defer t.recording.Unlock()
@@ -67,31 +83,33 @@ func (t *Tenure) record(ctx context.Context, next roster) bool {
 		return true
 	}
 	for {
-		stored, rev := read[cluster.Address](ctx, cfg.Store, held.Key())
-		// An heir that a fence names holds the address before the store shows that, or even the last heir.
-		inherited := held.From != 0 && rev != 0 && stored.Epoch < held.Epoch
-		if !inherited && (stored.Holder != held.Holder || stored.Epoch != held.Epoch) {
-			return false
+		if t.heldAt == 0 {
+			if t.readAddress(ctx); t.heldAt == 0 {
+				return false
+			}
+		}
+		if seen := t.service.view().Addresses[held.IP]; seen.Holder == held.Holder && seen.Epoch == held.Epoch && seen.From == 0 {
+			t.heldAt = max(t.heldAt, seen.Rev)
 		}
 		for !cfg.Leased() && clock.Pause(ctx, leasePoll) {
 			continue
 		}
 		result := submit(ctx, cfg.Store, store.Txn{
-			If: []store.Cond{{Key: held.Key(), Rev: rev}}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(next)}},
+			If: []store.Cond{{Key: held.Key(), Rev: t.heldAt}}, Then: []store.Op{{Key: storeKey(held.IP), Value: codec.Encode(next)}},
 		})
 		if result.OK || result.Err != nil {
 			return result.Err == nil
 		}
+		t.heldAt = 0
 	}
 }
 
-// read returns the zero value for a key that is missing or cannot be read.
-func read[T any](ctx context.Context, session store.Session, key string) (value T, rev store.Revision) {
-	result := submit(ctx, session, store.Txn{Reads: []store.Query{{Key: key}}})
-	if result.Err != nil || len(result.Pages[0].Entries) == 0 {
+// decode returns the zero value for a key that is missing or cannot be read.
+func decode[T any](page store.Page) (value T, rev store.Revision) {
+	if len(page.Entries) == 0 {
 		return value, 0
 	}
-	entry := result.Pages[0].Entries[0]
+	entry := page.Entries[0]
 	if decoded, err := codec.Decode[T](entry.Value); err == nil {
 		value = decoded
 	}

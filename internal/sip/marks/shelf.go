@@ -42,6 +42,8 @@ type Shelf struct {
 	service atomic.Pointer[Service] // The latest incarnation's; nil before the first.
 	// tenures has each of the node's own *Tenure, by its replicaID, until keepTime after its end.
 	tenures sync.Map
+	// roundTrips has the time.Duration that the last link to each ident.Endpoint measured.
+	roundTrips sync.Map
 
 	mu     sync.Mutex
 	copies map[netip.Addr][]*replica // Other servers' marks, oldest first.
@@ -59,7 +61,7 @@ type replica struct {
 
 // Listen opens the node's Marks port.
 func Listen(ctx context.Context, at ident.Endpoint, secure *tls.Config, log *slog.Logger) (*Shelf, error) {
-	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp4", at.For(ident.Marks).String())
+	listener, err := (&net.ListenConfig{Control: preferBBR}).Listen(ctx, "tcp4", at.For(ident.Marks).String())
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +100,7 @@ func (shelf *Shelf) accept(listener net.Listener) {
 
 func (shelf *Shelf) serve(c channel) error {
 	var greeting hello
-	_ = c.SetDeadline(time.Now().Add(dialTime))
+	_ = c.SetDeadline(time.Now().Add(dialTime + allowance(longestRoundTrip)))
 	if err := c.Decode(&greeting); err != nil {
 		return err
 	}

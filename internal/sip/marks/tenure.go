@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stayline/internal/cluster"
+	"stayline/internal/store"
 )
 
 // Tenure is the marks of one address under one epoch, at its holder. It is safe for concurrent use.
@@ -25,6 +26,8 @@ type Tenure struct {
 	// recording is held for each write of the store's entry. superseded says that one of the tenure's own has begun.
 	recording  sync.Mutex
 	superseded bool
+	// heldAt is the last revision that the address is known to have had in this tenure; 0 if it must be read.
+	heldAt store.Revision
 
 	mu    sync.Mutex
 	marks table

@@ -3,8 +3,6 @@ package marks
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -14,8 +12,6 @@ import (
 )
 
 const (
-	// backups is how many an address has, so that its connections outlive the loss of that many servers at once.
-	backups = 3
 	// reviewEvery is how soon the end of a rest is acted on.
 	reviewEvery = 100 * time.Millisecond
 	// A server that fails as a backup is not tried again for a rest, which doubles while it goes on failing.
@@ -30,6 +26,7 @@ const (
 
 // appointer decides which servers are a tenure's backups, and has the store name them. It is one goroutine.
 type appointer struct {
+	placing
 	tenure *Tenure
 	cfg    Config
 	// named are the links whose replicas the store names, and next those that are to join them.
@@ -37,6 +34,7 @@ type appointer struct {
 	failing     map[*link]time.Time // Since when each named one has been late or broken.
 	adoptedAt   time.Time           // Zero until the tenure has the marks of all that it inherits.
 	entered     bool                // The store's entry is this tenure's, though it may name no backup.
+	exposedAt   time.Time           // Since when no backup in another site has worked, though there could be one.
 	serial      uint64
 	rests       map[ident.Incarnation]rest
 }
@@ -47,7 +45,10 @@ type rest struct {
 }
 
 func newAppointer(t *Tenure) *appointer {
-	return &appointer{tenure: t, cfg: t.service.cfg, failing: map[*link]time.Time{}, rests: map[ident.Incarnation]rest{}}
+	return &appointer{
+		placing: placing{t.service.cfg.Self.Place, t.address}, tenure: t, cfg: t.service.cfg,
+		failing: map[*link]time.Time{}, rests: map[ident.Incarnation]rest{},
+	}
 }
 
 func (a *appointer) run(ctx context.Context) {
@@ -94,7 +95,7 @@ func (a *appointer) review(ctx context.Context, view *cluster.View) {
 	}
 	kept := a.keep(view, wanted)
 	same := len(kept) == len(a.named) && !slices.ContainsFunc(kept, func(l *link) bool { return !slices.Contains(a.named, l) })
-	if !same || !a.entered && !a.awaitsFirst(view) {
+	if !a.awaitsFar(view, kept) && (!same || !a.entered && !a.awaitsFirst(view)) {
 		a.name(ctx, kept)
 	}
 }
@@ -168,30 +169,29 @@ func (a *appointer) awaitsFirst(view *cluster.View) bool {
 	return len(a.next) > 0 && time.Since(a.adoptedAt) < firstWait
 }
 
-// choose prefers a server that stays, then one that is not the address's home and so its next holder, then a steady
-// one. Among equals it spreads the addresses by rendezvous hashing, so that a server which comes or goes changes few backups.
-// Since phones wait for the slowest, a server that leaves or limps is only ever the sole backup.
-func (a *appointer) choose(view *cluster.View) (best []ident.Incarnation) {
-	scores, most := map[ident.Incarnation][]uint64{}, backups
+// awaitsFar reports whether the store must go on naming what it does, since the links would not outlive this site.
+func (a *appointer) awaitsFar(view *cluster.View, links []*link) bool {
+	isFar := func(l *link) bool { return a.far(l.backup) }
+	possible := slices.ContainsFunc(view.SortedServers(), func(s cluster.Server) bool { return !s.Fenced && stays(s) && a.far(s) })
+	if !possible || slices.ContainsFunc(links, func(l *link) bool { return isFar(l) && a.failing[l].IsZero() }) {
+		a.exposedAt = time.Time{}
+		return false
+	}
+	a.exposedAt = cmp.Or(a.exposedAt, time.Now())
+	return (!a.entered || slices.ContainsFunc(a.named, isFar)) && time.Since(a.exposedAt) < longestWait
+}
+
+// choose passes over the servers that rest.
+func (a *appointer) choose(view *cluster.View) []ident.Incarnation {
+	best := a.rank(slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool {
+		inc := s.Incarnation
+		return s.Fenced || inc == a.cfg.Self.Incarnation || time.Now().Before(a.rests[inc].until) && a.working(inc) == nil
+	}))
 	if !a.entered { // Phones wait for the first, and each handshake takes time from their adoption.
-		most = 1
-	}
-	for inc, server := range view.Servers {
-		if server.Fenced || inc == a.cfg.Self.Incarnation || time.Now().Before(a.rests[inc].until) && a.working(inc) == nil {
-			continue
-		}
-		sum := sha256.Sum256(append(a.tenure.address.IP.AsSlice(), server.Name...))
-		scores[inc] = []uint64{count(stays(server)), count(server.Name != a.tenure.address.Home), count(server.Steady), binary.BigEndian.Uint64(sum[:])}
-	}
-	for _, inc := range slices.SortedFunc(maps.Keys(scores), func(x, y ident.Incarnation) int { return slices.Compare(scores[y], scores[x]) }) {
-		if len(best) == 0 || len(best) < most && stays(view.Servers[inc]) {
-			best = append(best, inc)
-		}
+		return best[:min(len(best), 1)]
 	}
 	return best
 }
-
-func stays(server cluster.Server) bool { return !server.Draining && !server.Limping }
 
 func count(condition bool) uint64 {
 	if condition {

@@ -1,0 +1,38 @@
+# Backups of connections in another site
+
+## Problem
+
+With 70 ms between two sites, 5 ms of jitter and 1% of loss each way, the loss of one site reset 83 connections and lost 1 of 39 calls (`test/repro/sites-far-backups-dropped`).
+A backup had 80 ms to confirm a mark, so one lost packet had a far one dropped and rested for up to a minute. Nothing made any backup a far one in the first place.
+
+## What each limit follows now
+
+Each link takes the shortest of its own exchanges as its round trip R. The shortest is used, and not a mean, so that a backup which stalls cannot earn more time by stalling. If a way gets longer, its link fails once and the next measures anew.
+
+| Limit | Before | Now |
+|---|---|---|
+| A backup is late | A mark has waited 80 ms, or half a lease | It has confirmed nothing for that long and 5 R |
+| An empty batch follows an unconfirmed one | Every 5 ms | Every R/4, and at least 5 ms |
+| Marks in flight while a backup is filled | 64 | Four times as many after each part that took under 2 R |
+| An heir waits for other live backups after the first offer | 80 ms, or half a lease | That and 5 times the longest R that its node has measured |
+| TLS handshake; each batch to an heir; all of a fetch | 1 s with the connect; 1 s; 3 s | Each has 5 R more |
+| TCP connect | 1 s | The same, since the kernel would repeat its SYN only then |
+| Phones wait for backups that none can replace | 5 s | The same. It follows the time in which a bad link is decided, and now also holds for the last far backup. |
+
+Batches are cut at 64 marks, so that a link which carries a whole adoption shows progress. The links ask for BBR. That is this machine's default, so its gain was not measured.
+
+## Where backups go
+
+| Option | Why, or why not |
+|---|---|
+| One far and two near | When the far one crashes, phones either wait for a dial, a fill and a write, or go on with marks that a site's loss would take. Not built. |
+| **Two far and one near** (chosen) | One crash costs neither. It doubles the marks between sites. |
+| Four, of which any three confirm and any two serve an heir | A lost backup would cost no write at all. But a cluster of four servers could no longer lose three. Not built. |
+
+An address that cannot follow to the other site keeps near backups, since a far one would cost each message R and save nothing.
+A new holder's first backup is a far one, so no mark is confirmed that its site's loss would take.
+
+## Slow disks
+
+When a server dies, each holder that had it as a backup keeps its phones waiting until the store names it no more. That was a read and then a write, and on slow disks a read waits for a sync too. Phones that get no answer to a keep-alive for 10 s reconnect.
+The read showed that the holder hears the store, so that one which is cut off does not spoil its heir's marks. Only a roster without a working backup can do that, so only that one still reads first. An heir reads the address together with the roster, which saves a round trip after a site's loss.

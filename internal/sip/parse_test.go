@@ -154,7 +154,9 @@ func FuzzParse(f *testing.F) {
 		request, _ := message.(*sipgo.Request)
 		if err != nil {
 			fault, _ := errors.AsType[*sip.Malformed](err)
-			request = fault.Request
+			if request = fault.Request; fault.Code == sipgo.StatusInternalServerError {
+				t.Fatal("the parser panicked")
+			}
 		} else if message.Via() == nil || message.From() == nil || message.To() == nil || message.CallID() == nil || message.CSeq() == nil {
 			t.Fatal("a mandatory header is missing")
 		}

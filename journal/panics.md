@@ -34,6 +34,19 @@ One remedy is not enough, since the panic may lie in code that every step runs. 
 writes one BYE for each end and closes the bills at the present time; and a record made from the ownership record alone, which existed already for unreadable values.
 Without the second, a panic in every step left a carrier's leg up and billed the call nothing.
 
+## A call that kills without a panic
+
+An endless loop or an overflow of the stack cannot be recovered. The claims of a call count its heirs for nothing: its epoch rises, and the epoch of its last save does not.
+
+| Option | Why not |
+|---|---|
+| End a call after some heirs have died without saving it | The calls that are filed under the same address travel with it, so hundreds would be ended with it. |
+| The same, but start each at a random time, so that half are saved in each round | After five more crashes, 1 in 32 of them would be left. |
+| Name the running call in a mapped file, which the restarted node reads | It is exact, but each server must die once to learn it, or tell the others by a new command. |
+| Note in the ledger that a suspect is about to run, at a random time within 1 s | Chosen. Another call gains a note only if the server dies between its two writes, and needs two in a row. |
+
+Those figures are reckoned, not measured. In the simulation, four heirs die before the call is ended, in each of 20 seeds, and another call of the same phone goes on.
+
 ## The exit
 
 `panics.Exit` is deferred after each clean-up that waits for other goroutines. It first used the runtime's status, 2. That would have left the node down,

@@ -50,6 +50,9 @@ type CallSummary struct {
 	Others []CallSummary `cbor:"9,keyasint,omitempty"`
 	// SavedAt is when its owner began the save. A stored call may have none.
 	SavedAt time.Time `cbor:"10,keyasint,omitzero"`
+	// SavedUnder is the epoch of the last owner that ran the call and saved it. Trials counts the heirs since then that noted that they would run it.
+	SavedUnder ident.Epoch `cbor:"230,keyasint,omitempty" level:"1"`
+	Trials     uint8       `cbor:"231,keyasint,omitempty" level:"1"`
 }
 
 // For returns the call as one tenant sees it, or false if that has no part in it.

@@ -48,7 +48,7 @@ func (o *Owner) claim(bids ...takeover.Bid) {
 		for i, b := range placed {
 			delete(o.claiming, b.Was.ID)
 			if outcomes[i].Won {
-				o.adopt(calls[i], outcomes[i], b)
+				o.adopt(calls[i], outcomes[i], claims[i].Owned, b)
 			} else if err != nil {
 				o.lookForOrphan(b.Was.ID)
 			}
@@ -84,19 +84,28 @@ func (o *Owner) local(was cluster.Owned) []netip.Addr {
 	})
 }
 
-// adopt starts the audio at once, and leaves the signalling until every claimed call has its audio. A paced call then
-// waits for its turn, or for a message from an end.
-func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, b takeover.Bid) {
+// adopt takes a call whose claim was won.
+func (o *Owner) adopt(c *hosted, claimed callstore.Claimed, owned cluster.Owned, b takeover.Bid) {
 	c.stored, c.breakage = claimed.Version, breakage{value: claimed.Value, summary: b.Was.Summary, adopted: new(b.Adopted)}
 	if err := claimed.Err; err != nil {
 		o.Log.Error("a claimed call is unreadable", "call", c.id, "epoch", c.epoch, "error", err)
 		o.writeOff(c, func() {})
 		return
 	}
+	if o.guard(c, claimed.Machine); suspect(b.Was) {
+		b.Paced = false
+		o.try(c, owned, func() { o.startAdopted(c, b) })
+		return
+	}
+	o.startAdopted(c, b)
+}
+
+// startAdopted starts the audio at once, and leaves the signalling until every claimed call has its audio. A paced call then
+// waits for its turn, or for a message from an end.
+func (o *Owner) startAdopted(c *hosted, b takeover.Bid) {
 	if duplicate := o.calls[c.id]; duplicate != nil { // Its INVITE was repeated to this server, and is not admitted.
 		o.drop(duplicate)
 	}
-	o.guard(c, claimed.Machine)
 	c.busy, c.queue = true, []call.Event{b.Adopted}
 	for _, outage := range o.outages {
 		if !b.Adopted.Back.IsZero() && outage.Until.After(b.Adopted.Back) { // The claim has waited through it.

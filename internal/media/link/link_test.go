@@ -66,17 +66,17 @@ func nobodyFenced(ident.Incarnation) bool { return false }
 
 func TestBundlesFitTheMTUAndHideTheAudio(t *testing.T) {
 	secret := keys.NewSecret()
-	entries := append(someEntries(21, 172), someEntries(1, MaxPacket)...)
+	entries := slices.Concat(someEntries(1, MaxPacket), someEntries(18, 172), someEntries(2, MaxPacket), someEntries(1, 172))
 	wire := bundles(t, open(t, 1, secret), 2, append(someEntries(1, MaxPacket+1), entries...))
 	r := open(t, 2, secret).Receivers(nobodyFenced)[0]
 	var got []Entry
 	for _, b := range wire {
-		if len(b) > engine.MaxPayload || bytes.Contains(b, []byte("ssssssss")) {
+		if len(b) > 1300-28 && len(b) != engine.MaxPayload || bytes.Contains(b, []byte("ssssssss")) {
 			t.Errorf("a bundle of %d bytes: %q", len(b), b)
 		}
 		got = appendEntries(got, r.unseal(b))
 	}
-	if len(wire) != 4 || !reflect.DeepEqual(got, entries) {
+	if len(wire) != 7 || !reflect.DeepEqual(got, entries) {
 		t.Errorf("%d bundles held %v", len(wire), got)
 	}
 }
@@ -89,7 +89,7 @@ func TestTrainsArriveWholeAndInOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	peer, r := Peer{2, netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(bound.(*unix.SockaddrInet4).Port))}, to.Receivers(nobodyFenced)[0]
-	for _, count := range []int{1, 7, 8, 7 * maxTrain, 7*maxTrain + 1, 300} {
+	for _, count := range []int{1, 6, 7, 6 * maxTrain, 6*maxTrain + 1, 300} {
 		entries := someEntries(count, 172)
 		for i := range entries {
 			s.Send(peer, &entries[i])

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	bundleSize = engine.MaxPayload
+	// bundleSize fits an MTU of 1,300, and so passes the usual tunnels between sites whole. It holds six packets of G.711.
+	bundleSize = 1300 - 20 - 8
 	// maxTrain is the most bundles for one server that pass through the kernel as one (UDP segmentation offload).
 	// Crossing it costs far more than the bytes do.
 	maxTrain = 16
@@ -29,6 +30,7 @@ type Sender struct {
 }
 
 // train is the bundles for one server, end to end. All but the last are sealed, and padded to bundleSize.
+// An entry that is too long for that has a train and a longer bundle to itself.
 type train struct {
 	to     Peer
 	last   int // Where the last begins.
@@ -60,9 +62,9 @@ func (s *Sender) Send(to Peer, e *Entry) {
 		t.to, s.open[to.Incarnation] = to, t
 		t.begin(0)
 	}
-	switch end := t.last + bundleSize; {
-	case len(t.buffer)+entryHeaderSize+len(e.Data)+tagSize <= end:
-	case end == maxTrain*bundleSize:
+	switch end, needed := t.last+bundleSize, entryHeaderSize+len(e.Data)+tagSize; {
+	case len(t.buffer)+needed <= end || len(t.buffer) == headerSize:
+	case end == maxTrain*bundleSize || headerSize+needed > bundleSize || len(t.buffer)+tagSize > end:
 		s.send(t)
 		t.begin(0)
 	default:
@@ -105,11 +107,14 @@ func (s *Sender) seal(t *train) {
 
 func (s *Sender) send(t *train) {
 	s.seal(t)
-	if t.last > 0 && s.allowed() && engine.SendSegments(s.fd, t.buffer, bundleSize, t.to.Port) {
+	size := bundleSize
+	if t.last == 0 {
+		size = len(t.buffer)
+	} else if s.allowed() && engine.SendSegments(s.fd, t.buffer, size, t.to.Port) {
 		return
 	}
 	// The kernel refuses a train whose bundles it would have to fragment, as in a tunnel.
-	for bundle := range slices.Chunk(t.buffer, bundleSize) {
+	for bundle := range slices.Chunk(t.buffer, size) {
 		if s.allowed() {
 			engine.SendTo(s.fd, bundle, t.to.Port)
 		} else {

@@ -37,14 +37,14 @@ type thread struct {
 func newCrew(r *Relay) *crew {
 	c := &crew{relay: r}
 	fenced := func(sender ident.Incarnation) bool { return r.routes.Load().view.Fenced(sender) }
-	for _, from := range r.link.Receivers(fenced) {
+	for i, from := range r.link.Receivers(fenced) {
 		c.lanes = append(c.lanes, bundles(from))
-	}
-	for i, l := range r.engine.Lanes() {
-		c.lanes = append(c.lanes, arrivals(l))
 		t := &thread{worker: newWorker(r), number: i, wake: make(chan struct{}, 1)}
 		t.escort.Level = i >= max(1, runtime.NumCPU()/2) // A flood must leave half of the cores to the calls and the store.
 		c.threads = append(c.threads, t)
+	}
+	for _, from := range r.engine.Lanes() {
+		c.lanes = append(c.lanes, arrivals(from))
 	}
 	for _, l := range c.lanes {
 		l.drained = r.now()

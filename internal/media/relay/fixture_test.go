@@ -181,7 +181,7 @@ func (p port) send(data []byte, to netip.AddrPort) { must(p.WriteToUDPAddrPort(d
 
 // receive returns nil if nothing comes in time.
 func (p port) receive(within time.Duration) ([]byte, netip.AddrPort) {
-	buffer := make([]byte, 2000)
+	buffer := make([]byte, 1<<16)
 	check(p.t, p.SetReadDeadline(time.Now().Add(within)))
 	n, from, err := p.ReadFromUDPAddrPort(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) {

@@ -70,12 +70,18 @@ func newWiredOn(t *testing.T, g gate.Gate, c *stepped) *wired {
 
 	runtime.LockOSThread() // For good: the thread ends with the test.
 	check(t, unix.Unshare(unix.CLONE_NEWNET))
-	check(t, w.near.LinkSetNsPid(far, unix.Gettid()))
-	w.farLink = must(netlink.LinkByName("far"))
+	w.farLink = w.bringOver(t, far)
 	addAddress(t, w.farLink, neighbourIP.String()+"/24")
 	addAddress(t, w.farLink, routedIP.String()+"/32")
-	check(t, netlink.LinkSetUp(w.farLink))
 	return w
+}
+
+// bringOver moves a link from the relay's namespace to the test's.
+func (w *wired) bringOver(t *testing.T, link netlink.Link) netlink.Link {
+	check(t, w.near.LinkSetNsPid(link, unix.Gettid()))
+	link = must(netlink.LinkByName(link.Attrs().Name))
+	check(t, netlink.LinkSetUp(link))
+	return link
 }
 
 // carelessGate is a process that froze just after it saw the gate open.

@@ -101,7 +101,9 @@ func (t *Transport) control(network, _ string, raw syscall.RawConn) error {
 			for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF, unix.SO_RCVBUFFORCE, unix.SO_SNDBUFFORCE} {
 				_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, socketBuffer)
 			}
-			if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1); err != nil {
+			// A router before a tunnel may fragment a message. Its ICMP would cost one copy at best, and is often filtered.
+			fragments := unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
+			if err := errors.Join(fragments, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1)); err != nil {
 				return err
 			}
 		} else {

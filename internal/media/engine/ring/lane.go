@@ -57,7 +57,6 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 	for ; l.first != l.next; l.first = l.after(l.first) {
 		atomic.StoreUint32(&l.header(l.first).Status, unix.TP_STATUS_KERNEL)
 	}
-	held, c := *l.engine.held.Load(), &l.engine.config
 	packets := l.packets[:0]
 	for range engine.BatchSize {
 		s, memory := (*arrival)(unsafe.Pointer(l.header(l.next))), l.slot(l.next)
@@ -79,7 +78,7 @@ func (l *lane) Receive() ([]engine.Packet, bool) {
 		}
 		datagram := frame[min(int(s.Net-s.Mac), len(frame)):]
 		p, ok := parse(datagram)
-		if port := p.Local.Port(); !ok || port < c.FirstPort || port > c.LastPort || held.Get(p.Local.Addr()) == nil {
+		if !ok || !l.engine.serves(p.Local) {
 			continue
 		}
 		// A frame from this machine has no checksum yet, and a network card may have checked it.

@@ -40,6 +40,7 @@ type Engine struct {
 	link    *netlink.LinkAttrs
 	own     atomic.Pointer[net.HardwareAddr] // The interface's, which changes when a bond fails over or is rebuilt.
 	lanes   []*lane
+	strays  *strays
 	raw     int // Sends through the kernel's routing, where no next hop is known.
 	hops    *hops
 	shield  *shield
@@ -57,7 +58,7 @@ type addressSet = engine.ByIP[struct{}]
 // ErrUnsuitable says that the interface is not one for this engine.
 var ErrUnsuitable = errors.New("the packet ring needs an Ethernet interface")
 
-// New starts an engine on one interface, by which all audio must arrive.
+// New starts an engine with its rings on one interface.
 func New(c Config) (_ *Engine, err error) {
 	if c.Interface == "" {
 		return nil, ErrUnsuitable
@@ -84,7 +85,7 @@ func New(c Config) (_ *Engine, err error) {
 		return nil, fmt.Errorf("the packet ring needs CAP_NET_RAW: %w", err)
 	}
 	engine.Enlarge(e.raw)
-	if e.shield, err = newShield(c); err != nil {
+	if e.shield, err = newShield(c, e.link.RawFlags&unix.IFF_NOARP == 0); err != nil {
 		return nil, fmt.Errorf("the packet ring needs CAP_NET_ADMIN and nftables: %w", err)
 	}
 	if e.hops, err = newHops(e.link.Index, c.Log); err != nil {
@@ -92,6 +93,9 @@ func New(c Config) (_ *Engine, err error) {
 	}
 	if err = e.openRings(); err != nil {
 		return nil, fmt.Errorf("packet ring on %s: %w", c.Interface, err)
+	}
+	if e.strays, err = newStrays(e); err != nil {
+		return nil, fmt.Errorf("socket for audio that comes by other interfaces: %w", err)
 	}
 	e.tasks.Go(func() { e.shield.follow(ctx, &e.held) })
 	e.tasks.Go(func() { e.hops.run(ctx) })
@@ -157,6 +161,11 @@ func (e *Engine) change(edit func(map[netip.Addr]*struct{})) {
 	e.shield.nudge()
 }
 
+// serves reports whether a port is an audio port of a held address.
+func (e *Engine) serves(at netip.AddrPort) bool {
+	return at.Port() >= e.config.FirstPort && at.Port() <= e.config.LastPort && e.held.Load().Get(at.Addr()) != nil
+}
+
 // Open implements engine.Engine. Every audio port of a held address is served already.
 func (*Engine) Open(netip.AddrPort) error { return nil }
 
@@ -164,7 +173,7 @@ func (*Engine) Open(netip.AddrPort) error { return nil }
 func (*Engine) Shut(netip.AddrPort) {}
 
 // Lanes implements engine.Engine.
-func (e *Engine) Lanes() []engine.Lane { return engine.AsLanes(e.lanes) }
+func (e *Engine) Lanes() []engine.Lane { return append(engine.AsLanes(e.lanes), e.strays) }
 
 // NewSender implements engine.Engine. Senders take turns at the outlets, so that few share one.
 func (e *Engine) NewSender(allowed func() bool) engine.Sender {
@@ -180,6 +189,9 @@ func (e *Engine) Close() {
 	}
 	for _, o := range e.outlets {
 		e.tasks.Go(o.close)
+	}
+	if e.strays != nil {
+		unix.Close(e.strays.fd)
 	}
 	if e.shield != nil {
 		e.shield.close()

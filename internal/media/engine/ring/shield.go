@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,45 +22,94 @@ import (
 // maxAddresses is far more than one server holds, even twice over while its set is refilled.
 const maxAddresses = 4096
 
-// shield drops audio at the interface's ingress hook, just after the rings have copied it. Otherwise the
-// kernel would look for a socket, and answer with ICMP. It is:
+// shield keeps the kernel from acting on audio, for which it has no socket. It has one rule in each of three families:
 //
-//	udp dport FIRST-LAST ip daddr @held drop
+//	netdev ingress  no fragment, udp dport FIRST-LAST, ip daddr @held: drop, now that the rings have copied it
+//	ip output       ICMP unreachable about such a port, ip saddr @held: drop, since strays has taken that packet
+//	arp output      a reply for @held by another interface: drop, or the router would send all audio that way
 type shield struct {
 	conn   *nftables.Conn
-	held   *nftables.Set
+	held   []*nftables.Set // One for each table.
 	log    *slog.Logger
 	nudged chan struct{}
 }
 
-func newShield(c Config) (*shield, error) {
-	table := &nftables.Table{Family: nftables.TableFamilyNetdev, Name: fmt.Sprintf("stayline_audio_%08x", rand.Uint32())}
+// barrier is a chain that drops the packets which match, and have a held address at an offset of their network header.
+type barrier struct {
+	chain     nftables.Chain
+	match     []expr.Any
+	addressAt uint32
+}
+
+func barriers(c Config, answersARP bool) []barrier {
+	const (
+		network                  = expr.PayloadBaseNetworkHeader
+		icmpSize, unreachable    = 8, 3
+		arpOutputHook, arpAnswer = 1, 2
+	)
+	name := fmt.Sprintf("stayline_audio_%08x", rand.Uint32())
+	chain := func(family nftables.TableFamily, hook *nftables.ChainHook, device string) nftables.Chain {
+		return nftables.Chain{
+			Table: &nftables.Table{Family: family, Name: name}, Name: "shield", Type: nftables.ChainTypeFilter,
+			Hooknum: hook, Priority: nftables.ChainPriorityRaw, Device: device,
+		}
+	}
+	// The kernel runs short loads and comparisons inline, and meta by a call.
+	has := func(offset uint32, value ...byte) []expr.Any {
+		return []expr.Any{&expr.Payload{Base: network, Offset: offset, Len: uint32(len(value)), DestRegister: 1}, &expr.Cmp{Register: 1, Data: value}}
+	}
+	audioPortAt := func(offset uint32) []expr.Any {
+		return []expr.Any{
+			&expr.Payload{Base: network, Offset: ipSize + offset, Len: 2, DestRegister: 1},
+			&expr.Range{Register: 1, FromData: binary.BigEndian.AppendUint16(nil, c.FirstPort), ToData: binary.BigEndian.AppendUint16(nil, c.LastPort)},
+		}
+	}
+	// A later fragment has no port, and most text would pass for an audio port.
+	whole := []expr.Any{
+		&expr.Payload{Base: network, Offset: 6, Len: 2, DestRegister: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binary.BigEndian.AppendUint32(nil, fragmentBits<<16), Xor: make([]byte, 4)},
+		&expr.Cmp{Register: 1, Data: make([]byte, 2)},
+	}
+	all := []barrier{{
+		chain(nftables.TableFamilyNetdev, nftables.ChainHookIngress, c.Interface),
+		slices.Concat(has(0, plainIPv4), has(9, unix.IPPROTO_UDP), whole, audioPortAt(2)), 16,
+	}, {
+		chain(nftables.TableFamilyIPv4, nftables.ChainHookOutput, ""),
+		slices.Concat(has(9, unix.IPPROTO_ICMP), has(ipSize, unreachable), has(ipSize+icmpSize+9, unix.IPPROTO_UDP), audioPortAt(icmpSize+ipSize+2)), 12,
+	}}
+	if !answersARP { // The addresses of a dummy interface may depend on the others' answers.
+		return all
+	}
+	elsewhere := []expr.Any{&expr.Meta{Key: expr.MetaKeyOIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: append([]byte(c.Interface), 0)}}
+	return append(all, barrier{
+		chain(nftables.TableFamilyARP, nftables.ChainHookRef(arpOutputHook), ""), slices.Concat(has(6, 0, arpAnswer), elsewhere), 14,
+	})
+}
+
+func newShield(c Config, answersARP bool) (*shield, error) {
+	all := barriers(c, answersARP)
 	conn, err := nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(socket *netlink.Conn) error {
-		return addOwnedTable(socket, table)
+		for _, b := range all {
+			if err := addOwnedTable(socket, b.chain.Table); err != nil {
+				return err
+			}
+		}
+		return nil
 	}))
 	if err != nil {
 		return nil, err
 	}
 	s := &shield{conn: conn, log: c.Log, nudged: make(chan struct{}, 1)}
-	// A set of known size is a plain hash table, which is quicker.
-	s.held = &nftables.Set{Table: table, Name: "held", KeyType: nftables.TypeIPAddr, Size: maxAddresses}
-	chain := conn.AddChain(&nftables.Chain{
-		Table: table, Name: "shield", Type: nftables.ChainTypeFilter, Device: c.Interface,
-		Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityRaw,
-	})
-	err = conn.AddSet(s.held, nil)
-	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		// The kernel runs short loads and comparisons inline, and meta by a call. Only IP has a transport header.
-		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Len: 1, DestRegister: 1},
-		&expr.Cmp{Register: 1, Data: []byte{plainIPv4}},
-		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 9, Len: 1, DestRegister: 1},
-		&expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_UDP}},
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
-		&expr.Range{Register: 1, FromData: binary.BigEndian.AppendUint16(nil, c.FirstPort), ToData: binary.BigEndian.AppendUint16(nil, c.LastPort)},
-		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4, DestRegister: 1},
-		&expr.Lookup{SourceRegister: 1, SetName: s.held.Name, SetID: s.held.ID},
-		&expr.Verdict{Kind: expr.VerdictDrop},
-	}})
+	for _, b := range all {
+		// A set of known size is a plain hash table, which is quicker.
+		held := &nftables.Set{Table: b.chain.Table, Name: "held", KeyType: nftables.TypeIPAddr, Size: maxAddresses}
+		s.held, err = append(s.held, held), errors.Join(err, conn.AddSet(held, nil))
+		conn.AddRule(&nftables.Rule{Table: held.Table, Chain: conn.AddChain(&b.chain), Exprs: append(b.match,
+			&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: b.addressAt, Len: 4, DestRegister: 1},
+			&expr.Lookup{SourceRegister: 1, SetName: held.Name, SetID: held.ID},
+			&expr.Verdict{Kind: expr.VerdictDrop},
+		)})
+	}
 	if err = errors.Join(err, conn.Flush()); err != nil {
 		s.close()
 		return nil, err
@@ -121,14 +171,15 @@ func (s *shield) follow(ctx context.Context, held *atomic.Pointer[addressSet]) {
 }
 
 func (s *shield) fill(held addressSet) error {
-	s.conn.FlushSet(s.held)
 	var elements []nftables.SetElement
 	for ip := range held.All() {
 		elements = append(elements, nftables.SetElement{Key: ip.AsSlice()})
 	}
 	var err error
-	if len(elements) > 0 {
-		err = s.conn.SetAddElements(s.held, elements)
+	for _, set := range s.held {
+		if s.conn.FlushSet(set); len(elements) > 0 {
+			err = errors.Join(err, s.conn.SetAddElements(set, elements))
+		}
 	}
 	return errors.Join(err, s.conn.Flush())
 }

@@ -4,6 +4,7 @@ package message
 
 import (
 	"fmt"
+	"hash/crc32"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -78,9 +79,12 @@ func (m *Message) Set(name, value string) *Message {
 	return m
 }
 
-// WithSDP gives the message a session description.
+// WithSDP gives the message a session description. In about one call of four it also makes it too long for one packet.
 func (m *Message) WithSDP(sdp string) *Message {
 	m.Body = sdp
+	if crc32.ChecksumIEEE([]byte(m.Get("Call-ID")))%4 == 0 {
+		m.Set("X-Padding", strings.Repeat("a", 2500))
+	}
 	return m.Set("Content-Type", "application/sdp")
 }
 

@@ -13,6 +13,11 @@ import (
 
 const bridge = "switch"
 
+// firewall is each node's: it tracks connections, and opens the manual's ports.
+const firewall = `table ip host { chain input { type filter hook input priority 0; policy drop;
+	iifname lo accept; ct state established,related accept; ct state invalid drop;
+	tcp dport { 5060, 5061, 7400-7402, 7404-7406 } accept; udp dport { 5060, 7403, 7405, 10000-32767 } accept; }; }`
+
 // address is in the range that RFC 2544 sets aside for tests.
 func address(host int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, byte(host)}) }
 
@@ -55,8 +60,9 @@ func (n *node) boot() error {
 	}
 	return shell(`ip link add %[1]s type veth peer name eth0 address %[2]s netns %[3]d
 		ip link set %[1]s master %[5]s up
-		nsenter -t %[3]d -n sh -ec 'ip link set lo up; ip address add %[4]s/24 dev eth0; ip link set eth0 up'`,
-		n.name, n.mac, n.machine.Process.Pid, n.endpoint, bridge)
+		nsenter -t %[3]d -n sh -ec 'ip link set lo up; ip address add %[4]s/24 dev eth0; ip link set eth0 up'
+		nsenter -t %[3]d -n nft '%[6]s'`,
+		n.name, n.mac, n.machine.Process.Pid, n.endpoint, bridge, firewall)
 }
 
 // powerOff loses the machine without a packet. Its disk keeps all that was written, synced or not.

@@ -30,6 +30,7 @@ type Config struct {
 	SiteJitter    time.Duration
 	TiebreakerRTT time.Duration // Between TiebreakerSite and any other.
 	AddressMove   time.Duration // From a host's ARP announcement until the gateway follows it.
+	Firewall      bool          // Each host has a stateful one.
 }
 
 // TiebreakerSite is the place of a member that is alone.
@@ -169,6 +170,9 @@ func (n *Network) configure(host Host, fixed []netip.Addr) error {
 		netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(host.IP(), gateway.Bits()))}),
 		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Gw: gateway.Addr().AsSlice()}),
 		pin(link, gateway.Addr(), gatewayMAC()),
+	}
+	if n.config.Firewall {
+		errs = append(errs, raiseFirewall())
 	}
 	for _, ip := range fixed {
 		errs = append(errs, netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(ip, 32))}))

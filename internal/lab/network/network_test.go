@@ -218,3 +218,18 @@ func TestCaptureSeesWhatACutDrops(t *testing.T) {
 		t.Errorf("%d of 5 came and %d were seen; %d of 3 came back", came, seen.Load(), answered)
 	}
 }
+
+func TestFirewallLetsOnlyAnswersReachAnEphemeralPort(t *testing.T) {
+	if !nettest.Rerun(t, network.Isolate) {
+		return
+	}
+	l := newLAN(t, network.Config{Firewall: true})
+	var asker *net.UDPConn
+	nettest.Must(t, l.Within(0, func() (err error) {
+		asker, err = net.ListenUDP("udp4", &net.UDPAddr{IP: network.Host(0).IP().AsSlice()})
+		return err
+	}))
+	if unasked, asked, answered := l.arrive(l.endpoint, asker, 1), l.arrive(asker, l.endpoint, 1), l.arrive(l.endpoint, asker, 1); unasked != 0 || asked+answered != 2 {
+		t.Errorf("%d came unasked, %d question left and %d answer came", unasked, asked, answered)
+	}
+}

@@ -143,7 +143,7 @@ func (s *Scenario) checkPopulation(c *checker) {
 		"obeys_stale_cseq": q.ObeysStaleCSeq, "outbound_proxy_only": q.OutboundProxyOnly, "no_replaces": q.NoReplaces,
 		"ignores_options": q.IgnoresOptions, "rtcp": q.RTCP, "session_timer": q.SessionTimer,
 		"reliable_provisional": q.ReliableProvisional, "nat_rebinds": q.NATRebinds, "challenges": q.Challenges,
-		"slow_reconnect": q.SlowReconnect,
+		"slow_reconnect": q.SlowReconnect, "large_messages": q.LargeMessages,
 	})
 }
 

@@ -73,6 +73,7 @@ type Quirks struct {
 	LateOffer, NearWrap, ObeysStaleCSeq, OutboundProxyOnly           bool
 	NoReplaces, IgnoresOptions, RTCP, SessionTimer                   bool
 	ReliableProvisional, NATRebinds, Challenges, SlowReconnect       bool
+	LargeMessages                                                    bool
 }
 
 // Number is a public number. It rings Phone; while that is busy, callers dial the Direct number
@@ -215,7 +216,7 @@ func (q QuirkShares) draw(random *rand.Rand) Quirks {
 	quirks.NoReplaces, quirks.IgnoresOptions, quirks.RTCP = optional(q.NoReplaces), optional(q.IgnoresOptions), optional(q.RTCP)
 	quirks.SessionTimer, quirks.ReliableProvisional = optional(q.SessionTimer), optional(q.ReliableProvisional)
 	quirks.NATRebinds, quirks.Challenges = optional(q.NATRebinds), optional(q.Challenges)
-	quirks.SlowReconnect = optional(q.SlowReconnect)
+	quirks.SlowReconnect, quirks.LargeMessages = optional(q.SlowReconnect), optional(q.LargeMessages)
 	return quirks
 }
 

@@ -110,6 +110,7 @@ type Network struct {
 	EndpointRTT   Range[Millis] `yaml:"endpoint_rtt_ms"`
 	EndpointLoss  float64       `yaml:"endpoint_loss"`
 	AddressMove   Millis        `yaml:"address_move_ms"`
+	Firewall      bool          `yaml:"firewall,omitempty"`
 	Router        router.Kind   `yaml:"router,omitempty"` // For BGP.
 }
 
@@ -170,6 +171,7 @@ type QuirkShares struct {
 	NATRebinds          float64 `yaml:"nat_rebinds"`
 	Challenges          float64 `yaml:"challenges"`
 	SlowReconnect       float64 `yaml:"slow_reconnect"`
+	LargeMessages       float64 `yaml:"large_messages"`
 }
 
 // Burst is many endpoints doing the same thing at once.

@@ -1,9 +1,11 @@
 package ua
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -174,4 +176,14 @@ func finish(data []byte, headers []string, sdp string) []byte {
 		data = append(data, "Content-Type: application/sdp\r\n"...)
 	}
 	return fmt.Appendf(data, "Content-Length: %d\r\n\r\n%s", len(sdp), sdp)
+}
+
+// enlarge gives the message of an agent with large_messages a header that brings it to between 1.5 and 4 KB.
+func (a *Agent) enlarge(message []byte) []byte {
+	const least, most, header = 1500, 4000, "\r\nX-Padding: a"
+	if !a.Quirks.LargeMessages {
+		return message
+	}
+	missing := least + a.World.Random.IntN(most-least+1) - len(message) - len(header)
+	return slices.Insert(message, bytes.Index(message, []byte("\r\n\r\n")), []byte(header+strings.Repeat("a", max(0, missing)))...)
 }

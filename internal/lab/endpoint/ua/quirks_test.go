@@ -59,3 +59,12 @@ func TestEachRequestIsChallenged(t *testing.T) {
 		s.expect("BYE with credentials", s.request("BYE", 102, oldServer, "", "Proxy-Authorization: "+credentials.String()), 200)
 	})
 }
+
+func TestLargeMessagesExceedOnePacket(t *testing.T) {
+	play(t, scenario.Quirks{LargeMessages: true}, func(s *script) {
+		s.request("ACK", 100, oldServer, "")
+		s.expect("re-INVITE", s.request("INVITE", 101, oldServer, offer(6, "127.0.0.2")), 200)
+		size := len(s.sent[len(s.sent)-1].String())
+		s.expect("size", size, min(max(size, 1500), 4000))
+	})
+}

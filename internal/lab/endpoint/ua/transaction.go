@@ -77,6 +77,9 @@ func (a *Agent) start(request *outgoing, challenges int, replied func(*client, r
 	}
 	put(&a.clients, c.key(), c)
 	data := request.bytes()
+	if request.method == "INVITE" {
+		data = a.enlarge(data)
+	}
 	send := func() { request.flow.Send(data, request.next) }
 	send()
 	if request.flow.Transport() == scenario.UDP {
@@ -206,6 +209,9 @@ func (s *server) send() {
 
 func (s *server) respond(status int, sdp string, headers ...string) {
 	s.status, s.response = status, Response(s.request, status, s.tag, sdp, headers...)
+	if status == sip.StatusOK && s.request.Method == "INVITE" {
+		s.response = s.agent.enlarge(s.response)
+	}
 	s.send()
 	if status < sip.StatusOK {
 		return

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -31,6 +32,12 @@ const (
 )
 
 const sipPort, tlsPort = 15060, 15061
+
+// TestMain runs more tests at once than there are cores, since most only wait for the kernel's timers.
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", "32") // The command line is read later, and overrides it.
+	m.Run()
+}
 
 type input struct {
 	message sipgo.Message

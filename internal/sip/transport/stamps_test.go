@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"os/exec"
 	"runtime"
 	"testing"
 	"time"
@@ -59,6 +60,9 @@ func TestAStepOfTheWallClockMakesNoDatagramOlder(t *testing.T) {
 
 // The collections stop the reader at any instruction, also between its readings of two clocks.
 func TestAReaderThatIsInterruptedDatesNoDatagramBeforeItsSending(t *testing.T) {
+	if !nettest.Rerun(t, func(*exec.Cmd) { t.Parallel() }) { // It stops every goroutine of its process.
+		return
+	}
 	const datagrams, clockError = 1 << 16, 20 * time.Microsecond
 	r := newRig(t, someIP(), Config{})
 	c := r.dial("udp")

@@ -1,7 +1,5 @@
 # An end that is out of reach in a takeover gets the old owner's request after the claim
 
-**Open.** It breaks P3, and the lab counts it as a failure.
-
 **Found by** a model that read the manual against the last release's. It is what [the wait for a claim](bug-old-request-follows-the-claim.md) left.
 
 **How it shows.** The old owner has written a request to an end on TCP or TLS, and the end is out of reach for over 1 s of the takeover. The call is claimed, and the end gets the request when it is back. That is always ahead of the new owner's requests.
@@ -23,4 +21,11 @@ Two more were thought through and not built:
 - A claim that waits until the other end asks for something makes the bug rarer and does not close it. It has the long wait's other costs.
 - A reset of the connection before the claim closes it, and breaks P5 for every phone that misses one second.
 
-**Test.** `test/repro/old-request-reaches-an-end-late`.
+**Fix.** A claim now waits for as long as the holder says that a message is undelivered, and the holder resets a connection that has kept a claim waiting for 4 s. So the message either arrives under its own epoch or never.
+
+No design keeps the connection, keeps P3 and has an owner within a bound, since [the bytes cannot be withdrawn](bug-old-request-follows-the-claim.md). A bound is needed: where only the end's TCP is stalled, an end with SRTP has indexes for about 5 s without an owner, and would then fall silent against P1.
+Within 4 s the heir's TCP tries three times, where 1 s allowed one, so a single lost segment had been enough for the bug. The 4 s count only while the gate is open and the address has been drawn here, so a slow move resets nothing.
+
+**Cost.** A phone that has a request outstanding at its call's takeover, and stays out of reach for 4 s more, loses its connection then and not after 30 s. Until then the other end's hold or BYE waits, as do inherited lamps. A holder that gives no answer at all is waited for for 4 s, and a message waits for its call's owner for 32 s in place of 5.
+
+**Test.** `TestAMessageThatCountsAsDeliveredCanNoLongerArrive`, `TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages` and `test/repro/old-request-reaches-an-end-late`.

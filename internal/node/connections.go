@@ -25,7 +25,7 @@ func (in *incarnation) openSIP(closers *[]func()) (err error) {
 	defer func() { *closers = append(*closers, in.marks.Close) }() // After the transport, which uses it.
 
 	settings := transport.Config{
-		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset,
+		SIP: cfg.SIP, Floating: cfg.Addresses.Mode != config.ModeFixed, Gate: in.gate, LetReset: in.gate.LetReset, Drawn: in.Drawn,
 		OnMessage: in.onSIP, OnFlowFailed: in.onFlowFailed, Log: in.log,
 		OnDialledLost: func(flow sip.Flow) { in.loop.Post(func() { in.trunks.ConnectionLost(flow) }) },
 		IsCarrier:     func(flow sip.Flow) bool { return in.guard.IsCarrier(in.directory(), flow) },

@@ -8,9 +8,9 @@ import (
 	"stayline/internal/cluster/peer"
 )
 
-// Undelivered calls done, on any goroutine, with the calls of which an address's connections hold messages that the
-// end may lack. It never does if it cannot tell. The transport implements it.
-type Undelivered func(ip netip.Addr, done func(calls map[ident.CallID]bool))
+// Undelivered calls done, on any goroutine, with those of the calls of which an address's connections hold messages that the
+// end may lack. It never does if it cannot tell. It soon resets a connection that keeps doing so. The transport implements it.
+type Undelivered func(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool))
 
 // AnswerDelivery says which of a lost owner's calls have nothing left in the connections of an address. That is final
 // only at the address's holder, and once it refuses the owner's orders, so there is no answer before.
@@ -18,7 +18,7 @@ func (a *Addresses) AnswerDelivery(question peer.Delivery, answer func(peer.Deli
 	if !a.Holds(question.IP) || !a.View.Fenced(question.Lost) {
 		return
 	}
-	a.Undelivered(question.IP, func(calls map[ident.CallID]bool) {
+	a.Undelivered(question.IP, question.Calls, func(calls map[ident.CallID]bool) {
 		question.Calls = slices.DeleteFunc(question.Calls, func(id ident.CallID) bool { return calls[id] })
 		a.Loop.Post(func() { answer(question) })
 	})

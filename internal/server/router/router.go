@@ -25,7 +25,7 @@ const (
 	maxInLookups = 1 << 17
 	// A call between owners is looked up again and again until it is claimed. Its messages wait, and none gets 481.
 	lookupRetry = 25 * time.Millisecond
-	lookupTries = 200
+	lookupTries = int(txn.Timeout / lookupRetry)
 )
 
 // Store finds calls in the store.

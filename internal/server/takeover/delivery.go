@@ -10,10 +10,11 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/callstore"
+	"stayline/internal/sip/txn"
 )
 
-// deliveryTime is how long after a loss's first list its claims wait for ends that acknowledge nothing.
-const deliveryTime = time.Second
+// deliveryTime is how long claims wait for a holder that gives no answer. It outlasts a fetch of marks.
+const deliveryTime = 4 * time.Second
 
 type lostCall struct {
 	owner ident.Incarnation
@@ -84,14 +85,17 @@ func (t *Takeover) followMoves(call callstore.Listed, before *cluster.View) {
 
 // awaitedAt returns the addresses for whose holders a bid still waits. A call that another loss has silenced waits for none.
 func (t *Takeover) awaitedAt(l *loss, b Bid) []netip.Addr {
-	if t.Now().Sub(l.account.ListedAt) >= deliveryTime || t.Plan.NeedsNewAnchor(b.Was.Summary) {
+	if t.Plan.NeedsNewAnchor(b.Was.Summary) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(t.undelivered[lostCall{l.account.Lost, b.Was.ID}]), func(ip netip.Addr) bool { return !t.View.Reachable(ip) })
+	return slices.DeleteFunc(slices.Clone(t.undelivered[lostCall{l.account.Lost, b.Was.ID}]), func(ip netip.Addr) bool {
+		return !t.View.Reachable(ip) || t.Now().Sub(txn.Latest(t.answeredAt[ip], l.account.ListedAt)) >= deliveryTime
+	})
 }
 
 // Delivered takes a holder's answer to AskDelivery.
 func (t *Takeover) Delivered(answer peer.Delivery) {
+	t.answeredAt[answer.IP] = t.Now()
 	for _, id := range answer.Calls {
 		if key := (lostCall{answer.Lost, id}); t.undelivered[key] != nil {
 			t.undelivered[key] = slices.DeleteFunc(t.undelivered[key], func(ip netip.Addr) bool { return ip == answer.IP })

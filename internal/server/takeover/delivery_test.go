@@ -22,7 +22,7 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	view.Servers[lost] = cluster.Server{Incarnation: lost, Fenced: true}
 	view.Addresses = map[netip.Addr]cluster.Address{here: {IP: here, Holder: self}, there: {IP: there, Holder: other}}
 	s, began := survivor(loop, view, tally{self: self}), loop.Now()
-	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": time.Hour}
+	deliveredAfter := map[ident.CallID]time.Duration{"quiet": 0, "slow": 300 * time.Millisecond, "deaf": 5 * deliveryTime}
 	s.do.AskDelivery = func(to ident.Incarnation, question peer.Delivery) {
 		if to != view.Addresses[question.IP].Holder {
 			t.Errorf("server %d is asked about %v", to, question.IP)
@@ -44,9 +44,9 @@ func TestACallIsClaimedOnlyOnceItsEndsHaveTheLostOwnersMessages(t *testing.T) {
 	s.do.Reserve = func([]netip.AddrPort) {}
 	s.NoteFences()
 	s.takeShare(s.lost[lost], listing)
-	loop.Advance(2 * deliveryTime)
+	loop.Advance(6 * deliveryTime)
 	for id, delivered := range deliveredAfter {
-		if late := claimedAfter[id] - min(delivered, deliveryTime); claimedAfter[id] == 0 || late < 0 || late > 2*claimAfter {
+		if late := claimedAfter[id] - delivered; claimedAfter[id] == 0 || late < 0 || late > 2*claimAfter {
 			t.Errorf("the %s call is claimed after %v", id, claimedAfter[id])
 		}
 	}

@@ -14,6 +14,7 @@ package takeover
 
 import (
 	"net/netip"
+	"time"
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call"
@@ -71,6 +72,8 @@ type Takeover struct {
 	final map[ident.Incarnation]*ledger.Fenced
 	// undelivered has, for each call that waits to be claimed, the addresses whose connections may hold its messages.
 	undelivered map[lostCall][]netip.Addr
+	// answeredAt is when the holder of each address last answered AskDelivery.
+	answeredAt map[netip.Addr]time.Time
 }
 
 // New returns a Takeover that knows of no loss until NoteFences.
@@ -78,6 +81,6 @@ func New(env *part.Env, effects Effects) *Takeover {
 	return &Takeover{
 		Env: env, do: effects,
 		ahead: map[ident.Incarnation]*listAhead{}, reported: map[ident.Incarnation]report{}, lost: map[ident.Incarnation]*loss{},
-		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall][]netip.Addr{},
+		final: map[ident.Incarnation]*ledger.Fenced{}, undelivered: map[lostCall][]netip.Addr{}, answeredAt: map[netip.Addr]time.Time{},
 	}
 }

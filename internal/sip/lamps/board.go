@@ -16,6 +16,8 @@ const (
 	patience = 3 * heartbeatEvery
 	// heirTime is how long a call stays on the board without an owner, so that no lamp blinks in a takeover.
 	heirTime = 2 * time.Second
+	// claimTime takes its place while a lost server is in the view, since a claim may wait for an end that is out of reach.
+	claimTime = 6 * time.Second
 )
 
 // board has the calls of every tenant that this server has lamps for, as all servers' publishers show them.
@@ -112,7 +114,7 @@ func (b *board) noteLosses(view *cluster.View) {
 // awaitsHeir reports whether a phone that seems idle may be in a call of a lost server, which that never showed here.
 func (b *board) awaitsHeir(phone Phone) bool {
 	for _, l := range b.lost {
-		if l.tenants <= b.position[phone.Tenant] && b.loop.Now().Sub(l.at) < heirTime {
+		if l.tenants <= b.position[phone.Tenant] && b.loop.Now().Sub(l.at) < claimTime {
 			return len(b.byPhone[phone]) == 0
 		}
 	}
@@ -220,7 +222,13 @@ func (b *board) remove(e *entry) {
 // doubt has a call removed unless an owner shows it again.
 func (b *board) doubt(e *entry) {
 	if !e.doubt.Running() {
-		e.doubt.Start(b.loop, heirTime, func() { b.remove(e) })
+		e.doubt.Start(b.loop, heirTime, func() {
+			if l, lost := b.lost[e.owner]; lost && b.loop.Now().Sub(l.at) < claimTime {
+				b.doubt(e)
+			} else {
+				b.remove(e)
+			}
+		})
 	}
 }
 

@@ -359,10 +359,10 @@ func TestALampStaysLitWhileItsCallWaitsToBeClaimed(t *testing.T) {
 	w.services[1].Show(talking("dead", 1, "102"))
 	w.Advance(time.Second)
 	w.beginMove(1, 2, true)
-	w.Advance(time.Second)
+	w.Advance(5 * time.Second)
 	w.want("the lamp before the claim", kept.shown, "confirmed")
 	w.services[3].Show(talking("kept", 2, "101"))
-	w.Advance(heirTime - time.Second + 100*time.Millisecond)
+	w.Advance(claimTime - 5*time.Second + 100*time.Millisecond)
 	w.want("the lamp after the claim", kept.shown, "confirmed")
 	w.want("the lamp of a call that nobody claims", dead.shown, idle)
 }
@@ -381,7 +381,7 @@ func TestANewLampWaitsForALostServersCalls(t *testing.T) {
 			w.services[2].Show(talking("kept", 2, "101"))
 			w.Advance(100 * time.Millisecond)
 			w.want("the lamp after the claim", kept.shown, "confirmed")
-			w.Advance(heirTime)
+			w.Advance(claimTime)
 			w.want("the lamp of an idle phone", dead.shown, idle)
 		})
 	}

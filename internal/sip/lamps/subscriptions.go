@@ -105,7 +105,7 @@ func (s *subscriptions) hold(address cluster.Address) {
 	s.release(address.IP)
 	held := &holding{Address: address, byID: map[string]*subscription{}}
 	s.held[address.IP] = held
-	latest := s.Loop.Now().Add(heirTime - inheritDelay)
+	latest := s.Loop.Now().Add(claimTime - inheritDelay)
 	s.Loop.After(inheritDelay, func() { s.loadAfterClaims(held, latest) })
 }
 

@@ -49,6 +49,7 @@ type site struct {
 	anyLeft  atomic.Bool // A connection goes on at the next holder.
 	backup   Backup      // Nil if there is none.
 	arrivals *arrivals
+	claims   claims
 
 	mu        sync.Mutex
 	listeners []syscall.RawConn
@@ -62,7 +63,7 @@ func openSite(t *Transport, address cluster.Address, unpacked []*arrival) (*site
 	ip := address.IP
 	s := &site{
 		t: t, local: netip.AddrPortFrom(ip, t.cfg.SIP.Port), epoch: address.Epoch, since: clock.Now(), opened: time.Now(),
-		streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
+		claims: claims{asked: map[ident.CallID]span{}}, streams: streams{}, heard: recent.New[netip.AddrPort, time.Time](heardLimit),
 	}
 	conn, err := (&net.ListenConfig{Control: t.control}).ListenPacket(t.ctx, "udp4", s.local.String())
 	if err != nil {
@@ -163,6 +164,11 @@ func (s *site) stopAccepting() []*stream {
 
 // open reports whether the site may send now.
 func (s *site) open() bool { return s.ctx.Err() == nil && s.t.cfg.Gate.Open() }
+
+// reaches reports whether the site may send, and the network has been told to bring it the answers.
+func (s *site) reaches() bool { return s.open() && s.drawn() }
+
+func (s *site) drawn() bool { return s.t.cfg.Drawn == nil || s.t.cfg.Drawn(s.local.Addr()) }
 
 func (s *site) readDatagrams() {
 	buffer, control, stamps := make([]byte, 1<<16), make([]byte, stampSize), stamps{wallAhead(time.Now(), clock.BootNow())}

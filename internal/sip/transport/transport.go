@@ -74,6 +74,8 @@ type Config struct {
 	// LetReset, if set, is called for an inherited address once it is known that some connections will not go on.
 	// It may block.
 	LetReset func(ip netip.Addr) error
+	// Drawn, if set, reports whether the network delivers a held address here yet.
+	Drawn func(ip netip.Addr) bool
 	// IsCarrier, if set, reports whether a connection comes from a trunk's host.
 	IsCarrier func(flow sip.Flow) bool
 	// MaxConnections bounds TCP and TLS connections. 0 takes three fifths of the limit on open files.

@@ -1,14 +1,24 @@
 package transport
 
 import (
+	"maps"
 	"net/netip"
+	"slices"
+	"sync"
+	"time"
 
 	"stayline/internal/base/ident"
 )
 
-// Undelivered calls done with the calls that have messages, queued or inherited, which a peer at the address has not
-// acknowledged. It waits for the last holder's marks. It never calls done for an address that is not held, or is leaving.
-func (t *Transport) Undelivered(ip netip.Addr, done func(calls map[ident.CallID]bool)) {
+// claimLimit is how long a peer may keep a call from being claimed. It allows TCP three tries, and a call with
+// SRTP cannot send for much longer without an owner (journal/bug-old-request-reaches-an-end-late.md).
+const claimLimit = 4 * time.Second
+
+// Undelivered calls done with those of a lost owner's calls that have messages, queued or inherited, which a peer at the
+// address has not acknowledged. Such a message can be withdrawn only with its connection, so that is reset once it has
+// been asked about for claimLimit. Undelivered waits for the last holder's marks. It never calls done for an address that
+// is not held, or is leaving.
+func (t *Transport) Undelivered(ip netip.Addr, of []ident.CallID, done func(calls map[ident.CallID]bool)) {
 	s := t.site(ip)
 	if s == nil {
 		return
@@ -25,7 +35,14 @@ func (t *Transport) Undelivered(ip netip.Addr, done func(calls map[ident.CallID]
 			queued := c.writer.calls() // First, since a packet goes from the writer to the watch.
 			sent, _ := c.watch.doubts()
 			for _, call := range append(queued, sent...) {
-				calls[call] = true
+				if !slices.Contains(of, call) {
+					continue
+				}
+				if calls[call] = true; s.reaches() && s.claims.waited(call, time.Now()) >= claimLimit {
+					t.cfg.Log.Info("resetting a connection that holds a lost owner's message", "remote", c.flow.Remote, "call", call)
+					c.flooded.Store(true)
+					c.close()
+				}
 			}
 		}
 		s.mu.Lock()
@@ -36,3 +53,24 @@ func (t *Transport) Undelivered(ip netip.Addr, done func(calls map[ident.CallID]
 		}
 	})
 }
+
+// claims are the calls that wait for a site's connections.
+type claims struct {
+	mu    sync.Mutex
+	asked map[ident.CallID]span
+}
+
+// waited notes a question about a call, and returns for how long they have kept coming.
+func (c *claims) waited(call ident.CallID, now time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.asked, func(_ ident.CallID, asked span) bool { return now.Sub(asked.last) > watchEvery })
+	asked, known := c.asked[call]
+	if asked.last = now; !known {
+		asked.first = now
+	}
+	c.asked[call] = asked
+	return now.Sub(asked.first)
+}
+
+type span struct{ first, last time.Time }

@@ -2,13 +2,14 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"stayline/internal/base/ident"
 )
 
 func (r *crashRig) askUndelivered() <-chan map[ident.CallID]bool {
 	answer := make(chan map[ident.CallID]bool, 1)
-	r.Undelivered(nearEnd, func(calls map[ident.CallID]bool) { answer <- calls })
+	r.Undelivered(nearEnd, []ident.CallID{"call"}, func(calls map[ident.CallID]bool) { answer <- calls })
 	return answer
 }
 
@@ -31,5 +32,22 @@ func TestAMessageIsUndeliveredUntilItsPeerHasItFromAnyHolder(t *testing.T) {
 		r.path.lose(p.port, nil)
 		p.want("news")
 		eventually(t, "it counts as delivered", func() bool { return !await(t, r.askUndelivered())["call"] })
+	})
+}
+
+func TestAMessageThatCountsAsDeliveredCanNoLongerArrive(t *testing.T) {
+	withPhone(t, func(r *crashRig, p *crashPhone) {
+		r.path.lose(p.port, everything)
+		r.Send(p.notice("news"))
+		began := time.Now()
+		for await(t, r.askUndelivered())["call"] {
+			time.Sleep(lull)
+		}
+		if took := time.Since(began); took < claimLimit || took >= lastWayLimit {
+			t.Errorf("the claim waited %v", took)
+		}
+		r.path.lose(p.port, nil)
+		p.send(ping)
+		p.wantReset()
 	})
 }

@@ -167,7 +167,7 @@ func (w *watch) expect() {
 }
 
 func (w *watch) check() {
-	if w.dead(w.stream.marker.behind()) {
+	if w.dead(w.stream.marker.behind() || !w.stream.site.drawn()) {
 		w.stream.site.t.cfg.Log.Info("resetting a connection whose peer acknowledges nothing", "remote", w.stream.flow.Remote)
 		w.stream.close()
 	}

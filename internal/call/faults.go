@@ -188,7 +188,7 @@ const cutOffNoticed = 2 * time.Second
 
 func (s faults) anyCutOff() bool {
 	for _, server := range s.View.Servers {
-		if server.CutOff && !server.Fenced {
+		if server.Ends.Silent() && !server.Fenced {
 			return true
 		}
 	}

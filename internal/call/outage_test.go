@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/call"
 	"stayline/internal/call/calltest"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/auth"
 )
@@ -182,7 +183,7 @@ func TestSilentEndThatHangsUpAtAServerWhichIsCutOffAndThenDrainedIsBilledUntilTh
 			w.wait(1700 * time.Millisecond)
 			w.garble = nil
 			holder := w.view.Servers[1]
-			holder.CutOff = true
+			holder.Ends = cluster.ManySilent
 			w.view.Servers[1] = holder
 			w.feed(w.calls()[0], call.Moved{IP: desk.Flow.Local.Addr(), Planned: true})
 			if !bye {

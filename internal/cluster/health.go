@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -34,12 +35,18 @@ type LinkHealth struct {
 	SlowStore bool `cbor:"3,keyasint,omitempty"`
 }
 
-// SetAside returns the write that fences a server for its link to a peer. It fails if the peer has been fenced
+// SetAside returns the write that fences servers for their links to a peer. It fails if the peer has been fenced
 // meanwhile, so that one bad link never costs both of its ends.
-func SetAside(server, peer Server) store.Txn {
-	server.Limping = true
-	txn := Fence(server)
-	txn.If = append(txn.If, store.Cond{Key: peer.Key(), Rev: peer.Rev})
+func (v *View) SetAside(servers []Server, peer Server) store.Txn {
+	txn := store.Txn{If: []store.Cond{{Key: peer.Key(), Rev: peer.Rev}}, Urgent: true}
+	for _, server := range servers {
+		server.Draining = server.Draining && server.Standing != Unanswered
+		if server.Standing = Limping; len(servers) > 1 && v.Level >= level.One {
+			server.Standing = Parted
+		}
+		fence := Fence(server)
+		txn.If, txn.Then = append(txn.If, fence.If...), append(txn.Then, fence.Then...)
+	}
 	return txn
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/config"
+	"stayline/internal/base/level"
 )
 
 // Place says what a node can be lost together with. Nodes that name no site, or no rack, share one.
@@ -51,6 +52,15 @@ func (r Role) Best(from Place, servers []Server) (best []Server) {
 	return best
 }
 
+// Locate returns an entry with the Place and Segments of another, once the cluster's level allows. Until then servers of
+// different builds would disagree about heirs.
+func (v *View) Locate(entry, located Server) Server {
+	if v.Level >= level.One {
+		entry.Place, entry.Segments = located.Place, located.Segments
+	}
+	return entry
+}
+
 // Draws reports whether the ends' packets reach an address while the server holds it.
 func (s Server) Draws(address Address) bool {
 	return s.Name == address.Home || !address.Fixed && s.Mode != config.ModeFixed && s.OnSegment(address.IP)
@@ -64,7 +74,7 @@ func (s Server) OnSegment(ip netip.Addr) bool {
 // SuitsLeader reports whether a member at the place should lead the store. One that is far from every working server,
 // as a tie-breaker is, would add a round trip between sites to every write.
 func (v *View) SuitsLeader(place Place) bool {
-	working := slices.DeleteFunc(v.SortedServers(), func(s Server) bool { return s.Fenced || s.Draining || s.Place.Site == "" })
+	working := slices.DeleteFunc(v.SortedServers(), func(s Server) bool { return !s.Sound() || s.Place.Site == "" })
 	nearest := AsAnchor.Best(place, working)
 	return place.Site == "" || len(nearest) == 0 || nearest[0].Place.Site == place.Site
 }

@@ -34,41 +34,28 @@ type Server struct {
 	Endpoint    ident.Endpoint    `cbor:"3,keyasint"`
 	Fenced      bool              `cbor:"4,keyasint,omitempty"`
 	Draining    bool              `cbor:"5,keyasint,omitempty"`
-	// Steady is set once the server has kept its lease for a while. Until then it is given work
-	// only when no steady server is left.
-	Steady     bool `cbor:"6,keyasint,omitempty"`
-	KernelGate bool `cbor:"7,keyasint,omitempty"`
-	// CutOff asks to be replaced, by a server that can still reach phones.
-	CutOff bool `cbor:"8,keyasint,omitempty"`
+	KernelGate  bool              `cbor:"7,keyasint,omitempty"`
+	// Standing and Ends are stored as storedServer says, which has the numbers that are missing here.
+	Standing Standing `cbor:"-"`
+	Ends     Ends     `cbor:"-"`
 	// Lease is the configured one. It bounds what grantors give, and so what a restarted one must assume.
 	Lease time.Duration `cbor:"9,keyasint,omitempty"`
 	// Number 10 is in values of format 1, and must not be used again.
 
-	// Untested, with CutOff, says that the server has never had an answer, so its ends may just ignore probes.
-	Untested bool `cbor:"11,keyasint,omitempty"`
-	// Limping marks a server that is replaced for a bad link or starvation, and its next incarnation until that is
-	// over. It is given work only when no other is left.
-	Limping bool       `cbor:"30,keyasint,omitempty"`
-	Health  LinkHealth `cbor:"31,keyasint,omitzero"`
-	// FewEnds, with CutOff, says that the silent ends are so few that they may have gone away by themselves.
-	FewEnds bool `cbor:"40,keyasint,omitempty"`
-	// Aside, with Draining, says that the drain answers FewEnds, and that the server will end it by itself.
-	Aside bool `cbor:"41,keyasint,omitempty"`
+	Health LinkHealth `cbor:"31,keyasint,omitzero"`
 	// Heirs, if the fence names any, hold the server's addresses as soon as it is quiet.
 	Heirs []Heir `cbor:"42,keyasint,omitempty"`
 	// HeardAt, in a fence, is when it last renewed its lease, for a survivor that sees the fence before any report.
 	HeardAt time.Time `cbor:"50,keyasint,omitzero"`
 	// Asked, in a fence, says that it had asked for that, and still had its lease.
 	Asked bool `cbor:"51,keyasint,omitempty"`
-	// Unfit says that the server could not serve an address now. It is given work only when no other is left.
-	Unfit bool `cbor:"60,keyasint,omitempty"`
 	// Mode is how it draws addresses. Without one it is taken to draw any.
 	Mode config.AddressMode `cbor:"61,keyasint,omitempty"`
 	// ProbesWork says that an end has answered a probe, of this server or of one that it has seen in the view.
 	ProbesWork bool  `cbor:"62,keyasint,omitempty"`
-	Place      Place `cbor:"180,keyasint,omitzero"`
+	Place      Place `cbor:"180,keyasint,omitzero" level:"1"`
 	// Segments are the subnets in which it can announce an address by ARP. Without any it is taken to draw from anywhere.
-	Segments []netip.Prefix `cbor:"181,keyasint,omitempty"`
+	Segments []netip.Prefix `cbor:"181,keyasint,omitempty" level:"1"`
 	Rev      store.Revision `cbor:"-"`
 }
 
@@ -187,7 +174,7 @@ func (v *View) Leaving(ip netip.Addr) bool {
 // strands reports whether there are servers to take a draining one's work, and none of them draws the address.
 func (v *View) strands(address Address) (stranded bool) {
 	for _, server := range v.Servers {
-		if server.Fenced || server.Draining || server.Unfit || server.Limping {
+		if !server.Sound() {
 			continue
 		}
 		if stranded = !server.Draws(address); !stranded {

@@ -5,6 +5,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 	"stayline/internal/store"
 )
 
@@ -16,7 +17,7 @@ func (v *View) Join(server Server) (Server, store.Txn) {
 		If: []store.Cond{{Key: lastKey, Rev: v.lastRev}},
 		Then: []store.Op{
 			{Key: lastKey, Value: codec.Encode(server.Incarnation)},
-			{Key: server.Key(), Value: codec.Encode(server)},
+			{Key: server.Key(), Value: codec.Encode(level.Trim(v.Level, server))},
 			{Key: store.WriterKey(server.Incarnation)},
 		},
 		Urgent: true,

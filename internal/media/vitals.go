@@ -1,6 +1,10 @@
 package media
 
-import "stayline/internal/base/ident"
+import (
+	"time"
+
+	"stayline/internal/base/ident"
+)
 
 // Vitals is what a relay measures of itself and its links, whether it has calls or not.
 type Vitals struct {
@@ -14,6 +18,8 @@ type Vitals struct {
 // LinkQuality is that of the round trip to another server.
 type LinkQuality struct {
 	Loss float64 // The share of the latest probes that got no answer.
+	// RoundTrip is the shortest of the latest, which leaves out any wait in a queue.
+	RoundTrip time.Duration
 	// Bad says that the loss is heavy and has lasted.
 	Bad         bool
 	PeerStarved bool

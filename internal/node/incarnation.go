@@ -87,7 +87,7 @@ type incarnation struct {
 func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry cluster.Server) (*incarnation, error) {
 	in := &incarnation{node: n, loop: loop.New(), registrarLoop: loop.New(), lampLoop: loop.New(), unopened: map[netip.Addr]cluster.Address{}}
 	in.draining.Store(entry.Draining)
-	in.wasCutOff = n.cutOff.Load()
+	in.wasCutOff = n.latest().Ends.Silent()
 	in.ctx, in.end = context.WithCancel(ctx)
 	var closers []func()
 	defer func() {
@@ -118,6 +118,7 @@ func (n *node) incarnate(ctx context.Context, steadyAfter time.Duration, entry c
 	n.catchUp(ctx) // The bulk of it, while nobody waits for a renewal.
 	entry.Name, entry.Endpoint, entry.Lease = n.cfg.Name, n.cfg.Endpoint, n.cfg.Lease
 	entry.Mode, entry.KernelGate = n.cfg.Addresses.Mode, in.gate.Unavailable() == nil
+	entry.Place, entry.Segments = n.place(), n.segments()
 	if in.self, err = n.join(ctx, entry); err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (in *incarnation) setView(view *cluster.View) {
 	}
 	in.warden.SetView(in.self.Incarnation, view)
 	in.actOn(in.succession.SetView(view))
-	if self := view.Servers[in.self.Incarnation]; self.Draining && !self.Aside && !in.draining.Swap(true) {
+	if self := view.Servers[in.self.Incarnation]; self.Draining && self.Standing != cluster.Unanswered && !in.draining.Swap(true) {
 		go in.node.resign(in.ctx)
 	}
 }

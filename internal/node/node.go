@@ -56,11 +56,11 @@ type node struct {
 	joined bool // It has had an incarnation.
 
 	// mu orders the views that the running incarnation is given.
-	mu              sync.Mutex
-	view            atomic.Pointer[cluster.View]
-	changed         chan struct{} // Closed and replaced with each view.
-	running         atomic.Pointer[incarnation]
-	limping, cutOff atomic.Bool // As its latest incarnation was last seen.
+	mu        sync.Mutex
+	view      atomic.Pointer[cluster.View]
+	changed   chan struct{} // Closed and replaced with each view.
+	running   atomic.Pointer[incarnation]
+	lastEntry atomic.Pointer[cluster.Server] // As its latest incarnation was last seen.
 }
 
 // Run runs the node until ctx ends, which stops it at once, or until leave is closed and it has handed over

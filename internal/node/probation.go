@@ -1,6 +1,11 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/server/health"
+)
 
 const (
 	// A new process is steady after firstSteady. One that was fenced while it ran had most likely only stalled, and
@@ -18,13 +23,15 @@ const (
 // forgiveAfter makes that four times as long, so that a server that flaps does not keep taking work back.
 type probation struct{ last time.Duration }
 
-// next is called for each fenced incarnation, with how long it ran and whether it was cut off from its phones.
-func (p *probation) next(ran time.Duration, cutOff bool) time.Duration {
+// next is called for each fenced incarnation, with how long it ran and its last entry.
+func (p *probation) next(ran time.Duration, last cluster.Server) time.Duration {
 	if ran > forgiveAfter {
 		p.last = 0
 	}
 	least := againSteady
-	if cutOff {
+	if last.Standing == cluster.Parted {
+		least = health.PartedProof
+	} else if last.Ends.Silent() {
 		least = cutOffSteady
 	}
 	p.last = min(max(4*p.last, least), lastSteady)

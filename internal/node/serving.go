@@ -53,15 +53,17 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	defer panics.Exit()
 	var waits probation
-	steadyAfter, draining := firstSteady, false
-	for again, stalled := false, false; n.awaitNetwork(ctx, again); again = true {
+	steadyAfter, entry := firstSteady, cluster.Server{}
+	for again := false; n.awaitNetwork(ctx, again); again = true {
 		began := time.Now()
-		ended, err := n.incarnate(ctx, steadyAfter, cluster.Server{Draining: draining, Unfit: stalled})
+		ended, err := n.incarnate(ctx, steadyAfter, entry)
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		draining, stalled = ended.draining.Load(), ended.stalled.Load()
-		steadyAfter = waits.next(time.Since(began), n.cutOff.Load())
+		if entry = (cluster.Server{Draining: ended.draining.Load()}); ended.stalled.Load() {
+			entry.Standing = cluster.Unfit
+		}
+		steadyAfter = waits.next(time.Since(began), n.latest())
 		n.log.Warn("fenced; rejoining as a new incarnation", "incarnation", ended.self.Incarnation, "steady_after", steadyAfter)
 		clock.Pause(ctx, rejoinPause)
 	}
@@ -90,7 +92,9 @@ func (n *node) join(ctx context.Context, server cluster.Server) (cluster.Server,
 			}
 			continue
 		}
-		server.Limping = n.limping.Load()
+		if last := n.latest().Standing; last.SetAside() {
+			server.Standing = last
+		}
 		joined, txn := view.Join(server)
 		result, failed := n.store.Do(ctx, txn)
 		switch {

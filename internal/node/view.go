@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -44,11 +45,13 @@ func (n *node) noteAilments(ctx context.Context, view *cluster.View) {
 	if !found || latest.Endpoint != n.cfg.Endpoint {
 		return
 	}
-	n.cutOff.Store(latest.CutOff)
-	if !n.limping.Swap(latest.Limping) && latest.Limping {
+	if before := n.lastEntry.Swap(&latest); latest.Standing.SetAside() && (before == nil || !before.Standing.SetAside()) {
 		go n.resign(ctx)
 	}
 }
+
+// latest returns the node's last entry, even if that has been removed.
+func (n *node) latest() cluster.Server { return *cmp.Or(n.lastEntry.Load(), &cluster.Server{}) }
 
 // awaitView returns the first view that is newer than rev.
 func (n *node) awaitView(ctx context.Context, rev store.Revision) (*cluster.View, error) {

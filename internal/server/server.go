@@ -42,6 +42,7 @@ type Server struct {
 	granted bool // The lease has held at least once.
 
 	outages   *health.Outages
+	entry     *health.Entry
 	heartbeat *health.Heartbeat
 	reach     *health.Reach
 	absence   *health.Absence
@@ -95,6 +96,7 @@ func New(cfg Config, view *cluster.View) *Server {
 		s.draws.Check()
 		s.removals.Check()
 		s.serving.Check()
+		s.entry.Publish()
 	})
 	loop.Every(cfg.Loop, admission.TickEvery, func() { s.admission.Tick(cfg.Loop.Now()) })
 	return s
@@ -106,6 +108,7 @@ func (s *Server) wire(cfg Config) {
 	calls, accounts := callstore.New(env, cfg.Ledger, cfg.Secret), takeover.Accounts{Root: env.Root}
 	s.routes = router.NewRoutes(env)
 	s.outages = health.NewOutages(env, func(since time.Time) { s.owner.Resume(since) })
+	s.entry = &health.Entry{Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Located: cfg.Self, Raise: cfg.Raise}
 	service := waryService{cfg.Addresses, s.outages}
 	effects := takeover.Effects{
 		List: calls.List, FenceRoot: calls.FenceRoot, FenceLedger: calls.FenceLedger, Record: accounts.Record, Remove: accounts.Remove,
@@ -129,12 +132,12 @@ func (s *Server) wire(cfg Config) {
 	s.serving = health.NewServing(health.ServingConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Service: cfg.Addresses, GiveUp: s.mover.GiveUp, Raise: cfg.Raise,
 		Arrived: s.addresses.Arrived, Silence: cfg.Silence,
-		Stored: func() bool { return s.heartbeat.Stored() }, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) },
+		Entry: s.entry, ReachJudges: func(d time.Duration) bool { return s.reach.Judges(d) },
 	})
 	s.reach = health.NewReach(health.ReachConfig{
 		Env: env, Outages: s.outages, Addresses: s.addresses, Trunks: cfg.Trunks, Drawn: cfg.Addresses.Drawn, Bridging: cfg.Relay.Bridging,
 		Received: cfg.Received, SamplePhones: cfg.SamplePhones, SendSIP: cfg.SendSIP, Fence: calls.FenceRoot,
-		WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
+		Entry: s.entry, WasCutOff: cfg.WasCutOff, Hearing: cfg.Hearing, Unproven: s.serving.Unproven, OnProbe: s.serving.NoteProbe, OnAnswer: s.serving.NoteAnswer,
 	})
 	s.absence = health.NewAbsence(env, s.outages, s.reach, func(event call.Unreached) { s.owner.UnreachedAt(event) })
 	s.draws = health.NewDraws(health.DrawsConfig{
@@ -144,12 +147,11 @@ func (s *Server) wire(cfg Config) {
 		Env: env, Outages: s.outages, Missing: cfg.Addresses.Missing, Tell: func(event call.Unreached) { s.owner.UnreachedAt(event) },
 	})
 	s.links = health.NewLinks(health.LinksConfig{
-		Env: env, Outages: s.outages, SteadyAfter: cfg.SteadyAfter, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
+		Env: env, Outages: s.outages, Entry: s.entry, Vitals: cfg.Vitals, Raise: cfg.Raise, SlowStore: func() bool { return s.heartbeat.SlowStore() },
 	})
 	s.heartbeat = health.NewHeartbeat(health.HeartbeatConfig{
-		Env: env, SteadyAfter: cfg.SteadyAfter, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
+		Env: env, Entry: s.entry, Outages: s.outages, Reach: s.reach, Store: calls.Heartbeat,
 		AskReplacement: cfg.AskReplacement, OnQuick: s.sendHome, Raise: cfg.Raise,
-		Sound:   func() bool { return s.links.Sound() && s.serving.Sound() },
 		Working: func() bool { return s.addresses.HoldsAny() || !s.owner.Empty() },
 	})
 	responses := holder.NewResponses()

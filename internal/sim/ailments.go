@@ -22,9 +22,9 @@ type ailments struct {
 	noAudioTo, noSignallingTo map[*node]time.Duration
 	starvedAt, audioBlockedAt time.Duration
 	drawing                   drawing
-	drawTime                  time.Duration // That its hook takes.
-	noStore                   bool          // Its requests to the store wait.
-	limping                   bool
+	drawTime                  time.Duration    // That its hook takes.
+	noStore                   bool             // Its requests to the store wait.
+	standing                  cluster.Standing // Its last incarnation's.
 	troubles                  map[trouble.Kind]bool
 }
 
@@ -47,8 +47,19 @@ func (n *node) draws(ip netip.Addr) bool {
 
 func (n *node) noteLimping(view *cluster.View) {
 	if latest, found := view.Latest(n.name); found {
-		n.limping = latest.Limping
+		n.standing = latest.Standing
 	}
+}
+
+// firstStanding is what the node's next incarnation joins with.
+func (n *node) firstStanding() cluster.Standing {
+	switch {
+	case n.standing.SetAside():
+		return n.standing
+	case n.current != nil && n.current.stalled:
+		return cluster.Unfit
+	}
+	return cluster.OnProbation
 }
 
 func (n *node) raise(kind trouble.Kind, _ string) {
@@ -72,13 +83,13 @@ func (in *incarnation) vitals() health.Vitals {
 		if noticed(n.noAudioTo[other.node]) || noticed(other.node.noAudioTo[n]) {
 			quality = media.LinkQuality{Loss: 1, Bad: true}
 		}
-		if quality != (media.LinkQuality{}) {
+		if quality.RoundTrip = 2 * n.way(other.node); quality != (media.LinkQuality{}) {
 			if vitals.Links == nil {
 				vitals.Links = map[ident.Incarnation]media.LinkQuality{}
 			}
 			vitals.Links[inc] = quality
 		}
-		if noticed(n.noSignallingTo[other.node]) || in.self.Limping && noticed(other.node.noSignallingTo[n]) {
+		if noticed(n.noSignallingTo[other.node]) || in.self.Standing.SetAside() && noticed(other.node.noSignallingTo[n]) {
 			vitals.Unconnected = append(vitals.Unconnected, inc)
 		}
 	}

@@ -28,12 +28,12 @@ func (s *stage) cutApart(a, b *node) {
 func (s *stage) replaced(want int) (aside []*node) {
 	w := s.world
 	for _, server := range w.store.view.SortedServers() {
-		if server.Limping {
+		if server.Standing.SetAside() {
 			aside = append(aside, w.incarnations[server.Incarnation].node)
 		}
 	}
 	for _, address := range w.store.view.Addresses {
-		if w.store.view.Servers[address.Holder].Limping {
+		if w.store.view.Servers[address.Holder].Standing.SetAside() {
 			s.broken("%v has gone back to a server that limps", address.IP)
 		}
 	}
@@ -143,7 +143,7 @@ func TestTheServerThatTwoFaultsHaveInCommonIsReplaced(t *testing.T) {
 				s.block(&healthy.noAudioTo, victim)
 				before := healthy.current
 				s.pause(10 * time.Second)
-				if healthy.current != before || !victim.limping {
+				if healthy.current != before || !victim.standing.SetAside() {
 					s.broken("%s has bad links to %s and %s, and was not the one replaced", victim.name, other.name, healthy.name)
 				}
 				s.recovers()

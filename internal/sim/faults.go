@@ -27,6 +27,7 @@ const (
 	Muteness     FaultKind = "muteness"
 	Drain        FaultKind = "drain"        // It stops once drained, and restarts after For.
 	BlockedLink  FaultKind = "blocked link" // It and another server exchange no calls' messages, and keep their leases.
+	SiteLoss     FaultKind = "site loss"    // Its whole site crashes, and restarts after For.
 	Election     FaultKind = "election"
 	MemberChange FaultKind = "member change" // Two in a row, as quickly as they are allowed.
 	NoMajority   FaultKind = "no majority"
@@ -181,6 +182,8 @@ func (f *faults) strike(fault Fault, n *node) {
 		if !w.plan.Fixed {
 			victims = nil
 		}
+	case SiteLoss:
+		victims = n.site()
 	case BlockedLink:
 		victims = append(victims, pick(w.rand, w.nodes[:w.plan.Servers]...))
 	case NoMajority, Blackout, LostMembers, PowerCut:
@@ -190,6 +193,10 @@ func (f *faults) strike(fault Fault, n *node) {
 	switch fault.Kind {
 	case Crash:
 		f.crash(n, fault.For)
+	case SiteLoss:
+		for _, lost := range victims {
+			f.crash(lost, fault.For)
+		}
 	case LateWords:
 		f.crash(n, fault.For)
 		n.lagUntil = w.now + fault.For

@@ -72,6 +72,9 @@ type incarnation struct {
 	lastSeenAt  time.Duration // When the judge last found it alive and not fenced.
 	lookups     int           // Of phones.
 	stalled     bool          // It has asked to be replaced.
+
+	// fenceAnsweredAt is when the ledger last confirmed another's fence to it.
+	fenceAnsweredAt time.Time
 }
 
 func (in *incarnation) String() string {

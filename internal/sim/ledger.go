@@ -51,7 +51,12 @@ func (l *ledgerLog) Propose(_ context.Context, batch []byte, urgent bool, done f
 			} else {
 				result = l.commit(batch, commands)
 			}
-			return func() { done(result, nil) }
+			return func() {
+				if slices.ContainsFunc(commands, func(command any) bool { _, fences := command.(*ledger.Fence); return fences }) {
+					l.fenceAnsweredAt = l.loop.Now()
+				}
+				done(result, nil)
+			}
 		})
 	})
 }

@@ -49,7 +49,7 @@ func (l *link) transmit() {
 		sent := len(l.queue)
 		w.after(w.delay(lateCommit), func() {
 			arrived := l.queue[:sent]
-			w.after(l.from.node.lagUntil-w.now, func() { l.deliver(arrived) })
+			w.after(max(l.from.node.lagUntil-w.now, l.from.node.way(l.to.node)), func() { l.deliver(arrived) })
 			if l.queue = l.queue[sent:]; len(l.queue) > 0 {
 				l.transmit()
 			}

@@ -27,6 +27,7 @@ type node struct {
 	world    *world
 	name     ident.NodeName
 	endpoint ident.Endpoint
+	place    cluster.Place
 	// own are its service addresses. It is a server if it has any.
 	own  []cluster.Address
 	mode config.AddressMode // Only stories set one.
@@ -53,7 +54,7 @@ func (w *world) found() {
 	members := cluster.Members{Version: 1}
 	for i := range max(w.plan.Servers, first+founders+1) {
 		n := &node{
-			world: w, name: ident.NodeName(fmt.Sprint("n", i)), grants: i >= first && i <= first+founders, rate: 1,
+			world: w, name: ident.NodeName(fmt.Sprint("n", i)), grants: i >= first && i <= first+founders, rate: 1, place: w.plan.placeOf(i),
 			endpoint: ident.Endpoint{AddrPort: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}), 7000)},
 		}
 		if w.plan.Rough {
@@ -131,7 +132,7 @@ func (n *node) join() {
 	main.later(w.delay(lateCommit), func() {
 		w.store.when(n, main, func() {
 			self, txn := w.store.view.Join(cluster.Server{
-				Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Mode: n.mode, Limping: n.limping, Unfit: n.current != nil && n.current.stalled,
+				Name: n.name, Endpoint: n.endpoint, Lease: w.plan.Lease, Mode: n.mode, Place: n.place, Standing: n.firstStanding(),
 			})
 			w.store.apply(txn)
 			view := w.store.view
@@ -160,7 +161,7 @@ func (n *node) datagram(to *node, receiver *thread, deliver func()) {
 	if !n.reaches(to) || w.mishap(0.03) {
 		return
 	}
-	receiver.later(w.delay(w.plan.Lease), deliver)
+	receiver.later(n.way(to)+w.delay(w.plan.Lease), deliver)
 	if w.mishap(0.005) {
 		receiver.later(w.between(0, 2*time.Second), deliver)
 	}

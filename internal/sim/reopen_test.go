@@ -11,6 +11,7 @@ import (
 	"stayline/internal/cluster/lease"
 	"stayline/internal/cluster/peer"
 	"stayline/internal/server/plan"
+	"stayline/internal/sip/txn"
 )
 
 func (s *stage) owner() *incarnation { return s.world.incarnations[s.owned().Owner] }
@@ -54,8 +55,9 @@ func TestAudioIsBackBeforeTheClaimAndDoesNotNoticeIt(t *testing.T) {
 		}
 		accounts := w.store.core.List(cluster.TakeoverPrefix)
 		for _, entry := range accounts {
-			if account := decode[cluster.Takeover](entry.Value); !account.ListedAt.Equal(account.QuietAt) {
-				s.broken("%s waited %v for its list", account.SurvivorName, account.ListedAt.Sub(account.QuietAt))
+			account := decode[cluster.Takeover](entry.Value) // No list is final before both logs have the fence.
+			if fenced := txn.Latest(account.QuietAt, w.incarnations[account.Survivor].fenceAnsweredAt); !account.ListedAt.Equal(fenced) {
+				s.broken("%s waited %v for its list", account.SurvivorName, account.ListedAt.Sub(fenced))
 			}
 		}
 		if len(accounts) == 0 {

@@ -28,6 +28,9 @@ type Plan struct {
 	Separate bool
 	Fixed    bool // Addresses do not move.
 	Lease    time.Duration
+	// The nodes are dealt out to Sites, if there are any, which are SiteRTT apart.
+	Sites   int
+	SiteRTT time.Duration
 	// Rough adds loss, duplicates, long delays, late commits and clocks that run at different rates.
 	Rough bool
 	// Connected puts half the phones on TCP.

@@ -121,7 +121,7 @@ func (m *mirror) refresh() {
 	m.busy = true
 	m.when(m.node, m.thread, func() {
 		view := m.view
-		m.thread.later(m.world.delay(m.world.plan.Lease), func() {
+		m.thread.later(m.node.way(m.leader)+m.world.delay(m.world.plan.Lease), func() {
 			m.fetched, m.busy = view.Rev, false
 			m.apply(view)
 			m.refresh()
@@ -184,7 +184,7 @@ func (in *incarnation) flush(l *lane) {
 			answers[i] = r()
 		}
 		w.store.spread()
-		in.loop.later(w.delay(lateCommit), func() {
+		in.loop.later(in.node.way(w.store.leader)+w.delay(lateCommit), func() {
 			for _, answer := range answers {
 				answer()
 			}
@@ -192,7 +192,7 @@ func (in *incarnation) flush(l *lane) {
 			in.flush(l)
 		})
 	}
-	w.after(w.delay(lateCommit), func() { w.store.when(in.node, in.loop, serve) })
+	w.after(in.node.way(w.store.leader)+w.plan.SiteRTT+w.delay(lateCommit), func() { w.store.when(in.node, in.loop, serve) })
 }
 
 func (s *session) commit(txn store.Txn) store.Result {

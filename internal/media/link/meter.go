@@ -8,7 +8,7 @@ import (
 const (
 	// BriskProbes is the time between probes while any is missing.
 	BriskProbes = 20 * time.Millisecond
-	// A probe is missing after missingAfter, and lost after lostAfter unless its answer comes later still.
+	// A probe is missing when it is missingAfter later than the round trip, and lost after lostAfter unless its answer comes later still.
 	missingAfter = 90 * time.Millisecond
 	lostAfter    = 400 * time.Millisecond
 	// A link is bad once it has lost badShare of its round trips, and at least badCount, over some slices of time
@@ -24,17 +24,19 @@ type Meter struct {
 	probes []probe // The latest, oldest first.
 	next   uint32
 	bad    bool
+	trip   time.Duration // The shortest of the latest round trips.
 }
 
 type probe struct {
 	sent     time.Duration
 	answered bool
+	took     time.Duration
 }
 
 // Probe returns the number of the probe to send now, if one is due. They go every calm time while none is missing.
 func (m *Meter) Probe(now, calm time.Duration) (number uint32, due bool) {
 	m.probes = slices.DeleteFunc(m.probes, func(p probe) bool { return now-p.sent >= lostAfter+sliceCount*sliceTime })
-	if m.bad || slices.ContainsFunc(m.probes, func(p probe) bool { return !p.answered && now-p.sent > missingAfter }) {
+	if m.bad || slices.ContainsFunc(m.probes, func(p probe) bool { return !p.answered && now-p.sent > missingAfter+m.RoundTrip() }) {
 		calm = 0
 	}
 	if len(m.probes) > 0 && now-m.probes[len(m.probes)-1].sent < calm {
@@ -45,11 +47,21 @@ func (m *Meter) Probe(now, calm time.Duration) (number uint32, due bool) {
 }
 
 // Answered notes the answer to a probe.
-func (m *Meter) Answered(number uint32) {
+func (m *Meter) Answered(number uint32, now time.Duration) {
 	if age := m.next - number; age < uint32(len(m.probes)) {
-		m.probes[len(m.probes)-1-int(age)].answered = true
+		answered := &m.probes[len(m.probes)-1-int(age)]
+		answered.answered, answered.took = true, max(0, now-answered.sent)
+		m.trip = answered.took
+		for _, p := range m.probes {
+			if p.answered {
+				m.trip = min(m.trip, p.took)
+			}
+		}
 	}
 }
+
+// RoundTrip returns the shortest of the latest round trips. A link that has fallen silent keeps its last.
+func (m *Meter) RoundTrip() time.Duration { return min(m.trip, lostAfter) }
 
 // Reset forgets what has been measured, as after a time in which this server could not send.
 func (m *Meter) Reset() { m.probes, m.bad = m.probes[:0], false }
@@ -63,7 +75,7 @@ func (m *Meter) Judge(now time.Duration) (loss float64, bad bool) {
 		switch {
 		case p.answered:
 			run++
-		case now-p.sent > missingAfter:
+		case now-p.sent > missingAfter+m.RoundTrip():
 			run = 0
 		}
 		if age >= 0 && age < sliceCount*sliceTime {

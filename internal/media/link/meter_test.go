@@ -12,7 +12,7 @@ func measure(m *Meter, from, length time.Duration, passes func(now time.Duration
 		if number, due := m.Probe(now, 100*time.Millisecond); due {
 			sent++
 			if there, back := passes(now), passes(now); there && back {
-				m.Answered(number)
+				m.Answered(number, now)
 			}
 		}
 		if _, bad := m.Judge(now); bad && badAfter == 0 {
@@ -20,6 +20,23 @@ func measure(m *Meter, from, length time.Duration, passes func(now time.Duration
 		}
 	}
 	return badAfter, sent
+}
+
+func TestAFarLinkIsProbedCalmlyOnceItsRoundTripIsKnown(t *testing.T) {
+	const trip = 8 * BriskProbes
+	var m Meter
+	sent := map[time.Duration]uint32{}
+	for now := time.Duration(0); now < 10*time.Second; now += BriskProbes {
+		if number, was := sent[now-trip]; was {
+			m.Answered(number, now)
+		}
+		if number, due := m.Probe(now, 100*time.Millisecond); due {
+			sent[now] = number
+		}
+	}
+	if m.RoundTrip() != trip || len(sent) > 110 {
+		t.Errorf("a round trip of %v, after %d probes", m.RoundTrip(), len(sent))
+	}
 }
 
 func losing(share float64, seed uint64) func(time.Duration) bool {

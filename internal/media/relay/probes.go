@@ -86,7 +86,7 @@ func (w *worker) probed(e *link.Entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if meter := p.peers[from.Incarnation]; meter != nil {
-		meter.Answered(e.Call)
+		meter.Answered(e.Call, w.now)
 		meter.starved = e.Data[echoSize-1] == 1
 	}
 }
@@ -98,7 +98,7 @@ func (r *Relay) Vitals() media.Vitals {
 	defer r.prober.mu.Unlock()
 	for inc, meter := range r.prober.peers {
 		loss, bad := meter.Judge(r.now())
-		vitals.Links[inc] = media.LinkQuality{Loss: loss, Bad: bad, PeerStarved: meter.starved}
+		vitals.Links[inc] = media.LinkQuality{Loss: loss, RoundTrip: meter.RoundTrip(), Bad: bad, PeerStarved: meter.starved}
 	}
 	return vitals
 }

@@ -91,10 +91,10 @@ func (r *Relay) watchCores(ctx context.Context) {
 // trialLimit reports whether a server waits for work, and how long its trial may then take.
 func trialLimit(view *cluster.View, inc ident.Incarnation) (limit time.Duration, due bool) {
 	server := view.Servers[inc]
-	if server.Limping {
+	if server.Standing == cluster.Limping {
 		return asideTrialTime, true
 	}
-	if !view.Live(inc) || server.Steady {
+	if !view.Live(inc) || server.Standing == cluster.Steady {
 		return 0, false
 	}
 	return trialTime, !slices.ContainsFunc(view.SortedAddresses(), func(a cluster.Address) bool { return a.Holder == inc })

@@ -40,7 +40,7 @@ func TestOnlyLastingLatenessThroughOtherProgramsIsStarvation(t *testing.T) {
 func TestOnlyAServerThatWaitsForWorkTriesItsCores(t *testing.T) {
 	const setAside, rejoined, justStarted, steady = 1, 2, 3, 4
 	view := &cluster.View{
-		Servers:   map[ident.Incarnation]cluster.Server{setAside: {Limping: true}, rejoined: {}, justStarted: {}, steady: {Steady: true}},
+		Servers:   map[ident.Incarnation]cluster.Server{setAside: {Standing: cluster.Limping}, rejoined: {}, justStarted: {}, steady: {Standing: cluster.Steady}},
 		Addresses: map[netip.Addr]cluster.Address{{}: {Holder: justStarted}},
 	}
 	for inc, want := range map[ident.Incarnation]time.Duration{setAside: asideTrialTime, rejoined: trialTime, justStarted: 0, steady: 0} {

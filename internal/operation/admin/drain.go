@@ -63,17 +63,17 @@ func (s *drainAPI) markDraining(ctx context.Context, name ident.NodeName) (*clus
 			return nil, err
 		}
 		server, live := liveServer(view, name)
-		if !live || server.Draining && !server.Aside {
+		server, changed := server.Drained()
+		if !live || !changed {
 			return view, nil
 		}
 		servers := view.SortedServers()
 		heir := slices.IndexFunc(servers, func(other cluster.Server) bool {
-			return other.Name != name && !other.Fenced && !other.Draining && !other.Unfit
+			return other.Name != name && other.Relieves()
 		})
 		if heir < 0 {
 			return nil, refuse(http.StatusConflict, "%s is the last server that takes calls; start another, or restart a drained one, first", name)
 		}
-		server.Draining, server.Aside = true, false
 		txn := cluster.Update(server)
 		txn.If = append(txn.If, store.Cond{Key: servers[heir].Key(), Rev: servers[heir].Rev})
 		if _, err := s.Store.Do(ctx, txn); err != nil {

@@ -104,7 +104,7 @@ func newHarness(t *testing.T) *harness {
 		node := &testNode{hungUp: make(chan ident.CallID, 8), address: netip.MustParseAddr(fmt.Sprint(network, 10+i))}
 		endpoint := ident.Endpoint{AddrPort: netip.MustParseAddrPort(fmt.Sprint(network, i, ":7400"))}
 		var join store.Txn
-		node.Server, join = h.view.Load().Join(cluster.Server{Name: ident.NodeName(fmt.Sprint("s", i)), Endpoint: endpoint, KernelGate: true, Steady: true})
+		node.Server, join = h.view.Load().Join(cluster.Server{Name: ident.NodeName(fmt.Sprint("s", i)), Endpoint: endpoint, KernelGate: true, Standing: cluster.Steady})
 		members.List = append(members.List, cluster.Member{Name: node.Name, Endpoint: endpoint})
 		h.write(append(join.Then, holding(node.address, node, node), store.Op{Key: cluster.MembersKey, Value: codec.Encode(members)})...)
 		h.eventually("the view has the server", func() bool { return h.view.Load().Live(node.Incarnation) })

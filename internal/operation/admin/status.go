@@ -50,7 +50,7 @@ func roster(view *cluster.View) []api.Node {
 		update(server.Name, func(n *api.Node) {
 			n.Server, n.Admin = true, server.Endpoint.For(ident.Admin).String()
 			if !server.Fenced {
-				n.Incarnation, n.Draining, n.Steady, n.KernelGate = server.Incarnation, server.Draining, server.Steady, server.KernelGate
+				n.Incarnation, n.Draining, n.Steady, n.KernelGate = server.Incarnation, server.Draining, server.Standing == cluster.Steady, server.KernelGate
 			}
 		})
 	}

@@ -52,8 +52,7 @@ func New(env *part.Env, calls Calls, addresses Addresses) *Drain {
 // Begin marks the server as draining, as an operator can from any node. It reports whether the server has
 // nothing left, or nobody to give it to.
 func (d *Drain) Begin() bool {
-	if self := d.View.Servers[d.Self]; !self.Draining || self.Aside {
-		self.Draining, self.Aside = true, false
+	if self, changed := d.View.Servers[d.Self].Drained(); changed {
 		d.Root.Write(cluster.Update(self))
 		return false
 	}
@@ -61,7 +60,7 @@ func (d *Drain) Begin() bool {
 	// A server that is only set aside takes work again when it finds no other left.
 	d.begunAt = cmp.Or(d.begunAt, d.Now())
 	awaitsOne := slices.ContainsFunc(d.View.SortedServers(), func(s cluster.Server) bool {
-		return !s.Fenced && (s.Aside && !s.Unfit || s.Unfit && !s.Draining && d.Now().Sub(d.begunAt) < wakeTime)
+		return !s.Fenced && (s.Standing == cluster.Unanswered || s.Standing == cluster.Unfit && !s.Draining && d.Now().Sub(d.begunAt) < wakeTime)
 	})
 	return d.alone() && !awaitsOne || !holds && d.calls.Empty()
 }
@@ -69,7 +68,7 @@ func (d *Drain) Begin() bool {
 // alone reports whether every live server is draining or unfit.
 func (d *Drain) alone() bool {
 	for _, server := range d.View.Servers {
-		if !server.Fenced && !server.Draining && !server.Unfit {
+		if server.Relieves() {
 			return false
 		}
 	}
@@ -84,7 +83,7 @@ func (d *Drain) Step() {
 	if !d.calls.Empty() || d.emptySince.IsZero() {
 		d.calls.HandOver(batch)
 		// The calls of a server that is cut off are silent until its addresses have gone, so those wait for nothing.
-		if d.emptySince = d.Now(); !d.View.Servers[d.Self].Aside {
+		if d.emptySince = d.Now(); d.View.Servers[d.Self].Standing != cluster.Unanswered {
 			return
 		}
 	}

@@ -56,7 +56,7 @@ func TestTheLastServerKeepsItsCalls(t *testing.T) {
 func TestTheAddressesOfAServerThatIsCutOffWaitForNoCall(t *testing.T) {
 	l := &load{calls: 100 * batch}
 	d := draining(2, l)
-	d.View.Servers[1] = cluster.Server{Incarnation: 1, Draining: true, Aside: true}
+	d.View.Servers[1] = cluster.Server{Incarnation: 1, Draining: true, Standing: cluster.Unanswered}
 	if d.Step(); l.moves != 1 {
 		t.Errorf("%d addresses have moved", l.moves)
 	}
@@ -64,7 +64,7 @@ func TestTheAddressesOfAServerThatIsCutOffWaitForNoCall(t *testing.T) {
 
 func TestADrainGivesAnUnfitServerTimeToEndItsRest(t *testing.T) {
 	d := draining(2, &load{calls: 1})
-	d.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: true}
+	d.View.Servers[2] = cluster.Server{Incarnation: 2, Standing: cluster.Unfit}
 	if d.Begin() {
 		t.Error("it did not wait")
 	}

@@ -14,19 +14,24 @@ import (
 func working(view *cluster.View) map[ident.Incarnation]int {
 	held := map[ident.Incarnation]int{}
 	for inc, server := range view.Servers {
-		if server.Steady {
+		if server.Standing == cluster.Steady {
 			held[inc] = 0
 		}
 	}
 	for _, address := range view.Addresses {
 		held[address.Holder]++
 	}
-	maps.DeleteFunc(held, func(inc ident.Incarnation, _ int) bool { return !view.Live(inc) || view.Servers[inc].Limping })
+	maps.DeleteFunc(held, func(inc ident.Incarnation, _ int) bool {
+		return !view.Live(inc) || view.Servers[inc].Standing.SetAside()
+	})
 	return held
 }
 
-// verdict names a server to replace, and one on whose account. The zero verdict names none.
-type verdict struct{ culprit, peer ident.Incarnation }
+// verdict names the servers to replace, and one on whose account. The zero verdict names none.
+type verdict struct {
+	culprits group
+	peer     ident.Incarnation
+}
 
 // badLink is a fault that one working server has published about another.
 type badLink struct {
@@ -37,6 +42,7 @@ type badLink struct {
 // findCulprit is the one rule for bad links and starved servers: replace the server without which most of them are
 // gone. A fault that is common to many servers has no culprit, since moving calls would only overload the rest.
 // For loss and starvation that is over a third of them. Where nothing at all gets through, two may always go.
+// Only a split into two groups replaces more.
 func findCulprit(view *cluster.View) verdict {
 	held, live, setAside := working(view), 0, 0
 	var links []badLink
@@ -44,7 +50,7 @@ func findCulprit(view *cluster.View) verdict {
 		if server.Fenced {
 			continue
 		}
-		if live++; server.Limping {
+		if live++; server.Standing == cluster.Limping {
 			setAside++
 		}
 		for _, l := range server.Health.Links {
@@ -54,6 +60,10 @@ func findCulprit(view *cluster.View) verdict {
 			}
 		}
 	}
+	if split := findSplit(view, held, links); split.culprits != nil {
+		return split
+	}
+	links = confirmed(links)
 	room := max(2, live/3) - setAside
 	if culprits := cover(view, held, links); len(culprits) > 0 && len(culprits) <= min(room, max(1, live/3)) {
 		return culprits[0]
@@ -63,6 +73,19 @@ func findCulprit(view *cluster.View) verdict {
 		return culprits[0]
 	}
 	return verdict{}
+}
+
+// confirmed leaves out a loss that one server alone has seen, on one link. Both ends of a link measure the same round trips,
+// so the other would have seen a loss that lasts.
+func confirmed(links []badLink) []badLink {
+	mentions := map[ident.Incarnation]int{}
+	for _, l := range links {
+		mentions[l.from]++
+		mentions[l.Peer]++
+	}
+	return slices.DeleteFunc(links, func(l badLink) bool {
+		return l.Fault == cluster.LossyAudio && mentions[l.from] == 1 && mentions[l.Peer] == 1
+	})
 }
 
 // cover lists servers, the worst first, without which no bad link is left.
@@ -85,14 +108,14 @@ func cover(view *cluster.View, held map[ident.Incarnation]int, links []badLink) 
 			x, y := view.Servers[a], view.Servers[b]
 			return cmp.Or(
 				cmp.Compare(len(against[a]), len(against[b])),
-				compareFlags(len(x.Health.Links) == 0, len(y.Health.Links) == 0), // It cannot even publish, or nothing reaches it.
-				cmp.Compare(x.Health.Shaky, y.Health.Shaky),
+				cmp.Compare(max(x.Health.Shaky, len(against[a])), max(y.Health.Shaky, len(against[b]))), // Its other links lose too.
+				compareFlags(unheard(x.Health), unheard(y.Health)),                                      // Only the other has shown that it reaches the store.
 				compareFlags(x.Health.SlowStore, y.Health.SlowStore),
 				// Nothing tells the two apart, so the one goes whose loss costs least.
 				compareFlags(x.Draining, y.Draining), cmp.Compare(held[b], held[a]), cmp.Compare(a, b),
 			)
 		})
-		culprits = append(culprits, verdict{worst, slices.Min(slices.Collect(maps.Keys(against[worst])))})
+		culprits = append(culprits, verdict{group{worst}, slices.Min(slices.Collect(maps.Keys(against[worst])))})
 		// That it has found another starved stays true without it.
 		links = slices.DeleteFunc(links, func(l badLink) bool { return l.Peer == worst || l.from == worst && l.Fault != cluster.PeerStarved })
 	}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"stayline/internal/base/ident"
@@ -52,7 +53,7 @@ func holding(inc ident.Incarnation) change {
 
 func TestWhoIsReplaced(t *testing.T) {
 	const lossy, dead, starved = cluster.LossyAudio, cluster.NoAudio, cluster.PeerStarved
-	limping := func(s *cluster.Server) { s.Limping, s.Steady = true, false }
+	limping := func(s *cluster.Server) { s.Standing = cluster.Limping }
 	for _, test := range []struct {
 		name          string
 		servers, want ident.Incarnation
@@ -60,7 +61,10 @@ func TestWhoIsReplaced(t *testing.T) {
 	}{
 		{"nobody, while all is well", 3, 0, nil},
 		{"the one with the most bad links", 5, 1, []change{between(1, 2, lossy), between(1, 5, lossy)}},
-		{"the one that cannot publish", 5, 1, []change{sees(2, lossy, 1)}},
+		{"the one that two have lost, though it cannot publish", 5, 1, []change{sees(2, lossy, 1), sees(3, lossy, 1)}},
+		{"of a pair without a link, the one that cannot publish", 5, 1, []change{sees(2, dead, 1)}},
+		{"nobody, for a loss that only one end has seen", 5, 0, []change{sees(2, lossy, 1)}},
+		{"the accuser, if its other links lose too", 5, 2, []change{sees(2, dead, 1), edited(2, func(s *cluster.Server) { s.Health.Shaky = 4 })}},
 		{"the one whose port is blocked", 2, 1, []change{sees(2, cluster.NoSignalling, 1)}},
 		{"the one that can connect to nobody", 3, 1, []change{sees(1, cluster.NoSignalling, 2, 3)}},
 		{"the one whose other links lose too", 5, 1, []change{between(1, 2, lossy), edited(1, func(s *cluster.Server) { s.Health.Shaky = 4 })}},
@@ -80,14 +84,51 @@ func TestWhoIsReplaced(t *testing.T) {
 		{"a third of five for silence", 5, 2, []change{edited(3, limping), edited(4, limping), between(1, 2, dead)}},
 		{"nobody for one that is set aside", 3, 0, []change{edited(3, limping), between(1, 3, dead)}},
 		{"nobody for one that is fenced", 3, 0, []change{edited(3, func(s *cluster.Server) { s.Fenced = true }), between(1, 3, dead)}},
-		{"nobody for one that is starting", 3, 0, []change{edited(3, func(s *cluster.Server) { s.Steady = false }), between(1, 3, dead)}},
+		{"nobody for one that is starting", 3, 0, []change{edited(3, func(s *cluster.Server) { s.Standing = cluster.OnProbation }), between(1, 3, dead)}},
 	} {
 		view := parttest.View(test.servers)
 		for _, change := range test.changes {
 			change(view)
 		}
-		if got := findCulprit(view); got.culprit != test.want || got.culprit != 0 && (got.peer == 0 || got.peer == got.culprit) {
+		if got := findCulprit(view); test.want == 0 && got.culprits != nil || test.want != 0 && (!slices.Equal(got.culprits, group{test.want}) || got.peer == 0 || got.peer == test.want) {
 			t.Errorf("%s: got %+v, want %d", test.name, got, test.want)
+		}
+	}
+}
+
+func TestOneOfTwoGroupsIsReplacedAtOnce(t *testing.T) {
+	east, west := group{1, 2, 3}, group{4, 5, 6}
+	lose := func(these, those group) change {
+		return func(v *cluster.View) {
+			for _, inc := range these {
+				sees(inc, cluster.NoAudio, those...)(v)
+			}
+		}
+	}
+	slowStore := func(s *cluster.Server) { s.Health.SlowStore = true }
+	routed := func(v *cluster.View) {
+		for _, inc := range east {
+			edited(inc, func(s *cluster.Server) { s.Segments = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")} })(v)
+		}
+	}
+	for name, test := range map[string]struct {
+		want    group
+		changes []change
+	}{
+		"the newer":                             {west, []change{lose(east, west), lose(west, east)}},
+		"the one that holds less":               {east, []change{lose(east, west), lose(west, east), holding(4)}},
+		"the smaller":                           {east[:2], []change{lose(east[:2], west), lose(west, east[:2])}},
+		"the larger, if it has lost the store":  {west, []change{lose(east[:2], west)}},
+		"the one that is slow to the store":     {east, []change{lose(east, west), lose(west, east), edited(1, slowStore), edited(2, slowStore)}},
+		"beside another bad link":               {west, []change{lose(east, west), between(1, 7, cluster.LossyAudio)}},
+		"none whose addresses could not follow": {nil, []change{lose(east, west), holding(4), routed, edited(7, func(s *cluster.Server) { s.Fenced = true })}},
+	} {
+		view := parttest.View(7)
+		for _, change := range test.changes {
+			change(view)
+		}
+		if got := findCulprit(view); !slices.Equal(got.culprits, test.want) || slices.Contains(got.culprits, got.peer) {
+			t.Errorf("%s: got %+v, want %v", name, got, test.want)
 		}
 	}
 }

@@ -24,13 +24,12 @@ const (
 // HeartbeatConfig is what a Heartbeat needs.
 type HeartbeatConfig struct {
 	*part.Env
-	// SteadyAfter is how long the lease must have held before the server asks for work back.
-	SteadyAfter time.Duration
-	Outages     *Outages
-	Reach       *Reach
-	// Sound reports whether the server's links and addresses allow it to ask for work, and Working whether it has any.
-	Sound, Working func() bool
-	Raise          func(trouble.Kind, string)
+	Entry   *Entry
+	Outages *Outages
+	Reach   *Reach
+	// Working reports whether the server has any work.
+	Working func() bool
+	Raise   func(trouble.Kind, string)
 	// Store stores when the server was last known to work.
 	Store func(alive time.Time, done func())
 	// AskReplacement asks the grantors to report this server, for the next second.
@@ -43,7 +42,6 @@ type HeartbeatConfig struct {
 type Heartbeat struct {
 	HeartbeatConfig
 
-	stored     bool      // A heartbeat has been done.
 	beatSent   time.Time // Zero unless a heartbeat is in flight.
 	slowBeatAt time.Time // When a heartbeat that had waited for sharedAfter was last done.
 	sluggishAt time.Time // When a sluggish heartbeat was last done.
@@ -89,25 +87,18 @@ func (h *Heartbeat) beat(takenUntil time.Time) {
 			h.again.Start(h.Loop, 2*WakeEvery, h.Beat)
 		}
 		took := h.Now().Sub(h.beatSent)
-		if took > sluggish {
+		if took > h.Allow(sluggish, part.WriteTrips) {
 			h.sluggishAt = h.Now()
 		}
 		if took > sharedAfter {
 			h.slowBeatAt = h.Now()
 		}
-		if h.beatSent, h.stored = (time.Time{}), true; took < part.QuickWrite {
+		if h.beatSent, h.Entry.Stored = (time.Time{}), true; took < h.QuickWrite() {
 			h.OnQuick()
 		}
 	})
-	if self := h.View.Servers[h.Self]; h.View.Live(h.Self) && !self.Steady && h.Now().Sub(h.Outages.leaseSince) >= h.SteadyAfter && h.Sound() {
-		self.Steady = true
-		h.Root.Write(cluster.Update(self))
-	}
 	h.Reconcile()
 }
-
-// Stored reports whether the store has taken a heartbeat of this incarnation.
-func (h *Heartbeat) Stored() bool { return h.stored }
 
 // lastAlive returns the time for a heartbeat. It tells an heir of an outage that the calls have not saved yet.
 func (h *Heartbeat) lastAlive() time.Time {
@@ -133,7 +124,7 @@ func (h *Heartbeat) SharesStall() bool {
 
 // SlowStore reports whether the store has lately been slow to take this server's writes.
 func (h *Heartbeat) SlowStore() bool {
-	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > sluggish || h.Now().Sub(h.sluggishAt) < hintFor
+	return !h.beatSent.IsZero() && h.Now().Sub(h.beatSent) > h.Allow(sluggish, part.WriteTrips) || h.Now().Sub(h.sluggishAt) < hintFor
 }
 
 // AskIfStalled never resigns by itself: the grantors report nobody when a stall of the store makes all ask.
@@ -141,7 +132,7 @@ func (h *Heartbeat) SlowStore() bool {
 func (h *Heartbeat) AskIfStalled() {
 	if !h.beatSent.IsZero() && h.Outages.Leased() && min(h.Now().Sub(h.beatSent), h.Now().Sub(h.Outages.leaseSince)) > stallAfter && !h.Outages.thawing() {
 		h.Raise(StoreLink, "the store has taken no write from it for 3 s; check its way to the members' TCP ports")
-		if !h.Working() && !h.View.Servers[h.Self].Steady {
+		if !h.Working() && h.View.Servers[h.Self].Standing != cluster.Steady {
 			return
 		}
 		if h.askedFor != h.beatSent {

@@ -14,13 +14,15 @@ import (
 func TestOnlyAServerThatHasOrCouldGetWorkAsksToBeReplaced(t *testing.T) {
 	for _, c := range []struct{ working, steady bool }{{false, false}, {true, false}, {false, true}} {
 		clock, view := looptest.New(), parttest.View(2)
-		view.Servers[1] = cluster.Server{Incarnation: 1, Steady: c.steady}
+		if !c.steady {
+			view.Servers[1] = cluster.Server{Incarnation: 1}
+		}
 		env := parttest.Env(clock, view, 1, parttest.Dead)
 		outages := NewOutages(env, func(time.Time) {})
 		outages.SetLeased(true)
 		var asked, named bool
 		h := NewHeartbeat(HeartbeatConfig{
-			Env: env, SteadyAfter: time.Second, Outages: outages, Reach: NewReach(ReachConfig{Env: env}), Working: func() bool { return c.working },
+			Env: env, Entry: new(Entry), Outages: outages, Reach: NewReach(ReachConfig{Env: env}), Working: func() bool { return c.working },
 			Store: func(time.Time, func()) {}, AskReplacement: func() { asked = true }, Raise: func(trouble.Kind, string) { named = true },
 		})
 		h.Beat()
@@ -56,7 +58,7 @@ func TestHeartbeatVouchesForNoTimeWhoseMessagesStillWait(t *testing.T) {
 	})
 	beats := 0
 	h := NewHeartbeat(HeartbeatConfig{
-		Env: env, SteadyAfter: time.Hour, Outages: outages, Reach: NewReach(ReachConfig{Env: env}), OnQuick: func() {},
+		Env: env, Entry: new(Entry), Outages: outages, Reach: NewReach(ReachConfig{Env: env}), OnQuick: func() {},
 		Store: func(alive time.Time, done func()) {
 			if beats++; alive.Sub(takenUntil) > 10*time.Millisecond {
 				t.Errorf("it vouches for %v whose messages still wait", alive.Sub(takenUntil))

@@ -28,8 +28,6 @@ const (
 const (
 	// settleTime lets the other servers publish what they see, and lets one take back what a stall made it see.
 	settleTime = 700 * time.Millisecond
-	// proofTime is the least that a server which was set aside must be without trouble. It outlasts any measurement.
-	proofTime = 5 * time.Second
 	// noticeTime is the longest that a connection between servers takes to be found blocked.
 	noticeTime = 3 * time.Second
 	// A link that loses shakyLoss hints at which end is at fault. One that loses deadLoss carries no speech.
@@ -46,20 +44,17 @@ type Vitals struct {
 // LinksConfig is what a Links needs.
 type LinksConfig struct {
 	*part.Env
-	Outages *Outages
-	// SteadyAfter is how long a server must have been without trouble before it asks for work back.
-	SteadyAfter time.Duration
-	Vitals      func() Vitals
-	SlowStore   func() bool
-	Raise       func(trouble.Kind, string)
+	Outages   *Outages
+	Entry     *Entry
+	Vitals    func() Vitals
+	SlowStore func() bool
+	Raise     func(trouble.Kind, string)
 }
 
-// Links names and publishes the server's bad links, replaces the server that findCulprit blames, and keeps one that
-// was so replaced from work while its trouble lasts.
+// Links finds and names the server's bad links, and replaces the servers that findCulprit names.
 type Links struct {
 	LinksConfig
 
-	troubledAt  time.Time // When the server last had a trouble of its own.
 	judged      *cluster.View
 	verdict     verdict
 	blamedSince time.Time
@@ -78,19 +73,17 @@ func (l *Links) BlockedSince(inc ident.Incarnation) time.Time {
 	return time.Time{}
 }
 
-// Sound reports whether the server has no reason to refuse work.
-func (l *Links) Sound() bool {
-	return !l.View.Servers[l.Self].Limping && (l.troubledAt.IsZero() || l.Now().Sub(l.troubledAt) >= l.SteadyAfter)
-}
-
 // Check is called every ProbeEvery.
 func (l *Links) Check() {
-	self := l.View.Servers[l.Self]
 	if !l.Outages.Leased() || !l.View.Live(l.Self) {
 		l.blamedSince = l.Now()
 		return
 	}
 	vitals := l.Vitals()
+	l.RoundTrip = 0
+	for _, quality := range vitals.Links {
+		l.RoundTrip = max(l.RoundTrip, quality.RoundTrip)
+	}
 	unconnected := map[ident.Incarnation]time.Time{}
 	for _, inc := range vitals.Unconnected {
 		unconnected[inc] = cmp.Or(l.unconnected[inc], l.Now())
@@ -99,17 +92,9 @@ func (l *Links) Check() {
 	health := l.assess(vitals)
 	l.name(vitals, health)
 	if vitals.Starved || slices.ContainsFunc(health.Links, l.mayBeOwnFault) {
-		l.troubledAt = l.Now()
+		l.Entry.TroubledAt = l.Now()
 	}
-	if self.Limping {
-		l.proveItself(self)
-		return
-	}
-	// Hints only grow while the links are the same, since each write spoils a fence that is on its way.
-	if was := self.Health; !slices.Equal(health.Links, was.Links) || health.Shaky > was.Shaky || health.SlowStore && !was.SlowStore {
-		self.Health = health
-		l.Root.Write(cluster.Update(self))
-	}
+	l.Entry.Links = health
 	l.replace(vitals.Late)
 }
 
@@ -144,7 +129,7 @@ func (l *Links) assess(vitals Vitals) (health cluster.LinkHealth) {
 		// A link to a server that is set aside replaces nobody, but is a hint like any other: that server may have
 		// gone for this one's fault, and may keep the marks that an heir must fetch.
 		_, works := workers[peer]
-		if aside := l.View.Live(peer) && l.View.Servers[peer].Limping; (works || aside) && quality.Loss >= shakyLoss {
+		if aside := l.View.Live(peer) && l.View.Servers[peer].Standing == cluster.Limping; (works || aside) && quality.Loss >= shakyLoss {
 			health.Shaky++
 		}
 	}
@@ -176,44 +161,32 @@ func (l *Links) name(vitals Vitals, health cluster.LinkHealth) {
 	if vitals.Starved {
 		details[Starved] = []string{"other programs keep it from its cores"}
 	}
-	if l.View.Servers[l.Self].Limping {
-		details[SetAside] = []string{"it was replaced for a bad link or a lack of CPU, and gets no work until that has been over for a while"}
-	}
 	for _, kind := range slices.Sorted(maps.Keys(details)) {
 		l.Raise(kind, strings.Join(slices.Sorted(slices.Values(details[kind])), "; "))
 	}
 }
 
-// proveItself ends the server's time aside once its trouble is over, or if no better server is left.
-func (l *Links) proveItself(self cluster.Server) {
-	wait := max(l.SteadyAfter, proofTime)
-	over := l.Now().Sub(l.Outages.leaseSince) >= wait && l.Now().Sub(l.troubledAt) >= wait
-	better := slices.ContainsFunc(l.View.SortedServers(), func(other cluster.Server) bool {
-		return !other.Fenced && !other.Draining && (!other.Limping || other.Incarnation < l.Self)
-	})
-	if over || !better {
-		self.Limping, self.Steady = false, over
-		l.Root.Write(cluster.Update(self))
-	}
-}
-
-// replace fences the culprit once it has been the same for settleTime. A server that is late itself leaves that
+// replace fences the culprits once they have been the same for settleTime. A server that is late itself leaves that
 // to others: if all are, the cause is common.
 func (l *Links) replace(late bool) {
 	if l.judged != l.View {
 		next := findCulprit(l.View)
-		if next.culprit != l.verdict.culprit {
+		if !slices.Equal(next.culprits, l.verdict.culprits) {
 			l.blamedSince = l.Now()
 		}
 		l.judged, l.verdict = l.View, next
 	}
-	if l.verdict.culprit == 0 || l.verdict.culprit == l.Self || late || l.Now().Sub(l.blamedSince) < settleTime {
+	culprits, peer := l.verdict.culprits, l.View.Servers[l.verdict.peer]
+	if culprits == nil || slices.Contains(culprits, l.Self) || late || l.Now().Sub(l.blamedSince) < l.Allow(settleTime, 2) || l.Root.Writes(l.View.Servers[culprits[0]].Key()) {
 		return
 	}
-	culprit, peer := l.View.Servers[l.verdict.culprit], l.View.Servers[l.verdict.peer]
-	if l.Root.Writes(culprit.Key()) {
-		return
+	var fences []cluster.Server
+	after := l.Plan.Without(culprits...)
+	for _, inc := range culprits {
+		culprit := l.View.Servers[inc]
+		l.Log.Warn("replacing a server that limps", "server", culprit.Name, "against", peer.Name, "its_links", culprit.Health, "peers_links", peer.Health)
+		culprit.Heirs = after.Heirs(inc)
+		fences = append(fences, culprit)
 	}
-	l.Log.Warn("replacing a server that limps", "server", culprit.Name, "against", peer.Name, "its_links", culprit.Health.Links, "peers_links", peer.Health.Links)
-	l.Root.Write(cluster.SetAside(culprit, peer))
+	l.Root.Write(l.View.SetAside(fences, peer))
 }

@@ -43,6 +43,7 @@ type Addresses interface {
 type ReachConfig struct {
 	*part.Env
 	Outages   *Outages
+	Entry     *Entry
 	Addresses Addresses
 	Trunks    call.Trunks
 	// WasCutOff says that the node's last incarnation was replaced for being cut off.
@@ -78,7 +79,6 @@ type Reach struct {
 
 	// tested says that a round trip has shown the way to work. Until then, the silence of any target counts.
 	tested     bool
-	probesWork bool             // Some end has answered a probe, here or at another server.
 	unanswered []netip.AddrPort // The ends of the probes that count, since touchedAt.
 	touchedAt  time.Time        // Of the last round trip or, until it is tested, of the first probe that counts.
 	doubtedAt  time.Time
@@ -97,7 +97,6 @@ type Reach struct {
 	askedSince     time.Time // Since when another server has asked to be replaced; zero while none does.
 	severalAskedAt time.Time // When several last did.
 	asideFor       time.Duration
-	asideUntil     time.Time
 }
 
 type connectedCall struct {
@@ -116,7 +115,7 @@ func (r *Reach) DoubtedAt() time.Time { return r.doubtedAt }
 // Judges reports whether a silence that has lasted so long is for Reach to judge: SIP has stopped too, and there are
 // ends that would answer a probe.
 func (r *Reach) Judges(silence time.Duration) bool {
-	return r.probesWork && (!r.tested || r.Now().Sub(r.touchedAt) > min(silence-unfitAfter, 2*probeRest))
+	return r.Entry.ProbesWork && (!r.tested || r.Now().Sub(r.touchedAt) > min(silence-unfitAfter, 2*probeRest))
 }
 
 // NoteInvite is called for each INVITE that is sent or admitted on one of the server's addresses.
@@ -158,7 +157,7 @@ func (r *Reach) touched() {
 	r.tested, r.unanswered, r.touchedAt = true, nil, r.Now()
 	r.survey.rounds, r.survey.limit, r.asideFor = 0, 0, 0
 	clear(r.awaited)
-	r.announce(request{})
+	r.find(cluster.InTouch)
 }
 
 // Probe is one round: it judges what came of the last ones, and asks again.
@@ -167,8 +166,7 @@ func (r *Reach) Probe() {
 		r.unanswered = nil
 		return
 	}
-	r.stayAside()
-	r.shareProbesWork()
+	r.planRetry()
 	answering := len(r.answering(manyHosts))
 	if answering == manyHosts && !r.survey.running {
 		r.surveyRound()
@@ -235,12 +233,20 @@ func (r *Reach) judgeReach(bridging bool) {
 	floating := !slices.ContainsFunc(r.targets, func(t *target) bool { return r.View.Addresses[t.flow.Local.Addr()].Fixed })
 	// A drain cannot bring a fixed address to a better server, and a fence would do its idle phones no good.
 	cutOff := silent && (bridging || hosts >= manyHosts || floating && ends >= cutOffEnds)
-	if silent && !cutOff || len(r.targets) == 0 && (r.probesWork || len(r.unanswered) > 0) {
+	if silent && !cutOff || len(r.targets) == 0 && (r.Entry.ProbesWork || len(r.unanswered) > 0) {
 		// A few idle phones may simply have been switched off. Without them the server is as if it had just begun.
 		r.targets, r.unanswered, r.tested, cutOff = nil, nil, false, false
 	}
-	if !r.survey.failed() {
-		r.announce(request{cutOff, cutOff && !r.tested, cutOff && floating && hosts < manyHosts})
+	switch {
+	case r.survey.failed():
+	case !cutOff:
+		r.find(cluster.InTouch)
+	case !r.tested && !r.Entry.ProbesWork:
+		r.find(cluster.NeverAnswered)
+	case floating && hosts < manyHosts:
+		r.find(cluster.FewSilent)
+	default:
+		r.find(cluster.ManySilent)
 	}
 }
 

@@ -34,10 +34,10 @@ func newProber(t *testing.T, ends int) *prober {
 	p, ip := &prober{loop: looptest.New(), connected: true, drawn: true}, netip.MustParseAddr("192.0.2.1")
 	env := parttest.Env(p.loop, parttest.View(1), 1, p)
 	env.View.Addresses = map[netip.Addr]cluster.Address{ip: {IP: ip}}
-	env.View.Servers[1] = cluster.Server{Incarnation: 1, Steady: true, ProbesWork: true}
+	env.View.Servers[1] = cluster.Server{Incarnation: 1, Standing: cluster.Steady, ProbesWork: true}
 	outages := NewOutages(env, nil)
 	p.Reach = NewReach(ReachConfig{
-		Env: env, Outages: outages, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
+		Env: env, Outages: outages, Entry: &Entry{Env: env, Outages: outages}, Addresses: p, Drawn: func(netip.Addr) bool { return p.drawn }, Bridging: func() bool { return p.bridging },
 		OnProbe: func(sip.Flow) {}, OnAnswer: func(sip.Flow) {}, Hearing: func() bool { return false }, Unproven: func(netip.Addr) bool { return false },
 		Received:     func() uint64 { return p.received },
 		SamplePhones: func(n int, done func([]sip.Flow)) { done(p.registered[:min(n, len(p.registered))]) },
@@ -67,7 +67,7 @@ func (p *prober) InheritedAt(netip.Addr) time.Time { return p.inheritedAt }
 func (p *prober) Submit(txn store.Txn, _ func(store.Result)) {
 	if txn.Then[0].Key == p.View.Servers[p.Self].Key() {
 		self, _ := codec.Decode[cluster.Server](txn.Then[0].Value)
-		p.saidCutOff, p.saidFew = self.CutOff, self.FewEnds
+		p.saidCutOff, p.saidFew = self.Ends.Silent(), self.Ends == cluster.FewSilent
 	}
 }
 
@@ -183,7 +183,7 @@ func TestAStandbyKnowsFromALostServerThatEndsAnswerProbes(t *testing.T) {
 		p.View.Servers[2] = cluster.Server{Incarnation: 2, ProbesWork: known}
 		p.NoteView()
 		delete(p.View.Servers, 2)
-		p.View.Servers[3] = cluster.Server{Incarnation: 3, CutOff: true, Untested: true}
+		p.View.Servers[3] = cluster.Server{Incarnation: 3, Ends: cluster.NeverAnswered}
 		p.NoteView()
 		if p.loop.Advance(2 * tryAfter); fenced != known {
 			t.Errorf("known: %t; fenced: %t", known, fenced)
@@ -192,11 +192,14 @@ func TestAStandbyKnowsFromALostServerThatEndsAnswerProbes(t *testing.T) {
 }
 
 func TestAServerThatCannotDoBetterReplacesNobodyUntested(t *testing.T) {
-	for _, c := range []struct{ unfit, wasCutOff, steady, fences bool }{{fences: true}, {unfit: true}, {wasCutOff: true}, {wasCutOff: true, steady: true, fences: true}} {
+	for _, c := range []struct {
+		standing          cluster.Standing
+		wasCutOff, fences bool
+	}{{fences: true}, {standing: cluster.Unfit}, {wasCutOff: true}, {wasCutOff: true, standing: cluster.Steady, fences: true}} {
 		p, fenced := newProber(t, 0), false
 		p.Fence, p.WasCutOff = func(cluster.Server) { fenced = true }, c.wasCutOff
-		p.View.Servers[1] = cluster.Server{Incarnation: 1, Unfit: c.unfit, Steady: c.steady}
-		p.View.Servers[2] = cluster.Server{Incarnation: 2, CutOff: true}
+		p.View.Servers[1] = cluster.Server{Incarnation: 1, Standing: c.standing}
+		p.View.Servers[2] = cluster.Server{Incarnation: 2, Ends: cluster.ManySilent}
 		p.NoteView()
 		if p.loop.Advance(2 * tryAfter); fenced != c.fences {
 			t.Errorf("%+v, but fenced: %t", c, fenced)

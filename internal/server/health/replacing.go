@@ -2,9 +2,9 @@ package health
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"stayline/internal/base/ident"
 	"stayline/internal/base/trouble"
 	"stayline/internal/cluster"
 )
@@ -22,27 +22,15 @@ const (
 	firstAside, lastAside = 20 * time.Second, 5 * time.Minute
 )
 
-// request is what a server says of itself in its entry.
-type request struct{ cutOff, untested, few bool }
-
-// announce writes the request, unless the entry has it.
-func (r *Reach) announce(want request) {
-	self := r.View.Servers[r.Self]
-	if want.cutOff && !want.untested {
+// find publishes at once what the probes have found.
+func (r *Reach) find(ends cluster.Ends) {
+	if ends.Silent() && r.tested {
 		trouble.Node.Raise(CutOff, "the phones and carriers that it probes have stopped answering, so it has asked to be replaced")
 	}
-	if r.View.Live(r.Self) && want != (request{self.CutOff, self.Untested, self.FewEnds}) && !r.Root.Writes(self.Key()) {
-		self.CutOff, self.Untested, self.FewEnds = want.cutOff, want.untested, want.few
-		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", want.cutOff)
-		r.Root.Write(cluster.Update(self))
-	}
-}
-
-// shareProbesWork lets a standby that has never had a phone know that silence means something.
-func (r *Reach) shareProbesWork() {
-	if self := r.View.Servers[r.Self]; r.probesWork && !self.ProbesWork && r.View.Live(r.Self) {
-		self.ProbesWork = true
-		r.Root.Write(cluster.Update(self))
+	if ends != r.Entry.Ends {
+		r.Log.Warn("whether the server reaches its ends has changed", "cut_off", ends.Silent())
+		r.Entry.Ends = ends
+		r.Entry.Publish()
 	}
 }
 
@@ -50,8 +38,8 @@ func (r *Reach) shareProbesWork() {
 func (r *Reach) NoteView() {
 	r.requesters = nil
 	for _, server := range r.View.SortedServers() {
-		r.probesWork = r.probesWork || server.ProbesWork
-		if server.CutOff && !server.Fenced && !server.Aside && server.Incarnation != r.Self {
+		r.Entry.ProbesWork = r.Entry.ProbesWork || server.ProbesWork
+		if server.Ends.Silent() && !server.Fenced && server.Standing != cluster.Unanswered && server.Incarnation != r.Self {
 			r.requesters = append(r.requesters, server)
 		}
 	}
@@ -68,13 +56,13 @@ func (r *Reach) heedRequesters(hasTarget bool) bool {
 		r.severalAskedAt = r.Now()
 	}
 	self := r.View.Servers[r.Self]
-	if !hasTarget && !self.Unfit && (self.Steady || !r.WasCutOff) && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
+	if !hasTarget && self.Standing != cluster.Unfit && (self.Standing == cluster.Steady || !r.WasCutOff) && min(r.Now().Sub(r.askedSince), r.Now().Sub(r.severalAskedAt)) >= tryAfter {
 		r.replace()
 	}
 	return len(r.requesters) > 0
 }
 
-// replace believes an untested server only where ends are known to answer probes. A few ends may have gone away by
+// replace believes a silence only where ends are known to answer probes. A few ends may have gone away by
 // themselves, so their server is only drained, which costs a healthy one nothing.
 func (r *Reach) replace() {
 	if r.Now().Sub(r.doubtedAt) < sharedDoubt {
@@ -82,32 +70,32 @@ func (r *Reach) replace() {
 	}
 	for _, server := range r.requesters {
 		switch {
-		case server.Untested && !r.probesWork:
-		case !server.FewEnds:
+		case server.Ends == cluster.NeverAnswered && !r.Entry.ProbesWork:
+		case r.Root.Writes(server.Key()):
+		case server.Ends != cluster.FewSilent:
+			server.Heirs = r.Plan.Without(r.silent()...).Heirs(server.Incarnation)
 			r.Fence(server)
 		case !server.Draining && !r.Draining():
-			server.Draining, server.Aside = true, true
+			server.Draining, server.Standing = true, cluster.Unanswered
 			r.Root.Write(cluster.Update(server))
 		}
 	}
 }
 
-// stayAside ends the drain for which another server has marked this one, once it has lasted long enough or no
-// other server takes work.
-func (r *Reach) stayAside() {
-	self := r.View.Servers[r.Self]
-	if !self.Aside {
-		r.asideUntil = time.Time{}
-		return
+// silent lists the servers that would be no better heirs than the one that is replaced.
+func (r *Reach) silent() (servers []ident.Incarnation) {
+	for _, server := range r.requesters {
+		servers = append(servers, server.Incarnation)
 	}
-	trouble.Node.Raise(CutOff, "the few phones and carriers that it could probe did not answer, so other servers have its work for a while")
-	if r.asideUntil.IsZero() {
+	return servers
+}
+
+// planRetry says for how long a server that has been drained as Unanswered leaves its work to others.
+func (r *Reach) planRetry() {
+	if r.View.Servers[r.Self].Standing != cluster.Unanswered {
+		r.Entry.RetryAt = time.Time{}
+	} else if r.Entry.RetryAt.IsZero() {
 		r.asideFor = min(max(2*r.asideFor, firstAside), lastAside)
-		r.asideUntil = r.Now().Add(r.asideFor)
-	}
-	better := slices.ContainsFunc(r.View.SortedServers(), func(other cluster.Server) bool { return !other.Fenced && !other.Draining && !other.Unfit })
-	if r.Now().After(r.asideUntil) || !better {
-		self.Draining, self.Aside = false, false
-		r.Root.Write(cluster.Update(self))
+		r.Entry.RetryAt = r.Now().Add(r.asideFor)
 	}
 }

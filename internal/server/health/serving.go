@@ -60,8 +60,7 @@ type ServingConfig struct {
 	Outages   *Outages
 	Addresses Addresses
 	Service   Service
-	// Stored reports whether the store has taken a write of this incarnation.
-	Stored func() bool
+	Entry     *Entry
 	// Silence says for how long no audio has come to a held address, and how many ends stopped at the start of that.
 	Silence func(ip netip.Addr) (length time.Duration, ends int)
 	// ReachJudges reports whether a silence of that length is a cut that the probes will find.
@@ -80,9 +79,6 @@ type Serving struct {
 
 	tenures     map[netip.Addr]*tenure
 	slowestDraw time.Duration
-	faultSince  time.Time // Zero while there is no fault.
-	gaveUpAt    time.Time
-	rest        time.Duration
 }
 
 // tenure is what is known of one held address. Each time is zero until it has come.
@@ -109,13 +105,8 @@ func NewServing(cfg ServingConfig) *Serving {
 	return &Serving{ServingConfig: cfg, tenures: map[netip.Addr]*tenure{}}
 }
 
-// Sound reports whether the server has no reason to refuse addresses.
-func (s *Serving) Sound() bool {
-	return !s.View.Servers[s.Self].Unfit && s.faultSince.IsZero() && s.Now().Sub(s.gaveUpAt) >= s.rest
-}
-
 // Faulty reports whether something fails here now. If that is the hook, an address that is sent home would fail there too.
-func (s *Serving) Faulty() bool { return !s.faultSince.IsZero() }
+func (s *Serving) Faulty() bool { return !s.Entry.FaultSince.IsZero() }
 
 // NoteInvite is called for each INVITE that is sent from an address.
 func (s *Serving) NoteInvite(ip netip.Addr) {
@@ -194,7 +185,7 @@ func (s *Serving) Check() {
 			}
 		}
 	}
-	s.publish(fault)
+	s.report(fault)
 }
 
 // check gives an address up if that is due, and returns its fault.
@@ -279,33 +270,22 @@ func (s *Serving) overdue(address cluster.Address, t *tenure) error {
 }
 
 func (s *Serving) giveUp(ip netip.Addr, heir ident.Incarnation, fault error) {
-	switch since := s.Now().Sub(s.gaveUpAt); {
+	switch since := s.Now().Sub(s.Entry.GaveUpAt); {
 	case since > forgiveAfter:
-		s.rest = firstRest
-	case since > s.rest/4: // Addresses that go together count once.
-		s.rest = min(4*s.rest, lastRest)
+		s.Entry.Rest = firstRest
+	case since > s.Entry.Rest/4: // Addresses that go together count once.
+		s.Entry.Rest = min(4*s.Entry.Rest, lastRest)
 	}
-	s.gaveUpAt = s.Now()
+	s.Entry.GaveUpAt = s.Now()
 	s.Log.Warn("giving up an address that is not served", "address", ip, "to", s.View.Servers[heir].Name, "error", fault)
 	s.GiveUp(ip, heir, s.tenureOf(ip).refusals+1)
 }
 
-// publish names the fault, and keeps the server's entry in line with it.
-func (s *Serving) publish(fault error) {
-	if s.faultSince = cmp.Or(s.faultSince, s.Now()); fault == nil {
-		s.faultSince = time.Time{}
-	}
-	self := s.View.Servers[s.Self]
-	stays := func(o cluster.Server) bool { return o.Incarnation != s.Self && !o.Fenced && !o.Draining }
-	resting := s.Now().Sub(s.gaveUpAt) < s.rest/4 && slices.ContainsFunc(s.View.SortedServers(), stays)
-	// One that joins as unfit follows an incarnation whose writes hung.
-	unfit := fault != nil && s.Now().Sub(s.faultSince) >= unfitAfter || resting ||
-		self.Unfit && (fault != nil || !s.Stored())
-	if unfit && fault != nil {
+// report notes the fault, and names it once it has lasted.
+func (s *Serving) report(fault error) {
+	if s.Entry.FaultSince = cmp.Or(s.Entry.FaultSince, s.Now()); fault == nil {
+		s.Entry.FaultSince = time.Time{}
+	} else if s.Now().Sub(s.Entry.FaultSince) >= unfitAfter || s.Now().Sub(s.Entry.GaveUpAt) < s.Entry.Rest/4 {
 		s.Raise(Unserved, fault.Error())
-	}
-	if unfit != self.Unfit {
-		self.Unfit, self.Steady = unfit, false
-		s.Root.Write(cluster.Update(self))
 	}
 }

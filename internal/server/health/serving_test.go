@@ -44,7 +44,7 @@ func TestAnAddressWhoseIdlePhonesAreSilentAfterATakeoverIsGivenUp(t *testing.T) 
 		outages := NewOutages(env, nil)
 		outages.SetLeased(true)
 		s := NewServing(ServingConfig{
-			Env: env, Outages: outages, Addresses: drawn{}, Service: drawn{}, Raise: func(trouble.Kind, string) {},
+			Env: env, Outages: outages, Entry: new(Entry), Addresses: drawn{}, Service: drawn{}, Raise: func(trouble.Kind, string) {},
 			Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 }, GiveUp: func(netip.Addr, ident.Incarnation, int) { gaveUp = true },
 		})
 		loop.Every(clock, ProbeEvery, s.Check)
@@ -73,7 +73,7 @@ func serving(address cluster.Address, cfg ServingConfig, inspect func(*part.Env)
 	}
 	cfg.Outages, cfg.Addresses, cfg.Raise = NewOutages(cfg.Env, nil), drawn{}, func(trouble.Kind, string) {}
 	cfg.Outages.SetLeased(true)
-	cfg.Stored, cfg.ReachJudges = func() bool { return true }, func(time.Duration) bool { return false }
+	cfg.Entry, cfg.ReachJudges = new(Entry), func(time.Duration) bool { return false }
 	cfg.GiveUp = func(_ netip.Addr, _ ident.Incarnation, n int) { *refusals = append(*refusals, n) }
 	s := NewServing(cfg)
 	s.NoteAnswer(sip.Flow{Local: netip.AddrPortFrom(address.IP, 5060)})
@@ -110,13 +110,13 @@ func TestAnAddressThatIsBackWithItsGiverIsKeptThoughTheHookFails(t *testing.T) {
 func TestAFaultThatAllSharedCountsFromWhenAnotherServerRecovers(t *testing.T) {
 	var env *part.Env
 	clock, refusals := serving(cluster.Address{}, ServingConfig{Service: denied{}}, func(e *part.Env) { env = e })
-	setUnfit := func(unfit bool) {
-		env.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: unfit}
+	setOther := func(standing cluster.Standing) {
+		env.View.Servers[2] = cluster.Server{Incarnation: 2, Standing: standing}
 		env.SetView(env.View)
 	}
-	setUnfit(true)
+	setOther(cluster.Unfit)
 	clock.Advance(3 * giveUpAfter)
-	setUnfit(false)
+	setOther(cluster.OnProbation)
 	if clock.Advance(giveUpAfter / 2); len(*refusals) > 0 {
 		t.Error("it gave the address up at once")
 	}
@@ -141,7 +141,7 @@ func TestTheTimeInWhichAHookFailedGivesTheNextNoLonger(t *testing.T) {
 	clock, refusals := serving(cluster.Address{}, ServingConfig{
 		Service: service, Silence: func(netip.Addr) (time.Duration, int) { return 0, 0 },
 	}, func(e *part.Env) { env = e })
-	env.View.Servers[2] = cluster.Server{Incarnation: 2, Unfit: true}
+	env.View.Servers[2] = cluster.Server{Incarnation: 2, Standing: cluster.Unfit}
 	env.SetView(env.View)
 	clock.Advance(time.Minute)
 	*service = hook{done: true}

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"stayline/internal/cluster"
 )
 
 const (
@@ -68,7 +70,7 @@ func (r *Reach) surveyRound() {
 		slices.Sort(trips)
 		s.limit = quietRounds + graceRounds + int((trips[len(trips)/2]+surveyEvery-1)/surveyEvery)
 	case s.failed():
-		r.announce(request{cutOff: true})
+		r.find(cluster.ManySilent)
 	}
 	if s.rounds > sharedRounds {
 		r.doubtedAt = r.Now()

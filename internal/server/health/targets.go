@@ -98,7 +98,7 @@ func (r *Reach) askNext(chosen func(*target) bool, rest time.Duration) *target {
 func (r *Reach) ask(t *target) {
 	t.askedAt, t.cseq, t.missed = r.Now(), t.cseq+1, t.missed+1
 	r.SendSIP(sip.Packet{Flow: t.flow, Data: t.options(r.View)})
-	if r.probesWork {
+	if r.Entry.ProbesWork {
 		r.OnProbe(t.flow)
 	}
 }
@@ -120,7 +120,7 @@ func (r *Reach) Answered(response *sipgo.Response) bool {
 	i := slices.IndexFunc(r.targets, func(t *target) bool { return t.callID == response.CallID().Value() })
 	if i >= 0 {
 		t := r.targets[i]
-		t.missed, t.answers, t.roundTrip, r.probesWork = 0, true, r.Now().Sub(t.askedAt), true
+		t.missed, t.answers, t.roundTrip, r.Entry.ProbesWork = 0, true, r.Now().Sub(t.askedAt), true
 		r.OnAnswer(t.flow)
 		r.touched()
 	}

@@ -146,7 +146,7 @@ func (a *Addresses) inherit(address cluster.Address) {
 	default:
 		a.pass(address, a.Self, false)
 		// The ends' next packets come while the write is under way. They would not keep until a slow one is done.
-		if a.Now().Sub(a.Takeover.ReportedAt(address.Holder)) < part.QuickWrite {
+		if a.Now().Sub(a.Takeover.ReportedAt(address.Holder)) < a.QuickWrite() {
 			a.Service.Expect(address.IP)
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	moveEvery = 2 * time.Second
 	// unpackTime is how long an address waits for its heir to have the connections. What is missing then is reset.
 	unpackTime = time.Second
+	// shipTrips lets TCP open its window for a large shipment.
+	shipTrips = 10
 	// shipmentSize is where a shipment is cut, so that with its last parcel it still fits one message.
 	shipmentSize = 32 << 10
 )
@@ -120,7 +122,7 @@ func (m *Mover) ship(d *departure, parcels [][]byte) {
 	if d.unconfirmed == 0 {
 		m.depart(d)
 	} else {
-		m.Loop.After(unpackTime, func() { m.depart(d) })
+		m.Loop.After(m.Allow(unpackTime, shipTrips), func() { m.depart(d) })
 	}
 }
 

@@ -103,7 +103,9 @@ func TestAPackedAddressGoesElsewhereIfItsHeirDies(t *testing.T) {
 func TestOnlyAServerThatReachesItsPhonesWaitsForThoseThatRing(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		m := newMover(1)
-		m.View.Servers[leaver] = cluster.Server{Incarnation: leaver, Draining: true, Aside: cutOff}
+		if cutOff {
+			m.View.Servers[leaver] = cluster.Server{Incarnation: leaver, Draining: true, Standing: cluster.Unanswered}
+		}
 		m.invites[connectedCall{"ringing", sip.Flow{Transport: sip.TLS, Local: netip.AddrPortFrom(m.ip, 5061)}}] = m.Now()
 		if m.Lull(m.ip) != cutOff {
 			t.Errorf("cut off: %t, and the address may move: %t", cutOff, !cutOff)

@@ -9,6 +9,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/cluster"
 	"stayline/internal/sip"
 	"stayline/internal/sip/txn"
 )
@@ -48,7 +49,7 @@ func (m *Mover) NoteReceived(id ident.CallID, flow sip.Flow, message sipgo.Messa
 // it has waited, the more it may cut. A server that is drained for being cut off waits for none: no answer could
 // reach it, and its saved calls are silent meanwhile.
 func (m *Mover) Lull(ip netip.Addr) bool {
-	if m.View.Servers[m.Self].Aside {
+	if m.View.Servers[m.Self].Standing == cluster.Unanswered {
 		return true
 	}
 	held := m.addresses.held[ip]

@@ -19,6 +19,8 @@ type Env struct {
 	Self  ident.Incarnation
 	Name  ident.NodeName
 	Lease time.Duration
+	// RoundTrip is the longest that is measured to any other server.
+	RoundTrip time.Duration
 
 	Loop     loop.Loop
 	Rand     *rand.Rand
@@ -38,6 +40,17 @@ func (e *Env) SetView(view *cluster.View) { e.View, e.Plan = view, plan.New(view
 
 // Now returns the loop's time.
 func (e *Env) Now() time.Time { return e.Loop.Now() }
+
+// Allow returns a time-out: what suffices within one site, and so many round trips.
+func (e *Env) Allow(near time.Duration, trips int) time.Duration {
+	return near + time.Duration(trips)*e.RoundTrip
+}
+
+// WriteTrips is the most that a write takes: to a member, from there to the leader, and from there to a majority.
+const WriteTrips = 3
+
+// QuickWrite is how long audio can wait for the write that moves its address. One goes home only just after such a write.
+func (e *Env) QuickWrite() time.Duration { return e.Allow(80*time.Millisecond, WriteTrips) }
 
 // Draining reports whether the view shows this server as draining.
 func (e *Env) Draining() bool { return e.View.Servers[e.Self].Draining }

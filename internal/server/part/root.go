@@ -4,13 +4,9 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"time"
 
 	"stayline/internal/store"
 )
-
-// QuickWrite is how long audio can wait for the write that moves its address. One goes home only just after such a write.
-const QuickWrite = 80 * time.Millisecond
 
 // Root writes the keys that the view mirrors: servers and addresses. Calls are stored through package callstore.
 type Root struct {

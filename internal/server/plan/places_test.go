@@ -57,7 +57,7 @@ func TestAddressStaysOnItsSegment(t *testing.T) {
 	for inc := range view.Servers { // 1 to 3 share one subnet, and 4 to 7 another.
 		change(view, inc, func(s *cluster.Server) { s.Segments = []netip.Prefix{netip.PrefixFrom(ip(int(inc), 0), 22).Masked()} })
 	}
-	change(view, 3, func(s *cluster.Server) { s.Steady = false })
+	change(view, 3, func(s *cluster.Server) { s.Standing = cluster.OnProbation })
 	if got := heirsOfFirst(plan.New(view).Without(1, 2)); !slices.Equal(got, []ident.Incarnation{3}) {
 		t.Errorf("the heirs are %v, though 3 is on the segment", got)
 	}

@@ -50,7 +50,7 @@ func New(view *cluster.View) *Plan {
 		}
 	}
 	plan.movers = slices.DeleteFunc(view.SortedServers(), func(s cluster.Server) bool {
-		return s.Fenced || s.Mode == config.ModeFixed || s.Draining || s.Limping || s.Unfit
+		return !s.Sound() || s.Mode == config.ModeFixed
 	})
 	// Addresses that cannot be at home are dealt out in turn, whoever holds them now. Counting what each
 	// server holds would balance better, but would change the plan with every claim that lands.
@@ -63,7 +63,7 @@ func New(view *cluster.View) *Plan {
 		case !staying:
 			able := plan.able(address)
 			plan.heirs[address.IP] = able[dealt%len(able)].Incarnation
-		case heir == address.Holder && view.Servers[heir].Steady == plan.candidates[0].Steady:
+		case heir == address.Holder && plan.asSteady(view.Servers[heir]):
 			plan.spare = append(plan.spare, spareAddress{address.IP, heir, view.Servers[heir].Place})
 		}
 		if !goesHome {
@@ -91,11 +91,11 @@ func (p *Plan) Relief(address cluster.Address) ident.Incarnation {
 		return 0
 	}
 	heir := p.view.Servers[p.Without(address.Holder).heirs[address.IP]]
-	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && !giver.Draining && !giver.Unfit && !giver.CutOff {
+	if giver := p.view.Servers[address.Giver]; address.Giver != address.Holder && p.view.Live(address.Giver) && giver.Relieves() && !giver.Ends.Silent() {
 		heir = giver // The network still delivers it there.
 	}
 	// A draining server would hand the address straight back to a holder that is fit.
-	if heir.Unfit || heir.CutOff || !heir.Draws(address) || heir.Draining && !p.view.Servers[address.Holder].Unfit {
+	if heir.Standing == cluster.Unfit || heir.Ends.Silent() || !heir.Draws(address) || heir.Draining && p.view.Servers[address.Holder].Standing != cluster.Unfit {
 		return 0
 	}
 	return heir.Incarnation
@@ -113,6 +113,9 @@ func (p *Plan) able(address cluster.Address) []cluster.Server {
 	alike := func(s cluster.Server) bool { return mode == "" || s.Mode == mode || s.Mode == "" }
 	if slices.ContainsFunc(servers, alike) {
 		servers = slices.DeleteFunc(servers, func(s cluster.Server) bool { return !alike(s) })
+	}
+	if holder.Ends.Silent() { // Its neighbours may have lost the same uplink, and not know it yet.
+		return cluster.AsFarBackup.Best(holder.Place, candidates(servers))
 	}
 	return p.best(cluster.AsHeir, holder.Place, candidates(servers))
 }
@@ -134,32 +137,29 @@ func (p *Plan) best(role cluster.Role, from cluster.Place, servers []cluster.Ser
 	return role.Best(from, near)
 }
 
-// candidates prefers steady servers, then any that stay; a draining server is better than one with a fault.
+// candidates returns the live servers of the best standing. A draining server is better than one with a fault.
 func candidates(servers []cluster.Server) []cluster.Server {
-	var tiers [5][]cluster.Server
-	for _, server := range servers {
-		switch {
-		case server.Fenced:
-		case server.Unfit && !server.Limping:
-			tiers[4] = append(tiers[4], server)
-		case server.Limping: // They may not reach each other, so one takes all.
-			if len(tiers[3]) == 0 {
-				tiers[3] = append(tiers[3], server)
-			}
-		case server.Draining:
-			tiers[2] = append(tiers[2], server)
-		case server.Steady:
-			tiers[0] = append(tiers[0], server)
-		default:
-			tiers[1] = append(tiers[1], server)
+	rank := func(s cluster.Server) cluster.Standing {
+		if s.Draining {
+			return max(s.Standing, cluster.Unanswered)
 		}
+		return s.Standing
 	}
-	for _, tier := range tiers {
-		if len(tier) > 0 {
+	for _, standing := range [...]cluster.Standing{cluster.Steady, cluster.OnProbation, cluster.Unanswered, cluster.Parted, cluster.Limping, cluster.Unfit} {
+		switch tier := slices.DeleteFunc(slices.Clone(servers), func(s cluster.Server) bool { return s.Fenced || rank(s) != standing }); {
+		case len(tier) == 0:
+		case standing == cluster.Limping: // They may not reach each other, so one takes all.
+			return tier[:1]
+		default:
 			return tier
 		}
 	}
 	return nil
+}
+
+// asSteady reports whether a server is steady, or no candidate is.
+func (p *Plan) asSteady(server cluster.Server) bool {
+	return (server.Standing == cluster.Steady) == (p.candidates[0].Standing == cluster.Steady)
 }
 
 func (p *Plan) staying(inc ident.Incarnation) bool {
@@ -171,9 +171,10 @@ func (p *Plan) staying(inc ident.Incarnation) bool {
 func (p *Plan) Home(address cluster.Address) (ident.Incarnation, bool) {
 	home, staying := p.byName[address.Home]
 	switch {
-	case !staying, home.Limping && home.Incarnation != p.candidates[0].Incarnation:
-	case home.Unfit && (!address.Fixed || !p.candidates[0].Unfit):
-	case address.Fixed, home.Steady == p.candidates[0].Steady:
+	case !staying, home.Standing == cluster.Limping && home.Incarnation != p.candidates[0].Incarnation:
+	case home.Standing == cluster.Parted && p.candidates[0].Standing != cluster.Parted:
+	case home.Standing == cluster.Unfit && (!address.Fixed || p.candidates[0].Standing != cluster.Unfit):
+	case address.Fixed, p.asSteady(home):
 		return home.Incarnation, true
 	}
 	return 0, false

@@ -26,7 +26,7 @@ func steadyCluster(servers int) *cluster.View {
 		Servers: map[ident.Incarnation]cluster.Server{}, Addresses: map[netip.Addr]cluster.Address{}, Last: ident.Incarnation(servers),
 	}
 	for i := 1; i <= servers; i++ {
-		server := cluster.Server{Incarnation: ident.Incarnation(i), Name: ident.NodeName(fmt.Sprint("s", i)), Steady: true}
+		server := cluster.Server{Incarnation: ident.Incarnation(i), Name: ident.NodeName(fmt.Sprint("s", i)), Standing: cluster.Steady}
 		view.Servers[server.Incarnation] = server
 		for n := 1; n <= perServer; n++ {
 			view.Addresses[ip(i, n)] = cluster.Address{IP: ip(i, n), Home: server.Name, Holder: server.Incarnation, Epoch: 1, Rev: 1}
@@ -63,7 +63,7 @@ func end(signal, anchor netip.Addr) cluster.End {
 func TestAddressesSpreadOverSteadySurvivors(t *testing.T) {
 	view := steadyCluster(7)
 	change(view, 1, fence)
-	change(view, 2, func(s *cluster.Server) { s.Steady = false })
+	change(view, 2, func(s *cluster.Server) { s.Standing = cluster.OnProbation })
 	change(view, 3, func(s *cluster.Server) { s.Draining = true })
 	plan := plan.New(view)
 	got := map[ident.Incarnation]int{}
@@ -181,7 +181,7 @@ func TestEveryCallIsInItsAdoptersShare(t *testing.T) {
 
 func TestOnlyAFixedAddressGoesHomeBeforeItsServerIsSteady(t *testing.T) {
 	view := steadyCluster(3)
-	change(view, 1, func(s *cluster.Server) { s.Steady = false })
+	change(view, 1, func(s *cluster.Server) { s.Standing = cluster.OnProbation })
 	address := view.Addresses[ip(1, 1)]
 	if _, fit := plan.New(view).Home(address); fit {
 		t.Error("a floating address goes home to a server that is not steady")

@@ -7,6 +7,8 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/ledger"
+	"stayline/internal/server/part"
+	"stayline/internal/server/plan"
 )
 
 const (
@@ -49,19 +51,26 @@ func (t *Takeover) Reported(verdict lease.Verdict) {
 	}
 }
 
-// fenceOf returns the server's entry as its fence is to leave it. It names no heir that is suspected itself, as when
-// a rack is lost.
-func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
-	plan, server := t.Plan, t.View.Servers[inc]
+// planWithout returns the plan that follows if a server is fenced with all the others that are suspected or reported, as
+// when a rack or a site is lost.
+func (t *Takeover) planWithout(inc ident.Incarnation) *plan.Plan {
+	lost := []ident.Incarnation{inc}
 	for other, ahead := range t.ahead {
-		if other != inc && t.View.Live(other) && t.Now().Sub(ahead.askedAt) < t.Lease {
-			plan = plan.Without(other)
+		// A suspicion comes half a lease before its report, and a fence a write after that, or an election.
+		if t.View.Live(other) && (t.Now().Sub(ahead.askedAt) < t.Allow(t.Lease, part.WriteTrips) || t.Now().Sub(t.reported[other].at) < reportLifetime) {
+			lost = append(lost, other)
 		}
 	}
+	return t.Plan.Without(lost...)
+}
+
+// fenceOf returns the server's entry as its fence is to leave it.
+func (t *Takeover) fenceOf(inc ident.Incarnation) cluster.Server {
+	server := t.View.Servers[inc]
 	if report := t.reported[inc]; report.unheard > 0 {
 		server.HeardAt = report.at.Add(-report.unheard)
 	}
-	server.Heirs, server.Asked = plan.Heirs(inc), t.reported[inc].asked
+	server.Heirs, server.Asked = t.planWithout(inc).Heirs(inc), t.reported[inc].asked
 	return server
 }
 

@@ -29,7 +29,10 @@ func (t *Takeover) Suspected(inc ident.Incarnation) {
 }
 
 func (t *Takeover) listAhead(inc ident.Incarnation) {
-	ahead := &listAhead{via: t.Plan.Without(inc).Share(t.Self), askedAt: t.Now()}
+	// The other suspects may or may not go with it.
+	via := slices.Concat(t.Plan.Without(inc).Share(t.Self), t.planWithout(inc).Share(t.Self))
+	slices.SortFunc(via, netip.Addr.Compare)
+	ahead := &listAhead{via: slices.Compact(via), askedAt: t.Now()}
 	t.ahead[inc] = ahead
 	t.do.List(callstore.Share{Of: inc, Via: ahead.via}, func(found *callstore.Listing) {
 		if ahead.found = found; found == nil {

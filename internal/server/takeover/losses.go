@@ -13,7 +13,6 @@ import (
 	"stayline/internal/cluster"
 	"stayline/internal/cluster/lease"
 	"stayline/internal/server/callstore"
-	"stayline/internal/server/part"
 	"stayline/internal/sip/txn"
 )
 
@@ -80,7 +79,7 @@ func (t *Takeover) NoteFences() {
 			if report.unheard == 0 && !server.HeardAt.IsZero() {
 				l.account.Unheard = max(0, l.account.ReportedAt.Sub(server.HeardAt))
 			}
-			if (server.Asked || server.Limping) && !server.CutOff && l.account.Unheard == 0 {
+			if (server.Asked || server.Standing.SetAside()) && !server.Ends.Silent() && l.account.Unheard == 0 {
 				l.relayedUntil = l.account.ReportedAt
 			}
 			for _, address := range t.View.SortedAddresses() {
@@ -195,9 +194,9 @@ func (t *Takeover) listed(l *loss) {
 
 // stoppedAt returns when the server stopped working, between its last heartbeat and the one that never came. Its last
 // renewal tells when, unless its lease outlasted its work. The middle then halves the error.
-func (l *loss) stoppedAt(heartbeat time.Time) time.Time {
+func (l *loss) stoppedAt(heartbeat time.Time, write time.Duration) time.Time {
 	renewed := l.account.ReportedAt.Add(-l.account.Unheard)
-	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > callstore.HeartbeatEvery+part.QuickWrite {
+	if l.account.Unheard == 0 || renewed.Sub(heartbeat) > callstore.HeartbeatEvery+write {
 		return heartbeat.Add(callstore.HeartbeatEvery / 2)
 	}
 	// Unheard is by a grantor's clock. Beyond that error, it wrote the heartbeat on waking, before it saw that its lease was over.

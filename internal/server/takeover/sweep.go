@@ -73,7 +73,7 @@ func (t *Takeover) takeShare(l *loss, found *callstore.Listing) {
 		t.remove(l.account.Lost)
 	}
 	if !found.LastAlive.IsZero() {
-		l.lastAlive = l.stoppedAt(found.LastAlive)
+		l.lastAlive = l.stoppedAt(found.LastAlive, t.QuickWrite())
 	}
 	share := slices.DeleteFunc(found.Calls, func(o callstore.Listed) bool { return t.Plan.Adopter(o.Owned) != t.Self })
 	for _, o := range share {

@@ -138,7 +138,7 @@ func TestAnAccountHasTheWholeSilenceAndOnlyLiveCalls(t *testing.T) {
 func TestAHeartbeatFromAfterTheLeaseDoesNotDateALoss(t *testing.T) {
 	renewed := time.Unix(100, 0)
 	l := &loss{account: cluster.Takeover{ReportedAt: renewed.Add(time.Second), Unheard: time.Second}}
-	if at := l.stoppedAt(renewed.Add(time.Second)); !at.Equal(renewed) {
+	if at := l.stoppedAt(renewed.Add(time.Second), 80*time.Millisecond); !at.Equal(renewed) {
 		t.Errorf("it is taken to have worked for %v after its last renewal", at.Sub(renewed))
 	}
 }
@@ -147,7 +147,7 @@ func TestAGrantorsFastClockDoesNotDateALossBeforeItsLastHeartbeat(t *testing.T) 
 	const outage = 40 * time.Second
 	heartbeat := time.Unix(100, 0)
 	l := &loss{account: cluster.Takeover{ReportedAt: heartbeat.Add(outage), Unheard: outage * 108 / 100}}
-	if at := l.stoppedAt(heartbeat); !at.Equal(heartbeat) {
+	if at := l.stoppedAt(heartbeat, 80*time.Millisecond); !at.Equal(heartbeat) {
 		t.Errorf("it is taken to have stopped %v before that", heartbeat.Sub(at))
 	}
 }

@@ -112,7 +112,7 @@ func TestAFarBackupIsKeptByItsHolderAndByTheHeir(t *testing.T) {
 func TestAFarBackupIsFilledInFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, shortPatience)
-	w.change(3, func(s *cluster.Server) { s.Limping = true })
+	w.change(3, func(s *cluster.Server) { s.Standing = cluster.Limping })
 	w.end()
 	w.pass(1, 2)
 	w.awaitNamed(2)
@@ -121,7 +121,7 @@ func TestAFarBackupIsFilledInFewRoundTrips(t *testing.T) {
 		w.put(connection+1, fmt.Sprint(connection))
 	}
 	trips := w.moveAway(3)
-	w.change(3, func(s *cluster.Server) { s.Limping = false })
+	w.change(3, func(s *cluster.Server) { s.Standing = cluster.OnProbation })
 	serial := w.awaitNamed(3)
 	marks, _ := w.services[3].shelf.find(w.named().at(keeper{Incarnation: 3, Serial: serial})).seal()
 	if len(marks) != batches*batchSize || trips.Load() > batches/4 {

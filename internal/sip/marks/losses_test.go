@@ -97,7 +97,7 @@ func TestMarksOutliveTheFenceOfEveryServerThatHasThem(t *testing.T) {
 	t.Parallel()
 	for _, crashes := range []ident.Incarnation{1, 2} {
 		w := newWorld(t, 3, patience)
-		w.change(3, func(s *cluster.Server) { s.Limping = true })
+		w.change(3, func(s *cluster.Server) { s.Standing = cluster.Limping })
 		w.awaitBackup(func(inc ident.Incarnation) bool { return inc == 2 })
 		w.awaitBackups(1)
 		w.wantConfirmed(w.put(1, "kept"))
@@ -116,7 +116,7 @@ func TestNoHeirGetsAnOlderMarkThanTheLastOneDid(t *testing.T) {
 	for _, reachesBoth := range []bool{true, false} {
 		w := newWorld(t, 5, patience)
 		for _, inc := range []ident.Incarnation{4, 5} {
-			w.change(inc, func(s *cluster.Server) { s.Limping = true })
+			w.change(inc, func(s *cluster.Server) { s.Standing = cluster.Limping })
 		}
 		replicas := w.awaitBackups(2)
 		ahead, behind := replicas[0], replicas[1]

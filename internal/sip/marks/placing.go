@@ -52,8 +52,8 @@ func (p placing) flaws(server cluster.Server, wantsFar bool) []uint64 {
 	sum := sha256.Sum256(append(p.address.IP.AsSlice(), server.Name...))
 	return []uint64{
 		count(!stays(server)), count(wantsFar && !p.far(server)), uint64(cluster.AsHeir.Rank(p.holder, server.Place)),
-		count(server.Name == p.address.Home), count(!server.Steady), ^binary.BigEndian.Uint64(sum[:]),
+		count(server.Name == p.address.Home), count(server.Standing != cluster.Steady), ^binary.BigEndian.Uint64(sum[:]),
 	}
 }
 
-func stays(server cluster.Server) bool { return !server.Draining && !server.Limping }
+func stays(server cluster.Server) bool { return !server.Draining && server.Standing != cluster.Limping }

@@ -39,7 +39,7 @@ func Env(l loop.Loop, view *cluster.View, self ident.Incarnation, session store.
 func View(servers ident.Incarnation) *cluster.View {
 	view := &cluster.View{Level: level.Highest, Servers: map[ident.Incarnation]cluster.Server{}, Last: servers}
 	for inc := range servers {
-		view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1, Steady: true}
+		view.Servers[inc+1] = cluster.Server{Incarnation: inc + 1, Standing: cluster.Steady}
 	}
 	return view
 }

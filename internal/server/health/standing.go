@@ -1,0 +1,109 @@
+package health
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"stayline/internal/base/trouble"
+	"stayline/internal/cluster"
+	"stayline/internal/server/part"
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// limpingProof is the least that a server which limped must be without trouble. It outlasts any measurement.
+	limpingProof = 5 * time.Second
+	// PartedProof is the same for a group, so that a link between sites which flaps does not move half the calls each time.
+	PartedProof = time.Minute
+)
+
+// Findings are what the server's detectors have found. They decide nothing.
+type Findings struct {
+	// Links is what Links has measured, and TroubledAt when that last may have been this server's fault.
+	Links      cluster.LinkHealth
+	TroubledAt time.Time
+	// Ends and ProbesWork are Reach's. RetryAt is when a server that is drained as Unanswered tries again.
+	Ends       cluster.Ends
+	ProbesWork bool
+	RetryAt    time.Time
+	// FaultSince is zero while Serving finds no fault. For Rest after it has given an address up, the server wants none.
+	FaultSince, GaveUpAt time.Time
+	Rest                 time.Duration
+	// Stored says that the store has taken a heartbeat of this incarnation.
+	Stored bool
+}
+
+// Entry publishes the findings in the server's entry, with the standing that follows from them.
+type Entry struct {
+	*part.Env
+	Findings
+
+	Outages *Outages
+	// SteadyAfter is how long the server must have had its lease, and no trouble, before it asks for work.
+	SteadyAfter time.Duration
+	// Located has the server's Place and Segments.
+	Located cluster.Server
+	Raise   func(trouble.Kind, string)
+}
+
+// Publish is called every ProbeEvery, and by a detector that cannot wait so long.
+func (e *Entry) Publish() {
+	if !e.Outages.Leased() || !e.View.Live(e.Self) {
+		return
+	}
+	was := e.View.Servers[e.Self]
+	self := e.View.Locate(was, e.Located)
+	self.Ends, self.ProbesWork = e.Ends, e.ProbesWork
+	// Hints only grow while the links are the same, since each write spoils a fence that is on its way.
+	if found, had := e.Links, was.Health; !was.Standing.SetAside() && (!slices.Equal(found.Links, had.Links) || found.Shaky > had.Shaky || found.SlowStore && !had.SlowStore) {
+		self.Health = found
+	}
+	calm := e.Now().Sub(txn.Latest(e.Outages.leaseSince, e.TroubledAt))
+	if self.Standing = decide(e.View, was, e.Findings, e.Now(), calm, e.SteadyAfter); was.Standing == cluster.Unanswered {
+		self.Draining = self.Standing == cluster.Unanswered
+	}
+	if e.name(self.Standing); !reflect.DeepEqual(self, was) && !e.Root.Writes(self.Key()) {
+		if self.Standing != was.Standing {
+			e.Log.Info("the server's standing has changed", "standing", self.Standing.String())
+		}
+		e.Root.Write(cluster.Update(self))
+	}
+}
+
+// decide is the one rule for a server's own standing. Calm is how long it has had its lease and no trouble.
+// Only other servers make it Unanswered, Parted or Limping, since only they can know that they would do better.
+func decide(view *cluster.View, self cluster.Server, f Findings, now time.Time, calm, steadyAfter time.Duration) cluster.Standing {
+	another := func(is func(cluster.Server) bool) bool {
+		return slices.ContainsFunc(view.SortedServers(), func(s cluster.Server) bool { return s.Incarnation != self.Incarnation && is(s) })
+	}
+	// Servers that limp may not reach each other, so the oldest takes all.
+	limpsLess := func(s cluster.Server) bool {
+		return s.Stays() && (s.Standing != cluster.Limping || s.Incarnation < self.Incarnation)
+	}
+	faulty, rested := !f.FaultSince.IsZero(), now.Sub(f.GaveUpAt)
+	switch was := self.Standing; {
+	case was == cluster.Unanswered && (f.RetryAt.IsZero() || now.Before(f.RetryAt)) && another(cluster.Server.Relieves),
+		was == cluster.Parted && calm < max(steadyAfter, PartedProof) && another(cluster.Server.Sound),
+		was == cluster.Limping && calm < max(steadyAfter, limpingProof) && another(limpsLess),
+		was == cluster.Unfit && (faulty || !f.Stored): // One that joins as unfit follows an incarnation whose writes hung.
+		return was
+	case faulty && now.Sub(f.FaultSince) >= unfitAfter, rested < f.Rest/4 && another(cluster.Server.Stays):
+		return cluster.Unfit
+	case was == cluster.Steady, !faulty && rested >= f.Rest && calm >= steadyAfter:
+		return cluster.Steady
+	}
+	return cluster.OnProbation
+}
+
+func (e *Entry) name(standing cluster.Standing) {
+	switch standing {
+	case cluster.Unanswered:
+		e.Raise(CutOff, "the few phones and carriers that it could probe did not answer, so other servers have its work for a while")
+	case cluster.Parted:
+		e.Raise(SetAside, "it was replaced with a group of servers that lost their links to the others, and gets no work until those have been good for a minute or more")
+	case cluster.Limping:
+		e.Raise(SetAside, "it was replaced for a bad link or a lack of CPU, and gets no work until that has been over for a while")
+	default:
+	}
+}

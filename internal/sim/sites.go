@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"stayline/internal/cluster"
+	"stayline/internal/cluster/lease"
+)
+
+// DrawSites returns a seed's plan for three sites that are far apart, of which one is lost as a whole.
+func DrawSites(seed uint64) Plan {
+	plan, r := Draw(seed), rand.New(rand.NewPCG(seed, 180))
+	plan.Servers, plan.Sites, plan.Lease, plan.Connected = 6, founders, lease.Default, !plan.Fixed && r.IntN(2) == 0
+	plan.SiteRTT = pick[time.Duration](r, 10, 70, 70, 120) * time.Millisecond
+	plan.Faults = append(plan.Faults[:r.IntN(2)], Fault{Kind: SiteLoss, Step: 1 + r.IntN(40*len(plan.Calls)), For: pick[time.Duration](r, 2, 20) * time.Second})
+	return plan
+}
+
+// placeOf deals the nodes out to the sites.
+func (p Plan) placeOf(node int) cluster.Place {
+	if p.Sites == 0 {
+		return cluster.Place{}
+	}
+	return cluster.Place{Site: fmt.Sprint("site", node%p.Sites)}
+}
+
+// way returns what the distance adds to a packet's way to another node.
+func (n *node) way(to *node) time.Duration {
+	if to == nil || n.place.Site == to.place.Site {
+		return 0
+	}
+	return n.world.plan.SiteRTT / 2
+}
+
+// site returns the node and the others in its site.
+func (n *node) site() []*node {
+	return slices.DeleteFunc(slices.Clone(n.world.nodes), func(other *node) bool { return other.place.Site != n.place.Site })
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSiteSeeds(t *testing.T) { playSeeds(t, DrawSites, (*seedCount+19)/20) }
+
+// acrossSites tells a story of a call with an end in each of two sites, and gives it each site's two servers.
+func acrossSites(t *testing.T, story func(s *stage, a, b *end, east, west []*node)) {
+	t.Helper()
+	tellIn(t, Plan{Sites: 2, SiteRTT: 70 * time.Millisecond}, func(s *stage) {
+		a, b := s.call(s.alice, bob, s.bob)
+		if s.nodeOf(a).place == s.nodeOf(b).place {
+			s.broken("the call is in one site")
+		}
+		s.pause(2 * steadyAfter)
+		story(s, a, b, s.nodeOf(a).site()[:2], s.nodeOf(b).site()[:2])
+		s.hangUp(b, a)
+	})
+}
+
+func (s *stage) eachAddressMovedAtMost(times int) {
+	for _, address := range s.world.store.view.Addresses {
+		if moves := int(address.Epoch) - 1; moves > times {
+			s.broken("%v has moved %d times", address.IP, moves)
+		}
+	}
+}
+
+func TestALinkBetweenSitesThatFlapsCostsOneDecision(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, west []*node) {
+		for range 3 {
+			for _, x := range east {
+				for _, y := range west {
+					s.cutApart(x, y)
+				}
+			}
+			s.talkFor(8*time.Second, 5*time.Second, a, b)
+			s.replaced(2)
+			for _, n := range slices.Concat(east, west) {
+				n.noAudioTo, n.noSignallingTo = nil, nil
+			}
+			s.talkFor(15*time.Second, time.Second, a, b)
+		}
+		s.eachAddressMovedAtMost(1)
+		s.pause(40 * time.Second)
+		s.recovers()
+	})
+}
+
+func TestASiteWithoutItsUplinkGivesItsAddressesToTheOther(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, _ []*node) {
+		s.world.faults.unheard, s.world.faults.unhearing = east, east
+		s.talkFor(10*time.Second, 5*time.Second, a, b)
+		s.eachAddressMovedAtMost(1)
+		s.world.faults.unheard, s.world.faults.unhearing = nil, nil
+	})
+}
+
+func TestALostSitesAddressesMoveOnceAndReturn(t *testing.T) {
+	acrossSites(t, func(s *stage, a, b *end, east, _ []*node) {
+		for _, n := range east {
+			s.world.faults.strike(Fault{Kind: Crash, For: 4 * time.Second}, n)
+		}
+		s.talkFor(3*time.Second, time.Second, a, b)
+		s.eachAddressMovedAtMost(1)
+		s.recovers()
+	})
+}

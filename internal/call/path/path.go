@@ -181,17 +181,9 @@ const (
 	Returned
 )
 
-// Update takes a phone's present registrations; target is its Contact in the dialog. Another device of the same
-// extension must never be taken for the end: it would answer 481, and so end the call.
+// Update takes a phone's present registrations; target is its Contact in the dialog.
 func (p *Path) Update(view *cluster.View, contacts []registrar.Contact, target string) Finding {
-	i := slices.IndexFunc(contacts, func(c registrar.Contact) bool {
-		if p.Device != "" {
-			return c.Device == p.Device
-		}
-		return slices.Contains(c.Flows, p.Flow) || c.URI == target && slices.ContainsFunc(c.Flows, func(f sip.Flow) bool {
-			return f.Remote.Addr() == p.Flow.Remote.Addr()
-		})
-	})
+	i := p.findDevice(contacts, target)
 	if i < 0 {
 		return Nothing
 	}

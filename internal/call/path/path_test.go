@@ -76,3 +76,27 @@ func TestByeIsRetriedOnlyForALostEndAndOnlyForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestCallerIsKnownAmongItsExtensionsDevices(t *testing.T) {
+	at := func(name, uri string, port uint16) registrar.Contact {
+		return registrar.Contact{Device: name, URI: uri, Flows: []sip.Flow{flow(sip.UDP, home, port)}}
+	}
+	desk, soft, twin := at("desk", "sip:100@10.0.0.2:5060;rinstance=1", 1), at("soft", "sip:100@10.0.0.3:5060", 2), at("twin", "sip:100@10.0.0.3:5062", 3)
+	for _, c := range []struct {
+		transport    sip.Transport
+		target, want string
+	}{
+		{sip.TCP, "sip:100@10.0.0.2:5060", "desk"},
+		{sip.TCP, "sip:100@10.0.0.2:40000;transport=tcp", "desk"},
+		{sip.TCP, "sip:100@10.0.0.3:5062;transport=tcp", "twin"},
+		{sip.TCP, "sip:100@10.0.0.3:40000;transport=tcp", ""},
+		{sip.TCP, "sip:100@10.0.0.4:5060", ""},
+		{sip.UDP, "sip:100@10.0.0.2:5070", ""},
+		{sip.TLS, "sip:100@10.0.0.2:5060", ""},
+	} {
+		p := Path{Flow: flow(c.transport, home, 9)}
+		if p.Update(view, []registrar.Contact{soft, twin, desk}, c.target); p.Device != c.want {
+			t.Errorf("%s over %v is taken for %q, want %q", c.target, c.transport, p.Device, c.want)
+		}
+	}
+}

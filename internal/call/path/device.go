@@ -33,7 +33,7 @@ func (p *Path) findDevice(contacts []registrar.Contact, target string) int {
 		switch like := likenessOf(contact, p.Flow, target); {
 		case like > best:
 			found, best = i, like
-		case like == best && like == sameMachine:
+		case like == sameMachine && best == sameMachine:
 			found = -1
 		}
 	}

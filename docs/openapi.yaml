@@ -337,6 +337,12 @@ components:
         id:
           description: The same for all nodes that share a secret.
           type: string
+        level:
+          description: The cluster's level.
+          format: int32
+          maximum: 255
+          minimum: 0
+          type: integer
         others:
           description: The id that a cluster would have if it were founded with any later secret of this one.
           items:
@@ -346,6 +352,7 @@ components:
             - "null"
       required:
         - id
+        - level
       type: object
     Issued:
       additionalProperties: false

@@ -84,8 +84,6 @@ func checkUnderstood(nodes []api.Node, before, after keys.Secret) error {
 		switch {
 		case len(theirs) == 0 || !slices.Contains(theirs, ours[0]) || !slices.Contains(ours, theirs[0]):
 			return fmt.Errorf("%s has not been restarted with the step before, or was given another new secret; nothing was changed", node.Name)
-		case !node.Self.Reseals && after.Storing()[0] != after.Founding():
-			return fmt.Errorf("%s runs an earlier build, which could not read what is stored under the new secret; upgrade it first", node.Name)
 		case len(theirs) > 1 && slices.Contains(ours, theirs[1]):
 			shared = true
 		case len(theirs) > 1:

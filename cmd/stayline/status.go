@@ -25,6 +25,9 @@ func init() {
 			if asJSON {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
 			}
+			if status.Majority {
+				defer cmd.PrintErrf("The cluster is at level %d.\n", status.Level)
+			}
 			out := cmd.OutOrStdout()
 			if err := printTable(out, "NODE STATE STORE CALLS REGISTRATIONS ADDRESSES BUILD", each(status.Nodes), nodeRow); err != nil || len(status.Trunks) == 0 {
 				return err

@@ -16,7 +16,7 @@ const format = 1
 // The errors of a whole batch, besides store.ErrFenced.
 var (
 	ErrNotOpen    = errors.New("the ledger is not open yet")
-	ErrUnreadable = errors.New("the ledger cannot read the request: the members may run an older version")
+	ErrUnreadable = errors.New("the ledger cannot read the request")
 )
 
 // outcome is the first byte of a result. The answers follow if it is served.
@@ -74,10 +74,14 @@ func (s *State) Apply(_ replica.Index, batch []byte) []byte {
 	c := reader(batch)
 	var h header
 	if h.code(c); c.failed {
-		return []byte{unreadable}
+		return nil
+	}
+	requests, err := readRequests(c, commands)
+	if err != nil {
+		return nil
 	}
 	if h.writer == 0 {
-		return s.serve(c, commands, 0)
+		return s.serve(requests, 0)
 	}
 	if !s.open {
 		return []byte{notOpen}
@@ -98,9 +102,27 @@ func (s *State) Apply(_ replica.Index, batch []byte) []byte {
 		return counter.result(h.number)
 	}
 	s.tick(w, h.uptime)
-	result := s.serve(c, commands, h.writer)
+	result := s.serve(requests, h.writer)
 	counter.add(result, h.answered)
 	return result
+}
+
+// Vet implements replica.Machine. A refused batch leaves a gap among its writer's, so the next one fences that server.
+func (*State) Vet(batch []byte) (needs level.Level, refusal []byte) {
+	c := reader(batch)
+	c.glancing = true
+	new(header).code(c)
+	requests, err := readRequests(c, commands)
+	if err != nil {
+		return needs, []byte{unreadable}
+	}
+	for _, r := range requests {
+		needs = max(needs, r.since)
+		if raise, is := r.value.(*Raise); is {
+			needs = max(needs, raise.To)
+		}
+	}
+	return needs, nil
 }
 
 // Commands returns pointers to the commands of a batch.
@@ -122,15 +144,17 @@ func valuesOf(c *coder, kinds []kind) (all []any) {
 }
 
 // Read implements replica.Machine.
-func (s *State) Read(batch []byte) []byte { return s.serve(reader(batch), queries, 0) }
+func (s *State) Read(batch []byte) []byte {
+	requests, err := readRequests(reader(batch), queries)
+	if err != nil {
+		return []byte{unreadable}
+	}
+	return s.serve(requests, 0)
+}
 
 // serve runs all of a batch's requests, or none.
-func (s *State) serve(in *coder, kinds []kind, by ident.Incarnation) []byte {
-	requests, err := readRequests(in, kinds)
-	switch {
-	case err != nil:
-		return []byte{unreadable}
-	case !s.open && slices.ContainsFunc(requests, func(r request) bool { return !r.early }):
+func (s *State) serve(requests []request, by ident.Incarnation) []byte {
+	if !s.open && slices.ContainsFunc(requests, func(r request) bool { return !r.early }) {
 		return []byte{notOpen}
 	}
 	for _, r := range requests {

@@ -13,9 +13,10 @@ var errMalformed = errors.New("malformed data")
 // coder writes a value or reads it. Each type lists its fields once, in a method that serves both ways.
 // Numbers are varints, and texts and lists begin with their length. What is read never points into the input.
 type coder struct {
-	data    []byte // What has been written, or what is left to read.
-	reading bool
-	failed  bool // After that, every read gives the zero value.
+	data     []byte // What has been written, or what is left to read.
+	reading  bool
+	glancing bool // What is read is not kept, so blobs are not copied.
+	failed   bool // After that, every read gives the zero value.
 }
 
 // coded is a pointer to a value that a coder takes.
@@ -92,6 +93,8 @@ func text[S ~string](c *coder, s *S) {
 func blob(c *coder, b *[]byte) {
 	if n := c.length(len(*b)); !c.reading {
 		c.data = append(c.data, *b...)
+	} else if c.glancing {
+		*b = c.take(n)
 	} else if n > 0 {
 		*b = bytes.Clone(c.take(n))
 	}

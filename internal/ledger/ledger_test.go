@@ -235,8 +235,9 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		state := ledgertest.New().State
-		if len(state.Apply(0, batch)) == 0 || len(state.Read(batch)) == 0 {
-			t.Fatal("no result")
+		_, refusal := state.Vet(batch)
+		if (len(state.Apply(0, batch)) == 0) == (len(refusal) == 0) || len(state.Read(batch)) == 0 {
+			t.Fatal("no result, or both a result and a refusal")
 		}
 		must(0, state.Restore(bytes.NewReader(snapshot(state.Snapshot()))))
 	})

@@ -26,7 +26,6 @@ func (r *Reserve) Reached() bool { return r.reached.Load() }
 // Watch follows the ledger until ctx ends.
 func (r *Reserve) Watch(ctx context.Context, log replica.Log) {
 	for pause := time.Duration(0); clock.Pause(ctx, pause); pause = reservePoll {
-		// The query goes alone, since a member of an earlier build refuses it along with the rest of its batch.
 		backlog, _ := Get(ctx, log, &GetBacklog{}) // Without an answer, only the ledger's limit holds.
 		r.reached.Store(backlog.Bytes > ordinaryBytes)
 	}

@@ -88,9 +88,10 @@ type service struct {
 func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	s := &service{}
 	others := &peers{Store: cfg.Store, View: cfg.View, nodes: nodes}
+	s.upgrade = &upgradeAPI{Ledger: cfg.Ledger, peers: others}
 	s.self = &selfAPI{
 		Node: cfg.Node, Secret: cfg.Secret, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning,
-		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, LacksRecords: cfg.LacksRecords, Local: cfg.Local, Lease: cfg.Lease, startedAt: clock.Now(),
+		Capture: cfg.Capture, Troubles: cfg.Troubles, Waiting: cfg.Waiting, LacksRecords: cfg.LacksRecords, Local: cfg.Local, Lease: cfg.Lease, upgrade: s.upgrade, startedAt: clock.Now(),
 	}
 	s.status = &statusAPI{
 		Node: cfg.Node, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, Leader: cfg.Leader,
@@ -98,13 +99,12 @@ func newService(cfg Config, issued *tokens, nodes *api.Client) *service {
 	}
 	s.drain = &drainAPI{Store: cfg.Store, Ledger: cfg.Ledger, peers: others}
 	s.history = &historyAPI{Store: cfg.Store, Ledger: cfg.Ledger}
-	s.provisioning = &provisioningAPI{Records: cfg.Records, Store: cfg.Store, Ledger: cfg.Ledger, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued}
+	s.provisioning = &provisioningAPI{Records: cfg.Records, Store: cfg.Store, View: cfg.View, Provisioning: cfg.Provisioning, peers: others, tokens: issued, upgrade: s.upgrade}
 	s.calls = &callsAPI{Ledger: cfg.Ledger, View: cfg.View, Records: cfg.Records, peers: others, provisioning: s.provisioning}
 	s.registrations = &registrationsAPI{Ledger: cfg.Ledger, View: cfg.View}
-	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning}
+	s.records = &recordsAPI{Store: cfg.Store, Ledger: cfg.Ledger, Records: cfg.Records, Log: cfg.Log, provisioning: s.provisioning, upgrade: s.upgrade}
 	s.tokens = &tokensAPI{Secret: cfg.Secret, Store: cfg.Store, provisioning: s.provisioning, tokens: issued}
 	s.members = &membersAPI{Members: cfg.Members, peers: others}
-	s.upgrade = &upgradeAPI{Ledger: cfg.Ledger, peers: others}
 	return s
 }
 

@@ -17,13 +17,11 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
-	"stayline/internal/ledger"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/provision"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 	"stayline/internal/store"
-	"stayline/internal/store/replica"
 )
 
 const (
@@ -71,12 +69,12 @@ func decodeBody(data []byte, into any) error {
 // provisioningAPI reads and changes the provisioning.
 type provisioningAPI struct {
 	Store        store.Client
-	Ledger       replica.Log
 	View         func() *cluster.View
 	Provisioning *provision.Provisioning
 	Records      records.Reader
 	peers        *peers
 	tokens       *tokens
+	upgrade      *upgradeAPI
 }
 
 func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Changed, error) {
@@ -100,21 +98,6 @@ func (s *provisioningAPI) change(ctx context.Context, in *changeInput) (api.Chan
 	return s.apply(ctx, in.Body, provision.Options{Request: request, DryRun: in.DryRun, Progress: progress})
 }
 
-// checkLevel refuses nothing on a stale view, nor before a new cluster has its level.
-func (s *provisioningAPI) checkLevel(ctx context.Context, change directory.Change) error {
-	if change.Fits(s.View().Level) == nil {
-		return nil
-	}
-	if _, err := ledger.AwaitOpen(ctx, s.Ledger); err != nil {
-		return err
-	}
-	view, err := s.peers.freshView(ctx)
-	if err != nil {
-		return err
-	}
-	return change.Fits(view.Level)
-}
-
 // apply returns once every live server uses the change.
 func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, options provision.Options) (api.Changed, error) {
 	// A tenant's tokens go with it. That is done before each change too, so that none outlives a crash to see its name reused.
@@ -125,7 +108,7 @@ func (s *provisioningAPI) apply(ctx context.Context, change directory.Change, op
 		}
 		return allow(snapshot)
 	}
-	if err := s.checkLevel(ctx, change); err != nil {
+	if err := s.upgrade.allows(ctx, change.Fits); err != nil {
 		return api.Changed{}, err
 	}
 	change, err := s.datingNamesakes(ctx, change)

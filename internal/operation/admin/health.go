@@ -39,6 +39,7 @@ type selfAPI struct {
 	LacksRecords func() string
 	Local        Local
 	Lease        func() time.Duration
+	upgrade      *upgradeAPI
 	startedAt    time.Time
 }
 

@@ -56,6 +56,7 @@ type recordsAPI struct {
 	Records      records.Reader
 	Log          *slog.Logger
 	provisioning *provisioningAPI
+	upgrade      *upgradeAPI
 }
 
 // selection is what a request may see.

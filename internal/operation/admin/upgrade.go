@@ -7,18 +7,46 @@ import (
 	"sync"
 
 	"stayline/internal/base/level"
+	"stayline/internal/ledger"
 	"stayline/internal/ledger/opening"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/store/replica"
 )
 
-// upgradeAPI raises the cluster's level.
+// upgradeAPI knows and raises the cluster's level.
 type upgradeAPI struct {
 	Ledger replica.Log
 	peers  *peers
 }
 
-// finish raises it to the highest that this node knows.
+// level is never stale, and waits for a new cluster to get its level.
+func (s *upgradeAPI) level(ctx context.Context) (level.Level, error) {
+	if s.peers.View().Level == level.Highest {
+		return level.Highest, nil
+	}
+	if _, err := ledger.AwaitOpen(ctx, s.Ledger); err != nil {
+		return level.Base, err
+	}
+	view, err := s.peers.freshView(ctx)
+	if err != nil {
+		return level.Base, err
+	}
+	return view.Level, nil
+}
+
+// allows returns what a check says of the cluster's level. It asks the store only before a refusal.
+func (s *upgradeAPI) allows(ctx context.Context, check func(level.Level) error) error {
+	if check(s.peers.View().Level) == nil {
+		return nil
+	}
+	current, err := s.level(ctx)
+	if err != nil {
+		return err
+	}
+	return check(current)
+}
+
+// finish raises the level to the highest that this node knows.
 func (s *upgradeAPI) finish(ctx context.Context, _ *none) (api.Upgraded, error) {
 	for {
 		view, err := s.peers.freshView(ctx)

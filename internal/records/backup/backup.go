@@ -2,9 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
+	"stayline/internal/base/level"
 	"stayline/internal/operation/admin/api"
 	"stayline/internal/records/billing"
 )
@@ -24,6 +27,9 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 	if err != nil {
 		return Summary{}, err
 	}
+	if identity.Level > level.Highest {
+		return Summary{}, fmt.Errorf("the cluster is at level %d, which this build does not know; take the backup with the cluster's release", identity.Level)
+	}
 	complete, err := api.Fetch[api.Completeness](ctx, client, api.Request{Path: "/v1/records/complete"})
 	if err != nil {
 		return Summary{}, err
@@ -31,7 +37,7 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 	summary := Summary{CompleteUntil: complete.Until}
 	err = write(path, func(file *writer) error {
 		err := client.Stream(ctx, api.Request{Path: "/v1/export/complete"}, func(body io.Reader) (err error) {
-			summary.Tenants, err = file.begin(header{Format: format, Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until}, body)
+			summary.Tenants, err = file.begin(header{Format: format + int(identity.Level), Cluster: identity.ID, LaterSecrets: identity.Others, CompleteUntil: complete.Until}, body)
 			return err
 		})
 		if err != nil {
@@ -46,7 +52,11 @@ func Save(ctx context.Context, client *api.Client, path string, progress func(re
 			}
 			summary.count(progress)
 		}
-		return nil
+		after, err := identify(ctx, client)
+		if err == nil && after.Level != identity.Level {
+			err = errors.New("an upgrade was finished meanwhile; take the backup again")
+		}
+		return err
 	})
 	return summary, err
 }

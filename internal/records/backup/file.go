@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"stayline/internal/base/durable"
+	"stayline/internal/base/level"
 	"stayline/internal/provision/directory"
 	"stayline/internal/records"
 )
 
 const (
+	// format is that of a cluster at the lowest level. Each level adds one, so that no build drops what it does not know.
 	format            = 1
 	provisioningField = "provisioning"
 )
@@ -31,6 +33,8 @@ type header struct {
 	LaterSecrets  []string  `json:"later_secrets,omitempty"` // As api.Identity has them.
 	CompleteUntil time.Time `json:"complete_until"`
 }
+
+func (h header) level() level.Level { return level.Level(h.Format - format) }
 
 // FileError says that a file is not a sound backup.
 type FileError struct{ error }
@@ -150,8 +154,8 @@ func read(path string, to directory.Receiver, each func(records.Record) error) (
 		return head, stopped
 	case err != nil:
 		return head, damaged(1, err)
-	case head.Format != format:
-		return head, FileError{fmt.Errorf("%s has backup format %d, but this build reads %d", path, head.Format, format)}
+	case head.Format < format || head.Format > format+int(level.Highest):
+		return head, FileError{fmt.Errorf("%s has backup format %d, but this build reads up to %d", path, head.Format, format+level.Highest)}
 	case missing >= 0:
 		return head, damaged(1, fmt.Errorf("it lacks the music %q", names[missing]))
 	}

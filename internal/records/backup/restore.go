@@ -38,6 +38,9 @@ func Restore(ctx context.Context, client *api.Client, path string, recordsOnly b
 	loading := skipping
 	if recordsOnly {
 		saved, err := read(path, skipping, func(records.Record) error { return ctx.Err() })
+		if err == nil {
+			_, err = l.admit(ctx, saved.header)
+		}
 		if err != nil {
 			return Summary{}, err
 		}
@@ -89,9 +92,18 @@ type loader struct {
 	bytes   int
 }
 
+// admit refuses a backup from above the cluster's level, and returns the cluster's identity.
+func (l *loader) admit(ctx context.Context, head header) (api.Identity, error) {
+	identity, err := identify(ctx, l.client)
+	if err == nil {
+		err = identity.Level.Require(head.level(), "nothing was restored: this backup")
+	}
+	return identity, err
+}
+
 // provision loads all but the music, which follows.
 func (l *loader) provision(ctx context.Context, head header, wanted *directory.Snapshot) error {
-	identity, err := identify(ctx, l.client)
+	identity, err := l.admit(ctx, head)
 	if err != nil {
 		return err
 	}

@@ -95,7 +95,7 @@ func (s *Store) prepare(w Write) (write ledger.Write, saved Saved) {
 	if write.End = w.Done; w.Done {
 		write.ID, write.Serial, write.Seen = w.Owned.ID, w.Owned.Serial, w.Owned.Seen
 	} else {
-		write.Call = ledger.CallOf(w.Owned)
+		write.Call = ledger.CallOf(level.Trim(s.env.View.Level, w.Owned))
 		for _, scope := range w.Machine.Uses() {
 			write.Uses = append(write.Uses, string(scope))
 		}

@@ -23,7 +23,11 @@ type busy struct {
 
 func (b *busy) Propose(ctx context.Context, batch []byte, urgent bool, done func([]byte, error)) {
 	if b.refusals--; b.refusals >= 0 {
-		b.Log.Propose(ctx, batch[:len(batch)-1], urgent, func([]byte, error) { done(nil, store.ErrBusy) })
+		header := 1 // Alone it takes the batch's number, and saves nothing.
+		for _, refusal := b.State.Vet(batch[:header]); refusal != nil; _, refusal = b.State.Vet(batch[:header]) {
+			header++
+		}
+		b.Log.Propose(ctx, batch[:header], urgent, func([]byte, error) { done(nil, store.ErrBusy) })
 		return
 	}
 	b.Log.Propose(ctx, batch, urgent, done)

@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"io"
+
+	"stayline/internal/base/level"
 )
 
 // Index is a place in the log. Indexes rise, with gaps.
@@ -27,7 +29,11 @@ var ErrTooLarge = errors.New("the request is too large for the ledger")
 type Machine interface {
 	// Apply must depend on nothing but the state and the batch, which it may keep. It must know a batch that it has
 	// applied before, change nothing, and return the same result for as long as the sender may wait for it.
+	// A nil result says that it cannot read the batch, and stops the member: others may have applied it.
 	Apply(index Index, batch []byte) (result []byte)
+	// Vet returns the level that a member must know to read a batch. For one that this member cannot read it returns
+	// the result, and the batch stays out of the log. It does not use the state, and may be called beside any method.
+	Vet(batch []byte) (needs level.Level, refusal []byte)
 	// Fork says that the history begins anew here: at the founding, and when an operator has forced one member to go
 	// on alone. Other disks may hold other batches from this index on. No two forks have the same name.
 	Fork(index Index, name string)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/store/replica"
 )
 
@@ -47,6 +48,14 @@ func (j *Journal) Apply(_ replica.Index, batch []byte) []byte {
 		}
 	}
 	return binary.BigEndian.AppendUint64(nil, places[number])
+}
+
+// Vet implements replica.Machine.
+func (*Journal) Vet(batch []byte) (needs level.Level, refusal []byte) {
+	if len(batch) <= 16 {
+		refusal = []byte("unreadable")
+	}
+	return level.Base, refusal
 }
 
 // Fork implements replica.Machine.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"stayline/internal/base/ident"
+	"stayline/internal/base/level"
 )
 
 // Member is one member of the store.
@@ -17,8 +18,9 @@ type Member struct {
 
 // Identity tells clusters apart.
 type Identity struct {
-	ID     string   `json:"id" doc:"The same for all nodes that share a secret."`
-	Others []string `json:"others,omitempty" doc:"The id that a cluster would have if it were founded with any later secret of this one."`
+	ID     string      `json:"id" doc:"The same for all nodes that share a secret."`
+	Level  level.Level `json:"level" doc:"The cluster's level."`
+	Others []string    `json:"others,omitempty" doc:"The id that a cluster would have if it were founded with any later secret of this one."`
 }
 
 // SharesASecret reports whether two clusters have ever had the same one.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -136,15 +137,17 @@ func (a *applier) apply(entry *raftpb.Entry) (result []byte, err error) {
 		return nil, nil
 	}
 	index, content := entry.GetIndex(), entry.Data[1:]
-	if entry.Data[0] == wire.BatchEntry {
+	if entry.Data[0] == wire.BatchEntry || entry.Data[0] == wire.LevelEntry {
 		if content, err = wire.Unpack(entry.Data); err != nil {
 			return nil, err
 		}
 	}
 	err = a.state.advance(index, func(machine replica.Machine) error {
 		switch entry.Data[0] {
-		case wire.BatchEntry:
-			result = machine.Apply(replica.Index(index), content)
+		case wire.BatchEntry, wire.LevelEntry:
+			if result = machine.Apply(replica.Index(index), content); result == nil {
+				return errors.New("this build cannot read the batch")
+			}
 		case wire.ForkEntry:
 			machine.Fork(replica.Index(index), string(content))
 		default:

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"stayline/internal/base/level"
 	"stayline/internal/base/nettest"
 	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica"
@@ -19,7 +20,7 @@ import (
 // counter is a machine that counts its batches.
 type counter struct{ batches byte }
 
-func (c *counter) Apply(replica.Index, []byte) []byte { c.batches++; return nil }
+func (c *counter) Apply(replica.Index, []byte) []byte { c.batches++; return []byte{} }
 func (*counter) Fork(replica.Index, string)           {}
 func (c *counter) Read([]byte) []byte                 { return []byte{c.batches} }
 func (*counter) Snapshot() func(io.Writer) error      { return func(io.Writer) error { return nil } }
@@ -105,3 +106,5 @@ func TestReadsGoOnWhenTheOnlyOtherVoterIsRemovedBeforeItConfirmsOne(t *testing.T
 		t.Errorf("with the seats %v, the read during the removal got %v, and the one after it %v", v.Status().Seats, during, after)
 	}
 }
+
+func (*counter) Vet([]byte) (level.Level, []byte) { return level.Base, nil }

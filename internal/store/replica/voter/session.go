@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"stayline/internal/base/codec"
+	"stayline/internal/base/level"
 	"stayline/internal/store/quorum"
+	"stayline/internal/store/replica"
 	"stayline/internal/store/replica/wire"
 )
 
@@ -21,6 +24,7 @@ const sessionWindow = 2 * maxBacklog
 // session serves one connection from a client.
 type session struct {
 	core    *core
+	machine replica.Machine // Only to vet batches.
 	ctx     context.Context
 	end     context.CancelFunc
 	outbox  wire.Outbox
@@ -31,7 +35,7 @@ type session struct {
 }
 
 func (v *Voter) serveClient(ctx context.Context, conn *wire.Conn) error {
-	s := &session{core: v.core, outbox: wire.NewOutbox(), window: semaphore.NewWeighted(sessionWindow), beat: time.NewTimer(time.Hour)}
+	s := &session{core: v.core, machine: v.config.State.machine, outbox: wire.NewOutbox(), window: semaphore.NewWeighted(sessionWindow), beat: time.NewTimer(time.Hour)}
 	s.ctx, s.end = context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -81,9 +85,30 @@ func (s *session) submit(frame wire.Frame) error {
 	case wire.Read:
 		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.reads.waiting = append(s.core.reads.waiting, r) })
 	case wire.Propose, wire.ProposeUrgent:
+		if sound, err := s.vet(r); !sound {
+			return err
+		}
 		return s.core.whileLeading(s.term.Load(), func(*raft.RawNode) { s.core.proposals.add(r, frame.Kind == wire.ProposeUrgent) })
 	}
 	return fmt.Errorf("a client sent a frame of kind %d", frame.Kind)
+}
+
+// vet answers a proposal that must stay out of the log, and marks one that not every build can read.
+func (s *session) vet(r request) (sound bool, err error) {
+	if len(r.data) == 0 || r.data[0] != wire.BatchEntry {
+		return false, errors.New("a client proposed something other than a batch")
+	}
+	batch, err := wire.Unpack(r.data)
+	if err != nil {
+		return false, err
+	}
+	needs, refusal := s.machine.Vet(batch)
+	if refusal != nil {
+		r.reply(refusal)
+	} else if needs > level.Base {
+		r.data[0] = wire.LevelEntry
+	}
+	return refusal == nil, nil
 }
 
 // inform tells the client who leads, and that its requests are in hand. It ends the session with its term.

@@ -55,6 +55,8 @@ const PollFor = 200 * time.Millisecond
 const (
 	BatchEntry byte = iota + 1 // A batch, compressed.
 	ForkEntry                  // A fork's name.
+	// LevelEntry is a BatchEntry above the lowest level. Its kind stops fcf2955, which would skip the batch and go on.
+	LevelEntry
 )
 
 // Pack makes an entry of a batch. The client compresses it, once for the leader's link, every disk and every memory.

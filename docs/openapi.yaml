@@ -395,6 +395,8 @@ components:
           type: integer
         party:
           type: string
+        reported:
+          $ref: "#/components/schemas/Reported"
         sip_call_id:
           type: string
         status:
@@ -1096,6 +1098,24 @@ components:
         - interval_s
         - user_agent
         - stored_at
+      type: object
+    Reported:
+      additionalProperties: false
+      properties:
+        lost_packets:
+          format: int64
+          minimum: 0
+          type: integer
+        reports:
+          format: int64
+          minimum: 0
+          type: integer
+        round_trip_ms:
+          format: double
+          type: number
+      required:
+        - reports
+        - lost_packets
       type: object
     Route:
       additionalProperties: false

@@ -41,8 +41,9 @@ func printTrace(out io.Writer, trace api.Trace, brief bool) {
 	} else {
 		r := trace.Record
 		fmt.Fprintln(out, printable(fmt.Sprintf("call %s of %s, from %s to %s, ended: %s", r.ID, r.Tenant, r.From, r.To, r.Cause)))
-		_ = printTable(out, "PARTY TRUNK BILLABLE PACKETS LOST JITTER_MS SIP_CALL_ID", each(r.Legs), func(l records.Leg) []any { // Like the lines around it.
-			return []any{l.Party, l.Trunk, time.Duration(l.BillableMS) * time.Millisecond, l.Packets, l.LostPackets, fmt.Sprintf("%.1f", l.JitterMS), l.SIPCallID}
+		_ = printTable(out, "PARTY TRUNK BILLABLE PACKETS LOST JITTER_MS REPORTED_LOST ROUND_TRIP_MS SIP_CALL_ID", each(r.Legs), func(l records.Leg) []any { // Like the lines around it.
+			reportedLost, roundTrip := l.Reported.Cells()
+			return []any{l.Party, l.Trunk, time.Duration(l.BillableMS) * time.Millisecond, l.Packets, l.LostPackets, fmt.Sprintf("%.1f", l.JitterMS), reportedLost, roundTrip, l.SIPCallID}
 		})
 	}
 	owners, messages := trace.Owners(), trace.Messages

@@ -114,6 +114,9 @@ func lineOf(l *leg.Leg, endedAt time.Time) records.Leg {
 		Trunk: l.Trunk, SIPCallID: cmp.Or(l.Replacement.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
 		Packets: quality.Packets, LostPackets: quality.Lost, JitterMS: quality.JitterMS(), Status: l.Place.Refusal,
 	}
+	if reported := &quality.Reported; reported.Blocks > 0 {
+		r.Reported = records.Reported{Reports: reported.Blocks, LostPackets: reported.Lost, RoundTripMS: reported.RoundTripMS()}
+	}
 	if l.Life.Answered() {
 		r.Status, r.Codec = sipgo.StatusOK, codecOf(l)
 		r.BillableMS = max(endedAt.Sub(l.Life.Start()).Milliseconds(), 0)

@@ -17,7 +17,9 @@ func (b bridge) Status() leg.Status {
 	c := b.s.call
 	status := leg.Status{Admitted: c.Admitted, Answered: c.answered(), Ended: c.Ended, Recorded: c.Recorded, Transferring: c.Transfer != nil, Emergency: c.exemptFromClearing()}
 	if c.Hunt != nil {
-		status.Progress = c.Hunt.Progress
+		if status.Progress = c.Hunt.Progress; c.Transfer != nil || c.Hunt.rang || status.Progress == sipgo.StatusRinging {
+			status.RingsFor = c.Hunt.For
+		}
 	}
 	return status
 }

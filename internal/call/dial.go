@@ -37,6 +37,9 @@ type dialler struct {
 	Location   location `cbor:"7,keyasint,omitzero"`
 	// Since is when the hunt began.
 	Since time.Time `cbor:"8,keyasint,omitzero"`
+
+	// rang says that a callee has sent 180, which a later 183 does not take back (RFC 3960 §3.2).
+	rang bool
 }
 
 func (s *step) startHunt(waiting *leg.Leg, target routing.Target, hops int, diversions []string) {
@@ -197,17 +200,21 @@ func (d *dialler) passEarlyMedia(s *step, l *leg.Leg) bool {
 	if rival != nil || s.Transfer != nil || !s.leg(d.For).Session.Remote.Known() {
 		return false
 	}
-	s.Pair[1], d.Progress = l.ID, sipgo.StatusSessionInProgress
+	s.Pair[1] = l.ID
 	return true
 }
 
 func (d *dialler) progressed(s *step, l *leg.Leg, p leg.Progress) {
 	noteRinging(&l.Place.Vigil, s.Now)
+	d.rang = d.rang || p.Status == sipgo.StatusRinging
 	switch {
 	case s.Transfer != nil:
 		// A transfer goes on after a crash, and the 200 need not repeat a reliable answer. Only the next RSeq gets a PRACK.
 		s.Save = s.Save || p.Reliable
 	case p.EarlyMedia && d.passEarlyMedia(s, l):
+		if d.Progress = sipgo.StatusSessionInProgress; p.Status == sipgo.StatusRinging {
+			d.Progress = p.Status
+		}
 	case s.hearsService() && !l.Place.Emergency:
 	case p.EarlyMedia || p.Status != sipgo.StatusSessionInProgress:
 		d.Progress = sipgo.StatusRinging

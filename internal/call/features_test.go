@@ -245,7 +245,8 @@ func TestAudioIsNeverAimedAtTheCluster(t *testing.T) {
 			a.Reinvite()
 			w.await("200", func() bool { return a.Last == 200 })
 			spec := w.calls()[0].anchors[0]
-			expect(w, "where audio goes for "+target, spec.Remote.IsValid() || spec.RemoteRTCP.IsValid(), false)
+			expect(w, "where audio goes for "+target, (spec.Remote.IsValid() || spec.RemoteRTCP.IsValid()) && !spec.Direct, false)
+			expect(w, "whether it is offered to an anchor at "+target, spec.Direct, strings.HasPrefix(target, "192.0.2."))
 		})
 	}
 }

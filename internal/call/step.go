@@ -56,6 +56,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.located(e)
 	case Resolved:
 		s.eachLeg(func(l leg.Side) { l.Route().Resolved(e.Host, e.Remotes) })
+		s.eachLeg(func(l leg.Side) { l.Audio.Destination.Resolved(l, e.Host, e.Remotes) })
 		s.Hunt.resolved(s, e)
 	case Anchored:
 		s.anchored(e)

@@ -433,7 +433,7 @@ func (w *world) carryOut(h *hosted, effects call.Effects) {
 	for _, host := range effects.Resolve {
 		resolved := call.Resolved{Host: host}
 		w.lastLookup = host
-		for _, flow := range w.Flows(strings.TrimSuffix(host.Name, ".test")) {
+		for _, flow := range w.Flows(strings.TrimSuffix(strings.TrimSuffix(host.Name, ":9"), ".test")) {
 			resolved.Remotes = append(resolved.Remotes, flow.Remote)
 		}
 		later(resolved)

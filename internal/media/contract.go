@@ -20,8 +20,12 @@ type Spec struct {
 	// Remote and RemoteRTCP are what the end's SDP asks for; unset until it is known.
 	Remote     netip.AddrPort `cbor:"5,keyasint"`
 	RemoteRTCP netip.AddrPort `cbor:"6,keyasint"`
-	// SignalIP is where the end's signalling comes from. Only it and Remote's IP may be latched.
-	SignalIP netip.Addr `cbor:"7,keyasint"`
+	// Direct says that Remote is on a service address. If an anchor there names this one in turn, each is the other's end.
+	Direct bool `cbor:"140,keyasint,omitempty" level:"1"`
+	// SignalIP is where the end's signalling comes from, and Aliases are further addresses of a host that its SDP names.
+	// Only these and Remote's IP may be latched.
+	SignalIP netip.Addr             `cbor:"7,keyasint"`
+	Aliases  [MaxAliases]netip.Addr `cbor:"141,keyasint,omitzero" level:"1"`
 	// Learnt is the last one reported, for a new holder. An anchor that knows better ignores it.
 	Learnt Learnt `cbor:"8,keyasint"`
 	// Peer is the anchor to which the end's audio goes; unset discards it. An anchor delivers only its Peer's audio.
@@ -49,6 +53,9 @@ type Spec struct {
 	// Sending goes with SRTP. Every grant in it has been saved.
 	Sending Sending `cbor:"19,keyasint,omitzero"`
 }
+
+// MaxAliases bounds a Spec's Aliases.
+const MaxAliases = 3
 
 // Breaks is a set of reasons for which audio does not pass both ways between an end and a peer.
 type Breaks uint8
@@ -92,7 +99,20 @@ type Music struct {
 	On          bool   `cbor:"1,keyasint,omitempty"`
 	Name        string `cbor:"2,keyasint,omitempty"` // Empty for the built-in music.
 	PayloadType uint8  `cbor:"3,keyasint,omitempty"` // 0 (PCMU), 8 (PCMA) or Silence.
+	// Tone is played in place of the music. Without On, it is played only while the peer sends nothing.
+	Tone Tone `cbor:"140,keyasint,omitempty" level:"1"`
 }
+
+// Tone is a kind of ringing tone.
+type Tone uint8
+
+// The tones. The values are stored.
+const (
+	NoTone Tone = iota
+	NorthAmerican
+	British
+	European
+)
 
 // Silence is the Music.PayloadType of an end that has neither PCMU nor PCMA.
 const Silence = 127
@@ -171,7 +191,8 @@ type Report struct {
 	Lost    uint32        `cbor:"8,keyasint,omitempty"`
 	Jitter  time.Duration `cbor:"9,keyasint,omitempty"`
 	// PayloadType is that of the last of those packets.
-	PayloadType uint8 `cbor:"21,keyasint,omitempty"`
+	PayloadType uint8     `cbor:"21,keyasint,omitempty"`
+	Reception   Reception `cbor:"140,keyasint,omitzero" level:"1"`
 }
 
 // Flowing reports whether the end's audio was still coming.

@@ -4,6 +4,7 @@ package records
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -72,7 +73,26 @@ type Leg struct {
 	Status      int     `json:"status,omitempty" cbor:"17,keyasint,omitempty"` // Missing if we gave it up first.
 	Codec       string  `json:"codec,omitempty" cbor:"18,keyasint,omitempty"`
 	// Tenant has the phone, or pays for the trunk. If empty, it is the record's.
-	Tenant string `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
+	Tenant   string   `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
+	Reported Reported `json:"reported,omitzero" cbor:"140,keyasint,omitzero" level:"1"`
+}
+
+// Reported is what a leg's end said in RTCP of the audio that went to it. The zero Reported is that of an end that said nothing.
+type Reported struct {
+	Reports     uint64  `json:"reports" cbor:"1,keyasint"`
+	LostPackets uint64  `json:"lost_packets" cbor:"2,keyasint,omitempty"`
+	RoundTripMS float64 `json:"round_trip_ms,omitempty" cbor:"3,keyasint,omitempty"` // Missing if none was measured.
+}
+
+// Cells returns the loss and the round trip for a table. What is not known is empty.
+func (r Reported) Cells() (lost, roundTripMS string) {
+	if r.Reports > 0 {
+		lost = strconv.FormatUint(r.LostPackets, 10)
+	}
+	if r.RoundTripMS > 0 {
+		roundTripMS = strconv.FormatFloat(r.RoundTripMS, 'f', 1, 64)
+	}
+	return lost, roundTripMS
 }
 
 // Owner is one of the servers that ran a call, in turn.

@@ -36,27 +36,23 @@ type Audio struct {
 	Music *string `cbor:"9,keyasint,omitempty"`
 	// Codec is the one in which the end last sent speech.
 	Codec *sdp.Codec `cbor:"20,keyasint,omitempty"`
+	// Tone is what the end hears while somebody is rung for it.
+	Tone        media.Tone  `cbor:"140,keyasint,omitempty" level:"1"`
+	Destination Destination `cbor:"141,keyasint,omitzero" level:"1"`
 
 	allocateAt time.Time // When to ask for an anchor again.
 	former     former
 }
-
-// Quality sums up an anchor's reports.
-type Quality struct {
-	Packets uint64 `cbor:"1,keyasint,omitempty"`
-	Lost    uint64 `cbor:"2,keyasint,omitempty"`
-	// Jitter is the sum over packets, in microseconds.
-	Jitter uint64 `cbor:"3,keyasint,omitempty"`
-}
-
-// JitterMS is the mean.
-func (q Quality) JitterMS() float64 { return float64(q.Jitter/max(q.Packets, 1)) / 1000 }
 
 // Uses reports whether the anchor is one of the end's.
 func (a *Audio) Uses(anchor netip.AddrPort) bool { return a.Anchor == anchor || a.Onward == anchor }
 
 // AskAgain has a missing anchor asked for at once.
 func (a *Audio) AskAgain() { a.allocateAt = time.Time{} }
+
+func (a *Audio) deadline() time.Time {
+	return txn.Earliest(a.allocateAt, a.former.askAt, a.Destination.lookAt)
+}
 
 // Drop forgets an anchor that is gone.
 func (a *Audio) Drop() {
@@ -88,9 +84,7 @@ func (a *Audio) Report(s Side, r media.Report) {
 	if i := slices.IndexFunc(offered, func(c sdp.Codec) bool { return c.Type == r.PayloadType && c.Voice() }); i >= 0 && r.Packets > 0 {
 		a.Codec = new(offered[i])
 	}
-	a.Quality.Packets += uint64(r.Packets)
-	a.Quality.Lost += uint64(r.Lost)
-	a.Quality.Jitter += uint64(r.Packets) * uint64(r.Jitter.Microseconds())
+	a.Quality.add(&r)
 	s.Life.Report(r)
 	s.SaveSoon = s.SaveSoon || r.Heard && s.Unconfirmed() // An heir would know of no other sign from it.
 }
@@ -122,16 +116,6 @@ func (a *Audio) countResumes(s Side) {
 		a.Resumes++
 	}
 	a.Breaks = breaks
-}
-
-func (a *Audio) chooseMusic(s Side) {
-	switch {
-	case !s.Session.Holding || !s.IsPhone():
-		a.Music = nil
-	case a.Music == nil:
-		tenant, _ := s.Directory.Tenant(s.Party.Tenant)
-		a.Music = new(tenant.Music)
-	}
 }
 
 // Allocated takes the answer to an Allocation.
@@ -209,10 +193,7 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 		Anchor: l.Audio.Anchor, SignalIP: l.Path.Flow.Remote.Addr(), Learnt: l.Audio.Learnt, Carrier: l.Trunk != "", Resumes: l.Audio.Resumes,
 		Mute: l.State == Clearing || !l.mayCarry() || !remote.Direction.Receives() || l.listensUnbilled(), Holds: l.Session.Holding,
 	}
-	if remote.RTP.IsValid() && !l.Audio.Forbidden {
-		spec.Remote, spec.RemoteRTCP = remote.RTP, remote.RTCP()
-	}
-	if !l.mayCarry() {
+	if l.aim(&spec); !l.mayCarry() {
 		return spec
 	}
 	if crypto := remote.Crypto; crypto.Suite != "" {
@@ -228,14 +209,8 @@ func (l *Leg) Spec(peer *Leg, music string) media.Spec {
 			spec.PeerOnward = peer.Audio.spare()
 		}
 	}
-	if waits := peer == nil && l.State == Up || peer != nil && peer.Session.Holding; waits && !spec.Mute {
-		if peer != nil && peer.Audio.Music != nil {
-			music = *peer.Audio.Music
-		}
-		spec.Music = media.Music{On: true, Name: music, PayloadType: media.Silence}
-		if i := slices.IndexFunc(codecs, func(c sdp.Codec) bool { return c.Type == sdp.PCMU.Type || c.Type == sdp.PCMA.Type }); i >= 0 {
-			spec.Music.PayloadType = codecs[i].Type
-		}
+	if !spec.Mute {
+		spec.Music = l.sound(peer, music, codecs)
 	}
 	return spec
 }

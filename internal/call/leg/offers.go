@@ -36,11 +36,15 @@ func (s offers) firstFrame() sdp.Description {
 
 // setRemote takes the end's description. One that aims our audio at the cluster itself, or at an address that the
 // end cannot have, is not refused, because a phone behind NAT may innocently share a private address with a
-// server. Its audio goes only to where its own packets come from.
+// server. Its audio goes only to where its own packets come from, or to an anchor of ours that names it in turn.
 func (s offers) setRemote(d sdp.Description) {
+	s.Session.Remote, s.Audio.Forbidden = d, d.RTP.IsValid() && s.forbids(&d)
+}
+
+func (s offers) forbids(d *sdp.Description) bool {
 	ip := d.RTP.Addr()
 	possible := ip.IsGlobalUnicast() || ip.IsLoopback() && s.Path.Flow.Remote.Addr().IsLoopback()
-	s.Session.Remote, s.Audio.Forbidden = d, d.RTP.IsValid() && (!possible || inside(s.View, d.RTP) || inside(s.View, d.RTCP()))
+	return !possible || inside(s.View, d.RTP) || inside(s.View, d.RTCP())
 }
 
 func (s offers) takeAnswer(offer sdp.Description, version uint32, answer sdp.Description) bool {

@@ -73,7 +73,9 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 
 // SettleAudio notes what the step has changed for the end's anchor.
 func (s Side) SettleAudio() {
+	s.Audio.Destination.settle(s)
 	s.Audio.chooseMusic(s)
+	s.Audio.chooseTone(s)
 	s.Audio.countResumes(s)
 }
 

@@ -50,6 +50,8 @@ type Status struct {
 	Transferring, Emergency   bool
 	// Progress is the status, 180 or 183, that a waiting caller should have; 0 for none.
 	Progress int
+	// RingsFor is the leg for which somebody is being rung; 0 for none.
+	RingsFor ID
 }
 
 // Progress is a callee's provisional response.

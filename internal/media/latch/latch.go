@@ -51,6 +51,7 @@ type Latch struct {
 	shunned                        Speakers
 	vetting                        vetting
 	signal                         netip.Addr
+	aliases                        [media.MaxAliases]netip.Addr
 	remote, remoteRTCP, sourceRTCP netip.AddrPort
 }
 
@@ -82,12 +83,12 @@ func (s stream) continuedBy(p packet.RTP) bool {
 // Expect takes what signalling says about the end, and forgets a source that no longer fits it.
 func (l *Latch) Expect(spec *media.Spec) {
 	moved := l.remote.IsValid() && spec.Remote != l.remote
-	l.signal, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Remote, spec.RemoteRTCP, spec.Carrier
+	l.signal, l.aliases, l.remote, l.remoteRTCP, l.carrier = spec.SignalIP, spec.Aliases, spec.Remote, spec.RemoteRTCP, spec.Carrier
 	if moved || !l.fitsSignalling(l.source) {
 		l.vetting.challengers = [len(l.vetting.challengers)]challenger{}
 		*l = Latch{
 			outgoing: cmp.Or(l.source, l.outgoing), shunned: l.shunned, vetting: l.vetting,
-			signal: l.signal, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
+			signal: l.signal, aliases: l.aliases, remote: l.remote, remoteRTCP: l.remoteRTCP, carrier: l.carrier,
 		}
 	}
 	l.resumes, l.guarded = spec.Resumes, !spec.Carrier && spec.SRTP.Suite == ""
@@ -139,7 +140,7 @@ func (l *Latch) Considers(from netip.AddrPort) bool {
 
 func (l *Latch) fitsSignalling(from netip.AddrPort) bool {
 	ip := from.Addr()
-	return from.Port() != 0 && (ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr())
+	return from.Port() != 0 && (ip == l.signal || ip == l.remote.Addr() || ip == l.remoteRTCP.Addr() || slices.Contains(l.aliases[:], ip))
 }
 
 // fit ranks a source by its likeness to the SDP. Many NATs keep the port.
@@ -154,7 +155,7 @@ func (l *Latch) fit(from netip.AddrPort) int {
 }
 
 // AdmitRTP reports whether a packet is the end's, and follows its source if so. Proven says that SRTP
-// authenticated it as the newest of its stream.
+// authenticated it as the newest of its stream, or that it is from the anchor that the SDP names.
 func (l *Latch) AdmitRTP(from netip.AddrPort, p packet.RTP, proven bool, now time.Duration) bool {
 	if from != l.source && !l.move(from, p, proven, now) {
 		return false

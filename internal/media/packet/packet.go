@@ -75,30 +75,3 @@ func (p RTP) SetSSRC(ssrc uint32) { binary.BigEndian.PutUint32(p[8:], ssrc) }
 
 // SSRC returns the sender of the first part.
 func (p RTCP) SSRC() uint32 { return binary.BigEndian.Uint32(p[4:]) }
-
-// Rename replaces one SSRC by another wherever a part names it as its sender or in a report block.
-func (p RTCP) Rename(old, next uint32) {
-	const (
-		senderReport, receiverReport = 200, 201
-		senderInfoSize, blockSize    = 20, 24
-	)
-	for len(p) >= 4 {
-		part := p[:min(len(p), 4+4*int(binary.BigEndian.Uint16(p[2:])))]
-		p = p[len(part):]
-		rename := func(at int) {
-			if at+4 <= len(part) && binary.BigEndian.Uint32(part[at:]) == old {
-				binary.BigEndian.PutUint32(part[at:], next)
-			}
-		}
-		rename(4)
-		blocks := 8
-		if part[1] == senderReport {
-			blocks += senderInfoSize
-		} else if part[1] != receiverReport {
-			continue
-		}
-		for i := range int(part[0] & 0x1f) {
-			rename(blocks + i*blockSize)
-		}
-	}
-}

@@ -42,6 +42,7 @@ type anchor struct {
 	srtp     *keying // Nil for plain RTP.
 	quality  packet.Quality
 	order    order
+	ringing  ringing
 	heard    time.Duration // When the end's last packet came; 0 for never.
 	latch    latch.Latch
 
@@ -54,6 +55,10 @@ type anchor struct {
 	began    time.Duration // When it first heard its end.
 	flowing  bool          // By its last report.
 	firstAt  time.Duration // When the first packet came to it after it was reopened.
+
+	allowance  allowance
+	reception  media.Reception
+	roundTrips packet.RoundTrips
 
 	prompted int // Its calls for a report since the last sweep. Only keepHouse uses it.
 
@@ -72,12 +77,13 @@ type orders struct {
 	deaf      bool // The end gets none of its peer's RTP.
 	holds     bool // The peer gets none of the end's.
 	unsaved   bool
+	direct    bool
 	muxed     bool // The end has RTCP on its RTP port (RFC 5761).
 }
 
 func ordersOf(spec *media.Spec) orders {
 	return orders{
-		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate,
+		peer: spec.Peer, call: crc32.ChecksumIEEE([]byte(spec.Call)), epoch: spec.Epoch, clockRate: spec.ClockRate, direct: spec.Direct,
 		planned: spec.Planned, holds: spec.Holds, unsaved: spec.Unsaved, deaf: spec.Mute || spec.Music.On, muxed: spec.Remote.IsValid() && spec.RemoteRTCP == spec.Remote,
 	}
 }

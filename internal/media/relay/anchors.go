@@ -119,7 +119,7 @@ func (r *Relay) Install(spec media.Spec) error {
 	if err := r.engine.Open(spec.Anchor); err != nil {
 		return err
 	}
-	opens, music := a.state != installed, a.spec.Music.Name
+	opens, music := a.state != installed, a.spec.Music
 	if err := a.install(&spec, r.now(), r.changes.Load()+1, r.names); err != nil {
 		return fmt.Errorf("anchor %s: %w", spec.Anchor, err)
 	}
@@ -128,7 +128,7 @@ func (r *Relay) Install(spec media.Spec) error {
 		openAnchors.Inc()
 		r.busy.set(a.at, true)
 	}
-	r.cue(a, spec.Music.Name != music)
+	r.cue(a, music)
 	if !opens {
 		r.announce(a)
 	}

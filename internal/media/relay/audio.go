@@ -13,7 +13,7 @@ import (
 func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	var plain []byte
 	switch kind, onControlPort := packet.Classify(e.Data), e.To != a.at; {
-	case !a.latch.Considers(e.From):
+	case !a.considers(e.From, w):
 		strangers.Inc()
 	case kind == packet.IsRTP && !onControlPort:
 		plain = a.acceptRTP(e.From, e.Data, w)
@@ -33,6 +33,12 @@ func (a *anchor) accept(e *link.Entry, w *worker) bool {
 	return e.To.IsValid() && (!a.orders.holds || packet.Classify(plain) == packet.IsRTCP)
 }
 
+// considers reports whether the address could be the end's. Of our own ports, only those that its SDP names can.
+func (a *anchor) considers(from netip.AddrPort, w *worker) bool {
+	source, _ := a.latch.Source()
+	return a.latch.Considers(from) && (from == source || a.names(from) || !w.routes.own.has(from))
+}
+
 func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.RTP {
 	proven := false
 	if a.srtp != nil {
@@ -44,7 +50,7 @@ func (a *anchor) acceptRTP(from netip.AddrPort, p packet.RTP, w *worker) packet.
 	}
 	source, ssrc := a.latch.Source()
 	settled := a.latch.Settled()
-	if !a.latch.AdmitRTP(from, p, proven, w.now) {
+	if !a.latch.AdmitRTP(from, p, proven || a.names(from), w.now) {
 		strangers.Inc()
 		return nil
 	}
@@ -68,6 +74,7 @@ func (a *anchor) acceptRTCP(from netip.AddrPort, p packet.RTCP, w *worker) packe
 		strangers.Inc()
 		return nil
 	}
+	a.noteReception(p, w.now)
 	return p
 }
 
@@ -79,7 +86,7 @@ func (a *anchor) outdates(e *link.Entry) bool {
 // deliver makes w.out the peer's Audio as the end is to get it. It returns false if the end gets none.
 func (a *anchor) deliver(e *link.Entry, w *worker) bool {
 	switch kind := packet.Classify(e.Data); {
-	case kind == packet.Other, kind == packet.IsRTP && a.orders.deaf:
+	case kind == packet.Other, kind == packet.IsRTP && (a.orders.deaf || a.ringing.insists(w.now)):
 		return false
 	case kind == packet.IsRTP && !a.order.admits(e.Data, w.now):
 		stale.Inc()
@@ -98,12 +105,11 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 	if kind == packet.IsRTCP && !a.orders.muxed {
 		from = netip.AddrPortFrom(from.Addr(), from.Port()+1)
 	}
-	if !to.IsValid() || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
+	if !to.IsValid() && !a.orders.direct || a.orders.unsaved && w.routes.view.Fenced(a.spec.Owner) {
 		return false
 	}
-	if w.routes.own.has(to) {
-		toOwnPort.Inc()
-		return false
+	if kind == packet.IsRTCP {
+		a.roundTrips.Sent(data, w.now)
 	}
 	if a.srtp != nil {
 		if kind == packet.IsRTP {
@@ -113,10 +119,25 @@ func (a *anchor) prepare(data []byte, peer netip.AddrPort, w *worker) bool {
 		}
 		a.heedSender()
 	}
-	if w.copyTo = a.latch.SecondTarget(kind); w.copyTo.IsValid() && w.routes.own.has(w.copyTo) {
-		toOwnPort.Inc()
-		w.copyTo = netip.AddrPort{}
+	if data == nil {
+		return false
 	}
-	w.out.Local, w.out.Remote, w.out.Data = from, to, data
-	return data != nil
+	w.out.Local, w.out.Data = from, data
+	w.out.Remote, w.copyTo = a.outside(to, w), a.outside(a.latch.SecondTarget(kind), w)
+	if a.orders.direct {
+		a.turnInward(w)
+	}
+	return true
+}
+
+// outside returns the target, unless it is the cluster's own.
+func (a *anchor) outside(to netip.AddrPort, w *worker) netip.AddrPort {
+	switch {
+	case !to.IsValid() || a.names(to):
+	case w.routes.own.has(to):
+		toOwnPort.Inc()
+	default:
+		return to
+	}
+	return netip.AddrPort{}
 }

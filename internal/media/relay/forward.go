@@ -35,8 +35,10 @@ func (w *worker) step(e *link.Entry, lot *lot) (settled bool) {
 		case accepted:
 			e.FromEpoch, e.ToEpoch, e.Detour = cmp.Or(place.released, place.epoch), 0, link.Unknown
 		case delivered:
-			w.send()
-			return true
+			var inward bool
+			if *e, inward = w.send(); !inward {
+				return true
+			}
 		case gathering:
 			lot.gathered = cmp.Or(lot.gathered, w.now+gatherTime)
 			return false

@@ -14,7 +14,7 @@ func (r *Relay) Hearing() bool {
 	for ip := range r.tenures {
 		for a := range r.anchors.On(ip) {
 			a.mu.Lock()
-			heard := a.heard
+			heard, _ := a.heardFromOutside()
 			a.mu.Unlock()
 			if heard != 0 && now-heard < time.Second {
 				return true
@@ -35,8 +35,9 @@ func (r *Relay) Silence(ip netip.Addr) (length time.Duration, ends int) {
 	var stops []time.Duration
 	for a := range r.anchors.On(ip) {
 		a.mu.Lock()
-		heard, expected := a.heard, a.state == installed && a.spec.Breaks() == 0
-		if heard == 0 && a.spec.Learnt.Source.IsValid() {
+		heard, counts := a.heardFromOutside()
+		expected := a.state == installed && a.spec.Breaks() == 0
+		if heard == 0 && counts && a.spec.Learnt.Source.IsValid() {
 			heard = came
 		}
 		a.mu.Unlock()

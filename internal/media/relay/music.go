@@ -6,29 +6,42 @@ import (
 	"slices"
 	"time"
 
+	"stayline/internal/media"
 	"stayline/internal/media/music"
 )
 
-// cue starts or stops an installed anchor's music. It runs under Relay.mu.
-func (r *Relay) cue(a *anchor, restart bool) {
-	if !a.spec.Music.On {
-		delete(r.playing, a)
-		return
-	}
-	if _, plays := r.playing[a]; plays && !restart {
-		return
-	}
+// cue starts or stops an installed anchor's music or tone, given what it had before. It runs under Relay.mu.
+func (r *Relay) cue(a *anchor, before media.Music) {
+	m, now := a.spec.Music, r.now()
+	_, played := r.playing[a]
+	plays := m.On || m.Tone != media.NoTone
+	starts := plays && (!played || m.On != before.On || m.Name != before.Name || m.Tone != before.Tone)
 	var samples []int16
-	if r.config.Music != nil && a.spec.Music.Name != "" {
-		samples = r.config.Music(a.spec.Music.Name)
+	if starts {
+		samples = r.samplesOf(m)
 	}
-	r.playing[a] = struct{}{}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.player == nil {
-		a.player = music.NewPlayer()
+	a.ringing.order(m.Tone != media.NoTone, m.PayloadType, now)
+	if starts {
+		if r.playing[a] = struct{}{}; a.player == nil {
+			a.player = music.NewPlayer()
+		}
+		a.player.Cue(samples)
+	} else if !plays && !a.ringing.insists(now) {
+		delete(r.playing, a)
 	}
-	a.player.Cue(samples)
+}
+
+// samplesOf returns nil for the built-in music.
+func (r *Relay) samplesOf(m media.Music) []int16 {
+	switch {
+	case m.Tone != media.NoTone:
+		return music.Ringing(m.Tone)
+	case m.Name != "" && r.config.Music != nil:
+		return r.config.Music(m.Name)
+	}
+	return nil
 }
 
 // playMusic sends each listener a packet every frame. After a stall it skips what it missed.
@@ -52,12 +65,19 @@ func (r *Relay) playMusic(ctx context.Context) {
 		if frame := int64((w.now - start) / music.FrameTime); frame > last {
 			last = frame
 			for _, a := range listeners {
-				if a.play(frame, w) {
-					w.send()
-				}
+				w.playTo(a, frame)
 			}
 		}
 		w.finish(false)
+	}
+}
+
+func (w *worker) playTo(a *anchor, frame int64) {
+	if !a.play(frame, w) {
+		return
+	}
+	if arrival, inward := w.send(); inward {
+		w.step(&arrival, &lot{}) // Music is not worth parking.
 	}
 }
 
@@ -65,13 +85,19 @@ func (r *Relay) playMusic(ctx context.Context) {
 func (a *anchor) play(frame int64, w *worker) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if !a.relays(w) || !a.spec.Music.On || a.spec.Mute || a.player == nil {
+	if !a.relays(w) || a.spec.Mute || a.player == nil {
+		return false
+	}
+	payloadType := a.spec.Music.PayloadType
+	if a.ringing.sounds(a.order.at, w.now) {
+		payloadType = a.ringing.payloadType
+	} else if !a.spec.Music.On || a.spec.Music.Tone != media.NoTone {
 		return false
 	}
 	if p := w.routes.place(a.at.Addr()); p == nil || !p.held && (!p.confirmed || !p.yields(w.now)) {
 		return false // Music is not handed back, so the next holder's would play over it.
 	}
-	p, news := []byte(a.player.Next(w.plain[:], frame, a.spec.Music.PayloadType)), a.news()
+	p, news := []byte(a.player.Next(w.plain[:], frame, payloadType)), a.news()
 	if p == nil {
 		p = a.player.KeepAlive(w.plain[:], frame)
 	}

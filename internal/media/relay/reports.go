@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/clock"
 	"stayline/internal/media"
+	"stayline/internal/media/packet"
 )
 
 // announce has an anchor's news reported without waiting for the sweep.
@@ -64,5 +65,19 @@ func (a *anchor) takeReport(now time.Duration, date time.Time) (report media.Rep
 	a.flowing = report.Flowing()
 	report.Packets, report.Lost, report.Jitter = a.quality.Take()
 	report.PayloadType = a.quality.PayloadType()
+	report.Reception, a.reception = a.reception, media.Reception{Losses: a.reception.Losses}
 	return report, true
+}
+
+// noteReception takes the end's RTCP. More loss is news, since the call may end before the next regular report.
+func (a *anchor) noteReception(p packet.RTCP, now time.Duration) {
+	for block := range p.Blocks() {
+		a.reception.Blocks++
+		if a.reception.Losses.Note(media.Loss{SSRC: block.SSRC(), Lost: block.Lost()}) > 0 {
+			a.hasNews = true
+		}
+		if trip, shown := a.roundTrips.Measure(block, now); shown {
+			a.reception.RoundTrip = trip
+		}
+	}
 }

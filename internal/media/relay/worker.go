@@ -38,6 +38,7 @@ type worker struct {
 	routes  *routes
 	out     engine.Packet
 	copyTo  netip.AddrPort // Where out goes as well, if anywhere.
+	inward  link.Entry     // What out is to another anchor, if it has Data.
 	sent    int
 	touched byte // Keeps warm's reads from being compiled away.
 	// What the packet in hand becomes when it is decrypted or made, and when it is encrypted.
@@ -63,14 +64,18 @@ func (w *worker) begin() {
 	}
 }
 
-// send hands w.out to the engine.
-func (w *worker) send() {
-	w.ends.Send(w.out)
-	w.sent++
+// send hands w.out to the engine. If it is also for another anchor, it returns it as it arrives there.
+func (w *worker) send() (_ link.Entry, inward bool) {
+	if w.sent++; w.out.Remote.IsValid() {
+		w.ends.Send(w.out)
+	}
 	if w.copyTo.IsValid() {
 		w.out.Remote = w.copyTo
 		w.ends.Send(w.out)
 	}
+	arrival := w.inward
+	w.inward.Data = nil
+	return arrival, arrival.Data != nil
 }
 
 func (w *worker) flush() {

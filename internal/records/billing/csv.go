@@ -23,6 +23,7 @@ var heading = []string{
 var legHeading = []string{
 	"id", "leg", "tenant", "from", "to", "started_at", "ended_at", "direction", "cause",
 	"party", "trunk", "sip_call_id", "billable_ms", "packets", "lost_packets", "jitter_ms", "status", "codec", "leg_tenant",
+	"reported_lost_packets", "round_trip_ms",
 }
 
 // WriteCSV writes a row for each call, or for each leg.
@@ -74,12 +75,14 @@ func status(code int) string {
 
 func writeLegs(file *csv.Writer, r *records.Record) error {
 	for i, leg := range r.Legs {
+		reportedLost, roundTrip := leg.Reported.Cells()
 		if err := file.Write([]string{
 			string(r.ID), strconv.Itoa(i + 1), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
 			r.StartedAt.Format(timeLayout), r.EndedAt.Format(timeLayout), r.Direction, sheet.Text(r.Cause),
 			sheet.Text(leg.Party), sheet.Text(leg.Trunk), sheet.Text(leg.SIPCallID), strconv.FormatInt(leg.BillableMS, 10),
 			strconv.FormatUint(leg.Packets, 10), strconv.FormatUint(leg.LostPackets, 10), strconv.FormatFloat(leg.JitterMS, 'f', 1, 64),
 			status(leg.Status), sheet.Text(leg.Codec), sheet.Text(cmp.Or(leg.Tenant, r.Tenant)),
+			reportedLost, roundTrip,
 		}); err != nil {
 			return err
 		}

@@ -20,8 +20,9 @@ const (
 
 // Description is one side's view of a session.
 type Description struct {
-	// RTP is unset when the address is not one to which audio could be sent, such as 0.0.0.0 or a name.
-	RTP netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	// RTP is unset when the address is 0.0.0.0, or is no IPv4 address. Named then has the latter.
+	RTP   netip.AddrPort `cbor:"1,keyasint,omitzero"`
+	Named Named          `cbor:"140,keyasint,omitzero" level:"1"`
 	// RTCPPort is set when RTCP is not on the port after RTP's (RFC 3605).
 	RTCPPort  uint16    `cbor:"2,keyasint,omitempty"`
 	Codecs    Codecs    `cbor:"3,keyasint,omitempty"`
@@ -33,6 +34,12 @@ type Description struct {
 	// at Position, since streams never change places (RFC 3264 §8).
 	Declined []string `cbor:"8,keyasint,omitempty"`
 	Position int      `cbor:"9,keyasint,omitempty"`
+}
+
+// Named is an address for RTP that has yet to be looked up (RFC 8866 §5.7).
+type Named struct {
+	Host string `cbor:"1,keyasint"`
+	Port uint16 `cbor:"2,keyasint"`
 }
 
 // Known reports whether there is a description.
@@ -48,7 +55,7 @@ func (d *Description) RTCP() netip.AddrPort {
 
 // Equal reports whether two descriptions say the same.
 func (d *Description) Equal(other *Description) bool {
-	return d.RTP == other.RTP && d.RTCPPort == other.RTCPPort && slices.Equal(d.Codecs, other.Codecs) &&
+	return d.RTP == other.RTP && d.Named == other.Named && d.RTCPPort == other.RTCPPort && slices.Equal(d.Codecs, other.Codecs) &&
 		d.Ptime == other.Ptime && d.Direction == other.Direction && d.Profile == other.Profile &&
 		d.Crypto == other.Crypto && slices.Equal(d.Declined, other.Declined) && d.Position == other.Position
 }

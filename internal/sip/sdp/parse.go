@@ -118,11 +118,16 @@ func parseStream(session, stream section) (Description, error) {
 	for _, attribute := range media.Attributes {
 		d.take(attribute, port)
 	}
-	switch ip, _ := netip.ParseAddr(media.ConnectionInformation.Address.Address); {
+	host := media.ConnectionInformation.Address.Address
+	switch ip, _ := netip.ParseAddr(host); {
 	case ip.IsUnspecified():
 		d.Direction |= SendOnly // RFC 2543's hold (RFC 3264 §8.4).
-	case ip.Is4():
-		d.RTP = netip.AddrPortFrom(ip, port)
+	case ip.Unmap().Is4():
+		d.RTP = netip.AddrPortFrom(ip.Unmap(), port)
+	case len(host) > maxValue:
+		return Description{}, errors.New("the address in the c= line is too long")
+	default:
+		d.Named = Named{strings.ToLower(host), port}
 	}
 	if profile != "RTP/AVP" {
 		d.Profile = profile

@@ -382,6 +382,9 @@ components:
           type: integer
         codec:
           type: string
+        doubt_ms:
+          format: int64
+          type: integer
         jitter_ms:
           format: double
           type: number
@@ -414,6 +417,7 @@ components:
         - packets
         - lost_packets
         - jitter_ms
+        - doubt_ms
       type: object
     Member:
       additionalProperties: false
@@ -949,6 +953,9 @@ components:
           type: string
         direction:
           type: string
+        doubt_ms:
+          format: int64
+          type: integer
         ended_at:
           format: date-time
           type: string
@@ -1019,6 +1026,7 @@ components:
         - legs
         - owners
         - silent_ms
+        - doubt_ms
       type: object
     Ref:
       additionalProperties: false

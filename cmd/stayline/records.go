@@ -57,7 +57,7 @@ func init() {
 			err = billing.WriteCSV(out, calls, *legs)
 		default:
 			err = printTable(out, "ID ENDED TENANT FROM TO BILLABLE CAUSE TAKEOVERS", calls, func(r records.Record) []any {
-				return []any{r.ID, r.EndedAt.Format(time.DateTime), r.Tenant, r.From, r.To, time.Duration(r.BillableMS) * time.Millisecond, r.Cause, r.Takeovers}
+				return []any{r.ID, r.EndedAt.Format(time.DateTime), r.Tenant, r.From, r.To, billed(r.BillableMS, r.DoubtMS), r.Cause, r.Takeovers}
 			})
 		}
 		switch {
@@ -85,4 +85,13 @@ func checkTenant(ctx context.Context, client *api.Client, name string, orRecords
 		return err
 	}
 	return unknown
+}
+
+// billed shows a length, with its doubt if it has any.
+func billed(ms, doubtMS int64) string {
+	text := (time.Duration(ms) * time.Millisecond).String()
+	if doubtMS > 0 {
+		text += "±" + billed(doubtMS, 0)
+	}
+	return text
 }

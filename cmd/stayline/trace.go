@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +42,7 @@ func printTrace(out io.Writer, trace api.Trace, brief bool) {
 		fmt.Fprintln(out, printable(fmt.Sprintf("call %s of %s, from %s to %s, ended: %s", r.ID, r.Tenant, r.From, r.To, r.Cause)))
 		_ = printTable(out, "PARTY TRUNK BILLABLE PACKETS LOST JITTER_MS REPORTED_LOST ROUND_TRIP_MS SIP_CALL_ID", each(r.Legs), func(l records.Leg) []any { // Like the lines around it.
 			reportedLost, roundTrip := l.Reported.Cells()
-			return []any{l.Party, l.Trunk, time.Duration(l.BillableMS) * time.Millisecond, l.Packets, l.LostPackets, fmt.Sprintf("%.1f", l.JitterMS), reportedLost, roundTrip, l.SIPCallID}
+			return []any{l.Party, l.Trunk, billed(l.BillableMS, l.DoubtMS), l.Packets, l.LostPackets, fmt.Sprintf("%.1f", l.JitterMS), reportedLost, roundTrip, l.SIPCallID}
 		})
 	}
 	owners, messages := trace.Owners(), trace.Messages

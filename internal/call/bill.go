@@ -33,6 +33,15 @@ type billing struct {
 	// Recorded says that it has been given.
 	Recorded bool    `cbor:"4,keyasint,omitempty"`
 	Silence  silence `cbor:"32,keyasint,omitzero"`
+	Bounds   bounds  `cbor:"100,keyasint,omitzero" level:"1"`
+}
+
+// bounds keeps what the closed bills of its legs say of a call's own. A moment that is zero adds no doubt.
+type bounds struct {
+	Start liveness.Moment `cbor:"1,keyasint,omitzero"`
+	End   liveness.Moment `cbor:"2,keyasint,omitzero"`
+	// Transferor is when the last one left.
+	Transferor liveness.Moment `cbor:"3,keyasint,omitzero"`
 }
 
 // open begins the record with what the caller's INVITE says.
@@ -72,10 +81,26 @@ func (b *billing) hungUp(l *leg.Leg) {
 	}
 }
 
-// noteEnd says why the call ended. It lasted until the given time, unless its legs' bills say less.
-func (b *billing) noteEnd(why routing.Failure, at time.Time) {
+// endBy says that the call lasted no longer than until the given moment.
+func (b *billing) endBy(m liveness.Moment) {
+	b.Record.EndedAt, b.Bounds.End = txn.Earliest(b.Record.EndedAt, m.At), b.end().Sooner(m)
+}
+
+func (b *billing) end() liveness.Moment {
+	return cmp.Or(b.Bounds.End, liveness.Exactly(b.Record.EndedAt))
+}
+
+// endWithTransferor is endBy for a transferor whose bill ends at the given time, which is zero while that is open.
+func (b *billing) endWithTransferor(left time.Time) {
+	if !left.IsZero() {
+		b.endBy(cmp.Or(b.Bounds.Transferor, liveness.Exactly(left)))
+	}
+}
+
+// noteEnd says why the call ended.
+func (b *billing) noteEnd(why routing.Failure) {
 	r := &b.Record
-	switch r.Cause, r.EndedAt = why.Cause, at; {
+	switch r.Cause = why.Cause; {
 	case why == pickedUp:
 		r.Status = sipgo.StatusOK
 	case b.answered():
@@ -96,19 +121,22 @@ func (b *billing) openBill(l *leg.Leg, endsCall bool, now time.Time) {
 	if l.ID == callerLeg {
 		b.Record.Codec = codecOf(l)
 	}
-	b.Record.Legs = append(b.Record.Legs, lineOf(l, l.Life.Known()))
+	b.Record.Legs = append(b.Record.Legs, lineOf(l, liveness.Bill{}))
 }
 
 // closeBill returns when the leg's end left.
-func (b *billing) closeBill(l *leg.Leg) time.Time {
-	at := l.Life.Close()
-	if b.Record.Legs[l.Place.Line] = lineOf(l, at); l.Place.EndsCall {
-		b.Record.EndedAt = txn.Earliest(b.Record.EndedAt, txn.Latest(at, l.Place.Succeeds))
+func (b *billing) closeBill(l *leg.Leg) liveness.Moment {
+	bill := l.Life.Bill()
+	if b.Record.Legs[l.Place.Line] = lineOf(l, bill); l.Place.EndsCall {
+		b.endBy(bill.End.NotBefore(l.Place.Succeeds))
 	}
-	return at
+	if l.ID == callerLeg {
+		b.Bounds.Start = bill.Start
+	}
+	return bill.End
 }
 
-func lineOf(l *leg.Leg, endedAt time.Time) records.Leg {
+func lineOf(l *leg.Leg, bill liveness.Bill) records.Leg {
 	quality := l.Audio.Quality
 	r := records.Leg{
 		Trunk: l.Trunk, SIPCallID: cmp.Or(l.Replacement.FirstCallID, l.CallID), Party: l.Party.String(), Tenant: l.Party.Tenant,
@@ -119,7 +147,7 @@ func lineOf(l *leg.Leg, endedAt time.Time) records.Leg {
 	}
 	if l.Life.Answered() {
 		r.Status, r.Codec = sipgo.StatusOK, codecOf(l)
-		r.BillableMS = max(endedAt.Sub(l.Life.Start()).Milliseconds(), 0)
+		r.BillableMS, r.DoubtMS = bill.Length().Milliseconds(), bill.Doubt().Milliseconds()
 	}
 	return r
 }
@@ -145,6 +173,7 @@ func (b *billing) giveRecord() *records.Record {
 	if b.answered() {
 		r.AnsweredAt = new(txn.Earliest(*r.AnsweredAt, r.EndedAt)) // It may have shown its 200 only with a late BYE.
 		r.BillableMS = r.EndedAt.Sub(*r.AnsweredAt).Milliseconds()
+		r.DoubtMS = liveness.Bill{Start: cmp.Or(b.Bounds.Start, liveness.Exactly(*r.AnsweredAt)), End: b.end()}.Doubt().Milliseconds()
 		r.Status, r.SilentMS = sipgo.StatusOK, min(b.Silence.within(*r.AnsweredAt, r.EndedAt).Milliseconds(), r.BillableMS)
 	}
 	b.Recorded, b.Record.Legs, b.Record.Owners, b.Record.Transfers = true, nil, nil, nil

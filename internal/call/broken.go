@@ -5,6 +5,7 @@ import (
 
 	"stayline/internal/base/ident"
 	"stayline/internal/call/leg"
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/routing"
 	"stayline/internal/records"
 	"stayline/internal/sip"
@@ -37,7 +38,8 @@ func (c *call) Abandon(env *Env, e Broken) Effects {
 		until, raised = s.Outage(e.Adopted.LastAlive, e.Adopted.Back).From, raised+e.Adopted.Epoch-c.Epoch
 	}
 	if !c.Ended {
-		c.noteEnd(routing.InternalError, until)
+		c.endBy(liveness.Moment{Earliest: until, At: until, Latest: env.Now})
+		c.noteEnd(routing.InternalError)
 	}
 	out := Effects{Done: true}
 	if !c.Recorded {
@@ -52,13 +54,18 @@ func (c *call) Abandon(env *Env, e Broken) Effects {
 	return out
 }
 
-// billUntilEnd closes each leg that is open at the call's own end.
+// billUntilEnd closes each leg that is open at the call's own end. Its end may have left at any time since its last sign.
 func (c *call) billUntilEnd() {
+	callEnd := c.end()
 	for _, l := range c.Legs {
-		switch line := lineOf(l, c.Record.EndedAt); {
+		end := callEnd.Sooner(liveness.Moment{Earliest: l.Life.Seen})
+		if l.State == leg.Up || l.Life.Leaving() && l.Place.EndsCall {
+			c.endBy(end)
+		}
+		switch line := lineOf(l, liveness.Bill{Start: liveness.Exactly(l.Life.Start()), End: end}); {
 		case l.State != leg.Clearing && l.Contacted():
 			c.Record.Legs = append(c.Record.Legs, line)
-		case l.Life.Bill != nil:
+		case l.Life.Leaving():
 			c.Record.Legs[l.Place.Line] = line
 		}
 	}

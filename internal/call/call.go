@@ -173,7 +173,7 @@ func (c *call) Summary() cluster.CallSummary {
 	slices.SortStableFunc(legs, func(a, b *leg.Leg) int { return cmp.Compare(a.State, b.State) })
 	for _, l := range legs {
 		end := cluster.End{Signal: l.Path.Flow.Local.Addr()}
-		if l.State != leg.Clearing || l.Life.Bill != nil {
+		if l.State != leg.Clearing || l.Life.Leaving() {
 			end.Anchor = l.Audio.Anchor
 		}
 		summary.Ends = append(summary.Ends, end)

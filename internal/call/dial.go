@@ -141,7 +141,7 @@ func (d *dialler) prepareInvites(s *step) {
 	}
 	waiting := s.leg(d.For)
 	unready := func(l *leg.Leg) bool { return l.State == leg.Preparing && !l.Audio.Anchor.IsValid() }
-	if !waiting.Audio.Anchor.IsValid() || waiting.Life.Missing || d.Gathering() && (d.Looking() || s.findLeg(unready) != nil) {
+	if !waiting.Audio.Anchor.IsValid() || waiting.Life.Missing() || d.Gathering() && (d.Looking() || s.findLeg(unready) != nil) {
 		return
 	}
 	for _, l := range s.Legs {

@@ -50,12 +50,12 @@ func (s faults) adopted(e Adopted) {
 			}
 			// The messages of a local end came to this server all along, and it has kept them. But one that is being
 			// cleared may have accepted the old owner's BYE, and then has only 481 for ours.
-			if l.Life.LoseOwner(o); e.isLocal(l) && l.Life.Bill == nil && !l.Life.Rerouted && o.To.Sub(o.From) <= longestTakeover {
+			if l.Life.LoseOwner(o); e.isLocal(l) && !l.Life.Leaving() && !l.Life.Rerouted && o.To.Sub(o.From) <= longestTakeover {
 				l.Life.LeaveAlone(s.Now)
 			} else {
 				s.On(l).Recovery().Interrupt(o)
 			}
-			if e.isLocal(l) && l.Life.Missing && l.State == leg.Up { // Its audio may spare it a re-INVITE.
+			if e.isLocal(l) && l.Life.Missing() && l.State == leg.Up { // Its audio may spare it a re-INVITE.
 				l.Life.Spare()
 				s.Reports = append(s.Reports, l.Audio.Anchor)
 			}
@@ -80,7 +80,7 @@ func (s faults) adopted(e Adopted) {
 
 // catchUp tells a leg of the faults that struck its addresses before its owner's loss, and that were not saved.
 func (s faults) catchUp(l *leg.Leg, lapses []Lapse, loss Outage) {
-	back := l.Life.Back
+	back := l.Life.Back()
 	for _, lapse := range lapses {
 		if l.State != leg.Up || !lapse.From.Before(loss.From) || !back.Before(lapse.From) || l.Life.Seen.After(lapse.To) {
 			continue
@@ -131,11 +131,11 @@ func (s faults) resumed(e Resumed) {
 func (s faults) unreached(e Unreached) {
 	o := s.Outage(e.Since, e.Until)
 	anchored := func(l *leg.Leg) bool { return slices.Contains(e.IPs, l.Audio.Anchor.Addr()) && l.State == leg.Up }
-	anyAnchored := func(is func(liveness.Outage, *liveness.End) bool) bool {
-		return s.findLeg(func(l *leg.Leg) bool { return anchored(l) && is(o, &l.Life) }) != nil
+	anyAnchored := func(is func(*liveness.Evidence, Outage) bool) bool {
+		return s.findLeg(func(l *leg.Leg) bool { return anchored(l) && is(&l.Life.Evidence, o) }) != nil
 	}
 	// An end that holds or is muted has no audio that could break off, and lost the other's or the music all the same.
-	cut := e.Audio == AudioCut || e.Audio == AudioInDoubt && (anyAnchored(liveness.Outage.BrokeOff) || !anyAnchored(liveness.Outage.MayHaveHeard))
+	cut := e.Audio == AudioCut || e.Audio == AudioInDoubt && (anyAnchored((*liveness.Evidence).BrokeOff) || !anyAnchored((*liveness.Evidence).MayHaveSent))
 	for _, l := range s.Legs {
 		if anchored(l) {
 			if s.Reports = append(s.Reports, l.Audio.Anchor); cut {

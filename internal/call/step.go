@@ -7,6 +7,7 @@ import (
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
+	"stayline/internal/call/liveness"
 	"stayline/internal/call/path"
 	"stayline/internal/call/routing"
 	"stayline/internal/sip/txn"
@@ -64,7 +65,7 @@ func (c *call) Step(env *Env, event Event) Effects {
 		s.limits.counted(s, e)
 	case Reported:
 		if l := s.findLeg(func(l *leg.Leg) bool {
-			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Bill != nil)
+			return l.Audio.Anchor == e.Anchor && (l.State != leg.Clearing || l.Life.Leaving())
 		}); l != nil {
 			l.Audio.Report(s.On(l), e.Report)
 		} else if l := s.findLeg(func(l *leg.Leg) bool { return l.Audio.Left(e.Anchor) }); l != nil {
@@ -168,13 +169,13 @@ func (s *step) settleBills() {
 	s.followAnswer(s.leg(callerLeg))
 	open := false
 	for _, l := range s.Legs {
-		if l.Life.Bill != nil && s.On(l).Presence().Inquire() {
-			if at := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
-				s.Transfer.Left = at
+		if l.Life.Leaving() && s.On(l).Presence().Inquire() {
+			if left := s.closeBill(l); s.Transfer != nil && s.Transfer.By == l.ID {
+				s.Transfer.Left, s.Bounds.Transferor = left.At, left
 			}
 			s.Save = true // Its anchor may now be removed, and the end told, so an heir could not learn the same again.
 		}
-		open = open || l.Life.Bill != nil
+		open = open || l.Life.Leaving()
 	}
 	if s.Ended && !s.Recorded && !open {
 		s.out.Record, s.Save = s.giveRecord(), true
@@ -207,11 +208,12 @@ func (s *step) end(why routing.Failure, at time.Time) {
 	if s.Ended {
 		return
 	}
+	s.endBy(liveness.Exactly(at))
 	if s.Transfer != nil {
-		at = txn.Earliest(at, transfers{s}.cutShort())
+		s.endWithTransferor(transfers{s}.cutShort())
 	}
 	s.Ended, s.Save = true, true
-	s.noteEnd(why, at)
+	s.noteEnd(why)
 	for _, l := range s.Legs {
 		if l.In.Unanswered() {
 			l.Place.Refusal = why.Status

@@ -44,6 +44,8 @@ type Record struct {
 	HungUpBy string `json:"hung_up_by,omitempty" cbor:"27,keyasint,omitempty"`
 	// SilentMS is the part of BillableMS in which a fault of ours stopped the audio.
 	SilentMS int64 `json:"silent_ms" cbor:"28,keyasint,omitempty"`
+	// DoubtMS is how far the true length may be from BillableMS, either way. It is 0 if that is right to a second.
+	DoubtMS int64 `json:"doubt_ms" cbor:"100,keyasint,omitempty" level:"1"`
 	// Reached lists the other tenants whose numbers it rang.
 	Reached []Reached `json:"reached,omitempty" cbor:"24,keyasint,omitempty"`
 }
@@ -72,6 +74,8 @@ type Leg struct {
 	JitterMS    float64 `json:"jitter_ms" cbor:"7,keyasint,omitempty"`
 	Status      int     `json:"status,omitempty" cbor:"17,keyasint,omitempty"` // Missing if we gave it up first.
 	Codec       string  `json:"codec,omitempty" cbor:"18,keyasint,omitempty"`
+	// DoubtMS is as in a Record.
+	DoubtMS int64 `json:"doubt_ms" cbor:"100,keyasint,omitempty" level:"1"`
 	// Tenant has the phone, or pays for the trunk. If empty, it is the record's.
 	Tenant   string   `json:"tenant,omitempty" cbor:"16,keyasint,omitempty"`
 	Reported Reported `json:"reported,omitzero" cbor:"140,keyasint,omitzero" level:"1"`

@@ -52,9 +52,13 @@ func (r Record) For(tenant string) Record {
 	if view.StartedAt.After(r.EndedAt) { // It was rung for a transfer that was never made, after the transferor had left.
 		view.StartedAt = r.EndedAt
 	}
-	view.SIPCallID, view.AnsweredAt, view.BillableMS = "", nil, 0
+	view.SIPCallID, view.AnsweredAt, view.BillableMS, view.DoubtMS = "", nil, 0, 0
 	for _, l := range slices.Backward(view.Legs) {
 		view.SIPCallID, view.BillableMS = l.SIPCallID, min(view.BillableMS+l.BillableMS, r.BillableMS)
+		view.DoubtMS += l.DoubtMS
+	}
+	if view.BillableMS > 0 { // The call's own length has bounded it.
+		view.DoubtMS = max(view.DoubtMS, r.DoubtMS)
 	}
 	switch view.SilentMS = min(r.SilentMS, view.BillableMS); {
 	case r.AnsweredAt == nil:

@@ -13,6 +13,7 @@ import (
 	"stayline/internal/media"
 	"stayline/internal/server/part"
 	"stayline/internal/sip"
+	"stayline/internal/sip/txn"
 )
 
 // SetView gives the server a newer view.
@@ -74,7 +75,12 @@ func (s *Server) FromPeer(from ident.Incarnation, message peer.Message) {
 func (s *Server) Gap(to ident.Incarnation) { s.router.Gap(to) }
 
 // Report passes an anchor's report to the call's owner.
-func (s *Server) Report(report media.Report) { s.router.Report(report) }
+func (s *Server) Report(report media.Report) {
+	ip := report.Anchor.Addr()
+	since := txn.Latest(s.absence.ListeningSince(), s.hearing.Since(&report), s.addresses.InheritedAt(ip), s.draws.Until(ip), s.removals.Until(ip))
+	report.Listened = max(0, report.At.Sub(since))
+	s.router.Report(report)
+}
 
 // FlowFailed tells a call that one of its messages found no connection.
 func (s *Server) FlowFailed(packet sip.Packet) { s.router.FlowFailed(packet) }

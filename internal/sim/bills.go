@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -56,10 +55,13 @@ func (j *judge) audit() {
 	}
 }
 
-// checkBills holds a record's lengths against its ends' own times. The rule is that an end is billed for as long as it
-// is known to have been in the call, so no fault excuses too much, and too little is excused only for a time of which
-// no server could keep evidence. The judge finds that time from its own record of the faults and of what each anchor
-// heard, and shares nothing with package liveness. A leg may end with the call, its transfer or its BYE.
+// checkBills holds a record's lengths against its ends' own times. There are three rules:
+//
+//   - The true length is within the record's doubt, or within a second.
+//   - There is no doubt where no fault came between, or a witness survived.
+//   - No doubt excuses a bill that is too long, or shorter than the evidence that a server could keep.
+//
+// The judge works from its own record of the faults and of what each anchor heard, and shares nothing with package liveness.
 func (j *judge) checkBills(record records.Record) {
 	var ends []*end
 	var legs []records.Leg
@@ -75,34 +77,55 @@ func (j *judge) checkBills(record records.Record) {
 		}
 		return
 	}
-	var left, known, latest []time.Duration
-	for _, e := range ends {
-		left, known, latest = append(left, e.left()), append(known, j.knownUntil(e, record)), append(latest, j.leftBy(e))
-	}
-	for _, at := range j.joinedAway(record) { // The leg that went on in another call left this one then.
-		left, known, latest = append(left, at), append(known, at), append(latest, at)
-	}
-	over := secondLast(left) // When fewer than two ends were left.
 	for i, e := range ends {
-		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil && !e.transferredIn(record) {
-			known[i] = max(known[i], over) // It could be asked before our BYE.
-		}
-	}
-	ending := span{secondLast(known), secondLast(latest)}
-	j.checkBill(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, j.answering(ends[caller]), ending)
-	for i, e := range ends {
-		end := span{known[i], latest[i]}
-		if _, troubled := j.troubleAt(e, e.left()); e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
-			end.from = min(j.knownUntil(e, record), ending.from)
-		}
-		if trouble, found := j.troubleAt(e, e.left()); found && !e.Caller && e.Cause == trace.RemoteBye && !j.bridged(e) {
-			end.from = min(end.from, trouble.from) // It was in no call while the fault held our BYE back.
-		}
 		if at := j.cancelled[e.SIPCallID]; at != 0 && at < e.left() && !j.bridged(e) && legs[i].BillableMS > 0 {
 			j.world.fail("%v was billed %d ms, though it answered after it was cancelled", e, legs[i].BillableMS)
 		}
-		j.checkBill(e, legs[i].BillableMS, j.answering(e), end)
 	}
+	callLeft, left := j.endings(ends, record, j.leaving)
+	callKnown, known := j.endings(ends, record, j.knownLeaving)
+	unseen := slices.ContainsFunc(ends, func(e *end) bool { return !j.leavingWitnessed(e, record) })
+	j.checkBill(fmt.Sprintf("call %s of %v", record.ID, ends[caller]), record.BillableMS, record.DoubtMS, truth{
+		length:    between(j.answered(ends[caller]), callLeft),
+		knowable:  between(j.answering(ends[caller]), callKnown),
+		witnessed: j.answerWitnessed(ends[caller]) && !unseen,
+	})
+	for i, e := range ends {
+		j.checkBill(e, legs[i].BillableMS, legs[i].DoubtMS, truth{
+			length:    between(j.answered(e), left[i]),
+			knowable:  between(j.answering(e), known[i]),
+			witnessed: j.answerWitnessed(e) && j.leavingWitnessed(e, record),
+		})
+	}
+}
+
+// endings returns when a call and each of its legs ended, given when each end left. A leg may end with the call, its
+// transfer or its BYE.
+func (j *judge) endings(ends []*end, record records.Record, leaving func(*end, records.Record) span) (call span, legs []span) {
+	// The leg that went on in another call left this one then.
+	left, from, to := j.joinedAway(record), j.joinedAway(record), j.joinedAway(record)
+	for _, e := range ends {
+		left, legs = append(left, e.left()), append(legs, leaving(e, record))
+	}
+	over := secondLast(left) // When fewer than two ends were left.
+	for i, e := range ends {
+		earliest := legs[i].from
+		if e.left() > over && e.Cause == trace.RemoteBye && e.party.stream == nil && !e.transferredIn(record) {
+			earliest = max(earliest, over) // It could be asked before our BYE.
+		}
+		from, to = append(from, earliest), append(to, legs[i].to)
+	}
+	call = span{secondLast(from), secondLast(to)}
+	for i, e := range ends {
+		trouble, troubled := j.troubleAt(e, e.left())
+		if e.Cause == trace.RemoteBye || troubled && e.left() > over { // Our BYE may be long on its way.
+			legs[i].from = min(legs[i].from, call.from)
+		}
+		if troubled && !e.Caller && e.Cause == trace.RemoteBye && !j.bridged(e) {
+			legs[i].from = min(legs[i].from, trouble.from) // It was in no call while the fault held our BYE back.
+		}
+	}
+	return call, legs
 }
 
 // endOf returns the answered dialog that a leg bills, if any. A transfer's target that gave up in an outage is rung again
@@ -116,12 +139,44 @@ func (j *judge) endOf(leg records.Leg) (billed *end) {
 	return billed
 }
 
-func (j *judge) checkBill(what any, ms int64, start, end span) {
-	billed := time.Duration(ms) * time.Millisecond
-	if billed > max(0, end.to-start.from)+billingError {
-		j.world.fail("%v was billed %v too much: %v for %v to %v", what, billed-(end.to-start.from), billed, start, end)
-	} else if billed < end.from-start.to-billingError {
-		j.world.fail("%v was billed %v too little: %v for %v to %v", what, end.from-start.to-billed, billed, start, end)
+// truth is what the judge knows of a length.
+type truth struct {
+	length span
+	// knowable allows for the time of which no server could keep evidence.
+	knowable span
+	// witnessed says that no fault came between the ends and the cluster, or that a witness survived it.
+	witnessed bool
+}
+
+// between returns the lengths from a start to an end.
+func between(start, end span) span { return span{max(0, end.from-start.to), max(0, end.to-start.from)} }
+
+// miss returns how far a time lies past the span, or before it if negative.
+func (s span) miss(at time.Duration) time.Duration { return max(0, at-s.to) + min(0, at-s.from) }
+
+func (j *judge) checkBill(what any, billedMS, doubtMS int64, t truth) {
+	w := j.world
+	billed, doubt := time.Duration(billedMS)*time.Millisecond, time.Duration(doubtMS)*time.Millisecond
+	w.outcome.Bills.count(t.length.miss(billed).Abs() > billingError, doubt > 0)
+	switch {
+	case t.length.miss(billed).Abs() > max(doubt, billingError):
+		w.fail("%v was billed %v with a doubt of %v, and lasted %v", what, billed, doubt, t.length)
+	case t.witnessed && doubt > 0:
+		w.fail("%v was billed %v with a doubt of %v, though a witness knew that it lasted %v", what, billed, doubt, t.length)
+	case t.knowable.miss(billed).Abs() > billingError:
+		w.fail("%v was billed %v, which is %v off the %v that could be known", what, billed, t.knowable.miss(billed), t.knowable)
+	}
+}
+
+// Bills counts those of calls and legs: all, those that are off by over a second, and those that state a doubt.
+type Bills struct{ All, Off, Doubted int }
+
+func (b *Bills) count(off, doubted bool) {
+	if b.All++; off {
+		b.Off++
+	}
+	if doubted {
+		b.Doubted++
 	}
 }
 
@@ -148,6 +203,18 @@ func (e *end) transferredIn(record records.Record) bool {
 
 // left returns when the end's part in its call was over.
 func (e *end) left() time.Duration { return cmp.Or(e.dismissedAt, sinceStart(e.End.Ended)) }
+
+// answered returns when the end's call truly began. Nothing tells a second copy of its 200 or ACK from the first.
+func (j *judge) answered(e *end) span {
+	at := sinceStart(e.Answered)
+	switch {
+	case !e.Caller && !j.bridged(e): // One that answered too late has no call before our ACK.
+		return span{at, cmp.Or(e.confirmedAt, e.left())}
+	case j.lostCopy("SIP/2.0 200", e) || j.lostCopy("ACK", e):
+		return span{at, at + txn.T1}
+	}
+	return span{at, at}
+}
 
 // answering returns the times from which an end may be billed. A callee's lie between its 200 and our ACK. If a fault
 // came before a caller's ACK could be saved, the call counts from the first packet that a surviving anchor heard.
@@ -196,9 +263,6 @@ func (j *judge) lostCopy(method string, e *end) bool {
 
 // leftBy returns the latest time to which an end may be billed. Nothing tells a BYE's second copy from its first.
 func (j *judge) leftBy(e *end) time.Duration {
-	if j.wentUnseen(e) {
-		return min(e.left(), j.lastRead(e))
-	}
 	if j.lostCopy("BYE", e) {
 		return e.left() + txn.T1
 	}
@@ -214,8 +278,8 @@ const probedWithin = 32 * time.Second
 // unsavedTime is how long a save may wait that nothing waits for.
 const unsavedTime = 250*time.Millisecond + lateCommit
 
-// knownUntil returns the time up to which the cluster can know that the end was in its call.
-func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
+// leaving returns when the end truly left.
+func (j *judge) leaving(e *end, record records.Record) span {
 	left := e.left()
 	if e.Cause == trace.RemoteBye && j.lostCopy("BYE", e) {
 		left -= txn.T1
@@ -228,17 +292,46 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 	for _, at := range j.joinedAway(record) {
 		left = min(left, at)
 	}
-	if j.wentUnseen(e) {
-		return min(left, max(j.lastRead(e), left-probedWithin))
+	if j.mutedUnasked(e) {
+		left = min(left, e.mutedAt)
 	}
+	return span{left, j.leftBy(e)}
+}
+
+// mutedUnasked reports whether the end muted, and then left in a fault before the cluster could save that it had stayed.
+// Its anchor saw just what it sees of one that leaves as it talks, and that must be billed without doubt.
+func (j *judge) mutedUnasked(e *end) bool {
+	trouble, found := j.troubleAt(e, e.left())
+	return found && e.muted && trouble.from-e.mutedAt < probeTime && !j.showedSince(e, e.mutedAt, trouble.from-unsavedTime)
+}
+
+// knownLeaving returns what the cluster can know of that.
+func (j *judge) knownLeaving(e *end, record records.Record) span {
+	left := j.leaving(e, record)
+	if !j.wentUnseen(e) {
+		return span{j.knownUntil(e, left.from), left.to}
+	}
+	known := span{min(left.from, max(j.lastRead(e), left.from-probedWithin)), min(e.left(), j.lastRead(e))}
+	for _, b := range j.world.faults.blows {
+		if trouble, found := j.troubleAt(e, b.from); found && b.to > left.from && b.from < left.to+probedWithin && j.losesBye(e, trouble) {
+			known.to = max(known.to, left.to, b.from) // The cluster gets the same from one that hung up in that.
+		}
+	}
+	return known
+}
+
+// losesBye reports whether a BYE that the end sent in the trouble might never have come.
+func (j *judge) losesBye(e *end, trouble span) bool {
+	return e.party.stream != nil || j.world.plan.Fixed || trouble.to-trouble.from > txn.Timeout-2*copyGap
+}
+
+// knownUntil returns the time up to which the cluster can know that an end was in its call, which it left at the given time.
+func (j *judge) knownUntil(e *end, left time.Duration) time.Duration {
 	trouble, found := j.troubleAt(e, left)
 	if !found {
 		return left
 	}
 	known := trouble.from
-	if e.muted && e.mutedAt < known && known-e.mutedAt < probeTime && !j.showedSince(e, e.mutedAt, known-unsavedTime) { // Nothing tells that from a hang-up.
-		known = e.mutedAt
-	}
 	for a := range j.anchorsOf(e) {
 		// What an anchor heard is known if it lasted to the end. What it reported is known a moment later.
 		if known = max(known, a.servedAt-media.StopNoticed-unsavedTime); a.removed {
@@ -251,20 +344,15 @@ func (j *judge) knownUntil(e *end, record records.Record) time.Duration {
 // wentUnseen reports whether the end sent no audio and went without a BYE. The cluster gets the same from it whenever that
 // was, so its bill must end at its last message, neither sooner nor later.
 func (j *judge) wentUnseen(e *end) bool {
-	return e.holding && e.Cause != trace.RemoteBye && !j.sentBye(e)
+	return e.holding && e.Cause != trace.RemoteBye && !e.sentBye
 }
 
-// sentBye is false only for an end on UDP that went without one.
-func (j *judge) sentBye(e *end) bool {
-	return e.party.stream != nil || slices.ContainsFunc(j.world.street.datagrams, func(d *datagram) bool {
-		return d.from == e.party && bytes.HasPrefix(d.data, []byte("BYE ")) && e.has(d)
-	})
-}
-
-// lastRead returns when a server last read a re-INVITE of the end's, or a 200.
+// lastRead returns when a server last read a re-INVITE of the end's, or a 200, from before it left.
 func (j *judge) lastRead(e *end) (last time.Duration) {
 	for _, r := range slices.Concat(j.readings[readingKey{e.DialogID(), "INVITE"}], j.readings[readingKey{e.DialogID(), "200"}]) {
-		last = max(last, r.at)
+		if r.at <= e.left()+e.party.rtt {
+			last = max(last, r.at)
+		}
 	}
 	return last
 }

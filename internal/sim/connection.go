@@ -85,7 +85,7 @@ func (s *stream) connect() {
 
 func (s *stream) Send(data []byte, _ netip.AddrPort) {
 	w, c := s.party.stage.world, s.current
-	if c == nil {
+	if s.party.noteBye(data); c == nil {
 		s.waiting = append(s.waiting, data)
 		return
 	}

@@ -38,6 +38,7 @@ type judge struct {
 	// excusedAt is when the cluster last lacked a store majority or any working server.
 	excusedAt time.Duration
 	outages   []span
+	alarms    []time.Duration // When a server was seen to take itself for cut off.
 	// servers has who last served each address, unserved since when nobody has, and gaps the times in which that can
 	// make a message late.
 	servers  map[netip.Addr]*incarnation
@@ -149,6 +150,7 @@ func (j *judge) watch() {
 		j.excusedAt, j.outages[len(j.outages)-1].to = w.now, w.now+recoveryTime
 	}
 	j.followBlows()
+	j.noteAlarms()
 	for _, n := range w.nodes {
 		if in := n.current; in != nil && !in.loop.ended && w.store.view.Live(in.self.Incarnation) {
 			in.lastSeenAt = w.now

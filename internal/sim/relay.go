@@ -30,7 +30,8 @@ type relay struct {
 	reserved map[netip.AddrPort]time.Duration // Until when.
 	// bridgedAt has, by an end's port, when its anchor was last joined to another.
 	bridgedAt map[netip.AddrPort]time.Duration
-	opened    []*anchor // All, for the judge.
+	opened    []*anchor     // All, for the judge.
+	deafAt    time.Duration // When it was last cut off from the ends.
 }
 
 type anchor struct {
@@ -142,7 +143,9 @@ func (r *relay) listen() {
 func (r *relay) hear(a *anchor) bool {
 	w := r.in.world
 	source, sending := w.street.senderTo(a.Anchor)
-	sending = sending && !slices.Contains(w.faults.unhearing, r.in.node)
+	if slices.Contains(w.faults.unhearing, r.in.node) {
+		sending, r.deafAt = false, w.now
+	}
 	if sending = sending && w.routes[a.Anchor.Addr()] == r.in && slices.Contains([]netip.Addr{a.Remote.Addr(), a.SignalIP}, source.Addr()); sending {
 		first := !a.heard || w.now-a.heardAt > 2*listenEvery
 		if !a.heard {

@@ -51,7 +51,8 @@ func (s *scheduler) step() {
 // thread is a loop.Loop that can be frozen or ended.
 type thread struct {
 	scheduler *scheduler
-	frozen    int // The number of freezes in force.
+	frozen    int           // The number of freezes in force.
+	thawedAt  time.Duration // When the last ends.
 	ended     bool
 	// begun has the rest of a handler that a freeze interrupted. Nothing overtakes that.
 	begun, urgent, backlog []func()
@@ -115,7 +116,7 @@ func (t *thread) finish(f func()) {
 func (t *thread) running() bool { return !t.ended && t.frozen == 0 }
 
 func (t *thread) freeze(d time.Duration) {
-	t.frozen++
+	t.frozen, t.thawedAt = t.frozen+1, max(t.thawedAt, t.scheduler.now+d)
 	t.scheduler.after(d, func() {
 		t.frozen--
 		for t.running() && len(t.begun)+len(t.urgent)+len(t.backlog) > 0 {

@@ -68,7 +68,8 @@ type Outcome struct {
 	// Takeovers counts the claims of a fenced server's calls.
 	Takeovers int
 	// Told counts the stories that reached their end. The others lost a call that was not yet saved, or a transfer.
-	Told int
+	Told  int
+	Bills Bills
 	// Digest is the same for two runs only if they sent and wrote at the same times.
 	Digest uint64
 }

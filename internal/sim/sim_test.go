@@ -58,7 +58,7 @@ func TestSeedsAtTheDefaultLease(t *testing.T) {
 
 func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	t.Helper()
-	var next, stories, told, takeovers atomic.Uint64
+	var next, stories, told, takeovers, bills, off, doubted atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -68,6 +68,9 @@ func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 				stories.Add(uint64(len(plan.Calls)))
 				told.Add(uint64(outcome.Told))
 				takeovers.Add(uint64(outcome.Takeovers))
+				bills.Add(uint64(outcome.Bills.All))
+				off.Add(uint64(outcome.Bills.Off))
+				doubted.Add(uint64(outcome.Bills.Doubted))
 				if outcome.Broken != nil {
 					t.Errorf("seed %d: %v\n%+v", plan.Seed, outcome.Broken, plan)
 				}
@@ -76,6 +79,7 @@ func playSeeds(t *testing.T, draw func(uint64) Plan, count uint64) {
 	}
 	workers.Wait()
 	t.Logf("%d seeds, %d stories, %d told to their end, %d calls taken over", count, stories.Load(), told.Load(), takeovers.Load())
+	t.Logf("%d bills, %d off by over a second, %d with a doubt", bills.Load(), off.Load(), doubted.Load())
 	if takeovers.Load() < count/10 || count > 100 && told.Load() < stories.Load()/2 {
 		t.Error("too few faults hit a call, or too few calls were made")
 	}

@@ -44,6 +44,7 @@ type party struct {
 	registration    *ua.Registration // Nil for a carrier.
 	offered         []*end           // Incoming calls that the story has not taken up.
 	unregistered    bool             // A carrier's only contact has been removed at some time.
+	heardFrom       netip.Addr       // The source of the last message that it took.
 	rtt             time.Duration
 	stream          *stream  // Nil unless it uses TCP.
 	console         *console // Nil unless a story gives it one.
@@ -54,11 +55,13 @@ type end struct {
 	*ua.Leg
 	party       *party
 	anchor      netip.AddrPort
+	calledFrom  netip.Addr // The source of a callee's INVITE.
 	notified    int
 	notifiedAt  time.Duration
 	dismissedAt time.Duration // When the operator hung its call up.
 	confirmedAt time.Duration
 	severed     bool
+	sentBye     bool
 	holding     bool // Its hold was accepted, and it has not asked to resume.
 	muted       bool // It sends no audio, though its description says that it does.
 	mutedAt     time.Duration
@@ -122,7 +125,7 @@ func (s *street) newParty(st *stage, index int, user string) *party {
 			OutboundProxyOnly: !w.plan.Fixed && w.mishap(0.3), NoReplaces: w.plan.Fixed && index > 0 && w.mishap(0.5),
 		},
 		Incoming: func(leg *ua.Leg) {
-			e := &end{Leg: leg, party: p}
+			e := &end{Leg: leg, party: p, calledFrom: p.heardFrom}
 			s.ends, p.offered = append(s.ends, e), append(p.offered, e)
 			leg.Accept(ua.Use{User: e}, index == 0) // A carrier sends early media.
 		},
@@ -187,11 +190,11 @@ func (s *street) prepare(yield func(struct{}) bool) {
 	w.note("the calls begin")
 	w.faults.begin(w)
 	for i, st := range s.stages {
-		story := stories[w.plan.Calls[i]]
-		if story == nil {
-			story = officeStories[w.plan.Calls[i]]
+		for _, kind := range []map[string]func(*stage){stories, officeStories, silentStories} {
+			if story := kind[w.plan.Calls[i]]; story != nil {
+				s.play(st.script(story))
+			}
 		}
-		s.play(st.script(story))
 	}
 }
 
@@ -240,6 +243,7 @@ func (s *street) senderTo(anchor netip.AddrPort) (netip.AddrPort, bool) {
 }
 
 func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
+	p.heardFrom = from.Addr()
 	message, err := ua.Parse(data, from, flow)
 	switch {
 	case err != nil:
@@ -258,6 +262,7 @@ func (p *party) take(data []byte, from netip.AddrPort, flow ua.Flow) {
 }
 
 func (p *party) Send(data []byte, to netip.AddrPort) {
+	p.noteBye(data)
 	w := p.stage.world
 	var d *datagram
 	d = w.street.cross(p, data, "->", to, func() {

@@ -54,7 +54,8 @@ func (j *judge) followBlows() {
 			}
 		}
 		for _, e := range w.street.ends {
-			if !b.struck[e] && (owned[fmt.Sprint("t", e.party.stage.tenant)] || at(e.Server().Addr()) || at(e.party.server.Addr()) || at(e.anchor.Addr())) {
+			if !b.struck[e] && (owned[fmt.Sprint("t", e.party.stage.tenant)] || at(e.Server().Addr()) || at(e.party.server.Addr()) || at(e.anchor.Addr()) ||
+				e.confirmedAt == 0 && at(e.calledFrom)) {
 				b.struck[e] = true
 			}
 		}

@@ -42,7 +42,15 @@ func Decode[T any](data []byte) (T, error) {
 	if data[0] == 0 || data[0] > Version {
 		return value, fmt.Errorf("format version %d, but this build reads up to %d", data[0], Version)
 	}
-	err := decoder.Unmarshal(data[1:], &value)
+	return DecodePart[T](data[1:])
+}
+
+// EncodePart is for the MarshalCBOR of a type that is stored inside another, in a form of its own.
+func EncodePart(value any) ([]byte, error) { return encoder.Marshal(value) }
+
+// DecodePart is for its UnmarshalCBOR.
+func DecodePart[T any](data []byte) (value T, err error) {
+	err = decoder.Unmarshal(data, &value)
 	return value, err
 }
 

@@ -107,8 +107,8 @@ func (f *Format1) Fill(l *Leg) {
 	}
 }
 
-func (f *Format1) life() liveness.End {
-	e := liveness.End{
+func (f *Format1) life() liveness.Watch {
+	e := liveness.Stored{
 		Seen: f.Seen, Back: f.MissingSince, Missing: !f.MissingSince.IsZero(), Flowing: f.Flowing, Rerouted: f.Rerouted,
 		Answer: liveness.Answer{Given: f.AnsweredAt, EarlyMedia: f.EarlyMedia},
 	}
@@ -119,11 +119,9 @@ func (f *Format1) life() liveness.End {
 		e.Touch, e.LostAt = liveness.Interrupted, f.Seen
 	}
 	if b := f.Bill; b != nil {
-		if e.Bill = (&liveness.Bill{Until: b.Until, Due: b.Due}); b.Gone {
-			e.Bill.Stage = liveness.Gone
-		}
+		e.Inquiry = liveness.OpenBill(b.Until, b.Due, b.Gone)
 	}
-	return e
+	return e.Watch()
 }
 
 func (f incoming1) fill(in *Incoming) {

@@ -84,6 +84,9 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 		s.Queue.response(s.Side, res)
 		return
 	}
+	if res.IsProvisional() {
+		s.Life.Rang(s.arrival(e))
+	}
 	if res.IsSuccess() && s.Calling() && s.Now.Sub(e.At) >= txn.Timeout {
 		s.Call.Failed(s.Leg, routing.NoAnswer, false) // It was kept through an outage, and the callee has given up its ACK.
 	}
@@ -91,7 +94,7 @@ func (s Inbox) response(res *sipgo.Response, e Received) {
 	s.answeredBy, s.answerOverdue = e.Flow, e.Flow.Transport != sip.UDP && txn.Due(e.After.From, s.Now.Add(-txn.Timeout))
 	s.Out.response(s.Side, res, e.Flow)
 	if s.Ours && res.IsSuccess() && res.To().Params.GetOr("tag", "") == s.RemoteTag {
-		s.Life.AnswerArrived(e.At)
+		s.Life.AnswerArrived(s.arrival(e))
 	}
 }
 
@@ -121,7 +124,7 @@ func (s Inbox) request(req *sipgo.Request, e Received) {
 		s.In.send(s.Side)
 	case repeated:
 		if req.Method == sipgo.BYE {
-			s.Life.HungUpAgain(e.At)
+			s.Life.HungUpAgain(s.arrival(e), s.Now)
 		}
 		if s.Replies.bye == nil {
 			earlier.send(s.Side, server)
@@ -201,8 +204,7 @@ func (s Inbox) hungUp(e Received) {
 	case s.State == Up:
 		s.Call.Departed(s.Leg, routing.Completed, e.At)
 	}
-	s.Life.HungUp(s.arrival(e))
-	s.Life.DrawCopy(s.Now)
+	s.Life.HungUp(s.arrival(e), s.Now)
 	if s.In != nil && s.In.Accepted() {
 		s.In = nil
 	}

@@ -69,7 +69,7 @@ type Leg struct {
 	Timer    session.Timer    `cbor:"30,keyasint,omitzero"`
 	Reinvite session.Schedule `cbor:"68,keyasint,omitzero"`
 	Audio    Audio            `cbor:"69,keyasint,omitzero"`
-	Life     liveness.End     `cbor:"64,keyasint"`
+	Life     liveness.Watch   `cbor:"64,keyasint"`
 
 	In       *Incoming `cbor:"22,keyasint,omitempty"`
 	Out      *Outgoing `cbor:"23,keyasint,omitempty"`
@@ -123,7 +123,7 @@ type Vigil struct {
 
 // New returns a leg of the given call, which has the given epoch.
 func New(call ident.CallID, epoch ident.Epoch, id ID, state State, party routing.Party, way path.Path, now time.Time) *Leg {
-	l := &Leg{ID: id, State: state, Party: party, Path: way, Life: liveness.End{Seen: now}}
+	l := &Leg{ID: id, State: state, Party: party, Path: way, Life: liveness.NewWatch(now)}
 	l.LocalTag, l.Seq, l.Session.Version = string(call)+"-"+strconv.Itoa(int(id)), epoch.Sequence(0), epoch.Sequence(0)
 	return l
 }
@@ -173,7 +173,7 @@ func (l *Leg) Unconfirmed() bool { return l.In.first() && l.State == Up }
 
 // Cleared reports whether nothing is left to do for the leg.
 func (l *Leg) Cleared() bool {
-	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && l.Life.Bill == nil &&
+	return l.State == Clearing && l.In == nil && l.Out == nil && len(l.Queue)+len(l.Unwanted) == 0 && !l.NeedsBye && !l.Life.Leaving() &&
 		l.Replies.Owed.deadline().IsZero()
 }
 

@@ -41,7 +41,7 @@ func (s Presence) settleProbe() {
 		s.offers().settle()
 	default:
 		s.Queue.Add(sipgo.OPTIONS, txn.Content{})
-		if anchor := s.Audio.Anchor; s.Life.Touch != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {
+		if anchor := s.Audio.Anchor; s.Life.Touch() != liveness.InTouch && s.View.Reachable(anchor.Addr()) && !slices.Contains(s.Reports, anchor) {
 			s.Reports = append(s.Reports, anchor) // Its audio may spare it a re-INVITE.
 		}
 	}
@@ -84,7 +84,7 @@ func (s Presence) probed(res *sipgo.Response) {
 		echo = liveness.Unreached
 	}
 	s.Save = s.Save || s.Life.HoldsBye() && res.IsSuccess() // Our BYE follows, after which an heir could not ask again.
-	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted) && s.State != Clearing && !s.Reinvite.Wanted &&
+	if s.Life.Probed(res.CSeq().SeqNo, echo, s.Reinvite.Wanted, s.Now) && s.State != Clearing && !s.Reinvite.Wanted &&
 		(echo == liveness.Unknown || !s.askGently()) {
 		s.offers().want(0)
 	}
@@ -110,7 +110,7 @@ func (s Presence) settleNews() {
 	if s.Life.Answered() && !s.Call.Status().Recorded {
 		s.Save, s.SaveSoon = s.Save || news.SaveNow, s.SaveSoon || news.Save
 	}
-	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back) {
+	if news.Returned && s.Ack.Exchange.Described() && sentNear(s.Ack.At, s.Life.Back()) {
 		s.Ack.send(s.Side, s.Ack.Seq) // The end has no audio without it, and by now repeats its 200 only every T2.
 	}
 }
@@ -176,9 +176,9 @@ func (s Presence) vanish() {
 // hung up, and its BYE was lost.
 func (s Presence) disowned() {
 	why := routing.Vanished
-	if s.Life.Missing || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter {
+	if s.Life.Missing() || s.Now.Sub(s.Life.Known()) < liveness.ProbeAfter {
 		why = routing.Completed
 	}
 	s.Call.Departed(s.Leg, why, s.Now)
-	s.Life.Disowned()
+	s.Life.Disowned(s.Now)
 }

@@ -174,7 +174,7 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 	case r.Method == sipgo.BYE && res.IsSuccess():
 		s.Life.Cleared()
 	case r.Method == sipgo.BYE:
-		s.Life.Disowned()
+		s.Life.Disowned(s.Now)
 	}
 }
 

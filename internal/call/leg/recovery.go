@@ -136,7 +136,7 @@ func (s Recovery) Repair(reinvite bool) {
 		audio.Onward = netip.AddrPort{}
 	}
 	if audio.Anchor.IsValid() && !s.View.Reachable(audio.Anchor.Addr()) {
-		s.Life.InterruptReports(s.Outage(time.Time{}, s.Now))
+		s.Life.MoveAnchor(s.Outage(time.Time{}, s.Now))
 		audio.hurryOnward()
 		reinvite = true
 	}
@@ -174,7 +174,7 @@ func (s Recovery) loseAddress() {
 	if s.In.Unanswered() && !s.datagrams() {
 		s.In.Connection = max(s.In.Connection, Severed)
 	}
-	if s.Life.Touch == liveness.InTouch { // Nothing dates the loss of a server that dies as it drains.
+	if s.Life.Touch() == liveness.InTouch { // Nothing dates the loss of a server that dies as it drains.
 		s.Interrupt(s.Outage(time.Time{}, s.Now))
 	}
 	s.Life.Reroute()

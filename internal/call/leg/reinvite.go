@@ -26,7 +26,7 @@ func (s offers) outdated() bool { return s.Session.Outdated(s.Advertised(s.Audio
 // urgent reports whether a re-INVITE cannot wait out a glare. The end's own request may be bound for an address that
 // will be gone by its next copy, and nothing else brings an unresponsive end back in touch.
 func (s offers) urgent() bool {
-	return s.outdated() || s.View.Leaving(s.Path.Flow.Local.Addr()) || s.Life.Touch == liveness.Unresponsive
+	return s.outdated() || s.View.Leaving(s.Path.Flow.Local.Addr()) || s.Life.Touch() == liveness.Unresponsive
 }
 
 // wanted returns the codecs that the end must fit: those of its trial, of its peer's waiting offer, or else of that

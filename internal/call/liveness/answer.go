@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"stayline/internal/sip/txn"
@@ -22,78 +23,124 @@ type Answer struct {
 	Shown time.Time `cbor:"2,keyasint,omitzero"`
 	// EarlyMedia says that the caller knew its anchor before the 200, and so may have been sending already.
 	EarlyMedia bool `cbor:"3,keyasint,omitempty"`
+	// Delay is for how long before Given a fault may have kept a callee's 200 from the cluster.
+	Delay time.Duration `cbor:"100,keyasint,omitempty" level:"1"`
 
-	unsent bool // The 200 may be waiting for the store.
+	late      *Arrival // That of a callee's 200, if it may not be the first copy.
+	undated   bool     // Given is when the call took a callee's 200, and not yet when that arrived.
+	unsent    bool     // The 200 may be waiting for the store.
+	witnessed bool     // An anchor that was listening from Given on had the caller's first packet.
 }
 
 // Answered reports whether the end has given or been given a 200 to the first INVITE.
-func (e *End) Answered() bool { return !e.Answer.Given.IsZero() }
+func (e *Evidence) Answered() bool { return !e.Answer.Given.IsZero() }
 
 // Confirmed reports whether something has shown that the end has the answer.
-func (e *End) Confirmed() bool { return !e.Answer.Shown.IsZero() }
+func (e *Evidence) Confirmed() bool { return !e.Answer.Shown.IsZero() }
 
 // Start returns the time from which an answered end is billed. Later evidence can only move it back, once it is Confirmed.
-func (e *End) Start() time.Time { return txn.Latest(e.Answer.Given, e.Answer.Shown.Add(-answerTrip)) }
+func (e *Evidence) Start() time.Time {
+	return txn.Latest(e.Answer.Given, e.Answer.Shown.Add(-answerTrip))
+}
 
 // CalleeAnswered notes the end's own 200.
-func (e *End) CalleeAnswered(now time.Time) {
-	e.Answer, e.Seen = Answer{Given: now, Shown: now}, now
+func (e *Evidence) CalleeAnswered(now time.Time) {
+	e.Answer, e.Seen = Answer{Given: now, Shown: now, undated: true}, now
 }
 
 // AnswerArrived takes the arrival of any copy of a callee's 200. The first may have waited through a fault, or at
 // another server.
-func (e *End) AnswerArrived(at time.Time) {
-	if a := &e.Answer; at.Before(a.Given) {
-		e.news.Save = e.news.Save || a.Given.Sub(at) > closeEnough
-		a.Given, a.Shown = at, at
+func (e *Evidence) AnswerArrived(a Arrival) {
+	if !e.Answer.undated && !a.At.Before(e.Answer.Given) {
+		return
+	}
+	e.Answer = Answer{Given: a.At, Shown: a.At}
+	if a.Late || a.Stream || a.MayBeThird || e.Back().Sub(a.At).Abs() < LongOutage { // Else a server took it that was running.
+		e.Answer.late = &a
+		e.allowForDelay()
+	}
+}
+
+// allowForDelay finds the run of lapses that may have lost the first copies of a callee's 200.
+func (e *Evidence) allowForDelay() {
+	a := e.Answer.late
+	if a == nil {
+		return
+	}
+	missed := a.At
+	if a.MayBeThird && a.At.Sub(e.rang) > thirdCopy {
+		missed = a.At.Add(-thirdCopy)
+	}
+	for _, l := range slices.Backward(append(slices.Clip(e.signal), lapse{Outage: a.After})) {
+		if l.To.After(e.rang) && (a.Stream || missed.Sub(l.To) < byeCopies) {
+			lower(&missed, txn.Latest(l.From, e.rang))
+		}
+	}
+	e.Answer.Delay = max(e.Answer.Delay, a.At.Sub(missed))
+}
+
+// Rang takes a callee's provisional response, of which it sends none after its 200.
+func (e *Evidence) Rang(a Arrival) {
+	if !e.Answered() && a.readAtOnce() && (!a.Stream || e.Back().Before(e.rang)) {
+		raise(&e.rang, a.At)
 	}
 }
 
 // CallerAnswered notes that the end is being sent its 200.
-func (e *End) CallerAnswered(now time.Time, earlyMedia bool) {
+func (e *Evidence) CallerAnswered(now time.Time, earlyMedia bool) {
 	e.Answer, e.Seen = Answer{Given: now, EarlyMedia: earlyMedia, unsent: true}, now
 }
 
 // Sent says when the messages of the call's last step left, which they did only once the store had taken that step.
-func (e *End) Sent(at time.Time) {
-	if a := &e.Answer; a.unsent {
-		a.Given, a.unsent, e.Seen = txn.Latest(a.Given, at), false, txn.Latest(e.Seen, at)
+func (w *Watch) Sent(at time.Time) {
+	if a := &w.Answer; a.unsent {
+		a.Given, a.unsent, w.Seen = txn.Latest(a.Given, at), false, txn.Latest(w.Seen, at)
 	}
-	e.probes.sent(at)
+	w.probes.sent(at)
 }
 
 // Acknowledged takes a message that the end sends as soon as it has the answer: its ACK, or its 200 to a re-INVITE.
-func (e *End) Acknowledged(at time.Time) {
-	if !e.Answered() || e.Confirmed() && !at.Before(e.Answer.Shown) {
-		return
+func (e *Evidence) Acknowledged(at time.Time) {
+	if e.Answered() {
+		lower(&e.Answer.Shown, at)
 	}
-	confirmed, start := e.Confirmed(), e.Start()
-	e.Answer.Shown = at
-	e.news.SaveNow = e.news.SaveNow || !confirmed
-	e.news.Save = e.news.Save || start.Sub(e.Start()) > closeEnough
 }
 
 // UsedDialog takes a request, which shows that the end has had the answer but not since when. Unless a fault may have
 // come between, that was when it was given, so a caller gains nothing by keeping its ACK back.
-func (e *End) UsedDialog(a Arrival) {
-	if !e.Confirmed() && !a.Late && e.Touch == InTouch && e.Back.Before(e.Answer.Given) && a.At.Sub(e.Answer.Given) > longestHoldUp {
+func (e *Evidence) UsedDialog(a Arrival) {
+	if !e.Confirmed() && !a.Late && e.Touch() == InTouch && e.Back().Before(e.Answer.Given) && a.At.Sub(e.Answer.Given) > longestHoldUp {
 		a.At = e.Answer.Given
 	}
 	e.Acknowledged(a.At)
 }
 
-// heard takes the times of the first and the last packet at the end's anchor. A caller with early media talks to the
-// callee from the answer on, whether or not the 200 has reached it, but not in an outage.
-func (e *End) heard(first, last time.Time) {
+// heard takes what the end's anchor has had. A caller with early media talks to the callee from the answer on, whether or
+// not the 200 has reached it, but not in an outage.
+func (e *Evidence) heard(h hearing) {
+	first := h.first
 	if e.Answer.EarlyMedia && first.Before(e.Answer.Given) {
-		first = txn.Latest(e.Answer.Given, e.Back)
+		first = txn.Latest(e.Answer.Given, e.Back())
+	} else if !h.last.Before(first) && first.Sub(h.since) > Precision {
+		replaced := slices.ContainsFunc(e.audio.lapses, func(l lapse) bool { return l.kind != brief && l.To.After(e.Answer.Given) })
+		e.Answer.witnessed = e.Answer.witnessed || h.witnessed(e.Answer.Given) && !replaced
 	}
-	if !last.Before(first) && last.After(e.Answer.Given) {
+	if !h.last.Before(first) && h.last.After(e.Answer.Given) {
 		e.Acknowledged(first)
 	}
 }
 
 // startInDoubt reports whether the anchor may know of an earlier start.
-func (e *End) startInDoubt() bool {
+func (e *Evidence) startInDoubt() bool {
 	return !e.Confirmed() || e.Start().Sub(e.Answer.Given) > closeEnough
+}
+
+// start allows for a callee's first 200, or a caller's first sign, that a fault may have lost.
+func (e *Evidence) start() Moment {
+	m := Exactly(e.Start())
+	if e.Back().After(e.Answer.Given) && !e.Answer.witnessed {
+		m.Earliest = e.Answer.Given
+	}
+	m.Earliest = m.Earliest.Add(-e.Answer.Delay)
+	return m
 }

@@ -31,52 +31,52 @@ const (
 
 // Probed takes the final response to OPTIONS, and reports whether a re-INVITE must decide if the end is there. One that
 // is due anyway always does.
-func (e *End) Probed(seq uint32, echo Echo, due bool) (reinvite bool) {
-	q, b := &e.probes.last, e.Bill
+func (w *Watch) Probed(seq uint32, echo Echo, due bool, now time.Time) (reinvite bool) {
+	q, b := &w.probes.last, w.inquiry
 	if q.seq != seq { // An earlier owner asked.
 		return false
 	}
 	if b != nil {
-		b.Spoke = true
+		b.spoke = true
 	}
 	switch {
 	case echo == Unknown:
-		e.prove(e.Echoed)
-	case echo == Accepted && b != nil && b.Over:
-		e.Echoed = time.Time{}
+		w.prove(w.echo())
+	case echo == Accepted && b != nil && b.over:
+		w.findings |= echoesAlways
 	case echo == Accepted && !b.gone():
-		e.Echoed = q.at
+		raise(&w.echoed, q.at)
 	}
-	copiesOver := e.Back.Add(byeCopies)
-	spared := e.probes.spared && echo == Accepted && e.Touch == Interrupted && !due && copiesOver.Sub(e.LostAt) < txn.Timeout
-	switch there := e.Flowing || q.at.Sub(e.Seen) < closeEnough || !e.Answered(); {
-	case b != nil && b.Over:
-		b.Over = false
+	copiesOver := w.Back().Add(byeCopies)
+	spared := w.probes.spared && echo == Accepted && w.Touch() == Interrupted && !due && copiesOver.Sub(w.lost().at) < txn.Timeout
+	switch there := w.audio.flowing() || q.at.Sub(w.Seen) < closeEnough || !w.Answered(); {
+	case b != nil && b.over:
+		b.over = false
 	case b != nil && (echo == Unknown || echo == Unreached):
-		e.Disowned()
-	case b != nil && !q.at.Before(e.Back):
-		b.advance(Clearing)
+		w.Disowned(now)
+	case b != nil && !q.at.Before(w.Back()):
+		b.advance(clearing)
 	case b != nil:
 	case echo == Unknown || echo == Unreached:
-		e.Insist()
+		w.Insist()
 		return true
-	case there || echo == Accepted && (e.Touch == InTouch || e.Touch == Interrupted && !e.Missing && !due), spared && !q.at.Before(copiesOver):
+	case there || echo == Accepted && (w.Touch() == InTouch || w.Touch() == Interrupted && !w.Missing() && !due), spared && !q.at.Before(copiesOver):
 		q.answered = true
-		e.regainTouch(q.at)
+		w.cross(q.at)
 	case spared:
-		e.probes.againAt, e.probes.openAt = copiesOver, q.at
+		w.probes.againAt, w.probes.openAt = copiesOver, q.at
 	default:
-		e.probes.insisting, e.probes.openAt = true, q.at
+		w.probes.insisting, w.probes.openAt = true, q.at
 		return true
 	}
 	return false
 }
 
 // wantsTest reports whether the open bill waits to learn what the end's stack says about a dialog that is over.
-func (e *End) wantsTest(now time.Time) bool {
-	b := e.Bill
-	b.Over = b.Over && !txn.Due(b.testDue, now)
-	if !b.Over || e.Echoed.IsZero() || txn.Earliest(e.Echoed, b.Until).Sub(e.knownWithoutEcho()) < txn.T1 {
+func (w *Watch) wantsTest(now time.Time) bool {
+	b := w.inquiry
+	b.over = b.over && !txn.Due(b.testDue, now)
+	if !b.over || w.echo().IsZero() || txn.Earliest(w.echo(), w.GoneBy).Sub(w.knownWithoutEcho()) < txn.T1 {
 		b.testDue = time.Time{}
 		return false
 	}
@@ -85,13 +85,13 @@ func (e *End) wantsTest(now time.Time) bool {
 }
 
 // TestsStack reports whether the probe that is due should name a dialog that the end never had. It does so once.
-func (e *End) TestsStack() bool {
-	tests := e.Rerouted && !e.Flowing && !e.probes.tested && e.Echoed.After(e.Seen)
-	e.probes.tested = e.probes.tested || tests
+func (w *Watch) TestsStack() bool {
+	tests := w.Rerouted && !w.audio.flowing() && !w.probes.tested && w.echo().After(w.Seen)
+	w.probes.tested = w.probes.tested || tests
 	return tests
 }
 
 // Tested takes the final response to that. The probe is still due.
-func (e *End) Tested(accepted bool) {
-	e.probes.last, e.probes.acceptsAny = e.probes.previous, accepted
+func (w *Watch) Tested(accepted bool) {
+	w.probes.last, w.probes.acceptsAny = w.probes.previous, accepted
 }

@@ -6,6 +6,7 @@ import (
 
 	"stayline/internal/base/codec"
 	"stayline/internal/media"
+	"stayline/internal/sip/txn"
 )
 
 var start = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -14,7 +15,7 @@ func at(seconds float64) time.Time { return start.Add(time.Duration(seconds * fl
 
 // story drives an end that was answered at 0 s.
 type story struct {
-	*End
+	*Watch
 	seq uint32
 }
 
@@ -45,20 +46,25 @@ func (s *story) outage(from, to float64) {
 
 // inherit keeps only what is stored.
 func (s *story) inherit() {
-	end, _ := codec.Decode[End](codec.Encode(s.End))
-	s.End = &end
+	end, _ := codec.Decode[Watch](codec.Encode(s.Watch))
+	s.Watch = &end
 	s.ExpectAudio(true, start)
 }
 
+func (s *story) hungUp(a Arrival) { s.HungUp(a, txn.Latest(a.At, s.Back())) }
+
+// again is a further copy of a late BYE.
+func (s *story) again(when float64) { s.HungUpAgain(Arrival{At: at(when), Late: true}, at(when)) }
+
 func (s *story) bye(when float64, late bool) {
 	s.Leave(at(when))
-	s.HungUp(Arrival{At: at(when), Late: late})
+	s.hungUp(Arrival{At: at(when), Late: late})
 }
 
 // byeOnConnection is for an outage that only the connection's server knows of.
 func (s *story) byeOnConnection(when float64, after Outage) {
 	s.Leave(at(when))
-	s.HungUp(Arrival{At: at(when), Late: true, After: after, Stream: true})
+	s.hungUp(Arrival{At: at(when), Late: true, After: after, Stream: true})
 }
 
 // clear has the call end, and sends our BYE unless the end is to be asked first.
@@ -69,10 +75,10 @@ func (s *story) clear(when float64) {
 
 // billedUntil lets every wait run out.
 func (s *story) billedUntil() time.Time {
-	for now := s.Bill.Until; !s.Inquire(now, Ways{End: true}).Settled; {
+	for now := s.GoneBy; s.Leaving() && !s.Inquire(now, Ways{End: true}).Settled; {
 		now = s.Deadline()
 	}
-	return s.Close()
+	return s.Bill().End.At
 }
 
 func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
@@ -91,23 +97,23 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"its BYE, on a connection that has carried an answer since the outage", 25, func(s *story) {
 			s.outage(20, 21)
 			s.ask(21)
-			s.Probed(s.seq, Accepted, false)
+			s.Probed(s.seq, Accepted, false, start)
 			s.Leave(at(25))
-			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
+			s.hungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
 		}},
 		{"the same, though its call has been handed over since", 25, func(s *story) {
 			s.outage(20, 21)
 			s.answers(21)
 			s.inherit()
 			s.Leave(at(25))
-			s.HungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
+			s.hungUp(Arrival{At: at(25), Late: true, Calm: 4 * time.Second, After: Outage{at(20), at(21)}, Stream: true, InOrder: true})
 		}},
 		{"midway to its BYE, on a connection that may have been silent since its audio stopped", 10.45, func(s *story) {
 			s.audio(10, 10.5)
 			s.Insist()
 			s.ask(11)
 			s.Leave(at(11.2))
-			s.HungUp(Arrival{At: at(11.2), Stream: true})
+			s.hungUp(Arrival{At: at(11.2), Stream: true})
 		}},
 		{"its BYE, on one whose re-INVITE was still waiting for the store", 11.6, func(s *story) {
 			s.audio(10, 10.5)
@@ -115,21 +121,21 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.ask(11)
 			s.Sent(at(11.7))
 			s.Leave(at(11.6))
-			s.HungUp(Arrival{At: at(11.6), Stream: true})
+			s.hungUp(Arrival{At: at(11.6), Stream: true})
 		}},
 		{"its last packet, on one that has", 10, func(s *story) {
 			s.audio(10, 10.5)
 			s.Insist()
 			s.ask(11)
 			s.Leave(at(11.6))
-			s.HungUp(Arrival{At: at(11.6), Stream: true})
+			s.hungUp(Arrival{At: at(11.6), Stream: true})
 		}},
 		{"its BYE, behind its 100 Trying on a connection", 26, func(s *story) {
 			s.outage(20, 24)
 			s.ask(25)
 			s.Trying(s.seq)
 			s.Leave(at(26))
-			s.HungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
+			s.hungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
 		}},
 		{"the outage, if that BYE comes on another connection", 20, func(s *story) {
 			s.outage(20, 24)
@@ -137,7 +143,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Trying(s.seq)
 			s.Sever()
 			s.Leave(at(26))
-			s.HungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
+			s.hungUp(Arrival{At: at(26), Late: true, Calm: 2 * time.Second, Stream: true, InOrder: true})
 		}},
 		{"its owner's loss, in the fault that took its holder", 19.65, func(s *story) {
 			s.audio(12, 12)
@@ -145,7 +151,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Interrupt(Outage{at(19.999), at(60)}, at(60))
 			s.LoseOwner(Outage{at(20), at(60)})
 			s.Leave(at(61))
-			s.HungUp(Arrival{At: at(61), Late: true, After: Outage{at(19.999), at(60)}})
+			s.hungUp(Arrival{At: at(61), Late: true, After: Outage{at(19.999), at(60)}})
 		}},
 		{"its BYE, which came before the outage and is replayed after it", 11.9, func(s *story) {
 			s.audio(10, 10.5)
@@ -156,17 +162,17 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"its BYE", 60, func(s *story) { s.bye(60, false) }},
 		{"ours, which it accepts", 60, func(s *story) { s.clear(60); s.Cleared() }},
 		{"ours, which it never answers", 31, func(s *story) { s.answers(31); s.clear(60) }},
-		{"its own BYE, which ours crossed", 57, func(s *story) { s.clear(60); s.HungUp(Arrival{At: at(57)}) }},
-		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(); s.HungUp(Arrival{At: at(60.4)}) }},
+		{"its own BYE, which ours crossed", 57, func(s *story) { s.clear(60); s.hungUp(Arrival{At: at(57)}) }},
+		{"a copy of its BYE after its 481", 60, func(s *story) { s.clear(60); s.Disowned(s.GoneBy); s.hungUp(Arrival{At: at(60.4)}) }},
 		{"a late copy after its 481, for one that is known to pause", 58, func(s *story) {
 			s.audio(5, 6)
 			s.answers(6)
 			s.audio(58, 58.5)
 			s.clear(60)
-			s.Disowned()
-			s.HungUp(Arrival{At: at(61.5), Late: true})
+			s.Disowned(s.GoneBy)
+			s.hungUp(Arrival{At: at(61.5), Late: true})
 		}},
-		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned() }},
+		{"a 481 that no BYE explains", 31, func(s *story) { s.answers(31); s.clear(60); s.Disowned(s.GoneBy) }},
 		{"a late BYE, silent since an outage", 20, func(s *story) { s.outage(20, 30); s.bye(31, true) }},
 		{"a late BYE, heard in the outage", 26, func(s *story) { s.outage(20, 30); s.bye(31, true); s.audio(26, 31) }},
 		{"a BYE that a running server took in the outage", 24, func(s *story) { s.outage(20, 30); s.bye(24, false) }},
@@ -176,7 +182,7 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		{"faults that are told in the wrong order", 20, func(s *story) { s.outage(29, 30); s.outage(20, 21); s.bye(31, true) }},
 		{"a second outage, while it is out of touch", 20, func(s *story) { s.outage(20, 30); s.inherit(); s.outage(40, 41); s.clear(42) }},
 		{"the same while its audio flows", 39.65, func(s *story) { s.outage(20, 30); s.audio(31, 31); s.inherit(); s.outage(40, 41); s.clear(42) }},
-		{"the same if its address was lost, and then its owner, which may not have saved a stop", 39.15, func(s *story) {
+		{"the same if its address was lost, and then its owner, which would have saved a stop at once", 39.65, func(s *story) {
 			s.Reroute()
 			s.outage(20, 30)
 			s.audio(31, 31)
@@ -231,20 +237,20 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.Disconnect(at(30))
 			s.clear(31)
 		}},
-		{"a late BYE whose next copy follows as only the second does", 22, func(s *story) { s.outage(20, 30); s.bye(22, true); s.HungUpAgain(at(22.5)) }},
+		{"a late BYE whose next copy follows as only the second does", 22, func(s *story) { s.outage(20, 30); s.bye(22, true); s.again(22.5) }},
 		{"a late BYE that the network has doubled, from an end that knew no dialog before it", 20, func(s *story) {
 			s.outage(20, 30)
 			s.Leave(at(30.1))
-			s.Disowned()
+			s.Disowned(s.GoneBy)
 			s.Inquire(at(30.1), Ways{Anchor: true})
-			s.HungUp(Arrival{At: at(31), Late: true})
-			s.HungUpAgain(at(31.5))
+			s.hungUp(Arrival{At: at(31), Late: true})
+			s.again(31.5)
 		}},
 		{"copies that were read in a bunch, and the next by chance", 20, func(s *story) {
 			s.outage(20, 30)
 			s.bye(29, true)
-			s.HungUpAgain(at(29.001))
-			s.HungUpAgain(at(29.5))
+			s.again(29.001)
+			s.again(29.5)
 		}},
 		{"an outage just after it began to hold, in which it resumed", 20, func(s *story) {
 			s.audio(15, 15)
@@ -260,8 +266,8 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 			s.audio(9, 9)
 			s.audio(10, 10.5)
 			s.clear(11.3)
-			s.Disowned()
-			s.HungUp(Arrival{At: at(11.7)})
+			s.Disowned(s.GoneBy)
+			s.hungUp(Arrival{At: at(11.7)})
 		}},
 		{"an answer to an earlier owner's request", 12, func(s *story) { s.ask(12); s.inherit(); s.Responded(s.seq); s.clear(60) }},
 		{"a report just before its anchor moved, where it is never heard", 10, func(s *story) {
@@ -272,10 +278,10 @@ func TestEndIsBilledUntilItIsLastKnownToHaveBeenThere(t *testing.T) {
 		}},
 		{"a probe that it answers as the call ends", 60, func(s *story) { s.outage(20, 30); s.clear(60); s.answers(60) }},
 	} {
-		s := &story{End: &End{}}
+		s := &story{Watch: &Watch{}}
 		s.CalleeAnswered(start)
 		s.ExpectAudio(true, start)
-		if c.tell(s); s.Bill == nil {
+		if c.tell(s); !s.Leaving() {
 			t.Fatalf("%s: the end has not left", c.name)
 		}
 		if got := s.billedUntil(); got.Sub(at(c.until)).Abs() > time.Millisecond {
@@ -301,7 +307,7 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 		{"one that may only have overtaken the ACK of a 200 that was held up", 1.75, func(s *story) { s.UsedDialog(Arrival{At: at(2)}) }},
 		{"a request after an outage", 27.75, func(s *story) { s.outage(0, 27); s.UsedDialog(Arrival{At: at(28)}) }},
 	} {
-		s := &story{End: &End{}}
+		s := &story{Watch: &Watch{}}
 		s.CallerAnswered(start, true)
 		if c.tell(s); !s.Confirmed() || !s.Start().Equal(at(c.from)) {
 			t.Errorf("%s: billed from %v, not %v s", c.name, s.Start().Sub(start), c.from)
@@ -310,7 +316,7 @@ func TestCallerIsBilledFromTheFirstSignThatItHadTheAnswer(t *testing.T) {
 }
 
 func TestCallerThatShowsNothingIsBilledNothing(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CallerAnswered(start, true)
 	s.Report(media.Report{At: at(5), Heard: true, Quiet: 6 * time.Second, Began: 9 * time.Second}) // Early media only.
 	if s.clear(32); s.HoldsBye() || !s.billedUntil().Equal(s.Start()) {
@@ -336,7 +342,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 		{"its anchor moves just after a report", 11.4, func(s *story) { s.audio(10, 10); s.MoveAnchor(Outage{at(9.55), at(10.05)}) }},
 		{"its address is gone", 10.7, func(s *story) { s.Reroute(); s.answers(10) }},
 	} {
-		s := &story{End: &End{}}
+		s := &story{Watch: &Watch{}}
 		s.CalleeAnswered(start)
 		s.ExpectAudio(true, start)
 		if c.tell(s); s.NextProbe(false).Sub(at(c.due)).Abs() > time.Millisecond {
@@ -346,7 +352,7 @@ func TestProbesComeWhenNothingElseWouldTell(t *testing.T) {
 }
 
 func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
 	s.ExpectAudio(true, start)
 	s.outage(20, 21)
@@ -359,7 +365,7 @@ func TestTalkingEndThatHasMissedAProbeIsAskedAgain(t *testing.T) {
 }
 
 func TestThatAnEndPausesIsSaved(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
 	s.ExpectAudio(true, start)
 	s.audio(5, 6)
@@ -372,12 +378,12 @@ func TestThatAnEndPausesIsSaved(t *testing.T) {
 // The old owner's link to the phone's server was blocked, so the answers never reached it.
 func TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite(t *testing.T) {
 	for lost, reinvite := range map[float64]bool{22: false, 40: true} {
-		s := &story{End: &End{}}
+		s := &story{Watch: &Watch{}}
 		s.CalleeAnswered(start)
 		s.ignoresReinvite(18)
 		s.inherit()
 		s.LeaveAlone(at(lost))
-		if s.ask(lost); s.Probed(s.seq, Accepted, false) != reinvite {
+		if s.ask(lost); s.Probed(s.seq, Accepted, false, start) != reinvite {
 			t.Errorf("with the owner lost at %v s, it gets a re-INVITE: %t", lost, !reinvite)
 		}
 	}
@@ -385,17 +391,17 @@ func TestLocalPhoneThatItsLostOwnerFoundUnresponsiveNeedsNoReinvite(t *testing.T
 
 // The loss is dated a little before the BYE that the lost owner sent.
 func TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone(t *testing.T) {
-	s, ways := &story{End: &End{}}, Ways{End: true, Direct: true}
+	s, ways := &story{Watch: &Watch{}}, Ways{End: true, Direct: true}
 	s.CalleeAnswered(start)
 	s.clear(20)
 	s.inherit()
 	s.LoseOwner(Outage{at(19.8), at(21)})
 	s.Interrupt(Outage{at(19.8), at(21)}, at(21))
-	s.Disowned()
+	s.Disowned(s.GoneBy)
 	for now := at(21); !s.Inquire(now, ways).Settled; {
 		now = s.Deadline()
 	}
-	if until := s.Close(); !until.Equal(at(19.8)) {
+	if until := s.Bill().End.At; !until.Equal(at(19.8)) {
 		t.Errorf("it is billed until %v", until.Sub(start))
 	}
 }
@@ -403,38 +409,38 @@ func TestEndThatMayHaveAcceptedALostOwnersByeNeedSendNone(t *testing.T) {
 // Its stack accepts OPTIONS for any dialog, and its re-INVITE still waits for its carrier's turn.
 func TestSilentEndThatAcceptsOurByeAfterAFaultIsBilledUntilThatUnlessItsOwnFollows(t *testing.T) {
 	for ownBye, want := range map[bool]float64{false: 22, true: 20} {
-		s, ways := &story{End: &End{}}, Ways{End: true, Direct: true}
+		s, ways := &story{Watch: &Watch{}}, Ways{End: true, Direct: true}
 		s.CalleeAnswered(start)
 		s.outage(20, 20.2)
 		s.Leave(at(22))
 		for range 2 { // The second tests its stack.
 			s.Inquire(at(22), ways)
 			s.ask(22)
-			s.Probed(s.seq, Accepted, true)
+			s.Probed(s.seq, Accepted, true, start)
 			s.Cleared()
 		}
 		for now := at(22); !s.Inquire(now, ways).Settled; {
 			if now = s.Deadline(); ownBye {
-				s.HungUp(Arrival{At: at(23.6), Late: true})
+				s.hungUp(Arrival{At: at(23.6), Late: true})
 			}
 		}
-		if until := s.Close(); !until.Equal(at(want)) {
+		if until := s.Bill().End.At; !until.Equal(at(want)) {
 			t.Errorf("with a BYE of its own (%t) it is billed until %v", ownBye, until.Sub(start))
 		}
 	}
 }
 
 func TestAnswerToOptionsAndAudioBringAnEndBackInTouchInEitherOrder(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
 	s.ExpectAudio(true, start)
 	s.audio(19, 19)
 	s.outage(20, 24)
 	s.ask(24)
-	s.Probed(s.seq, Accepted, false)
+	s.Probed(s.seq, Accepted, false, start)
 	s.audio(24.1, 24.1)
 	s.Leave(at(33))
-	s.HungUp(Arrival{At: at(33), Stream: true})
+	s.hungUp(Arrival{At: at(33), Stream: true})
 	if until := s.billedUntil(); !until.Equal(at(33)) {
 		t.Errorf("it is billed until %v", until.Sub(start))
 	}
@@ -442,7 +448,7 @@ func TestAnswerToOptionsAndAudioBringAnEndBackInTouchInEitherOrder(t *testing.T)
 
 // An heir would take the audio to have flowed until the fault.
 func TestStopOfAnEndThatHoldsIsSavedIfTheStoredCallSaysThatItsAudioFlows(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
 	for i, stored := range []bool{true, false} {
 		when := float64(5 + 5*i)
@@ -459,7 +465,7 @@ func TestStopOfAnEndThatHoldsIsSavedIfTheStoredCallSaysThatItsAudioFlows(t *test
 
 // Until it answers, an heir would bill it as one whose BYE may be lost.
 func TestTalkingEndThatHasLostItsConnectionIsAskedAtOnce(t *testing.T) {
-	s := &story{End: &End{}}
+	s := &story{Watch: &Watch{}}
 	s.CalleeAnswered(start)
 	s.ExpectAudio(true, start)
 	s.audio(5, 5)

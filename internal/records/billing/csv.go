@@ -17,13 +17,13 @@ const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 var heading = []string{
 	"id", "sip_call_id", "tenant", "from", "to", "started_at", "answered_at", "ended_at",
-	"billable_ms", "direction", "cause", "takeovers", "legs", "from_name", "status", "codec", "hung_up_by", "silent_ms",
+	"billable_ms", "direction", "cause", "takeovers", "legs", "from_name", "status", "codec", "hung_up_by", "silent_ms", "doubt_ms",
 }
 
 var legHeading = []string{
 	"id", "leg", "tenant", "from", "to", "started_at", "ended_at", "direction", "cause",
 	"party", "trunk", "sip_call_id", "billable_ms", "packets", "lost_packets", "jitter_ms", "status", "codec", "leg_tenant",
-	"reported_lost_packets", "round_trip_ms",
+	"reported_lost_packets", "round_trip_ms", "doubt_ms",
 }
 
 // WriteCSV writes a row for each call, or for each leg.
@@ -62,7 +62,7 @@ func writeCall(file *csv.Writer, r *records.Record) error {
 		string(r.ID), sheet.Text(r.SIPCallID), sheet.Text(r.Tenant), sheet.Text(r.From), sheet.Text(r.To),
 		r.StartedAt.Format(timeLayout), answered, r.EndedAt.Format(timeLayout), strconv.FormatInt(r.BillableMS, 10),
 		r.Direction, sheet.Text(r.Cause), strconv.Itoa(r.Takeovers), strings.ReplaceAll(string(legs), ";", `\u003b`), sheet.Text(r.FromName),
-		status(r.Status), sheet.Text(r.Codec), sheet.Text(r.HungUpBy), strconv.FormatInt(r.SilentMS, 10),
+		status(r.Status), sheet.Text(r.Codec), sheet.Text(r.HungUpBy), strconv.FormatInt(r.SilentMS, 10), strconv.FormatInt(r.DoubtMS, 10),
 	})
 }
 
@@ -82,7 +82,7 @@ func writeLegs(file *csv.Writer, r *records.Record) error {
 			sheet.Text(leg.Party), sheet.Text(leg.Trunk), sheet.Text(leg.SIPCallID), strconv.FormatInt(leg.BillableMS, 10),
 			strconv.FormatUint(leg.Packets, 10), strconv.FormatUint(leg.LostPackets, 10), strconv.FormatFloat(leg.JitterMS, 'f', 1, 64),
 			status(leg.Status), sheet.Text(leg.Codec), sheet.Text(cmp.Or(leg.Tenant, r.Tenant)),
-			reportedLost, roundTrip,
+			reportedLost, roundTrip, strconv.FormatInt(leg.DoubtMS, 10),
 		}); err != nil {
 			return err
 		}

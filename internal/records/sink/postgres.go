@@ -26,6 +26,7 @@ const (
 	// A transaction's rows follow the database's speed, so that triggers, a slow link or a statement_timeout stop nothing.
 	firstRows, mostRows = 100, 1000
 
+	// A column that older tables lack is generated, so that one insert fits them all.
 	createTable = `
 CREATE TABLE IF NOT EXISTS stayline_records (
 	id          text PRIMARY KEY,
@@ -40,7 +41,8 @@ CREATE TABLE IF NOT EXISTS stayline_records (
 	direction   text NOT NULL,
 	cause       text NOT NULL,
 	takeovers   integer NOT NULL,
-	record      jsonb NOT NULL
+	record      jsonb NOT NULL,
+	doubt_ms    bigint GENERATED ALWAYS AS (coalesce((record->>'doubt_ms')::bigint, 0)) STORED
 );
 CREATE INDEX IF NOT EXISTS stayline_records_by_tenant ON stayline_records (tenant, ended_at)`
 

@@ -109,6 +109,9 @@ func (e *Edge) received(id ident.CallID, message sipgo.Message, flow sip.Flow, a
 		absent = call.Outage{}
 	}
 	after := call.Outage{From: txn.Earliest(absent.From, undrawn.From, removed.From), To: txn.Latest(absent.To, undrawn.To, removed.To)}
+	if from, to := e.Addresses.SlowMove(ip); at.Sub(to) < txn.T2+txn.T1 {
+		after = call.Outage{From: txn.Earliest(after.From, from), To: txn.Latest(after.To, to)}
+	}
 	if late && message.CSeq().MethodName == sipgo.BYE { // Its call may not know that the end sends to this address.
 		for _, lapse := range e.Lapses([]netip.Addr{ip}) {
 			if at.Sub(lapse.To) < txn.T2+txn.T1 {

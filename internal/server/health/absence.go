@@ -130,3 +130,13 @@ func (a *Absence) Until() time.Time {
 	}
 	return txn.Latest(a.outages.backAt, a.unreached.To, a.doubt.To, a.reach.DoubtedAt())
 }
+
+// ListeningSince returns since when the ends' audio has been reaching this server. An anchor goes on listening through an
+// outage, unless its machine stands still or is cut off from the ends.
+func (a *Absence) ListeningSince() time.Time {
+	o := a.outages
+	if !o.awakeAt.IsZero() && a.Now().Sub(o.awakeAt) > txn.T1 {
+		return a.Now()
+	}
+	return txn.Latest(o.beganAt, o.pausedAt, a.unreached.To, a.doubt.To)
+}

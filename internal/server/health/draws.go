@@ -81,6 +81,14 @@ func (d *Draws) Before(flow sip.Flow, at time.Time) call.Outage {
 	return present.Outage
 }
 
+// Until returns when an address was last found not to have arrived, or zero.
+func (d *Draws) Until(ip netip.Addr) time.Time {
+	if present := d.draws[ip]; present != nil {
+		return present.To
+	}
+	return time.Time{}
+}
+
 // end tells every server's calls of a slow draw.
 func (d *Draws) end(ip netip.Addr, ended *draw) {
 	told := ended.over

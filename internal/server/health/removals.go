@@ -59,3 +59,11 @@ func (r *Removals) Before(ip netip.Addr, at time.Time) call.Outage {
 	}
 	return call.Outage{}
 }
+
+// Until returns when an address was last missing, or zero.
+func (r *Removals) Until(ip netip.Addr) time.Time {
+	if from, to := r.Missing(ip); !from.IsZero() {
+		return cmp.Or(to, r.Now())
+	}
+	return r.told[ip].To
+}

@@ -262,6 +262,14 @@ func (a *Addresses) InheritedAt(ip netip.Addr) time.Time { return a.held[ip].inh
 // messages, or zero.
 func (a *Addresses) MissedUntil(ip netip.Addr) time.Time { return a.held[ip].missedUntil }
 
+// SlowMove returns the time in which nobody served a held address, if it was handed over and that was not seamless.
+func (a *Addresses) SlowMove(ip netip.Addr) (from, to time.Time) {
+	if held, address := a.held[ip], a.View.Addresses[ip]; address.Planned && held.unreadSince.IsZero() && !address.Handover.At.IsZero() {
+		return address.Handover.At, held.inherited
+	}
+	return time.Time{}, time.Time{}
+}
+
 // Concerning returns the end of a time in which this server may have missed the ends' messages, or zero if the address
 // came here so late that its move was seamless all the same.
 func (a *Addresses) Concerning(ip netip.Addr, absentUntil time.Time) time.Time {

@@ -55,6 +55,7 @@ func (o *Owner) writeOff(c *hosted, done func()) {
 		}
 		if summary.Answered {
 			write.Record.AnsweredAt, write.Record.Status = &now, sipgo.StatusOK
+			write.Record.DoubtMS = now.Sub(write.Record.StartedAt).Milliseconds()
 		}
 	}
 	o.end(write, done)

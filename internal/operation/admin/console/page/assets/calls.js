@@ -5,8 +5,8 @@ import { button, confirmed, dateTime, element, fillTable, find, pill } from "./d
 /**
  * @typedef {{id: string, tenant: string, from: string, to: string}} Parties
  * @typedef {Parties & {owner: string, epoch: number, answered: boolean, started_at: string}} Call
- * @typedef {Parties & {from_name: string, ended_at: string, billable_ms: number, cause: string, takeovers: number}} CallRecord
- * @typedef {{party: string, trunk: string, billable_ms: number, packets: number, lost_packets: number, jitter_ms: number,
+ * @typedef {Parties & {from_name: string, ended_at: string, billable_ms: number, doubt_ms: number, cause: string, takeovers: number}} CallRecord
+ * @typedef {{party: string, trunk: string, billable_ms: number, doubt_ms: number, packets: number, lost_packets: number, jitter_ms: number,
  *   reported?: {lost_packets: number, round_trip_ms?: number}}} Leg
  * @typedef {{at: string, node: string, epoch: number, sent: boolean, remote: string, text: string}} Message
  * @typedef {import("./api.js").Session} Session
@@ -74,9 +74,14 @@ export async function showCalls(session) {
   } else {
     fillTable(find("#calls"), ["Call", "Tenant", "From", "To", "Ended", "Billable", "Takeovers", "Cause"], page.items.map((/** @type {CallRecord} */ call) => [
       idOf(call, session), call.tenant, element("span", "", `${call.from} `, element("bdi", "faint", call.from_name)), call.to,
-      dateTime(call.ended_at), minutes(call.billable_ms), String(call.takeovers), call.cause,
+      dateTime(call.ended_at), billed(call), String(call.takeovers), call.cause,
     ]), nothing);
   }
+}
+
+/** @param {{billable_ms: number, doubt_ms: number}} bill */
+function billed(bill) {
+  return minutes(bill.billable_ms) + (bill.doubt_ms ? ` ± ${minutes(bill.doubt_ms)}` : "");
 }
 
 /** @param {number} ms */
@@ -119,7 +124,7 @@ async function showTrace(id) {
   if (trace.record) {
     const legs = element("table", "");
     fillTable(legs, ["Party", "Trunk", "Billable", "Packets", "Lost", "Jitter", "Lost on the way to it", "Round trip"], trace.record.legs.map((leg) => [
-      leg.party, leg.trunk, minutes(leg.billable_ms), String(leg.packets), String(leg.lost_packets), `${leg.jitter_ms.toFixed(1)} ms`,
+      leg.party, leg.trunk, billed(leg), String(leg.packets), String(leg.lost_packets), `${leg.jitter_ms.toFixed(1)} ms`,
       String(leg.reported?.lost_packets ?? "not reported"), leg.reported?.round_trip_ms ? `${leg.reported.round_trip_ms.toFixed(1)} ms` : "",
     ]), "No legs.");
     parts.unshift(legs);

@@ -1,0 +1,102 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"stayline/internal/media"
+	"stayline/internal/sip/txn"
+)
+
+// audio is the evidence of the end's anchor. Its times only rise.
+type audio struct {
+	latest    hearing
+	unheardAt time.Time // The date of the last report of a holder that had had nothing.
+	lastAt    time.Time // Of the last packet that this owner was told of.
+	brokeAt   time.Time // Of the last packet before the latest stop, even if the audio is back.
+	// lapses may have lost a report, or have left an anchor that knows nothing of earlier packets.
+	lapses lapses
+
+	expected bool      // The end's description says that it sends.
+	heldAt   time.Time // When it last said otherwise.
+}
+
+// hearing is a report of a holder that has had packets from the end.
+type hearing struct {
+	at          time.Time
+	first, last time.Time // Of those packets.
+	since       time.Time // From when the holder would have had any.
+	flowing     bool
+}
+
+func hearingOf(r media.Report) hearing {
+	return hearing{at: r.At, first: r.At.Add(-max(r.Quiet, r.Began)), last: r.At.Add(-r.Quiet), since: r.At.Add(-r.Listened), flowing: r.Flowing()}
+}
+
+// witnessed reports whether the holder was listening at the given time and ever since.
+func (h *hearing) witnessed(at time.Time) bool { return !h.since.After(at) }
+
+func (a *audio) hear(h hearing) {
+	if raise(&a.lastAt, h.last); !h.flowing {
+		raise(&a.brokeAt, h.last)
+	}
+	if !h.at.Before(a.latest.at) {
+		a.latest = h
+	}
+}
+
+// addLapse forgets those that a later report has made good.
+func (a *audio) addLapse(l lapse) { a.lapses.add(l, a.latest.last.Add(-2*closeEnough)) }
+
+// reportedAt returns the date of the last report.
+func (a *audio) reportedAt() time.Time { return txn.Latest(a.latest.at, a.unheardAt) }
+
+// lostByHolder reports whether the anchor has a new holder, which has not heard the end.
+func (a *audio) lostByHolder() bool { return a.unheardAt.After(a.latest.at) }
+
+// outdates reports whether a stop that followed the latest hearing may have gone unreported for the lapse.
+func (a *audio) outdates(l lapse) bool {
+	byOldHolder := (l.kind == moved || a.lostByHolder()) && a.latest.first.Before(l.From) && a.latest.at.Sub(l.To) < closeEnough
+	return byOldHolder || l.To.Sub(a.latest.last) >= closeEnough
+}
+
+// flowing reports whether the anchor has reported audio, and would have reported a stop.
+func (a *audio) flowing() bool { return a.latest.flowing && !slices.ContainsFunc(a.lapses, a.outdates) }
+
+// flowedUntil returns the time up to which that held, and the end of the lapse that ended it. Both are zero if none has.
+func (a *audio) flowedUntil() (until, back time.Time) {
+	l, found := a.lapses.first(a.outdates)
+	if !found || !a.latest.flowing {
+		return time.Time{}, time.Time{}
+	}
+	until = txn.Latest(l.From.Add(-unreportedStop), a.latest.last)
+	if !a.latest.last.IsZero() {
+		lower(&until, a.latest.last.Add(media.ReportEvery))
+	}
+	return until, l.To
+}
+
+// unreportedStop is half of the time for which a stop may go unreported. The middle halves the error.
+const unreportedStop = media.StopNoticed / 2
+
+// stoppedAt returns the time of the last packet while the anchor says that no more come, and else zero. After a hold the
+// audio may be back long before the next report.
+func (a *audio) stoppedAt() time.Time {
+	if a.latest.flowing || a.latest.at.Before(a.heldAt) {
+		return time.Time{}
+	}
+	return a.latest.last
+}
+
+// quiet reports whether audio that the end has sent, and should be sending, has stopped.
+func (a *audio) quiet() bool {
+	unheard := a.lostByHolder() && a.unheardAt.After(a.heldAt) && (a.latest.flowing || !a.lastAt.IsZero())
+	return a.expected && (unheard || !a.stoppedAt().IsZero())
+}
+
+// witnessedStop reports whether the anchor would have had any packet that followed the last. A holder may not know at once
+// that it is cut off, so only a report from after a lapse can say so of a stop near that.
+func (a *audio) witnessedStop() bool {
+	h := &a.latest
+	return h.witnessed(h.last) && !slices.ContainsFunc(a.lapses, func(l lapse) bool { return l.From.Sub(h.last) < Precision && l.To.After(h.at) })
+}

@@ -1,0 +1,279 @@
+package liveness
+
+import (
+	"cmp"
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+const (
+	// billPatience is the longest that a bill stays open, not counting outages.
+	billPatience = txn.Timeout
+	// endPatience allows for two lost copies of a probe, or of the end's BYE. Our own BYE may be waiting.
+	endPatience = 4 * txn.T1
+	// byePatience outlasts a stalled holder or a broken link between servers, after which the end's own BYE may yet come.
+	byePatience = 2 * txn.T2
+	// twoCopies of a BYE come within so long, one of which may be lost.
+	twoCopies = 2*txn.T2 + txn.T1
+	// A presumption that adds less than presumedFreely to a bill is not worth a wait.
+	presumedFreely = 900 * time.Millisecond
+	// askAgain is when a question to an anchor is taken for lost.
+	askAgain = time.Second
+	// copyQueued is how long a copy of a BYE may wait for its call, since all calls save at once after an outage.
+	copyQueued = time.Second
+)
+
+// stage says what an inquiry still hopes to hear from the end itself.
+type stage uint8
+
+// The stages follow one another in this order, and any may be left out.
+const (
+	// asking is for an end that is out of touch. It is probed before our BYE, after which it could show nothing.
+	asking stage = iota
+	// clearing waits for the answer to our BYE. That comes the same way as the end's own BYE would, so it shows that
+	// none is still on its way. It is the weakest proof, since an end may accept a BYE for a dialog that it is ending
+	// itself, and so stands in for a probe only if the end does not take that.
+	clearing
+	// denied waits for a copy of the end's BYE, since it was in touch and yet knows no dialog.
+	denied
+	// gone hopes for nothing more.
+	gone
+)
+
+// inquiry is the search for more evidence of an end that has left its call.
+type inquiry struct {
+	stage stage
+	// over says that the dialog is over at the end's side, so that OPTIONS can test its stack.
+	over bool
+	// spoke says that the end, or a proxy for it, has said anything since it left.
+	spoke bool
+	// parting is the last that it said of its dialog.
+	parting parting
+	// cleared says that it may have accepted the BYE of an owner that was lost, and then sends none.
+	cleared bool
+
+	due     time.Time // When all waiting stops.
+	endDue  time.Time // When the stage ends.
+	askAt   time.Time // When to ask the anchor again.
+	testDue time.Time // When the test of its stack is given up.
+	byeDue  time.Time // Until when a BYE is waited for.
+	copyDue time.Time // Until when its BYE is left unanswered, to draw a copy.
+}
+
+type parting uint8
+
+const (
+	unsaid   parting = iota
+	accepted         // It has accepted our BYE.
+	disowned         // It knew no dialog while it was in touch, so any fault came after it had gone.
+)
+
+func (q *inquiry) gone() bool { return q != nil && q.stage >= denied }
+
+func (q *inquiry) advance(to stage) {
+	if to > q.stage {
+		q.stage, q.endDue, q.askAt = to, time.Time{}, time.Time{}
+	}
+}
+
+// part notes that the dialog is over at the end's side.
+func (q *inquiry) part(how parting, next stage) {
+	q.over, q.spoke, q.parting = true, true, max(q.parting, how)
+	q.advance(next)
+}
+
+// Leave opens the bill of an answered end that is being taken out of its call.
+func (w *Watch) Leave(now time.Time) {
+	w.GoneBy, w.inquiry = now, &inquiry{due: now.Add(billPatience)}
+	if w.stoppedBefore(now) && !w.probes.overdueAt.IsZero() {
+		w.bye.stalledAt = w.probes.overdueAt.Add(-probePatience)
+	}
+	w.probes.overdueAt = time.Time{}
+	if !w.Confirmed() {
+		w.inquiry.stage = gone // It would answer a probe in an early dialog too.
+	}
+}
+
+// Leaving reports whether the end has left its call, and its bill is still open.
+func (w *Watch) Leaving() bool { return w.inquiry != nil }
+
+// HoldsBye reports whether our BYE must wait, because the end may still be asked whether it is there.
+func (w *Watch) HoldsBye() bool { return w.inquiry != nil && w.inquiry.stage == asking }
+
+// HungUp takes the end's BYE, after Leave.
+func (w *Watch) HungUp(a Arrival, now time.Time) {
+	if q := w.inquiry; q != nil {
+		lower(&w.GoneBy, a.At)
+		w.bye.add(a, now)
+		w.findings |= saidBye
+		q.part(unsaid, gone)
+		q.copyDue = w.copyDue()
+	}
+}
+
+// HungUpAgain takes a further copy of that.
+func (w *Watch) HungUpAgain(a Arrival, now time.Time) {
+	if w.inquiry != nil && w.bye.first() != nil {
+		lower(&w.GoneBy, a.At)
+		w.bye.add(a, now)
+	}
+}
+
+// copyDue returns until when to wait for a copy of a BYE that nothing else dates, or zero if that would add little to the bill.
+func (w *Watch) copyDue() time.Time {
+	least := w.knownWithoutEcho().Add(presumedFreely)
+	if a := w.bye.first(); a == nil || !w.countsCopies(a) || !w.hungUpAt().IsZero() || w.talking() || w.GoneBy.Before(least) {
+		return time.Time{}
+	}
+	if last := w.bye.lastTelling(least); !last.IsZero() {
+		return txn.Latest(last, w.bye.takenAt.Add(copyQueued))
+	}
+	return time.Time{}
+}
+
+// DrawsCopy reports whether the answer to the end's BYE must still wait for such a copy.
+func (w *Watch) DrawsCopy() bool { return w.inquiry != nil && !w.inquiry.copyDue.IsZero() }
+
+func (w *Watch) awaitsCopy(now time.Time) bool {
+	if q := w.inquiry; w.DrawsCopy() {
+		q.copyDue = w.copyDue()
+		txn.Expired(&q.copyDue, now)
+	}
+	return w.DrawsCopy()
+}
+
+// awaitsBye puts a presumption to the test. An end that hung up in a fault still repeats its BYE after it, over UDP or on
+// a connection that has lasted. So one that knows no dialog and sends none had gone before, without a word.
+func (w *Watch) awaitsBye(now time.Time, ways Ways) bool {
+	q, lost := w.inquiry, w.lost()
+	if q.byeDue = (time.Time{}); !lost.presumed || !ways.Direct || q.stage != gone || !q.spoke || w.found(saidBye) || q.cleared || w.Rerouted {
+		return false
+	}
+	// One that has accepted our BYE need send none. It has then shown as much as a silent end in touch can.
+	stayed := q.parting == accepted && w.Touch() == Interrupted && (!w.audio.expected || w.found(pauses))
+	atStake, due := lost.at, txn.Latest(w.Back(), w.GoneBy).Add(twoCopies)
+	if stayed {
+		atStake, due = w.GoneBy, w.Back().Add(twoCopies)
+	}
+	testable := (lost.at.Before(w.GoneBy) || q.parting == disowned) && due.Sub(lost.at) < txn.Timeout
+	switch {
+	case !testable || atStake.Sub(txn.Latest(w.proved(), w.echo())) < presumedFreely:
+	case now.Before(due):
+		q.byeDue = due
+	case stayed:
+		w.prove(w.GoneBy)
+	default:
+		w.findings |= wordless
+	}
+	return !q.byeDue.IsZero()
+}
+
+// Cleared takes the 200 to our BYE.
+func (w *Watch) Cleared() {
+	q := w.inquiry
+	if q == nil || q.stage != clearing {
+		return
+	}
+	if w.Touch() == InTouch && !w.Rerouted || w.echo().Before(w.GoneBy) {
+		w.prove(w.GoneBy)
+	}
+	q.part(accepted, gone)
+}
+
+// Disowned notes, after Leave, that the end knows no such dialog, or that a proxy has refused our BYE in its place.
+func (w *Watch) Disowned(now time.Time) {
+	q := w.inquiry
+	if q == nil {
+		return
+	}
+	if lower(&w.bye.disownedAt, now); w.Touch() == InTouch && !w.Rerouted {
+		q.part(disowned, denied)
+	} else {
+		q.part(unsaid, gone)
+	}
+}
+
+// Vanished notes, after Leave, that the end has stopped answering.
+func (w *Watch) Vanished() {
+	if w.inquiry != nil {
+		w.inquiry.advance(gone)
+	}
+}
+
+// Ways says who can be asked about an end.
+type Ways struct {
+	Anchor bool // Its anchor's address is in service.
+	End    bool // The end has a connection, or needs none.
+	Direct bool // It needs none or has kept its own, and the way to it is known.
+	Absent bool // It has lost its connection, and answered on no other.
+}
+
+// Inquiry says what an open bill needs now.
+type Inquiry struct {
+	AskAnchor bool
+	// AskEnd says that some request should be in flight to the end.
+	AskEnd bool
+	// TestStack says that OPTIONS should be, although the dialog is over.
+	TestStack bool
+	// Settled says that nothing more can be learnt, so that the Bill is final.
+	Settled bool
+}
+
+// Inquire moves an open bill on.
+func (w *Watch) Inquire(now time.Time, ways Ways) (next Inquiry) {
+	q := w.inquiry
+	proved := w.GoneBy.Sub(w.shown()) < closeEnough
+	w.review(now, ways, proved)
+	wantsAnchor := ways.Anchor && w.GoneBy.Sub(w.audio.reportedAt()) >= closeEnough && (w.startInDoubt() || !proved)
+	drawing, awaitsBye := w.awaitsCopy(now), w.awaitsBye(now, ways)
+	next.TestStack = !drawing && w.wantsTest(now) // A stack may keep the dialog until its BYE is answered.
+	if txn.Due(q.due, now) || !wantsAnchor && !next.TestStack && !drawing && !awaitsBye && q.stage == gone {
+		w.conclude(now, ways)
+		return Inquiry{Settled: true}
+	}
+	anchorLate := txn.Due(q.askAt, now)
+	if !wantsAnchor {
+		q.askAt = time.Time{}
+	} else if anchorLate || q.askAt.IsZero() {
+		// An end in touch mostly proves its whole length by its answer to our BYE, so its anchor is not troubled at once.
+		q.askAt, next.AskAnchor = now.Add(askAgain), anchorLate || q.stage != clearing || w.Touch() != InTouch || w.startInDoubt()
+	}
+	next.AskEnd = q.stage == asking && (!wantsAnchor || anchorLate || !q.endDue.IsZero())
+	switch {
+	case next.AskEnd || q.stage == denied:
+		q.endDue = cmp.Or(q.endDue, now.Add(endPatience))
+	case q.stage == clearing:
+		q.endDue = cmp.Or(q.endDue, now.Add(byePatience))
+	}
+	return next
+}
+
+// review ends the stages that have nothing more to give.
+func (w *Watch) review(now time.Time, ways Ways, proved bool) {
+	q, inTouch := w.inquiry, w.Touch() == InTouch
+	if q.stage == asking && inTouch && !w.Rerouted {
+		q.advance(clearing)
+	}
+	switch overdue := txn.Due(q.endDue, now); {
+	case proved, q.stage == denied && !inTouch:
+		q.advance(gone)
+	case overdue && q.stage < denied && !ways.End: // A phone may be slow to reconnect.
+		q.endDue = time.Time{}
+	case overdue && q.stage == asking:
+		q.stage, q.endDue = clearing, now.Add(endPatience)
+	case overdue:
+		q.advance(gone)
+	}
+}
+
+// conclude ends the inquiry. An end that had hung up in a fault would still be repeating its BYE, or answer, or have
+// connected again.
+func (w *Watch) conclude(now time.Time, ways Ways) {
+	lostAt, back := w.lost().at, w.Back()
+	absent := ways.Absent && back.After(lostAt) && now.Sub(back) >= txn.Timeout
+	if !w.inquiry.spoke && !w.Rerouted && (absent || ways.Direct && back.Sub(lostAt) < txn.Timeout) {
+		w.findings |= wordless
+	}
+	w.inquiry = nil
+}

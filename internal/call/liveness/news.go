@@ -1,0 +1,53 @@
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/sip/txn"
+)
+
+// News is what has changed that calls for action.
+type News struct {
+	// Save says that a new owner would give a different bill without the change.
+	Save bool
+	// SaveNow says that the difference may be large: the end has shown that it has the answer, or had it much sooner,
+	// has outlived a long outage, or has stopped its audio while its BYE might not get through.
+	SaveNow bool
+	// Returned says that the end is back in touch, or no longer Missing.
+	Returned bool
+}
+
+// summary is what follows from the evidence that News tells of.
+type summary struct {
+	touch         Touch
+	lostAt, start time.Time // The start is zero until it is confirmed.
+	findings      finding
+
+	missing, flowing, talking bool
+}
+
+func (e *Evidence) summary() summary {
+	s := summary{touch: e.Touch(), lostAt: e.lost().at, findings: e.findings, missing: e.Missing(), flowing: e.audio.flowing(), talking: e.talking()}
+	if e.Confirmed() {
+		s.start = e.Start()
+	}
+	return s
+}
+
+// TakeNews returns what has changed since it was last called.
+func (w *Watch) TakeNews() News {
+	was, is := w.told, w.summary()
+	w.told = is
+	began, stopped := is.flowing && !was.flowing, was.flowing && !w.audio.latest.flowing
+	found, sooner := was.missing && !is.missing, was.start.Sub(is.start)
+	return News{
+		Save: is.touch != was.touch || !is.lostAt.Equal(was.lostAt) || is.missing != was.missing || is.findings != was.findings ||
+			sooner > closeEnough || began && is.touch != InTouch || stopped && (was.talking || w.savedFlowing),
+		SaveNow: found && w.Seen.After(w.Back()) || was.start.IsZero() != is.start.IsZero() || sooner > txn.T1 ||
+			stopped && is.touch != InTouch,
+		Returned: found || is.touch == InTouch && was.touch != InTouch,
+	}
+}
+
+// Saved notes that the end has been stored.
+func (w *Watch) Saved() { w.savedFlowing = w.audio.flowing() }

@@ -1,0 +1,143 @@
+package liveness
+
+import (
+	"time"
+
+	"stayline/internal/base/codec"
+	"stayline/internal/sip/txn"
+)
+
+// Stored is what a new owner gets of a Watch. Of each list of lapses it has the run that is still open, and of a BYE what
+// follows from it. It is the form that every build of format 2 reads and writes.
+type Stored struct {
+	Seen    time.Time `cbor:"1,keyasint,omitzero"`
+	Echoed  time.Time `cbor:"14,keyasint,omitzero"`
+	Crossed time.Time `cbor:"31,keyasint,omitzero"`
+	Answer  Answer    `cbor:"10,keyasint,omitzero"`
+
+	Touch    Touch     `cbor:"2,keyasint,omitempty"`
+	LostAt   time.Time `cbor:"3,keyasint,omitzero"`
+	Presumed bool      `cbor:"4,keyasint,omitempty"`
+	Back     time.Time `cbor:"5,keyasint,omitzero"`
+	Missing  bool      `cbor:"6,keyasint,omitempty"`
+	Rerouted bool      `cbor:"9,keyasint,omitempty"`
+	Severed  bool      `cbor:"30,keyasint,omitempty"`
+
+	Flowing     bool      `cbor:"7,keyasint,omitempty"`
+	FlowedUntil time.Time `cbor:"8,keyasint,omitzero"`
+	StoppedAt   time.Time `cbor:"12,keyasint,omitzero"`
+	Pauses      bool      `cbor:"13,keyasint,omitempty"`
+
+	Unanswered   Request        `cbor:"15,keyasint,omitzero"`
+	IgnoredSince time.Time      `cbor:"16,keyasint,omitzero"`
+	Inquiry      *StoredInquiry `cbor:"11,keyasint,omitempty"`
+}
+
+// StoredInquiry is an open bill.
+type StoredInquiry struct {
+	GoneBy   time.Time `cbor:"1,keyasint"`
+	Stage    stage     `cbor:"2,keyasint,omitempty"`
+	Due      time.Time `cbor:"3,keyasint"`
+	Over     bool      `cbor:"4,keyasint,omitempty"`
+	Spoke    bool      `cbor:"5,keyasint,omitempty"`
+	HungUp   bool      `cbor:"6,keyasint,omitempty"`
+	Disowned bool      `cbor:"7,keyasint,omitempty"`
+}
+
+// OpenBill returns one of which only its times are known, and whether the end has anything more to say.
+func OpenBill(goneBy, due time.Time, endGone bool) *StoredInquiry {
+	q := &StoredInquiry{GoneBy: goneBy, Due: due}
+	if endGone {
+		q.Stage = gone
+	}
+	return q
+}
+
+// MarshalCBOR writes the Stored form.
+func (w *Watch) MarshalCBOR() ([]byte, error) { return codec.EncodePart(w.store()) }
+
+// UnmarshalCBOR reads it.
+func (w *Watch) UnmarshalCBOR(data []byte) error {
+	s, err := codec.DecodePart[Stored](data)
+	*w = s.Watch()
+	return err
+}
+
+func (w *Watch) store() *Stored {
+	lost := w.lostWithBye()
+	flowedUntil, _ := w.flowedUntil()
+	s := &Stored{
+		Seen: w.shown(), Echoed: w.echo(), Crossed: w.crossed, Answer: w.Answer,
+		Touch: w.Touch(), LostAt: lost.at, Presumed: lost.presumed && !w.found(wordless), Back: w.Back(), Missing: w.Missing(),
+		Rerouted: w.Rerouted, Severed: w.Severed,
+		Flowing: w.audio.flowing(), FlowedUntil: flowedUntil, StoppedAt: w.audio.stoppedAt(), Pauses: w.found(pauses),
+		Unanswered: w.probes.unanswered, IgnoredSince: w.ignoredSince,
+	}
+	if !lost.at.IsZero() {
+		s.Touch = max(s.Touch, Interrupted)
+	}
+	if q := w.inquiry; q != nil {
+		s.Inquiry = &StoredInquiry{
+			GoneBy: w.GoneBy, Stage: q.stage, Due: q.due, Over: q.over, Spoke: q.spoke, HungUp: w.found(saidBye), Disowned: q.parting == disowned,
+		}
+	}
+	return s
+}
+
+// Watch returns what a new owner begins with.
+func (s *Stored) Watch() Watch {
+	w := Watch{
+		Evidence: Evidence{Answer: s.Answer, Seen: s.Seen, Rerouted: s.Rerouted, echoed: s.Echoed, crossed: s.Crossed},
+		Severed:  s.Severed, ignoredSince: s.IgnoredSince, probes: probes{unanswered: s.Unanswered},
+	}
+	s.restoreSignal(&w.Evidence)
+	s.restoreAudio(&w.Evidence)
+	if q := s.Inquiry; q != nil {
+		w.GoneBy, w.inquiry = q.GoneBy, &inquiry{stage: q.Stage, due: q.Due, over: q.Over, spoke: q.Spoke}
+		if q.HungUp {
+			w.findings |= saidBye
+		}
+		if q.Disowned {
+			w.inquiry.parting = disowned
+		}
+	}
+	w.told = w.summary()
+	return w
+}
+
+func (s *Stored) restoreSignal(e *Evidence) {
+	run := lapse{Outage{s.Back, s.Back}, brief}
+	switch {
+	case s.Touch == InTouch:
+		raise(&e.crossed, s.Back)
+	case s.Presumed:
+		run = lapse{Outage{s.LostAt, txn.Latest(s.Back, s.LostAt, e.crossed.Add(1))}, inherited}
+	case s.Touch == Interrupted:
+		run = lapse{Outage{s.LostAt, txn.Latest(s.Back, e.crossed.Add(1))}, unexplained}
+	}
+	if !run.To.IsZero() {
+		e.signal = lapses{run}
+	}
+	if s.Missing {
+		e.signal.add(lapse{Outage{run.To, run.To}, long}, e.crossed)
+	}
+	if s.Touch == Unresponsive {
+		e.ignored = s.LostAt
+	}
+}
+
+func (s *Stored) restoreAudio(e *Evidence) {
+	if s.Pauses {
+		e.findings |= pauses
+	}
+	switch {
+	case !s.FlowedUntil.IsZero():
+		from := s.FlowedUntil.Add(unreportedStop)
+		e.audio.latest.flowing, e.audio.lapses = true, lapses{{Outage{from, txn.Latest(from, e.crossed.Add(1))}, inherited}}
+	case s.Flowing:
+		e.audio.latest.flowing = true
+	default:
+		// Its holder is known to have been listening only if no fault has come since.
+		e.audio.latest = hearing{last: s.StoppedAt, since: s.Back}
+	}
+}

@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"stayline/internal/lab/trace"
+	"stayline/internal/records"
+)
+
+// answerWitnessed reports whether the cluster can know when the end's call began.
+func (j *judge) answerWitnessed(e *end) bool {
+	at := sinceStart(e.Answered)
+	shown := max(at, cmp.Or(e.confirmedAt, e.left()))
+	return !j.disturbedIn(e, span{at, shown + j.timeToSave(e, shown)})
+}
+
+// leavingWitnessed reports whether it can know when the end left. Its BYE, or its answer to ours, tells that unless a
+// fault comes between. So does an anchor that listened until the record was written, if the end had never paused.
+func (j *judge) leavingWitnessed(e *end, record records.Record) bool {
+	left := j.leaving(e, record)
+	around := span{min(left.from, record.EndedAt.Sub(epoch)), left.to + unsavedTime}
+	if (e.sentBye || e.Cause == trace.RemoteBye) && !j.disturbedIn(e, around) {
+		return true
+	}
+	if j.passesForCut(e) {
+		return false
+	}
+	for _, in := range j.world.incarnations {
+		heardLast := func(a *anchor) bool {
+			return a.removed && a.Learnt.Source == e.Stream.Local() && e.left()-a.heardAt <= listenEvery
+		}
+		if e.mutedAt == 0 && !e.holding && in.listenedSince(e.left()) && slices.ContainsFunc(in.relay.opened, heardLast) {
+			return true
+		}
+	}
+	return false
+}
+
+// passesForCut reports whether the end's audio stopped just as a fault suspended servers, or together with another's. A server
+// that can send no probe gets the same when it is cut off from the ends.
+func (j *judge) passesForCut(e *end) bool {
+	w := j.world
+	return slices.ContainsFunc(w.faults.blows, func(b *blow) bool { return (b.from - e.left()).Abs() < billingError }) ||
+		slices.ContainsFunc(w.street.ends, func(other *end) bool { return other != e && (other.left()-e.left()).Abs() <= listenEvery })
+}
+
+// disturbedIn is troubleIn, and counts a server's taking itself to be cut off as a fault of ours, even if it is mistaken.
+func (j *judge) disturbedIn(e *end, s span) bool {
+	return j.troubleIn(e, s) || slices.ContainsFunc(j.alarms, func(at time.Duration) bool { return s.from-copyGap < at && at < s.to+recoveryTime })
+}
+
+func (j *judge) noteAlarms() {
+	for _, server := range j.world.store.view.Servers {
+		if server.Ends.Silent() {
+			j.alarms = append(j.alarms, j.world.now)
+		}
+	}
+}
+
+// listenedSince reports whether the incarnation has neither stood still nor been cut off from the ends since the given time.
+func (in *incarnation) listenedSince(at time.Duration) bool {
+	return max(in.loop.thawedAt, in.relay.deafAt) < at-billingError
+}
+
+// noteBye marks the end whose BYE the party is sending, if it is.
+func (p *party) noteBye(data []byte) {
+	if !bytes.HasPrefix(data, []byte("BYE ")) {
+		return
+	}
+	for _, e := range p.stage.world.street.ends {
+		e.sentBye = e.sentBye || e.party == p && bytes.Contains(data, []byte(e.DialogID()))
+	}
+}

@@ -1,6 +1,4 @@
-# A transfer can show where another tenant forwards its calls
-
-**Open.**
+# A transfer could show where another tenant forwards its calls
 
 **Found by** a model that tested the fixes of transfers and had written none of them.
 
@@ -9,6 +7,6 @@
 **Cause.** A transfer shows the number that its tenant had dialled in place of the party's own. `aliasOf` finds that number in the record, which here has only the speed dial's extension.
 The tester saw the like once each after an attended transfer, and after another tenant had passed the call on with its number withheld.
 
-**What was tried.** No fix was built. The record's first reached number would serve here, but after a further transfer it belongs to another party. Each leg would have to store what every other tenant has been shown of it.
+**Fix.** Each leg [stores what its tenant knows](who-is-there.md) of the far end.
 
-**Test.** `test/repro/calls-speed-dial-transfer-shows-third-tenant`.
+**Test.** `TestATransferShowsNoTenantBehindTheOneThatItKnows`, and `test/repro/calls-speed-dial-transfer-shows-third-tenant`.

@@ -136,7 +136,7 @@ func (d *dialler) dialPhone(s *step, branch int, phone Phone, contact registrar.
 
 // prepareInvites fixes the first INVITE of each leg that has its anchor. Nobody is rung for an end that is missing.
 func (d *dialler) prepareInvites(s *step) {
-	if d == nil {
+	if d == nil || (transfers{s}).inDoubt(s.Now) {
 		return
 	}
 	waiting := s.leg(d.For)
@@ -262,6 +262,8 @@ func (d *dialler) won(s *step, winner *leg.Leg) {
 
 // close ends the hunt, and connects the waiting leg to the given one.
 func (d *dialler) close(s *step, winner *leg.Leg) {
+	s.learnCallee(s.leg(d.For), winner, d.wayOut(s, winner))
+	s.learnCaller(winner, s.leg(d.For))
 	for _, l := range s.Legs {
 		if l.Calling() {
 			if l.Out != nil {
@@ -280,17 +282,7 @@ func (d *dialler) close(s *step, winner *leg.Leg) {
 }
 
 // caller returns the waiting party, as it is to be shown.
-func (d *dialler) caller(s *step) routing.Party {
-	party := s.leg(d.For).Party
-	if s.Transfer == nil {
-		return party
-	}
-	if s.Transfer.Withheld {
-		party.Withheld, party.KeepsName = true, false
-	}
-	party.Alias, party.Transferor = s.aliasOf(party, s.Transfer.Party.Tenant), s.Transfer.Party.Extension
-	return party
-}
+func (d *dialler) caller(s *step) routing.Party { return s.asCaller(s.leg(d.For)) }
 
 // huntLegs is the call as its hunt sees it. It implements hunt.Legs.
 type huntLegs struct{ *step }

@@ -216,13 +216,7 @@ func (s faults) withdrawLateTransfer() {
 	if s.referredAt = (time.Time{}); !late || s.Transfer == nil {
 		return
 	}
-	for _, l := range s.Legs {
-		if l.Calling() {
-			s.leave(l)
-		}
-	}
-	s.Hunt = nil
-	transfers(s).failed(routing.Unavailable)
+	transfers(s).withdraw()
 }
 
 func (s faults) withheld(e Withheld) {

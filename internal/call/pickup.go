@@ -162,6 +162,7 @@ func (p *pickup) join(own, ringing *step) {
 	if ringing.Transfer != nil && ringing.Transfer.Party.Tenant == picker.Party.Tenant {
 		ringing.Transfer.To = picker.Party.Extension
 	}
+	ringing.show(picker, ringing.shownTo(picker.Party, ringing.asCaller(waiting)))
 	ringing.Hunt.close(ringing, picker)
 	picker.In.Describe(ringing.On(picker), waiting) // They share a codec.
 	picker.In.Accept(ringing.On(picker), false)

@@ -1,12 +1,9 @@
 package call
 
 import (
-	"cmp"
-
 	sipgo "github.com/emiago/sipgo/sip"
 
 	"stayline/internal/call/leg"
-	"stayline/internal/call/routing"
 	"stayline/internal/cluster"
 	"stayline/internal/provision/directory"
 	"stayline/internal/sip/auth"
@@ -19,23 +16,6 @@ func TenantOf(dir directory.Directory, caller auth.Caller, req *sipgo.Request) s
 	}
 	party, _ := route(dir, caller, req)
 	return party.Tenant
-}
-
-// aliasOf returns what the viewer has dialled or been shown for another tenant's party, or "" if the party's own identity tells no more.
-func (s *step) aliasOf(party routing.Party, viewer string) string {
-	if party.Tenant == viewer {
-		return ""
-	}
-	seen := s.Record.For(viewer)
-	switch dialled, _, _ := s.Directory.Number(seen.To); {
-	case seen.Direction != "inbound" && dialled != "" && dialled != viewer && (dialled != party.Tenant || party.Extension == ""):
-		return seen.To
-	case party.Extension != "" || seen.From == party.String():
-		return ""
-	case seen.Direction == "inbound":
-		return cmp.Or(seen.From, routing.Anonymous)
-	}
-	return routing.Anonymous
 }
 
 // othersSummaries describes the call to each other tenant that has a leg in it, as its record will.

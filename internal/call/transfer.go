@@ -46,6 +46,41 @@ func (s transfers) referred(l *leg.Leg, req *sipgo.Request) leg.Reply {
 	return reply
 }
 
+// inDoubt reports whether a fault has kept the first NOTIFY unanswered for as long as a phone waits for its 202. That may
+// have been lost with a server, and only the phone knows. The transfer waits for its answer (journal/late-transfers.md).
+func (s transfers) inDoubt(at time.Time) bool {
+	t := s.Transfer
+	return t != nil && !t.Asked.IsZero() && at.Sub(t.Asked) >= txn.Timeout && s.transferor() != nil && awaitsNotify(s.transferor())
+}
+
+func awaitsNotify(l *leg.Leg) bool {
+	for _, request := range l.Queue {
+		if request.Method == sipgo.NOTIFY {
+			return true
+		}
+	}
+	return false
+}
+
+// heard takes that answer. A phone that has given the REFER up knows of no subscription (RFC 6665 §4.1.3).
+func (s transfers) heard(l *leg.Leg, e Received) {
+	res, _ := e.Message.(*sipgo.Response)
+	if res != nil && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists && res.CSeq().MethodName == sipgo.NOTIFY && s.inDoubt(e.At) && l == s.transferor() {
+		s.withdraw()
+	}
+}
+
+// withdraw fails a transfer that its phone no longer wants.
+func (s transfers) withdraw() {
+	for _, l := range s.Legs {
+		if l.Calling() {
+			s.leave(l)
+		}
+	}
+	s.Hunt = nil
+	s.failed(routing.Unavailable)
+}
+
 // replacedBy returns the leg of this call that a transfer names, or nil.
 func (s transfers) replacedBy(t *transfer.Transfer) *leg.Leg {
 	return s.findLeg(func(l *leg.Leg) bool { return t.Replaces.Matches(&l.Dialog) })
@@ -108,7 +143,7 @@ func (s transfers) joinFailed(e JoinFailed) {
 // connectTarget makes the transfer, once its target has answered and audio can pass.
 func (s transfers) connectTarget() {
 	target := s.target()
-	if target == nil || target.Ack.Overdue {
+	if target == nil || target.Ack.Overdue || s.inDoubt(s.Now) {
 		return
 	}
 	switch transferee := s.leg(s.Transfer.For); matchCodecs(transferee, target, s.Now) {
@@ -173,10 +208,7 @@ func (s transfers) failed(failure routing.Failure) {
 // leftUnaware rings back a transferor who hung up at the given time, before it can have learnt that its transfer failed.
 // It reports whether that is so.
 func (s transfers) leftUnaware(l *leg.Leg, at time.Time) bool {
-	t, untold := s.Returned, false
-	for _, request := range l.Queue {
-		untold = untold || request.Method == sipgo.NOTIFY
-	}
+	t, untold := s.Returned, awaitsNotify(l)
 	if t == nil || t.By != l.ID || t.Party.Feature || s.Ended || s.peer(l) == nil || !untold && at.After(t.Until) {
 		return false
 	}
@@ -200,6 +232,7 @@ func (s transfers) cutShort() time.Time {
 func (s transfers) made(target *leg.Leg) {
 	if s.Transfer.Stage() != transfer.Recalling {
 		s.Record.Transfers = append(s.Record.Transfers, s.Transfer.Record(s.Now))
+		s.introduce(s.leg(s.Transfer.For), target)
 	}
 	s.notify(sipgo.StatusOK)
 	target.Place.Succeeds = s.Transfer.Left
@@ -239,6 +272,11 @@ func (s transfers) join(o transfers) {
 		s.failed(noSuchCall)
 		return
 	}
+	if s.inDoubt(s.Now) {
+		t.Other = o.Record.ID
+		t.PutOffJoin(s.Now)
+		return
+	}
 	target := o.peer(replaced)
 	if o.Hunt == nil { // Both calls stay as they are until audio can pass.
 		switch matchCodecs(s.leg(t.For), target, s.Now) {
@@ -273,6 +311,8 @@ func (s transfers) join(o transfers) {
 			known.To = target.Party.String()
 		}
 		t.Joined(o.Record.ID, known.To)
+		s.learnCallee(s.leg(t.For), target, o.knownTo(replaced.Party))
+		s.learnCaller(target, s.leg(t.For))
 		s.made(target)
 		s.connect(s.leg(t.For), target)
 	}

@@ -77,6 +77,7 @@ type Leg struct {
 	Queue    Queue     `cbor:"25,keyasint,omitempty"`
 	Replies  Replies   `cbor:"71,keyasint,omitzero"`
 	Unwanted Unwanted  `cbor:"79,keyasint,omitempty"`
+	Display  display   `cbor:"122,keyasint,omitzero" level:"1"`
 	// NeedsBye is set while the end believes in the dialog and we have not yet sent it BYE.
 	NeedsBye    bool        `cbor:"8,keyasint,omitempty"`
 	Replacement Replacement `cbor:"70,keyasint,omitzero"`

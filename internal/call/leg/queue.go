@@ -119,6 +119,8 @@ func (q *Queue) settle(s Side) {
 		r.Next = s.Now.Add(txn.T1) // On any transport.
 	} else if r.Method == sipgo.OPTIONS && s.State == Ringing {
 		r.Expires = s.Presence().callerDue()
+	} else if r.Method == sipgo.UPDATE {
+		r.Expires = s.Now.Add(updateTime)
 	}
 	r.send(s)
 }
@@ -134,7 +136,7 @@ func (r *request) send(s Side) {
 	switch r.Method {
 	case sipgo.CANCEL:
 		d = s.Out.dialog(s.Leg)
-	case sipgo.NOTIFY, sipgo.REFER:
+	case sipgo.NOTIFY, sipgo.REFER, sipgo.UPDATE:
 		content.Fields += s.wire().contact()
 	}
 	s.wire().sendCopy(d, dialog.Request{Method: r.Method, Seq: r.Seq, Content: content})
@@ -161,6 +163,8 @@ func (q *Queue) response(s Side, res *sipgo.Response) {
 		s.Out.cancelAnswered(s, res)
 	case r.From != sender{} && res.IsSuccess():
 		r.From.confirm(s.Turn)
+	case r.Method == sipgo.UPDATE:
+		s.Display.answered(s, res)
 	case r.Method == sipgo.NOTIFY:
 		s.SaveSoon = true
 	case r.Method == sipgo.OPTIONS && s.State == Ringing && res.StatusCode == sipgo.StatusCallTransactionDoesNotExists:
@@ -208,6 +212,8 @@ func (q *Queue) tick(s Side) {
 			if s.Presence().unanswered() && s.In.Unanswered() {
 				s.In.Connection = Severed // It is asked again.
 			}
+		case r.Method == sipgo.UPDATE:
+			s.Display.refused(s.Leg)
 		case r.Method == sipgo.BYE && s.IsPhone() && s.Path.Retry():
 			s.NeedsBye = true
 		}

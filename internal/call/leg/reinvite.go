@@ -79,14 +79,14 @@ func (s offers) settle() {
 	if !s.Reinvite.Wanted && !answerLost && !outdated && !s.mustChange() {
 		return
 	}
-	s.Queue.drop(sipgo.OPTIONS) // The re-INVITE asks the same.
+	s.Queue.drop(sipgo.OPTIONS, sipgo.UPDATE) // The re-INVITE asks and tells the same.
 	if s.Queue.inFlight() && !outdated {
 		return // Only an end without audio is worth withdrawing a request for.
 	}
 	out := &Outgoing{withAck: s.Ack.Repeat, BeforeAck: in != nil && in.Kind != Reinvite && s.Reinvite.Refusals < maxEarlyRefusals}
 	out.paced, s.Reinvite.Turn = !s.Reinvite.Turn.IsZero(), time.Time{}
 	s.Ack.repeat(s.Side)
-	out.Offer = s.reoffer()
+	out.Offer, out.Fields = s.reoffer(), s.Display.fields(s.Leg)
 	s.Audio.offerOnward(s.Side, &out.Offer)
 	out.open(s.Side)
 	s.Save = s.Save || s.Recovery().mayGoUnheard() && out.Seq != s.savedSeq+1 && !opensEpoch(out.Seq)
@@ -135,6 +135,7 @@ func (s offers) answered(out *Outgoing, res *sipgo.Response) {
 func (s offers) accepted(out *Outgoing, res *sipgo.Response) {
 	local, remote, target := s.Session.Local, s.Session.Remote, s.Target
 	s.Refresh(&res.MessageData)
+	s.Display.accepted(s.Leg, out)
 	s.Path.StaleContact, s.Path.Left, s.Replacement.Callback = false, netip.Addr{}, ""
 	moved := s.Audio.moveOnward(s.Side, out.Offer)
 	s.Route().followRedirection()

@@ -68,6 +68,7 @@ func (s Side) SettleRequests(replacedByCallback bool) {
 	case in != nil && in.Accepted() && len(s.Queue) == 0:
 		s.In = nil
 	}
+	s.Display.settle(s)
 	s.Queue.settle(s)
 }
 
@@ -106,7 +107,7 @@ func (s Side) Leave() {
 	if s.In != nil && !s.In.Final() {
 		s.In.Finish(s, sipgo.StatusRequestTerminated)
 	}
-	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER); s.State != Up { // Digits go ahead of a BYE.
+	if s.Queue.drop(sipgo.OPTIONS, sipgo.REFER, sipgo.UPDATE); s.State != Up { // Digits go ahead of a BYE.
 		s.Queue.drop(sipgo.INFO)
 	}
 	s.State, s.Reinvite, s.Audio.former = Clearing, session.Schedule{}, former{}

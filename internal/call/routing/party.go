@@ -20,6 +20,8 @@ type Party struct {
 	Nameless  bool `cbor:"7,keyasint,omitempty"`
 	// Feature says that it is a feature server, which acts for Tenant. Number is then whom it says it calls for.
 	Feature bool `cbor:"8,keyasint,omitempty"`
+	// Knows is the number that its tenant has dialled or been shown for the far end, if that is another tenant's. It may be Anonymous.
+	Knows string `cbor:"121,keyasint,omitempty" level:"1"`
 	// Alias is shown in place of its own number while another tenant transfers it. It may be Anonymous.
 	Alias string `cbor:"-"`
 	// Transferor is the extension that is transferring it, if any is.
@@ -52,6 +54,14 @@ type Identity struct {
 	Withheld bool
 	// Asserted is the number that a carrier is asked to trust and bill (RFC 3325).
 	Asserted string
+}
+
+// Visible returns the number that the person called sees, or Anonymous.
+func (id Identity) Visible() string {
+	if id.Withheld || id.Number == "" {
+		return Anonymous
+	}
+	return id.Number
 }
 
 // Present returns how a party appears to a target. A phone's identity comes from the directory, never from

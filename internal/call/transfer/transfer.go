@@ -66,6 +66,8 @@ type Transfer struct {
 	Patience time.Time `cbor:"13,keyasint,omitzero"`
 	// Left is when the transferor left, once its bill is closed. The call ended then, unless the transferee gets a new peer.
 	Left time.Time `cbor:"14,keyasint,omitzero"`
+	// Asked is when the REFER arrived.
+	Asked time.Time `cbor:"120,keyasint,omitzero" level:"1"`
 }
 
 // Read returns the transfer that a REFER asks for, with its reply. The caller fills in For. It is nil if the reply is

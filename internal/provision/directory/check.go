@@ -43,6 +43,7 @@ var (
 	quotable     = newForm(`[^\p{Cc}\x{FFFD}"\\]+`, "one line of text without quotes or backslashes")
 	e164         = newForm(`\+[1-9]\d{2,14}`, "a number in E.164 form with its plus, such as +12025550100")
 	numberPrefix = newForm(`\+\d{0,15}`, "a plus and the first digits of a number, such as +1")
+	routePrefix  = newForm(`\+\d{0,15}|\d{1,6}`, "a plus and the first digits of a number, such as +1, or the first digits of a short number, such as 988")
 	dialled      = newForm(`\+?\d{1,15}`, "digits")
 	digits       = newForm(`\d{1,5}`, "up to five digits")
 	areaCode     = newForm(`[1-9]\d{0,4}`, "up to five digits, without the national prefix")

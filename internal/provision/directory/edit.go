@@ -56,7 +56,7 @@ func (e *edit) file(file File, prune bool) {
 	}
 	for i, route := range file.Routes {
 		at := place{"file.routes", i}
-		e.match(at, "prefix", route.Prefix, numberPrefix)
+		e.match(at, "prefix", route.Prefix, routePrefix)
 		if route.Tenant != "" {
 			e.needs(at, "tenant", Ref{Kind: KindTenant, Name: route.Tenant})
 		}

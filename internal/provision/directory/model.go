@@ -135,7 +135,7 @@ type Trunk struct {
 }
 
 // Route sends the E.164 numbers that start with Prefix to the first of Trunks that takes the call.
-// The longest prefix wins, and a tenant's own route wins over a general one.
+// A Prefix without a plus is for short numbers, as they are dialled. The longest prefix wins, and a tenant's own route wins over a general one.
 type Route struct {
 	Prefix string   `yaml:"prefix" json:"prefix"`
 	Tenant string   `yaml:"tenant,omitempty" json:"tenant,omitempty"`

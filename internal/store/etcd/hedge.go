@@ -100,7 +100,7 @@ func hedge[R response](ctx context.Context, c *Client, r route, call func(contex
 	var (
 		none     R
 		finished = make(chan *attempt[R])
-		latest   = map[*link]*attempt[R]{} // At most one copy waits at each member.
+		latest   = map[*link]*attempt[R]{}
 		newest   *attempt[R]
 		changed  <-chan struct{}
 		pause    time.Duration
@@ -121,7 +121,8 @@ func hedge[R response](ctx context.Context, c *Client, r route, call func(contex
 		links, changed = r.order()
 		a := &attempt[R]{link: longestUntried(links, latest), started: time.Now()}
 		a.heard = a.link.heard.Load()
-		if earlier := latest[a.link]; earlier != nil {
+		// Where a write takes longer than the longest patience, it would never be answered. The member gives it up in the end.
+		if earlier := latest[a.link]; earlier != nil && patience < maxPatience {
 			earlier.cancel()
 		}
 		if newest != nil {

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	retryEvery    = 25 * time.Millisecond
-	storePatience = 3 * time.Second
+	retryEvery = 25 * time.Millisecond
 	// soleFounderWait gives the members of a cluster that has grown from one founder the time to greet it.
 	soleFounderWait = 1500 * time.Millisecond
 	// standBack is how long a member that failed to start leaves its place in a majority to another.
@@ -209,9 +208,9 @@ func (b *boot) proveMajority(ctx context.Context, leader report, answers []repor
 			b.client.Introduce(answer.Member)
 		}
 	}
-	proving, cancel := context.WithTimeout(ctx, b.patience)
+	proving, cancel := context.WithTimeout(ctx, b.patience+2*b.pace().commit())
 	defer cancel()
-	b.patience = min(2*b.patience, storePatience)
+	b.patience = min(2*b.patience, leastPatience)
 	seats, term, refusal := b.raftLog.prove(proving, leader.Member)
 	if refusal != nil && !errors.Is(refusal, errRetired) {
 		return nil, 0, refusal
@@ -246,7 +245,7 @@ func (b *boot) besideMajority(ctx context.Context, own, leader report, answers [
 		return plan{}, err
 	}
 	b.found.unmerged = b.merges && own.ID != 0 && !b.found.spare
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := b.patiently(ctx)
 	defer cancel()
 	joined, err := b.raftLog.join(ctx, leader.Member, seats)
 	if err == nil {

@@ -11,16 +11,15 @@ import (
 )
 
 const (
-	// leaderSilence is how long a follower bears with a leader whose lease nobody reports.
+	// leaderSilence is how long a follower bears with a leader whose lease nobody reports, beyond the way there and back.
 	leaderSilence = 140 * time.Millisecond
 	// False alarms raise that patience, and it falls again by a second in this many.
 	patienceRecovery = 50
 	// Members campaign in order of rank, a turn apart. The first waits a moment for the others to forget the leader.
 	firstTurn = time.Millisecond
-	leastTurn = 6 * time.Millisecond
 	lastRound = 500 * time.Millisecond
-	// raftsTurn outlasts two of Raft's own timeouts, and an election after them.
-	raftsTurn = 6 * electionTicks * heartbeat
+	// raftsTurn, in Raft's shortest timeouts, outlasts two of its longest and an election after them.
+	raftsTurn = 6
 	// recently is how long a peer counts as alive after its last report.
 	recently = 3 * greetEvery
 )
@@ -55,25 +54,26 @@ func (m *supervisor) watchLeader(ctx context.Context, r server) {
 			since = time.Now()
 		}
 		patience, checked = max(leaderSilence, patience-time.Since(checked)/patienceRecovery), time.Now()
-		heard, alive := m.peers.heardWithin(leader, patience)
+		silence := patience + m.peers.trip(leader.Member)
+		heard, alive := m.peers.heardWithin(leader, silence)
 		if known && alive && heard.Leader == leader.ID && heard.Stall <= 2*patience && reported == "" {
 			continue
 		}
-		sync := m.majoritySync(r, leader.ID)
+		rest := m.paceWithout(r.seats(), leader.ID)
 		// A leader whose disk hangs still answers, but it commits nothing, and could not even hand over.
-		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(sync, m.health.stall())
-		silent := (!alive || stalled) && time.Since(since) > patience
+		stalled := heard.Stall > 2*patience && heard.Stall > slowRatio*max(rest.sync, m.health.stall())
+		silent := (!alive || stalled) && time.Since(since) > silence
 		// Raft tells followers nothing when their leader steps down, and they would refuse to vote for a second.
 		// A report from before its election says the same, and a busy member may be slow to give a newer one.
 		vacant := alive && heard.Leader != leader.ID && heard.at.After(since) || !known && r.followed()
-		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+electionTime(sync) || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
+		if lost := silent || vacant && time.Since(since) > greetLeaderEvery+rest.election() || known && reported == leader.Member.Name; !lost || leads(r) || !votes(r) {
 			continue
 		}
 		if known {
 			m.client.Avoid(leader.Member.Name)
 		}
 		start := time.Now()
-		if exhausted := replaceLeader(ctx, r, leader.ID, sync, m.peers.returned); exhausted {
+		if exhausted := replaceLeader(ctx, r, m.candidates(r, leader.ID), rest, m.peers.returned); exhausted {
 			m.leaveToRaft(ctx, r)
 		}
 		switch next, elected := leaderOf(r); {
@@ -100,7 +100,7 @@ func (m *supervisor) leaveToRaft(ctx context.Context, r server) {
 	case <-ctx.Done():
 	case <-elected:
 	case <-m.peers.returned:
-	case <-time.After(raftsTurn):
+	case <-time.After(raftsTurn * m.pace().timeout()):
 	}
 }
 
@@ -111,19 +111,30 @@ func (m *supervisor) forgetLost() {
 	}
 }
 
+// candidates returns the voters in the order of their turns. One that has long been silent gets none.
+func (m *supervisor) candidates(r server, lost raftID) []seat {
+	return slices.DeleteFunc(voters(r.seats()), func(s seat) bool {
+		_, alive := m.peers.heardWithin(s, recently)
+		return s.ID == lost || !alive && s.ID != r.id()
+	})
+}
+
 // replaceLeader makes this member forget the leader, so that it may vote at once, and campaign in its turn.
 // A campaign starts with a pre-vote, so one that cannot win (its log is behind, or the others still hear
 // the leader) changes no term and disturbs nothing.
-func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duration, returned <-chan struct{}) (exhausted bool) {
+func replaceLeader(ctx context.Context, r server, candidates []seat, rest pace, returned <-chan struct{}) (exhausted bool) {
 	elected := r.elected()
 	r.forgetLeader(ctx)
-	candidates := slices.DeleteFunc(voters(r.seats()), func(s seat) bool { return s.ID == lost })
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
-	turn, wait := min(electionTime(sync), lastRound/maxMembers), time.Duration(0)
-	for pause := firstTurn + rank*turn; pause < lastRound; pause, turn = time.Duration(len(candidates))*turn+rank*turn/2, turn*3/2 {
+	turn := rest.turn()
+	round := func() time.Duration { // Another campaign would undo the member's own.
+		return max(time.Duration(len(candidates))*turn+rank*turn/2, rest.election())
+	}
+	// The longer a turn, the more it is worth to the first that the others have forgotten the leader.
+	for wait, last := firstTurn+min(rest.sync, leaderSilence)+rank*turn, lastRound+round(); wait < last; wait, turn = round(), turn*3/2 {
 		var hope <-chan struct{}
-		if wait = max(wait, pause); wait > leaderSilence {
+		if wait > leaderSilence {
 			hope = returned
 		}
 		select {
@@ -135,29 +146,7 @@ func replaceLeader(ctx context.Context, r server, lost raftID, sync time.Duratio
 			return false // To start again with short turns, now that there may be a majority.
 		case <-time.After(wait):
 			r.campaign(ctx)
-			wait = electionTime(sync) // Another campaign would undo one that waits for slow disks.
 		}
 	}
 	return true
 }
-
-// majoritySync returns how long a synced write takes on the quickest majority that leaves one member out.
-func (m *supervisor) majoritySync(r server, without raftID) time.Duration {
-	var syncs []time.Duration
-	if r.id() != without {
-		syncs = append(syncs, time.Duration(m.health.sync.Load()))
-	}
-	for _, follower := range m.liveFollowers(r) {
-		if follower.ID != without {
-			syncs = append(syncs, follower.Sync)
-		}
-	}
-	if len(syncs) == 0 {
-		return 0
-	}
-	slices.Sort(syncs)
-	return syncs[min(len(syncs), store.Majority(len(voters(r.seats()))))-1]
-}
-
-// electionTime is a generous guess: an election is a few round trips and syncs in a row.
-func electionTime(sync time.Duration) time.Duration { return leastTurn + 4*sync }

@@ -142,7 +142,7 @@ func (d *disk) promotionAlone(term uint64) (entries []*raftpb.Entry, _ error) {
 
 // storeFork makes a forced member the only one in the list, and says where its history parts from the others'.
 func (r *raftServer) storeFork(ctx context.Context, self cluster.Member) error {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := r.log.patiently(ctx)
 	defer cancel()
 	found, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
 	if err != nil {

@@ -90,7 +90,7 @@ func (g *greeter) keepGreeting(ctx context.Context, member cluster.Member) {
 		case <-ctx.Done():
 		case <-elected[0]:
 		case <-elected[1]:
-		case <-time.After(pause):
+		case <-time.After(pause - min(g.logs[0].peers.trip(member), pause/2)):
 			continue
 		}
 		lastElection = time.Now()
@@ -111,10 +111,11 @@ func (g *greeter) leads(member cluster.Member) bool {
 func (g *greeter) greet(ctx context.Context, member cluster.Member) {
 	ctx, cancel := context.WithTimeout(ctx, greetPatience)
 	defer cancel()
-	own := g.reports()
+	own, began := g.reports(), time.Now()
 	if answers, err := greeting.Call(ctx, g.client.Probe(), member.Endpoint, own); err == nil {
 		g.note(answers, own)
 		for _, log := range g.logs {
+			log.peers.noteTrip(member, time.Since(began))
 			if r := log.running(); r != nil {
 				r.answered(member)
 			}

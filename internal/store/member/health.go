@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stayline/internal/base/clock"
+	"stayline/internal/cluster"
 	"stayline/internal/store"
 )
 
@@ -32,6 +33,7 @@ type health struct {
 	free atomic.Uint64
 	// sync is the quickest of the last few synced writes, so that one hiccup does not count as a slow disk.
 	sync atomic.Int64
+	last atomic.Int64
 	// syncing is when the write under way began, and nil between writes.
 	syncing atomic.Pointer[time.Time]
 	refusal atomic.Pointer[error] // Of the last write, and nil if that succeeded.
@@ -43,6 +45,10 @@ func (h *health) stall() time.Duration {
 		return time.Since(*start)
 	}
 	return 0
+}
+
+func (h *health) report(self cluster.Member) report {
+	return report{Member: self, Stall: h.stall(), Sync: time.Duration(h.sync.Load()), LastSync: time.Duration(h.last.Load())}
 }
 
 func (h *health) watch(ctx context.Context, dir string) {
@@ -59,6 +65,7 @@ func (h *health) watch(ctx context.Context, dir string) {
 		} else {
 			h.refusal.Store(&err)
 		}
+		h.last.Store(int64(samples[i%syncSamples]))
 		h.syncing.Store(nil)
 		quickest := slices.Min(samples[:])
 		h.sync.Store(int64(quickest))

@@ -25,7 +25,7 @@ func (m *supervisor) reconcile(ctx context.Context, r server, step func(context.
 	for ctx.Err() == nil {
 		elected := r.elected()
 		if leads(r) {
-			stepping, cancel := context.WithTimeout(ctx, storePatience)
+			stepping, cancel := m.patiently(ctx)
 			if err := step(stepping, heard); err != nil && err.Error() != last && ctx.Err() == nil {
 				last = err.Error()
 				m.log.Info("a change of the store's members waits", "reason", err)

@@ -148,7 +148,7 @@ func (l *ledgerLog) create(self seat) (err error) {
 }
 
 func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error) {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := l.patiently(ctx)
 	defer cancel()
 	if l.root.running() == nil {
 		return plan{}, errors.New("waiting for the root")
@@ -227,7 +227,7 @@ func (l *ledgerLog) spendVotes(found *disk, term uint64) error {
 
 // mayJoin follows the root, which alone decides who may be a member.
 func (l *ledgerLog) mayJoin(ctx context.Context, _ []seat) error {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := l.patiently(ctx)
 	defer cancel()
 	current, err := readRoster(ctx, l.client)
 	if err != nil || current.retired[l.self.Name] || l.root.running() == nil {
@@ -257,6 +257,7 @@ func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {
 	l.open = nil
 	v, err := voter.Start(voter.Config{
 		Disk: open, State: l.state, Dialer: wire.NewDialer(l.self.Endpoint, l.client.TLS()), Retain: l.retain, Log: l.log,
+		Stretch: func() int { return l.pace().stretch() },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBroken, err)

@@ -41,7 +41,7 @@ func (r *ledgerServer) campaign(context.Context)     { r.Campaign() }
 func (*ledgerServer) guard(watch func() error) error { return watch() }
 
 func (r *ledgerServer) settled(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, r.log.pace().timeout())
 	defer cancel()
 	leader, known := leaderOf(r)
 	if known {
@@ -53,7 +53,7 @@ func (r *ledgerServer) settled(ctx context.Context) bool {
 
 // transfer gives up early, since batches wait meanwhile.
 func (r *ledgerServer) transfer(ctx context.Context, heir raftID) {
-	ctx, cancel := context.WithTimeout(ctx, leaderSilence+electionTime(r.log.majoritySync(r, 0)))
+	ctx, cancel := context.WithTimeout(ctx, leaderSilence+r.log.pace().election())
 	defer cancel()
 	r.Transfer(heir)
 	for elected := r.elected(); r.leaderID() == 0 || leads(r); elected = r.elected() {

@@ -111,6 +111,7 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 		_ = server.Close()
 	})
 	s.tasks.Go(func() { s.health.watch(ctx, s.dir) })
+	s.tasks.Go(func() { m.root.keepPace(ctx) })
 	s.tasks.Go(func() { m.root.supervise(ctx) })
 	return m, nil
 }

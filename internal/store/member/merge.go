@@ -65,7 +65,7 @@ func (l *ledgerLog) answerMerging(ctx context.Context, _ struct{}) (bool, error)
 	if own, unread := l.report(); unread != nil || !own.Running && own.replaced(l.peers.reports()) != "" || len(l.unmerged()) > 0 {
 		return true, nil //nolint:nilerr // An error would pass for the silence of a dead member.
 	}
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
 	defer cancel()
 	merging, unknown := l.archive.Merging(ctx)
 	return merging || unknown != nil, nil
@@ -74,7 +74,7 @@ func (l *ledgerLog) answerMerging(ctx context.Context, _ struct{}) (bool, error)
 // checkMerged fails while a member that is to leave may hold call records that the others lack. A dead one cannot be
 // waited for, and keeps its disk.
 func checkMerged(ctx context.Context, client *probe.Client, leaving cluster.Member, listed bool) error {
-	ctx, cancel := context.WithTimeout(ctx, storePatience+greetPatience)
+	ctx, cancel := context.WithTimeout(ctx, leastPatience+greetPatience)
 	defer cancel()
 	switch merging, err := askMerging.Call(ctx, client, leaving.Endpoint, struct{}{}); {
 	case merging:

@@ -30,7 +30,7 @@ var ErrParted = errors.New("the store has gone over to another history")
 
 // noteStart makes what a sole member goes on to write distinguishable from any other continuation of its disk.
 func (r *raftServer) noteStart(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	ctx, cancel := r.log.patiently(ctx)
 	defer cancel()
 	found, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(startsKey)})
 	if err != nil {

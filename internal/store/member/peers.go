@@ -22,6 +22,7 @@ const (
 	steadyAfter      = time.Second
 	greetEvery       = 200 * time.Millisecond
 	greetPatience    = 2 * time.Second
+	tripSamples      = 5
 	// maxRemoved bounds the removals in a report, beyond those of disks that another member still has or seats.
 	maxRemoved = 256
 )
@@ -52,6 +53,8 @@ type report struct {
 	Unable bool `cbor:"15,keyasint,omitempty"`
 	// Unbroken says that this process has voted under a leader, and has since stopped the log only in good order.
 	Unbroken bool `cbor:"16,keyasint,omitempty"`
+	// LastSync is how long the last synced write took. Sync is the quickest of the last few, and Stall the one under way.
+	LastSync time.Duration `cbor:"210,keyasint,omitempty"`
 }
 
 // peers is what this process has heard from other members.
@@ -60,12 +63,16 @@ type peers struct {
 
 	mu        sync.Mutex
 	latest    map[ident.Endpoint]hearing
+	trips     map[ident.Endpoint][]time.Duration // Of the last few greetings.
 	witnessed map[raftID]uint64
 	mentioned map[raftID]bool // Every disk that a report has named.
 }
 
 func newPeers() *peers {
-	return &peers{returned: make(chan struct{}, 1), latest: map[ident.Endpoint]hearing{}, witnessed: map[raftID]uint64{}, mentioned: map[raftID]bool{}}
+	return &peers{
+		returned: make(chan struct{}, 1), latest: map[ident.Endpoint]hearing{}, trips: map[ident.Endpoint][]time.Duration{},
+		witnessed: map[raftID]uint64{}, mentioned: map[raftID]bool{},
+	}
 }
 
 type hearing struct {
@@ -99,6 +106,23 @@ func (p *peers) note(heard, own report) (witnessed uint64) {
 		p.witnessed[heard.ID] = max(p.witnessed[heard.ID], heard.Last.Index)
 	}
 	return p.witnessed[heard.ID]
+}
+
+func (p *peers) noteTrip(to cluster.Member, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	trips := append(p.trips[to.Endpoint], took)
+	p.trips[to.Endpoint] = slices.Delete(trips, 0, max(len(trips)-tripSamples, 0))
+}
+
+// trip returns the round trip to a member, free of handshakes and stalls, or 0 if it has never answered.
+func (p *peers) trip(to cluster.Member) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if trips := p.trips[to.Endpoint]; len(trips) > 0 {
+		return slices.Min(trips)
+	}
+	return 0
 }
 
 // worthTelling shortens a long list of removals. Members keep the same ones, so that their histories still show as related.
@@ -142,7 +166,8 @@ func (p *peers) reports() (reports []report) {
 
 // report describes this member. It fails while the member is between running and having read its disk.
 func (m *supervisor) report() (report, error) {
-	own := report{Member: m.self, Stall: m.health.stall(), Sync: time.Duration(m.health.sync.Load()), Unbroken: m.unbroken.Load()}
+	own := m.health.report(m.self)
+	own.Unbroken = m.unbroken.Load()
 	if r := m.running(); r != nil {
 		own.ID, own.Running = r.id(), true
 		// A learner names its last leader for ever.

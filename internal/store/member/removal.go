@@ -19,7 +19,7 @@ const (
 	// reachMajority is answered once the member reaches a majority of those given, each with a disk that takes writes.
 	reachMajority probe.Method[[]cluster.Member, struct{}] = "/member/reach"
 
-	reachPatience = 2 * storePatience
+	reachPatience = 2 * leastPatience
 	hungAfter     = time.Second
 )
 
@@ -39,7 +39,7 @@ func countVoters(ctx context.Context, client *probe.Client, members []cluster.Me
 func (s *site) answerReach(ctx context.Context, members []cluster.Member) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachPatience)
 	defer cancel()
-	for countVoters(ctx, s.client.Probe(), members, func(r report) bool { return r.Stall <= hungAfter }) < store.Majority(len(members)) {
+	for countVoters(ctx, s.client.Probe(), members, func(r report) bool { return r.Stall <= hungAfter+2*r.Sync }) < store.Majority(len(members)) {
 		if !clock.Pause(ctx, greetEvery) {
 			return struct{}{}, ctx.Err()
 		}

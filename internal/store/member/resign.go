@@ -27,7 +27,7 @@ func (m *supervisor) resign(ctx context.Context) error {
 			return errors.New("no other member is alive to lead the store")
 		}
 		// Raft gives a transfer up after an election timeout.
-		attempt, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
+		attempt, cancel := context.WithTimeout(ctx, m.pace().timeout())
 		r.transfer(attempt, heirs[0].ID)
 		cancel()
 	}
@@ -43,7 +43,7 @@ func (m *supervisor) resignIfSlow(ctx context.Context, r server) {
 		if !m.leadsSlowly(r) {
 			quick = time.Now()
 		} else if time.Since(quick) > slowFor {
-			step, cancel := context.WithTimeout(ctx, storePatience)
+			step, cancel := m.patiently(ctx)
 			m.log.Warn("store leader resigns because its disk is slow", "sync", time.Duration(m.health.sync.Load()))
 			if err := m.resign(step); err != nil && ctx.Err() == nil {
 				m.log.Warn("the store's leadership could not be passed on", "err", err)
@@ -59,6 +59,6 @@ func (m *supervisor) leadsSlowly(r server) bool {
 	if !leads(r) || own < slowSync {
 		return false
 	}
-	others := m.majoritySync(r, r.id())
+	others := m.paceWithout(r.seats(), r.id()).sync
 	return others > 0 && own > slowRatio*others
 }

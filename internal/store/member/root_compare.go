@@ -93,7 +93,7 @@ func (r *raftServer) vouchIfLeading(ctx context.Context) {
 	for led := time.Now(); r.withheld() != "" && clock.Pause(ctx, retryEvery); {
 		if !leads(r) {
 			led = time.Now()
-		} else if time.Since(led) > storePatience {
+		} else if time.Since(led) > leastPatience {
 			r.vouch()
 		}
 	}
@@ -159,7 +159,7 @@ func (r *raftServer) compare(ctx context.Context) error {
 		return err
 	}
 	answers := map[cluster.Member]digest{}
-	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, storePatience+r.longestReading(), rev) {
+	for member, theirs := range askDigest.Each(ctx, r.log.client.Probe(), others, r.log.pace().patience()+r.longestReading(), rev) {
 		if lags := func() bool { return store.Revision(r.KV().Rev()) < theirs.Reached }; lags() && !r.settled(ctx) {
 			continue
 		} else if lags() {
@@ -241,7 +241,7 @@ func (r *raftServer) giveWay(ctx context.Context, own digest, answers map[cluste
 		case theirs.Sum == own.Sum:
 			first = false // It has copied the flaw, and can learn that only from this member.
 		case leads(r):
-			handing, cancel := context.WithTimeout(ctx, electionTicks*heartbeat)
+			handing, cancel := context.WithTimeout(ctx, r.log.pace().timeout())
 			r.transfer(handing, s.ID)
 			cancel()
 		case s.ID == r.leaderID():

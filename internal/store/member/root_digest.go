@@ -50,7 +50,7 @@ func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, er
 		return digest{}, errors.New("no such revision")
 	}
 	// The member that asks may have applied the revision a moment sooner.
-	for asked := time.Now(); store.Revision(r.KV().Rev()) < rev && time.Since(asked) < quickPatience && ctx.Err() == nil; {
+	for asked := time.Now(); store.Revision(r.KV().Rev()) < rev && time.Since(asked) < quickPatience+r.log.pace().commit() && ctx.Err() == nil; {
 		clock.Pause(ctx, time.Millisecond)
 	}
 	found, began := digest{}, time.Now()
@@ -61,7 +61,7 @@ func (r *raftServer) digest(ctx context.Context, rev store.Revision) (digest, er
 		return digest{}, err
 	}
 	r.reading.Store(int64(time.Since(began)))
-	if !r.tally.await(ctx, rev, storePatience) {
+	if !r.tally.await(ctx, rev, r.log.pace().patience()) {
 		return digest{}, errors.New("the tally has not reached that revision")
 	}
 	found.Due, found.Copied, found.Reached = r.tally.due(rev, found.Sum), r.tally.isCopied(r.Backend()), store.Revision(r.KV().Rev())

@@ -42,6 +42,7 @@ type raftServer struct {
 	forced    atomic.Bool // It was forced, and the store does not say so yet.
 	startRev  store.Revision
 	strides   strides
+	ticks     chan<- time.Time
 	tally     *tally
 	savedMark mark // The tally's, when it started.
 	// seating counts the entries that a founder's new log begins with.
@@ -97,6 +98,7 @@ func (m *rootLog) start(ctx context.Context, plan plan) (_ server, err error) {
 		r.ForceSnapshot() // See catchUpEntries.
 		r.vouch()
 	}
+	r.ticks = takeClock(r.EtcdServer)
 	r.Start()
 	r.peers = httpServer(r.shunStrangers(r.spareTheLink(etcdhttp.NewPeerHandler(settings.Logger, r.EtcdServer))), m.log)
 	r.clients = v3rpc.Server(r.EtcdServer, m.client.TLS(), r.abandonAtElection, grpc.ChainUnaryInterceptor(r.holdRequests), grpc.ChainStreamInterceptor(r.holdStreams),
@@ -204,7 +206,7 @@ func (r *raftServer) settled(ctx context.Context) bool {
 	if r.alone() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, r.log.pace().timeout())
 	defer cancel()
 	_, err := r.Range(ctx, &pb.RangeRequest{Key: []byte(cluster.MembersKey)})
 	return err == nil
@@ -262,7 +264,7 @@ func (r *raftServer) remove(ctx context.Context, s seat) error {
 func (r *raftServer) duties() []func(context.Context) {
 	step := func(ctx context.Context, lastHeard learners) error { return r.log.reconcileOnce(ctx, r, lastHeard) }
 	return []func(context.Context){
-		r.followStrides, r.syncSnapshots, r.runTally, r.keepComparing, r.vouchIfLeading,
+		r.runClock, r.followStrides, r.syncSnapshots, r.runTally, r.keepComparing, r.vouchIfLeading,
 		func(ctx context.Context) { r.log.reconcile(ctx, r, step) },
 		func(ctx context.Context) { r.log.tidy(ctx, r) },
 	}

@@ -14,7 +14,6 @@ import (
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/network"
-	"stayline/internal/lab/slowdisk"
 	"stayline/internal/store"
 	"stayline/internal/store/etcd"
 	"stayline/internal/store/storetest"
@@ -95,17 +94,8 @@ func TestALeaderWithASlowDiskResigns(t *testing.T) {
 	if !isolated(t) {
 		return
 	}
-	site, disks := storetest.NewSite(t, 3), map[int]*slowdisk.Disk{}
-	for i := 1; i <= 3; i++ {
-		nettest.Must(t, os.MkdirAll(site.DataDir(i), 0o700))
-		disk, err := slowdisk.Mount(t.TempDir(), site.DataDir(i))
-		if err != nil {
-			nettest.Lacks(t, "this user may not mount FUSE: %v", err)
-		}
-		disks[i] = disk
-		t.Cleanup(func() { _ = disk.Unmount() })
-	}
-	client := site.Processes(t).Client(t)
+	site, disks := slowDisks(t)
+	client := site.Client(t)
 	awaitHealthy(t, client)
 	slow := site.Leader(t, client)
 	disks[slow].SetDelay(100 * time.Millisecond) // It still answers its followers, so none calls an election.

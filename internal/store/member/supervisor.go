@@ -39,6 +39,7 @@ type site struct {
 	founders []cluster.Member
 	book     SeatBook
 	health   health
+	paced    atomic.Pointer[pace]
 	tasks    sync.WaitGroup
 }
 
@@ -192,13 +193,13 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 		switch leaderless := r.leaderID() == 0; {
 		case m.health.free.Load() < minFree:
 			m.wait(errDiskFull.Error())
-			resigning, cancel := context.WithTimeout(ctx, time.Second)
+			resigning, cancel := context.WithTimeout(ctx, m.pace().timeout())
 			_ = m.resign(resigning) // Failing that, the others elect.
 			cancel()
 			return errDiskFull
 		case !r.alone() && (leaderless && m.force.given() || m.binding.given()):
 			return errors.New("the operator ordered a restart as the only member")
-		case leaderless && !r.followed() && time.Since(led) > firstLeaderPatience:
+		case leaderless && !r.followed() && time.Since(led) > firstLeaderPatience+3*m.pace().election():
 			return errors.New("no leader has made contact since the member took its seat")
 		case leaderless:
 			if time.Since(led) > lastRound {

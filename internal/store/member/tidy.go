@@ -28,7 +28,7 @@ func (m *rootLog) tidy(ctx context.Context, r *raftServer) {
 			continue
 		}
 		last = time.Now()
-		step, cancel := context.WithTimeout(ctx, storePatience)
+		step, cancel := m.patiently(ctx)
 		var err error
 		if leads(r) {
 			err = m.compact(step, r, slice)

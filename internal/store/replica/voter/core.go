@@ -44,6 +44,7 @@ type core struct {
 	snapshotter *snapshotter
 	links       *links
 	fail        func(error)
+	stretch     func() int
 	status      atomic.Pointer[Status]
 
 	mu               sync.Mutex
@@ -229,14 +230,17 @@ func (c *core) publish(basic raft.BasicStatus) {
 func (c *core) tick(ctx context.Context) error {
 	ticker := time.NewTicker(Heartbeat)
 	defer ticker.Stop()
-	for {
+	for beat := 0; ; beat++ {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
 		c.drive(func(node *raft.RawNode) {
-			node.Tick()
+			// Heartbeats and their answers wait for no disk, but votes do.
+			if c.Status().Leader != 0 || beat%c.stretch() == 0 {
+				node.Tick()
+			}
 			if c.memory.wantsSnapshot {
 				c.memory.wantsSnapshot = false
 				c.applier.add(applyJob{snapshot: true})
@@ -278,7 +282,7 @@ func (c *core) ForgetLeader() { c.drive(func(node *raft.RawNode) { _ = node.Forg
 // Campaign starts a pre-vote, unless that would undo an election which only waits for the voters' disks.
 func (c *core) Campaign() {
 	c.drive(func(node *raft.RawNode) {
-		if time.Since(c.votedAt) > ElectionTicks*Heartbeat {
+		if time.Since(c.votedAt) > time.Duration(c.stretch())*ElectionTicks*Heartbeat {
 			_ = node.Campaign()
 		}
 	})

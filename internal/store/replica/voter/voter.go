@@ -38,7 +38,9 @@ type Config struct {
 	// Retain is how many bytes of the log stay in memory for a follower that falls behind: 32 MiB if 0.
 	// The sizes at which snapshots are taken follow from it.
 	Retain int
-	Log    *slog.Logger
+	// Stretch, if set, says how many times longer than usual an election may take now.
+	Stretch func() int
+	Log     *slog.Logger
 }
 
 // Voter is one run of a member's Raft. A learner is one too.
@@ -72,7 +74,10 @@ func (v *Voter) start() error {
 	if err != nil {
 		return err
 	}
-	c := &core{self: v.config.Disk.Self, memory: memory, roll: found.Start.Roll, handed: found.Start.Index, fail: v.fail}
+	c := &core{self: v.config.Disk.Self, memory: memory, roll: found.Start.Roll, handed: found.Start.Index, fail: v.fail, stretch: v.config.Stretch}
+	if c.stretch == nil {
+		c.stretch = func() int { return 1 }
+	}
 	c.applier = newApplier(c, v.config.State)
 	c.writer = newWriter(c, v.config.Disk, found.Start.Index)
 	c.snapshotter = newSnapshotter(c, v.config)

@@ -36,7 +36,7 @@ const (
 )
 
 type lacksQuestion struct {
-	Operator bool `cbor:"210,keyasint,omitempty"`
+	Operator bool `cbor:"210,keyasint,omitempty" level:"1"`
 }
 
 func (m *Member) serveArchive(mux *http.ServeMux) {

@@ -157,3 +157,12 @@ func (m *supervisor) amongUnbroken() bool {
 	own, _ := m.report() // One that fails is not Unbroken.
 	return onlyPaused(own, m.peers.reports())
 }
+
+// Leads reports whether a member says that it leads the root, and the ledger.
+func Leads(ctx context.Context, client *etcd.Client, of cluster.Member) (leads [2]bool) {
+	reports, _ := describe.Call(ctx, client.Probe(), of.Endpoint, struct{}{})
+	for i, r := range reports {
+		leads[i] = r.commits()
+	}
+	return leads
+}

@@ -54,7 +54,7 @@ type report struct {
 	// Unbroken says that this process has voted under a leader, and has since stopped the log only in good order.
 	Unbroken bool `cbor:"16,keyasint,omitempty"`
 	// LastSync is how long the last synced write took. Sync is the quickest of the last few, and Stall the one under way.
-	LastSync time.Duration `cbor:"210,keyasint,omitempty"`
+	LastSync time.Duration `cbor:"210,keyasint,omitempty" level:"1"`
 }
 
 // peers is what this process has heard from other members.

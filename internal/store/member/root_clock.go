@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"stayline/internal/base/clock"
 )
 
 // takeClock returns the channel on which a server that has not started yet gets Raft's ticks from now on.
@@ -32,6 +34,26 @@ func (r *raftServer) runClock(ctx context.Context) {
 				r.ticks <- now
 				waited = 0
 			}
+		}
+	}
+}
+
+// keepSaving syncs the database each second, unless disks are slow. Nothing applies or is read during those two syncs,
+// which would then be most of the time.
+func (r *raftServer) keepSaving(ctx context.Context) {
+	for applied := uint64(0); clock.Pause(ctx, time.Second); {
+		if r.AppliedIndex() == applied || r.log.health.report(r.log.self).syncTime() > leaderSilence {
+			continue
+		}
+		applied = r.AppliedIndex()
+		saved := make(chan struct{})
+		r.GoAttach(func() { // So it ends before etcd closes the database.
+			r.KV().Commit()
+			close(saved)
+		})
+		select {
+		case <-saved:
+		case <-ctx.Done():
 		}
 	}
 }

@@ -75,7 +75,7 @@ func (m *rootLog) settings(plan plan, log *zap.Logger) config.ServerConfig {
 		QuotaBackendBytes:      quota,
 		// No write applies while the database file is synced, and the log has made each durable already.
 		// The limit bounds that pause, and the buffer of unsynced changes that every read copies.
-		BackendBatchInterval: time.Second,
+		BackendBatchInterval: time.Minute, // See keepSaving.
 		BackendBatchLimit:    2000,
 		BackendFreelistType:  bolt.FreelistMapType,
 		// A compaction stops writes for some 7 ms for each thousand keys. With etcd's own 10 ms between those,

@@ -1,13 +1,13 @@
 package member_test
 
 import (
-	"context"
 	"os"
 	"testing"
 	"time"
 
 	"stayline/internal/base/nettest"
 	"stayline/internal/lab/slowdisk"
+	"stayline/internal/store/member"
 	"stayline/internal/store/storetest"
 )
 
@@ -31,25 +31,20 @@ func TestBothLogsElectWhenASyncOutlastsRaftsUsualTimeout(t *testing.T) {
 		return
 	}
 	site, disks := slowDisks(t)
-	root, ledger := site.Client(t), site.LedgerClient(t)
-	write := func() {
-		ctx, cancel := context.WithTimeout(t.Context(), storetest.Patience)
-		defer cancel()
-		began, done := time.Now(), make(chan error, 1)
-		ledger.Read(ctx, make([]byte, 8), true, func(_ []byte, err error) { // A new leader commits before it answers.
-			t.Log("the ledger answers after", time.Since(began))
-			done <- err
-		})
-		_, err := root.Do(ctx, storetest.Put("key", ""))
-		t.Log("the root answers after", time.Since(began))
-		nettest.Must(t, <-done)
-		nettest.Must(t, err)
-	}
-	awaitHealthy(t, root)
-	write()
+	client := site.Client(t)
+	awaitHealthy(t, client)
+	var lost int
+	storetest.Eventually(t, "one member leads both logs", func() bool {
+		lost = site.Leader(t, client)
+		return member.Leads(t.Context(), client, site.Member(lost)) == [2]bool{true, true}
+	})
 	for _, disk := range disks {
 		disk.SetDelay(2 * time.Second)
+		defer disk.SetDelay(0)
 	}
-	site.Kill(site.Leader(t, root))
-	write()
+	site.Kill(lost)
+	storetest.Eventually(t, "both logs have another leader", func() bool {
+		one, other := member.Leads(t.Context(), client, site.Member(lost%3+1)), member.Leads(t.Context(), client, site.Member((lost+1)%3+1))
+		return (one[0] || other[0]) && (one[1] || other[1])
+	})
 }

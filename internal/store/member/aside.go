@@ -33,9 +33,9 @@ func (m *supervisor) giveUp() error {
 		switch name := time.Now().UTC().Format("20060102T150405.000Z-") + filepath.Base(old); {
 		case found.empty():
 			err = durable.Remove(old)
-		case found.spare:
+		case found.fate == spare:
 			err = m.move(old, asideDir, name+spareMark)
-		case found.unmerged:
+		case found.fate == unmerged && m.merges:
 			err = m.move(old, unmergedDir, name)
 		default:
 			err = m.move(old, asideDir, name)

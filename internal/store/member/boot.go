@@ -71,46 +71,63 @@ func (b *boot) try(ctx context.Context) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	if leader, found := leaderFor(own, answers); found && !b.binding.given() {
-		return b.besideMajority(ctx, own, leader, answers)
+	known := situation{
+		found: b.found, own: own, answers: answers, heard: b.peers.reports(), noted: *b.noted, cluster: b.book.Cluster,
+		ordered: b.ordered(), bound: b.binding.given(), outvoted: errors.Is(b.ended, errOutvoted), waited: time.Since(b.began), reread: b.reread,
 	}
-	b.patience = quickPatience
-	if b.found.ID != 0 && b.ordered() {
-		if b.found.Problem != nil {
-			return plan{}, fmt.Errorf("%w, and can be forced only there", b.found.Problem)
-		}
-		if err := b.raftLog.obey(b.found); err != nil {
-			return plan{}, err
-		}
-		b.log.Warn("store member starts as the only one, on the operator's order")
-		return b.resume(true), nil
+	v := judge(known)
+	if v.step != stepProve {
+		b.patience = quickPatience
+		return b.carryOut(ctx, v, known)
 	}
-	switch {
-	case b.found.Problem != nil && time.Since(b.began) > b.reread:
-		return plan{}, errReadAgain
-	case own.ID == 0:
-		return b.raftLog.found(ctx, b, append(answers, own))
-	}
-	// What has once shown the disk to be replaced holds, even if that member is down again.
-	if reason := own.replaced(b.peers.reports()); reason != "" {
-		return plan{}, errors.New(reason + "; waiting for a majority to rejoin")
-	}
-	if err := b.noted.outdates(b.found.history(b.self)); err != nil {
+	if known.proof, err = b.proveMajority(ctx, v.leader, answers); err != nil {
 		return plan{}, err
 	}
-	paused := !own.sole() && onlyPaused(own, b.peers.reports()) && dispute(own, answers) == ""
-	if paused && !b.raftLog.readDisk().continues(b.found) { // Whoever made room may have put another disk there.
+	return b.carryOut(ctx, judge(known), known)
+}
+
+func (b *boot) carryOut(ctx context.Context, v verdict, known situation) (_ plan, err error) {
+	found := b.found
+	found.fate = max(found.fate, v.fate) // The proof is gone once the seat is, and a join may fail after that.
+	resumed := plan{path: found.Path, logStart: found.start.GetIndex(), sole: found.sole(), history: found.history()}
+	switch v.step {
+	case stepResume:
+		if known.proof != nil {
+			err = b.spendVotes(known.proof.Term)
+		}
+		return resumed, err
+	case stepUnpause:
+		if resumed.unbroken = true; b.raftLog.readDisk().continues(found) { // Whoever made room may have put another disk there.
+			return resumed, nil
+		}
+		return plan{}, errReadAgain
+	case stepForce:
+		resumed.alone, resumed.history = true, b.fork(found.history().at(found.state.GetTerm()))
+		if err = b.raftLog.obey(found, resumed.history); err == nil {
+			b.log.Warn("store member starts as the only one, on the operator's order")
+		}
+		return resumed, err
+	case stepJoin:
+		return b.join(ctx, v, known.proof.Seats)
+	case stepDisown:
+		b.log.Warn("store member gives up the disk of another cluster", "leader", v.leader.Member.Name)
+		return plan{}, cmp.Or(b.giveUp(), errReadAgain)
+	case stepFound:
+		return b.raftLog.found(ctx, b, append(known.answers, known.own))
+	case stepReread:
 		return plan{}, errReadAgain
 	}
-	if reason := coldStart(own, answers); reason != "" && !paused {
-		return plan{}, errors.New(reason)
+	return plan{}, errors.New(v.reason)
+}
+
+// spendVotes takes a disk that refuses the write for a damaged one, so that the member joins anew.
+func (b *boot) spendVotes(term uint64) error {
+	err := b.raftLog.spendVotes(b.found, term)
+	if err != nil {
+		b.found = &disk{Problem: err, remnant: b.found}
+		b.disk.Store(b.found)
 	}
-	if own.sole() && time.Since(b.began) < recently {
-		return plan{}, errors.New("listening for members that this disk does not know")
-	}
-	resumed := b.resume(false)
-	resumed.unbroken = paused
-	return resumed, nil
+	return err
 }
 
 // hindrance says what keeps the member from starting with any disk.
@@ -137,12 +154,8 @@ func (b *boot) reviewOrder(ctx context.Context) {
 	answers := b.canvass(ctx)
 	own, _ := b.report() // It has read its disk.
 	if leader, found := leaderFor(own, answers); found {
-		_, _, _ = b.proveMajority(ctx, leader, answers) // It is tried again while the order stands.
+		_, _ = b.proveMajority(ctx, leader, answers) // It is tried again while the order stands.
 	}
-}
-
-func (b *boot) resume(alone bool) plan {
-	return plan{path: b.found.Path, logStart: b.found.start.GetIndex(), alone: alone, sole: b.found.sole()}
 }
 
 // canvass greets every other member, and waits for no more once a leader that it may follow and a majority have answered.
@@ -202,7 +215,7 @@ var (
 )
 
 // proveMajority has the others commit a write, and then withdraws any order to go on without them.
-func (b *boot) proveMajority(ctx context.Context, leader report, answers []report) ([]seat, uint64, error) {
+func (b *boot) proveMajority(ctx context.Context, leader report, answers []report) (*standing, error) {
 	for _, answer := range answers {
 		if answer.Leader == leader.ID {
 			b.client.Introduce(answer.Member)
@@ -213,63 +226,27 @@ func (b *boot) proveMajority(ctx context.Context, leader report, answers []repor
 	b.patience = min(2*b.patience, leastPatience)
 	seats, term, refusal := b.raftLog.prove(proving, leader.Member)
 	if refusal != nil && !errors.Is(refusal, errRetired) {
-		return nil, 0, refusal
+		return nil, refusal
 	}
 	if _, seated := quorum.Find(seats, leader.ID); !seated {
-		return nil, 0, errNoMajority // Another answered in its place.
+		return nil, errNoMajority // Another answered in its place.
 	}
-	return seats, term, cmp.Or(b.withdraw("the others have a majority"), refusal)
+	return &standing{term, seats}, cmp.Or(b.withdraw("the others have a majority"), refusal)
 }
 
-// besideMajority resumes or rejoins, once the others have shown that they can commit without this member.
-func (b *boot) besideMajority(ctx context.Context, own, leader report, answers []report) (plan, error) {
-	seats, term, err := b.proveMajority(ctx, leader, answers)
-	if err != nil {
-		return plan{}, err
-	}
-	if own.ID != 0 && !own.related(leader) {
-		// This comes first, since nothing would show that the member belongs here once its seat has been removed.
-		b.log.Warn("store member gives up the disk of another cluster", "leader", leader.Member.Name)
-		return plan{}, cmp.Or(b.giveUp(), errReadAgain)
-	}
-	reason := b.unfit(own, leader, seats, term, answers)
-	if reason == "" {
-		return b.resume(false), nil
-	}
-	// The proof is gone once the seat is, and the join may fail after that.
-	b.found.spare = b.found.spare || !errors.Is(b.ended, errOutvoted) && supersedes(leader, seats, term, b.found.history(b.self))
+func (b *boot) join(ctx context.Context, v verdict, seats []seat) (plan, error) {
 	if err := b.raftLog.mayJoin(ctx, seats); err != nil {
 		return plan{}, err
 	}
 	if err := b.joins.Wait(ctx); err != nil {
 		return plan{}, err
 	}
-	b.found.unmerged = b.merges && own.ID != 0 && !b.found.spare
 	ctx, cancel := b.patiently(ctx)
 	defer cancel()
-	joined, err := b.raftLog.join(ctx, leader.Member, seats)
+	joined, err := b.raftLog.join(ctx, v.leader, seats)
 	if err == nil {
 		rejoins.Inc()
-		b.log.Warn("store member joins as a learner", "because", reason)
+		b.log.Warn("store member joins as a learner", "because", v.reason)
 	}
 	return joined, err
-}
-
-// unfit says why the member must join anew, or readies its disk to resume.
-func (b *boot) unfit(own, leader report, seats []seat, term uint64, answers []report) string {
-	switch {
-	case b.found.Problem != nil:
-		return b.found.Problem.Error()
-	case own.ID == 0:
-		return "its disk is empty"
-	case b.found.state.GetTerm()/forceLeap > term/forceLeap: // It may count entries as committed that the others have replaced.
-		return "its disk was readied for a force, and the others have a majority again"
-	}
-	if reason := objection(own, leader, seats, answers); reason != "" {
-		return reason
-	}
-	if err := b.raftLog.spendVotes(b.found, term); err != nil {
-		return err.Error()
-	}
-	return ""
 }

@@ -24,11 +24,21 @@ func (p position) compare(q position) int {
 // foundingTerm is the term of the entries that founders write for themselves, before any election.
 const foundingTerm = ledgerdisk.FoundingTerm
 
+// fate says where a disk's files go when it is given up. A later one holds over an earlier.
+type fate int
+
+const (
+	kept     fate = iota // Aside, until an operator deletes them.
+	unmerged             // They may hold call records that the others lack.
+	spare                // A majority has shown that they hold nothing of their own.
+)
+
 // disk is what a stopped member's files say. With no ID and no Problem it is empty.
 type disk struct {
-	Path string
-	ID   raftID
-	Last position
+	Path   string
+	ID     raftID
+	Last   position
+	header history
 	// Seats and Removed are as of Committed. A sole voter's whole log counts as committed.
 	Seats     []seat
 	Removed   []raftID
@@ -36,10 +46,9 @@ type disk struct {
 	Problem   error // Why it must not be used.
 
 	// remnant is what is known of a disk with a Problem. It may lack the ID, or the seats.
-	remnant  *disk
-	spare    bool // A majority has shown that it holds nothing of its own.
-	unmerged bool // It may hold call records of its own.
-	founder  bool // It counts as empty while no member's log has begun, and has a founder's seat.
+	remnant *disk
+	fate    fate
+	founder bool // It counts as empty while no member's log has begun, and has a founder's seat.
 
 	start *walpb.Snapshot   // Where the root's log begins.
 	tail  []*raftpb.Entry   // The root's entries after Committed.
@@ -60,12 +69,20 @@ func (d *disk) sole() bool { return report{ID: d.ID, Seats: d.Seats}.sole() }
 
 func (d *disk) empty() bool { return d.ID == 0 && d.Problem == nil }
 
-// history is the part of the disk's report that identifies its history.
-func (d *disk) history(self cluster.Member) report {
+func (d *disk) history() history { return d.header.at(d.Last.Term) }
+
+// announce readies the header for a history that the log is about to begin.
+func (d *disk) announce(next history) error {
+	next.Name = d.history().Name
+	return writeHeader(d.Path, next)
+}
+
+// remains is what can be reported of a disk, even of one with a Problem.
+func (d *disk) remains(self cluster.Member) report {
 	if d.remnant != nil {
-		return d.remnant.history(self)
+		return d.remnant.remains(self)
 	}
-	own := report{Member: self, ID: d.ID, Last: d.Last, Seats: d.Seats, Removed: d.Removed}
+	own := report{Member: self, ID: d.ID, Last: d.Last, Seats: d.Seats, Removed: d.Removed, History: new(d.history())}
 	for _, s := range d.Seats {
 		if s.Member.Endpoint == self.Endpoint {
 			own.ID = cmp.Or(own.ID, s.ID)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"stayline/internal/base/durable"
 )
 
 // diskDirs is the pattern of one log's folders. Each disk has a folder of its own, so that a server that failed
@@ -42,10 +40,10 @@ func (d diskDirs) newName(dir string) string {
 }
 
 // freshDir gives the disk up, and makes a folder for the next.
-func (m *supervisor) freshDir() (string, error) {
+func (m *supervisor) freshDir(h history) (string, error) {
 	if err := m.giveUp(); err != nil {
 		return "", err
 	}
 	path := m.dirs.newName(m.dir)
-	return path, durable.MkdirAll(path, 0o700)
+	return path, writeHeader(path, h)
 }

@@ -20,16 +20,13 @@ import (
 	"stayline/internal/store/quorum"
 )
 
-// forceLeap puts a forced history's terms above all that the members left behind can have reached.
-const forceLeap = 1 << 20
-
-// forcedTerm begins an era, after every one that the member knows of. Only the clock can put it after the others.
-func (m *supervisor) forcedTerm(found *disk) uint64 {
-	known := max(found.state.GetTerm()/forceLeap, m.noted.era)
+// fork returns a history that leaves behind a disk's, and every other that the member knows of.
+func (m *supervisor) fork(from history) history {
+	known := []history{{Name: m.noted.era}}
 	for _, heard := range m.peers.reports() {
-		known = max(known, heard.era())
+		known = append(known, heard.history())
 	}
-	return max(known+1, uint64(max(time.Now().Unix(), 0))) * forceLeap
+	return from.fork(known, time.Now())
 }
 
 // Force is the operator's answer to a member that waits for others which will not come back. The member with
@@ -65,16 +62,19 @@ func (m *supervisor) withdraw(because string) error {
 func (m *supervisor) ordered() bool { return m.force.given() || m.binding.given() }
 
 // obey follows the root, so that a force which that refuses leaves the ledger as it is.
-func (l *ledgerLog) obey(found *disk) error {
+func (l *ledgerLog) obey(found *disk, next history) error {
 	if l.root.running() == nil {
-		return errors.New("waiting for the root")
+		return errNoRoot
 	}
-	return l.spendVotes(found, l.forcedTerm(found))
+	if err := found.announce(next); err != nil {
+		return err
+	}
+	return l.spendVotes(found, next.Name.firstTerm())
 }
 
 // obey leaves the removal of the others to etcd, unless the member is a learner, which etcd would not promote.
-func (l *rootLog) obey(found *disk) error {
-	term := l.forcedTerm(found)
+func (l *rootLog) obey(found *disk, next history) error {
+	term := next.Name.firstTerm()
 	found, err := found.withTail()
 	if err != nil {
 		return err
@@ -84,6 +84,9 @@ func (l *rootLog) obey(found *disk) error {
 	if !seated {
 		refusal := errors.New("`stayline members force` was not carried out, since this member had been removed; force one that was not")
 		return cmp.Or(l.withdraw(refusal.Error()), refusal)
+	}
+	if err := found.announce(next); err != nil {
+		return err
 	}
 	if err := bindingOrder(l.dir).give(); err != nil {
 		return err

@@ -195,6 +195,10 @@ func TestAMemberWithAFullDiskThatFindsALeaderKeepsNoOrderToForce(t *testing.T) {
 }
 
 func TestALedgerThatAForceBeganStands(t *testing.T) {
+	const wholeMachine = "with no notes or headers either"
+	forgetLedger := func(s *site) {
+		storetest.Do(s.t, s.client, store.Txn{Then: []store.Op{{Key: "member/ledger", Delete: true}}})
+	}
 	for name, past := range map[string]func(*site){
 		"after an earlier force": func(s *site) {
 			s.Stop(1, 2, 3)
@@ -203,9 +207,8 @@ func TestALedgerThatAForceBeganStands(t *testing.T) {
 			s.Up(1, 3)
 			s.awaitRoles(3)
 		},
-		"with a root that does not know the ledger": func(s *site) {
-			storetest.Do(s.t, s.client, store.Txn{Then: []store.Op{{Key: "member/ledger", Delete: true}}})
-		},
+		"with a root that does not know the ledger": forgetLedger,
+		wholeMachine: forgetLedger,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -217,6 +220,12 @@ func TestALedgerThatAForceBeganStands(t *testing.T) {
 			past(s)
 			s.catchUp(1)
 			s.Stop(1, 2, 3)
+			if name == wholeMachine {
+				headers, _ := filepath.Glob(filepath.Join(s.Dir, "*", "store", "*", "history"))
+				for _, path := range append(headers, s.SeatsDir) {
+					nettest.Must(t, os.RemoveAll(path))
+				}
+			}
 			ledgers := func() []string {
 				dirs, _ := filepath.Glob(filepath.Join(s.DataDir(1), "store", "ledger-*"))
 				return dirs

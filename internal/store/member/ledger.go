@@ -123,7 +123,7 @@ func ledgerDisk(path string, open *ledgerdisk.Log) *disk {
 	if held.Start.Index == 0 || held.State.GetTerm() <= foundingTerm {
 		return &disk{} // It never took part in an election, or is a learner that was sent nothing.
 	}
-	found := &disk{Path: path, ID: open.Self.ID, Committed: max(held.State.GetCommit(), held.Start.Index), state: held.State}
+	found := &disk{Path: path, ID: open.Self.ID, Committed: max(held.State.GetCommit(), held.Start.Index), state: held.State, header: readHeader(path)}
 	found.Last.Term, found.Last.Index = held.Last()
 	roll := held.Roll(found.Committed)
 	for found.Seats = roll.Seats; found.sole() && found.Committed < found.Last.Index; found.Committed++ {
@@ -134,28 +134,36 @@ func ledgerDisk(path string, open *ledgerdisk.Log) *disk {
 	return found
 }
 
-func (l *ledgerLog) create(self seat) (err error) {
+// create makes a disk for a history, under the founding of the root that runs.
+func (l *ledgerLog) create(self seat, h history) (plan, error) {
+	root, runs := l.root.running().(*raftServer)
+	if !runs {
+		return plan{}, errNoRoot
+	}
+	h.Founding, h.Cluster = uint64(root.Cluster().ID()), l.book.Cluster
 	l.closeDisk()
-	path, err := l.freshDir()
+	path, err := l.freshDir(h)
 	if err != nil {
-		return err
+		return plan{}, err
 	}
 	open, err := ledgerdisk.Create(path, self)
 	if err == nil {
 		l.open = open
 	}
-	return err
+	return plan{fresh: true, history: h}, err
 }
+
+var errNoRoot = errors.New("waiting for the root")
 
 func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error) {
 	ctx, cancel := l.patiently(ctx)
 	defer cancel()
 	if l.root.running() == nil {
-		return plan{}, errors.New("waiting for the root")
+		return plan{}, errNoRoot
 	}
 	current, err := readRoster(ctx, l.client)
 	if err != nil || current.rev == 0 {
-		return plan{}, errors.New("waiting for the root")
+		return plan{}, errNoRoot
 	}
 	agreed, err := agreeFounding(ctx, l.client, newFounding(current.List))
 	if err != nil {
@@ -163,8 +171,11 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	}
 	alone := []cluster.Member{l.self}
 	roll, forced := ledgerdisk.Roll{Seats: agreed.Seats}, l.binding.given() || l.force.given() && slices.Equal(current.List, alone)
+	var begun history
 	if forced {
-		// It removes every disk that it has heard of, so that any that returns knows its history to be left behind.
+		begun = l.fork(begun)
+		begun.Blind = begun.Name // What the lost ledger knew is lost with it.
+		// Raft listens to no disk that is removed, and a release without headers goes by the removals.
 		roll.Removed = slices.DeleteFunc(l.peers.mention(report{Seats: slices.Concat(agreed.Seats, l.noted.seats)}), func(id raftID) bool { return id == 0 })
 		agreed = newFounding(alone)
 		roll.Seats = agreed.Seats
@@ -178,13 +189,14 @@ func (l *ledgerLog) found(ctx context.Context, b *boot, _ []report) (plan, error
 	case agreed.Begun || own < 0 || !mayFound(l.peers.reports()):
 		return plan{}, errors.New("the disk is empty: waiting for a majority to join")
 	}
-	if err := l.create(agreed.Seats[own]); err != nil {
+	founded, err := l.create(agreed.Seats[own], begun)
+	if err != nil {
 		return plan{}, err
 	}
-	if err = l.open.Begin(roll, agreed.Fork, l.state.Empty); err == nil && forced {
-		err = l.open.Vote(l.forcedTerm(b.found))
+	if founded.alone, err = forced, l.open.Begin(roll, agreed.Fork, l.state.Empty); err == nil && forced {
+		err = l.open.Vote(begun.Name.firstTerm())
 	}
-	return plan{fresh: true, alone: forced}, err
+	return founded, err
 }
 
 func newFounding(members []cluster.Member) founding {
@@ -236,12 +248,12 @@ func (l *ledgerLog) mayJoin(ctx context.Context, _ []seat) error {
 	return nil
 }
 
-func (l *ledgerLog) join(ctx context.Context, leader cluster.Member, _ []seat) (plan, error) {
+func (l *ledgerLog) join(ctx context.Context, leader report, _ []seat) (plan, error) {
 	self := seat{ID: quorum.NewID(), Member: l.self}
-	if _, err := joinLedger.Call(ctx, l.client.Probe(), leader.Endpoint, self); err != nil {
+	if _, err := joinLedger.Call(ctx, l.client.Probe(), leader.Member.Endpoint, self); err != nil {
 		return plan{}, fmt.Errorf("joining the ledger: %w", err)
 	}
-	return plan{fresh: true}, l.create(self)
+	return l.create(self, leader.history())
 }
 
 func (l *ledgerLog) start(_ context.Context, plan plan) (server, error) {

@@ -7,10 +7,43 @@ import (
 	"stayline/internal/store/quorum"
 )
 
-// A log's history is identified by the disks that it has seated and those that it has removed. Each disk has a random
-// ID, and a log remembers every removal. So founding begins a history that shares no ID with any other, and forcing
-// one that has removed the members it left behind. Terms and indexes order logs only within one history.
-// These rules compare histories, and are pure.
+// These rules compare two members' logs, and are pure. Names order histories (see header.go). Within one, each disk has a
+// random ID, the log remembers every removal, and terms and indexes order the logs.
+
+// relation is how one log's history stands to another's.
+type relation int
+
+const (
+	foreign relation = iota // They come from different foundings.
+	same
+	later // It was forced away from the other.
+	earlier
+	parted // Either may hold confirmed changes that an operator wants, so no rule settles it.
+)
+
+func (r report) history() history {
+	if r.History == nil {
+		return history{}.at(r.Last.Term)
+	}
+	return *r.History
+}
+
+func (r report) relationTo(other report) relation {
+	own, theirs := r.history(), other.history()
+	// Two ledgers that were each founded under one root have the same name, and no disk in common.
+	forked := own.Founding != 0 && own.Founding == theirs.Founding && own.Name != theirs.Name
+	switch {
+	case !forked && !slices.ContainsFunc(other.disks(), r.knows):
+		return foreign
+	case own.Name == theirs.Name && (!r.unseated(other) || !other.unseated(r)):
+		return same
+	case own.leftBehind(theirs) && !other.unseated(r):
+		return later
+	case theirs.leftBehind(own) && !r.unseated(other):
+		return earlier
+	}
+	return parted
+}
 
 // knows reports whether the history has ever seated a disk.
 func (r report) knows(id raftID) bool {
@@ -27,21 +60,10 @@ func (r report) disks() []raftID {
 	return ids
 }
 
-// related reports whether two histories come from one founding.
-func (r report) related(other report) bool { return slices.ContainsFunc(other.disks(), r.knows) }
-
-// era grows with each force, and with nothing else. A force of an old disk cannot remove those that joined later.
-func (r report) era() uint64 { return r.Last.Term / forceLeap }
-
-// overtook reports whether the history has removed a disk that the other still seats, or was forced away without
-// knowing it. Within one history it is true in one direction at most.
-func (r report) overtook(other report) bool {
-	forcedAway := r.era() > other.era() && other.Last.Term > foundingTerm && r.related(other)
-	return slices.ContainsFunc(other.Seats, func(s seat) bool { return slices.Contains(r.Removed, s.ID) || forcedAway && !r.knows(s.ID) })
+// unseated reports whether the log has removed a disk that the other still seats.
+func (r report) unseated(other report) bool {
+	return slices.ContainsFunc(other.Seats, func(s seat) bool { return slices.Contains(r.Removed, s.ID) })
 }
-
-// rivals reports whether two histories have parted, and each has removed members of the other. No rule settles that.
-func (r report) rivals(other report) bool { return r.overtook(other) && other.overtook(r) }
 
 // sole reports whether the disk takes itself for the only voter, and so can commit with nobody to vouch for it.
 func (r report) sole() bool {
@@ -58,17 +80,19 @@ func (r report) expects(other report) bool {
 func (r report) replaces(other report) string {
 	_, seatsItself := quorum.Find(other.Seats, other.ID)
 	_, seated := quorum.Find(voters(r.Seats), other.ID)
-	switch {
-	case other.ID == 0 || other.overtook(r):
+	switch stands := r.relationTo(other); {
+	case other.ID == 0:
+	case stands == foreign && other.sole() && r.commits() && r.expects(other):
+		return fmt.Sprintf("its disk is of another cluster than the one that %s leads, in which this member has a seat", r.Member.Name)
+	case stands != later && (stands != same || other.unseated(r)):
 	case slices.Contains(r.Removed, other.ID):
 		return fmt.Sprintf("its disk belongs to a member that was removed, as %s knows", r.Member.Name)
-	case seatsItself && !r.knows(other.ID) && r.overtook(other):
+	// A force of the first two releases began no era, and shows only in its removals.
+	case stands == later || seatsItself && !r.knows(other.ID) && r.unseated(other):
 		return fmt.Sprintf("its disk is of a history that %s left behind when the store was forced", r.Member.Name)
 	// A learner that runs may hear of its promotion a moment before the leader has applied it.
 	case other.sole() && seated && slices.ContainsFunc(voters(r.Seats), func(s seat) bool { return s.ID != other.ID && (!r.Running || !other.Running || !other.knows(s.ID)) }):
 		return fmt.Sprintf("its disk is old: it is from when this member was the only one, as %s knows", r.Member.Name)
-	case other.sole() && !r.related(other) && r.commits() && r.expects(other):
-		return fmt.Sprintf("its disk is of another cluster than the one that %s leads, in which this member has a seat", r.Member.Name)
 	}
 	return ""
 }
@@ -86,34 +110,28 @@ func (r report) replaced(by []report) string {
 // mayFollow reports whether a leader's history may decide what becomes of this disk. One that has never heard of it
 // has no proof that the disk holds nothing of its own, unless this member's place there has another cluster's disk.
 func (r report) mayFollow(leader report) bool {
-	switch {
+	switch stands := leader.relationTo(r); {
 	case r.ID == 0:
 		return true
-	case !r.related(leader):
+	case stands == foreign:
 		return leader.expects(r)
+	default:
+		return stands == same && leader.knows(r.ID) || leader.replaces(r) != ""
 	}
-	// An earlier build tells no removals, so only its other voters can show that its history is the current one.
-	vouched := leader.earlier() && !leader.sole() && !r.overtook(leader)
-	return !r.rivals(leader) && (leader.knows(r.ID) || leader.replaces(r) != "" || vouched)
 }
-
-// earlier reports whether a running member has a build that does not tell its history.
-func (r report) earlier() bool { return r.Running && r.Committed == 0 && r.Last.Index > 0 }
 
 // dispute says why a member must not start beside the answers, whose histories it cannot be ranked with.
 func dispute(own report, answers []report) string {
 	all := append([]report{own}, answers...)
 	for _, other := range answers {
 		replaced := other.replaced(all) != ""
-		switch {
-		case !own.related(other):
-		case other.commits() && other.earlier():
-			return fmt.Sprintf("%s leads with an earlier build, which cannot show that its history has replaced this disk's; upgrade it", other.Member.Name)
+		switch stands := own.relationTo(other); {
+		case stands == foreign:
 		case replaced && other.Running && other.sole():
 			return fmt.Sprintf("waiting for %s to stop using a disk from when it was the only member", other.Member.Name)
-		case !replaced && (own.rivals(other) || other.commits()):
+		case !replaced && (stands == parted || other.commits()):
 			return fmt.Sprintf("%s has a history of this cluster that has parted from this disk's, and either may hold confirmed changes; "+
-				"stop the members of the one to give up, and move their folder `store` out of data_dir", other.Member.Name)
+				"stop the members of the one to give up, and in their data_dir move store/raft-* to store/aside/ and store/ledger-* to store/unmerged/", other.Member.Name)
 		}
 	}
 	return ""
@@ -121,11 +139,11 @@ func dispute(own report, answers []report) string {
 
 // kin returns the answers with the disks of other histories left out, as if those were empty.
 func kin(own report, answers []report) []report {
-	all, kept := append([]report{own}, answers...), slices.Clone(answers)
+	all, ours := append([]report{own}, answers...), slices.Clone(answers)
 	for i, other := range answers {
-		if !own.related(other) || other.replaced(all) != "" {
-			kept[i] = report{Member: other.Member}
+		if own.relationTo(other) == foreign || other.replaced(all) != "" {
+			ours[i] = report{Member: other.Member}
 		}
 	}
-	return kept
+	return ours
 }

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
 	"stayline/internal/base/ident"
@@ -59,12 +57,19 @@ func (l *lineage) keepOnly(keep func(seat) bool) {
 	l.now.Seats = kept
 }
 
+// force goes on with some seats, by a clock that may say anything.
+func (l *lineage) force(t *rapid.T, keep func(seat) bool, known ...history) {
+	l.keepOnly(keep)
+	next := l.now.history().fork(known, time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "clock"), 0))
+	l.now.History, l.now.Last.Term = &next, next.Name.firstTerm()
+}
+
 // A cluster is founded, grows, shrinks and is forced, and members that were left out keep their disks and may go on
 // electing. Then all start at once, and one member has an old, empty or newly founded disk, whose term may be the highest.
 func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
 	const machines = 6
 	rapid.Check(t, func(t *rapid.T) {
-		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}}}
+		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}, History: &history{Founding: 7}}}
 		for i := range rapid.SampledFrom([]int{1, 3}).Draw(t, "founders") {
 			l.seat(i)
 		}
@@ -81,8 +86,9 @@ func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
 				forked := l.now
 				l.commit(rapid.Uint64Range(0, 50).Draw(t, "elections that the forced member misses"))
 				l.now = forked
-				l.keepOnly(is)
-				l.now.Last.Term += forceLeap
+				if l.force(t, is); rapid.Bool().Draw(t, "by a release without headers") {
+					l.now.History = nil
+				}
 			}
 			l.commit(1)
 		}
@@ -125,7 +131,7 @@ func TestAfterAnyLifeOnlyTheTrueHistoryStarts(t *testing.T) {
 				}
 			}
 			// A founding that shares nothing with the others cannot touch their disks, and gives way to their leader.
-			if own.ID == 0 || own.ID == 1000 || coldStart(own, others) != "" {
+			if own.ID == 0 || own.ID == 1000 || judge(facing(own, others...)).step != stepResume {
 				continue
 			}
 			if reports[i].Running = true; !isTrue {
@@ -152,19 +158,6 @@ func TestAReportOfManyRemovalsStaysSmallAndKeepsItsProof(t *testing.T) {
 	}
 }
 
-func TestARemovedDiskFollowsAnEarlierBuildThatHasOtherVoters(t *testing.T) {
-	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
-	own := report{Member: machine(3), ID: 3, Seats: seats, Last: position{2, 10}, Committed: 10}
-	leader := report{Member: machine(1), ID: 1, Leader: 1, Running: true, Seats: seats[:2], Last: position{2, 20}}
-	if _, follows := leaderFor(own, []report{leader}); !follows {
-		t.Error("it does not follow")
-	}
-	leader.Seats = seats[:1]
-	if _, follows := leaderFor(own, []report{leader}); follows || !strings.Contains(coldStart(own, []report{leader}), "upgrade it") {
-		t.Errorf("beside a sole voter, whose disk may be old, it says %q", coldStart(own, []report{leader}))
-	}
-}
-
 func TestOnlyADiskThatTheMajoritySeatsIsSpare(t *testing.T) {
 	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
 	leader := report{Member: machine(1), ID: 1, Seats: seats}
@@ -181,7 +174,7 @@ func TestOnlyADiskThatTheMajoritySeatsIsSpare(t *testing.T) {
 		"forced and grown":  {&disk{Seats: []seat{seats[2], {ID: 4}}, Removed: []raftID{1, 2}}, false},
 		"once alone":        {&disk{Seats: seats[2:]}, false},
 	} {
-		if found := (&disk{Problem: errBroken, remnant: c.left}); supersedes(leader, seats, 5, found.history(machine(3))) != c.spare {
+		if found := (&disk{Problem: errBroken, remnant: c.left}); supersedes(leader, standing{5, seats}, found.remains(machine(3))) != c.spare {
 			t.Errorf("%s: want spare to be %v", name, c.spare)
 		}
 	}
@@ -190,7 +183,7 @@ func TestOnlyADiskThatTheMajoritySeatsIsSpare(t *testing.T) {
 // The others may have had any life since the copy, with forces of their own.
 func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}}}
+		l := &lineage{disks: map[int]report{}, copies: map[int][]report{}, now: report{Last: position{2, 1}, History: &history{Founding: 7}}}
 		for i := range rapid.SampledFrom([]int{1, 3}).Draw(t, "founders") {
 			l.seat(i)
 		}
@@ -199,25 +192,33 @@ func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
 			i := rapid.IntRange(0, 4).Draw(t, "machine")
 			is := func(s seat) bool { return machineOf(s) == i }
 			if slices.ContainsFunc(l.now.Seats, is) && rapid.Bool().Draw(t, "force") {
-				l.keepOnly(is)
-				l.now.Last.Term += forceLeap
+				l.force(t, is)
 			} else { // It joins, or has a new disk.
 				l.keepOnly(func(s seat) bool { return !is(s) })
 				l.seat(i)
 			}
 			l.commit(1)
 		}
-		left := l.disks
+		left, last := l.disks, l.now.history()
 		l.now, l.disks = rapid.SampledFrom(l.copies[0]).Draw(t, "copy"), map[int]report{}
-		l.keepOnly(func(s seat) bool { return machineOf(s) == 0 })
-		l.now.Last.Term = (&supervisor{noted: &seatNote{}, peers: newPeers()}).forcedTerm(&disk{})
+		known := []history{last}[:rapid.IntRange(0, 1).Draw(t, "knows of the last force")]
+		if rapid.Bool().Draw(t, "the copy has no ledger") {
+			l.now.Seats, l.now.Removed = nil, nil
+			l.seat(0)
+		}
+		l.force(t, func(s seat) bool { return machineOf(s) == 0 }, known...)
 		l.commit(1)
 		forced := l.disks[0]
 		for i, other := range left {
-			leader := other
-			leader.Leader, leader.Running = other.ID, true
-			if _, follows := leaderFor(forced, []report{leader}); i != 0 && (follows || other.replaces(forced) != "") {
+			if i == 0 || other.history().Name == forced.history().Name { // Two forces in the same second are in the table.
+				continue
+			}
+			if v := judgeFully(facing(forced, other.leading())); v.step == stepJoin || v.step == stepDisown || other.leading().replaces(forced) != "" {
 				t.Fatalf("%v gives way to %v", forced, other)
+			}
+			v, settled := judgeFully(facing(other, forced.leading())), (len(known) > 0 || other.history().Name == 0) && !other.unseated(forced)
+			if joins := v.step == stepJoin && v.fate == unmerged; !joins && (settled || v.step != stepWait) {
+				t.Fatalf("beside %v, %v comes to %v", forced, other, v)
 			}
 		}
 	})
@@ -234,22 +235,8 @@ func TestAForceFollowsAnEarlierOneThatOnlyANoteOrAnotherMemberKnows(t *testing.T
 	noted, told := &supervisor{noted: note, peers: newPeers()}, &supervisor{noted: &seatNote{}, peers: newPeers()}
 	told.peers.note(earlier, report{})
 	for name, m := range map[string]*supervisor{"noted": noted, "told": told} {
-		if era := m.forcedTerm(&disk{}) / forceLeap; era <= earlier.era() {
-			t.Errorf("%s of the era %d, it begins %d", name, earlier.era(), era)
-		}
-	}
-}
-
-func TestADiskThatWasReadiedForAForceDoesNotResumeBesideTheOthers(t *testing.T) {
-	seats := []seat{{ID: 1, Member: machine(1)}, {ID: 2, Member: machine(2)}, {ID: 3, Member: machine(3)}}
-	own := report{Member: machine(3), ID: 3, Seats: seats, Last: position{2, 10}, Committed: 10}
-	leader := report{Member: machine(1), ID: 1, Leader: 1, Running: true, Seats: seats, Last: position{3, 20}, Committed: 20}
-	m := &supervisor{}
-	m.raftLog = &rootLog{supervisor: m}
-	for term, resumes := range map[uint64]bool{4: true, forceLeap: false} {
-		b := &boot{supervisor: m, found: &disk{ID: 3, state: &raftpb.HardState{Term: &term}}}
-		if reason := b.unfit(own, leader, seats, 3, nil); (reason == "") != resumes {
-			t.Errorf("in the term %d it says %q", term, reason)
+		if next := m.fork(history{}); !next.leftBehind(earlier.history()) {
+			t.Errorf("%s of the era %d, it begins %d", name, earlier.history().Name, next.Name)
 		}
 	}
 }

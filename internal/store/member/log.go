@@ -23,12 +23,12 @@ type raftLog interface {
 	// log lacks the write, and any majority has a member that holds it.
 	spendVotes(found *disk, term uint64) error
 	// obey readies a disk to start as the only member, on the operator's order.
-	obey(found *disk) error
+	obey(found *disk, next history) error
 	// mayJoin says what the member has to wait for before it tries to join. It changes nothing.
 	mayJoin(ctx context.Context, seats []seat) error
 	// join gives up the member's old seat and takes a new one as a learner. The old disk is set aside last, when a
 	// majority has committed that it no longer counts.
-	join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error)
+	join(ctx context.Context, leader report, seats []seat) (plan, error)
 	// start returns errBroken for a disk that must not be tried again.
 	start(ctx context.Context, plan plan) (server, error)
 }
@@ -97,8 +97,9 @@ func leaderOf(r server) (seat, bool) { return quorum.Find(r.seats(), r.leaderID(
 
 // plan says how to start a server.
 type plan struct {
-	path  string
-	fresh bool // The disk is new: a founder's or a learner's.
+	path    string
+	history history
+	fresh   bool // The disk is new: a founder's or a learner's.
 	// The root's founders derive their IDs from the token in founding.
 	founders []cluster.Member
 	founding string

@@ -80,6 +80,9 @@ func Start(ctx context.Context, config Config) (*Member, error) {
 	askSize.Serve(mux, root.answerSize)
 	askDigest.Serve(mux, root.answerDigest)
 	if config.Ledger != nil {
+		if err := root.nameOldLedger(); err != nil {
+			config.Log.Warn("store member cannot write the header of its ledger", "error", err)
+		}
 		m.ledger = m.supervisor(mux, "ledger", "/ledger/exchange", ledgerOrder(s.dir), config.Log.With("log", "ledger"))
 		ledger := &ledgerLog{supervisor: m.ledger, root: m.root, state: config.Ledger, retain: config.LedgerRetain, archive: config.Archive}
 		m.ledger.raftLog, m.ledger.dirs, m.ledger.binding = ledger, ledgerDirs, bindingOrder(s.dir)

@@ -46,7 +46,7 @@ type report struct {
 	Stall    time.Duration `cbor:"11,keyasint,omitempty"`
 	// Deserted marks a leader that hears no majority. Raft takes a second or two to notice.
 	Deserted bool `cbor:"12,keyasint,omitempty"`
-	// Removed and Seats identify the history (see lineage.go). They are as of the index Committed.
+	// Removed and Seats are as of the index Committed.
 	Removed   []raftID `cbor:"13,keyasint,omitempty"`
 	Committed uint64   `cbor:"14,keyasint,omitempty"`
 	// Unable marks a stopped member that cannot start, whatever its log holds.
@@ -55,6 +55,8 @@ type report struct {
 	Unbroken bool `cbor:"16,keyasint,omitempty"`
 	// LastSync is how long the last synced write took. Sync is the quickest of the last few, and Stall the one under way.
 	LastSync time.Duration `cbor:"210,keyasint,omitempty" level:"1"`
+	// History is nil from a release without headers.
+	History *history `cbor:"211,keyasint,omitempty" level:"1"`
 }
 
 // peers is what this process has heard from other members.
@@ -169,7 +171,7 @@ func (m *supervisor) report() (report, error) {
 	own := m.health.report(m.self)
 	own.Unbroken = m.unbroken.Load()
 	if r := m.running(); r != nil {
-		own.ID, own.Running = r.id(), true
+		own.ID, own.Running, own.History = r.id(), true, m.runsIn.Load()
 		// A learner names its last leader for ever.
 		leader, _ := leaderOf(r)
 		if _, heard := m.peers.heardWithin(leader, recently); heard || leads(r) {
@@ -193,6 +195,7 @@ func (m *supervisor) report() (report, error) {
 	}
 	if own.Damaged, own.Unable = found.Problem != nil, m.unable.Load(); !own.Damaged {
 		own.ID, own.Last, own.Seats, own.Removed, own.Committed = found.ID, found.Last, found.Seats, m.peers.worthTelling(found.Removed), found.Committed
+		own.History = new(found.history())
 	}
 	return own, nil
 }

@@ -9,7 +9,7 @@ import (
 	"stayline/internal/store"
 )
 
-// The rules by which a stopped member may vote again. They are pure: boot.go gathers what they judge.
+// The rules by which a stopped member may vote again. They are pure, and judge puts them together.
 // Raft assumes that a member remembers what it acknowledged, and a disk alone cannot show that it does.
 
 // mayFound reports whether no member that answered has ever had a leader.
@@ -25,7 +25,7 @@ func (r report) commits() bool { return r.Leader != 0 && r.Leader == r.ID && !r.
 func leaderFor(own report, answers []report) (leader report, found bool) {
 	all := append([]report{own}, answers...)
 	for _, answer := range answers {
-		if answer.commits() && answer.replaced(all) == "" && own.mayFollow(answer) && (!found || own.related(answer)) {
+		if answer.commits() && answer.replaced(all) == "" && own.mayFollow(answer) && (!found || own.relationTo(answer) != foreign) {
 			leader, found = answer, true
 		}
 	}
@@ -56,11 +56,11 @@ func objection(own, leader report, seats []seat, answers []report) string {
 	return ""
 }
 
-// supersedes reports whether a majority that has just committed, with these seats and in this term, holds every
+// supersedes reports whether a majority that has just committed holds every
 // confirmed write that a disk does. It must still seat the disk, and the disk must not have gone on alone.
-func supersedes(leader report, seats []seat, term uint64, own report) bool {
-	seated := slices.ContainsFunc(seats, func(s seat) bool { return s.ID == own.ID && s.Member.Endpoint == own.Member.Endpoint })
-	return seated && !own.sole() && !own.overtook(leader) && own.Last.Term <= term
+func supersedes(leader report, proof standing, own report) bool {
+	seated := slices.ContainsFunc(proof.Seats, func(s seat) bool { return s.ID == own.ID && s.Member.Endpoint == own.Member.Endpoint })
+	return seated && !own.sole() && !own.unseated(leader) && own.history().Name == leader.history().Name && own.Last.Term <= proof.Term
 }
 
 // coldStart decides for a member that finds no leader. It returns why the member must wait, or "" if it may start.
@@ -69,9 +69,6 @@ func supersedes(leader report, seats []seat, term uint64, own report) bool {
 // Only a bare majority starts, and that log is in it. A leader then needs the vote of every one of them, so its
 // log is at least as advanced. The others follow once there is a leader.
 func coldStart(own report, answers []report) string {
-	if reason := own.replaced(answers); reason != "" {
-		return reason + "; waiting for a majority to rejoin"
-	}
 	if reason := dispute(own, answers); reason != "" {
 		return reason
 	}
@@ -80,7 +77,7 @@ func coldStart(own report, answers []report) string {
 		return cmp.Or(b.Last.compare(a.Last), cmp.Compare(a.Member.Name, b.Member.Name))
 	})
 	best := reports[slices.IndexFunc(reports, func(r report) bool { return r.ID != 0 && !r.Unable || r.ID == own.ID })]
-	newest := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.committed(), b.committed()) })
+	newest := slices.MaxFunc(reports, func(a, b report) int { return cmp.Compare(a.Committed, b.Committed) })
 	if reason := lacksProof(own, best, voters(newest.Seats), reports); reason != "" {
 		return reason
 	}
@@ -92,8 +89,6 @@ func coldStart(own report, answers []report) string {
 	}
 	return "waiting for the members with the most advanced logs to elect a leader"
 }
-
-func (r report) committed() uint64 { return cmp.Or(r.Committed, r.Last.Index) }
 
 // lacksProof says why the best log that can start may not hold every committed entry.
 func lacksProof(own, best report, all []seat, reports []report) string {

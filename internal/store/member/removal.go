@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -61,7 +60,7 @@ func checkRest(ctx context.Context, client *probe.Client, leaving ident.NodeName
 		})
 	}
 	for range rest {
-		if err := <-answers; err == nil || errors.Is(err, probe.ErrUnknownMethod) { // An earlier build cannot say.
+		if err := <-answers; err == nil {
 			return nil
 		}
 	}

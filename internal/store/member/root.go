@@ -64,7 +64,7 @@ func (l *rootLog) found(_ context.Context, b *boot, answers []report) (plan, err
 	if first := slices.MinFunc(founders, byName); token == "" && first != b.self {
 		return plan{}, fmt.Errorf("the disk is empty: waiting for %s to found the cluster", first.Name)
 	}
-	path, err := l.freshDir()
+	path, err := l.freshDir(history{})
 	if err == nil {
 		err = durable.MkdirAll(datadir.ToSnapDir(path), 0o700)
 	}
@@ -124,16 +124,19 @@ func (l *rootLog) mayJoin(_ context.Context, seats []seat) error {
 	return nil
 }
 
-func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat) (plan, error) {
-	size, _ := askSize.Call(ctx, l.client.Probe(), leader.Endpoint, struct{}{}) // An earlier build does not say.
-	needed := resumeFree + size>>24<<24                                         // In steps, so that the reason stays the same.
+func (l *rootLog) join(ctx context.Context, leader report, seats []seat) (plan, error) {
+	size, err := askSize.Call(ctx, l.client.Probe(), leader.Member.Endpoint, struct{}{})
+	if err != nil {
+		return plan{}, fmt.Errorf("joining the store: %w", err)
+	}
+	needed := resumeFree + size>>24<<24 // In steps, so that the reason stays the same.
 	if l.disk.Load().empty() {
 		if err := cmp.Or(l.giveUp(), l.makeRoom(needed)); err != nil {
 			return plan{}, err
 		}
 	}
 	var added *pb.MemberAddResponse
-	err := l.client.At(leader, func(conn grpc.ClientConnInterface) (err error) {
+	err = l.client.At(leader.Member, func(conn grpc.ClientConnInterface) (err error) {
 		raft := pb.NewClusterClient(conn)
 		for _, s := range seats {
 			if s.Member.Endpoint == l.self.Endpoint {
@@ -148,7 +151,7 @@ func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat)
 	if err != nil {
 		return plan{}, fmt.Errorf("joining the store: %w", err)
 	}
-	path, err := l.freshDir()
+	path, err := l.freshDir(leader.history())
 	if err == nil {
 		err = l.makeRoom(needed)
 	}
@@ -156,7 +159,7 @@ func (l *rootLog) join(ctx context.Context, leader cluster.Member, seats []seat)
 		return plan{}, err
 	}
 	failure := newFailure()
-	return plan{path: path, fresh: true}, failure.guard(func() error { return seed(failure.logger(l.log), path, added) })
+	return plan{path: path, fresh: true, history: leader.history()}, failure.guard(func() error { return seed(failure.logger(l.log), path, added) })
 }
 
 // seed writes a learner's first disk: its ID and the list of seats, which the leader's snapshot then replaces.

@@ -16,7 +16,6 @@ import (
 	"stayline/internal/base/clock"
 	"stayline/internal/cluster"
 	"stayline/internal/store"
-	"stayline/internal/store/probe"
 )
 
 // etcd's database has no checksums, and a tally misses some damage, so members compare theirs: before one that has read
@@ -218,9 +217,6 @@ func (r *raftServer) compare(ctx context.Context) error {
 		}
 		return errors.New(doubt)
 	}
-	if leader, known := leaderOf(r); known && !leads(r) && r.cannotCompare(ctx, leader.Member) || leads(r) && r.cannotCompare(ctx, others[0]) {
-		return nil
-	}
 	return errors.New("no other member has that revision")
 }
 
@@ -252,12 +248,4 @@ func (r *raftServer) giveWay(ctx context.Context, own digest, answers map[cluste
 		return fmt.Errorf("%w: %w", errBroken, errFlawed)
 	}
 	return errFlawed
-}
-
-// cannotCompare reports whether a member runs a build that gives no digests.
-func (r *raftServer) cannotCompare(ctx context.Context, member cluster.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, quickPatience)
-	defer cancel()
-	_, err := askDigest.Call(ctx, r.log.client.Probe(), member.Endpoint, -1)
-	return errors.Is(err, probe.ErrUnknownMethod)
 }

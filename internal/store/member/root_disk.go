@@ -43,7 +43,7 @@ func (l *rootLog) readDisk() *disk {
 	if err != nil || path == "" || !wal.Exist(datadir.ToWALDir(path)) {
 		return &disk{Problem: err}
 	}
-	found, failure := &disk{Path: path}, newFailure()
+	found, failure := &disk{Path: path, header: readHeader(path)}, newFailure()
 	if err := failure.guard(func() error { return found.read(failure.logger(l.log)) }); err != nil {
 		if found.ID == 0 { // The database may still say whose the log was.
 			_ = newFailure().guard(func() error { return found.readDatabase(datadir.ToBackendFileName(path)) })
@@ -59,6 +59,26 @@ func (l *rootLog) readDisk() *disk {
 		return found
 	}
 	return &disk{founder: seated}
+}
+
+// nameOldLedger gives a ledger without a header the founding of the root beside it. That has to be done before the
+// member starts, and may give that root up as another cluster's.
+func (l *rootLog) nameOldLedger() error {
+	path, _ := ledgerDirs.only(l.dir) // The ledger's supervisor says what is wrong with it.
+	if path == "" || readHeader(path).Founding != 0 {
+		return nil
+	}
+	rootPath, err := rootDirs.only(l.dir)
+	if err != nil || rootPath == "" {
+		return err
+	}
+	root, failure := &disk{Path: rootPath, header: readHeader(path)}, newFailure()
+	return failure.guard(func() error {
+		if _, err := root.readLog(failure.logger(l.log)); err != nil {
+			return err
+		}
+		return writeHeader(path, root.header)
+	})
 }
 
 func (d *disk) read(log *zap.Logger) error {
@@ -97,7 +117,7 @@ func (d *disk) readLog(log *zap.Logger) ([]*raftpb.Entry, error) {
 	if err := proto.Unmarshal(header, &metadata); err != nil {
 		return nil, err
 	}
-	d.start, d.state = start, state
+	d.start, d.state, d.header.Founding = start, state, metadata.GetClusterID()
 	d.ID, d.Last = raftID(metadata.GetNodeID()), position{start.GetTerm(), start.GetIndex()}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]

@@ -37,7 +37,7 @@ func FoundOnlyOnce(dir string) error {
 type seatNote struct {
 	path  string
 	seats []seat
-	era   uint64 // The latest that the member has voted in. It is in a file of its own, once the log has been forced.
+	era   era // The latest that the member has voted in. It is in a file of its own, once the log has been forced.
 }
 
 func (n *seatNote) eraPath() string { return n.path + "-era" }
@@ -70,8 +70,8 @@ func writeNote(path string, value any) error {
 
 // keep tries once for each change.
 func (n *seatNote) keep(own report) (err error) {
-	if n.path != "" && own.era() > n.era {
-		n.era = own.era()
+	if n.path != "" && own.history().Name > n.era {
+		n.era = own.history().Name
 		err = writeNote(n.eraPath(), n.era)
 	}
 	if n.path != "" && !slices.Equal(own.Seats, n.seats) {
@@ -82,14 +82,14 @@ func (n *seatNote) keep(own report) (err error) {
 }
 
 // outdates says why a disk must not start as the only voter.
-func (n *seatNote) outdates(own report) error {
+func (n *seatNote) outdates(own report) string {
 	for _, s := range n.seats {
 		if own.sole() && s.Member.Endpoint != own.Member.Endpoint && (!own.knows(s.ID) || !s.Learner && !slices.Contains(own.Removed, s.ID)) {
-			return fmt.Errorf("its disk is old: it is from when this member was the only one, and %s has joined since; "+
+			return fmt.Sprintf("its disk is old: it is from when this member was the only one, and %s has joined since; "+
 				"waiting for a majority to rejoin (if the others are lost for good, see `stayline members force`)", s.Member.Endpoint)
 		}
 	}
-	return nil
+	return ""
 }
 
 // barsFounding says why empty disks on all founders do not mean a new cluster.

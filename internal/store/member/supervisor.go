@@ -63,9 +63,10 @@ type supervisor struct {
 	disk     atomic.Pointer[disk]
 	unable   atomic.Bool
 	unbroken atomic.Bool
-	server   atomic.Pointer[server] // nil while it does not run.
+	server   atomic.Pointer[server]  // nil while it does not run.
+	runsIn   atomic.Pointer[history] // That of its last server.
 	waiting  atomic.Pointer[string]
-	last     atomic.Pointer[disk] // The history that its server last reported.
+	last     atomic.Pointer[disk] // What its server last reported.
 }
 
 // running returns nil while no server runs.
@@ -158,6 +159,7 @@ func (m *supervisor) run(ctx context.Context, plan plan) error {
 	defer stop(nil)
 	m.last.Store(m.disk.Load())
 	m.unbroken.Store(plan.unbroken)
+	m.runsIn.Store(&plan.history)
 	r, err := m.raftLog.start(ctx, plan)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errCannotStart, err)
@@ -186,7 +188,7 @@ func (m *supervisor) watchFitness(ctx context.Context, r server) error {
 			return err
 		}
 		own, _ := m.report() // It runs.
-		m.last.Store(&disk{ID: own.ID, Last: own.Last, Seats: own.Seats, Removed: own.Removed})
+		m.last.Store(&disk{ID: own.ID, Last: own.Last, Seats: own.Seats, Removed: own.Removed, header: own.history()})
 		if reason := own.replaced(m.peers.reports()); reason != "" && (!r.alone() || !m.ordered()) {
 			return errors.New(reason)
 		}

@@ -127,12 +127,13 @@ func replaceLeader(ctx context.Context, r server, candidates []seat, rest pace, 
 	r.forgetLeader(ctx)
 	rank := time.Duration(slices.IndexFunc(candidates, func(s seat) bool { return s.ID == r.id() }))
 	// Each round's turns are longer, so that even a slow election is at last left to finish.
-	turn := rest.turn()
+	apart := r.campaignPace(rest)
+	turn := apart.turn()
 	round := func() time.Duration { // Another campaign would undo the member's own.
-		return max(time.Duration(len(candidates))*turn+rank*turn/2, rest.election())
+		return max(time.Duration(len(candidates))*turn+rank*turn/2, apart.election())
 	}
 	// The longer a turn, the more it is worth to the first that the others have forgotten the leader.
-	for wait, last := firstTurn+min(rest.sync, leaderSilence)+rank*turn, lastRound+round(); wait < last; wait, turn = round(), turn*3/2 {
+	for wait, last := firstTurn+min(apart.sync, leaderSilence)+rank*turn, lastRound+max(round(), rest.election()); wait < last; wait, turn = round(), turn*3/2 {
 		var hope <-chan struct{}
 		if wait > leaderSilence {
 			hope = returned

@@ -60,7 +60,9 @@ func (h history) fork(others []history, now time.Time) history {
 	for _, other := range others {
 		known, h.Blind = append(append(known, other.Known...), other.Name), max(h.Blind, other.Blind)
 	}
-	h.Name = max(slices.Max(known)+1, era(max(now.Unix(), 0)))
+	if h.Name = era(max(now.Unix(), 0)); h.Name <= slices.Max(known) {
+		h.Name = slices.Max(known) + 1 + era(now.Nanosecond()/int(time.Microsecond))
+	}
 	h.Known = slices.Compact(slices.Sorted(slices.Values(append(known, h.Name))))
 	return h
 }

@@ -22,6 +22,7 @@ type lineage struct {
 	copies map[int][]report
 	now    report // The history that has every confirmed write.
 	lastID raftID
+	forces int64
 }
 
 func machine(i int) cluster.Member {
@@ -60,7 +61,8 @@ func (l *lineage) keepOnly(keep func(seat) bool) {
 // force goes on with some seats, by a clock that may say anything.
 func (l *lineage) force(t *rapid.T, keep func(seat) bool, known ...history) {
 	l.keepOnly(keep)
-	next := l.now.history().fork(known, time.Unix(rapid.Int64Range(0, 1<<32).Draw(t, "clock"), 0))
+	l.forces++ // No two have the same second, or the same part of one.
+	next := l.now.history().fork(known, time.Unix(rapid.Int64Range(0, 100).Draw(t, "clock")<<24+l.forces<<20, 16000<<l.forces))
 	l.now.History, l.now.Last.Term = &next, next.Name.firstTerm()
 }
 
@@ -210,7 +212,7 @@ func TestAForceOfAnyOldCopyIsNeverUndone(t *testing.T) {
 		l.commit(1)
 		forced := l.disks[0]
 		for i, other := range left {
-			if i == 0 || other.history().Name == forced.history().Name { // Two forces in the same second are in the table.
+			if i == 0 {
 				continue
 			}
 			if v := judgeFully(facing(forced, other.leading())); v.step == stepJoin || v.step == stepDisown || other.leading().replaces(forced) != "" {

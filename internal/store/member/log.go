@@ -56,6 +56,8 @@ type server interface {
 
 	forgetLeader(ctx context.Context)
 	campaign(ctx context.Context)
+	// campaignPace leaves out of a pace what does not make one campaign undo another.
+	campaignPace(p pace) pace
 	// transfer hands leadership over, and gives up when ctx ends.
 	transfer(ctx context.Context, heir raftID)
 	// promote does nothing for a learner that Raft does not find ready.

@@ -36,6 +36,8 @@ func (r *raftServer) campaign(ctx context.Context) {
 	}
 }
 
+func (*raftServer) campaignPace(p pace) pace { return p }
+
 // followStrides looks where handouts end. One that it misses only makes the next seem longer.
 func (r *raftServer) followStrides(ctx context.Context) {
 	for clock.Pause(ctx, heartbeat) {

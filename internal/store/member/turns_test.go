@@ -31,6 +31,7 @@ func (*slowElector) leaderID() raftID             { return 0 }
 func (*slowElector) followed() bool               { return true }
 func (*slowElector) elected() <-chan struct{}     { return nil }
 func (*slowElector) forgetLeader(context.Context) {}
+func (*slowElector) campaignPace(p pace) pace     { return p }
 func (e *slowElector) seats() []seat              { return e.all }
 func (e *slowElector) campaign(context.Context)   { e.campaigned.Store(new(time.Now())) }
 
@@ -64,6 +65,7 @@ type distant struct {
 }
 
 func (d *distant) id() raftID                   { return d.self }
+func (*distant) campaignPace(p pace) pace       { return p }
 func (d *distant) elected() <-chan struct{}     { return d.led }
 func (d *distant) forgetLeader(context.Context) {}
 func (d *distant) campaign(context.Context)     { d.inbox <- func() { _ = d.node.Campaign() } }

@@ -172,8 +172,24 @@ func (c *core) store(m *raftpb.Message) {
 	for _, entry := range m.Entries {
 		c.links.appended.Add(int64(len(entry.Data)))
 	}
+	// A pre-vote promises nothing. If it waited for the disk, members that campaign in turn would all get theirs at once.
+	m.Responses = slices.DeleteFunc(m.Responses, func(response *raftpb.Message) bool {
+		preVote := response.GetType() == raftpb.MsgPreVoteResp
+		if preVote {
+			c.deliver(response)
+		}
+		return preVote
+	})
 	c.proposals.place(m.Entries)
 	c.writer.add(job)
+}
+
+func (c *core) deliver(response *raftpb.Message) {
+	if quorum.ID(response.GetTo()) == c.self.ID {
+		_ = c.node.Step(response) // It refuses only the answers of a member that was removed.
+	} else {
+		c.links.send(response)
+	}
 }
 
 // commit changes the members here and not in the applier, so that no change can reach Raft after a later snapshot.

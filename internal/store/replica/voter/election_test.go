@@ -66,3 +66,12 @@ func TestACampaignUndoesNoElectionThatWaitsForADisk(t *testing.T) {
 		})
 	}
 }
+
+func TestAPreVoteWaitsForNoDisk(t *testing.T) {
+	member := undriven(t)
+	member.Campaign()
+	member.receive(quorum.Seat{ID: 2}, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(member.Status().Term + 1)})
+	if state := member.node.BasicStatus().RaftState; state != raft.StateCandidate {
+		t.Errorf("it is a %v", state)
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stayline/internal/base/queue"
-	"stayline/internal/store/quorum"
 	"stayline/internal/store/replica/disk"
 )
 
@@ -145,14 +144,10 @@ func (w *writer) flush() error {
 		}
 	}
 	w.unsaved.Add(-int64(len(w.entries)))
-	w.core.drive(func(node *raft.RawNode) {
+	w.core.drive(func(*raft.RawNode) {
 		for _, m := range w.messages {
 			for _, response := range m.Responses {
-				if quorum.ID(response.GetTo()) == w.core.self.ID {
-					_ = node.Step(response) // It refuses only the answers of a member that was removed.
-				} else {
-					w.core.links.send(response)
-				}
+				w.core.deliver(response)
 			}
 		}
 	})

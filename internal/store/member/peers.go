@@ -113,8 +113,8 @@ func (p *peers) note(heard, own report) (witnessed uint64) {
 func (p *peers) noteTrip(to cluster.Member, took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	trips := append(p.trips[to.Endpoint], took)
-	p.trips[to.Endpoint] = slices.Delete(trips, 0, max(len(trips)-tripSamples, 0))
+	trips := p.trips[to.Endpoint]
+	p.trips[to.Endpoint] = append(slices.Delete(trips, 0, max(len(trips)+1-tripSamples, 0)), took)
 }
 
 // trip returns the round trip to a member, free of handshakes and stalls, or 0 if it has never answered.

@@ -60,8 +60,9 @@ func Restore(ctx context.Context, dialer net.Dialer, state State) (*net.TCPConn,
 	return conn, nil
 }
 
+// prepare leaves the socket deaf. It is connected before it has its options, and would read a segment's window without its scale.
 func (state State) prepare(fd int) error {
-	s := socket{fd: fd, err: unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1)}
+	s := socket{fd: fd, err: errors.Join(unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1), Deafen(fd))}
 	s.set(unix.TCP_MAXSEG, min(state.MSS, largestMSS))
 	s.set(unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 	s.set(unix.TCP_REPAIR_QUEUE, receiveQueue)
@@ -97,7 +98,7 @@ func (state State) complete(fd int) error {
 		rest = rest[n:]
 	}
 	state.track() // Only now, since until the socket was there the kernel may have answered a segment with a reset.
-	return s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP)
+	return errors.Join(s.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP), Hear(fd))
 }
 
 // options returns the list for TCP_REPAIR_OPTIONS.

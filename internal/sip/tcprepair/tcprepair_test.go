@@ -130,3 +130,28 @@ func TestADeafSocketIgnoresANeighbourToo(t *testing.T) {
 		t.Fatal(got, err)
 	}
 }
+
+func TestASegmentThatMeetsAHalfMadeSocketDoesNotShrinkItsSegments(t *testing.T) {
+	if !nettest.Isolate(t) {
+		return
+	}
+	server, peer := pair(t)
+	state, err := Describe(server)
+	nettest.Must(t, err)
+	control(t, server, Silence)
+	nettest.Must(t, server.Close())
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { return rawconn.Control(raw, state.prepare) }}
+	conn, err := dialer.DialTCP(t.Context(), "tcp4", state.Local, state.Remote)
+	nettest.Must(t, err)
+	defer conn.Close()
+	_, err = peer.Write([]byte("x"))
+	nettest.Must(t, err)
+	control(t, conn, state.complete)
+	control(t, conn, func(fd int) error {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && info.Snd_mss < 1000 {
+			t.Errorf("it sends %d bytes at a time", info.Snd_mss)
+		}
+		return err
+	})
+}
